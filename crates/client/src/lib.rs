@@ -1,0 +1,1 @@
+//! The native Selvedge client.

@@ -1,0 +1,2 @@
+//! How a Selvedge peer keeps, compares and mends its chunks.
+#![no_std]

@@ -1,0 +1,2 @@
+//! How Selvedge's peers join and agree on views.
+#![no_std]

@@ -1,0 +1,2 @@
+//! One Selvedge peer as a pure state machine.
+#![no_std]

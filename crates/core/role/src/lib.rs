@@ -1,0 +1,2 @@
+//! The API that Selvedge roles are written against.
+#![no_std]

@@ -1,0 +1,2 @@
+//! How a Selvedge caller routes, hedges and retries requests.
+#![no_std]

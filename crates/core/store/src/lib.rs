@@ -1,0 +1,2 @@
+//! Selvedge's disk formats: journals and chunk segments.
+#![no_std]

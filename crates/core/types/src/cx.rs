@@ -1,0 +1,91 @@
+//! What a handler is given, and where its outputs go.
+
+use crate::disk::{DiskOp, DiskRequest, DiskTag};
+use crate::net::{Endpoint, Frame, Lane, Message, Outgoing, Sender};
+use crate::operation::{Outcome, OutsideEffect};
+use crate::{Event, OpId, Probe, Rng, Severity, Time};
+use alloc::{string::String, vec::Vec};
+use bytes::Bytes;
+
+/// Everything that the core asks of the world. The adapter drains each list in order.
+#[derive(Clone, Debug, Default)]
+pub struct Outputs {
+    /// Frames to send.
+    pub sends: Vec<Outgoing>,
+    /// File operations to start.
+    pub disk: Vec<DiskRequest>,
+    /// Submitted operations that have finished.
+    pub outcomes: Vec<(OpId, Outcome)>,
+    /// Committed effects to hand to outside resources.
+    pub outside: Vec<(OpId, OutsideEffect)>,
+    /// What happened.
+    pub events: Vec<Event>,
+}
+
+/// The context of one input.
+pub struct Cx<'a> {
+    /// The monotonic clock.
+    pub now: Time,
+    /// The wall clock, in milliseconds since 1970.
+    pub wall_ms: u64,
+    /// Goes on every frame sent. Whoever adopts a view or an identity updates it.
+    pub sender: Sender,
+    /// The process's own generator.
+    pub rng: &'a mut Rng,
+    /// The simulation's switches.
+    pub probe: &'a Probe,
+    /// Where outputs go.
+    pub out: &'a mut Outputs,
+}
+
+impl Cx<'_> {
+    /// Sends a message.
+    pub fn send<M: Message>(&mut self, to: Endpoint, lane: Lane, message: &M) {
+        self.send_with(to, lane, message, Bytes::new());
+    }
+
+    /// Sends a message with a payload.
+    pub fn send_with<M: Message>(&mut self, to: Endpoint, lane: Lane, message: &M, body: Bytes) {
+        self.out.sends.push(Outgoing { to, lane, frame: Frame::new(self.sender, message, body) });
+    }
+
+    /// Starts a file operation.
+    pub fn disk(&mut self, tag: DiskTag, op: DiskOp) {
+        self.out.disk.push(DiskRequest { tag, op });
+    }
+
+    /// Reports an event.
+    pub fn emit(&mut self, event: Event) {
+        self.out.events.push(event);
+    }
+
+    /// Logs normal operation.
+    pub fn info(&mut self, text: String) {
+        self.emit(Event::Note(Severity::Info, text));
+    }
+
+    /// Logs trouble.
+    pub fn warn(&mut self, text: String) {
+        self.emit(Event::Note(Severity::Warning, text));
+    }
+
+    /// Records that the rare path `name` was reached.
+    #[inline]
+    pub fn mark(&mut self, name: &'static str) {
+        if self.probe.marks {
+            self.emit(Event::Mark(name));
+        }
+    }
+
+    /// Whether to take the rare but legal branch `name` on purpose. Never on a live peer.
+    #[inline]
+    pub fn rare(&mut self, name: &'static str) -> bool {
+        self.probe.enables(name) && self.rng.one_in(8)
+    }
+
+    /// Whether the planted bug `name` is on. Constant false in a normal build.
+    #[inline]
+    pub fn bug(&self, name: &'static str) -> bool {
+        self.probe.bug(name)
+    }
+}

@@ -1,0 +1,89 @@
+//! The disk port: flat files in one folder.
+//!
+//! Changes to one file run in the order given. Everything else may complete in any order, so a
+//! read must cover only bytes whose append has completed. Nothing survives a power cut for sure
+//! until a sync has completed after it.
+
+use alloc::{string::String, vec::Vec};
+use bytes::Bytes;
+use smol_str::SmolStr;
+
+/// Which machine's files an operation concerns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Area {
+    /// Views, votes and the peer's identity.
+    Views,
+    /// Role logs, seals and fences.
+    Roles,
+    /// Chunk segments.
+    Chunks,
+}
+
+/// Comes back with an operation's result. No result outlives the process that asked for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct DiskTag {
+    /// Who asked.
+    pub area: Area,
+    /// The asker's own number.
+    pub id: u64,
+}
+
+/// A file operation.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[allow(missing_docs)]
+pub enum DiskOp {
+    /// Lists the files whose names start with `prefix`.
+    List { prefix: SmolStr },
+    /// Appends `parts`, creating the file if needed. With `sync`, the whole file and its name
+    /// are durable on completion. After a failure, any part of the unsynced bytes may remain.
+    Append { file: SmolStr, parts: Vec<Bytes>, sync: bool },
+    /// Reads up to `len` bytes; fewer only where the file ends.
+    Read { file: SmolStr, offset: u64, len: u32 },
+    /// Durably and atomically renames a file, replacing `to`.
+    Rename { file: SmolStr, to: SmolStr },
+    /// Durably removes a file, if it exists.
+    Remove { file: SmolStr },
+}
+
+/// An operation to start.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct DiskRequest {
+    /// Returned with the result.
+    pub tag: DiskTag,
+    /// What to do.
+    pub op: DiskOp,
+}
+
+/// What an operation gave.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum DiskReply {
+    /// The change was made.
+    Done,
+    /// The bytes read.
+    Data(Bytes),
+    /// Names and lengths, sorted by name.
+    Files(Vec<(SmolStr, u64)>),
+}
+
+/// Why an operation failed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum DiskError {
+    /// No space is left.
+    #[error("the disk is full")]
+    Full,
+    /// There is no such file.
+    #[error("the file does not exist")]
+    NotFound,
+    /// Anything else, a failed sync included.
+    #[error("{0}")]
+    Failed(String),
+}
+
+/// A finished operation.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct DiskDone {
+    /// From the request.
+    pub tag: DiskTag,
+    /// How it went.
+    pub result: Result<DiskReply, DiskError>,
+}

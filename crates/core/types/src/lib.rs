@@ -1,0 +1,44 @@
+//! The vocabulary and ports that every Selvedge state machine shares.
+//!
+//! Every machine has the same shape. `on_*` methods take an input and a [`Cx`], which supplies
+//! the time and randomness and collects the outputs. `tick` runs what is due, `flush` ends a
+//! batch of inputs, `deadline` says when the next tick is wanted, and `poll` hands notices to
+//! the machine's parent.
+#![no_std]
+
+extern crate alloc;
+
+mod cx;
+pub mod disk;
+mod event;
+mod ids;
+pub mod net;
+pub mod operation;
+mod probe;
+pub mod request;
+mod rng;
+mod slot;
+mod time;
+
+pub use bytes::Bytes;
+pub use cx::{Cx, Outputs};
+pub use event::{Event, Severity};
+pub use ids::{
+    BadHash, BadRoleId, ClientId, FabricId, Fence, Generation, Hash, Incarnation, OpId, PeerId,
+    RoleId, SiteId, SlotId, ViewVersion,
+};
+pub use probe::Probe;
+pub use rng::Rng;
+pub use slot::{Holders, SlotConfig, Standing};
+pub use smol_str::SmolStr;
+pub use time::{Duration, Now, Time};
+
+/// The largest chunk.
+pub const MAX_CHUNK_BYTES: usize = 4 << 20;
+
+/// The largest argument or reply of a role's method.
+pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
+
+/// A hash table with a fixed hasher. Its order replays, but depends on its history, so nothing
+/// that peers must agree on may follow that order.
+pub type Table<K, V> = hashbrown::HashMap<K, V, foldhash::fast::FixedState>;

@@ -1,0 +1,169 @@
+//! The network port, and the envelope around every message.
+//!
+//! Sending to a peer opens a link to it if there is none. Sending to a client works only while
+//! that client has a link open here. Frames of one lane arrive once and in order while the link
+//! lasts. Any frame may be lost, with or without a [`LinkEvent`].
+
+use crate::{ClientId, MAX_CHUNK_BYTES, PeerId, ViewVersion};
+use alloc::vec::Vec;
+use bytes::Bytes;
+pub use core::net::SocketAddr;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// The first byte of every frame.
+pub const WIRE_VERSION: u8 = 1;
+
+/// The most that a frame's head and body may hold together.
+pub const MAX_FRAME_BYTES: usize = 4 * MAX_CHUNK_BYTES;
+
+/// The other end of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Endpoint {
+    /// A peer, by the address that it advertises, whichever side dialled.
+    Peer(SocketAddr),
+    /// A native client.
+    Client(ClientId),
+}
+
+/// What the other end proved when the link opened. Each level includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Access {
+    /// May read chunks, roles and views.
+    Read,
+    /// May also store chunks and call roles.
+    Write,
+    /// May also give operators' orders.
+    Admin,
+    /// Has a certificate from the fabric's authority.
+    Peer,
+}
+
+/// A link sends from its most urgent lane first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Views, heartbeats and proofs.
+    Control,
+    /// Small requests, answers and replication.
+    Data,
+    /// Chunk bodies, snapshots and repair.
+    Bulk,
+}
+
+/// What became of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum LinkEvent {
+    /// The host answered that nothing listens at the address.
+    Refused,
+    /// The link broke, overflowed or could not be opened, and frames may have been lost.
+    Broken,
+}
+
+/// One message on a link.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Frame {
+    /// The envelope and the encoded message.
+    pub head: Bytes,
+    /// A payload that is passed on without being copied.
+    pub body: Bytes,
+}
+
+/// A frame to send.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Outgoing {
+    /// Where to.
+    pub to: Endpoint,
+    /// How urgently.
+    pub lane: Lane,
+    /// What.
+    pub frame: Frame,
+}
+
+/// Which state machine a message is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Protocol {
+    /// From a caller to a holder or owner.
+    Request,
+    /// Back to the caller.
+    Answer,
+    /// Fetching views. Clients speak it too.
+    Follow,
+    /// Joining and agreeing on views.
+    Membership,
+    /// Heartbeats and proofs of majority contact.
+    Watch,
+    /// Seals and role logs.
+    Replication,
+    /// Holders catching up with each other.
+    Levelling,
+    /// Comparing and fetching chunks.
+    Mending,
+}
+
+/// The messages of one protocol.
+pub trait Message: Serialize + DeserializeOwned {
+    /// Whose they are.
+    const PROTOCOL: Protocol;
+}
+
+/// Who sent a frame.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Sender {
+    /// `None` for a client, and for a process that its own view does not list.
+    pub peer: Option<PeerId>,
+    /// The newest view that the sender has adopted, or 0.
+    pub view: ViewVersion,
+}
+
+/// Why a frame can't be read.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WireError {
+    /// Another release's format.
+    #[error("the frame has wire version {0}, and this build speaks {WIRE_VERSION}")]
+    Version(u8),
+    /// Not a message.
+    #[error("the frame is malformed: {0}")]
+    Malformed(postcard::Error),
+}
+
+/// A frame whose envelope has been read.
+#[derive(Clone, Copy, Debug)]
+pub struct Envelope<'a> {
+    /// Whose message is inside.
+    pub protocol: Protocol,
+    /// Who sent it.
+    pub sender: Sender,
+    message: &'a [u8],
+}
+
+impl Frame {
+    /// Encodes `message`.
+    pub fn new<M: Message>(sender: Sender, message: &M, body: Bytes) -> Frame {
+        let envelope = (WIRE_VERSION, M::PROTOCOL, sender, message);
+        let head = postcard::to_extend(&envelope, Vec::with_capacity(96));
+        Frame { head: head.expect("messages have only encodable fields").into(), body }
+    }
+
+    /// Reads the envelope.
+    pub fn open(&self) -> Result<Envelope<'_>, WireError> {
+        let (version, rest) =
+            postcard::take_from_bytes(&self.head).map_err(WireError::Malformed)?;
+        if version != WIRE_VERSION {
+            return Err(WireError::Version(version));
+        }
+        let ((protocol, sender), message) =
+            postcard::take_from_bytes(rest).map_err(WireError::Malformed)?;
+        Ok(Envelope { protocol, sender, message })
+    }
+
+    /// The bytes in the head and body.
+    pub fn size(&self) -> usize {
+        self.head.len() + self.body.len()
+    }
+}
+
+impl Envelope<'_> {
+    /// Decodes the message, which the caller has matched with [`Envelope::protocol`].
+    pub fn message<M: Message>(&self) -> Result<M, WireError> {
+        postcard::from_bytes(self.message).map_err(WireError::Malformed)
+    }
+}

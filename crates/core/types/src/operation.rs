@@ -1,0 +1,139 @@
+//! What a user asks of a fabric, and how it can end.
+
+use crate::{Duration, Fence, Generation, Hash, RoleId};
+use alloc::string::String;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+/// A method of a role, with its argument.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Invocation {
+    /// The role.
+    pub role: RoleId,
+    /// The method's name.
+    pub method: SmolStr,
+    /// JSON.
+    pub args: Bytes,
+}
+
+/// An operator's order. Peers are given by name.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Order {
+    /// Hand this peer's roles and slots to others, and keep it in the roster.
+    Drain(SmolStr),
+    /// Let a drained peer take roles and slots again.
+    Undrain(SmolStr),
+    /// Drain this peer, then remove it from the roster for good.
+    Remove(SmolStr),
+    /// Stop waiting for this peer's data, accepting the loss of whatever only it had.
+    DeclareLost(SmolStr),
+    /// Keep `kind/0` up to `kind/(count - 1)` always on.
+    DeclareRoles {
+        /// The kind.
+        kind: SmolStr,
+        /// How many.
+        count: u32,
+    },
+}
+
+/// One thing to do. The router retries it until it ends or its time is up.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[allow(missing_docs)]
+pub enum Operation {
+    /// Reads a chunk.
+    Get(Hash),
+    /// Stores a chunk, on a role's behalf if there is a fence.
+    Put { bytes: Bytes, fence: Option<Fence> },
+    /// Runs a method once. Calls with the same `key` count as one.
+    Call { invocation: Invocation, key: Option<SmolStr> },
+    /// Runs a read-only method, linearizably.
+    Query(Invocation),
+    /// Delivers a role's message number `seq` to the role that it is for.
+    Deliver { invocation: Invocation, from: Fence, seq: u64 },
+    /// Gives an order, and ends once a view has it.
+    Order(Order),
+}
+
+/// How an operation succeeded.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[allow(missing_docs)]
+pub enum Done {
+    /// The chunk, checked against its hash.
+    Chunk(Bytes),
+    /// The chunk is certainly absent.
+    Absent,
+    /// A quorum has the chunk on disk.
+    Stored(Hash),
+    /// The role's JSON reply or its error, and the generation that ran the method.
+    Reply { generation: Generation, result: Result<Bytes, RoleError> },
+    /// The order is in a view.
+    Ordered,
+}
+
+/// Why a method gave no reply. Its changes to the role's state were undone.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+pub enum RoleError {
+    /// The kind has no such method, or it is not read-only and was asked as a query.
+    #[error("{0}")]
+    NoSuchMethod(String),
+    /// The argument does not fit the method.
+    #[error("{0}")]
+    BadArgument(String),
+    /// The method itself said no.
+    #[error("{0}")]
+    Rejected(String),
+    /// The turn went past a limit on state or message size.
+    #[error("{0}")]
+    TooLarge(String),
+    /// The method panicked, or its state can't be read.
+    #[error("the role failed: {0}")]
+    Crashed(String),
+    /// The idempotency key was used before, for another method or argument.
+    #[error("this idempotency key was already used for a different request")]
+    KeyReused,
+}
+
+/// How an operation failed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Failure {
+    /// Certainly not done, and worth trying again.
+    #[error("refused: {cause}")]
+    Refused { cause: String, retry_after: Duration },
+    /// It may or may not have been done.
+    #[error("the outcome is unknown: {0}")]
+    Unknown(String),
+    /// Not done, and never will be as it stands.
+    #[error("{0}")]
+    Invalid(String),
+    /// Not done, because it is past a stated limit.
+    #[error("{0}")]
+    TooLarge(String),
+    /// Not done, because the token does not allow it.
+    #[error("{0}")]
+    Forbidden(String),
+    /// Not done, because no peer runs this kind of role.
+    #[error("no peer runs roles of the kind {0:?}")]
+    NoSuchKind(SmolStr),
+    /// The resource has accepted this later generation of the acting role.
+    #[error("fenced by generation {0}")]
+    Fenced(Generation),
+}
+
+/// How an operation ended.
+pub type Outcome = Result<Done, Failure>;
+
+/// A committed effect on a resource outside the fabric. Each owner of the role sends it again,
+/// under its own generation, until the resource's answer has committed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct OutsideEffect {
+    /// The name under which the program registered the resource.
+    pub resource: SmolStr,
+    /// The resource must refuse generations below the highest that it has accepted.
+    pub fence: Fence,
+    /// Counts this role's effects on this resource from 1, so that repeats can be dropped.
+    pub seq: u64,
+    /// JSON.
+    pub payload: Bytes,
+}

@@ -1,0 +1,146 @@
+//! The protocol between a caller's router and the holders and owners that it asks.
+//!
+//! A peer holds back a request whose `epoch` is newer than its own view until it has caught up.
+//! Answers carry the epoch in which they were given, and only those of one epoch form a quorum.
+
+use crate::net::{Message, Protocol};
+use crate::operation::{Invocation, Order, RoleError};
+use crate::{Fence, Generation, Hash, OpId, PeerId, RoleId, ViewVersion};
+use alloc::string::String;
+use arrayvec::ArrayVec;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+/// What makes a retry of a call take effect once.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum CallId {
+    /// Made by a router. `stamp` is roughly its wall clock in milliseconds at the first attempt;
+    /// a role forgets ids in the order of their stamps, and never runs one that it may have
+    /// forgotten.
+    Session { stamp: u64, session: u64, seq: u64 },
+    /// The caller's own idempotency key.
+    Key(SmolStr),
+    /// A role's message, counted from 1 for each receiver.
+    Letter { from: Fence, seq: u64 },
+}
+
+/// The caller's round trips to a slot's members, in milliseconds. With them the owner can have
+/// a replica hand over the reply, where that is sooner than waiting for its acknowledgement.
+pub type RoundTrips = ArrayVec<(PeerId, u16), 4>;
+
+/// From a caller.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// Returned in the answer.
+    pub op: OpId,
+    /// The slot's epoch in the caller's view; for a request to an owner, that view's version.
+    pub epoch: ViewVersion,
+    /// What is asked.
+    pub ask: Ask,
+}
+
+/// The kinds of request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Ask {
+    /// For a holder: `Chunk`, `Absent`, or a refusal.
+    Get(Hash),
+    /// For any peer, which fetches the chunk if it must and keeps it: `Chunk`, or a refusal.
+    GetCached(Hash),
+    /// For a holder, with the bytes as the frame's body: `Stored`. Without `has_body`, it asks a
+    /// holder that should have them already to vouch for them again, in its present epoch.
+    Put { hash: Hash, fence: Option<Fence>, has_body: bool },
+    /// Tells a peer that the bytes it sent did not match the hash. Not answered.
+    Rotten(Hash),
+    /// For the owner: `Reply`, perhaps also from a replica.
+    Call { invocation: Invocation, id: CallId, round_trips: RoundTrips },
+    /// For the owner: `Reply`, or `Reading`, which needs witnesses.
+    Query { invocation: Invocation, round_trips: RoundTrips },
+    /// For the other members of a role's slot: `Sealed`.
+    Witness(RoleId),
+    /// For any peer: `Ordered`, once its view has the order.
+    Order(Order),
+    /// For any peer: `Pong`, at once.
+    Ping,
+}
+
+/// To a caller.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    /// From the request.
+    pub op: OpId,
+    /// The slot's epoch at the peer that answers.
+    pub epoch: ViewVersion,
+    /// What it says.
+    pub say: Say,
+}
+
+/// The kinds of answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Say {
+    /// The frame's body is the chunk. The caller checks it.
+    Chunk,
+    /// A trusted holder lacks the chunk. A quorum of these proves that it is absent.
+    Absent,
+    /// The chunk is on this holder's disk.
+    Stored,
+    /// Final: committed, and current at some moment after the request was sent.
+    Reply { generation: Generation, result: Result<Bytes, RoleError> },
+    /// Committed, and current if the owner and witnesses of the same epoch, who have sealed
+    /// nothing above `generation`, are a quorum.
+    Reading { generation: Generation, result: Result<Bytes, RoleError> },
+    /// The highest generation of the role that this trusted member has sealed.
+    Sealed(Generation),
+    /// The order is in a view.
+    Ordered,
+    /// The peer is running.
+    Pong,
+    /// The peer stopped being the owner after it ran the call, which may or may not commit.
+    Deposed,
+    /// This request changed nothing.
+    Refused(Refusal),
+}
+
+/// Why a peer did nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Refusal {
+    #[error("the peer is not the holder or owner in its own view")]
+    Misdirected,
+    #[error("the peer is still catching up")]
+    CatchingUp,
+    #[error("the peer can't reach a majority of the fabric")]
+    NoMajority,
+    #[error("too few of the slot's holders are up")]
+    NoQuorum,
+    #[error("the slot is incomplete, and waits for a lost holder or an operator")]
+    Incomplete,
+    #[error("the peer is overloaded")]
+    Busy { retry_after_ms: u32 },
+    #[error("the peer's disk is full or failing")]
+    Disk,
+    #[error("the peer needs the chunk's bytes")]
+    NeedBody,
+    #[error("fenced by generation {0}")]
+    Fenced(Generation),
+    /// A caller none of whose attempts can have run may try again with a later stamp.
+    #[error("the call is older than the role remembers")]
+    TooOld { forgotten: u64 },
+    #[error("an earlier message from the same role has not arrived")]
+    OutOfOrder,
+    #[error("the token does not allow this")]
+    Forbidden,
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl Message for Request {
+    const PROTOCOL: Protocol = Protocol::Request;
+}
+
+impl Message for Answer {
+    const PROTOCOL: Protocol = Protocol::Answer;
+}

@@ -1,0 +1,77 @@
+//! Who holds a slot, and which of them are enough.
+
+use crate::{PeerId, ViewVersion};
+use arrayvec::ArrayVec;
+use serde::{Deserialize, Serialize};
+
+/// The one to three holders of a slot.
+pub type Holders = ArrayVec<PeerId, 3>;
+
+/// How far a holder's copy of a slot can be believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Standing {
+    /// Known to be empty, damaged or old, so its answers count as silence.
+    Blank,
+    /// Restarted, and so perhaps rolled back.
+    Doubted,
+    /// Has everything that it ever vouched for.
+    Trusted,
+}
+
+/// One slot in one epoch. Every view that gives a slot the same epoch gives it the same config.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct SlotConfig {
+    /// The version that last changed any field here, or any member's incarnation.
+    pub epoch: ViewVersion,
+    /// The current holders.
+    pub holders: Holders,
+    /// While a move runs: the holders after it. They differ from `holders` by one added,
+    /// replaced or removed peer.
+    pub next: Option<Holders>,
+    /// The members that are up.
+    pub up: ArrayVec<PeerId, 4>,
+    /// The version that gave the slot these `holders` and this `next`.
+    pub placed: ViewVersion,
+    /// Holders that were replaced without handing over, and may have data that no member has.
+    /// While there are any, the slot is incomplete: it takes chunks, but certifies no absence
+    /// and runs no role.
+    pub missing: ArrayVec<PeerId, 3>,
+    /// The version at which an operator last accepted the loss of whatever the members that are
+    /// up don't have, or 0. Generations of earlier views are dead.
+    pub floor: ViewVersion,
+}
+
+impl SlotConfig {
+    /// The holders, then the incoming holder if there is one.
+    pub fn members(&self) -> impl Iterator<Item = PeerId> + '_ {
+        let incoming = self.next.iter().flatten().filter(|peer| !self.holders.contains(peer));
+        self.holders.iter().chain(incoming).copied()
+    }
+
+    /// Whether `peer` is a holder or the incoming holder.
+    pub fn has_member(&self, peer: PeerId) -> bool {
+        self.members().any(|member| member == peer)
+    }
+
+    /// Whether the up members for which `answered` holds are a majority of the holders and,
+    /// during a move, of the next holders too. All answers must be from this epoch.
+    pub fn is_quorum(&self, answered: impl Fn(PeerId) -> bool) -> bool {
+        let majority = |set: &Holders| {
+            let count = set.iter().filter(|&peer| self.up.contains(peer) && answered(*peer));
+            count.count() * 2 > set.len()
+        };
+        majority(&self.holders) && self.next.as_ref().is_none_or(majority)
+    }
+
+    /// Whether the answers of holders, `None` for silence, must between them contain every write
+    /// that was ever acknowledged: the silent, with any one doubted holder, are no majority.
+    pub fn is_enough(&self, answer: impl Fn(PeerId) -> Option<Standing>) -> bool {
+        let count = |standing| {
+            let standings = self.holders.iter().map(|&peer| answer(peer));
+            standings.filter(|answer| answer.unwrap_or(Standing::Blank) == standing).count()
+        };
+        // A sole holder has nothing to be compared with, so its disk is the truth.
+        let doubted = count(Standing::Doubted).min(1).min(self.holders.len().saturating_sub(1));
+        (count(Standing::Blank) + doubted) * 2 <= self.holders.len()
+    }
+}

@@ -1,0 +1,2 @@
+//! Selvedge's membership views and placement, as pure functions.
+#![no_std]

@@ -1,0 +1,2 @@
+//! Selvedge's failure detection and proofs of majority contact.
+#![no_std]

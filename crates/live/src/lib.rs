@@ -1,0 +1,1 @@
+//! Real sockets, clocks and files for a Selvedge peer.

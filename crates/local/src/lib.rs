@@ -1,0 +1,1 @@
+//! Starts Selvedge peers as processes and runs scenarios on them.

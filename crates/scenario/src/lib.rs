@@ -1,0 +1,1 @@
+//! Selvedge's scenario files, load, checkers and reports.

@@ -1,0 +1,1 @@
+//! Selvedge's deterministic simulator.
