@@ -1,0 +1,85 @@
+//! What a peer gives the engine, and what it gets back.
+
+use alloc::{collections::BTreeMap, string::String, vec::Vec};
+use selvedge_types::operation::{Invocation, RoleError};
+use selvedge_types::request::{CallId, Refusal};
+use selvedge_types::{Bytes, Generation, Hash, Probe, RoleId, SmolStr};
+use serde::{Deserialize, Serialize};
+
+/// Everything that one role keeps. Only the engine knows what the keys mean.
+pub type State = BTreeMap<Bytes, Bytes>;
+
+/// Sets a key, or removes it.
+pub type Write = (Bytes, Option<Bytes>);
+
+/// Runs role code and turns a panic into its message. Only `std` can catch one.
+pub type Guard = fn(&mut dyn FnMut()) -> Result<(), String>;
+
+/// The circumstances of one turn.
+#[derive(Clone, Copy, Debug)]
+pub struct Env<'a> {
+    /// Whose turn it is.
+    pub role: &'a RoleId,
+    /// The activation that runs it.
+    pub generation: Generation,
+    /// The owner's wall clock.
+    pub wall_ms: u64,
+    /// Seeds the turn's randomness.
+    pub seed: u64,
+    /// The length of all keys and values in the state.
+    pub state_bytes: u64,
+    /// The simulation's switches.
+    pub probe: &'a Probe,
+}
+
+/// What starts a turn.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum Input<'a> {
+    /// The first turn of each generation.
+    Start,
+    /// A call or a letter. Letters may name methods that no kind lists.
+    Call { id: &'a CallId, method: &'a str, args: &'a Bytes },
+    /// Fires the earliest timer if it is due. [`Turn::next_timer`] may then be due already.
+    Timer,
+    /// An effect in the outbox has its result. Repeats are ignored.
+    Finished { effect: u64, result: Result<Bytes, RoleError> },
+}
+
+/// The generation that ran a method, and what the method gave.
+pub type Reply = (Generation, Result<Bytes, RoleError>);
+
+/// What a turn did. Nothing in it may leave the peer before `writes`, and the writes of all
+/// earlier turns, have committed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Turn {
+    /// To be applied in order. A key may come more than once.
+    pub writes: Vec<Write>,
+    /// For a call: its reply, or `None` while the method goes on in later turns.
+    pub reply: Option<Result<Reply, Refusal>>,
+    /// Calls that began in earlier turns and ended in this one.
+    pub resolved: Vec<(CallId, Generation, Result<Bytes, RoleError>)>,
+    /// Whether the turn added to the outbox.
+    pub has_effects: bool,
+    /// When the earliest timer is due, by the wall clock.
+    pub next_timer: Option<u64>,
+    /// A failure that no caller will hear of, for the log.
+    pub warning: Option<String>,
+    /// A rare path that the turn took.
+    pub mark: Option<&'static str>,
+}
+
+/// Something that a committed turn wants done. An effect may go out only once the end of the one
+/// before it, for the same receiver or resource, has committed: a receiver keeps just one reply.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Effect {
+    /// A message, counted from 1 for each receiver. The result is the receiver's reply.
+    Letter { invocation: Invocation, seq: u64 },
+    /// Stores a chunk. The result is the hash's 32 bytes.
+    Put(Bytes),
+    /// Reads a chunk. The result is its bytes, or `Rejected` if it is absent.
+    Get(Hash),
+    /// Acts on an outside resource. The result is the resource's JSON answer.
+    Outside { resource: SmolStr, seq: u64, payload: Bytes },
+}

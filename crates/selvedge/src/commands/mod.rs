@@ -1,0 +1,37 @@
+//! The command line. Each command has a file with its `Args` and its `run`.
+
+mod completions;
+
+use crate::Program;
+use std::process::ExitCode;
+
+/// A peer-to-peer runtime for fenced, replicated roles and content-addressed chunks.
+#[derive(clap::Parser)]
+#[command(name = "selvedge", version)]
+pub(crate) struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+macro_rules! commands {
+    ($($variant:ident => $module:ident,)*) => {
+        #[derive(clap::Subcommand)]
+        #[allow(clippy::large_enum_variant)]
+        enum Command {
+            $($variant($module::Args),)*
+        }
+
+        impl Cli {
+            pub(crate) fn run(self, program: &Program) -> anyhow::Result<ExitCode> {
+                match self.command {
+                    $(Command::$variant(args) => $module::run(args, program),)*
+                }
+            }
+        }
+    };
+}
+
+// A command's help is the comment on its `Args`.
+commands! {
+    Completions => completions,
+}

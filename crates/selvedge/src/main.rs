@@ -1,0 +1,8 @@
+//! The stock program: every command, and the role kind `list`.
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> std::process::ExitCode {
+    selvedge::Program::new().main()
+}
