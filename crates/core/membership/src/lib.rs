@@ -1,2 +1,5 @@
 //! How Selvedge's peers join and agree on views.
 #![no_std]
+extern crate alloc;
+
+pub mod paxos;

@@ -1,0 +1,82 @@
+//! How many votes are enough when some voters may have forgotten what they said before.
+
+use super::Votes;
+
+/// The doubted-vote rule for one roster.
+///
+/// A process that the view lists has been running since before that view existed, so it
+/// remembers every vote of its own on the next one. Any other process may have started from an
+/// old copy of its disk. Two sets of votes that stay majorities without their forgetful voters
+/// share a voter who remembers, which is all that Paxos needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Quorum {
+    roster: usize,
+    forgetful: usize,
+}
+
+impl Quorum {
+    /// Allows for a tenth of the roster, and at least one member, having been rolled back unseen.
+    pub fn of(roster: usize) -> Quorum {
+        Quorum { roster, forgetful: (roster / 10).max(1) }
+    }
+
+    /// A plain majority, for when an operator has accepted the risk of unseen rollbacks.
+    pub fn without_doubt(roster: usize) -> Quorum {
+        Quorum { roster, forgetful: 0 }
+    }
+
+    /// More than half of the roster.
+    pub fn majority(&self) -> usize {
+        self.roster / 2 + 1
+    }
+
+    /// Whether `votes` are still a majority once the least reliable of them are discarded.
+    pub fn is_met(&self, votes: &Votes) -> bool {
+        let (all, doubted, blank) = votes.counts();
+        // Disks known to be empty or old are discarded even beyond the allowance. The whole
+        // roster is always enough, or a full power cut would be the end of the fabric.
+        let suspect = if self.forgetful == 0 { 0 } else { self.forgetful.max(blank) };
+        let discarded = suspect.min(doubted).min(self.roster.saturating_sub(self.majority()));
+        all - discarded >= self.majority()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use selvedge_types::{PeerId, Standing};
+
+    fn is_met(roster: usize, trusted: usize, doubted: usize, blank: usize) -> bool {
+        let kinds =
+            [(Standing::Trusted, trusted), (Standing::Doubted, doubted), (Standing::Blank, blank)];
+        let standings = kinds.into_iter().flat_map(|(kind, n)| core::iter::repeat_n(kind, n));
+        let mut votes = Votes::default();
+        standings.zip(0..).for_each(|(standing, id)| votes.add(PeerId(id), standing));
+        Quorum::of(roster).is_met(&votes)
+    }
+
+    #[test]
+    fn listed_voters_need_a_plain_majority() {
+        assert!(is_met(3, 2, 0, 0) && is_met(4000, 2001, 0, 0));
+        assert!(!is_met(2, 1, 0, 0) && !is_met(4000, 2000, 0, 0));
+    }
+
+    #[test]
+    fn doubted_votes_are_discarded_up_to_the_allowance() {
+        assert!(!is_met(3, 1, 1, 0) && is_met(3, 1, 2, 0));
+        assert!(!is_met(4000, 0, 2400, 0) && is_met(4000, 0, 2401, 0));
+        assert!(!is_met(4000, 2000, 400, 0) && is_met(4000, 2001, 1, 0));
+    }
+
+    #[test]
+    fn every_blank_vote_is_discarded() {
+        assert!(is_met(5, 2, 2, 0) && !is_met(5, 2, 0, 2));
+    }
+
+    #[test]
+    fn the_whole_roster_is_always_enough() {
+        for roster in 1..40 {
+            assert!(is_met(roster, 0, roster, 0) && is_met(roster, 0, 0, roster));
+        }
+    }
+}

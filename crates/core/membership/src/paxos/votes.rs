@@ -1,0 +1,101 @@
+//! Answers to one call, in a form that relays can merge.
+
+use super::{Ballot, Proposal};
+use alloc::vec::Vec;
+use selvedge_types::{PeerId, Standing};
+use serde::{Deserialize, Serialize};
+
+/// A bitmap of members that leaves out its empty words.
+///
+/// Bits stand for ids and not for places in a group, so a vote can't be credited to the wrong
+/// member even if two builds draw the tree differently.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PeerSet(Vec<(u32, u32)>);
+
+impl PeerSet {
+    fn set(&mut self, word: u32, bits: u32) {
+        match self.0.binary_search_by_key(&word, |&(word, _)| word) {
+            Ok(at) => self.0[at].1 |= bits,
+            Err(at) => self.0.insert(at, (word, bits)),
+        }
+    }
+
+    /// Adds `peer`.
+    pub fn insert(&mut self, peer: PeerId) {
+        self.set(peer.0 / u32::BITS, 1 << (peer.0 % u32::BITS));
+    }
+
+    /// Whether `peer` is in the set.
+    pub fn contains(&self, peer: PeerId) -> bool {
+        let found = self.0.binary_search_by_key(&(peer.0 / u32::BITS), |&(word, _)| word);
+        found.is_ok_and(|at| self.0[at].1 >> (peer.0 % u32::BITS) & 1 == 1)
+    }
+
+    fn merge(&mut self, other: &PeerSet) {
+        other.0.iter().for_each(|&(word, bits)| self.set(word, bits));
+    }
+
+    fn count(&self) -> usize {
+        self.0.iter().map(|(_, bits)| bits.count_ones() as usize).sum()
+    }
+}
+
+/// The answers of any number of acceptors to one call.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Votes {
+    /// Everyone in favour.
+    voters: PeerSet,
+    /// The voters whose listed incarnation voted.
+    trusted: PeerSet,
+    /// The voters whose disk is known to be empty, damaged or old.
+    blank: PeerSet,
+    /// While preparing: the proposal of the highest ballot that any voter has accepted.
+    pub accepted: Option<Proposal>,
+    /// The highest ballot for whose sake an acceptor refused.
+    pub outbid: Option<Ballot>,
+}
+
+impl Votes {
+    /// Records a vote in favour.
+    pub fn add(&mut self, voter: PeerId, standing: Standing) {
+        self.voters.insert(voter);
+        match standing {
+            Standing::Trusted => self.trusted.insert(voter),
+            Standing::Blank => self.blank.insert(voter),
+            Standing::Doubted => {}
+        }
+    }
+
+    /// Adds the answers in `other`. Repeats change nothing.
+    pub fn merge(&mut self, other: &Votes) {
+        self.voters.merge(&other.voters);
+        self.trusted.merge(&other.trusted);
+        self.blank.merge(&other.blank);
+        self.outbid = self.outbid.max(other.outbid);
+        let ballot = |votes: &Votes| votes.accepted.as_ref().map(|proposal| proposal.ballot);
+        if ballot(other) > ballot(self) {
+            self.accepted.clone_from(&other.accepted);
+        }
+    }
+
+    /// Whether any process of `peer` is in favour.
+    pub fn has(&self, peer: PeerId) -> bool {
+        self.voters.contains(peer)
+    }
+
+    /// Whether the listed incarnation of `peer` is in favour.
+    pub fn has_listed(&self, peer: PeerId) -> bool {
+        self.trusted.contains(peer)
+    }
+
+    /// How many members are in favour.
+    pub fn count(&self) -> usize {
+        self.voters.count()
+    }
+
+    /// All votes, those that are not trusted, and the blank ones.
+    pub(super) fn counts(&self) -> (usize, usize, usize) {
+        let all = self.count();
+        (all, all.saturating_sub(self.trusted.count()), self.blank.count())
+    }
+}

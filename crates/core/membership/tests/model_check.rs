@@ -1,0 +1,156 @@
+//! Explores every schedule of one decision among a few members, with the real Paxos machines.
+//!
+//! Any call may reach any acceptor late, twice or never, and any vote may be lost. Any member may
+//! restart with its disk intact. One member may also be started from an old copy of its disk,
+//! while its first process goes on voting.
+
+use selvedge_membership::paxos::{Acceptor, Ballot, Call, Phase, Progress, Proposer, Quorum};
+use selvedge_types::{Bytes, Incarnation, PeerId, Standing};
+use stateright::{Checker, Model, Property};
+use std::collections::BTreeSet;
+
+#[derive(Clone)]
+struct Decision {
+    members: usize,
+    /// The round of each proposer.
+    rounds: Vec<u32>,
+    quorum: Quorum,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Process {
+    member: PeerId,
+    standing: Standing,
+    acceptor: Acceptor,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct World {
+    processes: Vec<Process>,
+    proposers: Vec<Proposer>,
+    chosen: BTreeSet<Bytes>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Step {
+    Deliver {
+        proposer: usize,
+        phase: Phase,
+        process: usize,
+        vote_arrives: bool,
+    },
+    Advance(usize),
+    Restart(usize),
+    /// Members are alike, so only the first is copied. The copy may start at any later time.
+    CopyDisk,
+}
+
+impl Model for Decision {
+    type State = World;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<World> {
+        let process = |id| Process {
+            member: PeerId(id as u32),
+            standing: Standing::Trusted,
+            acceptor: Acceptor::default(),
+        };
+        let proposer = |(&round, id)| Proposer::new(Ballot { round, owner: Incarnation(id) });
+        vec![World {
+            processes: (0..self.members).map(process).collect(),
+            proposers: self.rounds.iter().zip(0..).map(proposer).collect(),
+            chosen: BTreeSet::new(),
+        }]
+    }
+
+    fn actions(&self, world: &World, steps: &mut Vec<Step>) {
+        for (proposer, state) in world.proposers.iter().enumerate() {
+            steps.push(Step::Advance(proposer));
+            let Call { ballot, phase: reached, .. } = *state.call();
+            for phase in [Phase::Prepare, Phase::Accept] {
+                if phase > reached || (phase == Phase::Prepare && ballot.round == 0) {
+                    continue;
+                }
+                for process in 0..world.processes.len() {
+                    for vote_arrives in [true, false] {
+                        steps.push(Step::Deliver { proposer, phase, process, vote_arrives });
+                    }
+                }
+            }
+        }
+        steps.extend((0..self.members).map(Step::Restart));
+        if world.processes.len() == self.members {
+            steps.push(Step::CopyDisk);
+        }
+    }
+
+    fn next_state(&self, world: &World, step: Step) -> Option<World> {
+        let mut next = world.clone();
+        match step {
+            Step::Deliver { proposer, phase, process, vote_arrives } => {
+                let (proposer, process) =
+                    (&mut next.proposers[proposer], &mut next.processes[process]);
+                let call = Call { phase, ..proposer.call().clone() };
+                process.acceptor.hear(&call);
+                let vote = process.acceptor.vote(&call, process.member, process.standing);
+                // A refusal only makes a proposer give up, which it may do at any time anyway.
+                if vote_arrives && vote.outbid.is_none() {
+                    proposer.count(call.ballot, phase, &vote);
+                }
+            }
+            Step::Advance(id) => match next.proposers[id].progress(self.quorum) {
+                Progress::Prepared(found) => {
+                    next.proposers[id].offer(found.unwrap_or(vec![id as u8].into()));
+                }
+                Progress::Chosen(value) => drop(next.chosen.insert(value)),
+                Progress::Waiting | Progress::Outbid(_) => return None,
+            },
+            Step::Restart(process) => next.processes[process].standing = Standing::Doubted,
+            Step::CopyDisk => {
+                let copy = Process { standing: Standing::Doubted, ..next.processes[0].clone() };
+                next.processes.push(copy);
+            }
+        }
+        (next != *world).then_some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("one value", |_, world: &World| world.chosen.len() <= 1),
+            Property::sometimes("a later ballot wins", |_, world: &World| {
+                world.chosen.iter().any(|value| value[0] != 0)
+            }),
+        ]
+    }
+}
+
+/// Whether two values can be chosen.
+fn forks(members: usize, rounds: &[u32], quorum: Quorum) -> bool {
+    let model = Decision { members, rounds: rounds.to_vec(), quorum };
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let checker = model.checker().threads(threads).spawn_dfs().join();
+    let forks = checker.discovery("one value").is_some();
+    let states = checker.unique_state_count();
+    println!("{members} members, rounds {rounds:?}, {quorum:?}: {states} states, forks: {forks}");
+    assert!(checker.discovery("a later ballot wins").is_some());
+    forks
+}
+
+#[test]
+fn a_rolled_back_voter_never_forks_the_chain() {
+    assert!(!forks(2, &[0, 1, 1], Quorum::of(2)));
+    assert!(!forks(3, &[0, 1], Quorum::of(3)));
+}
+
+#[test]
+fn without_the_doubted_vote_rule_the_chain_forks() {
+    assert!(forks(3, &[0, 1], Quorum::without_doubt(3)));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn larger_configurations_never_fork() {
+    assert!(!forks(3, &[1, 2], Quorum::of(3)));
+    assert!(!forks(4, &[0, 1], Quorum::of(4)));
+    assert!(!forks(3, &[0, 1, 2], Quorum::of(3)));
+}
