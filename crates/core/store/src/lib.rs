@@ -1,2 +1,29 @@
-//! Selvedge's disk formats: journals and chunk segments.
+//! Selvedge's disk formats: a [`Journal`] of records, and chunks packed into segments.
+//!
+//! Both only ever append, keep one synced append in flight, and never write to a file again
+//! after a failure or a restart. So only a file's last block can be torn, and anything wrong
+//! before it is damage.
 #![no_std]
+
+extern crate alloc;
+
+mod backoff;
+mod block;
+mod journal;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod tuning;
+
+pub use journal::{Journal, JournalNotice, Lsn};
+pub use tuning::Tuning;
+
+use alloc::string::{String, ToString};
+use selvedge_types::disk::{DiskError, DiskReply};
+
+/// The bugs that can be planted in this crate.
+pub const PLANTED: &[&str] = &["journal-skips-sync"];
+
+/// Why a file operation did not give what was asked for.
+fn cause(result: Result<DiskReply, DiskError>) -> String {
+    result.map_or_else(|error| error.to_string(), |_| "the disk gave another kind of reply".into())
+}

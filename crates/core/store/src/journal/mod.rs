@@ -1,0 +1,349 @@
+//! An append-only log of records, with group commit and checkpoints.
+
+mod files;
+mod format;
+mod replay;
+
+use crate::{Tuning, backoff::Backoff};
+use alloc::{collections::VecDeque, format, vec::Vec};
+use files::{Files, Job};
+use format::{Batch, File, Start};
+use replay::Replay;
+use selvedge_types::disk::{Area, DiskDone, DiskError, DiskReply, DiskTag};
+use selvedge_types::{Bytes, Cx, Event, SmolStr, Time};
+
+/// A record's place in the order of this process's appends. Recovered records are at 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Lsn(pub u64);
+
+/// What a journal tells its user.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum JournalNotice {
+    /// A recovered record, in order. It shares its buffer with the rest of its file.
+    Record(Bytes),
+    /// Replay is over, and all that it gave is durable.
+    Opened {
+        /// There was no record.
+        empty: bool,
+        /// The last process closed the journal, and nothing is missing.
+        clean: bool,
+        /// Records that were durable are gone. Replay gave those before the first one lost, then
+        /// any appended since the damage was first reported. Every start reports it again until
+        /// a checkpoint ends.
+        damaged: bool,
+    },
+    /// [`Journal::durable`] has risen.
+    Durable,
+}
+
+/// What waits for a group commit.
+#[derive(Clone, Debug)]
+enum Item {
+    Record(Bytes),
+    BeginCheckpoint,
+    EndCheckpoint,
+    Close,
+}
+
+/// The batch that is being written, or that waits to be written again.
+#[derive(Clone, Debug)]
+struct Commit {
+    batch: Batch,
+    through: Lsn,
+    record_bytes: u64,
+    begins: bool,
+    ends: bool,
+    since: Time,
+    in_flight: bool,
+}
+
+/// An append-only log of checksummed records.
+///
+/// Call [`flush`](Journal::flush) after each batch of inputs and at [`deadline`](Journal::deadline).
+/// A write that fails is made again in a new file, so [`durable`](Journal::durable) simply
+/// stalls while the disk is full. The user bounds the backlog by
+/// [`pending_bytes`](Journal::pending_bytes).
+#[derive(Clone, Debug)]
+pub struct Journal {
+    tuning: Tuning,
+    files: Files,
+    /// Until every file has been read.
+    replay: Option<Replay>,
+    /// Held back until what was replayed is durable.
+    opened: Option<JournalNotice>,
+    empty: bool,
+    queue: VecDeque<Item>,
+    commit: Option<Commit>,
+    backoff: Backoff,
+    /// The chain's last batch, and the highest number used.
+    head: u64,
+    highest: u64,
+    /// Where the unfinished checkpoint began.
+    begun: Option<Start>,
+    last: Lsn,
+    durable: Lsn,
+    pending_bytes: u64,
+    notices: VecDeque<JournalNotice>,
+}
+
+impl Journal {
+    /// Starts to replay the files named `prefix-*`. Journals with other prefixes may share `area`.
+    pub fn open(cx: &mut Cx, area: Area, prefix: &str, tuning: Tuning) -> Journal {
+        Journal {
+            tuning,
+            files: Files::list(cx, area, prefix),
+            replay: Some(Replay::default()),
+            opened: None,
+            empty: true,
+            queue: VecDeque::new(),
+            commit: None,
+            backoff: Backoff::default(),
+            head: 0,
+            highest: 0,
+            begun: None,
+            last: Lsn(0),
+            durable: Lsn(0),
+            pending_bytes: 0,
+            notices: VecDeque::new(),
+        }
+    }
+
+    /// The name and contents of a cleanly closed journal that holds `records`.
+    pub fn file_of(prefix: &str, records: &[Bytes]) -> (SmolStr, Vec<Bytes>) {
+        let batch = Batch::new(1, 0, records);
+        let mut parts = batch.parts(1, 0);
+        parts.extend(Batch::new(1, 1, &[]).parts(1, batch.size()));
+        (File::Log(1).name(prefix), parts)
+    }
+
+    /// Adds a record, which is safe once [`durable`](Journal::durable) reaches the result.
+    pub fn append(&mut self, record: Bytes) -> Lsn {
+        self.pending_bytes += record.len() as u64;
+        self.queue.push_back(Item::Record(record));
+        self.last.0 += 1;
+        self.last
+    }
+
+    /// Starts a new file, in which the user appends its whole state again over any number of
+    /// batches. After a crash before the end, replay gives the old records and then the new.
+    pub fn begin_checkpoint(&mut self) {
+        self.queue.push_back(Item::BeginCheckpoint);
+    }
+
+    /// Has the files before the checkpoint removed, once everything appended so far is durable.
+    pub fn end_checkpoint(&mut self) {
+        self.queue.push_back(Item::EndCheckpoint);
+    }
+
+    /// Appends the mark of a clean end, which counts as a record. A later append undoes it.
+    pub fn close(&mut self) {
+        self.queue.push_back(Item::Close);
+        self.last.0 += 1;
+    }
+
+    /// The last record appended.
+    pub fn last(&self) -> Lsn {
+        self.last
+    }
+
+    /// The last record that is on the disk for sure.
+    pub fn durable(&self) -> Lsn {
+        self.durable
+    }
+
+    /// What the next start would replay, counting records that are not yet durable.
+    pub fn bytes(&self) -> u64 {
+        self.files.bytes() + self.pending_bytes
+    }
+
+    /// The size of the records that are not yet durable.
+    pub fn pending_bytes(&self) -> u64 {
+        self.pending_bytes
+    }
+
+    /// When the oldest unfinished write was first tried.
+    pub fn stalled_since(&self) -> Option<Time> {
+        self.commit.as_ref().map(|commit| commit.since)
+    }
+
+    /// Whether the last write failed.
+    pub fn is_failing(&self) -> bool {
+        self.backoff.is_failing()
+    }
+
+    /// Whether this journal asked for the operation with `tag`.
+    pub fn owns(&self, tag: DiskTag) -> bool {
+        self.files.job(tag).is_some()
+    }
+
+    /// The next notice.
+    pub fn poll(&mut self) -> Option<JournalNotice> {
+        self.notices.pop_front()
+    }
+
+    /// When a failed write is due to be made again.
+    pub fn deadline(&self) -> Time {
+        match &self.commit {
+            Some(commit) if !commit.in_flight => self.backoff.until,
+            _ => Time::NEVER,
+        }
+    }
+
+    /// The same as [`flush`](Journal::flush).
+    pub fn tick(&mut self, cx: &mut Cx) {
+        self.flush(cx);
+    }
+
+    /// Starts a group commit, if there is anything to write and none is running.
+    pub fn flush(&mut self, cx: &mut Cx) {
+        if self.commit.is_none() && !self.queue.is_empty() && self.replay.is_none() {
+            self.gather(cx.now);
+        }
+        if let Some(commit) = &mut self.commit
+            && !commit.in_flight
+            && cx.now >= self.backoff.until
+        {
+            commit.in_flight = true;
+            if commit.begins || self.files.open_bytes() >= self.tuning.journal_file_bytes {
+                self.files.roll();
+            }
+            self.files.write(cx, &commit.batch);
+        }
+    }
+
+    /// Takes the result of a file operation. One that it did not ask for is ignored.
+    pub fn on_disk(&mut self, cx: &mut Cx, done: DiskDone) {
+        match (self.files.job(done.tag), done.result) {
+            (Some(Job::List), Ok(DiskReply::Files(listing))) => {
+                let start = self.files.listed(&listing);
+                let replay =
+                    Replay { last: start.after, highest: start.after, ..Replay::default() };
+                self.replay = Some(Replay { damaged: self.files.lacks_first(), ..replay });
+                self.read_next(cx);
+            }
+            (Some(Job::List), result) => {
+                let (prefix, why) = (self.files.prefix(), crate::cause(result));
+                cx.emit(Event::Fatal(format!("can't list the {prefix} journal: {why}")));
+            }
+            (Some(Job::Read), result) => self.on_read(cx, result),
+            (Some(Job::Write), Ok(_)) => self.on_written(cx),
+            (Some(Job::Write), Err(error)) => self.on_failure(cx, &error),
+            (Some(Job::Mark), result) => self.files.on_marked(cx, result.is_ok()),
+            (Some(Job::Remove) | None, _) => {}
+        }
+    }
+
+    fn on_read(&mut self, cx: &mut Cx, result: Result<DiskReply, DiskError>) {
+        let Some(replay) = &mut self.replay else { return };
+        let (file, name) = self.files.reading();
+        if let Ok(DiskReply::Data(bytes)) = result {
+            let before = self.notices.len();
+            if !replay.read(cx, (file, &name), &bytes, &mut self.notices) {
+                return;
+            }
+            self.empty &= self.notices.len() == before;
+        } else {
+            cx.warn(format!("can't read {name}: {}", crate::cause(result)));
+            replay.damaged = true;
+        }
+        self.read_next(cx);
+    }
+
+    fn read_next(&mut self, cx: &mut Cx) {
+        if self.files.read_next(cx) {
+            return;
+        }
+        let Some(Replay { last, highest, unproven, clean, damaged }) = self.replay.take() else {
+            return;
+        };
+        (self.head, self.highest) = (last, highest);
+        if damaged {
+            cx.mark("journal-damaged");
+            cx.warn(format!("the {} journal has lost records", self.files.prefix()));
+        }
+        let opened = JournalNotice::Opened { empty: self.empty, clean: clean && !damaged, damaged };
+        // The last batch may be only in the page cache, even after a sync that failed, so it is
+        // written again rather than synced. After a clean end, an empty batch cancels the mark.
+        match unproven.or_else(|| clean.then(|| self.chain(&[]))) {
+            Some(batch) => {
+                self.opened = Some(opened);
+                self.commit = Some(self.commit_of(batch, cx.now));
+                self.flush(cx);
+            }
+            None => self.notices.push_back(opened),
+        }
+    }
+
+    fn chain(&mut self, records: &[Bytes]) -> Batch {
+        self.highest += 1;
+        Batch::new(self.highest, core::mem::replace(&mut self.head, self.highest), records)
+    }
+
+    fn commit_of(&self, batch: Batch, since: Time) -> Commit {
+        let through = self.durable;
+        Commit {
+            batch,
+            through,
+            record_bytes: 0,
+            begins: false,
+            ends: false,
+            since,
+            in_flight: false,
+        }
+    }
+
+    fn gather(&mut self, now: Time) {
+        if self.queue.pop_front_if(|item| matches!(item, Item::Close)).is_some() {
+            let mark = self.commit_of(Batch::new(self.head, self.head, &[]), now);
+            self.commit = Some(Commit { through: Lsn(self.durable.0 + 1), ..mark });
+            return;
+        }
+        let begins = self.queue.pop_front_if(|item| matches!(item, Item::BeginCheckpoint));
+        let (mut records, mut size) = (Vec::new(), 0);
+        while size < self.tuning.batch_bytes
+            && let Some(Item::Record(record)) =
+                self.queue.pop_front_if(|item| matches!(item, Item::Record(_)))
+        {
+            size += record.len();
+            records.push(record);
+        }
+        let ends = self.queue.pop_front_if(|item| matches!(item, Item::EndCheckpoint));
+        let batch = self.chain(&records);
+        self.commit = Some(Commit {
+            through: Lsn(self.durable.0 + records.len() as u64),
+            record_bytes: size as u64,
+            begins: begins.is_some(),
+            ends: ends.is_some(),
+            ..self.commit_of(batch, now)
+        });
+    }
+
+    fn on_written(&mut self, cx: &mut Cx) {
+        let Some(commit) = self.commit.take() else { return };
+        self.backoff.succeed();
+        let file = self.files.written(commit.batch.size());
+        if commit.begins {
+            self.begun = Some(Start { file, after: commit.batch.header.words[1] });
+        }
+        if let Some(start) = self.begun.take_if(|_| commit.ends) {
+            self.files.start_at(start);
+        }
+        self.files.tidy(cx);
+        self.notices.extend(self.opened.take());
+        self.pending_bytes -= commit.record_bytes;
+        if commit.through > self.durable {
+            self.durable = commit.through;
+            self.notices.push_back(JournalNotice::Durable);
+        }
+    }
+
+    fn on_failure(&mut self, cx: &mut Cx, error: &DiskError) {
+        let Some(commit) = &mut self.commit else { return };
+        commit.in_flight = false;
+        cx.mark("journal-write-failed");
+        if self.backoff.fail(cx, self.tuning.retry) {
+            cx.warn(format!("can't write the {} journal: {error}", self.files.prefix()));
+        }
+        self.files.abandon(cx);
+    }
+}

@@ -1,0 +1,67 @@
+//! Sizes and paces.
+
+use selvedge_types::{Duration, Rng};
+
+/// How a journal or a segment store sizes its files and paces its background work.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tuning {
+    /// A journal starts a new file past this size. Replay reads one whole file at a time.
+    pub journal_file_bytes: u64,
+    /// One group commit takes no more once it has this many bytes. At most 64 MiB.
+    pub batch_bytes: usize,
+    /// The first wait after a failed write. It doubles up to 32 times this.
+    pub retry: Duration,
+    /// A segment is sealed past this size, which bounds a restart's scan. At most 256 MiB.
+    pub segment_bytes: u32,
+    /// A segment is also sealed past this many names.
+    pub segment_names: usize,
+    /// Puts are refused while this many bytes wait for the disk.
+    pub unsynced_bytes: usize,
+    /// How much of a segment that has no index one read scans. At least 64.
+    pub scan_bytes: u32,
+    /// The time that the scrubber may take to check every chunk.
+    pub scrub_period: Duration,
+    /// How often the scrubber wakes while it has found no rot.
+    pub scrub_every: Duration,
+    /// How long compaction waits, so that one pass serves many dropped slots.
+    pub compact_after: Duration,
+    /// The pace of compaction, and of the scrubber once it has found rot.
+    pub upkeep_bytes_per_s: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning {
+            journal_file_bytes: 8 << 20,
+            batch_bytes: 8 << 20,
+            retry: Duration::from_millis(30),
+            segment_bytes: 64 << 20,
+            segment_names: 16_384,
+            unsynced_bytes: 32 << 20,
+            scan_bytes: 256 << 10,
+            scrub_period: Duration::from_secs(7 * 24 * 3600),
+            scrub_every: Duration::from_secs(60),
+            compact_after: Duration::from_secs(10),
+            upkeep_bytes_per_s: 16 << 20,
+        }
+    }
+}
+
+impl Tuning {
+    /// Legal but odd values, for sweeps.
+    pub fn draw(rng: &mut Rng) -> Tuning {
+        Tuning {
+            journal_file_bytes: rng.pick(&[2_000, 64 << 10, 8 << 20]),
+            batch_bytes: rng.pick(&[16 << 10, 256 << 10, 8 << 20]),
+            retry: Duration::from_millis(rng.pick(&[5, 30])),
+            segment_bytes: rng.pick(&[8 << 10, 256 << 10, 64 << 20]),
+            segment_names: rng.pick(&[3, 40, 16_384]),
+            unsynced_bytes: rng.pick(&[1 << 20, 32 << 20]),
+            scan_bytes: rng.pick(&[4 << 10, 256 << 10]),
+            scrub_period: Duration::from_secs(rng.pick(&[5, 20])),
+            scrub_every: Duration::from_secs(rng.pick(&[2, 5])),
+            compact_after: Duration::from_millis(rng.pick(&[1, 300, 10_000])),
+            upkeep_bytes_per_s: rng.pick(&[2 << 20, 16 << 20]),
+        }
+    }
+}

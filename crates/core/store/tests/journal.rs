@@ -1,0 +1,204 @@
+//! A journal gives back what was durable, once and in order, whatever the disk does.
+
+use selvedge_store::testing::Bench;
+use selvedge_store::{Journal, JournalNotice, Lsn, Tuning};
+use selvedge_types::disk::Area;
+use selvedge_types::{Bytes, Event, Time};
+
+#[derive(Debug, Default, PartialEq)]
+struct Found {
+    records: Vec<Bytes>,
+    empty: bool,
+    clean: bool,
+    damaged: bool,
+}
+
+fn settle(bench: &mut Bench, journal: &mut Journal) {
+    for _ in 0..100_000 {
+        journal.flush(&mut bench.cx());
+        match bench.step() {
+            Some(done) => journal.on_disk(&mut bench.cx(), done),
+            None if journal.deadline() == Time::NEVER => return,
+            None => bench.now = journal.deadline(),
+        }
+    }
+    panic!("the journal never came to rest");
+}
+
+fn open(bench: &mut Bench, tuning: &Tuning) -> (Journal, Found) {
+    let mut journal = Journal::open(&mut bench.cx(), Area::Roles, "test", tuning.clone());
+    settle(bench, &mut journal);
+    let mut records = Vec::new();
+    loop {
+        match journal.poll().expect("the journal opens") {
+            JournalNotice::Record(record) => records.push(record),
+            JournalNotice::Opened { empty, clean, damaged } => {
+                return (journal, Found { records, empty, clean, damaged });
+            }
+            JournalNotice::Durable => panic!("nothing was appended"),
+        }
+    }
+}
+
+fn record(number: u64) -> Bytes {
+    number.to_le_bytes().repeat(if number.is_multiple_of(7) { 400 } else { 2 }).into()
+}
+
+fn write(bench: &mut Bench, journal: &mut Journal, numbers: std::ops::Range<u64>) {
+    for number in numbers {
+        journal.append(record(number));
+        settle(bench, journal);
+    }
+}
+
+#[test]
+fn durable_records_survive_crashes_failures_and_checkpoints() {
+    for seed in 0..1500 {
+        let mut bench = Bench::new(seed);
+        let tuning = Tuning::draw(&mut bench.rng);
+        // Everything appended, how much of it is certain, and where checkpoints began.
+        let (mut history, mut certain, mut starts) = (Vec::<Bytes>::new(), 0, vec![0]);
+        let mut next = 0;
+        for _ in 0..8 {
+            let (mut journal, found) = open(&mut bench, &tuning);
+            assert!(!found.damaged, "seed {seed}");
+            let start = starts.iter().copied().find(|&start| {
+                history[start..].starts_with(&found.records)
+                    && start + found.records.len() >= certain
+            });
+            let start = start.unwrap_or_else(|| panic!("seed {seed} lost or invented a record"));
+            certain = start + found.records.len();
+            history.truncate(certain);
+            starts.retain(|&other| (start..=certain).contains(&other));
+            let (base, mut begun) = (certain, None);
+            for _ in 0..bench.rng.below(80) {
+                match bench.rng.below(24) {
+                    0 => bench.disk.failing_syncs = 1,
+                    1 => bench.disk.full ^= true,
+                    2 => {
+                        journal.begin_checkpoint();
+                        begun = Some(history.len());
+                    }
+                    3 => {
+                        journal.end_checkpoint();
+                        starts.extend(begun.take());
+                    }
+                    4..10 => {
+                        next += 1;
+                        history.push(record(next));
+                        journal.append(record(next));
+                    }
+                    10..16 => {
+                        bench.now = bench.now + tuning.retry;
+                        journal.flush(&mut bench.cx());
+                    }
+                    _ => {
+                        if let Some(done) = bench.step() {
+                            journal.on_disk(&mut bench.cx(), done);
+                        }
+                    }
+                }
+                certain = base + journal.durable().0 as usize;
+            }
+            if bench.rng.one_in(2) {
+                bench.kill()
+            } else {
+                bench.crash()
+            }
+            bench.disk.full = false;
+        }
+    }
+}
+
+#[test]
+fn rot_after_a_clean_end_is_never_silent() {
+    for seed in 0..500 {
+        let mut bench = Bench::new(seed);
+        let tuning = Tuning::draw(&mut bench.rng);
+        let (mut journal, _) = open(&mut bench, &tuning);
+        write(&mut bench, &mut journal, 0..20);
+        journal.close();
+        settle(&mut bench, &mut journal);
+        assert_eq!(journal.durable(), Lsn(21));
+        bench.disk.rot("");
+        let (mut journal, found) = open(&mut bench, &tuning);
+        let all: Vec<_> = (0..20).map(record).collect();
+        assert!(all.starts_with(&found.records) && !found.clean, "seed {seed}");
+        assert_eq!(found.damaged, found.records.len() < 20, "seed {seed}");
+
+        // Later records follow the survivors, and the damage shows until a checkpoint.
+        write(&mut bench, &mut journal, 30..31);
+        let (mut journal, again) = open(&mut bench, &tuning);
+        assert_eq!(again.records, [found.records, vec![record(30)]].concat());
+        assert_eq!(again.damaged, found.damaged);
+        journal.begin_checkpoint();
+        write(&mut bench, &mut journal, 40..41);
+        journal.end_checkpoint();
+        settle(&mut bench, &mut journal);
+        assert!(bench.disk.bytes() < 200 && journal.bytes() < 2000);
+        let records = vec![record(40)];
+        assert_eq!(open(&mut bench, &tuning).1, Found { records, ..Found::default() });
+    }
+}
+
+#[test]
+fn a_missing_file_is_damage() {
+    for lost in ["test-00000001.log", "test-00000002.log"] {
+        let mut bench = Bench::new(1);
+        let tuning = Tuning { journal_file_bytes: 1, ..Tuning::default() };
+        let (mut journal, found) = open(&mut bench, &tuning);
+        assert!(found.empty);
+        write(&mut bench, &mut journal, 0..3);
+        bench.disk.remove(lost);
+        assert!(open(&mut bench, &tuning).1.damaged);
+    }
+}
+
+#[test]
+fn a_clean_end_counts_once() {
+    let mut bench = Bench::new(1);
+    let records = vec![record(7), Bytes::new(), record(1)];
+    let (name, parts) = Journal::file_of("test", &records);
+    assert!(parts.iter().any(|part| part.as_ptr() == records[0].as_ptr()));
+    bench.disk.insert(&name, &parts);
+    for clean in [true, false] {
+        let expected = Found { records: records.clone(), clean, ..Found::default() };
+        assert_eq!(open(&mut bench, &Tuning::default()).1, expected);
+    }
+}
+
+#[test]
+fn a_full_disk_stalls_and_leaves_no_litter() {
+    let mut bench = Bench::new(1);
+    let (mut journal, _) = open(&mut bench, &Tuning::default());
+    bench.disk.full = true;
+    let lsn = journal.append(record(1));
+    for _ in 0..50 {
+        journal.flush(&mut bench.cx());
+        while let Some(done) = bench.step() {
+            journal.on_disk(&mut bench.cx(), done);
+        }
+        bench.now = journal.deadline();
+    }
+    assert!(journal.is_failing() && journal.durable() < lsn);
+    assert_eq!((journal.stalled_since(), bench.disk.files().count()), (Some(Time(0)), 0));
+    bench.disk.full = false;
+    settle(&mut bench, &mut journal);
+    assert_eq!((journal.durable(), journal.is_failing(), journal.pending_bytes()), (lsn, false, 0));
+}
+
+#[test]
+fn a_later_format_stops_the_peer_and_is_left_alone() {
+    let mut bench = Bench::new(1);
+    let (name, parts) = Journal::file_of("test", &[record(1)]);
+    let mut bytes = parts.concat();
+    bytes[3] = 2;
+    let check = xxhash_rust::xxh3::xxh3_64_with_seed(&bytes[..32], 1 << 32);
+    bytes[32..40].copy_from_slice(&check.to_le_bytes());
+    bench.disk.insert(&name, &[bytes.into()]);
+    let mut journal = Journal::open(&mut bench.cx(), Area::Roles, "test", Tuning::default());
+    journal.append(record(2));
+    settle(&mut bench, &mut journal);
+    assert!(matches!(&bench.out.events[..], [Event::Fatal(why)] if why.contains("format 2")));
+    assert_eq!((journal.poll(), bench.disk.files().count()), (None, 1));
+}
