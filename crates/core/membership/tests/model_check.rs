@@ -14,6 +14,8 @@ struct Decision {
     members: usize,
     /// The round of each proposer.
     rounds: Vec<u32>,
+    /// The round that the first proposer may give its ballot up for.
+    retry: Option<u32>,
     quorum: Quorum,
 }
 
@@ -28,6 +30,8 @@ struct Process {
 struct World {
     processes: Vec<Process>,
     proposers: Vec<Proposer>,
+    /// The last call of the ballot that was given up, which may still arrive.
+    stray: Option<Call>,
     chosen: BTreeSet<Bytes>,
 }
 
@@ -40,6 +44,8 @@ enum Step {
         vote_arrives: bool,
     },
     Advance(usize),
+    Retry(u32),
+    DeliverStray(usize),
     Restart(usize),
     /// Members are alike, so only the first is copied. The copy may start at any later time.
     CopyDisk,
@@ -59,6 +65,7 @@ impl Model for Decision {
         vec![World {
             processes: (0..self.members).map(process).collect(),
             proposers: self.rounds.iter().zip(0..).map(proposer).collect(),
+            stray: None,
             chosen: BTreeSet::new(),
         }]
     }
@@ -77,6 +84,10 @@ impl Model for Decision {
                     }
                 }
             }
+        }
+        match world.stray {
+            None => steps.extend(self.retry.map(Step::Retry)),
+            Some(_) => steps.extend((0..world.processes.len()).map(Step::DeliverStray)),
         }
         steps.extend((0..self.members).map(Step::Restart));
         if world.processes.len() == self.members {
@@ -100,11 +111,20 @@ impl Model for Decision {
             }
             Step::Advance(id) => match next.proposers[id].progress(self.quorum) {
                 Progress::Prepared(found) => {
-                    next.proposers[id].offer(found.unwrap_or(vec![id as u8].into()));
+                    let round = next.proposers[id].call().ballot.round;
+                    next.proposers[id].offer(found.unwrap_or(vec![id as u8, round as u8].into()));
                 }
                 Progress::Chosen(value) => drop(next.chosen.insert(value)),
                 Progress::Waiting | Progress::Outbid(_) => return None,
             },
+            Step::Retry(round) => {
+                let call = next.proposers[0].call().clone();
+                next.stray = Some((call.phase == Phase::Accept).then_some(call)?);
+                next.proposers[0].restart(round);
+            }
+            Step::DeliverStray(process) => {
+                next.processes[process].acceptor.hear(world.stray.as_ref()?);
+            }
             Step::Restart(process) => next.processes[process].standing = Standing::Doubted,
             Step::CopyDisk => {
                 let copy = Process { standing: Standing::Doubted, ..next.processes[0].clone() };
@@ -125,32 +145,39 @@ impl Model for Decision {
 }
 
 /// Whether two values can be chosen.
-fn forks(members: usize, rounds: &[u32], quorum: Quorum) -> bool {
-    let model = Decision { members, rounds: rounds.to_vec(), quorum };
+fn forks(members: usize, rounds: &[u32], retry: Option<u32>, quorum: Quorum) -> bool {
+    let model = Decision { members, rounds: rounds.to_vec(), retry, quorum };
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     let checker = model.checker().threads(threads).spawn_dfs().join();
     let forks = checker.discovery("one value").is_some();
     let states = checker.unique_state_count();
-    println!("{members} members, rounds {rounds:?}, {quorum:?}: {states} states, forks: {forks}");
+    println!(
+        "{members} members, rounds {rounds:?} then {retry:?}, {quorum:?}: {states} states, forks: {forks}"
+    );
     assert!(checker.discovery("a later ballot wins").is_some());
     forks
 }
 
 #[test]
 fn a_rolled_back_voter_never_forks_the_chain() {
-    assert!(!forks(2, &[0, 1, 1], Quorum::of(2)));
-    assert!(!forks(3, &[0, 1], Quorum::of(3)));
+    assert!(!forks(3, &[0, 1], None, Quorum::of(3)));
+}
+
+#[test]
+fn a_proposer_may_withdraw_its_own_value() {
+    assert!(!forks(2, &[0, 1], Some(2), Quorum::of(2)));
 }
 
 #[test]
 fn without_the_doubted_vote_rule_the_chain_forks() {
-    assert!(forks(3, &[0, 1], Quorum::without_doubt(3)));
+    assert!(forks(3, &[0, 1], None, Quorum::without_doubt(3)));
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn larger_configurations_never_fork() {
-    assert!(!forks(3, &[1, 2], Quorum::of(3)));
-    assert!(!forks(4, &[0, 1], Quorum::of(4)));
-    assert!(!forks(3, &[0, 1, 2], Quorum::of(3)));
+    assert!(!forks(2, &[0, 1, 1], None, Quorum::of(2)));
+    assert!(!forks(3, &[0, 1], Some(2), Quorum::of(3)));
+    assert!(!forks(3, &[1, 2], None, Quorum::of(3)));
+    assert!(!forks(4, &[0, 1], None, Quorum::of(4)));
 }

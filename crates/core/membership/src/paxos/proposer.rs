@@ -1,6 +1,6 @@
 //! One ballot, from its first call to its outcome.
 
-use super::{Ballot, Call, Phase, Quorum, Votes};
+use super::{Ballot, Call, Phase, Proposal, Quorum, Votes};
 use selvedge_types::Bytes;
 
 /// Where a ballot stands.
@@ -22,13 +22,28 @@ pub enum Progress {
 pub struct Proposer {
     call: Call,
     votes: Votes,
+    /// An earlier ballot of this process whose value was its own, and which it has given up.
+    withdrawn: Option<Ballot>,
+    /// Whether the value on offer is this process's own.
+    is_author: bool,
 }
 
 impl Proposer {
     /// Begins `ballot`, which the caller must never have used for this version.
     pub fn new(ballot: Ballot) -> Proposer {
         let call = Call { ballot, phase: Phase::Prepare, value: Bytes::new() };
-        Proposer { call, votes: Votes::default() }
+        Proposer { call, votes: Votes::default(), withdrawn: None, is_author: false }
+    }
+
+    /// Gives this ballot up, and begins a higher `round`.
+    ///
+    /// Only a ballot's owner counts its votes, so nobody will ever learn a value through this
+    /// one. If that value was the owner's free choice, no lower ballot can choose anything
+    /// either. Finding it as the highest accepted proposal therefore binds the owner to nothing.
+    pub fn restart(&mut self, round: u32) {
+        assert!(round > self.call.ballot.round, "a ballot is used once");
+        let withdrawn = if self.is_author { Some(self.call.ballot) } else { self.withdrawn };
+        *self = Proposer { withdrawn, ..Proposer::new(Ballot { round, ..self.call.ballot }) };
     }
 
     /// What acceptors are to be asked now.
@@ -54,7 +69,7 @@ impl Proposer {
             // No ballot is lower than round 0, so there is nothing to learn or to shut out.
             Phase::Prepare if self.call.ballot.round == 0 => Progress::Prepared(None),
             Phase::Prepare if quorum.is_met(&self.votes) => {
-                Progress::Prepared(self.votes.accepted.as_ref().map(|found| found.value.clone()))
+                Progress::Prepared(self.binding().map(|found| found.value.clone()))
             }
             Phase::Accept if quorum.is_met(&self.votes) => {
                 Progress::Chosen(self.call.value.clone())
@@ -66,7 +81,12 @@ impl Proposer {
     /// Moves on to the second phase, once [`Progress::Prepared`].
     pub fn offer(&mut self, value: Bytes) {
         assert_eq!(self.call.phase, Phase::Prepare, "a ballot has only one value");
+        self.is_author = self.binding().is_none();
         self.call = Call { ballot: self.call.ballot, phase: Phase::Accept, value };
         self.votes = Votes::default();
+    }
+
+    fn binding(&self) -> Option<&Proposal> {
+        self.votes.accepted.as_ref().filter(|found| Some(found.ballot) != self.withdrawn)
     }
 }
