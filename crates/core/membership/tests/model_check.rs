@@ -117,6 +117,12 @@ impl Model for Decision {
                 Progress::Chosen(value) => drop(next.chosen.insert(value)),
                 Progress::Waiting | Progress::Outbid(_) => return None,
             },
+            // Whoever learns the outcome moves on to the next version, and retries nothing.
+            Step::Retry(_)
+                if matches!(next.proposers[0].progress(self.quorum), Progress::Chosen(_)) =>
+            {
+                return None;
+            }
             Step::Retry(round) => {
                 let call = next.proposers[0].call().clone();
                 next.stray = Some((call.phase == Phase::Accept).then_some(call)?);

@@ -35,7 +35,7 @@ impl Proposer {
         Proposer { call, votes: Votes::default(), withdrawn: None, is_author: false }
     }
 
-    /// Gives this ballot up, and begins a higher `round`.
+    /// Gives this ballot up, and begins a higher `round`. Never after acting on [`Progress::Chosen`].
     ///
     /// Only a ballot's owner counts its votes, so nobody will ever learn a value through this
     /// one. If that value was the owner's free choice, no lower ballot can choose anything
