@@ -1,0 +1,144 @@
+//! The state in which a sequence of actions leaves the peers and the network.
+
+use super::{Action, Cut, Disk, Impairment, Place};
+use crate::Topology;
+use std::collections::BTreeMap;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Process {
+    #[default]
+    Running,
+    Paused,
+    /// Told to stop. It may still be handing over.
+    Stopping,
+    Dead,
+    /// Told to leave. It may still be handing over.
+    Leaving,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Machine {
+    pub site: usize,
+    pub process: Process,
+    pub impairment: Impairment,
+    /// It has restarted or been damaged, so the fabric may rightly doubt its disk.
+    pub doubted: bool,
+    /// Its disk has lost something that it had synced.
+    pub damaged: bool,
+    /// Peers on one side are parted by no whole cut.
+    pub side: usize,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Conditions {
+    pub peers: Vec<Machine>,
+    pub cuts: Vec<Cut>,
+    /// The side that each site's clients are on.
+    client_sides: Vec<usize>,
+}
+
+impl Conditions {
+    pub fn new(topology: &Topology) -> Conditions {
+        let machine = |peer| Machine { site: topology.site_of(peer), ..Machine::default() };
+        let peers = (0..topology.founders()).map(machine).collect();
+        Conditions { peers, cuts: Vec::new(), client_sides: vec![0; topology.sites()] }
+    }
+
+    pub fn apply(&mut self, action: &Action) {
+        match *action {
+            Action::Kill(peer) | Action::PowerLoss(peer) => {
+                self.peers[peer].process = Process::Dead
+            }
+            Action::Stop(peer) => self.peers[peer].process = Process::Stopping,
+            Action::Leave(peer) => self.peers[peer].process = Process::Leaving,
+            Action::Pause(peer) => self.peers[peer].process = Process::Paused,
+            Action::Resume(peer) => self.peers[peer].process = Process::Running,
+            Action::Start { peer, disk } => {
+                let machine = &mut self.peers[peer];
+                machine.process = Process::Running;
+                machine.doubted = true;
+                machine.damaged |= disk != Disk::Kept;
+            }
+            Action::Join { site, .. } => {
+                self.peers.push(Machine { site, ..Machine::default() });
+                self.find_sides();
+            }
+            Action::Cut(ref cut) => {
+                self.cuts.push(cut.clone());
+                self.find_sides();
+            }
+            Action::Heal(id) => {
+                self.cuts.retain(|cut| cut.id != id);
+                self.find_sides();
+            }
+            Action::Impair { peer, impairment } => self.peers[peer].impairment = impairment,
+            Action::Corrupt { peer, .. } => {
+                self.peers[peer].doubted = true;
+                self.peers[peer].damaged = true;
+            }
+            Action::CopyDisks | Action::DeclareLost(_) => {}
+        }
+    }
+
+    /// A one-way cut parts sides too, since no question and its answer can both cross it.
+    /// A partial cut parts none, since others can carry word across.
+    fn find_sides(&mut self) {
+        let mut sides = BTreeMap::new();
+        let whole: Vec<_> = self.cuts.iter().filter(|cut| cut.from.is_none()).collect();
+        let mut side_of = |place: Place| {
+            let groups: Vec<bool> = whole.iter().map(|cut| cut.group.contains(&place)).collect();
+            let next = sides.len();
+            *sides.entry(groups).or_insert(next)
+        };
+        for (peer, machine) in self.peers.iter_mut().enumerate() {
+            machine.side = side_of(Place::Peer(peer));
+        }
+        for (site, side) in self.client_sides.iter_mut().enumerate() {
+            *side = side_of(Place::Clients(site));
+        }
+    }
+
+    /// The side on which the peers that `count` are more than half of the roster.
+    pub fn majority(&self, count: impl Fn(&Machine) -> bool) -> Option<usize> {
+        let roster = || self.peers.iter().filter(|machine| machine.process != Process::Leaving);
+        let mut sizes = Vec::new();
+        for machine in roster().filter(|machine| count(machine)) {
+            sizes.resize(sizes.len().max(machine.side + 1), 0);
+            sizes[machine.side] += 1;
+        }
+        let roster = roster().count();
+        sizes.iter().position(|size| size * 2 > roster)
+    }
+
+    /// For each peer, whether it runs on a side where a majority runs, and `counts` among them.
+    pub fn serving(&self, counts: impl Fn(&Machine) -> bool) -> Vec<bool> {
+        let serves = |machine: &Machine| machine.process == Process::Running && counts(machine);
+        let side = self.majority(serves);
+        self.peers.iter().map(|machine| serves(machine) && side == Some(machine.side)).collect()
+    }
+
+    /// For each peer, whether nothing keeps it from the majority's views.
+    pub fn connected(&self) -> Vec<bool> {
+        let mut connected = self.serving(|machine| !machine.impairment.hinders());
+        for cut in self.cuts.iter().filter(|cut| cut.from.is_some()) {
+            for place in cut.group.iter().chain(cut.from.iter().flatten()) {
+                if let Place::Peer(peer) = *place {
+                    connected[peer] = false;
+                }
+            }
+        }
+        connected
+    }
+
+    /// For each site, whether all its peers are down or its clients are cut from the majority.
+    pub fn stranded(&self) -> Vec<bool> {
+        let mut dead = vec![None; self.client_sides.len()];
+        for machine in self.peers.iter().filter(|machine| machine.process != Process::Leaving) {
+            let is_down = matches!(machine.process, Process::Dead | Process::Stopping);
+            *dead[machine.site].get_or_insert(true) &= is_down;
+        }
+        let majority = self.majority(|_| true);
+        let sites = dead.into_iter().zip(&self.client_sides);
+        sites.map(|(dead, &side)| dead == Some(true) || majority != Some(side)).collect()
+    }
+}

@@ -1,0 +1,324 @@
+//! Turns a scenario's faults into actions, as their times come.
+
+use super::{Action, Conditions, Cut, Disk, Impairment, Place, Process, Timeline};
+use crate::{Amount, Fault, FaultKind, Placement, Who, Workload, stream};
+use selvedge_types::{Duration, Rng, Time};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+enum Cue {
+    Fire { fault: usize, round: usize },
+    CopyDisks,
+    Restart(usize),
+    Resume { peer: usize, life: u32 },
+    Heal(u32),
+    Mend { peer: usize, id: u32 },
+}
+
+/// The faults that hold one peer. Where they overlap, it is released when the last one ends.
+#[derive(Clone, Default)]
+struct Holds {
+    down: u32,
+    paused: u32,
+    /// Counts its ends, so that the pause of one process does not resume the next.
+    life: u32,
+    disk: Disk,
+    impairments: BTreeMap<u32, Impairment>,
+}
+
+/// Decides every fault of one run.
+pub struct Director {
+    workload: Arc<Workload>,
+    start: Time,
+    cues: BTreeMap<(Time, u32), Cue>,
+    last_id: u32,
+    holds: Vec<Holds>,
+    conditions: Conditions,
+    ready: VecDeque<Action>,
+    timeline: Timeline,
+}
+
+impl Director {
+    /// Plans the faults of a load that begins at `start`.
+    pub fn new(workload: &Arc<Workload>, start: Time) -> Director {
+        let scenario = workload.scenario();
+        let mut director = Director {
+            workload: workload.clone(),
+            start,
+            cues: BTreeMap::new(),
+            last_id: 0,
+            holds: vec![Holds::default(); scenario.most_peers()],
+            conditions: Conditions::new(workload.topology()),
+            ready: VecDeque::new(),
+            timeline: Vec::new(),
+        };
+        let rollbacks = scenario.faults.iter().filter(|fault| fault.kind == FaultKind::OldDisk);
+        if let Some(first) = rollbacks.map(|fault| fault.at).min() {
+            director.cue(start + first / 2, Cue::CopyDisks);
+        }
+        for (index, fault) in scenario.faults.iter().enumerate() {
+            for (round, at) in fault.firings(scenario.duration).enumerate() {
+                director.cue(start + at, Cue::Fire { fault: index, round });
+            }
+        }
+        director
+    }
+
+    /// When to call [`Director::poll`] next, or [`Time::NEVER`] once the last fault has ended.
+    pub fn deadline(&self) -> Time {
+        let next = self.cues.first_key_value().map_or(Time::NEVER, |((at, _), _)| *at);
+        if self.ready.is_empty() { next } else { self.start }
+    }
+
+    /// The next action that is due. `view` is the newest that any peer is known to hold.
+    pub fn poll(&mut self, now: Time, view: &dyn Placement) -> Option<Action> {
+        while self.ready.is_empty() {
+            let cue = self.cues.first_entry().filter(|cue| cue.key().0 <= now)?.remove();
+            self.take(now, cue, view);
+        }
+        let action = self.ready.pop_front()?;
+        self.timeline.push((now, action.clone()));
+        Some(action)
+    }
+
+    /// The peers that run unhindered on the majority's side, and so must come to hold one view.
+    pub fn connected_peers(&self) -> Vec<usize> {
+        let peers = self.conditions.connected().into_iter().enumerate();
+        peers.filter_map(|(peer, connected)| connected.then_some(peer)).collect()
+    }
+
+    /// The sites from which to read back: those not stranded, or site 0 if all are.
+    pub fn connected_sites(&self) -> Vec<usize> {
+        let sites = self.conditions.stranded().into_iter().enumerate();
+        let sites: Vec<_> = sites.filter_map(|(site, out)| (!out).then_some(site)).collect();
+        if sites.is_empty() { vec![0] } else { sites }
+    }
+
+    /// What has been ordered so far.
+    pub fn into_timeline(self) -> Timeline {
+        self.timeline
+    }
+
+    fn id(&mut self) -> u32 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    fn cue(&mut self, at: Time, cue: Cue) {
+        let id = self.id();
+        self.cues.insert((at, id), cue);
+    }
+
+    fn order(&mut self, action: Action) {
+        self.conditions.apply(&action);
+        self.ready.push_back(action);
+    }
+
+    fn take(&mut self, now: Time, cue: Cue, view: &dyn Placement) {
+        match cue {
+            Cue::Fire { fault, round } => self.fire(now, fault, round, view),
+            Cue::CopyDisks => self.order(Action::CopyDisks),
+            Cue::Heal(id) => self.order(Action::Heal(id)),
+            Cue::Restart(peer) => {
+                let holds = &mut self.holds[peer];
+                holds.down -= 1;
+                if holds.down == 0 {
+                    let disk = std::mem::take(&mut holds.disk);
+                    self.order(Action::Start { peer, disk });
+                }
+            }
+            Cue::Resume { peer, life } if life == self.holds[peer].life => {
+                self.holds[peer].paused -= 1;
+                if self.holds[peer].paused == 0 {
+                    self.order(Action::Resume(peer));
+                }
+            }
+            Cue::Resume { .. } => {}
+            Cue::Mend { peer, id } => {
+                self.holds[peer].impairments.remove(&id);
+                self.impair(peer);
+            }
+        }
+    }
+
+    fn fire(&mut self, now: Time, index: usize, round: usize, view: &dyn Placement) {
+        let workload = self.workload.clone();
+        let fault = &workload.scenario().faults[index];
+        // The stream depends on the firing and not on the fault's place in the file, so taking
+        // one fault out of a failing scenario leaves the others' draws as they were.
+        let name = format!("{:?} {:?} {} {:?}", fault.at, fault.kind, fault.who, fault.lasts);
+        let twins = workload.scenario().faults[..index].iter().filter(|other| *other == fault);
+        let rng = &mut stream(workload.seed(), &name, (twins.count() << 32 | round) as u64);
+        let end = |rng: &mut Rng| fault.lasts.map(|span| now + rng.between(span.low, span.high));
+
+        if let (FaultKind::Join, Who::Peers(count)) = (fault.kind, fault.who) {
+            let first = self.conditions.peers.len();
+            for peer in first..first + count {
+                self.order(Action::Join { peer, site: workload.topology().site_of(peer) });
+            }
+            return;
+        }
+        let peers = self.resolve(now, fault, fault.who, round, view, rng);
+        if fault.kind == FaultKind::Partition {
+            let from = fault.from.map(|who| self.resolve(now, fault, who, round, view, rng));
+            let (id, from) = (self.id(), from.map(|peers| self.group(&peers)));
+            let group = self.group(&peers);
+            self.order(Action::Cut(Cut { id, group, from, one_way: fault.one_way }));
+            if let Some(end) = end(rng) {
+                self.cue(end, Cue::Heal(id));
+            }
+            return;
+        }
+        for peer in peers {
+            let end = end(rng);
+            if let Some((end, cue)) = end.zip(self.strike(peer, fault)) {
+                self.cue(end, cue);
+            }
+        }
+    }
+
+    /// Begins `fault` on one peer, and returns what ends it.
+    fn strike(&mut self, peer: usize, fault: &Fault) -> Option<Cue> {
+        let process = self.conditions.peers[peer].process;
+        let is_up = matches!(process, Process::Running | Process::Paused);
+        let mut impairment = Impairment::default();
+        match (fault.kind, fault.amount) {
+            (FaultKind::Kill, _) => return self.end(peer, Action::Kill(peer), Disk::Kept),
+            (FaultKind::Wipe, _) => return self.end(peer, Action::Kill(peer), Disk::Empty),
+            (FaultKind::OldDisk, _) => return self.end(peer, Action::Kill(peer), Disk::Old),
+            (FaultKind::PowerLoss, _) => {
+                return self.end(peer, Action::PowerLoss(peer), Disk::Kept);
+            }
+            (FaultKind::Stop, _) => return self.end(peer, Action::Stop(peer), Disk::Kept),
+            (FaultKind::Leave, _) if is_up => {
+                return self.end(peer, Action::Leave(peer), Disk::Kept);
+            }
+            (FaultKind::Pause, _) if is_up => {
+                self.holds[peer].paused += 1;
+                if process == Process::Running {
+                    self.order(Action::Pause(peer));
+                }
+                return Some(Cue::Resume { peer, life: self.holds[peer].life });
+            }
+            (FaultKind::Corrupt, Some(amount)) => {
+                self.order(Action::Corrupt { peer, amount });
+                return None;
+            }
+            (FaultKind::DeclareLost, _) => {
+                self.order(Action::DeclareLost(peer));
+                return None;
+            }
+            (FaultKind::Lossy, Some(Amount::Share(ppm))) => impairment.loss_ppm = ppm,
+            (FaultKind::FailingSync, Some(Amount::Share(ppm))) => impairment.failing_sync_ppm = ppm,
+            (FaultKind::FullDisk, _) => impairment.disk_full = true,
+            (FaultKind::SlowDisk, Some(Amount::Micros(micros))) => {
+                impairment.disk_delay = Duration::from_micros(micros.unsigned_abs());
+            }
+            (FaultKind::ClockJump, Some(Amount::Micros(micros))) => {
+                impairment.clock_offset_ms = micros / 1000;
+            }
+            _ => return None,
+        }
+        let id = self.id();
+        self.holds[peer].impairments.insert(id, impairment);
+        self.impair(peer);
+        Some(Cue::Mend { peer, id })
+    }
+
+    /// Ends the peer's process with `action`, unless it has ended already.
+    fn end(&mut self, peer: usize, action: Action, disk: Disk) -> Option<Cue> {
+        let is_orderly = matches!(action, Action::Stop(_) | Action::Leave(_));
+        match self.conditions.peers[peer].process {
+            Process::Paused if is_orderly => {
+                self.order(Action::Resume(peer));
+                self.order(action);
+            }
+            Process::Stopping if is_orderly => {}
+            Process::Dead => {}
+            _ => self.order(action),
+        }
+        let holds = &mut self.holds[peer];
+        (holds.paused, holds.disk) = (0, holds.disk.max(disk));
+        holds.life += 1;
+        holds.down += 1;
+        Some(Cue::Restart(peer))
+    }
+
+    fn impair(&mut self, peer: usize) {
+        let active = self.holds[peer].impairments.values().copied();
+        let impairment = active.fold(Impairment::default(), Impairment::and);
+        self.order(Action::Impair { peer, impairment });
+    }
+
+    /// The peers that have not been told to leave.
+    fn members(&self) -> impl Iterator<Item = usize> + '_ {
+        let peers = &self.conditions.peers;
+        (0..peers.len()).filter(|&peer| peers[peer].process != Process::Leaving)
+    }
+
+    fn group(&self, peers: &[usize]) -> BTreeSet<Place> {
+        let site_of = |peer: usize| Place::Clients(self.conditions.peers[peer].site);
+        let mut group: BTreeSet<_> = peers.iter().map(|&peer| Place::Peer(peer)).collect();
+        group.extend(peers.iter().map(|&peer| site_of(peer)));
+        for peer in self.members() {
+            if !group.contains(&Place::Peer(peer)) {
+                group.remove(&site_of(peer));
+            }
+        }
+        group
+    }
+
+    fn resolve(
+        &self,
+        now: Time,
+        fault: &Fault,
+        who: Who,
+        round: usize,
+        view: &dyn Placement,
+        rng: &mut Rng,
+    ) -> Vec<usize> {
+        let machines = &self.conditions.peers;
+        let members: Vec<usize> = self.members().collect();
+        let at_sites = |sites: &[usize]| {
+            members.iter().copied().filter(|&peer| sites.contains(&machines[peer].site)).collect()
+        };
+        let draw = |count: usize, rng: &mut Rng| {
+            // An operator declares the dead lost, and every other fault falls on the living.
+            let wanted = match fault.kind {
+                FaultKind::DeclareLost => Process::Dead,
+                _ => Process::Running,
+            };
+            let mut peers = members.clone();
+            rng.shuffle(&mut peers);
+            peers.into_iter().filter(|&peer| machines[peer].process == wanted).take(count).collect()
+        };
+        let hottest = || self.workload.hottest_role(now - self.start);
+        let mut peers: Vec<usize> = match who {
+            Who::Site(site) => at_sites(&[site]),
+            Who::Sites(count) => {
+                let mut sites: Vec<_> = (0..self.workload.topology().sites()).collect();
+                rng.shuffle(&mut sites);
+                at_sites(&sites[..count])
+            }
+            Who::Peer(peer) => vec![peer],
+            Who::Peers(count) => draw(count, rng),
+            Who::Share(ppm) => {
+                draw(((members.len() * ppm as usize + 500_000) / 1_000_000).max(1), rng)
+            }
+            Who::Next(count) => {
+                let turns = (round * count..).take(count.min(machines.len()));
+                turns.map(|turn| turn % machines.len()).collect()
+            }
+            Who::Proposer => view.next_proposer().into_iter().collect(),
+            Who::HottestOwner => view.owner_of(&hottest()).into_iter().collect(),
+            Who::Holders(count) => {
+                let (role, owner) = (hottest(), view.owner_of(&hottest()));
+                let mut holders = view.holders(role.slot(view.slots()));
+                holders.sort_by_key(|&holder| holder != owner);
+                holders.into_iter().flatten().take(count).collect()
+            }
+        };
+        peers.retain(|peer| members.binary_search(peer).is_ok());
+        peers
+    }
+}

@@ -1,0 +1,136 @@
+//! Faults: what a world is told to do, who decides it, and what state that leaves the peers in.
+
+mod conditions;
+mod director;
+
+pub(crate) use conditions::{Conditions, Process};
+pub use director::Director;
+
+use crate::Amount;
+use selvedge_types::{Duration, Time};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// Every action of a run, with when it was ordered.
+pub type Timeline = Vec<(Time, Action)>;
+
+/// One thing for the simulator or the live runner to do. Peers are given by number.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Action {
+    /// Ends the process at once. Its ports refuse connections.
+    Kill(usize),
+    /// The peer goes silent, and loses what it had not synced.
+    PowerLoss(usize),
+    /// Asks for an orderly stop.
+    Stop(usize),
+    /// Asks the peer to leave for good.
+    Leave(usize),
+    Pause(usize),
+    Resume(usize),
+    /// Starts the peer again; if it is still stopping, once it has stopped.
+    Start {
+        peer: usize,
+        disk: Disk,
+    },
+    /// Starts a new peer on an empty disk.
+    Join {
+        peer: usize,
+        site: usize,
+    },
+    /// Copies every peer's disk, for [`Disk::Old`]. A peer with no copy gets an empty disk.
+    CopyDisks,
+    Cut(Cut),
+    /// Ends the cut with this id.
+    Heal(u32),
+    /// Replaces the impairment of the peer's machine, which outlives its process.
+    Impair {
+        peer: usize,
+        impairment: Impairment,
+    },
+    /// Rots a count or a share of the peer's stored blocks.
+    Corrupt {
+        peer: usize,
+        amount: Amount,
+    },
+    /// Gives the operator's order that declares the peer lost.
+    DeclareLost(usize),
+}
+
+/// The disk on which a peer starts again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Disk {
+    /// As it was left.
+    #[default]
+    Kept,
+    /// The latest copy.
+    Old,
+    /// Nothing on it.
+    Empty,
+}
+
+/// What is wrong with a peer's machine. The default is nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Impairment {
+    /// Packets lost on its links, in parts per million.
+    pub loss_ppm: u32,
+    /// Added to each disk operation.
+    pub disk_delay: Duration,
+    /// Writes find no space.
+    pub disk_full: bool,
+    /// Syncs that fail, in parts per million.
+    pub failing_sync_ppm: u32,
+    /// Added to its wall clock.
+    pub clock_offset_ms: i64,
+}
+
+impl Impairment {
+    /// Whether it can keep the peer from doing its work. A wrong clock can't.
+    pub fn hinders(&self) -> bool {
+        Impairment { clock_offset_ms: 0, ..*self } != Impairment::default()
+    }
+
+    fn and(self, other: Impairment) -> Impairment {
+        Impairment {
+            loss_ppm: self.loss_ppm.max(other.loss_ppm),
+            disk_delay: self.disk_delay.saturating_add(other.disk_delay),
+            disk_full: self.disk_full || other.disk_full,
+            failing_sync_ppm: self.failing_sync_ppm.max(other.failing_sync_ppm),
+            clock_offset_ms: self.clock_offset_ms.saturating_add(other.clock_offset_ms),
+        }
+    }
+}
+
+/// One end of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Place {
+    /// This peer.
+    Peer(usize),
+    /// The clients at this site.
+    Clients(usize),
+}
+
+/// A cut in the network. A group has a site's clients when it has all of that site's peers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// Names it to [`Action::Heal`].
+    pub id: u32,
+    /// Who is cut off.
+    pub group: BTreeSet<Place>,
+    /// From whom, if not from all the rest.
+    pub from: Option<BTreeSet<Place>>,
+    /// Only what the group sends is lost.
+    pub one_way: bool,
+}
+
+impl Cut {
+    /// Whether what `sender` sends to `receiver` is lost.
+    pub fn blocks(&self, sender: Place, receiver: Place) -> bool {
+        let leaves = |inside: Place, outside: Place| {
+            self.group.contains(&inside)
+                && !self.group.contains(&outside)
+                && self.from.as_ref().is_none_or(|from| from.contains(&outside))
+        };
+        leaves(sender, receiver) || (!self.one_way && leaves(receiver, sender))
+    }
+}

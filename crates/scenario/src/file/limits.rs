@@ -1,0 +1,155 @@
+//! What makes a well-formed scenario one that can be run.
+
+use super::{Amount, Fault, FaultKind, Load, Scenario, ScenarioError, Who};
+use crate::load::SMALLEST_CHUNK_BYTES;
+use selvedge_types::{Duration, MAX_CHUNK_BYTES};
+use std::{fmt::Debug, ops::RangeInclusive};
+
+const MOST_PEERS: usize = 20_000;
+const MOST_SITES: usize = 1_000;
+const MOST_KEYS: u32 = 10_000_000;
+const MOST_REQUESTS: f64 = 200e6;
+const MOST_FIRINGS: usize = 100_000;
+const MOST_PHASES: usize = 1_000;
+const DAY: Duration = Duration::from_secs(86_400);
+
+type Checked = Result<(), ScenarioError>;
+
+/// A table of the file, which names the keys in its errors.
+struct Table(String);
+
+impl Table {
+    fn require(&self, holds: bool, key: &str, cause: impl Into<String>) -> Checked {
+        let error = || ScenarioError::Invalid { key: self.0.clone() + key, cause: cause.into() };
+        holds.then_some(()).ok_or_else(error)
+    }
+
+    fn within<T: PartialOrd + Debug>(&self, key: &str, is: T, range: RangeInclusive<T>) -> Checked {
+        let cause = format!("is {is:?}, and must be from {:?} to {:?}", range.start(), range.end());
+        self.require(range.contains(&is), key, cause)
+    }
+
+    fn weights(&self, key: &str, weights: &[f64]) -> Checked {
+        weights.iter().try_for_each(|&weight| self.within(key, weight, 0.0..=1e12))?;
+        self.require(weights.iter().sum::<f64>() > 0.0, key, "needs a weight above 0")
+    }
+}
+
+impl Scenario {
+    /// Checks the limits that `docs/scenarios.md` states.
+    pub fn validate(&self) -> Checked {
+        let top = Table(String::new());
+        top.within("duration", self.duration, Duration::from_millis(1)..=DAY)?;
+        self.validate_fabric()?;
+        top.within("phase", self.phases.len(), 0..=MOST_PHASES)?;
+        top.require(self.load.is_some() || self.phases.is_empty(), "phase", "needs a [load]")?;
+        if let Some(load) = &self.load {
+            self.validate_load(&Table("load.".into()), load)?;
+            for (index, phase) in self.phases.iter().enumerate() {
+                let table = Table(format!("phase[{index}]."));
+                table.within("at", phase.at, Duration::ZERO..=self.duration)?;
+                self.validate_load(&table, &phase.applied_to(load))?;
+            }
+        }
+        let requests = self.total(|_| 1.0);
+        let cause = format!("makes {requests:.0} requests, and the most is {MOST_REQUESTS}");
+        top.require(requests <= MOST_REQUESTS, "load.rate", cause)?;
+
+        let mut firings = 0;
+        for (index, fault) in self.faults.iter().enumerate() {
+            firings += fault.firings(self.duration).take(MOST_FIRINGS + 1).count();
+            let cause = format!("makes faults fire more than {MOST_FIRINGS} times");
+            top.require(firings <= MOST_FIRINGS, &format!("fault[{index}].every"), cause)?;
+        }
+        let peers = self.most_peers();
+        let cause = format!("lets the fabric grow to {peers} peers, and the most is {MOST_PEERS}");
+        top.require(peers <= MOST_PEERS, "fault", cause)?;
+        self.faults.iter().enumerate().try_for_each(|(index, fault)| {
+            self.validate_fault(&Table(format!("fault[{index}].")), fault, peers)
+        })
+    }
+
+    fn validate_fabric(&self) -> Checked {
+        let (table, fabric) = (Table("fabric.".into()), &self.fabric);
+        table.within("peers", fabric.peers, 1..=MOST_PEERS)?;
+        table.within("sites", fabric.sites, 1..=fabric.peers.min(MOST_SITES))?;
+        table.within("roles", fabric.roles, 0..=MOST_KEYS)?;
+        table.within("slots", fabric.slots.unwrap_or(1), 1..=1 << 20)?;
+        if let Some(largest) = fabric.largest_site {
+            let fewest = if fabric.sites == 1 { fabric.peers } else { 1 };
+            table.within("largest_site", largest, fewest..=fabric.peers - (fabric.sites - 1))?;
+        }
+        let longest = fabric.wan_rtt.unwrap_or_default().high;
+        table.within("wan_rtt", longest, Duration::ZERO..=Duration::from_secs(2))
+    }
+
+    fn validate_load(&self, table: &Table, load: &Load) -> Checked {
+        table.within("rate", load.rate, 0.0..=1e7)?;
+        table.within("preload_chunks", load.preload_chunks, 0..=MOST_KEYS)?;
+        table.weights("mix", &load.mix.weights())?;
+        let has_roles = self.fabric.roles > 0 || load.mix.role_read + load.mix.role_write == 0.0;
+        table.require(has_roles, "mix", "has role requests, but `fabric.roles` is 0")?;
+        table.weights("chunk_sizes", &load.chunk_sizes.values().copied().collect::<Vec<_>>())?;
+        for size in load.chunk_sizes.keys() {
+            let fits = (SMALLEST_CHUNK_BYTES..=MAX_CHUNK_BYTES).contains(&(size.0 as usize));
+            let cause = format!("has {size}, and chunks are from {SMALLEST_CHUNK_BYTES}B to 4MiB");
+            table.require(fits, "chunk_sizes", cause)?;
+        }
+        table.within("chunk_skew", load.chunk_skew, 0.0..=100.0)?;
+        table.within("role_skew", load.role_skew, 0.0..=100.0)?;
+        table.within("read_recent", load.read_recent, 0.0..=1.0)
+    }
+
+    fn validate_fault(&self, table: &Table, fault: &Fault, peers: usize) -> Checked {
+        use FaultKind::*;
+        table.within("at", fault.at, Duration::ZERO..=self.duration)?;
+        table.within("lasts", fault.lasts.unwrap_or_default().high, Duration::ZERO..=DAY)?;
+        table.require(fault.until.is_none() || fault.every.is_some(), "until", "needs `every`")?;
+        table.require(fault.until.is_none_or(|at| at >= fault.at), "until", "is before `at`")?;
+        self.validate_who(table, "who", fault.who, peers)?;
+        fault.from.map_or(Ok(()), |from| self.validate_who(table, "from", from, peers))?;
+
+        let (kind, only_cuts) = (fault.kind, "is only for a partition");
+        table.require(kind == Partition || !fault.one_way, "one_way", only_cuts)?;
+        table.require(kind == Partition || fault.from.is_none(), "from", only_cuts)?;
+        let ends = !matches!(kind, Join | Leave | Corrupt | DeclareLost);
+        table.require(ends || fault.lasts.is_none(), "lasts", "is not for a fault with no end")?;
+        let counted = matches!(fault.who, Who::Peers(_));
+        table.require(kind != Join || counted, "who", "must be \"peers:N\" for a join")?;
+        let (fits, cause) = match (kind, fault.amount) {
+            (Lossy | FailingSync, amount) => {
+                (matches!(amount, Some(Amount::Share(_))), "must be a share, such as \"10%\"")
+            }
+            (SlowDisk, amount) => {
+                (matches!(amount, Some(Amount::Micros(0..))), "must be a time, such as \"200ms\"")
+            }
+            (ClockJump, amount) => {
+                (matches!(amount, Some(Amount::Micros(_))), "must be a time, such as \"-1h\"")
+            }
+            (Corrupt, amount) => (
+                matches!(amount, Some(Amount::Share(_) | Amount::Count(_))),
+                "must be a count of blocks, or a share such as \"1%\"",
+            ),
+            (_, amount) => (amount.is_none(), "means nothing for this kind of fault"),
+        };
+        table.require(fits, "amount", cause)
+    }
+
+    fn validate_who(&self, table: &Table, key: &str, who: Who, peers: usize) -> Checked {
+        let sites = self.fabric.sites;
+        let (number, range) = match who {
+            Who::Site(site) => (site, 0..=sites - 1),
+            Who::Sites(count) => (count, 1..=sites),
+            Who::Peer(peer) => (peer, 0..=peers - 1),
+            Who::Peers(count) | Who::Next(count) => (count, 1..=peers),
+            Who::Holders(count) => (count, 1..=3),
+            Who::Share(ppm) => return table.require(ppm > 0, key, "names nobody"),
+            Who::HottestOwner | Who::Proposer => (0, 0..=0),
+        };
+        let needs_role = matches!(who, Who::Holders(_) | Who::HottestOwner);
+        table.require(!needs_role || self.fabric.roles > 0, key, "needs `fabric.roles` above 0")?;
+        let (low, high) = (range.start(), range.end());
+        let cause = format!("is \"{who}\", and here the number must be from {low} to {high}");
+        table.require(range.contains(&number), key, cause)
+    }
+}

@@ -1,0 +1,200 @@
+//! The closed-loop stages of a run: the preload before the load, and the read-back after it.
+
+use super::bodies::Chunk;
+use super::list::{self, Page};
+use super::site::put_chunk;
+use super::{Findings, Mark, PATIENCE, SiteRecord, Source, Value, Workload};
+use selvedge_types::operation::{Done, Operation, Outcome};
+use selvedge_types::{Duration, Hash, OpId, Time};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+/// Operations that one site has open at once.
+const WINDOW: usize = 48;
+
+/// An errand is tried until it has failed for this long.
+const PERSISTENCE: Duration = Duration::from_secs(25);
+
+/// How long a failed errand waits, since a refusal can come at once.
+const BACK_OFF: Duration = Duration::from_millis(250);
+
+const FIRST_PRELOAD_OP: u64 = 1 << 40;
+const FIRST_READ_BACK_OP: u64 = 2 << 40;
+
+enum Errand {
+    Store(Hash, Chunk),
+    Fetch(Hash, Chunk),
+    List(u32, Vec<Value>),
+}
+
+/// One site's share of the preload or the read-back.
+pub struct Errands {
+    workload: Arc<Workload>,
+    waiting: VecDeque<Errand>,
+    /// With when each was first tried.
+    open: BTreeMap<OpId, (Time, Errand)>,
+    /// With when each may be tried again.
+    resting: VecDeque<(Time, Time, Errand)>,
+    next_op: u64,
+    last_success: Option<Time>,
+    findings: Findings,
+}
+
+impl Errands {
+    /// Stores this site's share of the preloaded chunks.
+    pub fn preload(workload: &Arc<Workload>, site: usize) -> Errands {
+        let mut errands = Errands::new(workload, FIRST_PRELOAD_OP);
+        let chunks = preloaded_by(workload, site);
+        errands.waiting.extend(chunks.map(|(hash, chunk)| Errand::Store(hash, chunk)));
+        errands
+    }
+
+    /// Reads every chunk that the sites of `records` stored or preloaded, and those sites' share
+    /// of the lists. The work is dealt out `ways` ways, so that other sites read than wrote.
+    pub fn read_back(
+        workload: &Arc<Workload>,
+        records: &[SiteRecord],
+        ways: usize,
+    ) -> Vec<Errands> {
+        let errands = records.iter().flat_map(|record| {
+            let roles = (record.site..workload.roles.len()).step_by(workload.topology().sites());
+            let puts = record.stored.iter().map(|&(put, hash)| {
+                (hash, put_chunk(record.site, put, record.requests[put as usize].key))
+            });
+            let chunks = puts.chain(preloaded_by(workload, record.site));
+            let lists = roles.map(|role| Errand::List(role as u32, Vec::new()));
+            lists.chain(chunks.map(|(hash, chunk)| Errand::Fetch(hash, chunk)))
+        });
+        let mut shares: Vec<_> =
+            (0..ways).map(|_| Errands::new(workload, FIRST_READ_BACK_OP)).collect();
+        for (way, errand) in (0..ways).cycle().zip(errands) {
+            shares[way].waiting.push_back(errand);
+        }
+        shares
+    }
+
+    /// What was found. Whatever is unfinished counts as not found.
+    pub fn into_findings(mut self) -> Findings {
+        self.abandon("the run ended first");
+        self.findings
+    }
+
+    fn new(workload: &Arc<Workload>, next_op: u64) -> Errands {
+        Errands {
+            workload: workload.clone(),
+            waiting: VecDeque::new(),
+            open: BTreeMap::new(),
+            resting: VecDeque::new(),
+            next_op,
+            last_success: None,
+            findings: Findings::default(),
+        }
+    }
+
+    /// When nothing has succeeded for this long, the fabric is not coming back.
+    fn hopeless_at(&self) -> Time {
+        self.last_success.map_or(Time(0), |at| at + PERSISTENCE + PATIENCE * 3)
+    }
+
+    fn abandon(&mut self, cause: &str) {
+        let open = std::mem::take(&mut self.open).into_values().map(|(_, errand)| errand);
+        let resting = std::mem::take(&mut self.resting).into_iter().map(|(.., errand)| errand);
+        for errand in open.chain(resting).chain(std::mem::take(&mut self.waiting)) {
+            self.give_up(errand, cause.into());
+        }
+    }
+
+    fn give_up(&mut self, errand: Errand, cause: String) {
+        match errand {
+            Errand::Store(hash, _) => self.findings.unstored.push((hash, cause)),
+            Errand::Fetch(hash, _) => self.findings.unread_chunks.push((hash, cause)),
+            Errand::List(role, _) => self.findings.unread_lists.push((role, cause)),
+        }
+    }
+
+    fn judge(&mut self, at: Time, errand: &mut Errand, done: &Done) -> Result<(), Mark> {
+        let nonsense =
+            || Mark::Nonsense { what: format!("the answer {:.200}", format!("{done:?}")), at };
+        match (errand, done) {
+            (Errand::Store(hash, _), Done::Stored(stored)) if hash == stored => {}
+            (&mut Errand::Fetch(hash, chunk), Done::Chunk(bytes)) => {
+                if !self.workload.mint.matches(chunk, bytes) {
+                    return Err(Mark::WrongBytes { hash, at });
+                }
+                self.findings.chunks_read += 1;
+            }
+            (&mut Errand::Fetch(hash, _), Done::Absent) => return Err(Mark::Absent { hash, at }),
+            (Errand::List(role, values), Done::Reply { result: Ok(json), .. }) => {
+                let (page, before) = (Page::parse(json).ok_or_else(nonsense)?, values.len());
+                values.extend(page.values(self.workload.salt));
+                if values.len() == page.length as usize {
+                    self.findings.lists.push((*role, std::mem::take(values)));
+                } else if (before + 1..page.length as usize).contains(&values.len()) {
+                    self.waiting.push_front(Errand::List(*role, std::mem::take(values)));
+                } else {
+                    return Err(nonsense());
+                }
+            }
+            _ => return Err(nonsense()),
+        }
+        Ok(())
+    }
+}
+
+fn preloaded_by(workload: &Workload, site: usize) -> impl Iterator<Item = (Hash, Chunk)> + '_ {
+    let indexes = (site..workload.catalogue.len()).step_by(workload.topology().sites());
+    indexes.map(|index| workload.preloaded(index))
+}
+
+impl Source for Errands {
+    fn poll(&mut self, now: Time) -> Option<(OpId, Operation)> {
+        self.last_success.get_or_insert(now);
+        if now >= self.hopeless_at() {
+            self.abandon("the fabric stopped answering");
+        }
+        let (since, errand) = match self.resting.pop_front_if(|(until, ..)| *until <= now) {
+            Some((_, since, errand)) => (since, errand),
+            None if self.open.len() < WINDOW => (now, self.waiting.pop_front()?),
+            None => return None,
+        };
+        let operation = match &errand {
+            Errand::Store(_, chunk) => {
+                Operation::Put { bytes: self.workload.mint.body(*chunk), fence: None }
+            }
+            Errand::Fetch(hash, _) => Operation::Get(*hash),
+            Errand::List(role, values) => {
+                list::read(self.workload.roles[*role as usize].clone(), Some(values.len()))
+            }
+        };
+        self.next_op += 1;
+        self.open.insert(OpId(self.next_op), (since, errand));
+        Some((OpId(self.next_op), operation))
+    }
+
+    fn finish(&mut self, now: Time, op: OpId, outcome: Outcome) {
+        let Some((since, mut errand)) = self.open.remove(&op) else { return };
+        match outcome {
+            Ok(done) => {
+                self.last_success = Some(now);
+                if let Err(mark) = self.judge(now, &mut errand, &done) {
+                    self.findings.marks.push(mark);
+                    self.give_up(errand, "a wrong answer".into());
+                }
+            }
+            Err(failure) if now - since >= PERSISTENCE => self.give_up(errand, failure.to_string()),
+            Err(_) => self.resting.push_back((now + BACK_OFF, since, errand)),
+        }
+    }
+
+    fn deadline(&self) -> Time {
+        match self.resting.front() {
+            _ if self.is_done() => Time::NEVER,
+            Some((until, ..)) => self.hopeless_at().min(*until),
+            None => self.hopeless_at(),
+        }
+    }
+
+    fn is_done(&self) -> bool {
+        self.waiting.is_empty() && self.open.is_empty() && self.resting.is_empty()
+    }
+}

@@ -1,0 +1,62 @@
+//! What faults and checkers need to know of a view.
+
+use selvedge_types::{RoleId, SlotId, Time};
+use serde::{Deserialize, Serialize};
+
+/// A view, in terms of a scenario's peer numbers.
+pub trait Placement {
+    /// How many slots there are.
+    fn slots(&self) -> u32;
+    /// The current holders of `slot`.
+    fn holders(&self, slot: SlotId) -> [Option<usize>; 3];
+    /// The owner of `role`.
+    fn owner_of(&self, role: &RoleId) -> Option<usize>;
+    /// Who proposes the next view.
+    fn next_proposer(&self) -> Option<usize>;
+}
+
+type Holders = [Option<u16>; 3];
+
+/// Who held each slot through a run.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PlacementLog {
+    slots: Vec<Vec<(Time, Holders)>>,
+}
+
+impl PlacementLog {
+    /// Notes the holders in a view that was first seen `at`. Views must come in order.
+    pub fn record(&mut self, at: Time, view: &dyn Placement) {
+        self.slots.resize(view.slots() as usize, Vec::new());
+        for (slot, changes) in (0..).zip(&mut self.slots) {
+            let mut holders = view.holders(SlotId(slot)).map(|peer| peer?.try_into().ok());
+            holders.sort_unstable();
+            match changes.last() {
+                None => *changes = vec![(Time(0), holders)],
+                Some((_, last)) if *last != holders => changes.push((at, holders)),
+                Some(_) => {}
+            }
+        }
+    }
+
+    pub(crate) fn slot_count(&self) -> u32 {
+        self.slots.len() as u32
+    }
+
+    /// Each set of holders that `slot` had, with when it began and ended.
+    pub(crate) fn history(&self, slot: SlotId) -> impl Iterator<Item = (Time, Time, Vec<usize>)> {
+        let changes = self.slots.get(slot.0 as usize).map_or(&[][..], Vec::as_slice);
+        let ends = changes.iter().skip(1).map(|(at, _)| *at).chain([Time::NEVER]);
+        changes.iter().zip(ends).map(|((from, holders), to)| {
+            (*from, to, holders.iter().flatten().map(|&peer| usize::from(peer)).collect())
+        })
+    }
+
+    /// How many times a slot got a new holder after `start`.
+    pub(crate) fn moves_after(&self, start: Time) -> u64 {
+        let pairs = self.slots.iter().flat_map(|changes| changes.windows(2));
+        let arrivals = pairs.filter(|pair| pair[1].0 > start).map(|pair| {
+            pair[1].1.iter().filter(|peer| peer.is_some() && !pair[0].1.contains(peer)).count()
+        });
+        arrivals.sum::<usize>() as u64
+    }
+}

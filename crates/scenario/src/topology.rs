@@ -1,0 +1,89 @@
+//! Where a scenario's peers are, what they are called, and how far apart their sites lie.
+
+use crate::{Scenario, stream};
+use selvedge_types::{Duration, RoleId, SmolStr};
+use smol_str::format_smolstr;
+use std::ops::Range;
+
+/// The name of peer number `peer`.
+pub fn peer_name(peer: usize) -> SmolStr {
+    format_smolstr!("peer-{peer}")
+}
+
+/// The number of the peer called `name`.
+pub fn peer_index(name: &str) -> Option<usize> {
+    name.strip_prefix("peer-")?.parse().ok()
+}
+
+/// The name of site number `site`.
+pub fn site_name(site: usize) -> SmolStr {
+    format_smolstr!("site-{site}")
+}
+
+/// The address of role number `role`.
+pub fn role_id(role: u32) -> RoleId {
+    RoleId::new("list", role).expect("a number is a valid name")
+}
+
+/// The number of `role`, if it is one of a scenario's.
+pub fn role_index(role: &RoleId) -> Option<u32> {
+    role.as_str().strip_prefix("list/")?.parse().ok()
+}
+
+/// The sites of a scenario. Founders are numbered site by site, and joiners after them.
+#[derive(Clone, Debug)]
+pub struct Topology {
+    /// The first founder of each site, then the number of founders.
+    firsts: Vec<usize>,
+    round_trips: Vec<Duration>,
+}
+
+impl Topology {
+    /// Spreads the peers and draws the round trips.
+    pub fn new(scenario: &Scenario, seed: u64) -> Topology {
+        let (peers, sites) = (scenario.fabric.peers, scenario.fabric.sites);
+        let largest = scenario.fabric.largest_site.unwrap_or(peers.div_ceil(sites));
+        let after = |others: usize| ((peers - largest) * others).div_ceil((sites - 1).max(1));
+        let firsts = [0].into_iter().chain((0..sites).map(|others| largest + after(others)));
+
+        let range = scenario.fabric.wan_rtt.unwrap_or_default();
+        let mut rng = stream(seed, "round trips", 0);
+        let mut round_trips = vec![Duration::ZERO; sites * sites];
+        for a in 0..sites {
+            for b in 0..a {
+                let round_trip = rng.between(range.low, range.high);
+                round_trips[a * sites + b] = round_trip;
+                round_trips[b * sites + a] = round_trip;
+            }
+        }
+        Topology { firsts: firsts.collect(), round_trips }
+    }
+
+    /// How many sites there are.
+    pub fn sites(&self) -> usize {
+        self.firsts.len() - 1
+    }
+
+    /// How many founders there are.
+    pub fn founders(&self) -> usize {
+        self.firsts[self.sites()]
+    }
+
+    /// The founders at `site`.
+    pub fn members(&self, site: usize) -> Range<usize> {
+        self.firsts[site]..self.firsts[site + 1]
+    }
+
+    /// The site of a founder or a joiner. Joiners go to each site in turn.
+    pub fn site_of(&self, peer: usize) -> usize {
+        match peer.checked_sub(self.founders()) {
+            Some(joiner) => joiner % self.sites(),
+            None => self.firsts.partition_point(|&first| first <= peer) - 1,
+        }
+    }
+
+    /// The round trip between two sites. It is zero within a site, and without `wan_rtt`.
+    pub fn round_trip(&self, a: usize, b: usize) -> Duration {
+        self.round_trips[a * self.sites() + b]
+    }
+}
