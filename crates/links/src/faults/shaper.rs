@@ -1,0 +1,113 @@
+//! Delays and drops what arrives, as a wide-area network with faults would.
+
+use super::{Cut, Faults};
+use crate::pool::Arrival;
+use selvedge_types::net::Endpoint;
+use selvedge_types::{Duration, Rng, SmolStr};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+const PACKET_BYTES: usize = 1448;
+/// Linux's least retransmission timeout.
+const RETRANSMIT: Duration = Duration::from_millis(200);
+/// A link is reset when one packet is lost this many times running.
+const MOST_RETRIES: u32 = 4;
+
+/// The way from another process to this one.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Path {
+    pub one_way: Duration,
+    pub cut: bool,
+    pub loss_ppm: u32,
+}
+
+/// What the network does with a frame.
+pub enum Fate {
+    Delayed(Duration),
+    Lost,
+    Reset,
+}
+
+/// One process's part of the network faults.
+pub struct Shaper {
+    faults: Arc<Faults>,
+    me: Endpoint,
+    site: Option<SmolStr>,
+    rng: Rng,
+    delayed: BTreeMap<(Instant, u64), Arrival>,
+    count: u64,
+}
+
+impl Shaper {
+    pub fn new(me: Endpoint, site: Option<SmolStr>) -> Shaper {
+        let rng = Rng::new(crate::random());
+        Shaper { faults: Arc::default(), me, site, rng, delayed: BTreeMap::new(), count: 0 }
+    }
+
+    pub fn set(&mut self, faults: Arc<Faults>) {
+        self.faults = faults;
+    }
+
+    /// The way from `from`, which is at `site`.
+    pub fn path(&self, from: Endpoint, site: Option<&SmolStr>) -> Path {
+        let faults = &self.faults;
+        let index = |site: Option<&SmolStr>| faults.sites.iter().position(|s| Some(s) == site);
+        let round_trip =
+            || faults.round_trip_us.get(index(site)?)?.get(index(self.site.as_ref())?).copied();
+        let inside = |cut: &Cut, who, site: Option<&SmolStr>| match who {
+            Endpoint::Peer(address) => cut.peers.contains(&address),
+            Endpoint::Client(_) => site.is_some_and(|site| cut.client_sites.contains(site)),
+        };
+        let cuts = |cut: &Cut| {
+            let sender = inside(cut, from, site);
+            sender != inside(cut, self.me, self.site.as_ref()) && (sender || !cut.one_way)
+        };
+        let loss = |who| match who {
+            Endpoint::Peer(address) => faults.of(address).loss_ppm,
+            Endpoint::Client(_) => 0,
+        };
+        Path {
+            one_way: Duration::from_micros(round_trip().unwrap_or(0).into()) / 2,
+            cut: faults.cuts.iter().any(cuts),
+            loss_ppm: loss(from).max(loss(self.me)),
+        }
+    }
+
+    /// A lost packet in the middle of a frame costs a round trip, as later packets reveal it. A
+    /// lost last packet waits for a timeout, which doubles with each further loss.
+    pub fn fate(&mut self, path: Path, bytes: usize) -> Fate {
+        if path.cut {
+            return Fate::Lost;
+        }
+        let mut lost = || self.rng.below(1_000_000) < path.loss_ppm.into();
+        let mut delay = path.one_way;
+        if path.loss_ppm > 0 && (0..bytes / PACKET_BYTES).any(|_| lost()) {
+            delay += 2 * path.one_way;
+        }
+        for retry in 0..MOST_RETRIES {
+            if !lost() {
+                return Fate::Delayed(delay);
+            }
+            delay += (RETRANSMIT + 2 * path.one_way) * (1 << retry);
+        }
+        Fate::Reset
+    }
+
+    /// Holds `arrival` back until `due`.
+    pub fn hold(&mut self, due: Instant, arrival: Arrival) {
+        self.count += 1;
+        self.delayed.insert((due, self.count), arrival);
+    }
+
+    /// Hands over what is due.
+    pub fn release(&mut self, now: Instant, arrivals: &mut Vec<Arrival>) {
+        while let Some(first) = self.delayed.first_entry().filter(|first| first.key().0 <= now) {
+            arrivals.push(first.remove());
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.delayed.first_key_value().map(|((due, _), _)| *due)
+    }
+}

@@ -1,0 +1,22 @@
+//! What a live peer and a native client share: credentials, links, clocks and the event loop.
+//!
+//! [`Links`] implements the core's network port over TCP and TLS 1.3. It belongs to one task,
+//! which [`drive`] wakes once for each batch of inputs: the task reads everything that is ready,
+//! hands it to the core, and then writes once to each link.
+
+mod clock;
+mod drive;
+mod faults;
+mod mailbox;
+mod pool;
+mod stream;
+mod trust;
+mod wake;
+mod wire;
+
+pub use clock::{Clock, random};
+pub use drive::{Next, drive};
+pub use faults::{Cut, Faults, PeerFaults};
+pub use mailbox::{Command, Handle, Mailbox};
+pub use pool::{Arrival, Limits, Links, Traffic, listen};
+pub use trust::{Authority, ClientCredentials, Credentials, TokenDigests};

@@ -1,0 +1,90 @@
+//! Checking a hello, and choosing between two links to one peer.
+
+use super::link::{Phase, Remote};
+use super::{Links, endpoint_of};
+use crate::trust::tls;
+use crate::wake::Key;
+use crate::wire::{Hello, Signal, Who};
+use rustls::Connection;
+use selvedge_types::net::{Access, Endpoint, LinkEvent};
+
+impl Links {
+    /// Admits the other end of a link, or says why not.
+    pub(super) fn greet(&mut self, key: Key, tls: &Connection, hello: Hello) -> Result<(), String> {
+        let access = self.check(key, tls, &hello)?;
+        let (greeted, claimed) = (self.happening(), endpoint_of(&hello));
+        let link = &mut self.links[key];
+        let endpoint = *link.endpoint.get_or_insert(claimed);
+        let name = match hello.who {
+            Who::Peer { name, .. } => Some(name),
+            Who::Client { .. } => None,
+        };
+        if let Some(shaper) = &self.shaper {
+            // TCP and TLS each take a round trip before the dialler's first frame can leave.
+            let path = shaper.path(endpoint, hello.site.as_ref());
+            (link.emulated.path, link.emulated.last_due) = (path, self.now + 5 * path.one_way);
+        }
+        link.remote =
+            Some(Remote { instance: hello.instance, name, site: hello.site, access, greeted });
+        link.inbox.admitted = true;
+        let dialled = link.dialled;
+        if link.phase == Phase::InUse {
+            self.set_deadline(key, None);
+        }
+        if !dialled {
+            self.links[key].outbox.signal(&Signal::Hello(self.hello.clone()));
+            self.route(key, endpoint, hello.instance);
+        }
+        self.failed.remove(&endpoint);
+        Ok(())
+    }
+
+    fn check(&self, key: Key, tls: &Connection, hello: &Hello) -> Result<Access, String> {
+        let link = &self.links[key];
+        match &hello.who {
+            _ if link.remote.is_some() => Err("a second hello came on one link".into()),
+            Who::Peer { name, .. } if !tls::is_peer(tls, name) => {
+                Err("the certificate is not that of the peer named in the hello".into())
+            }
+            Who::Peer { name, .. } if (self.is_removed)(name) => {
+                Err(format!("the peer {name} was removed from the fabric"))
+            }
+            Who::Peer { name, address } => match link.endpoint {
+                // Peers know each other by one address, so a second would split their traffic.
+                Some(Endpoint::Peer(dialled)) if dialled != *address && self.door.is_some() => {
+                    Err(format!("the peer {name} advertises {address}: use that, not {dialled}"))
+                }
+                _ => Ok(Access::Peer),
+            },
+            Who::Client { token } => (self.door.as_ref().filter(|_| !link.dialled))
+                .and_then(|door| door.tokens.access(token.as_bytes()))
+                .ok_or_else(|| "the token is not one of this fabric's".into()),
+        }
+    }
+
+    /// Decides where frames for `endpoint` go, now that it has dialled the link `new`.
+    fn route(&mut self, new: Key, endpoint: Endpoint, instance: u64) {
+        if let Some(&old) = self.routes.get(&endpoint) {
+            let Some([old_link, new_link]) = self.links.get_disjoint_mut([old, new]) else {
+                return;
+            };
+            // A process that had answered on the old link before it dialled has lost that link.
+            let abandoned =
+                |remote: &Remote| remote.instance != instance || remote.greeted < new_link.opened;
+            if !old_link.has_spoken() {
+                new_link.outbox.inherit(&mut old_link.outbox);
+                self.remove(old);
+            } else if !old_link.dialled || old_link.remote.as_ref().is_some_and(abandoned) {
+                self.break_off(old, LinkEvent::Broken);
+            } else if endpoint_of(&self.hello) <= endpoint {
+                // The dials crossed. The lower address keeps its own link, and the other end
+                // retires this one.
+                return;
+            } else {
+                new_link.behind = Some(old);
+                self.retire(old);
+            }
+        }
+        self.routes.insert(endpoint, new);
+    }
+}

@@ -1,0 +1,113 @@
+//! What the pool knows about one link.
+
+use crate::faults::Path;
+use crate::stream::{Dial, Stream};
+use crate::wake::Key;
+use crate::wire::{Inbox, Outbox};
+use selvedge_types::SmolStr;
+use selvedge_types::net::{Access, Endpoint};
+use std::task::Waker;
+use std::time::Instant;
+
+pub enum Socket {
+    /// The last dial failed a moment ago, and the next starts at the link's deadline.
+    Resting(Dial),
+    Dialling(Dial),
+    Open(Box<Stream>),
+    /// Lent to the code that is reading from it.
+    Lent,
+}
+
+/// What the other end's hello proved.
+pub struct Remote {
+    pub instance: u64,
+    pub name: Option<SmolStr>,
+    pub site: Option<SmolStr>,
+    pub access: Access,
+    /// When the hello came, on the pool's count of happenings.
+    pub greeted: u64,
+}
+
+/// How far this end is from closing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Phase {
+    InUse,
+    /// It takes no more frames, and says bye once those it has are gone.
+    Draining,
+    SaidBye,
+    /// It has sent a refusal, and waits for the other end to read it and hang up.
+    Refusing,
+}
+
+pub struct Link {
+    pub socket: Socket,
+    pub waker: Waker,
+    pub outbox: Outbox,
+    pub inbox: Inbox,
+    /// Known from the start if this end dialled, and otherwise from the hello.
+    pub endpoint: Option<Endpoint>,
+    pub dialled: bool,
+    /// When it was opened, on the pool's count of happenings.
+    pub opened: u64,
+    pub remote: Option<Remote>,
+    pub phase: Phase,
+    pub heard_bye: bool,
+    /// A link to the same peer whose frames must arrive before any is sent on this one.
+    pub behind: Option<Key>,
+    /// When a dial, handshake or close has taken too long.
+    pub deadline: Option<Instant>,
+    pub used: Instant,
+    /// Whether it is on the list of links to write to.
+    pub dirty: bool,
+    /// Whether reading has stopped until the client takes its answers.
+    pub throttled: bool,
+    pub emulated: Emulated,
+}
+
+/// The fault switch's state for one link.
+#[derive(Clone, Copy)]
+pub struct Emulated {
+    pub path: Path,
+    /// No frame may overtake one that is due then.
+    pub last_due: Instant,
+    /// A cut has swallowed a frame, so the link must break when the cut heals.
+    pub severed: bool,
+}
+
+impl Link {
+    pub fn new(
+        socket: Socket,
+        waker: Waker,
+        to: Option<Endpoint>,
+        opened: u64,
+        now: Instant,
+    ) -> Link {
+        Link {
+            socket,
+            waker,
+            outbox: Outbox::default(),
+            inbox: Inbox::default(),
+            endpoint: to,
+            dialled: to.is_some(),
+            opened,
+            remote: None,
+            phase: Phase::InUse,
+            heard_bye: false,
+            behind: None,
+            deadline: None,
+            used: now,
+            dirty: false,
+            throttled: false,
+            emulated: Emulated { path: Path::default(), last_due: now, severed: false },
+        }
+    }
+
+    /// Whether this end may have sent anything but its side of the handshake.
+    pub fn has_spoken(&self) -> bool {
+        matches!(&self.socket, Socket::Open(stream) if !stream.tls.is_handshaking())
+    }
+
+    pub fn site(&self) -> Option<&SmolStr> {
+        self.remote.as_ref()?.site.as_ref()
+    }
+}

@@ -1,0 +1,320 @@
+//! All the links of one peer or client.
+
+mod greet;
+mod lifecycle;
+mod link;
+mod transfer;
+
+use crate::faults::{Faults, Shaper};
+use crate::trust::{ClientCredentials, Credentials, TokenDigests, tls};
+use crate::wake::{Key, ReadyList};
+use crate::wire::{Hello, Who};
+use anyhow::Context as _;
+use link::Link;
+use rustls::{ClientConfig, ServerConfig};
+use selvedge_types::net::{
+    Access, Endpoint, Frame, Lane, LinkEvent, MAX_FRAME_BYTES, Outgoing, SocketAddr,
+};
+use selvedge_types::{ClientId, SmolStr, Table};
+use slotmap::SlotMap;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::task::Context;
+use std::time::{Duration, Instant};
+use tokio::net::{TcpListener, TcpSocket};
+
+/// Something that came from the network.
+#[derive(Debug)]
+#[allow(missing_docs)]
+pub enum Arrival {
+    /// A frame, for the core.
+    Frame { from: Endpoint, access: Access, frame: Frame },
+    /// What became of a link, for the core.
+    Link { to: Endpoint, event: LinkEvent },
+    /// One end of a dial would not accept the other, for people. A `Link` event comes too.
+    Rejected { to: SocketAddr, cause: String },
+}
+
+/// The bounds on a pool.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Beyond this many links, those that have been quiet for longest are closed.
+    pub links: usize,
+    /// Beyond this many, no link is opened or accepted.
+    pub most_links: usize,
+    /// A link that has been quiet for this long is closed.
+    pub idle: Duration,
+    /// The most that may wait in one lane of one link. A frame beyond that is dropped.
+    pub lane_bytes: usize,
+    /// The most that may wait in all links. Beyond that only short queues take frames.
+    pub queued_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits {
+            links: 512,
+            most_links: 8192,
+            idle: Duration::from_secs(600),
+            lane_bytes: 128 << 20,
+            queued_bytes: 512 << 20,
+        }
+    }
+}
+
+/// Counts since the start, but for `links` and `queued_bytes`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    /// Links that are open or being opened.
+    pub links: usize,
+    /// Bytes waiting to be sent.
+    pub queued_bytes: usize,
+    /// Links dialled.
+    pub dials: u64,
+    /// Links that broke or could not be opened.
+    pub broken: u64,
+    /// Links refused for their credentials or for malformed input.
+    pub rejected: u64,
+    /// Frames given to links.
+    pub frames_sent: u64,
+    /// Their bytes.
+    pub bytes_sent: u64,
+    /// Frames dropped because a queue was full.
+    pub frames_dropped: u64,
+    /// Frames received.
+    pub frames_received: u64,
+    /// Their bytes.
+    pub bytes_received: u64,
+    /// Those of them that came from another site.
+    pub wan_bytes: u64,
+}
+
+/// What only a peer has.
+struct Door {
+    listener: TcpListener,
+    config: Arc<ServerConfig>,
+    tokens: TokenDigests,
+}
+
+/// What is remembered for a while about a peer whose link failed.
+struct Failed {
+    at: Instant,
+    site: Option<SmolStr>,
+    cause: Option<String>,
+}
+
+/// Says whether a peer of this name has been removed from the fabric.
+type IsRemoved = Box<dyn Fn(&str) -> bool + Send>;
+
+/// The network port. Call [`poll`](Links::poll), handle the arrivals, [`send`](Links::send) what
+/// results and then [`flush`](Links::flush), all from one task of a tokio runtime.
+pub struct Links {
+    hello: Hello,
+    config: Arc<ClientConfig>,
+    door: Option<Door>,
+    limits: Limits,
+    is_removed: IsRemoved,
+    links: SlotMap<Key, Box<Link>>,
+    /// The link on which frames for each endpoint go.
+    routes: Table<Endpoint, Key>,
+    failed: Table<Endpoint, Failed>,
+    deadlines: BTreeSet<(Instant, Key)>,
+    next_sweep: Instant,
+    woken: ReadyList,
+    /// Links to poll in the next round, whether or not they are woken.
+    ready: Vec<Key>,
+    dirty: Vec<Key>,
+    arrivals: Vec<Arrival>,
+    /// Orders openings and hellos.
+    happenings: u64,
+    now: Instant,
+    /// Buffers that all links share, so that an idle link has none.
+    read_buffer: Vec<u8>,
+    stage: Vec<u8>,
+    shaper: Option<Shaper>,
+    traffic: Traffic,
+}
+
+/// Binds a port that can be bound again as soon as its process dies.
+pub fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(4096)
+    };
+    bind().with_context(|| format!("can't listen on {address}"))
+}
+
+impl Links {
+    /// The links of a peer that others reach at `address`.
+    pub fn of_peer(
+        credentials: &Credentials,
+        site: SmolStr,
+        address: SocketAddr,
+        listener: TcpListener,
+        limits: Limits,
+    ) -> anyhow::Result<Links> {
+        let (dial, accept) = tls::peer(credentials)?;
+        let door = Door { listener, config: accept, tokens: credentials.tokens.clone() };
+        let who = Who::Peer { name: credentials.name.clone(), address };
+        Ok(Links::new(who, Some(site), dial, Some(door), limits))
+    }
+
+    /// The links of a native client.
+    pub fn of_client(
+        credentials: &ClientCredentials,
+        site: Option<SmolStr>,
+        limits: Limits,
+    ) -> anyhow::Result<Links> {
+        let who = Who::Client { token: credentials.token.clone() };
+        Ok(Links::new(who, site, tls::client(credentials)?, None, limits))
+    }
+
+    fn new(
+        who: Who,
+        site: Option<SmolStr>,
+        config: Arc<ClientConfig>,
+        door: Option<Door>,
+        limits: Limits,
+    ) -> Links {
+        let now = Instant::now();
+        Links {
+            hello: Hello { instance: crate::random(), site, who },
+            config,
+            door,
+            limits,
+            is_removed: Box::new(|_| false),
+            links: SlotMap::with_key(),
+            routes: Table::default(),
+            failed: Table::default(),
+            deadlines: BTreeSet::new(),
+            next_sweep: now,
+            woken: ReadyList::default(),
+            ready: Vec::new(),
+            dirty: Vec::new(),
+            arrivals: Vec::new(),
+            happenings: 0,
+            now,
+            read_buffer: vec![0; transfer::READ_BYTES],
+            stage: Vec::new(),
+            shaper: None,
+            traffic: Traffic::default(),
+        }
+    }
+
+    /// Accepts, reads and times out whatever is ready, and adds the results to `arrivals`.
+    pub fn poll(&mut self, cx: &mut Context, arrivals: &mut Vec<Arrival>) {
+        self.now = Instant::now();
+        self.accept(cx);
+        let mut ready = std::mem::take(&mut self.ready);
+        self.woken.take(cx, &mut ready);
+        ready.sort_unstable();
+        ready.dedup();
+        for key in ready.drain(..) {
+            self.serve(key);
+        }
+        if self.ready.is_empty() {
+            self.ready = ready;
+        }
+        self.expire();
+        if let Some(shaper) = &mut self.shaper {
+            shaper.release(self.now, &mut self.arrivals);
+        }
+        arrivals.append(&mut self.arrivals);
+    }
+
+    /// Queues a frame, and opens a link for it if need be.
+    pub fn send(&mut self, Outgoing { to, lane, frame }: Outgoing) {
+        let Some(key) = self.routes.get(&to).copied().or_else(|| self.dial(to)) else { return };
+        let link = &mut self.links[key];
+        let crowded = lane != Lane::Control && self.traffic.queued_bytes > self.limits.queued_bytes;
+        let limit = if crowded { self.limits.lane_bytes / 128 } else { self.limits.lane_bytes };
+        if link.outbox.bytes_in(lane) > limit || frame.size() > MAX_FRAME_BYTES {
+            self.traffic.frames_dropped += 1;
+            let told =
+                matches!(self.arrivals.last(), Some(Arrival::Link { to: t, .. }) if *t == to);
+            if !told {
+                self.arrivals.push(Arrival::Link { to, event: LinkEvent::Broken });
+            }
+            return;
+        }
+        self.traffic.frames_sent += 1;
+        self.traffic.bytes_sent += frame.size() as u64;
+        let before = link.outbox.bytes();
+        link.outbox.push(lane, frame);
+        self.traffic.queued_bytes += link.outbox.bytes() - before;
+        link.used = self.now;
+        self.touch(key);
+    }
+
+    /// Writes to each link that has something to send.
+    pub fn flush(&mut self) {
+        let mut dirty = std::mem::take(&mut self.dirty);
+        for key in dirty.drain(..) {
+            self.write(key);
+        }
+        if self.dirty.is_empty() {
+            self.dirty = dirty;
+        }
+    }
+
+    /// Whether work is left for another round at once.
+    pub fn is_busy(&self) -> bool {
+        !(self.ready.is_empty() && self.dirty.is_empty() && self.arrivals.is_empty())
+    }
+
+    /// When to poll again if nothing wakes the task.
+    pub fn deadline(&self) -> Instant {
+        let first = self.deadlines.first().map(|&(at, _)| at);
+        let delayed = self.shaper.as_ref().and_then(Shaper::deadline);
+        first.into_iter().chain(delayed).fold(self.next_sweep, Instant::min)
+    }
+
+    /// The counters.
+    pub fn traffic(&self) -> Traffic {
+        Traffic { links: self.links.len(), ..self.traffic }
+    }
+
+    /// Says which peers have been removed. They are refused from now on, and their open links
+    /// are closed within seconds, which gives them time to learn of it.
+    pub fn bar(&mut self, is_removed: impl Fn(&str) -> bool + Send + 'static) {
+        self.is_removed = Box::new(is_removed);
+    }
+
+    /// Turns the fault switch on, with these faults.
+    pub fn set_faults(&mut self, faults: Arc<Faults>) {
+        let (me, site) = (endpoint_of(&self.hello), self.hello.site.clone());
+        let shaper = self.shaper.get_or_insert_with(|| Shaper::new(me, site));
+        shaper.set(faults);
+        let mut healed = Vec::new();
+        for (key, link) in &mut self.links {
+            let Some(endpoint) = link.endpoint else { continue };
+            link.emulated.path = shaper.path(endpoint, link.site());
+            if link.emulated.severed && !link.emulated.path.cut {
+                healed.push(key);
+            }
+        }
+        healed.into_iter().for_each(|key| self.break_off(key, LinkEvent::Broken));
+    }
+
+    /// Has the link written to at the next flush.
+    fn touch(&mut self, key: Key) {
+        if let Some(link) = self.links.get_mut(key).filter(|link| !link.dirty) {
+            link.dirty = true;
+            self.dirty.push(key);
+        }
+    }
+
+    fn happening(&mut self) -> u64 {
+        self.happenings += 1;
+        self.happenings
+    }
+}
+
+fn endpoint_of(hello: &Hello) -> Endpoint {
+    match hello.who {
+        Who::Peer { address, .. } => Endpoint::Peer(address),
+        Who::Client { .. } => Endpoint::Client(ClientId(hello.instance)),
+    }
+}

@@ -1,0 +1,193 @@
+//! Reading from links and writing to them.
+
+use super::lifecycle::EXCHANGE;
+use super::link::{Phase, Socket};
+use super::{Arrival, Links};
+use crate::faults::Fate;
+use crate::stream::Stream;
+use crate::wake::Key;
+use crate::wire::{Received, Signal};
+use selvedge_types::net::{Endpoint, Frame, LinkEvent};
+use std::io::{self, BufRead, ErrorKind};
+use std::task::{Context, Poll};
+
+/// The size of one read.
+pub const READ_BYTES: usize = 128 << 10;
+/// How many reads, and how many writes, one link gets before the others have their turn.
+const TURNS: usize = 8;
+/// A client's requests are left unread while this much waits to be sent to it.
+const THROTTLE_BYTES: usize = 64 << 20;
+
+impl Links {
+    /// Does what a link's socket is ready for.
+    pub(super) fn serve(&mut self, key: Key) {
+        let Some(link) = self.links.get_mut(key) else { return };
+        let waker = link.waker.clone();
+        let cx = &mut Context::from_waker(&waker);
+        let result = match std::mem::replace(&mut link.socket, Socket::Lent) {
+            Socket::Dialling(mut dial) => match dial.as_mut().poll(cx) {
+                Poll::Pending => Ok(Socket::Dialling(dial)),
+                Poll::Ready(socket) => {
+                    self.set_deadline(key, Some(self.now + EXCHANGE));
+                    socket
+                        .and_then(|socket| Stream::dialled(socket, self.config.clone()))
+                        .and_then(|stream| self.read(key, cx, Box::new(stream)))
+                }
+            },
+            Socket::Open(stream) => self.read(key, cx, stream),
+            resting => Ok(resting),
+        };
+        match result {
+            Ok(socket) => {
+                self.links[key].socket = socket;
+                self.touch(key);
+            }
+            Err(error) => self.fail(key, &error),
+        }
+    }
+
+    fn fail(&mut self, key: Key, error: &io::Error) {
+        let link = &self.links[key];
+        match error.kind() {
+            _ if link.heard_bye && link.phase == Phase::SaidBye => self.remove(key),
+            ErrorKind::ConnectionRefused => self.break_off(key, LinkEvent::Refused),
+            kind => {
+                if kind == ErrorKind::InvalidData && link.phase != Phase::Refusing {
+                    self.note_rejection(key, &explain(error));
+                }
+                self.break_off(key, LinkEvent::Broken);
+            }
+        }
+    }
+
+    fn read(&mut self, key: Key, cx: &mut Context, mut stream: Box<Stream>) -> io::Result<Socket> {
+        let link = &mut self.links[key];
+        let is_client = matches!(link.endpoint, Some(Endpoint::Client(_)));
+        link.throttled = is_client && link.outbox.bytes() > THROTTLE_BYTES;
+        if link.throttled {
+            return Ok(Socket::Open(stream));
+        }
+        let mut buffer = std::mem::take(&mut self.read_buffer);
+        let mut read_all = || {
+            for _ in 0..TURNS {
+                let Poll::Ready(mut encrypted) = stream.read(cx, &mut buffer)? else {
+                    return Ok(());
+                };
+                while !encrypted.is_empty() && self.links[key].phase != Phase::Refusing {
+                    stream.decrypt(&mut encrypted)?;
+                    self.receive(key, &mut stream)?;
+                }
+            }
+            self.ready.push(key);
+            Ok(())
+        };
+        let result = read_all();
+        self.read_buffer = buffer;
+        result.map(|()| Socket::Open(stream))
+    }
+
+    /// Handles what has been decrypted.
+    fn receive(&mut self, key: Key, stream: &mut Stream) -> io::Result<()> {
+        while self.links[key].phase != Phase::Refusing {
+            let mut reader = stream.tls.reader();
+            let mut plain = match reader.fill_buf() {
+                Ok([]) => return Err(ErrorKind::UnexpectedEof.into()),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                result => result?,
+            };
+            let length = plain.len();
+            let received = self.links[key].inbox.next(&mut plain);
+            let consumed = length - plain.len();
+            reader.consume(consumed);
+            match received {
+                Ok(None) => {}
+                Ok(Some(Received::Frame(frame))) => self.deliver(key, frame)?,
+                Ok(Some(Received::Signal(Signal::Hello(hello)))) => {
+                    if let Err(cause) = self.greet(key, &stream.tls, hello) {
+                        self.refuse(key, cause);
+                    }
+                }
+                Ok(Some(Received::Signal(Signal::Refuse(cause)))) => {
+                    return Err(io::Error::new(ErrorKind::InvalidData, cause));
+                }
+                Ok(Some(Received::Signal(Signal::Bye))) => {
+                    self.links[key].heard_bye = true;
+                    self.retire(key);
+                }
+                Err(error) => self.refuse(key, error.to_string()),
+            }
+        }
+        Ok(())
+    }
+
+    fn deliver(&mut self, key: Key, frame: Frame) -> io::Result<()> {
+        let link = &mut self.links[key];
+        let (Some(from), Some(remote)) = (link.endpoint, &link.remote) else { return Ok(()) };
+        let (size, emulated) = (frame.size(), &mut link.emulated);
+        let arrival = Arrival::Frame { from, access: remote.access, frame };
+        match &mut self.shaper {
+            None => self.arrivals.push(arrival),
+            Some(shaper) => match shaper.fate(emulated.path, size) {
+                Fate::Delayed(delay) => {
+                    emulated.last_due = emulated.last_due.max(self.now + delay);
+                    shaper.hold(emulated.last_due, arrival);
+                }
+                Fate::Lost => {
+                    emulated.severed = true;
+                    return Ok(());
+                }
+                Fate::Reset => return Err(ErrorKind::ConnectionReset.into()),
+            },
+        }
+        link.used = self.now;
+        self.traffic.frames_received += 1;
+        self.traffic.bytes_received += size as u64;
+        if remote.site.is_some() && self.hello.site.is_some() && remote.site != self.hello.site {
+            self.traffic.wan_bytes += size as u64;
+        }
+        Ok(())
+    }
+
+    /// Writes until the link has nothing left, its socket is full or it has had its turn.
+    pub(super) fn write(&mut self, key: Key) {
+        let ahead = self.links.get(key).and_then(|link| link.behind);
+        let held = ahead.is_some_and(|ahead| self.links.contains_key(ahead));
+        let Some(link) = self.links.get_mut(key) else { return };
+        link.dirty = false;
+        let Socket::Open(stream) = &mut link.socket else { return };
+        let cx = &mut Context::from_waker(&link.waker);
+        for _ in 0..TURNS {
+            let before = link.outbox.bytes();
+            if link.phase == Phase::Draining && before == 0 {
+                link.outbox.signal(&Signal::Bye);
+                link.phase = Phase::SaidBye;
+            }
+            let written = stream.write(cx, &mut link.outbox, held, &mut self.stage);
+            self.traffic.queued_bytes -= before - link.outbox.bytes();
+            if link.throttled && link.outbox.bytes() <= THROTTLE_BYTES {
+                link.throttled = false;
+                self.ready.push(key);
+            }
+            match written {
+                Poll::Pending => return,
+                Poll::Ready(Ok(0)) if link.heard_bye && link.phase == Phase::SaidBye => {
+                    return self.remove(key);
+                }
+                Poll::Ready(Ok(0)) => return,
+                Poll::Ready(Ok(_)) => {}
+                Poll::Ready(Err(error)) => return self.fail(key, &error),
+            }
+        }
+        self.touch(key);
+    }
+}
+
+/// Puts the commonest TLS failure in an operator's terms.
+fn explain(error: &io::Error) -> String {
+    match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(_)) => {
+            format!("the other end belongs to another fabric ({error})")
+        }
+        _ => error.to_string(),
+    }
+}

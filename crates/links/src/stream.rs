@@ -1,0 +1,146 @@
+//! One TCP connection with TLS on it: moving bytes, and nothing about who is at the other end.
+
+use crate::trust::tls::ANY_PEER;
+use crate::wire::Outbox;
+use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
+use socket2::SockRef;
+use std::io::{self, ErrorKind, IoSlice, Write};
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+/// The most that is encrypted ahead of the socket, and the most that the kernel holds unsent.
+/// Together they bound what an urgent frame waits behind.
+const WRITE_BYTES: usize = 256 << 10;
+
+/// A link whose bytes go unacknowledged for this long breaks, so that a new one is dialled
+/// instead of waiting out TCP's backoff. It is longer than the pauses that a fabric rides out.
+const UNACKNOWLEDGED: Duration = Duration::from_secs(5);
+
+/// A connection that is being made.
+pub type Dial = Pin<Box<dyn Future<Output = io::Result<TcpStream>> + Send>>;
+
+/// Starts to connect when first polled.
+pub fn dial(address: SocketAddr) -> Dial {
+    Box::pin(async move {
+        let socket = TcpStream::connect(address).await?;
+        // TCP can connect a socket to itself if nothing listens on a port in the ephemeral range.
+        if socket.local_addr()? == address {
+            return Err(ErrorKind::ConnectionRefused.into());
+        }
+        Ok(socket)
+    })
+}
+
+/// An open connection.
+pub struct Stream {
+    socket: TcpStream,
+    pub tls: Connection,
+}
+
+impl Stream {
+    pub fn dialled(socket: TcpStream, config: Arc<ClientConfig>) -> io::Result<Stream> {
+        let name = ANY_PEER.try_into().map_err(io::Error::other)?;
+        Stream::new(socket, ClientConnection::new(config, name).map_err(io::Error::other)?.into())
+    }
+
+    pub fn accepted(socket: TcpStream, config: Arc<ServerConfig>) -> io::Result<Stream> {
+        Stream::new(socket, ServerConnection::new(config).map_err(io::Error::other)?.into())
+    }
+
+    fn new(socket: TcpStream, mut tls: Connection) -> io::Result<Stream> {
+        socket.set_nodelay(true)?;
+        let options = SockRef::from(&socket);
+        options.set_tcp_user_timeout(Some(UNACKNOWLEDGED))?;
+        options.set_tcp_notsent_lowat(WRITE_BYTES as u32)?;
+        tls.set_buffer_limit(None);
+        Ok(Stream { socket, tls })
+    }
+
+    /// Reads once into `scratch`, and gives the encrypted bytes.
+    pub fn read<'a>(
+        &mut self,
+        cx: &mut Context,
+        scratch: &'a mut [u8],
+    ) -> Poll<io::Result<&'a [u8]>> {
+        let mut buffer = ReadBuf::new(scratch);
+        ready!(Pin::new(&mut self.socket).poll_read(cx, &mut buffer))?;
+        match buffer.filled().len() {
+            0 => Poll::Ready(Err(io::Error::new(ErrorKind::UnexpectedEof, "the other end closed"))),
+            length => Poll::Ready(Ok(&scratch[..length])),
+        }
+    }
+
+    /// Decrypts the next part of `encrypted`, for `tls.reader()` to give.
+    pub fn decrypt(&mut self, encrypted: &mut &[u8]) -> io::Result<()> {
+        if self.tls.read_tls(encrypted)? == 0 {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+        self.tls.process_new_packets().map(drop).map_err(|error| {
+            // The alert tells the other end why, if the socket has room for it.
+            let cx = &mut Context::from_waker(std::task::Waker::noop());
+            let _ = self.drain(cx);
+            io::Error::new(ErrorKind::InvalidData, error)
+        })
+    }
+
+    /// Sends one batch from `outbox`. Gives how many bytes it took, once the socket has them all.
+    pub fn write(
+        &mut self,
+        cx: &mut Context,
+        outbox: &mut Outbox,
+        only_signals: bool,
+        stage: &mut Vec<u8>,
+    ) -> Poll<io::Result<usize>> {
+        ready!(self.drain(cx))?;
+        if self.tls.is_handshaking() {
+            return Poll::Pending;
+        }
+        let mut result = Ok(0);
+        let taken = outbox.cut(only_signals, WRITE_BYTES, stage, |first, second| {
+            if result.is_ok() {
+                result = self.tls.writer().write_vectored(&[first, second].map(IoSlice::new));
+            }
+        });
+        result?;
+        self.drain(cx).map_ok(|()| taken)
+    }
+
+    /// Writes what has been encrypted.
+    fn drain(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        while self.tls.wants_write() {
+            match self.tls.write_tls(&mut Nonblocking { socket: &mut self.socket, cx }) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Poll::Pending,
+                result => result?,
+            };
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+/// Lets rustls write to a tokio socket.
+struct Nonblocking<'a, 'b> {
+    socket: &'a mut TcpStream,
+    cx: &'a mut Context<'b>,
+}
+
+impl Write for Nonblocking<'_, '_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        match Pin::new(&mut *self.socket).poll_write_vectored(self.cx, slices) {
+            Poll::Ready(result) => result,
+            Poll::Pending => Err(ErrorKind::WouldBlock.into()),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

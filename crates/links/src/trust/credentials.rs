@@ -1,0 +1,81 @@
+//! What one peer or one client holds.
+
+use super::file;
+use anyhow::Result;
+use selvedge_types::{FabricId, SmolStr, net::Access};
+use serde::{Deserialize, Serialize};
+use std::path::Path;
+
+/// Recognises a fabric's tokens without holding them.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TokenDigests {
+    #[serde(with = "file::digest")]
+    pub(super) read: blake3::Hash,
+    #[serde(with = "file::digest")]
+    pub(super) write: blake3::Hash,
+    #[serde(with = "file::digest")]
+    pub(super) admin: blake3::Hash,
+}
+
+impl TokenDigests {
+    /// What `token` allows, if it is one of the fabric's.
+    pub fn access(&self, token: &[u8]) -> Option<Access> {
+        // BLAKE3's hash type compares in constant time.
+        let digest = blake3::hash(token);
+        [(self.read, Access::Read), (self.write, Access::Write), (self.admin, Access::Admin)]
+            .into_iter()
+            .find_map(|(known, access)| (known == digest).then_some(access))
+    }
+}
+
+/// One peer's identity. It is kept outside the data folder, so that it outlives a lost disk.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Credentials {
+    /// The fabric.
+    #[serde(with = "file::fabric_id")]
+    pub fabric: FabricId,
+    /// The peer's name in the roster.
+    pub name: SmolStr,
+    pub(super) authority: String,
+    pub(super) certificate: String,
+    pub(super) key: String,
+    /// The tokens that the peer accepts from clients.
+    pub tokens: TokenDigests,
+}
+
+impl Credentials {
+    const KIND: &str = "a peer's credentials";
+
+    /// Writes the file, readable only by its owner.
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<()> {
+        file::save(path.as_ref(), Self::KIND, self)
+    }
+
+    /// Reads the file.
+    pub fn load(path: impl AsRef<Path>) -> Result<Credentials> {
+        file::load(path.as_ref(), Self::KIND)
+    }
+}
+
+/// What a native client needs in order to recognise a fabric's peers and be served by them.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ClientCredentials {
+    /// One of the fabric's tokens.
+    pub token: String,
+    /// The certificate of the fabric's authority, in PEM.
+    pub authority: String,
+}
+
+impl ClientCredentials {
+    const KIND: &str = "a client's credentials";
+
+    /// Writes the file, readable only by its owner.
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<()> {
+        file::save(path.as_ref(), Self::KIND, self)
+    }
+
+    /// Reads the file.
+    pub fn load(path: impl AsRef<Path>) -> Result<ClientCredentials> {
+        file::load(path.as_ref(), Self::KIND)
+    }
+}

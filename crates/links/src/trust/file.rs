@@ -1,0 +1,76 @@
+//! Secrets on disk: versioned TOML that only the owner can read.
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{fs, io::Write, path::Path};
+
+const FORMAT: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct Versioned<T> {
+    format: u32,
+    kind: String,
+    #[serde(flatten)]
+    content: T,
+}
+
+/// Durably replaces the file at `path`.
+pub fn save(path: &Path, kind: &str, content: &impl Serialize) -> Result<()> {
+    let text = toml::to_string(&Versioned { format: FORMAT, kind: kind.into(), content })?;
+    let write = || -> Result<()> {
+        let path = std::path::absolute(path)?;
+        let folder = path.parent().context("the path has no folder")?;
+        fs::create_dir_all(folder)?;
+        // A temporary file is created with mode 0600.
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        Ok(fs::File::open(folder)?.sync_all()?)
+    };
+    write().with_context(|| format!("can't write {}", path.display()))
+}
+
+/// Reads a file that [`save`] wrote.
+pub fn load<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<T> {
+    let read = || -> Result<T> {
+        // The parser's full error quotes the file, which holds secrets.
+        let file: Versioned<toml::Table> = toml::from_str(&fs::read_to_string(path)?)
+            .map_err(|error| anyhow!("{}", error.message()))?;
+        ensure!(
+            file.format == FORMAT,
+            "it has format {}, and this build reads {FORMAT}",
+            file.format
+        );
+        ensure!(file.kind == kind, "it holds {}", file.kind);
+        file.content.try_into().map_err(|error| anyhow!("{}", error.message()))
+    };
+    read().with_context(|| format!("can't read {kind} from {}", path.display()))
+}
+
+/// A fabric's id as text, because TOML has no unsigned 64-bit integers.
+pub mod fabric_id {
+    use selvedge_types::FabricId;
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(id: &FabricId, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_str(id)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<FabricId, D::Error> {
+        String::deserialize(from)?.parse().map(FabricId).map_err(D::Error::custom)
+    }
+}
+
+/// A token's digest in hexadecimal.
+pub mod digest {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(digest: &blake3::Hash, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_str(digest)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<blake3::Hash, D::Error> {
+        String::deserialize(from)?.parse().map_err(D::Error::custom)
+    }
+}

@@ -1,0 +1,9 @@
+//! Who may join a fabric and who may use it.
+
+mod authority;
+mod credentials;
+mod file;
+pub(crate) mod tls;
+
+pub use authority::Authority;
+pub use credentials::{ClientCredentials, Credentials, TokenDigests};

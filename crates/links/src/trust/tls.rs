@@ -1,0 +1,98 @@
+//! TLS 1.3 under a fabric's authority.
+
+use super::{ClientCredentials, Credentials};
+use anyhow::{Context, Result};
+use rustls::client::{Resumption, verify_server_name};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject};
+use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
+use rustls::time_provider::TimeProvider;
+use rustls::{ClientConfig, ConfigBuilder, Connection, RootCertStore, ServerConfig};
+use std::{sync::Arc, time::Duration};
+
+/// Every peer's certificate has this name, since a dialler knows only an address.
+pub const ANY_PEER: &str = "peer.selvedge.invalid";
+
+/// The name that only the certificate of the peer called `name` has. It is hashed because DNS
+/// names ignore case and are more restricted than peers' names.
+pub fn subject(name: &str) -> String {
+    format!("p{:.32}.selvedge.invalid", selvedge_types::Hash::of(name.as_bytes()))
+}
+
+/// Whether the other end showed the certificate of the peer called `name`.
+pub fn is_peer(tls: &Connection, name: &str) -> bool {
+    let check = || {
+        let certificate = ParsedCertificate::try_from(tls.peer_certificates()?.first()?).ok()?;
+        verify_server_name(&certificate, &ServerName::try_from(subject(name)).ok()?).ok()
+    };
+    check().is_some()
+}
+
+/// How a native client dials.
+pub fn client(credentials: &ClientCredentials) -> Result<Arc<ClientConfig>> {
+    Ok(finish(dialler(&credentials.authority)?.with_no_client_auth()))
+}
+
+/// How a peer dials and accepts.
+pub fn peer(credentials: &Credentials) -> Result<(Arc<ClientConfig>, Arc<ServerConfig>)> {
+    let certificate = CertificateDer::from_pem_slice(credentials.certificate.as_bytes())
+        .context("the peer's certificate is damaged")?;
+    let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())
+        .context("the peer's key is damaged")?;
+    let dial = dialler(&credentials.authority)?
+        .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+    // A client has no certificate, and must show a token in its hello instead.
+    let verifier =
+        WebPkiClientVerifier::builder_with_provider(roots(&credentials.authority)?, provider())
+            .allow_unauthenticated()
+            .clear_root_hint_subjects()
+            .build()?;
+    let mut accept = ServerConfig::builder_with_details(provider(), Arc::new(FixedTime))
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_client_cert_verifier(verifier)
+        .with_single_cert(vec![certificate], key)?;
+    accept.session_storage = Arc::new(NoServerSessionStorage {});
+    accept.send_tls13_tickets = 0;
+    Ok((finish(dial), Arc::new(accept)))
+}
+
+fn dialler(
+    authority: &str,
+) -> Result<ConfigBuilder<ClientConfig, rustls::client::WantsClientCert>> {
+    Ok(ClientConfig::builder_with_details(provider(), Arc::new(FixedTime))
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_root_certificates(roots(authority)?))
+}
+
+fn finish(mut config: ClientConfig) -> Arc<ClientConfig> {
+    config.resumption = Resumption::disabled();
+    config.enable_sni = false;
+    Arc::new(config)
+}
+
+fn roots(authority: &str) -> Result<Arc<RootCertStore>> {
+    let damaged = "the authority's certificate is damaged";
+    let mut roots = RootCertStore::empty();
+    roots
+        .add(CertificateDer::from_pem_slice(authority.as_bytes()).context(damaged)?)
+        .context(damaged)?;
+    Ok(Arc::new(roots))
+}
+
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+        kx_groups: vec![aws_lc_rs::kx_group::X25519],
+        ..aws_lc_rs::default_provider()
+    })
+}
+
+/// A machine that boots believing that it is 1970 must still be able to join.
+#[derive(Debug)]
+struct FixedTime;
+
+impl TimeProvider for FixedTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(2_000_000_000)))
+    }
+}

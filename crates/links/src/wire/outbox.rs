@@ -1,0 +1,111 @@
+//! Frames waiting to be sent, and how they are cut into pieces.
+
+use super::{LANES, LENGTHS_BYTES, SIGNAL_LANE, Signal};
+use selvedge_types::net::{Frame, Lane};
+use std::collections::VecDeque;
+
+/// The most of one frame that is sent before the lanes are looked at again.
+const PIECE_BYTES: usize = 256 << 10;
+
+/// A piece's bytes are copied beside their header below this size, and passed on by reference
+/// from it up.
+const BY_REFERENCE_BYTES: usize = 8 << 10;
+
+/// What a queued frame costs beyond its bytes.
+const FRAME_OVERHEAD_BYTES: usize = 128;
+
+#[derive(Default)]
+struct Queue {
+    frames: VecDeque<Frame>,
+    /// How much of the first frame's head and body has gone.
+    sent: usize,
+    bytes: usize,
+}
+
+/// One link's queues.
+#[derive(Default)]
+pub struct Outbox {
+    lanes: [Queue; LANES],
+}
+
+impl Outbox {
+    /// Queues a frame.
+    pub fn push(&mut self, lane: Lane, frame: Frame) {
+        self.push_to(lane as usize + 1, frame);
+    }
+
+    /// Queues a signal, ahead of every frame.
+    pub fn signal(&mut self, signal: &Signal) {
+        self.push_to(SIGNAL_LANE, signal.encode());
+    }
+
+    fn push_to(&mut self, lane: usize, frame: Frame) {
+        self.lanes[lane].bytes += frame.size() + FRAME_OVERHEAD_BYTES;
+        self.lanes[lane].frames.push_back(frame);
+    }
+
+    /// Takes over the frames of a link that has sent none. This one must have none either.
+    pub fn inherit(&mut self, other: &mut Outbox) {
+        self.lanes[1..].swap_with_slice(&mut other.lanes[1..]);
+    }
+
+    /// The memory that `lane` holds.
+    pub fn bytes_in(&self, lane: Lane) -> usize {
+        self.lanes[lane as usize + 1].bytes
+    }
+
+    /// The memory that frames hold, not counting signals.
+    pub fn bytes(&self) -> usize {
+        self.lanes[1..].iter().map(|queue| queue.bytes).sum()
+    }
+
+    /// Gives back the memory of empty queues.
+    pub fn shrink(&mut self) {
+        self.lanes.iter_mut().for_each(|queue| queue.frames.shrink_to_fit());
+    }
+
+    /// Cuts about `budget` bytes of pieces, most urgent first, and hands them to `write` as pairs
+    /// of slices. `stage` is scratch space. Returns how many bytes were cut.
+    pub fn cut(
+        &mut self,
+        only_signals: bool,
+        budget: usize,
+        stage: &mut Vec<u8>,
+        mut write: impl FnMut(&[u8], &[u8]),
+    ) -> usize {
+        let mut total = 0;
+        stage.clear();
+        let lanes = if only_signals { 1 } else { LANES };
+        for (lane, queue) in self.lanes.iter_mut().enumerate().take(lanes) {
+            while let Some(frame) = queue.frames.front().filter(|_| total < budget) {
+                let (from, to) = (queue.sent, frame.size().min(queue.sent + PIECE_BYTES));
+                let length = to - from + if from == 0 { LENGTHS_BYTES } else { 0 };
+                stage.extend(((lane << 24 | length) as u32).to_le_bytes());
+                if from == 0 {
+                    stage.extend((frame.head.len() as u32).to_le_bytes());
+                    stage.extend((frame.body.len() as u32).to_le_bytes());
+                }
+                let split = frame.head.len();
+                stage.extend_from_slice(&frame.head[from.min(split)..to.min(split)]);
+                let body = &frame.body[from.saturating_sub(split)..to.saturating_sub(split)];
+                if body.len() < BY_REFERENCE_BYTES {
+                    stage.extend_from_slice(body);
+                } else {
+                    write(stage, body);
+                    stage.clear();
+                }
+                total += length;
+                queue.sent = to;
+                if to == frame.size() {
+                    queue.bytes -= to + FRAME_OVERHEAD_BYTES;
+                    queue.sent = 0;
+                    queue.frames.pop_front();
+                }
+            }
+        }
+        if !stage.is_empty() {
+            write(stage, &[]);
+        }
+        total
+    }
+}

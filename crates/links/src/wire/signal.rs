@@ -1,0 +1,50 @@
+//! What the two ends say about the link itself.
+
+use super::StreamError;
+use selvedge_types::net::{Frame, SocketAddr};
+use selvedge_types::{Bytes, SmolStr};
+use serde::{Deserialize, Serialize};
+
+/// The first byte of every signal.
+pub const VERSION: u8 = 1;
+
+/// A message on lane 0.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Signal {
+    /// The dialler's first message, and the answer if it is let in.
+    Hello(Hello),
+    /// The link is about to be closed for this reason.
+    Refuse(String),
+    /// No more frames will follow. The link closes once both ends have said so.
+    Bye,
+}
+
+/// Who is at one end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    /// Drawn for each start of the process. It is also a client's id.
+    pub instance: u64,
+    pub site: Option<SmolStr>,
+    pub who: Who,
+}
+
+/// A claim, which the other end checks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Who {
+    Peer { name: SmolStr, address: SocketAddr },
+    Client { token: String },
+}
+
+impl Signal {
+    pub(super) fn encode(&self) -> Frame {
+        let head = postcard::to_allocvec(&(VERSION, self)).expect("signals can be encoded");
+        Frame { head: head.into(), body: Bytes::new() }
+    }
+
+    pub(super) fn decode(bytes: &[u8]) -> Result<Signal, StreamError> {
+        match postcard::take_from_bytes(bytes).map_err(StreamError::Malformed)? {
+            (VERSION, rest) => postcard::from_bytes(rest).map_err(StreamError::Malformed),
+            (other, _) => Err(StreamError::Version(other)),
+        }
+    }
+}
