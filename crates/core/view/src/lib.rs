@@ -1,2 +1,40 @@
 //! Selvedge's membership views and placement, as pure functions.
+//!
+//! A [`View`] is immutable, and a [`Change`] leads from each version to the next. [`target`] says
+//! where slots belong, the proposer's [`Planner`] decides when they go there, and a [`Follower`]
+//! passes decided views between processes.
 #![no_std]
+
+extern crate alloc;
+
+mod edit;
+mod follower;
+mod member;
+mod pages;
+mod planner;
+mod target;
+mod tuning;
+mod view;
+
+pub use edit::{ApplyError, Change, Edit, Wish};
+pub use follower::{FollowMessage, Followed, Follower, Unshared, Views};
+pub use member::{Applicant, Cause, Member, State};
+pub use planner::Planner;
+pub use target::{Candidate, target};
+pub use tuning::Tuning;
+pub use view::{DecodeError, Founding, FoundingError, Grace, View};
+
+/// The newest rules for applying changes and placing slots that this build knows.
+pub const RULES: u16 = 1;
+
+/// The number of slots unless a fabric is founded with another.
+pub const DEFAULT_SLOTS: u32 = 1 << 16;
+
+/// The most slots that a fabric may have.
+pub const MAX_SLOTS: u32 = 1 << 20;
+
+/// The most roles that may be declared, of all kinds together.
+pub const MAX_DECLARED: u32 = 4_000_000;
+
+/// The bugs that can be planted in this crate.
+pub const PLANTED: &[&str] = &["planner-finishes-move-early"];

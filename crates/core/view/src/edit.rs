@@ -1,0 +1,94 @@
+//! The steps from one view to the next, and what peers ask the proposer for.
+
+use crate::{Applicant, Cause};
+use alloc::{boxed::Box, vec::Vec};
+use selvedge_types::operation::Order;
+use selvedge_types::{Hash, Holders, Incarnation, PeerId, SlotId, Standing, ViewVersion};
+use serde::{Deserialize, Serialize};
+
+/// One step of a change. Each is checked against the view as the edits before it left it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Edit {
+    /// Lists a new process as up, in place of `predecessor`. An unknown name joins the roster.
+    Admit {
+        applicant: Box<Applicant>,
+        incarnation: Incarnation,
+        predecessor: Option<Incarnation>,
+        /// How far its disk can be believed. The view only records it.
+        standing: Standing,
+        /// The [`crate::RULES`] of its build.
+        rules: u16,
+    },
+    /// The listed incarnation has failed.
+    Down { peer: PeerId, incarnation: Incarnation, cause: Cause },
+    /// The listed incarnation was marked down, and is still running.
+    Up { peer: PeerId, incarnation: Incarnation },
+    /// The listed incarnation stops in order, and leaves a token with this hash.
+    Stop { peer: PeerId, incarnation: Incarnation, token: Hash },
+    /// The listed incarnation's disk has stalled, or works again.
+    Stalled { peer: PeerId, incarnation: Incarnation, stalled: bool },
+    /// A peer that came back takes its roles again, and its slots if it was out.
+    Settle(PeerId),
+    /// A peer has been down past the grace time.
+    Out(PeerId),
+    /// A peer that holds nothing leaves the roster.
+    Remove(PeerId),
+    /// A holder can't reach the slot's other holders, and gives up the slot's roles.
+    Yield { slot: SlotId, peer: PeerId },
+    /// The slot's holders may own its roles again.
+    Unyield(SlotId),
+    /// Begins to add, replace or remove one holder.
+    StartMove { slot: SlotId, next: Holders },
+    /// Ends the move that version `placed` began, once every next holder has everything.
+    FinishMove { slot: SlotId, placed: ViewVersion },
+    /// Gives up the slot's move.
+    CancelMove(SlotId),
+    /// Replaces, without a move, holders that are out and too many for a move to have a source.
+    Refill { slot: SlotId, holders: Holders },
+    /// An operator's order.
+    Order(Order),
+    /// Raises the rules version to one that every up peer knows.
+    Rules(u16),
+}
+
+/// What one version changes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Change {
+    /// The version that it makes.
+    pub version: ViewVersion,
+    /// The steps, in order.
+    pub edits: Vec<Edit>,
+    /// The digest of the view that it makes.
+    pub digest: Hash,
+}
+
+/// What a member asks of the proposer, until [`crate::View::reflects`] it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Wish {
+    /// I have everything that the move begun in version `placed` needs of me.
+    MoveReady { slot: SlotId, placed: ViewVersion },
+    /// My disk has stalled, or works again.
+    Stalled(bool),
+    /// I can't reach this slot's other holders.
+    Yield { slot: SlotId },
+    /// I am stopping in order, and will leave a token with this hash.
+    Stop { token: Hash },
+    /// An operator gave me this order.
+    Order(Order),
+}
+
+/// Why a change makes no view.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ApplyError {
+    #[error("the change makes view {change}, and this is view {base}")]
+    Version { base: ViewVersion, change: ViewVersion },
+    #[error("edit {index} of view {version} does not apply: {why}")]
+    Edit { version: ViewVersion, index: usize, why: &'static str },
+    #[error("view {version} was agreed as {agreed:?}, and this build computes {computed:?}")]
+    Digest { version: ViewVersion, agreed: Hash, computed: Hash },
+    #[error("the fabric follows rules {0}, and this build knows only up to {max}", max = crate::RULES)]
+    Rules(u16),
+}

@@ -1,0 +1,162 @@
+//! What a view records about each peer.
+
+use alloc::{format, string::String, sync::Arc, vec::Vec};
+use selvedge_types::net::SocketAddr;
+use selvedge_types::{Hash, Incarnation, RoleId, SiteId, SmolStr, Standing, ViewVersion};
+use serde::{Deserialize, Serialize};
+
+/// How a peer describes itself when it founds, joins or comes back.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Applicant {
+    /// Unique in the fabric, and never used again after a removal.
+    pub name: SmolStr,
+    /// The peers that may fail together with it.
+    pub site: SmolStr,
+    /// Where others reach it.
+    pub address: SocketAddr,
+    /// Its share of the slots, relative to others. At least 1.
+    pub weight: u16,
+    /// The kinds of role that it runs.
+    pub kinds: Vec<SmolStr>,
+}
+
+impl Applicant {
+    /// Names what is wrong with the description, if anything is.
+    pub fn check(&self) -> Result<(), String> {
+        for (what, text) in [("name", &self.name), ("site", &self.site)] {
+            if !(1..=128).contains(&text.len()) || text.chars().any(char::is_control) {
+                return Err(format!("a peer's {what} is 1 to 128 bytes with no control character"));
+            }
+        }
+        if self.weight == 0 {
+            return Err("a peer's weight is at least 1".into());
+        }
+        if self.kinds.len() > 1024 {
+            return Err("a peer runs at most 1,024 kinds of role".into());
+        }
+        self.kinds.iter().try_for_each(|kind| check_kind(kind))
+    }
+}
+
+pub(crate) fn check_kind(kind: &str) -> Result<(), String> {
+    RoleId::new(kind, 0).map(drop).map_err(|error| format!("{error}"))
+}
+
+/// Why a peer is down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Cause {
+    /// It is a founder that has not started yet.
+    NeverStarted,
+    /// Its port refused connections.
+    Refused,
+    /// Most of its site fell silent together.
+    SiteSilent,
+    /// It alone was silent for longer than a pause.
+    Silent,
+    /// It stopped in order.
+    Stopped,
+}
+
+/// Whether a peer takes part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum State {
+    /// Its listed incarnation acts.
+    Up,
+    /// It keeps its slots and its vote, but owns no role and is in no slot's quorum.
+    Down(Cause),
+    /// It has left the roster for good.
+    Removed,
+}
+
+/// One peer in one view.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its name.
+    pub name: SmolStr,
+    /// Its site.
+    pub site: SiteId,
+    /// Where others reach it.
+    pub address: SocketAddr,
+    /// Its share of the slots, relative to others.
+    pub weight: u16,
+    /// The kinds of role that it runs.
+    pub kinds: Arc<[SmolStr]>,
+    /// The newest rules that its build knows.
+    pub rules: u16,
+    /// The only process that may act for it. `None` for a founder that was never admitted.
+    pub incarnation: Option<Incarnation>,
+    /// The version that admitted this incarnation, or 0.
+    pub admitted: ViewVersion,
+    /// How far its disk could be believed at that admission.
+    pub standing: Standing,
+    /// The last version that admitted it with a blank disk, or 0.
+    pub wiped: ViewVersion,
+    /// Whether it takes part.
+    pub state: State,
+    /// The version that last changed its incarnation or state.
+    pub since: ViewVersion,
+    /// Whether it has been back for long enough to take its roles again.
+    pub settled: bool,
+    /// How often it has failed again before it settled.
+    pub flaps: u8,
+    /// Whether its disk has stalled, so that it owns only what nobody else can.
+    pub stalled: bool,
+    /// Whether it was away past the grace time, so that its slots belong elsewhere.
+    pub out: bool,
+    /// Whether it is handing its roles and slots to others.
+    pub draining: bool,
+    /// Whether it is to be removed once it holds nothing.
+    pub leaving: bool,
+    /// Whether an operator has given up its data since it last came up.
+    pub lost: bool,
+    /// The hash of the one-use token that its orderly stop left on its disk.
+    pub stop_token: Option<Hash>,
+}
+
+impl Member {
+    /// A member that has not been admitted yet.
+    pub(crate) fn new(applicant: &Applicant, site: SiteId, since: ViewVersion) -> Member {
+        Member {
+            name: applicant.name.clone(),
+            site,
+            address: applicant.address,
+            weight: applicant.weight,
+            kinds: applicant.kinds.as_slice().into(),
+            rules: 0,
+            incarnation: None,
+            admitted: ViewVersion(0),
+            standing: Standing::Trusted,
+            wiped: ViewVersion(0),
+            state: State::Down(Cause::NeverStarted),
+            since,
+            settled: false,
+            flaps: 0,
+            stalled: false,
+            out: false,
+            draining: false,
+            leaving: false,
+            lost: false,
+            stop_token: None,
+        }
+    }
+
+    /// Whether its listed incarnation acts.
+    pub fn is_up(&self) -> bool {
+        self.state == State::Up
+    }
+
+    /// Whether it is in the roster.
+    pub fn is_listed(&self) -> bool {
+        self.state != State::Removed
+    }
+
+    /// Whether the target gives it slots.
+    pub fn takes_slots(&self) -> bool {
+        self.is_listed() && !self.out && !self.draining
+    }
+
+    /// Whether it runs roles of this kind.
+    pub fn runs(&self, kind: &str) -> bool {
+        self.kinds.iter().any(|own| own == kind)
+    }
+}

@@ -1,0 +1,304 @@
+//! When slots move towards the target.
+
+use super::{Roster, Round};
+use crate::view::Row;
+use crate::{Edit, Tuning, View};
+use alloc::{collections::BTreeMap, vec, vec::Vec};
+use selvedge_types::{Cx, Holders, PeerId, SlotId, Time, ViewVersion};
+
+/// However busy the roster is, rebalancing waits for at most this many quiet times.
+const MAX_QUIET_TIMES: u32 = 30;
+
+#[derive(Clone, Debug)]
+pub(super) struct Moves {
+    /// The version that last changed the target's inputs, and the target if it is still needed.
+    retargeted: ViewVersion,
+    target: Option<Vec<Holders>>,
+    /// When the first and the last change of inputs that is not yet acted on were seen.
+    unrest: Option<(Time, Time)>,
+    /// Whether every slot was at its target when they were last compared.
+    balanced: bool,
+    running: BTreeMap<SlotId, Running>,
+    yielded: BTreeMap<SlotId, Time>,
+    /// How many moves a peer may take part in. The planner does not know the sizes of slots, so
+    /// this grows while moves end within a round and shrinks while they don't.
+    window: u32,
+    /// Whether the window held any move back in the last round.
+    limited: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Running {
+    placed: ViewVersion,
+    started: Time,
+    /// The next holders that are ready, each with the version that admitted the process that said so.
+    ready: Vec<(PeerId, ViewVersion)>,
+}
+
+impl Running {
+    fn is_ready(&self, view: &View, next: &[PeerId]) -> bool {
+        next.iter().all(|&peer| {
+            view.member(peer).is_some_and(|m| m.is_up() && self.ready.contains(&(peer, m.admitted)))
+        })
+    }
+}
+
+impl Moves {
+    pub fn new(tuning: &Tuning) -> Moves {
+        Moves {
+            // A fabric is founded at its target.
+            retargeted: ViewVersion(1),
+            target: None,
+            unrest: None,
+            balanced: true,
+            running: BTreeMap::new(),
+            yielded: BTreeMap::new(),
+            window: tuning.moves_per_peer.max(1),
+            limited: false,
+        }
+    }
+
+    pub fn on_view(&mut self, now: Time, view: &View) {
+        if view.retargeted() != self.retargeted {
+            (self.retargeted, self.target, self.balanced) = (view.retargeted(), None, false);
+            self.unrest = Some((self.unrest.map_or(now, |(first, _)| first), now));
+        }
+    }
+
+    /// Notes that `from` is ready for the slot's present move. Returns whether all now are.
+    pub fn on_ready(&mut self, now: Time, view: &View, slot: SlotId, from: PeerId) -> bool {
+        let (Some(row), Some(member)) = (view.row(slot), view.member(from)) else { return false };
+        let running = self.running(now, slot, row);
+        running.ready.retain(|(peer, _)| *peer != from);
+        running.ready.push((from, member.admitted));
+        row.next().is_some_and(|next| running.is_ready(view, next))
+    }
+
+    fn running(&mut self, now: Time, slot: SlotId, row: &Row) -> &mut Running {
+        let fresh = || Running { placed: row.placed, started: now, ready: Vec::new() };
+        let running = self.running.entry(slot).or_insert_with(fresh);
+        if running.placed != row.placed {
+            *running = fresh();
+        }
+        running
+    }
+
+    pub fn plan(&mut self, cx: &mut Cx, round: &mut Round, roster: &Roster) {
+        let view = round.view;
+        self.running.retain(|&slot, _| view.row(slot).is_some_and(|row| row.next().is_some()));
+        self.yielded.retain(|&slot, _| view.row(slot).is_some_and(|row| !row.yielded().is_empty()));
+        let mut load = Load::new(view);
+        let mut finished = BTreeMap::new();
+        let mut slow = 0;
+        for (slot, row) in view.unusual_slots().filter_map(|slot| Some((slot, view.row(slot)?))) {
+            if !row.yielded().is_empty() {
+                let since = *self.yielded.entry(slot).or_insert(round.now);
+                if round.reached(since + round.tuning.yield_time) {
+                    round.edits.push(Edit::Unyield(slot));
+                }
+            }
+            self.balanced &= row.next().is_none() && row.missing().is_empty();
+            let Some(next) = row.next() else { continue };
+            let running = self.running(round.now, slot, row);
+            if running.is_ready(view, next) || cx.bug("planner-finishes-move-early") {
+                round.edits.push(Edit::FinishMove { slot, placed: row.placed });
+                finished.insert(slot, next);
+            } else if is_stuck(round, roster, row, running.started) || cx.rare("planner-cancel") {
+                cx.mark("planner-cancel-move");
+                round.edits.push(Edit::CancelMove(slot));
+            } else {
+                slow += usize::from(running.started + round.interval() * 4 <= round.now);
+                load.add(row.members(), is_repair(view, &row.holders));
+            }
+        }
+        if finished.len() > slow && self.limited {
+            self.window = self.window.saturating_mul(4).min(round.tuning.moves_per_view.max(1));
+        } else if slow > 3 * finished.len() {
+            self.window = (self.window / 2).max(round.tuning.moves_per_peer.div_ceil(4)).max(1);
+        }
+        if !self.balanced && self.is_quiet(round) {
+            self.start_moves(cx, round, load, &finished);
+        }
+    }
+
+    /// Joiners come in crowds, and a slot that moves for each of them moves too often.
+    fn is_quiet(&mut self, round: &mut Round) -> bool {
+        let quiet = round.tuning.quiet;
+        self.unrest.take_if(|&mut (first, last)| {
+            round.reached((last + quiet).min(first + quiet * MAX_QUIET_TIMES))
+        });
+        self.unrest.is_none()
+    }
+
+    fn start_moves(
+        &mut self,
+        cx: &mut Cx,
+        round: &mut Round,
+        mut load: Load,
+        finished: &BTreeMap<SlotId, &Holders>,
+    ) {
+        let view = round.view;
+        let target = self.target.get_or_insert_with(|| view.target());
+        let (mut repairs, mut others) = (Vec::new(), Vec::new());
+        let mut balanced = true;
+        for ((slot, row), goal) in view.rows().zip(target.iter()) {
+            let complete = row.missing().is_empty();
+            let holders = match row.next() {
+                None => &row.holders,
+                Some(_) => {
+                    balanced = false;
+                    // A slot may go on to its next move in the view that ends its last.
+                    let Some(&next) = finished.get(&slot).filter(|_| complete) else { continue };
+                    next
+                }
+            };
+            if complete && holders.len() == goal.len() && goal.iter().all(|p| holders.contains(p)) {
+                continue;
+            }
+            balanced = false;
+            if holders.iter().filter(|&&peer| view.is_up(peer)).count() * 2 <= holders.len() {
+                if let Some(holders) = refill(view, row, goal) {
+                    cx.mark("planner-refill");
+                    round.edits.push(Edit::Refill { slot, holders });
+                }
+            } else if let Some(next) = step(view, row, holders, goal) {
+                let repair = is_repair(view, holders) || !complete;
+                if repair { &mut repairs } else { &mut others }.push((slot, holders, next, repair));
+            }
+        }
+        self.limited = false;
+        let mut room = round.tuning.moves_per_view.max(1);
+        for (slot, holders, next, repair) in repairs.into_iter().chain(others) {
+            let incoming = next.iter().filter(|peer| !holders.contains(peer));
+            let members = holders.iter().chain(incoming).copied();
+            if room > 0
+                && load.allows(members.clone().filter(|&p| view.is_up(p)), repair, self.window)
+            {
+                load.add(members, repair);
+                round.edits.push(Edit::StartMove { slot, next });
+                room -= 1;
+            } else {
+                self.limited = true;
+            }
+        }
+        if balanced {
+            (self.balanced, self.target) = (true, None);
+            self.window = round.tuning.moves_per_peer.max(1);
+        }
+    }
+}
+
+/// For each peer, the moves that it takes part in: all of them, and the repairs among them.
+struct Load(Vec<(u32, u32)>);
+
+impl Load {
+    fn new(view: &View) -> Load {
+        Load(vec![(0, 0); if view.retargeted().0 > 1 { view.id_limit() } else { 0 }])
+    }
+
+    fn add(&mut self, peers: impl Iterator<Item = PeerId>, repair: bool) {
+        for peer in peers {
+            if let Some((all, repairs)) = self.0.get_mut(peer.0 as usize) {
+                *all += 1;
+                *repairs += u32::from(repair);
+            }
+        }
+    }
+
+    /// A repair waits only for other repairs.
+    fn allows(&self, peers: impl Iterator<Item = PeerId>, repair: bool, window: u32) -> bool {
+        let mut loads = peers.filter_map(|peer| self.0.get(peer.0 as usize));
+        loads.all(|&(all, repairs)| if repair { repairs } else { all } < window)
+    }
+}
+
+/// Whether the peer is down and its slots belong elsewhere.
+fn is_gone(view: &View, peer: PeerId) -> bool {
+    view.member(peer).is_none_or(|member| !member.is_up() && !member.takes_slots())
+}
+
+/// Whether moving a slot with these holders restores a copy.
+fn is_repair(view: &View, holders: &[PeerId]) -> bool {
+    holders.len() < 3 || holders.iter().any(|&peer| is_gone(view, peer))
+}
+
+/// A move narrows the slot's quorum, so one that can't end is given up.
+fn is_stuck(round: &mut Round, roster: &Roster, row: &Row, started: Time) -> bool {
+    let (view, patience) = (round.view, round.tuning.move_patience);
+    let sources = row.holders.iter().filter(|&&peer| view.is_up(peer)).count();
+    let needed = |peer: &PeerId| {
+        sources * 2 <= row.holders.len() || row.next().is_some_and(|next| next.contains(peer))
+    };
+    row.incoming().is_some_and(|peer| !view.is_up(peer))
+        || row.holders.iter().filter(|peer| needed(peer)).any(|&peer| {
+            let down_since = roster.down_since(view, peer);
+            is_gone(view, peer) || down_since.is_some_and(|since| round.reached(since + patience))
+        })
+        || round.reached(started + round.tuning.move_timeout)
+}
+
+/// The holders after the slot's next move, if one can start.
+fn step(view: &View, row: &Row, holders: &Holders, goal: &Holders) -> Option<Holders> {
+    let usable = |peer: &PeerId| {
+        !holders.contains(peer) && view.member(*peer).is_some_and(|m| m.is_up() && !m.stalled)
+    };
+    let mut next = holders.clone();
+    if let Some(rare) = row.rare.as_ref().filter(|rare| !rare.missing.is_empty()) {
+        // Those with the old data stay in front, so that only a stand-in makes way.
+        let kept_data = |peer: &PeerId| view.member(*peer).is_some_and(|m| m.wiped < rare.refilled);
+        if let Some(back) = rare.missing.iter().copied().find(|p| usable(p) && kept_data(p)) {
+            let down = next.iter().position(|&peer| !view.is_up(peer));
+            if next.is_full() || down.is_some() {
+                next.remove(down.unwrap_or(2));
+            }
+            next.insert(0, back);
+            return next.iter().all(|&peer| view.is_up(peer)).then_some(next);
+        }
+        if !holders
+            .iter()
+            .any(|&peer| is_gone(view, peer) || view.member(peer).is_some_and(|m| m.draining))
+        {
+            return None;
+        }
+    }
+    let site = |peer: PeerId| view.member(peer).map(|member| member.site);
+    let surplus = (0..holders.len()).filter(|&index| !goal.contains(&holders[index]));
+    let urgency = |&index: &usize| {
+        let peer = holders[index];
+        (view.is_up(peer), view.member(peer).is_some_and(|member| member.takes_slots()))
+    };
+    let outgoing = surplus.min_by_key(urgency);
+    // On the way to its target, a slot should not have two copies in one site either.
+    let crowding = |peer: &PeerId| {
+        let staying = (0..holders.len()).filter(|&index| Some(index) != outgoing);
+        staying.filter(|&index| site(holders[index]) == site(*peer)).count()
+    };
+    match (goal.iter().copied().filter(usable).min_by_key(crowding), outgoing) {
+        (Some(incoming), _) if holders.len() < goal.len() => next.push(incoming),
+        (Some(incoming), Some(index)) => next[index] = incoming,
+        (None, Some(index)) if holders.len() > goal.len() && !goal.is_empty() => {
+            next.remove(index);
+        }
+        _ => return None,
+    }
+    next.iter().all(|&peer| view.is_up(peer)).then_some(next)
+}
+
+/// New holders for a slot that has too few up for a move, once all those that are down are out.
+fn refill(view: &View, row: &Row, goal: &Holders) -> Option<Holders> {
+    let down =
+        || row.holders.iter().filter(|&&peer| !view.is_up(peer)).filter_map(|&p| view.member(p));
+    if !down().all(|member| member.out)
+        || row.missing().len() + down().filter(|m| !m.lost).count() > 3
+    {
+        return None;
+    }
+    let mut holders: Holders =
+        row.holders.iter().copied().filter(|&peer| view.is_up(peer)).collect();
+    for &peer in goal {
+        if view.is_up(peer) && !holders.contains(&peer) && !holders.is_full() {
+            holders.push(peer);
+        }
+    }
+    (holders.len() >= goal.len().clamp(1, 2)).then_some(holders)
+}

@@ -1,0 +1,103 @@
+//! When peers settle, go out and are removed, and when the rules rise.
+
+use super::Round;
+use crate::{Edit, Member, RULES, View};
+use alloc::{collections::BTreeMap, vec::Vec};
+use selvedge_types::{Cx, PeerId, Time, ViewVersion};
+
+/// The longest probation is this many doublings of the shortest.
+const MAX_FLAPS: u8 = 5;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Roster {
+    seen: ViewVersion,
+    /// The members that are down, unsettled or leaving, and since when they have been as they are.
+    watched: BTreeMap<PeerId, Clock>,
+    /// Since when at most a third of the roster has been down.
+    healthy_since: Option<Time>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Clock {
+    state: (ViewVersion, bool),
+    started: Time,
+}
+
+impl Roster {
+    pub fn on_view(&mut self, now: Time, view: &View) {
+        if view.version() == self.seen {
+            return;
+        }
+        match view.changed_members().filter(|_| view.version().0 == self.seen.0 + 1) {
+            Some(changed) => changed.iter().for_each(|&peer| self.observe(now, view, peer)),
+            None => (0..view.id_limit() as u32).for_each(|id| self.observe(now, view, PeerId(id))),
+        }
+        self.seen = view.version();
+        let healthy = view.up_count() * 3 >= view.roster_len() * 2;
+        self.healthy_since = healthy.then(|| self.healthy_since.unwrap_or(now));
+    }
+
+    fn observe(&mut self, now: Time, view: &View, peer: PeerId) {
+        let waits = |m: &&Member| m.is_listed() && (!m.settled || m.leaving);
+        let Some(member) = view.member(peer).filter(waits) else {
+            self.watched.remove(&peer);
+            return;
+        };
+        let fresh = Clock { state: (member.since, member.stalled), started: now };
+        let clock = self.watched.entry(peer).or_insert(fresh);
+        if clock.state != fresh.state {
+            *clock = fresh;
+        }
+    }
+
+    /// When this planner first saw `peer` down, if it is.
+    pub fn down_since(&self, view: &View, peer: PeerId) -> Option<Time> {
+        self.watched.get(&peer).filter(|_| !view.is_up(peer)).map(|clock| clock.started)
+    }
+
+    pub fn plan(&self, cx: &mut Cx, round: &mut Round) {
+        let (view, grace) = (round.view, round.view.grace());
+        let mut down_in = BTreeMap::new();
+        let watched =
+            || self.watched.iter().filter_map(|(&p, c)| Some((p, view.member(p)?, c.started)));
+        for (_, member, _) in watched().filter(|(_, member, _)| !member.is_up()) {
+            *down_in.entry(member.site).or_insert(0) += 1;
+        }
+        let mut settling = Vec::new();
+        for (peer, member, started) in watched() {
+            let away_too_long = if member.is_up() {
+                let probation = round.tuning.probation * (1 << member.flaps.min(MAX_FLAPS));
+                if !member.settled && !member.stalled && round.reached(started + probation) {
+                    settling.push((started, peer));
+                }
+                false
+            } else if member.out {
+                round.reached(started + grace.removal)
+            } else {
+                let down = down_in.get(&member.site).copied().unwrap_or(0);
+                let with_site = down > 1 && down * 2 > view.site_members(member.site).len();
+                let wait = if with_site { grace.site } else { grace.peer };
+                // After a long cut heals, the last to come back get their full time too.
+                if self.healthy_since.is_some_and(|since| round.reached(started.max(since) + wait))
+                {
+                    cx.mark("planner-out");
+                    round.edits.push(Edit::Out(peer));
+                }
+                false
+            };
+            if (member.leaving || away_too_long)
+                && view.slots_of(peer).len() == 0
+                && view.check(&Edit::Remove(peer)).is_ok()
+            {
+                cx.mark("planner-remove");
+                round.edits.push(Edit::Remove(peer));
+            }
+        }
+        settling.sort_unstable();
+        settling.truncate((view.roster_len() / 40).max(2));
+        round.edits.extend(settling.into_iter().map(|(_, peer)| Edit::Settle(peer)));
+        if view.rules() < RULES && view.check(&Edit::Rules(RULES)).is_ok() {
+            round.edits.push(Edit::Rules(RULES));
+        }
+    }
+}

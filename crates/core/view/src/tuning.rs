@@ -1,0 +1,76 @@
+//! The times and limits of following views and of the proposer's housekeeping.
+
+use selvedge_types::{Duration, Rng};
+
+/// None of these needs to be the same on every peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Tuning {
+    /// How many changes are kept for those who are behind.
+    pub history: usize,
+    /// How many edits those changes may hold together.
+    pub history_edits: usize,
+    /// The first wait for changes before asking again.
+    pub fetch_retry: Duration,
+    /// The first wait for a snapshot before asking again.
+    pub snapshot_retry: Duration,
+    /// The least time between housekeeping views in a small fabric.
+    pub round_min: Duration,
+    /// The same in a fabric of 4,000 peers or more.
+    pub round_max: Duration,
+    /// How long a peer that came back waits to settle. Each flap doubles it.
+    pub probation: Duration,
+    /// How long a holder that yielded a slot stays away from its roles.
+    pub yield_time: Duration,
+    /// How long the roster must rest before slots are rebalanced.
+    pub quiet: Duration,
+    /// How many moves a peer takes part in at first. Moves that end quickly raise it.
+    pub moves_per_peer: u32,
+    /// The most moves that one view starts.
+    pub moves_per_view: u32,
+    /// How long a move waits for a holder that is down.
+    pub move_patience: Duration,
+    /// How long any move may take.
+    pub move_timeout: Duration,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning {
+            history: 256,
+            history_edits: 1 << 15,
+            fetch_retry: Duration::from_millis(60),
+            snapshot_retry: Duration::from_secs(1),
+            round_min: Duration::from_millis(250),
+            round_max: Duration::from_secs(10),
+            probation: Duration::from_secs(20),
+            yield_time: Duration::from_secs(30),
+            quiet: Duration::from_secs(1),
+            moves_per_peer: 16,
+            moves_per_view: 1 << 16,
+            move_patience: Duration::from_secs(30),
+            move_timeout: Duration::from_secs(6 * 3600),
+        }
+    }
+}
+
+impl Tuning {
+    /// Legal but odd values, for sweeps.
+    pub fn draw(rng: &mut Rng) -> Tuning {
+        let ms = Duration::from_millis;
+        Tuning {
+            history: rng.pick(&[1, 3, 16, 256]),
+            history_edits: rng.pick(&[16, 1 << 15]),
+            fetch_retry: rng.between(ms(20), ms(300)),
+            snapshot_retry: rng.between(ms(200), ms(1500)),
+            round_min: rng.between(ms(20), ms(500)),
+            round_max: rng.between(ms(500), ms(10_000)),
+            probation: rng.pick(&[ms(100), ms(1000), ms(5000), ms(20_000)]),
+            yield_time: rng.between(ms(2000), ms(30_000)),
+            quiet: rng.between(ms(0), ms(2000)),
+            moves_per_peer: rng.pick(&[1, 4, 16, 1024]),
+            moves_per_view: rng.pick(&[64, 1 << 16]),
+            move_patience: rng.between(ms(100), ms(10_000)),
+            move_timeout: rng.between(ms(20_000), ms(120_000)),
+        }
+    }
+}

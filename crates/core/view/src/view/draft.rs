@@ -1,0 +1,193 @@
+//! Applying a change: a copy of the view that shares all it does not write.
+
+use super::snapshot::{encode, term};
+use super::{Body, Delta, Row, View};
+use crate::{ApplyError, Change, Edit, Member, RULES};
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::{sync::Arc, vec::Vec};
+use selvedge_types::{Hash, PeerId, SlotId, ViewVersion};
+
+/// An edit that does not apply says why, and has changed nothing.
+pub(super) type Applied = Result<(), &'static str>;
+
+pub(super) fn require(holds: bool, otherwise: &'static str) -> Applied {
+    if holds { Ok(()) } else { Err(otherwise) }
+}
+
+pub(super) struct Draft<'a> {
+    pub base: &'a View,
+    pub body: Body,
+    /// How many new names this change has admitted.
+    pub joined: usize,
+    members: BTreeSet<PeerId>,
+    slots: BTreeSet<SlotId>,
+}
+
+impl View {
+    /// The next view, if this build computes the same one as the change's proposer did.
+    pub fn apply(&self, change: &Change) -> Result<View, ApplyError> {
+        let mut draft = Draft::new(self);
+        let version = draft.version();
+        if change.version != version {
+            return Err(ApplyError::Version { base: self.version(), change: change.version });
+        }
+        for (index, edit) in change.edits.iter().enumerate() {
+            draft.edit(edit).map_err(|why| ApplyError::Edit { version, index, why })?;
+        }
+        let view = draft.finish(&change.edits);
+        if view.rules() > RULES {
+            return Err(ApplyError::Rules(view.rules()));
+        }
+        if view.digest != change.digest {
+            let (agreed, computed) = (change.digest, view.digest);
+            return Err(ApplyError::Digest { version, agreed, computed });
+        }
+        Ok(view)
+    }
+
+    /// A change made of those `edits` that apply, and the view that it makes.
+    pub fn prepare(&self, mut edits: Vec<Edit>) -> (Change, View) {
+        let mut draft = Draft::new(self);
+        edits.retain(|edit| draft.edit(edit).is_ok());
+        let view = draft.finish(&edits);
+        (Change { version: view.version(), edits, digest: view.digest }, view)
+    }
+
+    /// Why `edit` would not apply as the first of the next change.
+    pub fn check(&self, edit: &Edit) -> Result<(), &'static str> {
+        Draft::new(self).edit(edit)
+    }
+}
+
+impl<'a> Draft<'a> {
+    fn new(base: &'a View) -> Draft<'a> {
+        let mut body = base.body.clone();
+        body.header.version.0 += 1;
+        Draft { base, body, joined: 0, members: BTreeSet::new(), slots: BTreeSet::new() }
+    }
+
+    pub fn version(&self) -> ViewVersion {
+        self.body.header.version
+    }
+
+    fn edit(&mut self, edit: &Edit) -> Applied {
+        match *edit {
+            Edit::Admit { ref applicant, incarnation, predecessor, standing, rules } => {
+                self.admit(applicant, incarnation, predecessor, standing, rules)
+            }
+            Edit::Down { peer, incarnation, cause } => self.down(peer, incarnation, cause),
+            Edit::Up { peer, incarnation } => self.up(peer, incarnation),
+            Edit::Stop { peer, incarnation, token } => self.stop(peer, incarnation, token),
+            Edit::Stalled { peer, incarnation, stalled } => self.stall(peer, incarnation, stalled),
+            Edit::Settle(peer) => self.settle(peer),
+            Edit::Out(peer) => self.out(peer),
+            Edit::Remove(peer) => self.remove(peer),
+            Edit::Yield { slot, peer } => self.yield_slot(slot, peer),
+            Edit::Unyield(slot) => self.unyield(slot),
+            Edit::StartMove { slot, ref next } => self.start_move(slot, next),
+            Edit::FinishMove { slot, placed } => self.finish_move(slot, placed),
+            Edit::CancelMove(slot) => self.cancel_move(slot),
+            Edit::Refill { slot, ref holders } => self.refill(slot, holders),
+            Edit::Order(ref order) => self.order(order),
+            Edit::Rules(rules) => self.raise_rules(rules),
+        }
+    }
+
+    pub fn member(&self, peer: PeerId) -> Result<&Member, &'static str> {
+        self.body.members.get(peer.0).filter(|m| m.is_listed()).ok_or("no such member")
+    }
+
+    pub fn row(&self, slot: SlotId) -> Result<&Row, &'static str> {
+        self.body.rows.get(slot.0).ok_or("no such slot")
+    }
+
+    /// Changes a member that exists.
+    pub fn change_member(&mut self, peer: PeerId, change: impl FnOnce(&mut Member)) {
+        let member = self.body.members.get_mut(peer.0);
+        self.body.up_count -= usize::from(member.is_up());
+        self.body.roster_len -= usize::from(member.is_listed());
+        change(member);
+        self.body.up_count += usize::from(member.is_up());
+        self.body.roster_len += usize::from(member.is_listed());
+        self.members.insert(peer);
+    }
+
+    /// Changes a slot that exists.
+    pub fn change_row(&mut self, slot: SlotId, change: impl FnOnce(&mut Row, &mut super::Rare)) {
+        let row = self.body.rows.get_mut(slot.0);
+        let mut rare = row.rare.take().unwrap_or_default();
+        change(row, &mut rare);
+        row.rare = (*rare != super::Rare::default()).then_some(rare);
+        self.slots.insert(slot);
+    }
+
+    /// The slots that list `peer` as a member or as missing, after the edits so far.
+    pub fn slots_naming(&self, peer: PeerId) -> impl Iterator<Item = SlotId> + '_ {
+        let before = self.base.slots_of(peer).chain(self.base.unusual_slots());
+        before.chain(self.slots.iter().copied()).filter(move |&slot| {
+            self.row(slot)
+                .is_ok_and(|row| row.members().any(|m| m == peer) || row.missing().contains(&peer))
+        })
+    }
+
+    fn finish(mut self, edits: &[Edit]) -> View {
+        self.index_members();
+        self.index_slots();
+        self.body.header.link = Hash::of(&encode(&(self.base.digest, edits), Vec::new()));
+        self.body.header.proposer = self.body.choose_proposer();
+        let delta = Delta {
+            members: self.members.into_iter().collect(),
+            slots: self.slots.into_iter().collect(),
+            declared: !Arc::ptr_eq(&self.body.declared, &self.base.body.declared),
+        };
+        self.body.seal(Some(delta))
+    }
+
+    fn index_members(&mut self) {
+        let (body, mut scratch) = (&mut self.body, Vec::new());
+        for &peer in &self.members {
+            let (old, new) = (self.base.member(peer), body.members.get(peer.0));
+            let mut term =
+                |member: Option<&Member>| member.map_or(0, |m| term(peer.0, m, &mut scratch));
+            body.sum = body.sum.wrapping_sub(term(old)).wrapping_add(term(new));
+            let share = |m: &Member| m.takes_slots().then_some((m.site, m.weight));
+            if old.and_then(share) != new.and_then(share) {
+                body.header.retargeted = body.header.version;
+            }
+            let place = |m: &Member| (m.is_listed(), m.site, m.address, m.kinds.clone());
+            if old.map(place) != new.map(place) {
+                body.layout = Arc::default();
+            }
+        }
+    }
+
+    fn index_slots(&mut self) {
+        let (body, mut scratch) = (&mut self.body, Vec::new());
+        // For each peer, the slots that it enters or leaves, ascending.
+        let mut toggled = BTreeMap::<PeerId, Vec<SlotId>>::new();
+        for &slot in &self.slots {
+            let (Some(old), Some(new)) = (self.base.row(slot), body.rows.get(slot.0)) else {
+                continue;
+            };
+            let mut term = |row| term(slot.0, row, &mut scratch);
+            body.sum = body.sum.wrapping_sub(term(old)).wrapping_add(term(new));
+            for (one, other) in [(old, new), (new, old)] {
+                for peer in one.members().filter(|&peer| other.members().all(|own| own != peer)) {
+                    toggled.entry(peer).or_default().push(slot);
+                }
+            }
+            match (old.is_unusual(), new.is_unusual()) {
+                (false, true) => drop(Arc::make_mut(&mut body.unusual).insert(slot)),
+                (true, false) => drop(Arc::make_mut(&mut body.unusual).remove(&slot)),
+                _ => {}
+            }
+        }
+        for (peer, mut slots) in toggled {
+            let held = body.slots_of.get_mut(peer.0);
+            slots.extend_from_slice(held);
+            slots.sort();
+            let once = slots.chunk_by(|a, b| a == b).filter(|run| run.len() == 1);
+            *held = once.map(|run| run[0]).collect();
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! The first view of a fabric.
+
+use super::{Body, Declared, Header, Row, View};
+use crate::{Applicant, Candidate, MAX_SLOTS, Member, RULES, target};
+use alloc::{format, string::String, sync::Arc, vec::Vec};
+use selvedge_types::{Duration, FabricId, Hash, PeerId, SiteId, SmolStr, ViewVersion};
+use serde::{Deserialize, Serialize};
+
+/// How long a peer may be down before others take its place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Grace {
+    /// Until its slots move.
+    pub peer: Duration,
+    /// Until its slots move, while most of its site is down too.
+    pub site: Duration,
+    /// Until it is removed from the roster.
+    pub removal: Duration,
+}
+
+impl Default for Grace {
+    fn default() -> Grace {
+        let minutes = |minutes: u64| Duration::from_secs(60 * minutes);
+        Grace { peer: minutes(10), site: minutes(60), removal: minutes(7 * 24 * 60) }
+    }
+}
+
+impl Grace {
+    /// The same time for a peer and for a whole site.
+    pub fn of(time: Duration) -> Grace {
+        Grace { peer: time, site: time, ..Grace::default() }
+    }
+}
+
+/// Everything that a fabric starts with.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Founding {
+    /// Drawn at random.
+    pub fabric: FabricId,
+    /// The number of slots, for good.
+    pub slots: u32,
+    /// The founders. They get ids from 0, and their sites too, in this order.
+    pub members: Vec<Applicant>,
+    /// The kinds whose roles are always on, with how many there are of each.
+    pub declared: Vec<(SmolStr, u32)>,
+    /// How long peers may be away.
+    pub grace: Grace,
+}
+
+/// Why a fabric can't be founded.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct FoundingError(String);
+
+impl View {
+    /// Version 1, in which every founder is down and already holds its target slots.
+    pub fn found(founding: Founding) -> Result<View, FoundingError> {
+        found(founding).map_err(FoundingError)
+    }
+}
+
+fn found(founding: Founding) -> Result<View, String> {
+    let Founding { fabric, slots, members: founders, declared, grace } = founding;
+    if !(1..=MAX_SLOTS).contains(&slots) {
+        return Err(format!("a fabric has 1 to {MAX_SLOTS} slots, not {slots}"));
+    }
+    if founders.is_empty() {
+        return Err("a fabric needs at least one founder".into());
+    }
+    let version = ViewVersion(1);
+    let (mut sites, mut members, mut candidates) = (Arc::default(), Vec::new(), Vec::new());
+    for (peer, founder) in (0..).map(PeerId).zip(&founders) {
+        founder.check()?;
+        let site = site_id(&mut sites, &founder.site)?;
+        members.push(Member::new(founder, site, version));
+        candidates.push(Candidate { peer, site, weight: founder.weight });
+    }
+    let row = |holders| Row { holders, placed: version, rare: None };
+    let rows = target(&candidates, slots).into_iter().map(row).collect();
+    let (link, rules, proposer) = (Hash::default(), RULES, None);
+    let header = Header { fabric, version, link, rules, grace, proposer, retargeted: version };
+    Ok(Body::assemble(header, members, rows, sites, Declared::new(declared)?)?.seal(None))
+}
+
+/// The id of the site with this name, which is added if it is new.
+pub(super) fn site_id(
+    sites: &mut Arc<Vec<SmolStr>>,
+    name: &SmolStr,
+) -> Result<SiteId, &'static str> {
+    let index = sites.iter().position(|own| own == name).unwrap_or(sites.len());
+    let site = SiteId(index.try_into().map_err(|_| "a fabric has at most 65,536 sites")?);
+    if index == sites.len() {
+        Arc::make_mut(sites).push(name.clone());
+    }
+    Ok(site)
+}

@@ -1,0 +1,151 @@
+//! The shapes that protocols lay over the roster: sites, relay groups and the succession order.
+
+use super::{Body, View};
+use crate::Member;
+use alloc::{boxed::Box, collections::BTreeSet, vec, vec::Vec};
+use selvedge_types::net::{Endpoint, SocketAddr};
+use selvedge_types::{PeerId, SiteId, SmolStr};
+
+/// What follows from the roster alone, and so survives peers going down and coming back.
+pub(super) struct Layout {
+    sites: Vec<Vec<PeerId>>,
+    groups: Vec<Vec<PeerId>>,
+    /// For each id, its group and its index there.
+    places: Vec<Option<(u32, u32)>>,
+    by_address: Vec<PeerId>,
+    kinds: BTreeSet<SmolStr>,
+}
+
+impl Layout {
+    fn of(body: &Body) -> Layout {
+        let mut sites = vec![Vec::new(); body.sites.len()];
+        let mut kinds = BTreeSet::new();
+        for (peer, member) in body.roster() {
+            sites[usize::from(member.site.0)].push(peer);
+            kinds.extend(member.kinds.iter().cloned());
+        }
+        let groups = group(&sites, body.roster_len.isqrt().max(4));
+        let mut places = vec![None; body.members.len()];
+        for (group, peers) in (0..).zip(&groups) {
+            for (index, peer) in (0..).zip(peers) {
+                places[peer.0 as usize] = Some((group, index));
+            }
+        }
+        let mut by_address: Vec<_> = body.roster().map(|(peer, _)| peer).collect();
+        by_address.sort_by_cached_key(|&peer| body.address(peer));
+        Layout { sites, groups, places, by_address, kinds }
+    }
+}
+
+/// Makes each site a group, but splits those over twice `size` and pools those under half of it.
+fn group(sites: &[Vec<PeerId>], size: usize) -> Vec<Vec<PeerId>> {
+    let mut groups = Vec::new();
+    let mut pool = Vec::new();
+    for site in sites {
+        if site.len() > 2 * size {
+            let parts = site.len().div_ceil(size);
+            let part =
+                |n: usize| site[n * site.len() / parts..(n + 1) * site.len() / parts].to_vec();
+            groups.extend((0..parts).map(part));
+        } else if site.len() * 2 >= size {
+            groups.push(site.clone());
+        } else {
+            pool.extend(site);
+            if pool.len() >= size {
+                groups.push(core::mem::take(&mut pool));
+            }
+        }
+    }
+    groups.extend((!pool.is_empty()).then_some(pool));
+    groups
+}
+
+impl Body {
+    fn layout(&self) -> &Layout {
+        self.layout.get_or_init(|| Box::new(Layout::of(self)))
+    }
+
+    fn address(&self, peer: PeerId) -> Option<SocketAddr> {
+        self.members.get(peer.0).map(|member| member.address)
+    }
+
+    /// The proposer stays while it can, because it keeps the planner's clocks. It avoids the
+    /// largest site, whose loss is the worst one even without an election on top.
+    pub(super) fn choose_proposer(&self) -> Option<PeerId> {
+        let sites = &self.layout().sites;
+        let size = |member: &Member| sites[usize::from(member.site.0)].len();
+        let largest = sites.iter().map(Vec::len).max().unwrap_or(0);
+        let smallest = sites.iter().map(Vec::len).filter(|&len| len > 0).min().unwrap_or(0);
+        let flaws = |member: &Member| {
+            let exposed = size(member) == largest && largest > smallest;
+            (member.stalled, member.draining, !member.settled, exposed)
+        };
+        let sitting = self.header.proposer;
+        if let Some(member) = sitting.and_then(|peer| self.members.get(peer.0))
+            && member.is_up()
+            && flaws(member) == (false, false, false, false)
+        {
+            return sitting;
+        }
+        let up = self.roster().filter(|(_, member)| member.is_up());
+        up.min_by_key(|&(peer, member)| (flaws(member), Some(peer) != sitting, member.since, peer))
+            .map(|(peer, _)| peer)
+    }
+}
+
+impl View {
+    /// The site's members, up or down, by ascending id.
+    pub fn site_members(&self, site: SiteId) -> &[PeerId] {
+        self.body.layout().sites.get(usize::from(site.0)).map_or(&[], |peers| peers)
+    }
+
+    /// The roster in groups of about the square root of its size, for two-level trees. A group is
+    /// a site, a part of a large site, or several small sites. Who is up makes no difference.
+    pub fn groups(&self) -> &[Vec<PeerId>] {
+        &self.body.layout().groups
+    }
+
+    /// The index of `peer`'s group, and its own index in that group.
+    pub fn group_of(&self, peer: PeerId) -> Option<(usize, usize)> {
+        let (group, index) = (*self.body.layout().places.get(peer.0 as usize)?)?;
+        Some((group as usize, index as usize))
+    }
+
+    /// The member at this address. If several have had it, the one admitted last.
+    pub fn peer_at(&self, endpoint: Endpoint) -> Option<PeerId> {
+        let Endpoint::Peer(address) = endpoint else { return None };
+        let peers = &self.body.layout().by_address;
+        let from = peers.partition_point(|&peer| self.body.address(peer) < Some(address));
+        let there = peers[from..].iter().take_while(|&&p| self.body.address(p) == Some(address));
+        there.copied().max_by_key(|&peer| self.member(peer).map(|member| member.admitted))
+    }
+
+    /// Whether any member, up or down, runs roles of this kind.
+    pub fn runs_kind(&self, kind: &str) -> bool {
+        self.body.layout().kinds.contains(kind)
+    }
+
+    /// The whole roster in the order in which its members step in to propose: the proposer, the
+    /// others that are up, then those that are down. Neighbours are in different sites where
+    /// they can be, so that the loss of a site costs one step.
+    pub fn succession(&self) -> &[PeerId] {
+        self.succession.get_or_init(|| {
+            let mut ranked = Vec::with_capacity(self.roster_len());
+            let home = self.proposer().and_then(|peer| self.member(peer)).map(|m| m.site);
+            for peers in &self.body.layout().sites {
+                let rank = |&peer: &PeerId| {
+                    let member = self.member(peer)?;
+                    let class = (!member.is_up(), Some(peer) != self.proposer(), member.stalled);
+                    Some((class, member.since, peer, Some(member.site) != home))
+                };
+                let mut site: Vec<_> = peers.iter().filter_map(rank).collect();
+                site.sort_unstable();
+                for (turn, (class, _, peer, away)) in site.into_iter().enumerate() {
+                    ranked.push((class, turn, away, peers.len(), peer));
+                }
+            }
+            ranked.sort_unstable();
+            Box::new(ranked.into_iter().map(|(.., peer)| peer).collect())
+        })
+    }
+}

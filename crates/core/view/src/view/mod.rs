@@ -1,0 +1,369 @@
+//! One version of the roster and of every slot's holders.
+
+mod declared;
+mod draft;
+mod founding;
+mod layout;
+mod owner;
+mod roster_edits;
+mod slot_edits;
+mod snapshot;
+mod wishes;
+
+pub use founding::{Founding, FoundingError, Grace};
+pub use snapshot::DecodeError;
+
+use crate::{Candidate, Member, pages::Pages};
+use alloc::{boxed::Box, collections::BTreeSet, sync::Arc, vec, vec::Vec};
+use core::fmt;
+use declared::Declared;
+use layout::Layout;
+use once_cell::race::OnceBox;
+use selvedge_types::net::Endpoint;
+use selvedge_types::{
+    Bytes, FabricId, Hash, Holders, PeerId, RoleId, SiteId, SlotConfig, SlotId, SmolStr,
+    ViewVersion,
+};
+use serde::{Deserialize, Serialize};
+
+/// The fields of a view that are not lists.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Header {
+    fabric: FabricId,
+    version: ViewVersion,
+    /// The hash of the previous view's digest and of the edits since.
+    link: Hash,
+    rules: u16,
+    grace: Grace,
+    proposer: Option<PeerId>,
+    /// The version that last changed the inputs of the target.
+    retargeted: ViewVersion,
+}
+
+/// One slot.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Row {
+    pub holders: Holders,
+    pub placed: ViewVersion,
+    pub rare: Option<Box<Rare>>,
+}
+
+/// What most slots don't have.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Rare {
+    pub next: Option<Holders>,
+    pub missing: Holders,
+    /// The version that first made the slot incomplete, while it is.
+    pub refilled: ViewVersion,
+    pub floor: ViewVersion,
+    /// The version that last changed `missing` or `floor` by order.
+    pub ordered: ViewVersion,
+    pub yielded: Holders,
+}
+
+impl Row {
+    pub fn next(&self) -> Option<&Holders> {
+        self.rare.as_ref()?.next.as_ref()
+    }
+
+    pub fn missing(&self) -> &[PeerId] {
+        self.rare.as_ref().map_or(&[], |rare| &rare.missing)
+    }
+
+    pub fn yielded(&self) -> &[PeerId] {
+        self.rare.as_ref().map_or(&[], |rare| &rare.yielded)
+    }
+
+    pub fn incoming(&self) -> Option<PeerId> {
+        self.next()?.iter().copied().find(|peer| !self.holders.contains(peer))
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = PeerId> + '_ {
+        self.holders.iter().copied().chain(self.incoming())
+    }
+
+    /// Whether the slot is in a state that the planner must end.
+    fn is_unusual(&self) -> bool {
+        self.next().is_some() || !self.missing().is_empty() || !self.yielded().is_empty()
+    }
+}
+
+/// What the change that made a view touched.
+#[derive(Debug, Default)]
+struct Delta {
+    members: Vec<PeerId>,
+    slots: Vec<SlotId>,
+    declared: bool,
+}
+
+/// The shared part of a view, which the next one starts from.
+#[derive(Clone)]
+struct Body {
+    header: Header,
+    members: Pages<Member, 32>,
+    rows: Pages<Row, 128>,
+    sites: Arc<Vec<SmolStr>>,
+    declared: Arc<Declared>,
+    // The rest follows from the fields above.
+    by_name: Arc<Vec<PeerId>>,
+    slots_of: Pages<Arc<[SlotId]>, 64>,
+    unusual: Arc<BTreeSet<SlotId>>,
+    layout: Arc<OnceBox<Layout>>,
+    roster_len: usize,
+    up_count: usize,
+    /// The sum of the hashes of all members and rows, which an edit updates in constant time.
+    sum: u128,
+}
+
+/// One version of the roster and of every slot's holders. It never changes.
+pub struct View {
+    body: Body,
+    digest: Hash,
+    /// `None` for a view that came from a snapshot.
+    delta: Option<Delta>,
+    affected: OnceBox<Vec<bool>>,
+    succession: OnceBox<Vec<PeerId>>,
+    snapshot: OnceBox<Bytes>,
+}
+
+impl View {
+    /// The place of this view in the chain, from 1.
+    pub fn version(&self) -> ViewVersion {
+        self.body.header.version
+    }
+
+    /// Covers everything in this view, and every view before it.
+    pub fn digest(&self) -> Hash {
+        self.digest
+    }
+
+    /// Covers everything that decides holders and owners.
+    pub fn placement_digest(&self) -> Hash {
+        Hash::of(&self.body.sum.to_le_bytes())
+    }
+
+    /// The fabric.
+    pub fn fabric(&self) -> FabricId {
+        self.body.header.fabric
+    }
+
+    /// The version of the rules in force.
+    pub fn rules(&self) -> u16 {
+        self.body.header.rules
+    }
+
+    /// How long peers may be away.
+    pub fn grace(&self) -> Grace {
+        self.body.header.grace
+    }
+
+    /// The number of slots, which is fixed at founding.
+    pub fn slot_count(&self) -> u32 {
+        self.body.rows.len() as u32
+    }
+
+    /// A member, even one that was removed.
+    #[inline]
+    pub fn member(&self, peer: PeerId) -> Option<&Member> {
+        self.body.members.get(peer.0)
+    }
+
+    /// The roster, by ascending id, without those removed.
+    pub fn members(&self) -> impl Iterator<Item = (PeerId, &Member)> {
+        self.body.roster()
+    }
+
+    /// One more than the highest id ever given out.
+    pub fn id_limit(&self) -> usize {
+        self.body.members.len()
+    }
+
+    /// The member with this name, even one that was removed.
+    pub fn find(&self, name: &str) -> Option<PeerId> {
+        self.body.find(name).ok()
+    }
+
+    /// Whether the member with this name has left the roster for good.
+    pub fn was_removed(&self, name: &str) -> bool {
+        self.find(name).and_then(|peer| self.member(peer)).is_some_and(|member| !member.is_listed())
+    }
+
+    /// How many members the roster has, up or down.
+    pub fn roster_len(&self) -> usize {
+        self.body.roster_len
+    }
+
+    /// How many members are up.
+    pub fn up_count(&self) -> usize {
+        self.body.up_count
+    }
+
+    /// Whether `peer` is up.
+    #[inline]
+    pub fn is_up(&self, peer: PeerId) -> bool {
+        self.body.is_up(peer)
+    }
+
+    /// Where to send to `peer`.
+    #[inline]
+    pub fn endpoint(&self, peer: PeerId) -> Option<Endpoint> {
+        self.member(peer).map(|member| Endpoint::Peer(member.address))
+    }
+
+    /// How many sites there are, some perhaps empty by now.
+    pub fn site_count(&self) -> usize {
+        self.body.sites.len()
+    }
+
+    /// The site's name, or an empty one if there is no such site.
+    pub fn site_name(&self, site: SiteId) -> &str {
+        self.body.sites.get(usize::from(site.0)).map_or("", SmolStr::as_str)
+    }
+
+    /// The site with this name.
+    pub fn find_site(&self, name: &str) -> Option<SiteId> {
+        self.body.sites.iter().position(|own| own == name).map(|index| SiteId(index as u16))
+    }
+
+    /// The member whose listed incarnation owns ballot 0 of the next version.
+    pub fn proposer(&self) -> Option<PeerId> {
+        self.body.header.proposer
+    }
+
+    /// A slot in its present epoch. One that the fabric does not have has no holders.
+    pub fn slot(&self, slot: SlotId) -> SlotConfig {
+        let mut config = SlotConfig::default();
+        let Some(row) = self.row(slot) else { return config };
+        config.holders.clone_from(&row.holders);
+        (config.placed, config.epoch) = (row.placed, row.placed);
+        if let Some(rare) = &row.rare {
+            (config.next, config.missing) = (rare.next.clone(), rare.missing.clone());
+            (config.floor, config.epoch) = (rare.floor, row.placed.max(rare.ordered));
+        }
+        for (peer, member) in row.members().filter_map(|peer| Some((peer, self.member(peer)?))) {
+            config.epoch = config.epoch.max(member.since);
+            if member.is_up() {
+                config.up.push(peer);
+            }
+        }
+        config
+    }
+
+    /// The slots of which `peer` is a holder or the incoming holder, ascending.
+    pub fn slots_of(&self, peer: PeerId) -> impl ExactSizeIterator<Item = SlotId> + '_ {
+        self.body.slots_of(peer).iter().copied()
+    }
+
+    /// The slots that are moving, incomplete or yielded, ascending.
+    pub fn unusual_slots(&self) -> impl ExactSizeIterator<Item = SlotId> + '_ {
+        self.body.unusual.iter().copied()
+    }
+
+    /// The members that differ from the version before, unless this view came from a snapshot.
+    pub fn changed_members(&self) -> Option<&[PeerId]> {
+        self.delta.as_ref().map(|delta| &delta.members[..])
+    }
+
+    /// The slots whose own record differs from the version before, unless this view came from a
+    /// snapshot. The slots of [`View::changed_members`] may have new epochs and owners too.
+    pub fn changed_slots(&self) -> Option<&[SlotId]> {
+        self.delta.as_ref().map(|delta| &delta.slots[..])
+    }
+
+    /// False only if `peer`, its slots, their owners and their declared roles are all as they
+    /// were in `previous`.
+    pub fn affects(&self, previous: &View, peer: PeerId) -> bool {
+        let follows = previous.version().0 + 1 == self.version().0;
+        let Some(delta) = self.delta.as_ref().filter(|delta| follows && !delta.declared) else {
+            return previous.version() != self.version();
+        };
+        let affected = self.affected.get_or_init(|| {
+            let mut affected = vec![false; self.id_limit()];
+            let shared = delta.members.iter().flat_map(|&member| self.slots_of(member));
+            let rows = shared.chain(delta.slots.iter().copied()).filter_map(|slot| self.row(slot));
+            let old_rows = delta.slots.iter().filter_map(|&slot| previous.row(slot));
+            let peers = rows
+                .chain(old_rows)
+                .flat_map(|row| row.members().chain(row.missing().iter().copied()));
+            for peer in peers.chain(delta.members.iter().copied()) {
+                affected[peer.0 as usize] = true;
+            }
+            Box::new(affected)
+        });
+        affected.get(peer.0 as usize).is_some_and(|&affected| affected)
+    }
+
+    /// The kinds whose roles are always on, with how many there are of each.
+    pub fn declared(&self) -> &[(SmolStr, u32)] {
+        &self.body.declared.kinds
+    }
+
+    /// The declared roles of one slot.
+    pub fn declared_in(&self, slot: SlotId) -> impl Iterator<Item = RoleId> + '_ {
+        self.body.declared.in_slot(slot, self.slot_count())
+    }
+
+    /// Where each slot belongs. This takes milliseconds, so keep it off the request path.
+    pub fn target(&self) -> Vec<Holders> {
+        let takers = self.members().filter(|(_, member)| member.takes_slots());
+        let candidates: Vec<_> = takers
+            .map(|(peer, member)| Candidate { peer, site: member.site, weight: member.weight })
+            .collect();
+        crate::target(&candidates, self.slot_count())
+    }
+
+    /// The version that last changed the inputs of [`View::target`].
+    pub fn retargeted(&self) -> ViewVersion {
+        self.body.header.retargeted
+    }
+
+    #[inline]
+    pub(crate) fn row(&self, slot: SlotId) -> Option<&Row> {
+        self.body.rows.get(slot.0)
+    }
+
+    pub(crate) fn rows(&self) -> impl Iterator<Item = (SlotId, &Row)> {
+        (0..).map(SlotId).zip(self.body.rows.iter())
+    }
+}
+
+impl Body {
+    fn roster(&self) -> impl Iterator<Item = (PeerId, &Member)> {
+        (0..).map(PeerId).zip(self.members.iter()).filter(|(_, member)| member.is_listed())
+    }
+
+    /// The member with this name, or else the name's place in `by_name`.
+    fn find(&self, name: &str) -> Result<PeerId, usize> {
+        let name_of = |peer: &PeerId| self.members.get(peer.0).map(|member| member.name.as_str());
+        self.by_name.binary_search_by_key(&Some(name), name_of).map(|index| self.by_name[index])
+    }
+
+    #[inline]
+    fn is_up(&self, peer: PeerId) -> bool {
+        self.members.get(peer.0).is_some_and(Member::is_up)
+    }
+
+    fn slots_of(&self, peer: PeerId) -> &[SlotId] {
+        self.slots_of.get(peer.0).map_or(&[], |slots| slots)
+    }
+}
+
+impl fmt::Debug for View {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "View({}, {:?})", self.version(), self.digest)
+    }
+}
+
+impl PartialEq for View {
+    fn eq(&self, other: &View) -> bool {
+        self.digest == other.digest
+    }
+}
+
+impl Eq for View {}
+
+impl core::hash::Hash for View {
+    fn hash<H: core::hash::Hasher>(&self, state: &mut H) {
+        self.digest.hash(state);
+    }
+}

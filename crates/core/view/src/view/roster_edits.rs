@@ -1,0 +1,205 @@
+//! The rules for edits of the roster.
+
+use super::draft::{Applied, Draft, require};
+use super::founding::site_id;
+use crate::{Applicant, Cause, Member, State};
+use alloc::{sync::Arc, vec::Vec};
+use selvedge_types::operation::Order;
+use selvedge_types::{Hash, Incarnation, PeerId, Standing, ViewVersion};
+
+impl Draft<'_> {
+    pub fn admit(
+        &mut self,
+        applicant: &Applicant,
+        incarnation: Incarnation,
+        predecessor: Option<Incarnation>,
+        standing: Standing,
+        rules: u16,
+    ) -> Applied {
+        require(applicant.check().is_ok(), "the peer's name, site, weight or kinds are invalid")?;
+        require(
+            rules >= self.body.header.rules,
+            "the peer's build is older than the fabric's rules",
+        )?;
+        let found = self.body.find(&applicant.name);
+        let listed = match found {
+            Ok(peer) => {
+                self.member(peer).map_err(|_| "a peer of this name was removed")?.incarnation
+            }
+            Err(_) => self.room_for_joiner().map(|()| None)?,
+        };
+        require(listed == predecessor, "the view lists another predecessor")?;
+        require(listed != Some(incarnation), "this incarnation is listed already")?;
+        let (site, version) = (site_id(&mut self.body.sites, &applicant.site)?, self.version());
+        let peer = found.unwrap_or_else(|place| {
+            let peer = PeerId(self.body.members.len() as u32);
+            self.body.members.push(Member::new(applicant, site, version));
+            self.body.slots_of.push(Arc::default());
+            Arc::make_mut(&mut self.body.by_name).insert(place, peer);
+            self.body.roster_len += 1;
+            self.joined += 1;
+            peer
+        });
+        self.change_member(peer, |member| {
+            if member.is_up() {
+                go_down(member, Cause::Refused, version);
+            }
+            if *member.kinds != *applicant.kinds {
+                member.kinds = applicant.kinds.as_slice().into();
+            }
+            (member.site, member.address, member.weight) =
+                (site, applicant.address, applicant.weight);
+            (member.incarnation, member.admitted) = (Some(incarnation), version);
+            (member.standing, member.rules, member.stop_token) = (standing, rules, None);
+            if standing == Standing::Blank {
+                member.wiped = version;
+            }
+            come_up(member, version);
+            // A first admission takes no role back from anyone, so it needs no probation.
+            if listed.is_none() {
+                (member.settled, member.out) = (true, false);
+            }
+        });
+        Ok(())
+    }
+
+    /// Joiners may vanish, so those who were up before must stay a majority without them. A sole
+    /// member can't meet that, and may admit one.
+    fn room_for_joiner(&self) -> Applied {
+        let veterans = self.body.up_count.saturating_sub(self.joined);
+        let room =
+            veterans * 2 > self.body.roster_len + 1 || (veterans, self.body.roster_len) == (1, 1);
+        require(room, "the members that are up would no longer be a majority")
+    }
+
+    fn listed(&self, peer: PeerId, incarnation: Incarnation) -> Result<&Member, &'static str> {
+        let member = self.member(peer)?;
+        require(member.incarnation == Some(incarnation), "the view lists another incarnation")?;
+        Ok(member)
+    }
+
+    pub fn down(&mut self, peer: PeerId, incarnation: Incarnation, cause: Cause) -> Applied {
+        require(self.listed(peer, incarnation)?.is_up(), "the peer is down already")?;
+        let version = self.version();
+        self.change_member(peer, |member| go_down(member, cause, version));
+        Ok(())
+    }
+
+    pub fn up(&mut self, peer: PeerId, incarnation: Incarnation) -> Applied {
+        let member = self.listed(peer, incarnation)?;
+        require(!member.is_up(), "the peer is up already")?;
+        require(member.state != State::Down(Cause::Stopped), "the peer has stopped")?;
+        require(member.rules >= self.body.header.rules, "the peer's build is too old")?;
+        let version = self.version();
+        self.change_member(peer, |member| come_up(member, version));
+        Ok(())
+    }
+
+    pub fn stop(&mut self, peer: PeerId, incarnation: Incarnation, token: Hash) -> Applied {
+        require(self.listed(peer, incarnation)?.stop_token.is_none(), "the peer has stopped")?;
+        let version = self.version();
+        self.change_member(peer, |member| {
+            go_down(member, Cause::Stopped, version);
+            member.stop_token = Some(token);
+        });
+        Ok(())
+    }
+
+    pub fn stall(&mut self, peer: PeerId, incarnation: Incarnation, stalled: bool) -> Applied {
+        let member = self.listed(peer, incarnation)?;
+        require(member.is_up() && member.stalled != stalled, "nothing would change")?;
+        self.change_member(peer, |member| {
+            if stalled {
+                unsettle(member);
+            }
+            member.stalled = stalled;
+        });
+        Ok(())
+    }
+
+    pub fn settle(&mut self, peer: PeerId) -> Applied {
+        let member = self.member(peer)?;
+        require(member.is_up() && !member.settled && !member.stalled, "the peer can't settle")?;
+        self.change_member(peer, |m| (m.settled, m.flaps, m.out) = (true, 0, false));
+        Ok(())
+    }
+
+    pub fn out(&mut self, peer: PeerId) -> Applied {
+        let member = self.member(peer)?;
+        require(!member.is_up() && !member.out, "the peer is up, or out already")?;
+        let (up, roster) = (self.body.up_count, self.body.roster_len);
+        require(up * 3 >= roster * 2, "over a third of the roster is down")?;
+        self.change_member(peer, |member| member.out = true);
+        Ok(())
+    }
+
+    pub fn remove(&mut self, peer: PeerId) -> Applied {
+        let member = self.member(peer)?;
+        let (up, roster) = (self.body.up_count, self.body.roster_len);
+        let long_gone = member.out && !member.is_up() && up * 3 > roster * 2;
+        require(member.leaving || long_gone, "the peer is neither leaving nor long gone")?;
+        let staying = up.saturating_sub(self.joined + usize::from(member.is_up()));
+        require(staying * 2 > roster - 1, "the members that are up would be no majority")?;
+        require(self.slots_naming(peer).next().is_none(), "a slot still needs the peer")?;
+        let version = self.version();
+        self.change_member(peer, |member| (member.state, member.since) = (State::Removed, version));
+        Ok(())
+    }
+
+    pub fn raise_rules(&mut self, rules: u16) -> Applied {
+        require(rules > self.body.header.rules, "the rules only rise")?;
+        let known = self.body.roster().all(|(_, member)| !member.is_up() || member.rules >= rules);
+        require(known && self.body.up_count > 0, "a peer that is up does not know these rules")?;
+        self.body.header.rules = rules;
+        Ok(())
+    }
+
+    pub fn order(&mut self, order: &Order) -> Applied {
+        require(self.body.has_order(order) == Ok(false), "the order is invalid, or done")?;
+        let find = |name| self.body.find(name).map_err(|_| "no such member");
+        match order {
+            Order::Drain(name) => self.change_member(find(name)?, |m| m.draining = true),
+            Order::Undrain(name) => {
+                self.change_member(find(name)?, |m| (m.draining, m.leaving) = (false, false));
+            }
+            Order::Remove(name) => {
+                self.change_member(find(name)?, |m| (m.draining, m.leaving) = (true, true));
+            }
+            Order::DeclareLost(name) => self.declare_lost(find(name)?),
+            Order::DeclareRoles { kind, count } => {
+                let declared = self.body.declared.with(kind, *count);
+                self.body.declared = Arc::new(declared.map_err(|_| "too many roles")?);
+            }
+        }
+        Ok(())
+    }
+
+    fn declare_lost(&mut self, peer: PeerId) {
+        self.change_member(peer, |m| (m.lost, m.out) = (true, m.out || !m.is_up()));
+        let version = self.version();
+        for slot in self.slots_naming(peer).collect::<Vec<_>>() {
+            self.change_row(slot, |_, rare| {
+                rare.missing.retain(|missing| *missing != peer);
+                (rare.floor, rare.ordered) = (version, version);
+            });
+        }
+    }
+}
+
+fn unsettle(member: &mut Member) {
+    member.flaps = member.flaps.saturating_add(u8::from(!member.settled));
+    member.settled = false;
+}
+
+fn go_down(member: &mut Member, cause: Cause, version: ViewVersion) {
+    if cause == Cause::Stopped {
+        member.settled = false;
+    } else {
+        unsettle(member);
+    }
+    (member.state, member.since, member.stalled) = (State::Down(cause), version, false);
+}
+
+fn come_up(member: &mut Member, version: ViewVersion) {
+    (member.state, member.since, member.lost) = (State::Up, version, false);
+}

@@ -1,0 +1,108 @@
+//! The rules for edits of a slot.
+
+use super::Rare;
+use super::draft::{Applied, Draft, require};
+use selvedge_types::{Holders, PeerId, SlotId, ViewVersion};
+
+pub(super) fn are_distinct(peers: &[PeerId]) -> bool {
+    peers.iter().enumerate().all(|(index, peer)| !peers[..index].contains(peer))
+}
+
+/// Whether `next` adds, replaces or removes exactly one of `holders`.
+pub(super) fn is_one_step(holders: &[PeerId], next: &[PeerId]) -> bool {
+    let added = next.iter().filter(|peer| !holders.contains(peer)).count();
+    let removed = holders.iter().filter(|peer| !next.contains(peer)).count();
+    !next.is_empty() && are_distinct(next) && added.max(removed) == 1
+}
+
+impl Draft<'_> {
+    fn all_up(&self, peers: &[PeerId]) -> bool {
+        peers.iter().all(|&peer| self.body.is_up(peer))
+    }
+
+    fn most_up(&self, peers: &[PeerId]) -> bool {
+        peers.iter().filter(|&&peer| self.body.is_up(peer)).count() * 2 > peers.len()
+    }
+
+    pub fn yield_slot(&mut self, slot: SlotId, peer: PeerId) -> Applied {
+        let row = self.row(slot)?;
+        require(row.holders.contains(&peer), "the peer is no holder")?;
+        require(!row.yielded().contains(&peer), "the peer has yielded already")?;
+        self.change_row(slot, |row, rare| {
+            rare.yielded.retain(|other| row.holders.contains(other));
+            rare.yielded.push(peer);
+        });
+        Ok(())
+    }
+
+    pub fn unyield(&mut self, slot: SlotId) -> Applied {
+        require(!self.row(slot)?.yielded().is_empty(), "nobody has yielded")?;
+        self.change_row(slot, |_, rare| rare.yielded.clear());
+        Ok(())
+    }
+
+    pub fn start_move(&mut self, slot: SlotId, next: &Holders) -> Applied {
+        let row = self.row(slot)?;
+        require(row.next().is_none(), "the slot is moving already")?;
+        require(is_one_step(&row.holders, next), "a move changes exactly one holder")?;
+        require(self.most_up(&row.holders), "too few sources are up")?;
+        require(self.all_up(next), "a next holder is down")?;
+        let version = self.version();
+        self.change_row(slot, |row, rare| (row.placed, rare.next) = (version, Some(next.clone())));
+        Ok(())
+    }
+
+    pub fn finish_move(&mut self, slot: SlotId, placed: ViewVersion) -> Applied {
+        let (row, version) = (self.row(slot)?, self.version());
+        let next = row.next().filter(|_| row.placed == placed && placed < version);
+        let next = next.ok_or("no such move is running")?.clone();
+        require(self.all_up(&next), "a next holder is down")?;
+        // What a process said of its copy does not hold for one admitted in this very change.
+        let same = |&peer: &PeerId| self.member(peer).is_ok_and(|m| m.admitted < version);
+        require(next.iter().all(same), "a next holder has just restarted")?;
+        let refilled = row.rare.as_ref().map_or(ViewVersion(0), |rare| rare.refilled);
+        let kept_data = |peer: &PeerId| self.member(*peer).is_ok_and(|m| m.wiped < refilled);
+        let restored = row.incoming().filter(kept_data);
+        self.change_row(slot, |row, rare| {
+            rare.missing.retain(|peer| Some(*peer) != restored);
+            if rare.missing.is_empty() {
+                rare.refilled = ViewVersion(0);
+            }
+            (row.holders, row.placed, rare.next) = (next, version, None);
+        });
+        Ok(())
+    }
+
+    pub fn cancel_move(&mut self, slot: SlotId) -> Applied {
+        require(self.row(slot)?.next().is_some(), "the slot is not moving")?;
+        let version = self.version();
+        self.change_row(slot, |row, rare| (row.placed, rare.next) = (version, None));
+        Ok(())
+    }
+
+    pub fn refill(&mut self, slot: SlotId, holders: &Holders) -> Applied {
+        let (row, version) = (self.row(slot)?, self.version());
+        require(row.next().is_none(), "the slot is moving")?;
+        require(!self.most_up(&row.holders), "the slot has enough sources for a move")?;
+        let usable = !holders.is_empty() && are_distinct(holders) && self.all_up(holders);
+        require(usable, "the new holders must be up")?;
+        let mut missing: Holders = row.missing().iter().copied().collect();
+        let was_complete = missing.is_empty();
+        for &peer in row.holders.iter().filter(|peer| !holders.contains(peer)) {
+            let member = self.member(peer)?;
+            require(member.out && !member.is_up(), "only holders that are out are replaced")?;
+            if !member.lost && !missing.contains(&peer) {
+                missing.try_push(peer).map_err(|_| "the slot misses too many holders")?;
+            }
+        }
+        self.change_row(slot, |row, rare: &mut Rare| {
+            if missing.is_empty() {
+                rare.floor = version;
+            } else if was_complete {
+                rare.refilled = version;
+            }
+            (row.holders, row.placed, rare.missing) = (holders.clone(), version, missing);
+        });
+        Ok(())
+    }
+}

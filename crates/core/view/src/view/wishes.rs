@@ -1,0 +1,78 @@
+//! Whether a view has what a peer or an operator asked for.
+
+use super::{Body, View};
+use crate::{Edit, Wish};
+use alloc::{format, string::String};
+use selvedge_types::operation::Order;
+use selvedge_types::{PeerId, SmolStr};
+
+impl View {
+    /// Whether this view reflects the order. An error names why the order is invalid.
+    pub fn has_order(&self, order: &Order) -> Result<bool, String> {
+        self.body.has_order(order)
+    }
+
+    /// Whether `peer` may stop asking, because its wish is met or can no longer be.
+    pub fn reflects(&self, peer: PeerId, wish: &Wish) -> bool {
+        let Some(member) = self.member(peer).filter(|member| member.is_listed()) else {
+            return true;
+        };
+        match *wish {
+            Wish::MoveReady { slot, placed } => self.row(slot).is_none_or(|row| {
+                row.placed != placed || row.next().is_none_or(|next| !next.contains(&peer))
+            }),
+            Wish::Stalled(stalled) => member.stalled == stalled,
+            Wish::Yield { slot } => self
+                .row(slot)
+                .is_none_or(|row| !row.holders.contains(&peer) || row.yielded().contains(&peer)),
+            Wish::Stop { .. } => member.stop_token.is_some(),
+            Wish::Order(ref order) => self.has_order(order) != Ok(false),
+        }
+    }
+
+    /// The edit that meets the wish of `peer`'s listed incarnation, unless it is met already or
+    /// takes several peers' wishes, as a move does.
+    pub fn edit_for(&self, peer: PeerId, wish: &Wish) -> Option<Edit> {
+        let incarnation = self.member(peer)?.incarnation.filter(|_| !self.reflects(peer, wish))?;
+        match *wish {
+            Wish::MoveReady { .. } => None,
+            Wish::Stalled(stalled) => Some(Edit::Stalled { peer, incarnation, stalled }),
+            Wish::Yield { slot } => Some(Edit::Yield { slot, peer }),
+            Wish::Stop { token } => Some(Edit::Stop { peer, incarnation, token }),
+            Wish::Order(ref order) => Some(Edit::Order(order.clone())),
+        }
+    }
+}
+
+impl Body {
+    pub(super) fn has_order(&self, order: &Order) -> Result<bool, String> {
+        let member = |name: &SmolStr| {
+            let found = self.find(name).ok().and_then(|peer| self.members.get(peer.0));
+            found.ok_or_else(|| format!("the fabric has no peer named {name:?}"))
+        };
+        let needs_heir = |name: &SmolStr| {
+            if self.roster().any(|(_, other)| other.takes_slots() && other.name != *name) {
+                return Ok(false);
+            }
+            Err(format!("no other peer could take the slots of {name:?}"))
+        };
+        match order {
+            Order::Drain(name) if member(name)?.draining => Ok(true),
+            Order::Remove(name) if member(name)?.leaving => Ok(true),
+            Order::Undrain(name) if !member(name)?.is_listed() => {
+                Err(format!("the peer {name:?} was removed for good"))
+            }
+            Order::Drain(name) | Order::Remove(name) | Order::DeclareLost(name)
+                if !member(name)?.is_listed() =>
+            {
+                Ok(true)
+            }
+            Order::Drain(name) | Order::Remove(name) => needs_heir(name),
+            Order::Undrain(name) => Ok(!member(name)?.draining),
+            Order::DeclareLost(name) => Ok(member(name)?.lost),
+            Order::DeclareRoles { kind, count } => {
+                Ok(self.declared.with(kind, *count)?.kinds == self.declared.kinds)
+            }
+        }
+    }
+}
