@@ -1,0 +1,29 @@
+//! Limits how often a relay starts work that many peers must answer.
+
+use super::before;
+use selvedge_types::{Duration, Time};
+
+/// Starts that may follow each other at the shortest spacing, as after a failover.
+const BURST: u32 = 8;
+/// How many times longer the spacing is under steady demand.
+const SLOWDOWN: u32 = 4;
+
+#[derive(Clone, Default)]
+pub(super) struct Pace {
+    next: Time,
+    /// When the starts so far will have been paid for, at the steady rate.
+    paid: Time,
+}
+
+impl Pace {
+    /// The earliest time for the next start.
+    pub fn next(&self) -> Time {
+        self.next
+    }
+
+    pub fn started(&mut self, now: Time, spacing: Duration) {
+        let steady = spacing * SLOWDOWN;
+        self.paid = self.paid.max(now) + steady;
+        self.next = before(self.paid, steady * BURST).max(now + spacing);
+    }
+}

@@ -1,0 +1,131 @@
+//! Turns accusations into verdicts.
+
+use crate::Notice;
+use crate::post::Post;
+use alloc::{collections::BTreeMap, vec::Vec};
+use selvedge_types::{Cx, Duration, Incarnation, PeerId, SiteId, Time, ViewVersion};
+use selvedge_view::Cause;
+
+/// How long an accusation or a verdict stands unless it is repeated.
+const STANDS: Duration = Duration::from_millis(1200);
+/// How often a verdict is given again while no view reflects it.
+const RESTATE: Duration = Duration::from_millis(500);
+const MAX_ACCUSERS: usize = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Accused {
+    /// A peer, with the version since which it has been up.
+    Peer(PeerId, ViewVersion),
+    Site(SiteId),
+}
+
+#[derive(Clone, Copy)]
+struct Accusation {
+    by: PeerId,
+    at: Time,
+    as_of: ViewVersion,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Judge {
+    cases: BTreeMap<Accused, Vec<Accusation>>,
+    /// When each peer was last found down.
+    convicted: BTreeMap<PeerId, Time>,
+    next_sweep: Time,
+    /// Verdicts not yet handed over, by cause.
+    verdicts: Vec<(Cause, Vec<(PeerId, Incarnation)>)>,
+}
+
+impl Judge {
+    pub fn poll(&mut self) -> Option<Notice> {
+        self.verdicts.pop().map(|(cause, peers)| Notice::Down { peers, cause })
+    }
+
+    /// Hears a case against one peer. True if it needs a second opinion.
+    pub fn on_accuse(
+        &mut self,
+        cx: &mut Cx,
+        post: &Post,
+        by: PeerId,
+        (peer, since, cause): (PeerId, ViewVersion, Cause),
+    ) -> bool {
+        let view = &post.view;
+        if !view.is_up(peer) || view.member(peer).is_none_or(|member| member.since != since) {
+            return false;
+        }
+        let accusation = Accusation { by, at: cx.now, as_of: since };
+        let (all, credible) = self.record(post, Accused::Peer(peer, since), accusation);
+        // An accuser that is down may be the one at fault, but it can point the judge at a peer.
+        let seen_for_itself = credible.iter().any(|accusation| accusation.by == post.me);
+        let proven = credible.len() >= 2 || (seen_for_itself && (all >= 2 || view.up_count() <= 2));
+        if proven {
+            self.convict(cx, post, peer, cause);
+        }
+        !proven
+    }
+
+    pub fn on_accuse_site(
+        &mut self,
+        cx: &mut Cx,
+        post: &Post,
+        by: PeerId,
+        site: SiteId,
+        as_of: ViewVersion,
+    ) {
+        let view = &post.view;
+        if usize::from(site.0) >= view.site_count() {
+            return;
+        }
+        let accusation = Accusation { by, at: cx.now, as_of };
+        let (_, credible) = self.record(post, Accused::Site(site), accusation);
+        let mut versions: Vec<ViewVersion> = credible.iter().map(|each| each.as_of).collect();
+        versions.sort_unstable();
+        // Only the peers that two accusers knew to be up, and none that has returned since.
+        let Some(&as_of) = versions.iter().rev().nth(1) else { return };
+        cx.mark("watch-site-verdict");
+        for &peer in view.site_members(site) {
+            if view.is_up(peer) && view.member(peer).is_some_and(|member| member.since <= as_of) {
+                self.convict(cx, post, peer, Cause::SiteSilent);
+            }
+        }
+    }
+
+    /// Files an accusation. Returns how many stand in its case, and those among them from peers
+    /// that are up. Of two parties that accuse each other, the first convicted is not heard.
+    fn record(
+        &mut self,
+        post: &Post,
+        accused: Accused,
+        new: Accusation,
+    ) -> (usize, Vec<Accusation>) {
+        let stands = |at: Time| new.at - at < STANDS;
+        if self.next_sweep <= new.at {
+            self.next_sweep = new.at + STANDS;
+            self.cases.retain(|_, case| case.iter().any(|old| stands(old.at)));
+            self.convicted.retain(|_, at| stands(*at));
+        }
+        let case = self.cases.entry(accused).or_default();
+        case.retain(|old| old.by != new.by && stands(old.at));
+        if case.len() == MAX_ACCUSERS {
+            case.remove(0);
+        }
+        case.push(new);
+        let credible =
+            |by| post.view.is_up(by) && !self.convicted.get(&by).is_some_and(|at| stands(*at));
+        (case.len(), case.iter().copied().filter(|each| credible(each.by)).collect())
+    }
+
+    fn convict(&mut self, cx: &mut Cx, post: &Post, peer: PeerId, cause: Cause) {
+        let Some(incarnation) = post.view.member(peer).and_then(|member| member.incarnation) else {
+            return;
+        };
+        if peer == post.me || self.convicted.get(&peer).is_some_and(|&at| cx.now - at < RESTATE) {
+            return;
+        }
+        self.convicted.insert(peer, cx.now);
+        match self.verdicts.iter_mut().find(|(other, _)| *other == cause) {
+            Some((_, peers)) => peers.push((peer, incarnation)),
+            None => self.verdicts.push((cause, alloc::vec![(peer, incarnation)])),
+        }
+    }
+}

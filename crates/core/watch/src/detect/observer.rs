@@ -1,0 +1,201 @@
+//! Watches single peers: its neighbours always, and any other while it is suspected.
+
+use super::judges;
+use crate::WatchMessage;
+use crate::post::Post;
+use alloc::{collections::BTreeMap, vec::Vec};
+use selvedge_types::net::LinkEvent;
+use selvedge_types::{Cx, Duration, PeerId, Time, ViewVersion};
+use selvedge_view::Cause;
+
+/// A dying process may accept a connection or two before its port closes.
+const REDIALS_PER_BEAT: u8 = 3;
+
+#[derive(Clone)]
+struct Subject {
+    /// The version since which it has been up.
+    since: ViewVersion,
+    neighbour: bool,
+    /// When it last showed that it runs and hears this peer.
+    heard: Option<Time>,
+    /// Where its silence is counted from, this peer's own stalls left out.
+    silent_from: Time,
+    /// Whether it has been pinged since it was last heard.
+    pinged: bool,
+    refused: bool,
+    redials: u8,
+    accusations: u32,
+    next_accusation: Time,
+}
+
+impl Subject {
+    fn new(since: ViewVersion, now: Time) -> Subject {
+        Subject {
+            since,
+            neighbour: false,
+            heard: None,
+            silent_from: now,
+            pinged: false,
+            refused: false,
+            redials: 0,
+            accusations: 0,
+            next_accusation: now,
+        }
+    }
+
+    fn heard_within(&self, now: Time, span: Duration) -> bool {
+        self.heard.is_some_and(|heard| now - heard < span)
+    }
+
+    fn due(&self, post: &Post) -> Time {
+        let limit = self.silent_from + post.tuning.beat + post.tuning.longest_pause;
+        if self.refused { self.next_accusation } else { limit.max(self.next_accusation) }
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Observer {
+    subjects: BTreeMap<PeerId, Subject>,
+    next_beat: Time,
+    /// No accusation is due before this.
+    next_check: Time,
+}
+
+impl Observer {
+    pub fn deadline(&self) -> Time {
+        if self.subjects.is_empty() { Time::NEVER } else { self.next_beat.min(self.next_check) }
+    }
+
+    pub fn on_view(&mut self, cx: &mut Cx, post: &mut Post, neighbours: &[PeerId]) {
+        let view = &post.view;
+        self.subjects.retain(|peer, subject| {
+            view.member(*peer).is_some_and(|member| member.since == subject.since)
+                && view.is_up(*peer)
+                && (!subject.neighbour || subject.pinged || neighbours.contains(peer))
+        });
+        for &peer in neighbours {
+            if !self.watches(peer) {
+                self.suspect(cx, post, peer);
+            }
+        }
+        for (peer, subject) in &mut self.subjects {
+            subject.neighbour = neighbours.contains(peer);
+        }
+    }
+
+    /// Pings `peer`, and watches it until it answers.
+    pub fn suspect(&mut self, cx: &mut Cx, post: &mut Post, peer: PeerId) {
+        let Some(member) = post.view.member(peer) else { return };
+        if peer == post.me || !post.view.is_up(peer) {
+            return;
+        }
+        if self.subjects.is_empty() {
+            self.next_beat = cx.now + cx.rng.between(post.tuning.beat / 2, post.tuning.beat);
+            self.next_check = self.next_beat;
+        }
+        let subject = self.subjects.entry(peer).or_insert(Subject::new(member.since, cx.now));
+        if !subject.refused && subject.redials < REDIALS_PER_BEAT {
+            subject.redials += 1;
+            subject.pinged = true;
+            post.ping(cx, [peer]);
+        }
+    }
+
+    pub fn watches(&self, peer: PeerId) -> bool {
+        self.subjects.contains_key(&peer)
+    }
+
+    pub fn on_link(&mut self, cx: &mut Cx, post: &mut Post, peer: PeerId, event: LinkEvent) {
+        match self.subjects.get_mut(&peer) {
+            // Without a ping of its own, the refusal might be that of an earlier incarnation.
+            Some(subject) if event == LinkEvent::Refused && subject.pinged => {
+                if !subject.refused {
+                    subject.refused = true;
+                    subject.next_accusation = cx.now;
+                    self.next_check = cx.now;
+                }
+            }
+            _ => self.suspect(cx, post, peer),
+        }
+    }
+
+    /// `peer` runs, and hears this peer.
+    pub fn on_life(&mut self, peer: PeerId, now: Time) {
+        match self.subjects.get_mut(&peer) {
+            Some(subject) if subject.neighbour => {
+                let fresh = Subject::new(subject.since, now);
+                *subject = Subject {
+                    neighbour: true,
+                    heard: Some(now),
+                    redials: subject.redials,
+                    ..fresh
+                };
+            }
+            Some(_) => drop(self.subjects.remove(&peer)),
+            None => {}
+        }
+    }
+
+    /// Leaves `span`, in which this peer could not have heard anyone, out of every silence.
+    pub fn discount(&mut self, now: Time, span: Duration) {
+        for subject in self.subjects.values_mut() {
+            subject.silent_from = (subject.silent_from + span).min(now);
+        }
+    }
+
+    /// Whether too few of its neighbours miss this peer for a verdict against it.
+    pub fn is_heard(&self, post: &Post, now: Time) -> bool {
+        let lately = |subject: &&Subject| subject.heard_within(now, post.tuning.beat * 3);
+        let neighbours = self.subjects.values().filter(|subject| subject.neighbour);
+        neighbours.clone().count() - neighbours.filter(lately).count() < 2
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx, post: &mut Post, has_majority: bool) {
+        if cx.now < self.deadline() {
+            return;
+        }
+        if self.next_beat <= cx.now {
+            self.beat(cx, post);
+        }
+        let (mut accused, mut repeats) = (Vec::new(), 0);
+        self.next_check = Time::NEVER;
+        for (&peer, subject) in &mut self.subjects {
+            if subject.due(post) <= cx.now {
+                subject.next_accusation = cx.now + post.tuning.repeat;
+                // A refusal is evidence by itself, but repeating it is futile in a minority.
+                if has_majority || (subject.refused && subject.accusations == 0) {
+                    let cause = if subject.refused { Cause::Refused } else { Cause::Silent };
+                    accused.push((peer, subject.since, cause));
+                    repeats = repeats.max(subject.accusations);
+                    subject.accusations = subject.accusations.saturating_add(1);
+                }
+            }
+            self.next_check = self.next_check.min(subject.due(post));
+        }
+        if !accused.is_empty() {
+            for judge in judges(&post.view, repeats, cx.rng) {
+                post.send(cx, judge, WatchMessage::Accuse(accused.clone()));
+            }
+        }
+    }
+
+    fn beat(&mut self, cx: &mut Cx, post: &mut Post) {
+        self.next_beat = cx.now + post.tuning.beat;
+        let mut verdict_near = false;
+        for (&peer, subject) in &mut self.subjects {
+            subject.redials = 0;
+            if post.is_up() && subject.heard_within(cx.now, post.tuning.beat * 5 / 4) {
+                post.send(cx, peer, WatchMessage::Beat);
+            } else {
+                subject.pinged = true;
+                post.ping(cx, [peer]);
+            }
+            verdict_near |= subject.accusations == 0 && subject.due(post) < self.next_beat;
+        }
+        if verdict_near {
+            // Opening the links now keeps the handshakes out of the time to a verdict.
+            let judges = judges(&post.view, 0, cx.rng);
+            post.ping(cx, judges);
+        }
+    }
+}

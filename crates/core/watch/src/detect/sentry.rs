@@ -1,0 +1,214 @@
+//! Watches a whole site from outside it.
+//!
+//! Peers pause one by one, and a site dies all at once. So while any member answers, the site is
+//! there, and when a whole panel is silent there is no need to outwait a pause.
+
+use super::judges;
+use crate::WatchMessage;
+use crate::contact::Holder;
+use crate::post::Post;
+use alloc::{collections::VecDeque, vec::Vec};
+use selvedge_types::{Cx, Duration, PeerId, SiteId, Time, ViewVersion};
+
+/// Added to the expected round trip, for a link whose delay has never varied.
+const SLACK: Duration = Duration::from_millis(15);
+/// Assumed until a round trip has been measured. It allows for opening the link.
+const FIRST_TIMEOUT: Duration = Duration::from_millis(600);
+const MAX_UNANSWERED: usize = 32;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// Pings one member at a time.
+    Calm,
+    /// A ping was missed, so the whole panel was pinged.
+    Challenged {
+        at: Time,
+    },
+    /// None answered. The sentry asks the rest of the fabric, to see that the fault is not its own.
+    Proving {
+        at: Time,
+    },
+    /// The proof is late.
+    Unproven {
+        at: Time,
+    },
+    /// The proof came late, perhaps because a cut healed, so the panel gets another challenge.
+    Confirming,
+    Accusing {
+        as_of: ViewVersion,
+        repeats: u32,
+    },
+}
+
+#[derive(Clone)]
+pub(crate) struct Sentry {
+    pub site: SiteId,
+    /// Each member, and whether it owes an answer.
+    panel: Vec<(PeerId, bool)>,
+    turn: usize,
+    next_patrol: Time,
+    /// When the pings newer than any answered one were sent.
+    unanswered: VecDeque<Time>,
+    /// The smoothed round trip and its mean deviation.
+    round_trip: Option<(Duration, Duration)>,
+    phase: Phase,
+    phase_ends: Time,
+    /// False from an accusation until the site is heard again. If the site's peers return
+    /// though this sentry still can't reach them, accusing them again would make them flap.
+    pub armed: bool,
+}
+
+impl Sentry {
+    pub fn new(site: SiteId, now: Time, armed: bool) -> Sentry {
+        Sentry {
+            site,
+            panel: Vec::new(),
+            turn: 0,
+            next_patrol: now,
+            unanswered: VecDeque::new(),
+            round_trip: None,
+            phase: Phase::Calm,
+            phase_ends: Time::NEVER,
+            armed,
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.next_patrol.min(self.phase_ends)
+    }
+
+    pub fn set_panel(&mut self, cx: &mut Cx, post: &mut Post, panel: &[PeerId]) {
+        if self.panel.iter().map(|(peer, _)| peer).eq(panel) {
+            return;
+        }
+        self.panel = panel.iter().map(|&peer| (peer, false)).collect();
+        if !matches!(self.phase, Phase::Accusing { .. }) {
+            // The links to the new members have yet to be opened.
+            self.round_trip = None;
+            self.challenge(cx, post, Phase::Challenged { at: cx.now }, self.timeout());
+        }
+    }
+
+    fn timeout(&self) -> Duration {
+        self.round_trip.map_or(FIRST_TIMEOUT, |(mean, deviation)| mean + deviation * 4 + SLACK)
+    }
+
+    /// A member of the site answered the ping sent at `asked`.
+    pub fn on_pong(&mut self, peer: PeerId, asked: Time, now: Time) {
+        if let Some((_, owes)) = self.panel.iter_mut().find(|(member, _)| *member == peer) {
+            *owes = false;
+        }
+        if self.unanswered.contains(&asked) {
+            let sample = (now - asked).min(FIRST_TIMEOUT * 2);
+            self.round_trip =
+                Some(self.round_trip.map_or((sample, sample / 4), |(mean, spread)| {
+                    ((mean * 7 + sample) / 8, (spread * 3 + mean.abs_diff(sample)) / 4)
+                }));
+        }
+        let calm = self.phase == Phase::Calm;
+        self.unanswered.retain(|&sent| sent > asked && (calm || now - sent < FIRST_TIMEOUT));
+        self.armed = true;
+        self.phase = Phase::Calm;
+        self.phase_ends =
+            self.unanswered.front().map_or(Time::NEVER, |&sent| sent + self.timeout());
+    }
+
+    pub fn on_proof(&mut self, cx: &mut Cx, post: &mut Post, since: Time) {
+        if let Phase::Unproven { at } = self.phase
+            && since >= at
+        {
+            cx.mark("watch-site-confirming");
+            // After a long cut, links take a while to open again.
+            let long = cx.now - at > FIRST_TIMEOUT * 2;
+            let wait = self.timeout() + if long { post.tuning.longest_pause } else { SLACK };
+            self.challenge(cx, post, Phase::Confirming, wait);
+        }
+    }
+
+    /// Leaves `span`, in which this peer could not have heard anyone, out of the site's silence.
+    pub fn discount(&mut self, span: Duration) {
+        self.phase_ends = self.phase_ends + span;
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx, post: &mut Post, holder: &mut Holder) {
+        if self.phase_ends <= cx.now {
+            self.advance(cx, post, holder);
+        }
+        if self.next_patrol <= cx.now {
+            self.patrol(cx, post);
+        }
+    }
+
+    /// Pings the next member that is not known to be paused.
+    fn patrol(&mut self, cx: &mut Cx, post: &mut Post) {
+        let idle = !self.armed || matches!(self.phase, Phase::Unproven { .. });
+        self.next_patrol = cx.now + post.tuning.patrol * if idle { 5 } else { 1 };
+        let size = self.panel.len();
+        let mut seats = (1..=size).map(|step| (self.turn + step) % size);
+        let next = seats.clone().find(|&seat| !self.panel[seat].1).or(seats.next());
+        let Some(seat) = next else { return };
+        self.turn = seat;
+        self.panel[seat].1 = true;
+        post.ping(cx, [self.panel[seat].0]);
+        self.sent(cx.now);
+        if self.phase == Phase::Calm {
+            self.phase_ends = self.phase_ends.min(cx.now + self.timeout());
+        }
+    }
+
+    fn sent(&mut self, now: Time) {
+        if self.unanswered.len() == MAX_UNANSWERED {
+            self.unanswered.pop_front();
+        }
+        self.unanswered.push_back(now);
+    }
+
+    fn challenge(&mut self, cx: &mut Cx, post: &mut Post, phase: Phase, wait: Duration) {
+        (self.phase, self.phase_ends) = (phase, cx.now + wait);
+        self.panel.iter_mut().for_each(|(_, owes)| *owes = true);
+        post.ping(cx, self.panel.iter().map(|(peer, _)| *peer));
+        self.sent(cx.now);
+    }
+
+    fn advance(&mut self, cx: &mut Cx, post: &mut Post, holder: &mut Holder) {
+        let as_of = post.view.version();
+        match self.phase {
+            Phase::Accusing { as_of, repeats } => self.accuse(cx, post, as_of, repeats),
+            _ if !self.armed => self.phase_ends = Time::NEVER,
+            Phase::Calm => {
+                self.challenge(cx, post, Phase::Challenged { at: cx.now }, self.timeout());
+            }
+            Phase::Challenged { at } => {
+                cx.mark("watch-site-challenge-missed");
+                holder.want(post, cx.now);
+                // A jittery path earns more patience.
+                let jitter = self.round_trip.map_or(Duration::ZERO, |(_, spread)| spread * 8);
+                self.phase = Phase::Proving { at };
+                self.phase_ends = cx.now + post.tuning.site_patience + jitter;
+            }
+            Phase::Proving { at } | Phase::Unproven { at } if holder.proven_since() < Some(at) => {
+                (self.phase, self.phase_ends) = (Phase::Unproven { at }, Time::NEVER);
+            }
+            Phase::Confirming if !holder.has_majority(cx.now) => {
+                (self.phase, self.phase_ends) = (Phase::Unproven { at: cx.now }, Time::NEVER);
+            }
+            Phase::Proving { .. } | Phase::Unproven { .. } | Phase::Confirming => {
+                self.armed = false;
+                self.accuse(cx, post, as_of, 0);
+            }
+        }
+    }
+
+    fn accuse(&mut self, cx: &mut Cx, post: &mut Post, as_of: ViewVersion, repeats: u32) {
+        // By then each member's own neighbours have had their say.
+        if post.tuning.repeat * repeats > post.tuning.longest_pause {
+            (self.phase, self.phase_ends) = (Phase::Calm, Time::NEVER);
+            return;
+        }
+        self.phase = Phase::Accusing { as_of, repeats: repeats + 1 };
+        self.phase_ends = cx.now + post.tuning.repeat;
+        for judge in judges(&post.view, repeats, cx.rng) {
+            post.send(cx, judge, WatchMessage::AccuseSite { site: self.site, as_of });
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! What watches say to each other.
+
+use alloc::vec::Vec;
+use selvedge_types::net::{Message, Protocol};
+use selvedge_types::{Duration, PeerId, SiteId, ViewVersion};
+use selvedge_view::{Cause, View};
+use serde::{Deserialize, Serialize};
+
+/// A challenge: a reading of the asker's clock that only the asking process can read back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp(#[serde(with = "postcard::fixint::le")] pub(crate) u64);
+
+/// Which roster a majority was counted in. Ids are never reused, so along the chain of views
+/// these two numbers name the roster and order it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Roster {
+    joined: u32,
+    removed: u32,
+}
+
+impl Roster {
+    pub(crate) fn of(view: &View) -> Roster {
+        let joined = view.id_limit() as u32;
+        Roster { joined, removed: joined - view.roster_len() as u32 }
+    }
+}
+
+/// The watch's protocol. In an answer, `lead` is how long before the question's arrival the
+/// evidence began. The asker takes it from the time of asking, so transit makes evidence older.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum WatchMessage {
+    /// To a neighbour: "I am running, and have lately heard from you."
+    Beat,
+    /// Asks for a `Pong`. It is no sign of life, since its sender may be deaf.
+    Ping(Stamp),
+    /// Answers a `Ping`.
+    Pong(Stamp),
+    /// Asks a relay for a proof with a lead of at most `max_lead`.
+    Prove { stamp: Stamp, max_lead: Duration },
+    /// More than half of `roster` answered a challenge.
+    Proven { stamp: Stamp, lead: Duration, roster: Roster },
+    /// The relay is running, but has no such proof yet.
+    Unproven,
+    /// Asks a relay who in its group answers.
+    Count { stamp: Stamp, max_lead: Duration },
+    /// These peers answered. More may follow. Names, unlike sums, can't be counted twice.
+    Counted { stamp: Stamp, lead: Duration, peers: Vec<PeerId> },
+    /// To a judge: the sender can't reach these peers, each up since that version.
+    Accuse(Vec<(PeerId, ViewVersion, Cause)>),
+    /// To a judge: the sender can't reach the peers that this view lists as up in the site.
+    AccuseSite { site: SiteId, as_of: ViewVersion },
+}
+
+impl Message for WatchMessage {
+    const PROTOCOL: Protocol = Protocol::Watch;
+}

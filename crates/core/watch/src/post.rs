@@ -1,0 +1,72 @@
+//! What every part of the watch needs in order to act: its place in the view, and a way to send.
+
+use crate::{Stamp, Tuning, WatchMessage};
+use alloc::{collections::VecDeque, sync::Arc};
+use selvedge_types::net::{Endpoint, Lane};
+use selvedge_types::{Cx, PeerId, Time};
+use selvedge_view::View;
+
+/// This process's place in its view.
+#[derive(Clone)]
+pub(crate) struct Post {
+    pub view: Arc<View>,
+    pub me: PeerId,
+    pub tuning: Tuning,
+    /// Messages to itself, so that a peer can be its own relay or judge with no special case.
+    pub loopback: VecDeque<WatchMessage>,
+    /// Hides the clock in stamps, so that an answer to an earlier process proves nothing.
+    salt: u64,
+}
+
+impl Post {
+    pub fn new(cx: &mut Cx, view: Arc<View>, me: PeerId, tuning: Tuning) -> Post {
+        Post { view, me, tuning, loopback: VecDeque::new(), salt: cx.rng.u64() }
+    }
+
+    pub fn stamp(&self, time: Time) -> Stamp {
+        Stamp(time.0.wrapping_add(self.salt))
+    }
+
+    /// When this process made `stamp`, if it did.
+    pub fn read(&self, stamp: Stamp, now: Time) -> Option<Time> {
+        let time = Time(stamp.0.wrapping_sub(self.salt));
+        (time <= now && (now - time).as_secs() < 60).then_some(time)
+    }
+
+    pub fn send(&mut self, cx: &mut Cx, to: PeerId, message: WatchMessage) {
+        if let Some(endpoint) = self.view.endpoint(to) {
+            self.reply(cx, endpoint, message);
+        }
+    }
+
+    /// Sends to an address, since the asker may be in a view that this peer has yet to see.
+    pub fn reply(&mut self, cx: &mut Cx, to: Endpoint, message: WatchMessage) {
+        if self.view.endpoint(self.me) == Some(to) {
+            self.loopback.push_back(message);
+        } else {
+            cx.send(to, Lane::Control, &message);
+        }
+    }
+
+    pub fn ping(&mut self, cx: &mut Cx, peers: impl IntoIterator<Item = PeerId>) {
+        let stamp = self.stamp(cx.now);
+        for peer in peers {
+            self.send(cx, peer, WatchMessage::Ping(stamp));
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.view.is_up(self.me)
+    }
+}
+
+/// The members of `peer`'s group, up or down.
+pub(crate) fn group(view: &View, peer: PeerId) -> &[PeerId] {
+    view.group_of(peer).map_or(&[], |(index, _)| &view.groups()[index])
+}
+
+/// The members of `group` in the order in which they serve as its relay.
+pub(crate) fn relays<'a>(view: &'a View, group: &'a [PeerId]) -> impl Iterator<Item = PeerId> + 'a {
+    let with = move |up| group.iter().copied().filter(move |&peer| view.is_up(peer) == up);
+    with(true).chain(with(false))
+}

@@ -1,0 +1,319 @@
+//! The state machine, which routes each input to the parts that it concerns.
+
+use crate::contact::{Holder, Poller, Prover, Question, Silent};
+use crate::detect::{Duties, Judge, Observer, Sentry, judges};
+use crate::post::{Post, group};
+use crate::{Roster, Tuning, WatchMessage};
+use alloc::{boxed::Box, collections::BTreeSet, sync::Arc, vec::Vec};
+use core::mem;
+use selvedge_types::net::{Endpoint, Envelope, LinkEvent, WireError};
+use selvedge_types::{Cx, Duration, Incarnation, PeerId, SiteId, Time};
+use selvedge_view::{Cause, View};
+
+/// A timer that fires this late shows that the process was stalled.
+const STALL: Duration = Duration::from_millis(50);
+
+/// What the watch tells its owner.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Notice {
+    /// A verdict. It arises at each of the first few up peers of the succession, and again about
+    /// once a second until a view reflects it.
+    Down {
+        /// Who is gone.
+        peers: Vec<(PeerId, Incarnation)>,
+        /// The evidence.
+        cause: Cause,
+    },
+    /// [`Watch::proven_since`] has a new proof.
+    Proof,
+}
+
+/// One peer's failure detector and proof of majority contact.
+#[derive(Clone)]
+pub struct Watch {
+    tuning: Tuning,
+    /// Present while the view lists this process, up or down.
+    listed: Option<Box<Listed>>,
+}
+
+#[derive(Clone)]
+struct Listed {
+    post: Post,
+    holder: Holder,
+    prover: Prover,
+    poller: Poller,
+    silent: Silent,
+    observer: Observer,
+    sentries: Vec<Sentry>,
+    /// Sites that a former sentry here accused and never heard again.
+    unheard: BTreeSet<SiteId>,
+    judge: Judge,
+    minds_group: bool,
+    /// The judges that it keeps links to, and when it next uses those links.
+    warm: (Vec<PeerId>, Time),
+    deadline: Time,
+    new_proof: bool,
+}
+
+impl Watch {
+    /// A watch that does nothing until a view lists its peer.
+    pub fn new(tuning: Tuning) -> Watch {
+        Watch { tuning, listed: None }
+    }
+
+    /// Takes a new view. `me` is set while that view lists this very process, up or down.
+    pub fn on_view(&mut self, cx: &mut Cx, view: Arc<View>, me: Option<PeerId>) {
+        self.listed.take_if(|listed| Some(listed.post.me) != me);
+        let Some(me) = me else { return };
+        let listed = self.listed.get_or_insert_with(|| {
+            Box::new(Listed::new(Post::new(cx, view.clone(), me, self.tuning.clone()), cx.now))
+        });
+        listed.step(cx, |listed, cx| listed.on_view(cx, view));
+    }
+
+    /// Takes a frame of [`Protocol::Watch`](selvedge_types::net::Protocol::Watch).
+    pub fn on_frame(
+        &mut self,
+        cx: &mut Cx,
+        from: Endpoint,
+        envelope: Envelope,
+    ) -> Result<(), WireError> {
+        let message = envelope.message()?;
+        if let (Some(listed), Some(peer)) = (&mut self.listed, envelope.sender.peer) {
+            listed.step(cx, |listed, cx| listed.on_message(cx, from, peer, message));
+        }
+        Ok(())
+    }
+
+    /// Takes news of a link.
+    pub fn on_link(&mut self, cx: &mut Cx, to: Endpoint, event: LinkEvent) {
+        if let Some(listed) = &mut self.listed {
+            listed.step(cx, |listed, cx| listed.on_link(cx, to, event));
+        }
+    }
+
+    /// Probes `peer` now, and watches it until it answers.
+    pub fn suspect(&mut self, cx: &mut Cx, peer: PeerId) {
+        if let Some(listed) = &mut self.listed {
+            listed.step(cx, |listed, cx| listed.observer.suspect(cx, &mut listed.post, peer));
+        }
+    }
+
+    /// Asks for a proof that begins now or later. Calls close together share one.
+    pub fn want_proof(&mut self, cx: &mut Cx) {
+        if let Some(listed) = &mut self.listed {
+            listed.step(cx, |listed, cx| listed.holder.want(&listed.post, cx.now));
+        }
+    }
+
+    /// Runs what is due.
+    pub fn tick(&mut self, cx: &mut Cx) {
+        if let Some(listed) = &mut self.listed {
+            while listed.deadline <= cx.now {
+                listed.step(cx, Listed::tick);
+            }
+        }
+    }
+
+    /// Ends a batch of inputs by starting the work that they called for.
+    pub fn flush(&mut self, cx: &mut Cx) {
+        self.tick(cx);
+    }
+
+    /// When the next tick is wanted.
+    pub fn deadline(&self) -> Time {
+        self.listed.as_ref().map_or(Time::NEVER, |listed| listed.deadline)
+    }
+
+    /// The next notice.
+    pub fn poll(&mut self) -> Option<Notice> {
+        let listed = self.listed.as_mut()?;
+        listed.judge.poll().or_else(|| mem::take(&mut listed.new_proof).then_some(Notice::Proof))
+    }
+
+    /// Whether more than half of the roster was in two-way reach within the last 3 s.
+    pub fn has_majority(&self, now: Time) -> bool {
+        self.listed.as_ref().is_some_and(|listed| listed.holder.has_majority(now))
+    }
+
+    /// When the newest complete proof began.
+    pub fn proven_since(&self) -> Option<Time> {
+        self.listed.as_ref()?.holder.proven_since()
+    }
+
+    /// Whether this peer, if it is listed as down, could come up without being accused again.
+    /// A fabric with no majority of up peers needs everyone, and may have no judge left.
+    pub fn may_return(&self, now: Time) -> bool {
+        self.listed.as_ref().is_some_and(|listed| {
+            let Listed { post, holder, observer, .. } = &**listed;
+            post.view.up_count() * 2 <= post.view.roster_len()
+                || (holder.has_majority(now) && observer.is_heard(post, now))
+        })
+    }
+}
+
+impl Listed {
+    fn new(post: Post, now: Time) -> Listed {
+        Listed {
+            post,
+            holder: Holder::default(),
+            prover: Prover::default(),
+            poller: Poller::default(),
+            silent: Silent::default(),
+            observer: Observer::default(),
+            sentries: Vec::new(),
+            unheard: BTreeSet::new(),
+            judge: Judge::default(),
+            minds_group: false,
+            warm: (Vec::new(), Time::NEVER),
+            deadline: now,
+            new_proof: false,
+        }
+    }
+
+    /// Runs `input`, and then whatever it sent to this same peer.
+    fn step(&mut self, cx: &mut Cx, input: impl FnOnce(&mut Listed, &mut Cx)) {
+        let late = cx.now - self.deadline;
+        if late > STALL {
+            // What arrived during the stall may still be queued, so it gets time to be read.
+            cx.mark("watch-own-stall");
+            let span = late + late.min(STALL * 6);
+            self.observer.discount(cx.now, span);
+            self.sentries.iter_mut().for_each(|sentry| sentry.discount(span));
+        }
+        input(self, cx);
+        while let Some(message) = self.post.loopback.pop_front() {
+            if let Some(from) = self.post.view.endpoint(self.post.me) {
+                self.on_message(cx, from, self.post.me, message);
+            }
+        }
+        let proofs = self.holder.deadline().min(self.prover.deadline()).min(self.poller.deadline());
+        let others = proofs.min(self.observer.deadline()).min(self.warm.1);
+        self.deadline =
+            self.sentries.iter().map(Sentry::deadline).fold(others, Time::min).max(cx.now);
+    }
+
+    fn on_view(&mut self, cx: &mut Cx, view: Arc<View>) {
+        let post = &mut self.post;
+        if Roster::of(&view) != Roster::of(&post.view) {
+            self.prover.on_new_roster();
+        }
+        post.view = view;
+        let duties = Duties::of(post);
+        self.holder.on_view(post, cx.now);
+        self.observer.on_view(cx, post, &duties.neighbours);
+
+        let mut former = mem::take(&mut self.sentries);
+        for (site, panel) in duties.sites {
+            let mut sentry = match former.iter().position(|sentry| sentry.site == site) {
+                Some(at) => former.swap_remove(at),
+                None => Sentry::new(site, cx.now, !self.unheard.remove(&site)),
+            };
+            sentry.set_panel(cx, post, &panel);
+            self.sentries.push(sentry);
+        }
+        self.unheard.extend(former.iter().filter(|old| !old.armed).map(|old| old.site));
+
+        let newly_minds = duties.minds_group && !self.minds_group;
+        self.minds_group = duties.minds_group;
+        if !self.minds_group && self.sentries.is_empty() {
+            self.warm = (Vec::new(), Time::NEVER);
+        } else {
+            let judges = judges(&post.view, 0, cx.rng);
+            if newly_minds || judges != self.warm.0 {
+                self.warm = (judges, self.warm.1.min(cx.now + cx.rng.between(STALL, STALL * 10)));
+            }
+        }
+    }
+
+    fn on_link(&mut self, cx: &mut Cx, to: Endpoint, event: LinkEvent) {
+        let post = &mut self.post;
+        let Some(peer) = post.view.peer_at(to) else { return };
+        let minded = self.minds_group && group(&post.view, post.me).contains(&peer);
+        if minded || self.observer.watches(peer) {
+            self.observer.on_link(cx, post, peer, event);
+        }
+    }
+
+    fn on_message(&mut self, cx: &mut Cx, from: Endpoint, peer: PeerId, message: WatchMessage) {
+        let (post, now) = (&mut self.post, cx.now);
+        let question = |stamp, max_lead| Question { from, stamp, arrived: now, max_lead };
+        match message {
+            WatchMessage::Beat => self.observer.on_life(peer, now),
+            WatchMessage::Ping(stamp) => post.reply(cx, from, WatchMessage::Pong(stamp)),
+            WatchMessage::Pong(stamp) => {
+                let Some(asked) = post.read(stamp, now) else { return };
+                self.observer.on_life(peer, now);
+                self.poller.on_pong(cx, post, peer, asked);
+                self.prover.on_pong(cx, post, peer, asked);
+                for sentry in &mut self.sentries {
+                    if post.view.member(peer).is_some_and(|member| member.site == sentry.site) {
+                        sentry.on_pong(peer, asked, now);
+                    }
+                }
+            }
+            WatchMessage::Prove { stamp, max_lead } => {
+                self.prover.on_prove(cx, post, question(stamp, max_lead));
+            }
+            WatchMessage::Proven { stamp, lead, roster } => {
+                self.silent.heard(peer);
+                let Some(asked) = post.read(stamp, now) else { return };
+                let had_majority = self.holder.has_majority(now);
+                if self.holder.on_proven(cx, post, asked, lead, roster) {
+                    self.on_proof(cx, had_majority);
+                }
+            }
+            WatchMessage::Unproven => self.silent.heard(peer),
+            WatchMessage::Count { stamp, max_lead } => {
+                self.poller.on_count(cx, post, question(stamp, max_lead));
+            }
+            WatchMessage::Counted { stamp, lead, peers } => {
+                self.silent.heard(peer);
+                let Some(asked) = post.read(stamp, now) else { return };
+                self.prover.on_counted(cx, post, peer, (asked, lead), &peers);
+            }
+            WatchMessage::Accuse(accused) => {
+                for case in accused {
+                    if self.judge.on_accuse(cx, post, peer, case) {
+                        self.observer.suspect(cx, post, case.0);
+                    }
+                }
+            }
+            WatchMessage::AccuseSite { site, as_of } => {
+                self.judge.on_accuse_site(cx, post, peer, site, as_of);
+            }
+        }
+    }
+
+    fn on_proof(&mut self, cx: &mut Cx, had_majority: bool) {
+        self.new_proof = true;
+        if !had_majority {
+            // The silence that this peer saw while it was cut off says nothing about the others.
+            self.observer.discount(cx.now, Duration::MAX);
+        }
+        let since = self.holder.proven_since().unwrap_or_default();
+        for sentry in &mut self.sentries {
+            sentry.on_proof(cx, &mut self.post, since);
+        }
+    }
+
+    fn tick(&mut self, cx: &mut Cx) {
+        let post = &mut self.post;
+        for sentry in &mut self.sentries {
+            sentry.tick(cx, post, &mut self.holder);
+        }
+        self.holder.tick(cx, post, &mut self.silent);
+        self.prover.tick(cx, post, &mut self.silent);
+        self.poller.tick(cx, post);
+        self.observer.tick(cx, post, self.holder.has_majority(cx.now));
+        if self.warm.1 <= cx.now {
+            self.warm.1 = cx.now + post.tuning.keep_warm;
+            let view = post.view.clone();
+            let minded = if self.minds_group { group(&view, post.me) } else { &[] };
+            post.ping(
+                cx,
+                minded.iter().chain(&self.warm.0).copied().filter(|&peer| view.is_up(peer)),
+            );
+        }
+    }
+}
