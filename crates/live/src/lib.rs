@@ -1,1 +1,15 @@
 //! Real sockets, clocks and files for a Selvedge peer.
+//!
+//! One thread runs the core, its links and the gateway. Two more change files: one for chunks,
+//! and one for the journals, so that a slow chunk sync never holds up a role or a vote.
+
+mod disk;
+mod folder;
+mod records;
+
+pub use folder::{DataFolder, write_folder};
+pub use records::{Happened, Record, read_records};
+pub use selvedge_links::{
+    Authority, ClientCredentials, Credentials, Cut, Faults, Limits, PeerFaults, TokenDigests,
+    Traffic, listen,
+};

@@ -1,0 +1,191 @@
+//! The file operations themselves, as a disk thread runs them.
+
+use lru::LruCache;
+use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
+use selvedge_types::{Bytes, SmolStr};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, IoSlice, Write};
+use std::num::NonZero;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+const OPEN_FOR_APPEND: NonZero<usize> = NonZero::new(8).unwrap();
+
+/// The disk's part of the fault switch.
+#[derive(Default)]
+pub struct Switch {
+    pub full: AtomicBool,
+    pub failing_sync: AtomicBool,
+    pub powered_off: AtomicBool,
+}
+
+struct Appending {
+    file: File,
+    length: u64,
+    /// Whether the folder has been synced since the file was opened.
+    named: bool,
+}
+
+/// The files that one thread changes.
+pub struct Files {
+    path: PathBuf,
+    folder: File,
+    open: LruCache<SmolStr, Appending>,
+    /// How much of each file with unsynced bytes is safe.
+    unsynced: BTreeMap<SmolStr, u64>,
+    /// After a failed sync the kernel may drop the pages and report success the next time.
+    poisoned: BTreeSet<SmolStr>,
+    switch: Arc<Switch>,
+}
+
+impl Files {
+    pub fn new(path: &Path, switch: Arc<Switch>) -> io::Result<Files> {
+        Ok(Files {
+            path: path.into(),
+            folder: File::open(path)?,
+            open: LruCache::new(OPEN_FOR_APPEND),
+            unsynced: BTreeMap::new(),
+            poisoned: BTreeSet::new(),
+            switch,
+        })
+    }
+
+    pub fn run(&mut self, op: &DiskOp) -> Result<DiskReply, DiskError> {
+        let done = |()| DiskReply::Done;
+        let result = self.check_power().and_then(|()| match op {
+            DiskOp::List { prefix } => self.list(prefix).map(DiskReply::Files),
+            DiskOp::Append { file, parts, sync } => self.append(file, parts, *sync).map(done),
+            DiskOp::Read { file, offset, len } => {
+                self.read(file, *offset, *len).map(DiskReply::Data)
+            }
+            DiskOp::Rename { file, to } => self.rename(file, to).map(done),
+            DiskOp::Remove { file } => self.remove(file).map(done),
+        });
+        result.map_err(|error| match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => DiskError::Full,
+            ErrorKind::NotFound => DiskError::NotFound,
+            _ => DiskError::Failed(error.to_string()),
+        })
+    }
+
+    /// Does to the files what a power cut would.
+    pub fn drop_unsynced(&mut self) -> io::Result<()> {
+        self.unsynced.iter().try_for_each(|(name, &safe)| match safe {
+            0 => fs::remove_file(self.path_of(name)),
+            _ => File::options().write(true).open(self.path_of(name))?.set_len(safe),
+        })
+    }
+
+    fn path_of(&self, name: &str) -> PathBuf {
+        self.path.join(name)
+    }
+
+    fn check_power(&self) -> io::Result<()> {
+        if self.switch.powered_off.load(SeqCst) {
+            Err(io::Error::other("no power"))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn list(&self, prefix: &str) -> io::Result<Vec<(SmolStr, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            if let Some(name) = entry.file_name().to_str().filter(|name| name.starts_with(prefix)) {
+                files.push((name.into(), entry.metadata()?.len()));
+            }
+        }
+        files.sort_unstable();
+        Ok(files)
+    }
+
+    fn read(&self, name: &str, offset: u64, len: u32) -> io::Result<Bytes> {
+        let file = File::open(self.path_of(name))?;
+        let there = file.metadata()?.len().saturating_sub(offset);
+        let mut bytes = vec![0; there.min(len.into()) as usize];
+        file.read_exact_at(&mut bytes, offset)?;
+        Ok(bytes.into())
+    }
+
+    fn append(&mut self, name: &SmolStr, parts: &[Bytes], sync: bool) -> io::Result<()> {
+        let parts = parts.iter().filter(|part| !part.is_empty());
+        let mut slices: Vec<_> = parts.map(|part| IoSlice::new(part)).collect();
+        if !slices.is_empty() && self.switch.full.load(SeqCst) {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        let open = appending(&mut self.open, &self.path, name)?;
+        self.unsynced.entry(name.clone()).or_insert(open.length);
+        let mut slices = &mut slices[..];
+        while !slices.is_empty() {
+            match open.file.write_vectored(slices) {
+                Ok(0) => return Err(ErrorKind::WriteZero.into()),
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                result => {
+                    let written = result?;
+                    open.length += written as u64;
+                    IoSlice::advance_slices(&mut slices, written);
+                }
+            }
+        }
+        if sync { self.sync(name) } else { Ok(()) }
+    }
+
+    fn sync(&mut self, name: &SmolStr) -> io::Result<()> {
+        self.check_power()?;
+        let open = appending(&mut self.open, &self.path, name)?;
+        if !self.poisoned.insert(name.clone()) {
+            return Err(io::Error::other("an earlier sync of this file failed"));
+        }
+        if self.switch.failing_sync.load(SeqCst) {
+            return Err(rustix::io::Errno::IO.into());
+        }
+        open.file.sync_data()?;
+        if !open.named {
+            self.folder.sync_all()?;
+            open.named = true;
+        }
+        self.poisoned.remove(name);
+        self.unsynced.remove(name);
+        Ok(())
+    }
+
+    fn rename(&mut self, name: &SmolStr, to: &SmolStr) -> io::Result<()> {
+        if self.unsynced.contains_key(name) {
+            self.sync(name)?;
+        }
+        fs::rename(self.path_of(name), self.path_of(to))?;
+        self.forget(name);
+        self.forget(to);
+        self.folder.sync_all()
+    }
+
+    fn remove(&mut self, name: &SmolStr) -> io::Result<()> {
+        match fs::remove_file(self.path_of(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            result => result?,
+        }
+        self.forget(name);
+        self.folder.sync_all()
+    }
+
+    fn forget(&mut self, name: &SmolStr) {
+        self.open.pop(name);
+        self.unsynced.remove(name);
+        self.poisoned.remove(name);
+    }
+}
+
+fn appending<'a>(
+    open: &'a mut LruCache<SmolStr, Appending>,
+    folder: &Path,
+    name: &SmolStr,
+) -> io::Result<&'a mut Appending> {
+    open.try_get_or_insert_mut_ref(name, || {
+        let file = File::options().create(true).append(true).open(folder.join(name.as_str()))?;
+        Ok(Appending { length: file.metadata()?.len(), file, named: false })
+    })
+}

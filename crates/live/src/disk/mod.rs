@@ -1,0 +1,130 @@
+//! The disk port on real files.
+
+mod cached;
+mod files;
+#[cfg(test)]
+mod tests;
+
+use cached::CachedReads;
+use files::{Files, Switch};
+use selvedge_links::PeerFaults;
+use selvedge_types::disk::{Area, DiskDone, DiskOp, DiskReply, DiskRequest};
+use std::collections::VecDeque;
+use std::io;
+use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex, PoisonError, mpsc};
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+/// The operation comes back with its result, so that its buffers are freed by the thread that
+/// allocated them.
+type Finished = (DiskOp, DiskDone);
+
+/// A disk thread. Its queue is as long as the core lets it be: each store bounds its own
+/// unfinished work.
+struct Worker {
+    requests: mpsc::Sender<DiskRequest>,
+    files: Arc<Mutex<Files>>,
+}
+
+impl Worker {
+    fn start(name: &str, files: Files, finished: UnboundedSender<Finished>) -> io::Result<Worker> {
+        let (requests, queue) = mpsc::channel::<DiskRequest>();
+        let files = Arc::new(Mutex::new(files));
+        let own = files.clone();
+        std::thread::Builder::new().name(name.into()).spawn(move || {
+            while let Ok(first) = queue.recv() {
+                // A read covers only finished appends, so it needn't wait behind a sync.
+                let mut batch: Vec<_> = [first].into_iter().chain(queue.try_iter()).collect();
+                batch.sort_by_key(|request| !matches!(request.op, DiskOp::Read { .. }));
+                for DiskRequest { tag, op } in batch {
+                    let result = own.lock().unwrap_or_else(PoisonError::into_inner).run(&op);
+                    if finished.send((op, DiskDone { tag, result })).is_err() {
+                        return;
+                    }
+                }
+            }
+        })?;
+        Ok(Worker { requests, files })
+    }
+}
+
+/// One data folder's operations.
+pub struct Disk {
+    journals: Worker,
+    chunks: Worker,
+    finished: UnboundedReceiver<Finished>,
+    cached: CachedReads,
+    switch: Arc<Switch>,
+    /// What the fault switch adds to each operation, and the results that wait for it.
+    delay: Duration,
+    delayed: VecDeque<(Instant, DiskDone)>,
+}
+
+impl Disk {
+    pub fn start(path: &Path) -> io::Result<Disk> {
+        let (switch, (sender, finished)) = (Arc::<Switch>::default(), unbounded_channel());
+        let worker = |name| Worker::start(name, Files::new(path, switch.clone())?, sender.clone());
+        Ok(Disk {
+            journals: worker("journals")?,
+            chunks: worker("chunks")?,
+            finished,
+            cached: CachedReads::new(path),
+            switch,
+            delay: Duration::ZERO,
+            delayed: VecDeque::new(),
+        })
+    }
+
+    /// Starts an operation. A read from the page cache ends at once.
+    pub fn submit(&mut self, request: DiskRequest) -> Option<DiskDone> {
+        if let DiskOp::Read { file, offset, len } = &request.op
+            && self.delay.is_zero()
+            && let Some(bytes) = self.cached.read(file, *offset, *len as usize)
+        {
+            return Some(DiskDone { tag: request.tag, result: Ok(DiskReply::Data(bytes)) });
+        }
+        let worker = if request.tag.area == Area::Chunks { &self.chunks } else { &self.journals };
+        worker.requests.send(request).expect("a disk thread runs for as long as its queue is open");
+        None
+    }
+
+    /// The next result, or `None` with the task's waker registered.
+    pub fn poll(&mut self, cx: &mut Context) -> Option<DiskDone> {
+        while let Poll::Ready(Some((op, done))) = self.finished.poll_recv(cx) {
+            match &op {
+                DiskOp::Remove { file } => self.cached.forget(file),
+                DiskOp::Rename { file, to } => {
+                    [file, to].into_iter().for_each(|name| self.cached.forget(name))
+                }
+                _ => {}
+            }
+            if self.delay.is_zero() && self.delayed.is_empty() {
+                return Some(done);
+            }
+            self.delayed.push_back((Instant::now() + self.delay, done));
+        }
+        self.delayed.pop_front_if(|(due, _)| *due <= Instant::now()).map(|(_, done)| done)
+    }
+
+    /// When a delayed result is due.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.delayed.front().map(|&(due, _)| due)
+    }
+
+    pub fn set_faults(&mut self, faults: &PeerFaults) {
+        self.delay = faults.disk_delay;
+        self.switch.full.store(faults.disk_full, SeqCst);
+        self.switch.failing_sync.store(faults.failing_sync, SeqCst);
+    }
+
+    /// Loses every unsynced byte. No later operation changes anything.
+    pub fn cut_power(&mut self) -> io::Result<()> {
+        self.switch.powered_off.store(true, SeqCst);
+        [&self.journals, &self.chunks].into_iter().try_for_each(|worker| {
+            worker.files.lock().unwrap_or_else(PoisonError::into_inner).drop_unsynced()
+        })
+    }
+}

@@ -1,0 +1,96 @@
+//! A peer's data folder, and the lock that keeps it to one process.
+
+use anyhow::{Context, Result, bail, ensure};
+use selvedge_types::{Bytes, FabricId, SmolStr};
+use std::fs::{self, File, TryLockError};
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+/// Says whose folder this is. The core's files never have this name.
+const LABEL: &str = "OWNER";
+
+/// A data folder that this process has locked. The lock ends with the process.
+pub struct DataFolder {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl DataFolder {
+    /// Locks the folder of the peer `name`, and creates it if need be. A folder that is in use,
+    /// or is another peer's, is refused and left as it is.
+    pub fn open(path: &Path, fabric: FabricId, name: &str) -> Result<DataFolder> {
+        let open = || {
+            fs::create_dir_all(path)?;
+            let lock = File::open(path)?;
+            match lock.try_lock() {
+                Err(TryLockError::WouldBlock) => bail!("another process is using it"),
+                result => result?,
+            }
+            claim(path, fabric, name)?;
+            Ok(DataFolder { path: path.into(), _lock: lock })
+        };
+        open().with_context(|| format!("can't use the data folder {}", path.display()))
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+}
+
+fn claim(folder: &Path, fabric: FabricId, name: &str) -> Result<()> {
+    let label = match fs::read(folder.join(LABEL)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        result => result?,
+    };
+    match read_label(&label) {
+        Some((other, _)) if other != fabric => {
+            bail!("it belongs to fabric {other}, and the credentials are for fabric {fabric}")
+        }
+        Some((_, other)) if other != name => {
+            bail!("it belongs to the peer {other}, and the credentials are for {name}")
+        }
+        Some(_) => Ok(()),
+        // A rotten label must not keep a peer down. The core checks its own files' fabric too.
+        None => {
+            write_synced(&folder.join(LABEL), &[label_of(fabric, name).into()])?;
+            File::open(folder)?.sync_all()?;
+            Ok(File::open(folder.join(".."))?.sync_all()?)
+        }
+    }
+}
+
+fn label_of(fabric: FabricId, name: &str) -> String {
+    let text = format!("selvedge-1 {fabric} {name}");
+    format!("{text} {:.8}\n", selvedge_types::Hash::of(text.as_bytes()))
+}
+
+fn read_label(label: &[u8]) -> Option<(FabricId, &str)> {
+    let mut words = str::from_utf8(label).ok()?.split(' ').skip(1);
+    let (fabric, name) = (FabricId(words.next()?.parse().ok()?), words.next()?);
+    (label_of(fabric, name).as_bytes() == label).then_some((fabric, name))
+}
+
+/// Durably makes a new data folder that holds `files`.
+pub fn write_folder(
+    path: &Path,
+    fabric: FabricId,
+    name: &str,
+    files: &[(SmolStr, Vec<Bytes>)],
+) -> Result<()> {
+    let _locked = DataFolder::open(path, fabric, name)?;
+    let write = || {
+        ensure!(fs::read_dir(path)?.count() == 1, "it is not empty");
+        for (file, parts) in files {
+            write_synced(&path.join(file.as_str()), parts)?;
+        }
+        Ok(File::open(path)?.sync_all()?)
+    };
+    write().with_context(|| format!("can't make the data folder {}", path.display()))
+}
+
+fn write_synced(path: &Path, parts: &[Bytes]) -> std::io::Result<()> {
+    let mut file = File::create(path)?;
+    parts.iter().try_for_each(|part| file.write_all(part))?;
+    file.sync_data()
+}
