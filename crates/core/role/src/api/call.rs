@@ -1,0 +1,71 @@
+//! A typed call, ready to be sent by a role, a timer, a client or a test.
+
+use super::json;
+use crate::{Error, Result};
+use alloc::string::ToString;
+use core::{fmt::Display, marker::PhantomData};
+use selvedge_types::operation::{Invocation, Operation};
+use selvedge_types::{RoleId, SmolStr};
+use serde::{Serialize, de::DeserializeOwned};
+
+/// A method of one role with its arguments, whose reply is a `T`. `Kind::at(name).method(..)`
+/// builds one. A bad name or an oversized argument is reported when the call is used.
+#[derive(Clone, Debug)]
+#[must_use = "a call does nothing until it is sent"]
+pub struct Call<T> {
+    invocation: Result<Invocation>,
+    is_query: bool,
+    reply: PhantomData<fn() -> T>,
+}
+
+impl<T> Call<T> {
+    /// A call to a role whose Rust type is not at hand.
+    pub fn untyped(kind: &str, name: impl Display, method: &str, args: &impl Serialize) -> Self {
+        Address::new(kind, name).call(method, false, args)
+    }
+
+    /// The role, the method and the argument's JSON.
+    pub fn into_invocation(self) -> Result<Invocation> {
+        self.invocation
+    }
+
+    /// What a client submits to make this call.
+    pub fn into_operation(self) -> Result<Operation> {
+        let invocation = self.invocation?;
+        Ok(match self.is_query {
+            true => Operation::Query(invocation),
+            false => Operation::Call { invocation, key: None },
+        })
+    }
+}
+
+impl<T: DeserializeOwned> Call<T> {
+    /// Reads the JSON of a reply.
+    pub fn decode_reply(reply: &[u8]) -> Result<T> {
+        json::decode("the reply", reply)
+    }
+}
+
+/// A role's address, or why it is not one.
+#[derive(Clone, Debug)]
+pub struct Address(Result<RoleId>);
+
+impl Address {
+    /// `kind/name`.
+    pub fn new(kind: &str, name: impl Display) -> Address {
+        Address(RoleId::new(kind, name).map_err(|error| Error::BadArgument(error.to_string())))
+    }
+
+    /// A call to the role at this address.
+    pub fn call<T>(&self, method: &str, is_query: bool, args: &impl Serialize) -> Call<T> {
+        let invocation = self.0.clone().and_then(|role| {
+            // The engine's own letters start with a sign, and no role may imitate them.
+            if !method.starts_with(|c: char| c.is_alphabetic() || c == '_') || method.len() > 256 {
+                return Err(Error::NoSuchMethod(alloc::format!("{method:?} is no method's name")));
+            }
+            let args = json::encode_message("the argument", args)?;
+            Ok(Invocation { role, method: SmolStr::new(method), args })
+        });
+        Call { invocation, is_query, reply: PhantomData }
+    }
+}

@@ -1,0 +1,106 @@
+//! What a method may do in its turn.
+
+use super::error::within;
+use super::json;
+use crate::engine::layout::Ledger;
+use crate::engine::letters::Subject;
+use crate::engine::overlay::Overlay;
+use crate::engine::timers::{Action, Timer};
+use crate::engine::undo::Stop;
+use crate::{Call, Env, Result, Tuning, limits};
+use selvedge_types::{Duration, Rng, RoleId};
+use serde::Serialize;
+
+/// One turn of one role. Everything done through it commits together, or not at all, and
+/// nothing leaves the role before that commit. A `&Context` can only read.
+///
+/// Its methods don't return errors: one that passes a limit fails the whole turn.
+pub struct Context<'a> {
+    pub(crate) env: Env<'a>,
+    pub(crate) tuning: &'a Tuning,
+    pub(crate) store: Overlay<'a>,
+    pub(crate) ledger: Ledger,
+    /// The ledger as the turn found it.
+    pub(crate) before: Ledger,
+    /// Whether a client began this turn. Clients are held back first when the role is behind.
+    pub(crate) is_for_client: bool,
+    pub(crate) stop: Option<Stop>,
+    pub(crate) rng: Option<Rng>,
+}
+
+impl Context<'_> {
+    /// This role's address.
+    pub fn role(&self) -> &RoleId {
+        self.env.role
+    }
+
+    /// This role's name within its kind.
+    pub fn name(&self) -> &str {
+        self.env.role.name()
+    }
+
+    /// The owner's wall clock, in milliseconds since 1970. It stands still during a turn, and it
+    /// may jump either way between turns. The simulator controls it.
+    pub fn now_ms(&self) -> u64 {
+        self.env.wall_ms
+    }
+
+    /// Randomness that the simulator can replay. It is not for secrets.
+    pub fn rng(&mut self) -> &mut Rng {
+        self.rng.get_or_insert_with(|| Rng::new(self.env.seed))
+    }
+
+    /// Sends a message, without waiting for its reply. Messages from one role to another arrive
+    /// once each and in order, through any failover of either.
+    pub fn send<T>(&mut self, call: Call<T>) {
+        let posted = call.into_invocation().map(|to| self.post_letter(to, Subject::Tell));
+        self.require(posted);
+    }
+
+    /// Acts on the outside resource that the program registered as `resource`. Effects on one
+    /// resource arrive in order, each with its fencing token, and are retried until it answers.
+    pub fn send_outside(&mut self, resource: &str, payload: &impl Serialize) {
+        let payload = json::encode_message("the effect", payload);
+        let posted = payload.map(|payload| self.post_outside(resource, payload));
+        self.require(posted);
+    }
+
+    /// Makes `call` once, after `delay`. It replaces any timer of the same name. If the call is
+    /// to this role and fails, the timer tries again later.
+    pub fn set_timer<T>(&mut self, name: &str, delay: Duration, call: Call<T>) {
+        let action = check_name(name).and(call.into_invocation()).map(Action::Once);
+        if let Some(action) = self.require(action) {
+            self.arm(name.as_bytes(), self.after(delay), &Timer::new(action));
+        }
+    }
+
+    /// Makes `call` every `period`. A timer of this name that would fire within the period keeps
+    /// its time, so calling this in `on_start` never postpones it.
+    pub fn every<T>(&mut self, name: &str, period: Duration, call: Call<T>) {
+        let period = period.max(Duration::from_millis(10));
+        let action = check_name(name).and(call.into_invocation());
+        if let Some(call) = self.require(action) {
+            let due = self.after(period).min(self.timer(name).unwrap_or(u64::MAX));
+            self.arm(name.as_bytes(), due, &Timer::new(Action::Every(call, period)));
+        }
+    }
+
+    /// When the named timer is due, by [`now_ms`](Self::now_ms), if it is set.
+    pub fn timer(&self, name: &str) -> Option<u64> {
+        self.due(name.as_bytes())
+    }
+
+    /// Removes the named timer, and says whether it was set.
+    pub fn cancel_timer(&mut self, name: &str) -> bool {
+        self.disarm(name.as_bytes())
+    }
+
+    /// An error fails the turn when the method returns.
+    pub(crate) fn require<T>(&mut self, result: Result<T>) -> Option<T> {
+        result.map_err(|error| self.stop.get_or_insert(Stop::Failed(error))).ok()
+    }
+}
+
+fn check_name(name: &str) -> Result {
+    within("the timer's name", name.len(), limits::KEY_BYTES)
+}

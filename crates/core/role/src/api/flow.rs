@@ -1,0 +1,176 @@
+//! What an async method may do.
+
+use super::error::within;
+use super::{json, role};
+use crate::engine::letters::Subject;
+use crate::{Call, Context, Effect, Error, Result, Role};
+use core::marker::PhantomData;
+use core::pin::{Pin, pin};
+use core::task::{self, Poll, Waker};
+use selvedge_types::{Bytes, Duration, Hash, MAX_CHUNK_BYTES, RoleId};
+use serde::{Serialize, de::DeserializeOwned};
+
+/// The context of an async method, which goes on over several turns and survives failover.
+///
+/// Each await ends a turn, and other calls may run in between. To resume, the engine runs the
+/// method again from its top and feeds it the recorded results, so everything that the method
+/// learns or does must go through this value. An operation starts when it is created: create
+/// several and then await them to run them side by side.
+pub struct Flow<'a, R> {
+    host: &'a dyn Host,
+    role: PhantomData<fn() -> R>,
+}
+
+impl<R> Clone for Flow<'_, R> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<R> Copy for Flow<'_, R> {}
+
+/// The journal behind a [`Flow`]. `what` names an operation, so that a replay can check it.
+pub trait Host {
+    /// The role that runs the method.
+    fn role(&self) -> &RoleId;
+    /// Runs `work` and records its result, or gives the recorded one.
+    fn step(
+        &self,
+        what: &[&str],
+        work: &mut dyn FnMut(&mut Context) -> Result<Bytes>,
+    ) -> Result<Bytes>;
+    /// Runs `start` unless that is recorded, and gives the operation's number.
+    fn begin(&self, what: &[&str], start: &mut dyn FnMut(&mut Context, Waiter)) -> Result<u32>;
+    /// The result of an operation, once the replay has reached it.
+    fn poll(&self, operation: u32, waker: &Waker) -> Poll<Result<Bytes>>;
+}
+
+/// An operation of an async method that waits for its result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, serde::Deserialize)]
+pub struct Waiter {
+    pub(crate) flow: u64,
+    pub(crate) operation: u32,
+}
+
+/// Gives the journal its role's type.
+pub fn flow<R>(host: &dyn Host) -> Flow<'_, R> {
+    Flow { host, role: PhantomData }
+}
+
+impl<'a, R: Role> Flow<'a, R> {
+    /// This role's name within its kind.
+    pub fn name(&self) -> &'a str {
+        self.host.role().name()
+    }
+
+    /// Runs `work` on the role's state, once and atomically, and records its result. An error
+    /// undoes this step only. Steps that have succeeded stand, even if the method fails later.
+    pub fn step<T: Serialize + DeserializeOwned>(
+        &self,
+        name: &str,
+        work: impl FnOnce(&mut R, &mut Context) -> Result<T>,
+    ) -> Result<T> {
+        let mut work = Some(work);
+        let result = self.host.step(&["step", name], &mut |cx| {
+            role::write(cx, work.take().expect("a step runs at most once"))
+        })?;
+        // The first run reads the result back too, so that it sees what every replay will see.
+        json::decode("the step's result", &result)
+    }
+
+    /// Calls a role, which may be this one, and gives its reply. The call runs once.
+    pub fn call<T: DeserializeOwned>(&self, call: Call<T>) -> Pending<'a, T> {
+        let operation = call.into_invocation().and_then(|to| {
+            self.host.begin(&["call", to.role.as_str(), &to.method], &mut |cx, waiter| {
+                let effect = cx.post_letter(to.clone(), Subject::Ask);
+                cx.wait_for(effect, waiter);
+            })
+        });
+        self.pending(operation, |reply| Call::decode_reply(&reply?))
+    }
+
+    /// Stores a chunk under this role's fence, and gives its hash once a quorum has it.
+    pub fn put(&self, bytes: impl Into<Bytes>) -> Pending<'a, Hash> {
+        let bytes = bytes.into();
+        let fits = within("the chunk", bytes.len(), MAX_CHUNK_BYTES);
+        self.pending(fits.and_then(|()| self.effect("put", Effect::Put(bytes))), |hash| {
+            let hash = hash?[..].try_into().map(Hash);
+            hash.map_err(|_| Error::Crashed("the stored chunk's hash is malformed".into()))
+        })
+    }
+
+    /// Reads a chunk. `None` means that it is certainly absent.
+    pub fn get(&self, hash: Hash) -> Pending<'a, Option<Bytes>> {
+        self.pending(self.effect("get", Effect::Get(hash)), |chunk| match chunk {
+            Err(Error::Rejected(_)) => Ok(None),
+            chunk => chunk.map(Some),
+        })
+    }
+
+    /// Acts on an outside resource, as [`Context::send_outside`] does, and gives its answer.
+    pub fn outside<T: DeserializeOwned>(
+        &self,
+        resource: &str,
+        payload: &impl Serialize,
+    ) -> Pending<'a, T> {
+        let operation = json::encode_message("the effect", payload).and_then(|payload| {
+            self.host.begin(&["outside", resource], &mut |cx, waiter| {
+                let effect = cx.post_outside(resource, payload.clone());
+                cx.wait_for(effect, waiter);
+            })
+        });
+        self.pending(operation, |answer| json::decode("the resource's answer", &answer?))
+    }
+
+    /// Waits for `delay`, on a durable timer.
+    pub fn sleep(&self, delay: Duration) -> Pending<'a, ()> {
+        let operation = self.host.begin(&["sleep"], &mut |cx, waiter| cx.wake_after(delay, waiter));
+        self.pending(operation, |woken| woken.map(drop))
+    }
+
+    /// Gives `None` if `work` has not ended after `limit`. What it has begun still goes on.
+    pub async fn timeout<T>(
+        &self,
+        limit: Duration,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<Option<T>> {
+        let (mut work, mut alarm) = (pin!(work), self.sleep(limit));
+        core::future::poll_fn(|task| match work.as_mut().poll(task) {
+            Poll::Ready(result) => Poll::Ready(result.map(Some)),
+            Poll::Pending => Pin::new(&mut alarm).poll(task).map_ok(|()| None),
+        })
+        .await
+    }
+
+    fn effect(&self, what: &str, effect: Effect) -> Result<u32> {
+        self.host.begin(&[what], &mut |cx, waiter| {
+            let effect = cx.post(&effect);
+            cx.wait_for(effect, waiter);
+        })
+    }
+
+    fn pending<T>(&self, operation: Result<u32>, finish: Finish<T>) -> Pending<'a, T> {
+        Pending { host: self.host, operation, finish }
+    }
+}
+
+type Finish<T> = fn(Result<Bytes>) -> Result<T>;
+
+/// An operation that has begun. Awaiting it gives a `Result<T>`.
+#[must_use = "the operation has begun, and its result is lost unless it is awaited"]
+pub struct Pending<'a, T> {
+    host: &'a dyn Host,
+    operation: Result<u32>,
+    finish: Finish<T>,
+}
+
+impl<T> Future for Pending<'_, T> {
+    type Output = Result<T>;
+
+    fn poll(self: Pin<&mut Self>, task: &mut task::Context<'_>) -> Poll<Result<T>> {
+        match &self.operation {
+            Ok(operation) => self.host.poll(*operation, task.waker()).map(self.finish),
+            Err(error) => Poll::Ready(Err(error.clone())),
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! Durable ordered maps.
+
+use super::error::within;
+use super::{json, key, skew};
+use crate::engine::layout::Space;
+use crate::engine::overlay::{Direction, Span};
+use crate::{Context, Error, Key, Result, limits};
+use alloc::{format, vec::Vec};
+use core::marker::PhantomData;
+use core::ops::{Bound, RangeBounds};
+use selvedge_types::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+
+/// An ordered map in a role's state. Changing an entry writes only that entry.
+///
+/// A `Map` is just a name with types, so declare it as a constant. Every role has its own entries.
+#[derive(Debug)]
+pub struct Map<K, V> {
+    name: &'static str,
+    types: PhantomData<fn() -> (K, V)>,
+}
+
+impl<K: Key, V: Serialize + DeserializeOwned> Map<K, V> {
+    /// The map called `name`. The name is stored with every entry, so keep it short.
+    pub const fn new(name: &'static str) -> Self {
+        Map { name, types: PhantomData }
+    }
+
+    /// The value under `key`.
+    pub fn get(&self, cx: &Context, key: &K) -> Result<Option<V>> {
+        cx.store.get(&self.locate(key)).map(|value| Self::decode(value)).transpose()
+    }
+
+    /// Whether there is a value under `key`.
+    pub fn contains(&self, cx: &Context, key: &K) -> bool {
+        cx.store.get(&self.locate(key)).is_some()
+    }
+
+    /// Sets the value under `key`.
+    pub fn insert(&self, cx: &mut Context, key: &K, value: &V) {
+        let key = self.locate(key);
+        let fits = within("the key", key.len() - self.prefix_len(), limits::KEY_BYTES);
+        let Some(mut new) = cx.require(fits.and_then(|()| json::encode_value(value))) else {
+            return;
+        };
+        if matches!(new.first(), Some(b'{' | b'['))
+            && let Some(old) = cx.store.get(&key)
+        {
+            new = skew::keep_unknown_fields(old, new, Self::decode);
+        }
+        cx.store.set(key.into_boxed_slice().into(), new);
+    }
+
+    /// Removes the value under `key`, and says whether there was one.
+    pub fn remove(&self, cx: &mut Context, key: &K) -> bool {
+        cx.store.take(&self.locate(key)).is_some()
+    }
+
+    /// All entries, in ascending order.
+    pub fn iter<'c>(&self, cx: &'c Context<'c>) -> impl Entries<K, V> + use<'c, K, V> {
+        self.entries(cx, self.span(..), Direction::Up)
+    }
+
+    /// The entries within `keys`, in ascending order.
+    pub fn range<'c, R: RangeBounds<K>>(
+        &self,
+        cx: &'c Context<'c>,
+        keys: R,
+    ) -> impl Entries<K, V> + use<'c, K, V, R> {
+        self.entries(cx, self.span(keys), Direction::Up)
+    }
+
+    /// The entries within `keys`, in descending order.
+    pub fn range_rev<'c, R: RangeBounds<K>>(
+        &self,
+        cx: &'c Context<'c>,
+        keys: R,
+    ) -> impl Entries<K, V> + use<'c, K, V, R> {
+        self.entries(cx, self.span(keys), Direction::Down)
+    }
+
+    /// The entry with the lowest key.
+    pub fn first(&self, cx: &Context) -> Result<Option<(K, V)>> {
+        self.iter(cx).next().transpose()
+    }
+
+    /// The entry with the highest key.
+    pub fn last(&self, cx: &Context) -> Result<Option<(K, V)>> {
+        self.range_rev(cx, ..).next().transpose()
+    }
+
+    /// The highest key, without reading its value.
+    pub fn last_key(&self, cx: &Context) -> Result<Option<K>> {
+        let last = cx.store.scan(self.span(..), Direction::Down).next();
+        last.map(|(key, _)| decode_key(self.name, &key[self.prefix_len()..])).transpose()
+    }
+
+    fn entries<'c>(
+        &self,
+        cx: &'c Context<'c>,
+        span: Span,
+        direction: Direction,
+    ) -> impl Entries<K, V> + use<'c, K, V> {
+        let (name, skip) = (self.name, self.prefix_len());
+        cx.store.scan(span, direction).map(move |(key, value): (&Bytes, &Bytes)| {
+            Ok((decode_key(name, &key[skip..])?, Self::decode(value)?))
+        })
+    }
+
+    fn span(&self, keys: impl RangeBounds<K>) -> Span {
+        // No key's bytes begin another's, so a key with a byte added sorts right after it.
+        let after = |key: &K| [self.locate(key), alloc::vec![0]].concat();
+        let start = match keys.start_bound() {
+            Bound::Included(key) => self.locate(key),
+            Bound::Excluded(key) => after(key),
+            Bound::Unbounded => self.prefix(),
+        };
+        let end = match keys.end_bound() {
+            Bound::Included(key) => after(key),
+            Bound::Excluded(key) => self.locate(key),
+            Bound::Unbounded => return Span { start, end: Span::of_prefix(self.prefix()).end },
+        };
+        Span { start, end }
+    }
+
+    fn prefix_len(&self) -> usize {
+        self.name.len() + 2
+    }
+
+    fn prefix(&self) -> Vec<u8> {
+        let mut prefix = Vec::with_capacity(self.prefix_len() + size_of::<K>());
+        prefix.extend_from_slice(Space::Maps.prefix());
+        key::encode_text(self.name, &mut prefix);
+        prefix
+    }
+
+    fn locate(&self, key: &impl Key) -> Vec<u8> {
+        let mut bytes = self.prefix();
+        key.encode(&mut bytes);
+        bytes
+    }
+
+    fn decode(value: &[u8]) -> Result<V> {
+        json::decode("a map's value", value)
+    }
+}
+
+impl<A: Key, B: Key, V: Serialize + DeserializeOwned> Map<(A, B), V> {
+    /// The entries whose key begins with `first`, in ascending order.
+    pub fn under<'c>(
+        &self,
+        cx: &'c Context<'c>,
+        first: &A,
+    ) -> impl Entries<(A, B), V> + use<'c, A, B, V> {
+        self.entries(cx, Span::of_prefix(self.locate(first)), Direction::Up)
+    }
+}
+
+/// An iterator over a map. An entry that this build can't read is an error.
+pub trait Entries<K, V>: Iterator<Item = Result<(K, V)>> {}
+
+impl<K, V, I: Iterator<Item = Result<(K, V)>>> Entries<K, V> for I {}
+
+fn decode_key<K: Key>(map: &str, mut bytes: &[u8]) -> Result<K> {
+    let key = K::decode(&mut bytes).filter(|_| bytes.is_empty());
+    key.ok_or_else(|| Error::Crashed(format!("the map {map:?} has a key of another type")))
+}

@@ -1,0 +1,12 @@
+//! What a role's author sees.
+
+pub(crate) mod call;
+pub(crate) mod context;
+pub(crate) mod error;
+pub(crate) mod flow;
+pub(crate) mod json;
+pub(crate) mod key;
+pub(crate) mod map;
+pub(crate) mod resource;
+pub(crate) mod role;
+mod skew;

@@ -1,0 +1,125 @@
+//! The trait behind `#[role]`, and how a handler reaches the role's value.
+
+use super::flow::Host;
+use super::{json, skew};
+use crate::engine::layout::Space;
+use crate::{Context, Result, Value};
+use alloc::boxed::Box;
+use core::pin::Pin;
+use selvedge_types::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+
+/// A kind of role. The type is the role's durable value, which starts as its default.
+///
+/// Implement it with [`role`](macro@crate::role).
+pub trait Role: Default + Serialize + DeserializeOwned + 'static {
+    /// The first part of the address `kind/name`.
+    const KIND: &'static str;
+    /// Rises when the state changes in a way that an older build must not touch.
+    const VERSION: u32;
+    #[doc(hidden)]
+    const METHODS: &'static [Method];
+    #[doc(hidden)]
+    const ON_START: Option<Handler> = None;
+    #[doc(hidden)]
+    const ON_MIGRATE: Option<Migrate> = None;
+}
+
+/// A row in a kind's table of methods.
+#[derive(Clone, Copy, Debug)]
+pub struct Method {
+    /// As callers write it.
+    pub name: &'static str,
+    /// Whether clients may call it. Roles and timers always may.
+    pub is_public: bool,
+    /// Its code.
+    pub handler: Handler,
+}
+
+/// A running async method.
+pub type Running<'a> = Pin<Box<dyn Future<Output = Result<Bytes>> + 'a>>;
+
+/// Starts an async method from its beginning.
+pub type Begin = for<'a> fn(&'a dyn Host, &'a [u8]) -> Running<'a>;
+
+/// A method, from JSON to JSON.
+#[derive(Clone, Copy, Debug)]
+pub enum Handler {
+    /// Changes nothing.
+    Read(fn(&Context, &[u8]) -> Result<Bytes>),
+    /// Takes one turn.
+    Write(fn(&mut Context, &[u8]) -> Result<Bytes>),
+    /// Takes a turn for each await.
+    Flow(Begin),
+}
+
+/// Brings the state of an earlier version up to date.
+pub type Migrate = fn(&mut Context, u32, &mut Value) -> Result;
+
+/// Names the success type of any alias of `Result`.
+pub trait Fallible {
+    /// The reply.
+    type Ok;
+}
+
+impl<T> Fallible for Result<T> {
+    type Ok = T;
+}
+
+/// Runs `method` on the role's value.
+pub fn read<R: Role, T: Serialize>(
+    cx: &Context,
+    method: impl FnOnce(&R, &Context) -> Result<T>,
+) -> Result<Bytes> {
+    json::encode_reply(method(&load(cx)?, cx))
+}
+
+/// Runs `method` on the role's value, and stores the value if it changed.
+pub fn write<R: Role, T: Serialize>(
+    cx: &mut Context,
+    method: impl FnOnce(&mut R, &mut Context) -> Result<T>,
+) -> Result<Bytes> {
+    let mut role = load(cx)?;
+    let reply = json::encode_reply(method(&mut role, cx))?;
+    if size_of::<R>() > 0 {
+        save(cx, &role)?;
+    }
+    Ok(reply)
+}
+
+fn load<R: Role>(cx: &Context) -> Result<R> {
+    // A kind that keeps everything in maps pays nothing for its value.
+    let stored = (size_of::<R>() > 0).then(|| cx.store.get(Space::Value.prefix())).flatten();
+    stored.map_or_else(|| Ok(R::default()), |stored| skew::decode_with_defaults(stored))
+}
+
+fn save<R: Role>(cx: &mut Context, role: &R) -> Result {
+    let mut new = json::encode_value(role)?;
+    let old = cx.store.get(Space::Value.prefix());
+    if old == Some(&new) {
+        return Ok(());
+    }
+    // JSON has no NaN, for one. A value that can't be read back would stop the role for good.
+    json::decode::<R>("the role's new value", &new)?;
+    if let Some(old) = old {
+        new = skew::keep_unknown_fields(old, new, skew::decode_with_defaults::<R>);
+    }
+    cx.store.set(Bytes::from_static(Space::Value.prefix()), new);
+    Ok(())
+}
+
+/// Runs a migration on the role's value as plain JSON.
+pub(crate) fn migrate(cx: &mut Context, from: u32, migration: Migrate) -> Result {
+    let mut value = match cx.store.get(Space::Value.prefix()) {
+        Some(stored) => json::decode("the role's value", stored)?,
+        None => Value::Object(Default::default()),
+    };
+    migration(cx, from, &mut value)?;
+    cx.store.set(Bytes::from_static(Space::Value.prefix()), json::encode_value(&value)?);
+    Ok(())
+}
+
+/// Checks that this build can read the role's value.
+pub(crate) fn check_value<R: Role>(cx: &Context) -> Result {
+    load::<R>(cx).map(drop)
+}

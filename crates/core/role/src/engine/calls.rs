@@ -1,0 +1,184 @@
+//! Clients' calls, each of which takes effect once however often it is sent.
+
+use super::flows::Caller;
+use super::layout::{self, Space};
+use super::overlay::Direction;
+use super::turn::{BUSY, Runner};
+use super::undo::Stop;
+use crate::api::role::Handler;
+use crate::{Context, Error, Reply, Result, limits};
+use alloc::{format, vec::Vec};
+use selvedge_types::request::{CallId, Refusal};
+use selvedge_types::{Bytes, Generation};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// The ledger counts sessions' bytes in these units, so that few calls have to write it.
+const UNIT_BYTES: u64 = 16 << 10;
+
+/// About what the tree and the allocator take for an entry.
+const ENTRY_OVERHEAD: u64 = 100;
+
+/// Forgetting waits until a batch has built up, since each round also writes the ledger.
+const FORGET_SLACK_MS: u64 = 5_000;
+
+/// What is remembered of a call, before its result.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Seen {
+    /// The generation that ended it, or `None` while it goes on.
+    ended_in: Option<Generation>,
+    /// For an idempotency key, what was asked.
+    request: Option<u64>,
+}
+
+impl Runner<'_> {
+    /// Runs a client's call, or gives the result of its first run.
+    pub(crate) fn serve(
+        &mut self,
+        id: &CallId,
+        method: &str,
+        args: &Bytes,
+    ) -> Result<Option<Reply>, Refusal> {
+        self.cx.is_for_client = true;
+        let (role, generation, key) = (self.cx.env.role, self.cx.env.generation, locate(id));
+        let request = matches!(id, CallId::Key(_))
+            .then(|| xxh3_64_with_seed(args, xxh3_64(method.as_bytes())));
+        let seen = self.cx.store.get(&key).and_then(layout::unpack::<Seen>);
+        if let Some((seen, result)) = seen
+            && !self.cx.env.probe.bug("role-forgets-call-id")
+        {
+            self.turn.mark = Some("role-call-repeated");
+            return Ok(match seen.request == request {
+                true => seen.ended_in.map(|generation| (generation, result)),
+                false => Some((generation, Err(Error::KeyReused))),
+            });
+        }
+        // Running a read-only method twice does no harm, so it is not remembered.
+        let is_read = matches!(self.kind.handler(role, method, true), Ok(Handler::Read(_)));
+        if !is_read {
+            self.admit(id)?;
+        }
+        let result = match self.invoke(method, args, || Caller::Client(id.clone())) {
+            Ok(reply) => reply.map(Ok),
+            // An error is remembered too, or a delayed copy of the call could still succeed.
+            Err(Stop::Failed(error)) => Some(Err(error)),
+            Err(Stop::Busy) => return Err(BUSY),
+        };
+        if !is_read {
+            let seen = Seen { ended_in: result.is_some().then_some(generation), request };
+            let record = layout::pack(&seen, result.as_ref().unwrap_or(&Ok(Bytes::new())));
+            self.cx.remember(id, key, record);
+        }
+        Ok(result.map(|result| (generation, result)))
+    }
+
+    /// Ends a call that began in an earlier turn.
+    pub(crate) fn resolve(&mut self, id: CallId, result: Result<Bytes>) {
+        let (cx, key) = (&mut self.cx, locate(&id));
+        if let Some(old) = cx.store.get(&key).cloned()
+            && let Some((seen, _)) = layout::unpack::<Seen>(&old)
+        {
+            let new = layout::pack(&Seen { ended_in: Some(cx.env.generation), ..seen }, &result);
+            if matches!(id, CallId::Session { .. }) {
+                let units = cx.ledger.session_units + units(&key, &new);
+                cx.ledger.session_units = units.saturating_sub(self::units(&key, &old));
+            }
+            cx.store.set(key, new);
+        }
+        self.turn.resolved.push((id, cx.env.generation, result));
+    }
+
+    /// Refuses a call that may have run before, or whose id there is no room to remember.
+    fn admit(&mut self, id: &CallId) -> Result<(), Refusal> {
+        match (id, self.cx.ledger.forgotten) {
+            (CallId::Session { stamp, .. }, Some(forgotten)) if *stamp <= forgotten => {
+                self.turn.mark = Some("role-call-too-old");
+                Err(Refusal::TooOld { forgotten })
+            }
+            (CallId::Key(key), _) if key.len() > limits::KEY_BYTES => Err(Refusal::Invalid(
+                format!("an idempotency key may have {} bytes at most", limits::KEY_BYTES),
+            )),
+            // The margin leaves a full role able to take the calls that shrink it.
+            (CallId::Key(_), _) if self.cx.env.state_bytes > limits::STATE_BYTES / 8 * 9 => {
+                self.cx.forget_keys();
+                Err(Refusal::Invalid("the role has no room for another idempotency key".into()))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Context<'_> {
+    fn remember(&mut self, id: &CallId, key: Bytes, record: Bytes) {
+        if let CallId::Session { stamp, .. } = id {
+            self.ledger.session_units += units(&key, &record);
+            self.forget_sessions(*stamp);
+        } else {
+            let count = self.forget_keys();
+            let arrival = layout::encode(&(self.env.wall_ms, &key));
+            self.store.set(Space::KeyOrder.key(&[count + 1], &[]), arrival);
+        }
+        self.store.set(key, record);
+    }
+
+    fn forget_sessions(&mut self, stamp: u64) {
+        // Both the owner's clock and the caller's must call an id old, so one that jumps ahead
+        // does not wipe the memory.
+        let horizon = self.env.wall_ms.min(stamp).saturating_sub(self.tuning.session_memory_ms);
+        let budget = self.tuning.session_bytes / UNIT_BYTES;
+        let mut sessions = self.store.base.iter().map_while(|(key, record)| {
+            Space::Sessions.split(key).map(|(stamp, _)| (stamp, key, record))
+        });
+        let Some(oldest) = sessions.next() else { return };
+        let is_full = self.ledger.session_units > budget;
+        if !is_full && oldest.0.saturating_add(FORGET_SLACK_MS) >= horizon {
+            return;
+        }
+        for (stamp, key, record) in
+            [oldest].into_iter().chain(sessions).take(self.tuning.forget_batch)
+        {
+            if stamp >= horizon && self.ledger.session_units <= budget {
+                break;
+            }
+            self.ledger.session_units =
+                self.ledger.session_units.saturating_sub(units(key, record));
+            self.ledger.forgotten = self.ledger.forgotten.max(Some(stamp));
+            self.store.remove(key.clone());
+        }
+    }
+
+    /// Forgets up to two keys, which outpaces their arrival. Gives how many have ever come.
+    fn forget_keys(&mut self) -> u64 {
+        let scan = |direction| self.store.scan(Space::KeyOrder.span(), direction);
+        let number = |key| Space::KeyOrder.split(key).map_or(0, |(number, _)| number);
+        let count = scan(Direction::Down).next().map_or(0, |(key, _)| number(key));
+        if count <= self.tuning.keys_kept {
+            return count;
+        }
+        let expired = scan(Direction::Up).take(2).map_while(|(order, arrival)| {
+            let (came_ms, key) = layout::decode::<(u64, Bytes)>(arrival)?;
+            let is_old = self.env.wall_ms.saturating_sub(came_ms) > self.tuning.key_memory_ms;
+            (is_old && count - number(order) >= self.tuning.keys_kept).then(|| [order.clone(), key])
+        });
+        for key in expired.flatten().collect::<Vec<_>>() {
+            self.store.remove(key);
+        }
+        count
+    }
+}
+
+fn locate(id: &CallId) -> Bytes {
+    match id {
+        CallId::Session { stamp, session, seq } => {
+            Space::Sessions.key(&[*stamp, *session, *seq], &[])
+        }
+        CallId::Key(key) => Space::Keys.key(&[], key.as_bytes()),
+        CallId::Letter { from, .. } => Space::Senders.key(&[], from.role.as_str().as_bytes()),
+    }
+}
+
+/// An entry's size in units, rounded up or down by its key's hash. The sum is right on average,
+/// and removing an entry takes away exactly what adding it gave.
+fn units(key: &[u8], record: &[u8]) -> u64 {
+    ((key.len() + record.len()) as u64 + ENTRY_OVERHEAD + xxh3_64(key) % UNIT_BYTES) / UNIT_BYTES
+}

@@ -1,0 +1,135 @@
+//! Messages between roles: fenced, in order, and once each.
+//!
+//! A sender has one letter under way to each receiver. If a letter to an async method held that
+//! channel until the method ended, roles that call each other in a cycle would deadlock. So such
+//! a letter is acknowledged at once with an empty reply, and the real one comes back as a letter.
+
+use super::flows::Caller;
+use super::layout::{self, Space};
+use super::turn::{BUSY, Runner};
+use super::undo::Stop;
+use crate::api::json;
+use crate::{Error, Reply, Result};
+use selvedge_types::operation::Invocation;
+use selvedge_types::request::Refusal;
+use selvedge_types::{Bytes, Fence, Generation, RoleId, SmolStr};
+use serde::{Deserialize, Serialize};
+use smol_str::format_smolstr;
+
+/// What a letter is. All but `Tell` put a sign and an effect's number before the method's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Subject {
+    /// A call whose reply nobody waits for.
+    Tell,
+    /// A call whose reply this effect of the sender waits for.
+    Ask,
+    /// The reply to this effect of the receiver.
+    Answer,
+    /// The error that ended this effect of the receiver.
+    Regret,
+}
+
+impl Subject {
+    const SIGNS: [(Subject, char); 3] =
+        [(Subject::Ask, '?'), (Subject::Answer, '='), (Subject::Regret, '!')];
+
+    pub(crate) fn write(self, effect: u64, method: &str) -> SmolStr {
+        match Self::SIGNS.iter().find(|(subject, _)| *subject == self) {
+            Some((_, sign)) => format_smolstr!("{sign}{effect}:{method}"),
+            None => method.into(),
+        }
+    }
+
+    fn read(text: &str) -> (Subject, u64, &str) {
+        let signed = Self::SIGNS.iter().find_map(|&(subject, sign)| {
+            let (effect, method) = text.strip_prefix(sign)?.split_once(':')?;
+            Some((subject, effect.parse().ok()?, method))
+        });
+        signed.unwrap_or((Subject::Tell, 0, text))
+    }
+}
+
+/// What is remembered of a sending role, before the reply to its last letter.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Sender {
+    fence: Generation,
+    seq: u64,
+    answered_in: Generation,
+}
+
+impl Runner<'_> {
+    pub(crate) fn receive(
+        &mut self,
+        from: &Fence,
+        seq: u64,
+        subject: &str,
+        args: &Bytes,
+    ) -> Result<Reply, Refusal> {
+        let (probe, generation) = (self.cx.env.probe, self.cx.env.generation);
+        let key = Space::Senders.key(&[], from.role.as_str().as_bytes());
+        let known = self.cx.store.get(&key).and_then(layout::unpack);
+        let (sender, last_reply) = known.unwrap_or((Sender::default(), Ok(Bytes::new())));
+        if from.generation < sender.fence && !probe.bug("role-skips-letter-fence") {
+            self.turn.mark = Some("role-letter-fenced");
+            return Err(Refusal::Fenced(sender.fence));
+        }
+        if seq <= sender.seq && !probe.bug("role-repeats-letter") {
+            self.turn.mark = Some("role-letter-repeated");
+            if from.generation > sender.fence {
+                let raised = Sender { fence: from.generation, ..sender };
+                self.cx.store.set(key, layout::pack(&raised, &last_reply));
+            }
+            // The sender has committed the reply to any earlier letter, and ignores this one.
+            let reply = if seq == sender.seq { last_reply } else { Ok(Bytes::new()) };
+            return Ok((sender.answered_in, reply));
+        }
+        if seq > sender.seq.saturating_add(1) {
+            return Err(Refusal::OutOfOrder);
+        }
+        let reply = self.open(&from.role, subject, args)?;
+        let sender = Sender { fence: from.generation, seq, answered_in: generation };
+        self.cx.store.set(key, layout::pack(&sender, &reply));
+        Ok((generation, reply))
+    }
+
+    /// Sends the result of an async method to the role whose `effect` asked for it.
+    pub(crate) fn answer(&mut self, role: RoleId, effect: u64, result: Result<Bytes>) {
+        let (subject, args) = match result {
+            Ok(reply) => (Subject::Answer, reply),
+            Err(error) => (Subject::Regret, json::encode_value(&error).unwrap_or_default()),
+        };
+        let letter = self.cx.letter(Invocation { role, method: subject.write(effect, ""), args });
+        // Replies are bounded by the running flows, and holding them back would help nothing.
+        self.cx.post_regardless(&letter);
+    }
+
+    fn open(
+        &mut self,
+        from: &RoleId,
+        subject: &str,
+        args: &Bytes,
+    ) -> Result<Result<Bytes>, Refusal> {
+        let (subject, effect, method) = Subject::read(subject);
+        match subject {
+            Subject::Answer => self.hand_over(effect, Ok(args.clone())),
+            Subject::Regret => {
+                self.hand_over(effect, json::decode::<Error>("the error", args).and_then(Err));
+            }
+            Subject::Ask => {
+                return match self.invoke(method, args, || Caller::Role(from.clone(), effect)) {
+                    Ok(reply) => Ok(Ok(reply.unwrap_or_default())),
+                    Err(Stop::Failed(error)) => Ok(Err(error)),
+                    Err(Stop::Busy) => Err(BUSY),
+                };
+            }
+            Subject::Tell => match self.invoke(method, args, || Caller::Nobody) {
+                Ok(_) => {}
+                Err(Stop::Failed(error)) => {
+                    self.warn(format_args!("the message {method:?} from {from} failed"), &error);
+                }
+                Err(Stop::Busy) => return Err(BUSY),
+            },
+        }
+        Ok(Ok(Bytes::new()))
+    }
+}

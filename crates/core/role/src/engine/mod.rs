@@ -1,0 +1,15 @@
+//! What a peer sees: turns over one ordered byte map.
+
+mod calls;
+mod flows;
+pub(crate) mod layout;
+pub(crate) mod letters;
+pub(crate) mod outbox;
+pub(crate) mod overlay;
+pub(crate) mod port;
+pub(crate) mod registry;
+mod replay;
+pub(crate) mod timers;
+pub(crate) mod tuning;
+mod turn;
+pub(crate) mod undo;

@@ -1,0 +1,91 @@
+//! Effects that wait to be done, and what happens when they are.
+
+use super::layout::{self, Space};
+use super::letters::Subject;
+use super::turn::Runner;
+use super::undo::Stop;
+use crate::api::error::{shorten, within};
+use crate::api::flow::Waiter;
+use crate::{Context, Effect, Result, State, limits};
+use core::ops::Bound;
+use selvedge_types::Bytes;
+use selvedge_types::operation::Invocation;
+
+/// The unfinished effects whose numbers are above `after`, in order. Numbers start at 1.
+pub fn outbox(state: &State, after: u64) -> impl Iterator<Item = (u64, Effect)> + '_ {
+    let start = Bound::Excluded(Space::Outbox.key(&[after], &[]));
+    state
+        .range((start, Bound::Unbounded))
+        .map_while(|(key, effect)| Some((Space::Outbox.split(key)?.0, effect)))
+        .filter_map(|(number, effect)| Some((number, layout::decode(effect)?)))
+}
+
+impl Context<'_> {
+    /// Adds an effect, and gives its number. A role that is far behind has its turn put off.
+    pub(crate) fn post(&mut self, effect: &Effect) -> u64 {
+        if self.is_past(self.before.effects_waiting, self.tuning.outbox) {
+            self.stop.get_or_insert(Stop::Busy);
+        }
+        self.post_regardless(effect)
+    }
+
+    pub(crate) fn post_regardless(&mut self, effect: &Effect) -> u64 {
+        self.ledger.effects_posted += 1;
+        self.ledger.effects_waiting += 1;
+        let number = self.ledger.effects_posted;
+        self.store.set(Space::Outbox.key(&[number], &[]), layout::encode(effect));
+        number
+    }
+
+    pub(crate) fn post_letter(&mut self, mut to: Invocation, subject: Subject) -> u64 {
+        to.method = subject.write(self.ledger.effects_posted + 1, &to.method);
+        let letter = self.letter(to);
+        self.post(&letter)
+    }
+
+    pub(crate) fn post_outside(&mut self, resource: &str, payload: Bytes) -> u64 {
+        self.require(within("the resource's name", resource.len(), limits::KEY_BYTES));
+        let seq = self.next_seq(1, resource);
+        self.post(&Effect::Outside { resource: resource.into(), seq, payload })
+    }
+
+    /// Numbers a letter, which the caller must then post.
+    pub(crate) fn letter(&mut self, invocation: Invocation) -> Effect {
+        Effect::Letter { seq: self.next_seq(0, invocation.role.as_str()), invocation }
+    }
+
+    pub(crate) fn wait_for(&mut self, effect: u64, waiter: Waiter) {
+        self.store.set(Space::Waiters.key(&[effect], &[]), layout::encode(&waiter));
+    }
+
+    /// Roles and resources are counted in separate `class`es, as they may share a name.
+    fn next_seq(&mut self, class: u64, receiver: &str) -> u64 {
+        let key = Space::Receivers.key(&[class], receiver.as_bytes());
+        let seq = self.store.get(&key).and_then(|seq| layout::decode(seq)).unwrap_or(0u64) + 1;
+        self.store.set(key, layout::encode(&seq));
+        seq
+    }
+}
+
+impl Runner<'_> {
+    pub(crate) fn finish_effect(&mut self, number: u64, result: Result<Bytes>) {
+        let Some(effect) = self.cx.store.take(&Space::Outbox.key(&[number], &[])) else { return };
+        self.cx.ledger.effects_waiting = self.cx.ledger.effects_waiting.saturating_sub(1);
+        // An empty reply is no JSON. It says that the real one will come as a letter.
+        let is_letter = || matches!(layout::decode(&effect), Some(Effect::Letter { .. }));
+        if !(result.as_ref().is_ok_and(Bytes::is_empty) && is_letter()) {
+            let fits = |bytes: Bytes| {
+                within("the answer", bytes.len(), selvedge_types::MAX_CHUNK_BYTES).map(|()| bytes)
+            };
+            self.hand_over(number, result.and_then(fits).map_err(shorten));
+        }
+    }
+
+    /// Gives an effect's result to the async call that waits for it, if one does.
+    pub(crate) fn hand_over(&mut self, effect: u64, result: Result<Bytes>) {
+        let waiter = self.cx.store.take(&Space::Waiters.key(&[effect], &[]));
+        if let Some(waiter) = waiter.and_then(|waiter| layout::decode(&waiter)) {
+            self.resume_flow(waiter, result, 0);
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! The state as one turn sees it: what was there, under what the turn has written.
+
+use crate::{State, Write};
+use alloc::{collections::BTreeMap, vec::Vec};
+use core::ops::Bound;
+use selvedge_types::Bytes;
+
+/// Most turns write a few keys, and searching those beats building an index.
+const UNINDEXED_WRITES: usize = 16;
+
+/// What a write costs beyond its key and value, so that tiny writes are bounded too.
+const WRITE_OVERHEAD: usize = 8;
+
+pub(crate) struct Overlay<'a> {
+    pub base: &'a State,
+    writes: Vec<Write>,
+    /// The last write of each key. Empty while there are few.
+    index: BTreeMap<Bytes, usize>,
+    bytes: usize,
+}
+
+/// The keys from `start` up to but without `end`.
+#[derive(Clone, Debug)]
+pub(crate) struct Span {
+    pub start: Vec<u8>,
+    pub end: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Direction {
+    Up,
+    Down,
+}
+
+type Bounds<'k> = (Bound<&'k [u8]>, Bound<&'k [u8]>);
+
+impl Span {
+    /// The keys that begin with `prefix`, which must have a byte below 255.
+    pub(crate) fn of_prefix(prefix: Vec<u8>) -> Span {
+        let last = prefix.iter().rposition(|&byte| byte < u8::MAX).expect("spaces are letters");
+        let mut end = prefix[..=last].to_vec();
+        end[last] += 1;
+        Span { start: prefix, end }
+    }
+
+    /// The part that a scan still has before it once it has passed `key`.
+    fn beyond<'k>(&'k self, key: Option<&'k Bytes>, direction: Direction) -> Bounds<'k> {
+        let (start, end) = (&self.start[..], &self.end[..]);
+        match (key, direction) {
+            (None, _) => (Bound::Included(start), Bound::Excluded(end.max(start))),
+            (Some(key), Direction::Up) => (Bound::Excluded(key), Bound::Excluded(end)),
+            (Some(key), Direction::Down) => (Bound::Included(start), Bound::Excluded(key)),
+        }
+    }
+}
+
+impl Direction {
+    fn next<I: DoubleEndedIterator>(self, items: &mut I) -> Option<I::Item> {
+        if self == Direction::Up { items.next() } else { items.next_back() }
+    }
+
+    fn is_before(self, a: &Bytes, b: &Bytes) -> bool {
+        if self == Direction::Up { a < b } else { a > b }
+    }
+}
+
+impl<'a> Overlay<'a> {
+    pub(crate) fn new(base: &'a State) -> Overlay<'a> {
+        Overlay { base, writes: Vec::new(), index: BTreeMap::new(), bytes: 0 }
+    }
+
+    pub(crate) fn get(&self, key: &[u8]) -> Option<&Bytes> {
+        let written = match self.index.is_empty() {
+            true => self.writes.iter().rfind(|write| write.0 == key),
+            false => self.index.get(key).map(|&at| &self.writes[at]),
+        };
+        written.map_or_else(|| self.base.get(key), |write| write.1.as_ref())
+    }
+
+    pub(crate) fn set(&mut self, key: Bytes, value: Bytes) {
+        self.push((key, Some(value)));
+    }
+
+    pub(crate) fn remove(&mut self, key: Bytes) {
+        self.push((key, None));
+    }
+
+    /// Removes a key if it is there, and gives its value.
+    pub(crate) fn take(&mut self, key: &[u8]) -> Option<Bytes> {
+        let value = self.get(key)?.clone();
+        self.remove(Bytes::copy_from_slice(key));
+        Some(value)
+    }
+
+    pub(crate) fn scan(
+        &self,
+        span: Span,
+        direction: Direction,
+    ) -> impl Iterator<Item = (&Bytes, &Bytes)> {
+        let mut stored = self.base.range::<[u8], _>(span.beyond(None, direction));
+        let mut next_stored = direction.next(&mut stored);
+        let mut next_written = self.first_write(span.beyond(None, direction), direction);
+        core::iter::from_fn(move || {
+            loop {
+                let comes_first = |write: &&Write| {
+                    next_stored.is_none_or(|(key, _)| !direction.is_before(key, &write.0))
+                };
+                let Some((key, value)) = next_written.filter(comes_first) else {
+                    return core::mem::replace(&mut next_stored, direction.next(&mut stored));
+                };
+                if next_stored.is_some_and(|(hidden, _)| hidden == key) {
+                    next_stored = direction.next(&mut stored);
+                }
+                next_written = self.first_write(span.beyond(Some(key), direction), direction);
+                if let Some(value) = value {
+                    return Some((key, value));
+                }
+            }
+        })
+    }
+
+    /// How many writes there are. [`Overlay::truncate`] goes back to such a point.
+    pub(crate) fn len(&self) -> usize {
+        self.writes.len()
+    }
+
+    pub(crate) fn truncate(&mut self, len: usize) {
+        self.bytes -= self.writes.drain(len..).map(|write| cost(&write)).sum::<usize>();
+        self.reindex();
+    }
+
+    /// The size of the writes.
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// By how much the writes make the state larger.
+    pub(crate) fn growth(&self) -> u64 {
+        let last: BTreeMap<_, _> = self.writes.iter().map(|(key, value)| (key, value)).collect();
+        let size = |key: &Bytes, value: Option<&Bytes>| value.map_or(0, |v| key.len() + v.len());
+        let added: usize = last.iter().map(|(key, value)| size(key, value.as_ref())).sum();
+        let removed: usize = last.keys().map(|&key| size(key, self.base.get(key))).sum();
+        added.saturating_sub(removed) as u64
+    }
+
+    pub(crate) fn into_writes(self) -> Vec<Write> {
+        self.writes
+    }
+
+    fn push(&mut self, write: Write) {
+        self.bytes += cost(&write);
+        if !self.index.is_empty() {
+            self.index.insert(write.0.clone(), self.writes.len());
+        }
+        self.writes.push(write);
+        if self.index.is_empty() {
+            self.reindex();
+        }
+    }
+
+    fn reindex(&mut self) {
+        self.index.clear();
+        if self.writes.len() > UNINDEXED_WRITES {
+            self.index.extend(self.writes.iter().map(|write| write.0.clone()).zip(0..));
+        }
+    }
+
+    /// The last write of the first written key within `bounds`.
+    fn first_write(&self, bounds: Bounds, direction: Direction) -> Option<&Write> {
+        if !self.index.is_empty() {
+            let (_, &at) = direction.next(&mut self.index.range::<[u8], _>(bounds))?;
+            return Some(&self.writes[at]);
+        }
+        let is_within =
+            |write: &&Write| core::ops::RangeBounds::<[u8]>::contains(&bounds, &write.0[..]);
+        let earlier = |a: &'_ Write, b: &'_ Write| direction.is_before(&a.0, &b.0);
+        self.writes.iter().filter(is_within).reduce(|a, b| if earlier(a, b) { a } else { b })
+    }
+}
+
+fn cost((key, value): &Write) -> usize {
+    WRITE_OVERHEAD + key.len() + value.as_ref().map_or(0, Bytes::len)
+}

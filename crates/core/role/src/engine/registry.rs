@@ -1,0 +1,174 @@
+//! The kinds of role and the outside resources that a program has.
+
+use super::turn::Runner;
+use super::undo::guarded;
+use crate::api::error::shorten;
+use crate::api::role::{Handler, Method, Migrate, check_value};
+use crate::{Context, Env, Error, Guard, Input, List, Resource, Result, Role, State, Tuning, Turn};
+use alloc::{collections::BTreeMap, format, string::String, sync::Arc, vec::Vec};
+use core::fmt;
+use selvedge_types::request::Refusal;
+use selvedge_types::{Bytes, RoleId, SmolStr};
+
+/// A program's roles. Cloning it is cheap.
+#[derive(Clone)]
+pub struct Registry {
+    kinds: Arc<BTreeMap<&'static str, Kind>>,
+    resources: Arc<BTreeMap<SmolStr, Arc<dyn Resource>>>,
+    guard: Guard,
+    tuning: Tuning,
+}
+
+/// A [`Role`] without its type.
+#[derive(Clone, Copy)]
+pub(crate) struct Kind {
+    pub version: u32,
+    pub methods: &'static [Method],
+    pub on_start: Option<Handler>,
+    pub on_migrate: Option<Migrate>,
+    pub check_value: fn(&Context) -> Result,
+}
+
+impl Default for Registry {
+    /// No kinds, and no guard: a panic in a role goes on up.
+    fn default() -> Registry {
+        let guard: Guard = |role_code| {
+            role_code();
+            Ok(())
+        };
+        let (kinds, resources, tuning) = Default::default();
+        Registry { kinds, resources, guard, tuning }
+    }
+}
+
+impl fmt::Debug for Registry {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_set().entries(self.kinds.keys()).finish()
+    }
+}
+
+impl Registry {
+    /// Has the kind `list`.
+    pub fn stock() -> Registry {
+        Registry::default().with_role::<List>()
+    }
+
+    /// Adds a kind.
+    ///
+    /// # Panics
+    /// If its name is malformed or taken.
+    #[must_use]
+    pub fn with_role<R: Role>(mut self) -> Registry {
+        if let Err(error) = RoleId::new(R::KIND, 0) {
+            panic!("{error}");
+        }
+        let kind = Kind {
+            version: R::VERSION,
+            methods: R::METHODS,
+            on_start: R::ON_START,
+            on_migrate: R::ON_MIGRATE,
+            check_value: check_value::<R>,
+        };
+        let taken = Arc::make_mut(&mut self.kinds).insert(R::KIND, kind);
+        assert!(taken.is_none(), "the program has two role kinds named {:?}", R::KIND);
+        self
+    }
+
+    /// Adds an outside resource.
+    #[must_use]
+    pub fn with_resource(mut self, name: &str, resource: impl Resource + 'static) -> Registry {
+        Arc::make_mut(&mut self.resources).insert(name.into(), Arc::new(resource));
+        self
+    }
+
+    /// Runs all role code under `guard`.
+    #[must_use]
+    pub fn with_guard(self, guard: Guard) -> Registry {
+        Registry { guard, ..self }
+    }
+
+    /// Changes the settings.
+    #[must_use]
+    pub fn with_tuning(self, tuning: Tuning) -> Registry {
+        Registry { tuning, ..self }
+    }
+
+    /// The kinds' names, sorted.
+    pub fn kinds(&self) -> Vec<SmolStr> {
+        self.kinds.keys().copied().map(SmolStr::new_static).collect()
+    }
+
+    /// The outside resource with this name.
+    pub fn resource(&self, name: &str) -> Option<&Arc<dyn Resource>> {
+        self.resources.get(name)
+    }
+
+    /// Whether a method is read-only, if clients may call it at all.
+    pub fn is_query(&self, kind: &str, method: &str) -> Option<bool> {
+        let method = self.kinds.get(kind)?.methods.iter().find(|row| row.name == method)?;
+        method.is_public.then_some(matches!(method.handler, Handler::Read(_)))
+    }
+
+    /// Takes one turn.
+    pub fn turn(&self, state: &State, env: &Env, input: Input) -> Turn {
+        match self.kind(env.role) {
+            Ok(kind) => {
+                Runner::new(Context::new(state, env, &self.tuning), kind, self.guard).run(input)
+            }
+            Err(why) => {
+                let is_call = matches!(input, Input::Call { .. });
+                Turn { reply: is_call.then_some(Err(Refusal::Invalid(why))), ..Turn::default() }
+            }
+        }
+    }
+
+    /// Runs a read-only method.
+    pub fn query(&self, state: &State, env: &Env, method: &str, args: &Bytes) -> Result<Bytes> {
+        let kind = self.kind(env.role).map_err(Error::NoSuchMethod)?;
+        let cx = Context::new(state, env, &self.tuning);
+        kind.check_version(&cx).map_err(Error::Crashed)?;
+        let result = kind.handler(env.role, method, true).and_then(|handler| match handler {
+            Handler::Read(read) => guarded(self.guard, || read(&cx, args))?,
+            _ => Err(Error::NoSuchMethod(format!("{method:?} is not read-only"))),
+        });
+        result.map_err(shorten)
+    }
+
+    fn kind(&self, role: &RoleId) -> Result<&Kind, String> {
+        self.kinds.get(role.kind()).ok_or_else(|| format!("this build does not run {role}"))
+    }
+}
+
+impl Kind {
+    pub(crate) fn handler(&self, role: &RoleId, name: &str, for_client: bool) -> Result<Handler> {
+        let kind = role.kind();
+        let why = match self.methods.iter().find(|method| method.name == name) {
+            Some(method) if method.is_public || !for_client => return Ok(method.handler),
+            Some(_) => {
+                format!("the method {name:?} of {kind} is not `pub`: only roles may call it")
+            }
+            None => {
+                let public = self.methods.iter().filter(|method| method.is_public);
+                let names = public.map(|method| method.name).collect::<Vec<_>>().join(", ");
+                format!("{kind} has no method \"{name:.80}\"; it has: {names}")
+            }
+        };
+        Err(Error::NoSuchMethod(why))
+    }
+
+    /// Says why this build must leave the state alone, if it must.
+    pub(crate) fn check_version(&self, cx: &Context) -> Result<(), String> {
+        let (role, stored, own) = (cx.env.role, cx.ledger.version, self.version);
+        match cx.ledger.format {
+            0 => Ok(()),
+            super::layout::FORMAT if stored == own => Ok(()),
+            super::layout::FORMAT if stored < own => {
+                Err(format!("{role} failed to migrate from version {stored} to {own}"))
+            }
+            super::layout::FORMAT => {
+                Err(format!("{role} has version {stored}, and its owner's build only knows {own}"))
+            }
+            format => Err(format!("{role} is stored in format {format}, which this build lacks")),
+        }
+    }
+}

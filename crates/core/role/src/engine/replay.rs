@@ -1,0 +1,185 @@
+//! Runs an async method against its journal.
+//!
+//! The journal has what the method did and what it was told, in the order that these happened.
+//! A replay reveals one result at a time and lets the method run until it waits again, exactly
+//! as the original turns did. So a race between two operations has the same winner every time.
+
+use super::undo::Stop;
+use crate::api::flow::{Host, Waiter};
+use crate::api::role::Begin;
+use crate::{Context, Error, Result, limits};
+use alloc::{collections::BTreeMap, format, sync::Arc, task::Wake, vec::Vec};
+use core::cell::{RefCell, RefMut};
+use core::sync::atomic::{AtomicBool, Ordering};
+use core::task::{self, Poll, Waker};
+use selvedge_types::{Bytes, RoleId};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// How often a method may be polled in one turn. It stops one that only ever wakes itself.
+const POLLS: usize = 16 * limits::FLOW_STEPS;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Event {
+    /// The method took a step, or began an operation, with this fingerprint.
+    Did(u32),
+    /// The operation that began at this place in the journal has its result.
+    Ended(u32),
+}
+
+pub(crate) type Entry = (Event, Result<Bytes>);
+
+struct Replay<'r, 'a> {
+    role: &'a RoleId,
+    progress: RefCell<Progress<'r, 'a>>,
+}
+
+struct Progress<'r, 'a> {
+    cx: &'r mut Context<'a>,
+    flow: u64,
+    journal: &'r mut Vec<Entry>,
+    /// How much of the journal the method has been through.
+    cursor: usize,
+    steps: usize,
+    /// Operations that have begun and not ended, with whoever awaits them.
+    open: BTreeMap<u32, Option<Waker>>,
+    results: BTreeMap<u32, Result<Bytes>>,
+    /// Once set, the turn is void, whatever the method makes of the errors that it gets.
+    void: Option<Stop>,
+}
+
+#[derive(Default)]
+struct Woken(AtomicBool);
+
+impl Wake for Woken {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+/// Gives the method's result, or `None` once it waits for more than the journal has.
+pub(crate) fn run(
+    cx: &mut Context,
+    flow: u64,
+    journal: &mut Vec<Entry>,
+    begin: Begin,
+    args: &[u8],
+) -> Result<Option<Result<Bytes>>, Stop> {
+    let (role, open, results) = (cx.env.role, BTreeMap::new(), BTreeMap::new());
+    let progress = Progress { cx, flow, journal, cursor: 0, steps: 0, open, results, void: None };
+    let replay = Replay { role, progress: RefCell::new(progress) };
+    let woken = Arc::new(Woken::default());
+    let waker = Waker::from(woken.clone());
+    let mut method = begin(&replay, args);
+    for _ in 0..POLLS {
+        woken.0.store(false, Ordering::Relaxed);
+        let polled = method.as_mut().poll(&mut task::Context::from_waker(&waker));
+        let mut progress = replay.progress.borrow_mut();
+        if let Some(stop) = progress.void.take() {
+            return Err(stop);
+        }
+        match (polled, progress.journal.get(progress.cursor).cloned()) {
+            (Poll::Ready(result), None) => return Ok(Some(result)),
+            (Poll::Pending, _) if woken.0.load(Ordering::Relaxed) => {}
+            (Poll::Pending, None) if progress.open.is_empty() => break,
+            (Poll::Pending, None) => return Ok(None),
+            (Poll::Pending, Some((Event::Ended(operation), result))) => {
+                progress.reveal(operation, result);
+            }
+            (_, Some(_)) => return Err(progress.divergence("stops").into()),
+        }
+    }
+    Err(Error::Crashed("an async method may await only what its `Flow` gives it".into()).into())
+}
+
+impl Progress<'_, '_> {
+    fn reveal(&mut self, operation: u32, result: Result<Bytes>) {
+        self.cursor += 1;
+        self.results.insert(operation, result);
+        if let Some(Some(waker)) = self.open.remove(&operation) {
+            waker.wake();
+        }
+    }
+
+    /// Gives the recorded result of the next step, or else takes the step and records it.
+    fn take(
+        &mut self,
+        what: &[&str],
+        work: impl FnOnce(&mut Context) -> Result<Bytes>,
+    ) -> Result<Bytes> {
+        let hash = what.iter().fold(0, |hash, part| xxh3_64_with_seed(part.as_bytes(), hash));
+        let event = Event::Did(hash as u32);
+        self.steps += 1;
+        let outcome = match (self.void.take(), self.journal.get(self.cursor)) {
+            (Some(stop), _) => Err(stop),
+            (_, Some((recorded, result))) if *recorded == event => Ok(result.clone()),
+            (_, Some(_)) => Err(self.divergence(&format!("does `{}`", what.join(" "))).into()),
+            (_, None) if self.steps > limits::FLOW_STEPS => {
+                let limit = limits::FLOW_STEPS;
+                Err(Error::TooLarge(format!("the limit is {limit} steps in one call")).into())
+            }
+            (_, None) => match self.cx.atomically(|cx| Ok(work(cx)?)) {
+                Ok(result) => Ok(self.record(event, Ok(result))),
+                Err(Stop::Failed(error)) => Ok(self.record(event, Err(error))),
+                Err(Stop::Busy) => Err(Stop::Busy),
+            },
+        };
+        self.cursor += 1;
+        outcome.unwrap_or_else(|stop| {
+            self.void = Some(stop);
+            Err(Error::Crashed("this turn of the method is void".into()))
+        })
+    }
+
+    fn record(&mut self, event: Event, result: Result<Bytes>) -> Result<Bytes> {
+        self.journal.push((event, result.clone()));
+        result
+    }
+
+    fn divergence(&self, now: &str) -> Error {
+        Error::Crashed(format!(
+            "the method's code has changed or is not deterministic: at entry {} of its journal \
+             it now {now}, and it did something else before",
+            self.cursor
+        ))
+    }
+}
+
+impl<'r, 'a> Replay<'r, 'a> {
+    fn progress(&self) -> RefMut<'_, Progress<'r, 'a>> {
+        self.progress.try_borrow_mut().expect("a step must use its own `Context`, not the `Flow`")
+    }
+}
+
+impl Host for Replay<'_, '_> {
+    fn role(&self) -> &RoleId {
+        self.role
+    }
+
+    fn step(
+        &self,
+        what: &[&str],
+        work: &mut dyn FnMut(&mut Context) -> Result<Bytes>,
+    ) -> Result<Bytes> {
+        self.progress().take(what, work)
+    }
+
+    fn begin(&self, what: &[&str], start: &mut dyn FnMut(&mut Context, Waiter)) -> Result<u32> {
+        let mut progress = self.progress();
+        let waiter = Waiter { flow: progress.flow, operation: progress.cursor as u32 };
+        progress.take(what, |cx| {
+            start(cx, waiter);
+            Ok(Bytes::new())
+        })?;
+        progress.open.insert(waiter.operation, None);
+        Ok(waiter.operation)
+    }
+
+    fn poll(&self, operation: u32, waker: &Waker) -> Poll<Result<Bytes>> {
+        let mut progress = self.progress();
+        if let Some(awaiting) = progress.open.get_mut(&operation) {
+            *awaiting = Some(waker.clone());
+        }
+        progress.results.remove(&operation).map_or(Poll::Pending, Poll::Ready)
+    }
+}

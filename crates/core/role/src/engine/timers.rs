@@ -1,0 +1,132 @@
+//! Durable timers, ordered by when they are due and found by name.
+
+use super::flows::Caller;
+use super::layout::{self, Space};
+use super::letters::Subject;
+use super::overlay::Direction;
+use super::turn::Runner;
+use super::undo::Stop;
+use crate::api::flow::Waiter;
+use crate::{Context, Result};
+use alloc::{string::String, vec::Vec};
+use selvedge_types::operation::Invocation;
+use selvedge_types::{Bytes, Duration};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Timer {
+    pub action: Action,
+    pub failures: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Action {
+    Once(Invocation),
+    Every(Invocation, Duration),
+    /// Ends a sleep, or tries again to give an async call a result that it could not take.
+    Resume(Waiter, Result<Bytes>),
+}
+
+impl Timer {
+    pub(crate) fn new(action: Action) -> Timer {
+        Timer { action, failures: 0 }
+    }
+}
+
+impl Waiter {
+    /// The name of its timer. The first byte is in no UTF-8, so no role can choose this name.
+    pub(crate) fn timer_name(self) -> Vec<u8> {
+        [&[u8::MAX][..], &self.flow.to_be_bytes(), &self.operation.to_be_bytes()].concat()
+    }
+}
+
+impl Context<'_> {
+    pub(crate) fn after(&self, delay: Duration) -> u64 {
+        self.env.wall_ms.saturating_add(delay.as_millis().try_into().unwrap_or(u64::MAX))
+    }
+
+    pub(crate) fn arm(&mut self, name: &[u8], due: u64, timer: &Timer) {
+        self.disarm(name);
+        self.ledger.timers += 1;
+        self.store.set(Space::TimerNames.key(&[], name), layout::encode(&due));
+        self.store.set(Space::Timers.key(&[due], name), layout::encode(timer));
+    }
+
+    pub(crate) fn disarm(&mut self, name: &[u8]) -> bool {
+        let Some(due) = self.due(name) else { return false };
+        self.ledger.timers = self.ledger.timers.saturating_sub(1);
+        self.store.remove(Space::TimerNames.key(&[], name));
+        self.store.remove(Space::Timers.key(&[due], name));
+        true
+    }
+
+    pub(crate) fn due(&self, name: &[u8]) -> Option<u64> {
+        layout::decode(self.store.get(&Space::TimerNames.key(&[], name))?)
+    }
+
+    pub(crate) fn wake_after(&mut self, delay: Duration, waiter: Waiter) {
+        let timer = Timer::new(Action::Resume(waiter, Ok(Bytes::new())));
+        self.arm(&waiter.timer_name(), self.after(delay), &timer);
+    }
+
+    /// Arms a timer whose action has failed, for a delay that doubles from 1 s to about 4 minutes.
+    pub(crate) fn retry(&mut self, name: &[u8], mut timer: Timer) {
+        let due = self.after(Duration::from_secs(1 << timer.failures.min(8)));
+        timer.failures = timer.failures.saturating_add(1);
+        self.arm(name, due, &timer);
+    }
+
+    pub(crate) fn next_timer(&self) -> Option<u64> {
+        Space::Timers.split(self.earliest()?.0).map(|(due, _)| due)
+    }
+
+    fn earliest(&self) -> Option<(&Bytes, &Bytes)> {
+        (self.ledger.timers > 0)
+            .then(|| self.store.scan(Space::Timers.span(), Direction::Up).next())?
+    }
+}
+
+impl Runner<'_> {
+    /// Fires the earliest timer, if it is due.
+    pub(crate) fn fire(&mut self) {
+        let Some((key, timer)) = self.cx.earliest() else { return };
+        let (key, timer) = (key.clone(), layout::decode::<Timer>(timer));
+        let Some((due, name)) = Space::Timers.split(&key) else { return };
+        if due > self.cx.env.wall_ms {
+            return;
+        }
+        self.cx.disarm(name);
+        let Some(timer) = timer else { return };
+        match &timer.action {
+            Action::Resume(waiter, result) => {
+                self.resume_flow(*waiter, result.clone(), timer.failures);
+            }
+            Action::Every(call, period) => {
+                // Armed first, so that the method can cancel or replace it.
+                self.cx.arm(name, self.cx.after(*period), &timer);
+                self.ring(name, call);
+            }
+            Action::Once(call) => {
+                if !self.ring(name, call) {
+                    self.turn.mark = Some("role-timer-retried");
+                    self.cx.retry(name, timer);
+                }
+            }
+        }
+    }
+
+    /// Makes a timer's call, and says whether it took effect.
+    fn ring(&mut self, name: &[u8], call: &Invocation) -> bool {
+        let writes = self.cx.store.len();
+        let result = if call.role == *self.cx.env.role {
+            self.invoke(&call.method, &call.args, || Caller::Nobody).map(drop)
+        } else {
+            self.cx.atomically(|cx| Ok(cx.post_letter(call.clone(), Subject::Tell))).map(drop)
+        };
+        if let Err(Stop::Failed(error)) = &result {
+            self.warn(format_args!("the timer {:?} failed", String::from_utf8_lossy(name)), error);
+        }
+        // The steps of an async method stand though it fails, and must not be taken twice.
+        result.is_ok() || self.cx.store.len() > writes
+    }
+}

@@ -1,0 +1,85 @@
+//! Runs role code so that it takes effect wholly, and within the limits, or not at all.
+
+use super::layout::Ledger;
+use super::overlay::Overlay;
+use crate::api::error::{shorten, within};
+use crate::{Context, Env, Error, Guard, Result, State, Tuning, limits};
+use alloc::format;
+
+/// Why role code was undone.
+#[derive(Clone, Debug)]
+pub(crate) enum Stop {
+    /// It would fail again.
+    Failed(Error),
+    /// The role has too much under way, and the same code may succeed later.
+    Busy,
+}
+
+impl From<Error> for Stop {
+    fn from(error: Error) -> Stop {
+        Stop::Failed(shorten(error))
+    }
+}
+
+impl<'a> Context<'a> {
+    pub(crate) fn new(state: &'a State, env: &Env<'a>, tuning: &'a Tuning) -> Context<'a> {
+        let ledger = Ledger::of(state);
+        Context {
+            env: *env,
+            tuning,
+            store: Overlay::new(state),
+            ledger,
+            before: ledger,
+            is_for_client: false,
+            stop: None,
+            rng: None,
+        }
+    }
+
+    /// Runs `work`, and undoes it if it fails or passes a limit.
+    pub(crate) fn atomically<T>(
+        &mut self,
+        work: impl FnOnce(&mut Self) -> Result<T, Stop>,
+    ) -> Result<T, Stop> {
+        let (writes, ledger) = (self.store.len(), self.ledger);
+        let result = work(self);
+        let result = match self.stop.take() {
+            Some(stop) => Err(stop),
+            None => result.and_then(|value| Ok(self.check_limits(&ledger).map(|()| value)?)),
+        };
+        if result.is_err() {
+            self.store.truncate(writes);
+            self.ledger = ledger;
+        }
+        result
+    }
+
+    /// Whether `count` has reached `limit`. Roles get more room than clients, so that the work
+    /// already inside the fabric can finish while new work is held back.
+    pub(crate) fn is_past(&self, count: u64, limit: u64) -> bool {
+        count >= if self.is_for_client { limit } else { limit.saturating_mul(4) }
+    }
+
+    fn check_limits(&self, start: &Ledger) -> Result {
+        within("what the turn writes", self.store.bytes(), limits::TURN_BYTES)?;
+        let too_many = |limit, what| Err(Error::TooLarge(format!("the limit is {limit} {what}")));
+        if self.ledger.effects_posted - self.before.effects_posted > limits::EFFECTS_PER_TURN {
+            return too_many(limits::EFFECTS_PER_TURN, "messages and effects in one turn");
+        }
+        if self.ledger.timers > limits::TIMERS.max(start.timers) {
+            return too_many(limits::TIMERS, "timers in one role");
+        }
+        let room = limits::STATE_BYTES.saturating_sub(self.env.state_bytes);
+        if self.store.bytes() as u64 > room && self.store.growth() > room {
+            return too_many(limits::STATE_BYTES, "bytes of state in one role");
+        }
+        Ok(())
+    }
+}
+
+/// Runs role code, and turns a panic into an error.
+pub(crate) fn guarded<T>(guard: Guard, work: impl FnOnce() -> T) -> Result<T> {
+    let (mut work, mut value) = (Some(work), None);
+    guard(&mut || value = work.take().map(|work| work())).map_err(Error::Crashed)?;
+    value.ok_or_else(|| Error::Crashed("the guard did not run the method".into()))
+}
