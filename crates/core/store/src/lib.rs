@@ -1,4 +1,4 @@
-//! Selvedge's disk formats: a [`Journal`] of records, and chunks packed into segments.
+//! Selvedge's disk formats: a [`Journal`] of records, and chunks packed into [`Segments`].
 //!
 //! Both only ever append, keep one synced append in flight, and never write to a file again
 //! after a failure or a restart. So only a file's last block can be torn, and anything wrong
@@ -10,18 +10,22 @@ extern crate alloc;
 mod backoff;
 mod block;
 mod journal;
+mod pace;
+mod segments;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod tuning;
 
 pub use journal::{Journal, JournalNotice, Lsn};
+pub use pace::Pace;
+pub use segments::{Presence, SegmentNotice, Segments, Span, Stats, Summary};
 pub use tuning::Tuning;
 
 use alloc::string::{String, ToString};
 use selvedge_types::disk::{DiskError, DiskReply};
 
 /// The bugs that can be planted in this crate.
-pub const PLANTED: &[&str] = &["journal-skips-sync"];
+pub const PLANTED: &[&str] = &["journal-skips-sync", "segment-skips-sync", "segment-hides-damage"];
 
 /// Why a file operation did not give what was asked for.
 fn cause(result: Result<DiskReply, DiskError>) -> String {

@@ -1,0 +1,380 @@
+//! Chunks packed into append-only segments, with an index in memory.
+//!
+//! Deletion is never recorded. Dropping names only forgets them, and a segment is removed once
+//! the index points at nothing in it. So a restart may bring dropped chunks back, which is
+//! harmless since a name has only one possible body, but no deletion can outrun a later put.
+
+mod format;
+mod holdings;
+mod index;
+mod reading;
+mod recovery;
+mod span;
+mod upkeep;
+mod writing;
+
+pub use span::{Span, Summary};
+
+use crate::Tuning;
+use alloc::collections::{BTreeSet, VecDeque};
+use alloc::{boxed::Box, format, vec::Vec};
+use format::File;
+use holdings::Holdings;
+use reading::{Purpose, Read};
+use recovery::{Recovery, Scan};
+use selvedge_types::disk::{Area, DiskDone, DiskOp, DiskReply, DiskTag};
+use selvedge_types::request::Refusal;
+use selvedge_types::{Bytes, Cx, Event, Hash, MAX_CHUNK_BYTES, SlotId, Table, Time};
+use serde::Serialize;
+use upkeep::Upkeep;
+use writing::{Write, Writer};
+
+/// The most rechecks that run at once. The scrubber finds what is left out.
+const RECHECKS: usize = 64;
+
+/// What a store knows of a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Presence {
+    /// Its body is durable here.
+    Held,
+    /// It is known to exist, but its body is missing or rotten.
+    Wanted,
+    /// Nothing is known.
+    Absent,
+}
+
+/// What a store tells its user. Tickets are the user's own.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum SegmentNotice<T> {
+    /// The store serves. With `damaged`, names that were durable may be gone; it is said once.
+    Opened { damaged: bool },
+    /// The end of a put, vouch or want. After a failure the bytes may still turn up at a restart.
+    Stored { ticket: T, ok: bool },
+    /// The end of a read. The bytes are unchecked.
+    Read { ticket: T, bytes: Option<Bytes> },
+    /// A held chunk turned out bad, and is now wanted.
+    Rotten,
+    /// Nothing is wanted in the slot any more.
+    Filled(SlotId),
+}
+
+/// A store's figures.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Stats {
+    /// Chunks held.
+    pub chunks: u64,
+    /// Their size.
+    pub bytes: u64,
+    /// Chunks wanted.
+    pub wanted: u64,
+    /// Bad bodies found since the start.
+    pub rotten: u64,
+    /// How many segments there are.
+    pub segments: u64,
+    /// Their size, with what compaction has yet to reclaim.
+    pub disk_bytes: u64,
+}
+
+/// Why a file operation was started.
+#[derive(Clone, Debug)]
+enum Job<T> {
+    List,
+    Scan(Box<Scan>),
+    Commit,
+    Read(Read<T>),
+    Seal(u32),
+    Remove(u32),
+    Ignore,
+}
+
+#[derive(Clone, Debug)]
+struct Jobs<T> {
+    running: Table<u64, Job<T>>,
+    started: u64,
+}
+
+impl<T> Jobs<T> {
+    fn start(&mut self, cx: &mut Cx, job: Job<T>, op: DiskOp) {
+        self.started += 1;
+        self.running.insert(self.started, job);
+        cx.disk(DiskTag { area: Area::Chunks, id: self.started }, op);
+    }
+}
+
+/// One peer's chunks on its disk. It has [`Area::Chunks`] to itself.
+#[derive(Clone, Debug)]
+pub struct Segments<T> {
+    tuning: Tuning,
+    slots: u32,
+    jobs: Jobs<T>,
+    recovery: Option<Recovery>,
+    /// Until the store opens: whether it is damaged.
+    opening: Option<bool>,
+    torn: bool,
+    holdings: Holdings,
+    writer: Writer<T>,
+    upkeep: Upkeep,
+    rechecking: BTreeSet<Hash>,
+    rotten: u64,
+    notices: VecDeque<SegmentNotice<T>>,
+}
+
+impl<T> Segments<T> {
+    /// Starts to recover the store of a fabric with `slots` slots.
+    pub fn open(cx: &mut Cx, slots: u32, tuning: Tuning) -> Segments<T> {
+        let mut jobs = Jobs { running: Table::default(), started: 0 };
+        jobs.start(cx, Job::List, DiskOp::List { prefix: format::PREFIX.into() });
+        Segments {
+            tuning,
+            slots,
+            jobs,
+            recovery: None,
+            opening: Some(false),
+            torn: false,
+            holdings: Holdings::default(),
+            writer: Writer::new(),
+            upkeep: Upkeep::new(),
+            rechecking: BTreeSet::new(),
+            rotten: 0,
+            notices: VecDeque::new(),
+        }
+    }
+
+    /// Whether recovery is over. Until then, what the store says of names means nothing.
+    pub fn is_open(&self) -> bool {
+        self.opening.is_none()
+    }
+
+    /// Whether a segment ended in unreadable bytes. A crash leaves such bytes, but after an
+    /// orderly stop they are rot, which may have taken the last names with it.
+    pub fn was_torn(&self) -> bool {
+        self.torn
+    }
+
+    /// What is known of `name`.
+    pub fn lookup(&self, name: &Hash) -> Presence {
+        match self.holdings.index().get(name) {
+            Some(place) if place.body.is_some() => Presence::Held,
+            Some(_) => Presence::Wanted,
+            None => Presence::Absent,
+        }
+    }
+
+    /// The length that a read of `name` would give, if there is a body to read.
+    pub fn size(&self, name: &Hash) -> Option<u32> {
+        Some(self.holdings.readable(name)?.body?.len)
+    }
+
+    /// Stores a body whose hash the caller has checked. One that is held already is compared
+    /// with the disk, and written again only if that differs.
+    pub fn put(&mut self, cx: &mut Cx, name: Hash, body: Bytes, ticket: T) -> Result<(), Refusal> {
+        if body.len() > MAX_CHUNK_BYTES {
+            return Err(Refusal::Invalid(format!("a chunk holds at most {MAX_CHUNK_BYTES} bytes")));
+        }
+        match self.holdings.index().get(&name).filter(|place| place.body.is_some()) {
+            Some(place) => {
+                self.admit(Time::NEVER)?;
+                self.writer.unsynced += body.len() + 1;
+                self.read_at(cx, name, place, Purpose::Compare(ticket, body));
+            }
+            None => {
+                self.admit(cx.now)?;
+                self.writer.put(name, body, ticket);
+            }
+        }
+        Ok(())
+    }
+
+    /// Durably records that `names` exist. Those that are absent become wanted.
+    pub fn want(&mut self, cx: &mut Cx, names: Vec<Hash>, ticket: T) -> Result<(), Refusal> {
+        self.admit(cx.now)?;
+        self.writer.push(Write::Want(names, ticket));
+        Ok(())
+    }
+
+    fn admit(&self, write_at: Time) -> Result<(), Refusal> {
+        if !self.is_open() {
+            Err(Refusal::CatchingUp)
+        } else if write_at < self.writer.backoff.until {
+            Err(Refusal::Disk)
+        } else if self.writer.unsynced >= self.tuning.unsynced_bytes {
+            Err(Refusal::Busy { retry_after_ms: 50 })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Says `Stored` with whether `name` is held and matches its hash, or is about to be.
+    pub fn vouch(&mut self, cx: &mut Cx, name: Hash, ticket: T) {
+        match self.writer.waiting.get_mut(&name) {
+            Some(tickets) => tickets.push(ticket),
+            None => self.read_for(cx, name, Purpose::Vouch(ticket)),
+        }
+    }
+
+    /// Reads a body, without checking it.
+    pub fn read(&mut self, cx: &mut Cx, name: Hash, ticket: T) {
+        self.read_for(cx, name, Purpose::Serve(ticket));
+    }
+
+    /// Checks a body against its name. A bad one becomes wanted.
+    pub fn recheck(&mut self, cx: &mut Cx, name: Hash) {
+        if self.rechecking.len() < RECHECKS && self.rechecking.insert(name) {
+            self.read_for(cx, name, Purpose::Recheck);
+        }
+    }
+
+    /// Stops wanting `name`, unless its body may still be salvaged here.
+    pub fn give_up(&mut self, cx: &mut Cx, name: &Hash) {
+        if self.holdings.readable(name).is_none() {
+            let first = span::word(name, 0);
+            self.holdings.remove(Span { first, last: first }, |other| other == name);
+            self.upkeep.review_by(cx.now + self.tuning.compact_after);
+        }
+    }
+
+    /// Forgets a slot's names. Puts in flight still land, and a restart may bring names back.
+    pub fn drop_slot(&mut self, cx: &mut Cx, slot: SlotId) {
+        if self.names(self.span(slot)).next().is_some() {
+            self.holdings.remove(self.span(slot), |_| true);
+            self.upkeep.review_by(cx.now + self.tuning.compact_after);
+        }
+    }
+
+    /// The names that belong to `slot`.
+    pub fn span(&self, slot: SlotId) -> Span {
+        Span::of_slot(slot, self.slots)
+    }
+
+    /// A digest of the held and wanted names in `span`.
+    pub fn summary(&self, span: Span) -> Summary {
+        self.holdings.index().summary(span)
+    }
+
+    /// The held and wanted names in `span`, in order.
+    pub fn names(&self, span: Span) -> impl Iterator<Item = Hash> {
+        self.holdings.index().within(span).map(|entry| entry.name)
+    }
+
+    /// The wanted names in `slot` that come after `name`, in order.
+    pub fn wanted(&self, slot: SlotId, name: Option<Hash>) -> impl Iterator<Item = Hash> {
+        self.holdings.index().wanted(self.span(slot), name)
+    }
+
+    /// The first slot from `slot` on that wants anything.
+    pub fn next_unfilled(&self, slot: SlotId) -> Option<SlotId> {
+        self.holdings.counts.wanted.range(slot..).next().map(|(slot, _)| *slot)
+    }
+
+    /// The slots that have any name, in order.
+    pub fn occupied(&self) -> impl Iterator<Item = SlotId> {
+        let from = |first| Some(self.names(Span { first, ..Span::ALL }).next()?.slot(self.slots));
+        core::iter::successors(from(0), move |&slot| from(self.span(slot).last.checked_add(1)?))
+    }
+
+    /// When the group commit in flight began.
+    pub fn stalled_since(&self) -> Option<Time> {
+        self.writer.since
+    }
+
+    /// Whether the last write failed.
+    pub fn is_failing(&self) -> bool {
+        self.writer.backoff.is_failing()
+    }
+
+    /// Whether a put would be taken now with half of the queue to spare.
+    pub fn has_room(&self, now: Time) -> bool {
+        self.admit(now).is_ok() && self.writer.unsynced < self.tuning.unsynced_bytes / 2
+    }
+
+    /// Whether no write is unfinished.
+    pub fn is_idle(&self) -> bool {
+        self.writer.unsynced == 0 && self.writer.since.is_none()
+    }
+
+    /// The store's figures.
+    pub fn stats(&self) -> Stats {
+        let counts = &self.holdings.counts;
+        let wanted = counts.wanted.values().sum();
+        Stats {
+            chunks: counts.names - wanted,
+            bytes: counts.live - counts.names * format::OVERHEAD,
+            wanted,
+            rotten: self.rotten,
+            segments: counts.segments.len() as u64,
+            disk_bytes: counts.segments.values().map(|segment| segment.size).sum(),
+        }
+    }
+
+    /// The memory that the index takes. This visits each of its pages.
+    pub fn index_bytes(&self) -> usize {
+        self.holdings.index().memory()
+    }
+
+    /// Takes the result of a file operation.
+    pub fn on_disk(&mut self, cx: &mut Cx, done: DiskDone) {
+        let Some(job) = self.jobs.running.remove(&done.tag.id) else { return };
+        match (job, done.result) {
+            (Job::Read(read), result) => self.on_read(cx, read, result),
+            (Job::Commit, result) => self.on_committed(cx, result.err()),
+            (Job::Seal(segment), result) => self.on_sealed(cx, segment, result.is_ok()),
+            (Job::Remove(segment), Ok(_)) => {
+                let file = File::Index.name(segment);
+                self.jobs.start(cx, Job::Ignore, DiskOp::Remove { file });
+            }
+            (Job::Remove(_) | Job::Ignore, _) => {}
+            (Job::List, Ok(DiskReply::Files(listing))) => {
+                let scan_bytes = self.tuning.scan_bytes;
+                self.recovery = Some(Recovery::start(cx, &mut self.jobs, &listing, scan_bytes));
+            }
+            (Job::List, result) => {
+                cx.emit(Event::Fatal(format!("can't list the segments: {}", crate::cause(result))));
+            }
+            (Job::Scan(scan), result) => {
+                if let Some(recovery) = &mut self.recovery {
+                    recovery.on_read(cx, &mut self.jobs, *scan, result);
+                }
+            }
+        }
+        if let Some(recovery) = self.recovery.take_if(|recovery| recovery.is_done()) {
+            self.on_recovered(cx, recovery);
+        }
+    }
+
+    /// The store opens after one pass of salvage, whether or not the disk takes the copies.
+    fn on_recovered(&mut self, cx: &mut Cx, recovery: Recovery) {
+        if recovery.damaged {
+            cx.mark("segment-damaged");
+            cx.warn("a damaged segment has lost the names of some chunks".into());
+        }
+        self.opening = Some(recovery.damaged && !cx.bug("segment-hides-damage"));
+        self.torn = recovery.torn;
+        self.writer.segment = recovery.highest + 1;
+        self.holdings = recovery.finish(self.slots);
+        self.upkeep.salvage_by(cx.now);
+        self.flush(cx);
+    }
+
+    /// Runs what is due, and starts a group commit if there is anything to write.
+    pub fn flush(&mut self, cx: &mut Cx) {
+        self.keep_up(cx);
+        self.commit(cx);
+    }
+
+    /// When [`flush`](Segments::flush) is next needed.
+    pub fn deadline(&self) -> Time {
+        self.upkeep.deadline()
+    }
+
+    /// The next notice.
+    pub fn poll(&mut self) -> Option<SegmentNotice<T>> {
+        self.notices.pop_front().or_else(|| {
+            let counts = &mut self.holdings.counts;
+            let mut filled = core::iter::from_fn(|| counts.filled.pop_front());
+            let slot =
+                filled.find(|slot| self.opening.is_none() && !counts.wanted.contains_key(slot));
+            slot.map(SegmentNotice::Filled)
+        })
+    }
+}

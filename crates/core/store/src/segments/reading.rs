@@ -1,0 +1,133 @@
+//! Reading bodies, and what follows when one is bad.
+
+use super::format::{File, Place};
+use super::writing::Write;
+use super::{Job, SegmentNotice, Segments};
+use alloc::format;
+use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
+use selvedge_types::{Bytes, Cx, Hash};
+
+/// Why a body is read. All but `Serve` check it.
+#[derive(Clone, Debug)]
+pub(super) enum Purpose<T> {
+    Serve(T),
+    /// It was put again, with these bytes.
+    Compare(T, Bytes),
+    Vouch(T),
+    Recheck,
+    Scrub,
+    Copy,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Read<T> {
+    name: Hash,
+    place: Place,
+    purpose: Purpose<T>,
+}
+
+impl<T> Segments<T> {
+    /// Reads from wherever the body is now.
+    pub(super) fn read_for(&mut self, cx: &mut Cx, name: Hash, purpose: Purpose<T>) {
+        match self.holdings.readable(&name) {
+            Some(place) => self.read_at(cx, name, place, purpose),
+            None => self.conclude(name, None, purpose),
+        }
+    }
+
+    pub(super) fn read_at(&mut self, cx: &mut Cx, name: Hash, place: Place, purpose: Purpose<T>) {
+        let (offset, len) = place.body.map_or((0, 0), |body| (body.offset.into(), body.len));
+        let op = DiskOp::Read { file: File::Data.name(place.segment), offset, len };
+        self.jobs.start(cx, Job::Read(Read { name, place, purpose }), op);
+    }
+
+    pub(super) fn on_read(
+        &mut self,
+        cx: &mut Cx,
+        read: Read<T>,
+        result: Result<DiskReply, DiskError>,
+    ) {
+        let Read { name, place, purpose } = read;
+        let is_good = |bytes: &Bytes| match &purpose {
+            Purpose::Serve(_) => place.body.is_some_and(|body| body.len as usize == bytes.len()),
+            Purpose::Compare(_, expected) => bytes == expected,
+            _ => Hash::of(bytes) == name,
+        };
+        let body = match result {
+            Ok(DiskReply::Data(bytes)) if is_good(&bytes) => Some((place, bytes)),
+            result if self.holdings.relies_on(&name, place) => {
+                self.on_bad(cx, name, place, result.err());
+                None
+            }
+            // Compaction moved it and removed the file while the read waited.
+            _ if !matches!(purpose, Purpose::Copy) => {
+                cx.mark("segment-read-overtaken");
+                return self.read_for(cx, name, purpose);
+            }
+            _ => None,
+        };
+        if let Purpose::Copy = purpose {
+            self.upkeep.copy_read();
+            match body {
+                Some((_, bytes)) => self.writer.push(Write::Copy(name, place, Some(bytes))),
+                None => self.upkeep.copy_ended(place),
+            }
+        } else {
+            self.conclude(name, body, purpose);
+        }
+    }
+
+    fn on_bad(&mut self, cx: &mut Cx, name: Hash, place: Place, error: Option<DiskError>) {
+        let held = self.holdings.index().get(&name) == Some(place);
+        self.holdings.lose(name, place);
+        match &error {
+            // The fault may pass, and this may be the only copy.
+            Some(DiskError::Failed(_)) => {
+                self.holdings.salvage.insert((name, place));
+                self.upkeep.salvage_by(cx.now + self.tuning.retry * 32);
+            }
+            _ if !held => cx.mark("segment-torn-body"),
+            _ => {}
+        }
+        if held {
+            cx.mark("segment-rot");
+            self.rotten += 1;
+            if self.rotten.is_power_of_two() {
+                let why = error.unwrap_or(DiskError::Failed("it does not match its name".into()));
+                let (file, count) = (File::Data.name(place.segment), self.rotten);
+                cx.warn(format!("chunk {name} in {file} is bad ({count} so far): {why}"));
+            }
+            self.upkeep.found_rot(cx.now, self.holdings.counts.names);
+            self.notices.push_back(SegmentNotice::Rotten);
+        }
+    }
+
+    fn conclude(&mut self, name: Hash, body: Option<(Place, Bytes)>, purpose: Purpose<T>) {
+        // Its slot may have been dropped during the read, and a salvaged body is not durable.
+        let is_held = |(place, _): &(Place, Bytes)| {
+            let now = self.holdings.index().get(&name);
+            now.is_some_and(|now| now.body.is_some() && now >= *place)
+        };
+        match purpose {
+            Purpose::Serve(ticket) => {
+                let bytes = body.map(|(_, bytes)| bytes);
+                self.notices.push_back(SegmentNotice::Read { ticket, bytes });
+            }
+            Purpose::Compare(ticket, bytes) => {
+                self.writer.unsynced -= bytes.len() + 1;
+                if body.as_ref().is_some_and(is_held) {
+                    self.notices.push_back(SegmentNotice::Stored { ticket, ok: true });
+                } else {
+                    self.writer.put(name, bytes, ticket);
+                }
+            }
+            Purpose::Vouch(ticket) => {
+                let ok = body.as_ref().is_some_and(is_held);
+                self.notices.push_back(SegmentNotice::Stored { ticket, ok });
+            }
+            Purpose::Recheck => drop(self.rechecking.remove(&name)),
+            Purpose::Scrub => self.upkeep.scrubbed(),
+            Purpose::Copy => {}
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! Finding every name again at a start: from index files, or else from the segments themselves.
+
+use super::format::{self, Batch, File, Listed, Place};
+use super::holdings::{Holdings, Seal, Segment};
+use super::index::Entry;
+use super::{Job, Jobs};
+use crate::block::{HEADER, Header};
+use alloc::{collections::BTreeMap, format, vec::Vec};
+use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
+use selvedge_types::{Cx, Hash, SmolStr};
+
+/// How many segments are read at once.
+const AT_ONCE: usize = 8;
+
+/// How often a failing read is tried.
+const TRIES: u8 = 3;
+
+/// The reading of one segment.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Scan {
+    segment: u32,
+    data_size: Option<u64>,
+    /// Set until the index file has been tried.
+    index_size: Option<u64>,
+    /// The read in flight.
+    offset: u64,
+    len: u32,
+    failures: u8,
+    /// Names in batches that another followed, which proves that they were synced.
+    proven: Vec<Listed>,
+    last: Vec<Listed>,
+    /// Whether there have been unreadable bytes since the last good batch.
+    gap: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Recovery {
+    scan_bytes: u32,
+    waiting: BTreeMap<u32, Scan>,
+    running: usize,
+    entries: Vec<Entry>,
+    unproven: Vec<(Hash, Place)>,
+    segments: BTreeMap<u32, Segment>,
+    pub highest: u32,
+    pub damaged: bool,
+    pub torn: bool,
+}
+
+impl Recovery {
+    pub fn start<T>(
+        cx: &mut Cx,
+        jobs: &mut Jobs<T>,
+        listing: &[(SmolStr, u64)],
+        scan_bytes: u32,
+    ) -> Recovery {
+        let mut recovery = Recovery { scan_bytes, ..Recovery::default() };
+        for (name, size) in listing {
+            let Some((segment, file)) = File::parse(name) else { continue };
+            recovery.highest = recovery.highest.max(segment);
+            let scan =
+                recovery.waiting.entry(segment).or_insert(Scan { segment, ..Scan::default() });
+            *(if file == File::Data { &mut scan.data_size } else { &mut scan.index_size }) =
+                Some(*size);
+        }
+        recovery.start_more(cx, jobs);
+        recovery
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.running == 0
+    }
+
+    pub fn finish(self, slots: u32) -> Holdings {
+        let mut holdings = Holdings::new(slots, self.entries, self.segments);
+        for (name, place) in self.unproven {
+            let known = holdings.index().get(&name).is_some();
+            if !known {
+                holdings.set(name, Place { body: None, ..place });
+            }
+            if place.body.is_some() || !known {
+                holdings.salvage.insert((name, place));
+            }
+        }
+        holdings
+    }
+
+    fn start_more<T>(&mut self, cx: &mut Cx, jobs: &mut Jobs<T>) {
+        while self.running < AT_ONCE
+            && let Some((_, scan)) = self.waiting.pop_first()
+        {
+            self.running += 1;
+            let len = scan.index_size.map_or(self.scan_bytes, |size| size.min(1 << 28) as u32);
+            Scan { len, ..scan }.read(cx, jobs);
+        }
+    }
+
+    pub fn on_read<T>(
+        &mut self,
+        cx: &mut Cx,
+        jobs: &mut Jobs<T>,
+        mut scan: Scan,
+        result: Result<DiskReply, DiskError>,
+    ) {
+        let seal = match result {
+            Ok(DiskReply::Data(bytes)) if scan.index_size.is_some() => {
+                let header = Header::decode(&bytes, File::Index.site(scan.segment, 0));
+                if header.is_some_and(|header| header.is_foreign(cx, &scan.file())) {
+                    return;
+                }
+                match header.and_then(|header| format::decode_index(header.payload(&bytes)?)) {
+                    Some(listed) => scan.proven = listed,
+                    None => return self.without_index(cx, jobs, scan),
+                }
+                Seal::Done
+            }
+            Ok(DiskReply::Data(bytes)) => match self.parse(cx, &mut scan, &bytes) {
+                Step::Foreign => return,
+                Step::Read => return scan.read(cx, jobs),
+                Step::End => {
+                    let names = scan.last.iter().map(|&(name, _)| (name, None));
+                    Seal::Due(scan.proven.iter().copied().chain(names).collect())
+                }
+            },
+            _ if scan.failures + 1 < TRIES => {
+                return Scan { failures: scan.failures + 1, ..scan }.read(cx, jobs);
+            }
+            _ if scan.index_size.is_some() => return self.without_index(cx, jobs, scan),
+            result => {
+                cx.warn(format!("can't read {}: {}", scan.file(), crate::cause(result)));
+                self.damaged = true;
+                Seal::Unreadable
+            }
+        };
+        self.keep(cx, jobs, scan, seal);
+    }
+
+    fn without_index<T>(&mut self, cx: &mut Cx, jobs: &mut Jobs<T>, scan: Scan) {
+        cx.mark("segment-index-bad");
+        if scan.data_size.is_some() {
+            Scan { index_size: None, len: self.scan_bytes, failures: 0, ..scan }.read(cx, jobs);
+        } else {
+            // Either its removal was cut short, or the segment and its names are both lost.
+            self.damaged = true;
+            self.keep(cx, jobs, scan, Seal::Done);
+        }
+    }
+
+    fn keep<T>(&mut self, cx: &mut Cx, jobs: &mut Jobs<T>, scan: Scan, seal: Seal) {
+        let Scan { segment, data_size, proven, last, gap, .. } = scan;
+        let place = |body: Option<_>| Place { segment, body: body.filter(|_| data_size.is_some()) };
+        self.entries.extend(proven.into_iter().map(|(name, body)| Entry::new(name, place(body))));
+        self.unproven.extend(last.into_iter().map(|(name, body)| (name, place(body))));
+        if gap {
+            cx.mark("segment-torn-tail");
+            self.torn = true;
+        }
+        let size = data_size.unwrap_or(0);
+        self.segments.insert(segment, Segment { size, seal, ..Segment::default() });
+        self.running -= 1;
+        self.start_more(cx, jobs);
+    }
+
+    /// Takes the batches whose lists are in `window`, and hops over their bodies.
+    fn parse(&mut self, cx: &mut Cx, scan: &mut Scan, window: &[u8]) -> Step {
+        let (start, end) = (scan.offset, scan.offset + window.len() as u64);
+        let size = if window.len() < scan.len as usize { end } else { scan.data_size.unwrap_or(0) };
+        scan.len = self.scan_bytes;
+        while scan.offset < end {
+            let rest = &window[(scan.offset - start) as usize..];
+            let site = File::Data.site(scan.segment, scan.offset);
+            let Some((skipped, header)) = Header::find(rest, site) else {
+                // A header may straddle the window's end.
+                let junk = rest.len().saturating_sub(if end < size { HEADER - 1 } else { 0 });
+                scan.gap |= junk > 0;
+                scan.offset += junk as u64;
+                break;
+            };
+            if header.is_foreign(cx, &scan.file()) {
+                return Step::Foreign;
+            }
+            self.damaged |= core::mem::take(&mut scan.gap) || skipped > 0;
+            scan.proven.append(&mut scan.last);
+            scan.offset += skipped as u64;
+            let bodies = scan.offset + HEADER as u64 + u64::from(header.len);
+            if bodies > end && bodies <= size {
+                scan.len = scan.len.max(header.len.saturating_add(HEADER as u32));
+                break;
+            }
+            match header.payload(&rest[skipped..]).and_then(|list| Batch::decode(list, bodies)) {
+                Some(listed) => scan.last = listed,
+                None => scan.gap = true,
+            }
+            scan.offset = bodies.saturating_add(header.words[0]);
+        }
+        if scan.offset < size { Step::Read } else { Step::End }
+    }
+}
+
+enum Step {
+    Read,
+    End,
+    Foreign,
+}
+
+impl Scan {
+    fn file(&self) -> SmolStr {
+        (if self.index_size.is_some() { File::Index } else { File::Data }).name(self.segment)
+    }
+
+    fn read<T>(self, cx: &mut Cx, jobs: &mut Jobs<T>) {
+        let op = DiskOp::Read { file: self.file(), offset: self.offset, len: self.len };
+        jobs.start(cx, Job::Scan(self.into()), op);
+    }
+}

@@ -1,0 +1,306 @@
+//! Background work: sealing, removing, compacting, salvaging and scrubbing.
+
+use super::format::{self, File, Place};
+use super::holdings::Seal;
+use super::reading::Purpose;
+use super::writing::Write;
+use super::{Job, SegmentNotice, Segments};
+use crate::Pace;
+use alloc::{collections::BTreeSet, vec::Vec};
+use core::ops::Bound;
+use selvedge_types::disk::DiskOp;
+use selvedge_types::{Cx, Duration, Hash, Time};
+
+/// Copies keep few reads in the disk's queue, so that requests never wait long behind them.
+const COPY_READS: usize = 4;
+
+/// The most that copies hold in memory.
+const COPY_BYTES: u64 = 4 << 20;
+
+/// How many names one step of compaction looks at.
+const STRIDE: usize = 16_384;
+
+/// Each start leaves a small segment. They are merged once there are more than this.
+const SMALL_SEGMENTS: usize = 16;
+
+/// What a read costs besides its bytes.
+const SEEK: u64 = 4096;
+
+/// The least that the scrubber checks when it wakes.
+const SCRUB_BYTES: u64 = 4 << 20;
+
+/// How often it wakes after finding rot, and compaction between strides.
+const HURRY: Duration = Duration::from_millis(100);
+const BREATH: Duration = Duration::from_millis(2);
+
+/// A walk over the names that need copying.
+#[derive(Clone, Debug, Default)]
+enum Pass {
+    #[default]
+    Idle,
+    Salvage(Option<(Hash, Place)>),
+    Compact(Option<Hash>, BTreeSet<u32>),
+    /// Waiting for the last copies.
+    Ending,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Scrub {
+    cursor: Option<Hash>,
+    reading: bool,
+    /// What is left of this wake's bytes and names.
+    bytes: u64,
+    names: u64,
+    /// How many more names are checked in a hurry. Rot seldom comes alone.
+    hurry: u64,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Upkeep {
+    review_at: Time,
+    salvage_at: Time,
+    scrub_at: Time,
+    resume_at: Time,
+    /// Whether something finished that may let the work go on.
+    stirred: bool,
+    pass: Pass,
+    pace: Pace,
+    copy_reads: usize,
+    copy_bytes: u64,
+    scrub: Scrub,
+}
+
+impl Upkeep {
+    pub fn new() -> Upkeep {
+        Upkeep {
+            review_at: Time::NEVER,
+            salvage_at: Time::NEVER,
+            scrub_at: Time::NEVER,
+            resume_at: Time::NEVER,
+            stirred: false,
+            pass: Pass::Idle,
+            pace: Pace::default(),
+            copy_reads: 0,
+            copy_bytes: 0,
+            scrub: Scrub::default(),
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        let salvage_at =
+            if matches!(self.pass, Pass::Idle) { self.salvage_at } else { Time::NEVER };
+        self.review_at.min(salvage_at).min(self.scrub_at).min(self.resume_at)
+    }
+
+    pub fn review_by(&mut self, at: Time) {
+        self.review_at = self.review_at.min(at);
+    }
+
+    pub fn salvage_by(&mut self, at: Time) {
+        self.salvage_at = self.salvage_at.min(at);
+    }
+
+    pub fn copy_read(&mut self) {
+        self.copy_reads -= 1;
+        self.stirred = true;
+    }
+
+    pub fn copy_ended(&mut self, from: Place) {
+        self.copy_bytes -= from.cost();
+        self.stirred = true;
+    }
+
+    pub fn scrubbed(&mut self) {
+        self.scrub.reading = false;
+        self.stirred = true;
+    }
+
+    pub fn found_rot(&mut self, now: Time, names: u64) {
+        self.scrub.hurry = names;
+        self.scrub_at = self.scrub_at.min(now + HURRY);
+    }
+}
+
+impl<T> Segments<T> {
+    pub(super) fn keep_up(&mut self, cx: &mut Cx) {
+        if self.upkeep.scrub_at == Time::NEVER && self.holdings.counts.names > 0 {
+            // A random start means that frequent restarts starve no part of the store.
+            let mut start = Hash::default();
+            cx.rng.fill(&mut start.0);
+            self.upkeep.scrub.cursor = Some(start);
+            let every = self.tuning.scrub_every;
+            self.upkeep.scrub_at = cx.now + cx.rng.between(every / 2, every);
+        }
+        if !core::mem::take(&mut self.upkeep.stirred) && cx.now < self.upkeep.deadline() {
+            return;
+        }
+        if matches!(self.upkeep.pass, Pass::Idle) && cx.now >= self.upkeep.salvage_at {
+            (self.upkeep.pass, self.upkeep.salvage_at) = (Pass::Salvage(None), Time::NEVER);
+        }
+        if cx.now >= self.upkeep.review_at {
+            self.review(cx);
+        }
+        self.copy(cx);
+        self.scrub(cx);
+    }
+
+    /// Decides what each segment needs.
+    fn review(&mut self, cx: &mut Cx) {
+        self.upkeep.review_at = Time::NEVER;
+        let pinned: BTreeSet<u32> =
+            self.holdings.salvage.iter().map(|(_, at)| at.segment).collect();
+        let (mut sparse, mut small) = (BTreeSet::new(), Vec::new());
+        self.holdings.counts.segments.retain(|&number, segment| {
+            let is_sparse = segment.live * 2 < segment.size;
+            if number == self.writer.segment {
+                if !is_sparse {
+                    return true;
+                } else if self.writer.since.is_some() {
+                    self.upkeep.review_at = cx.now + self.tuning.compact_after;
+                    return true;
+                }
+                self.writer.roll();
+            }
+            if pinned.contains(&number)
+                || matches!(segment.seal, Seal::Writing(_) | Seal::Unreadable)
+            {
+                return true;
+            }
+            if segment.names == 0 {
+                // Segment numbers are not reused while a process lives, so this can't touch a
+                // chunk that is put again.
+                let file = File::Data.name(number);
+                self.jobs.start(cx, Job::Remove(number), DiskOp::Remove { file });
+                return false;
+            }
+            if let Seal::Due(listed) = &mut segment.seal {
+                let (file, parts) = (File::Index.name(number), format::index_file(number, listed));
+                self.jobs.start(cx, Job::Ignore, DiskOp::Remove { file: file.clone() });
+                self.jobs.start(cx, Job::Seal(number), DiskOp::Append { file, parts, sync: true });
+                segment.seal = Seal::Writing(core::mem::take(listed));
+            }
+            if is_sparse {
+                sparse.insert(number);
+            } else if segment.live * 16 < self.tuning.segment_bytes.into()
+                && segment.names * 16 < self.tuning.segment_names as u64
+            {
+                small.push(number);
+            }
+            true
+        });
+        if small.len() > SMALL_SEGMENTS {
+            sparse.extend(small);
+        }
+        if sparse.is_empty() || !matches!(self.upkeep.pass, Pass::Idle) {
+        } else if cx.now < self.writer.backoff.until {
+            self.upkeep.review_by(self.writer.backoff.until);
+        } else {
+            cx.mark("segment-compaction");
+            self.upkeep.pass = Pass::Compact(None, sparse);
+        }
+    }
+
+    pub(super) fn on_sealed(&mut self, cx: &mut Cx, number: u32, ok: bool) {
+        let Some(segment) = self.holdings.counts.segments.get_mut(&number) else { return };
+        if let (Seal::Writing(listed), false) = (core::mem::take(&mut segment.seal), ok) {
+            segment.seal = Seal::Due(listed);
+        }
+        if !ok || segment.names == 0 {
+            self.upkeep.review_by(cx.now + self.tuning.retry * 32);
+        }
+    }
+
+    /// Starts as many copies as the limits allow.
+    fn copy(&mut self, cx: &mut Cx) {
+        self.upkeep.resume_at = Time::NEVER;
+        while self.upkeep.copy_reads < COPY_READS
+            && self.upkeep.copy_bytes < COPY_BYTES
+            && let Some((name, place)) = self.next_copy(cx.now)
+        {
+            self.upkeep.copy_bytes += place.cost();
+            if place.body.is_some() {
+                self.upkeep.copy_reads += 1;
+                self.read_at(cx, name, place, Purpose::Copy);
+            } else {
+                self.writer.push(Write::Copy(name, place, None));
+            }
+        }
+        if matches!(self.upkeep.pass, Pass::Ending) && self.upkeep.copy_bytes == 0 {
+            self.upkeep.pass = Pass::Idle;
+            // Copies that fail again and again must not spin.
+            self.upkeep.review_by(cx.now + self.tuning.retry);
+            if !self.holdings.salvage.is_empty() {
+                self.upkeep.salvage_by(cx.now + self.tuning.retry * 32);
+            }
+            if let Some(damaged) = self.opening.take() {
+                self.notices.push_back(SegmentNotice::Opened { damaged });
+            }
+        }
+    }
+
+    fn next_copy(&mut self, now: Time) -> Option<(Hash, Place)> {
+        let upkeep = &mut self.upkeep;
+        let next = match &mut upkeep.pass {
+            Pass::Idle | Pass::Ending => return None,
+            _ if now < self.writer.backoff.until => None,
+            Pass::Salvage(cursor) => {
+                let from = cursor.map_or(Bound::Unbounded, Bound::Excluded);
+                *cursor = self.holdings.salvage.range((from, Bound::Unbounded)).next().copied();
+                *cursor
+            }
+            Pass::Compact(..) if !upkeep.pace.allows(now) => {
+                upkeep.resume_at = upkeep.pace.rested_at();
+                return None;
+            }
+            Pass::Compact(cursor, victims) => {
+                let mut entries = self.holdings.index().after(*cursor);
+                let mut stride = entries.by_ref().take(STRIDE).inspect(|e| *cursor = Some(e.name));
+                let found = stride.find(|entry| victims.contains(&entry.place().segment));
+                if let Some(entry) = found {
+                    upkeep.pace.charge(now, entry.place().cost(), self.tuning.upkeep_bytes_per_s);
+                } else if entries.next().is_some() {
+                    upkeep.resume_at = now + BREATH;
+                    return None;
+                }
+                found.map(|entry| (entry.name, entry.place()))
+            }
+        };
+        if next.is_none() {
+            upkeep.pass = Pass::Ending;
+        }
+        next
+    }
+
+    /// Checks one body at a time, while this wake's allowance lasts.
+    fn scrub(&mut self, cx: &mut Cx) {
+        let (scrub, counts) = (&mut self.upkeep.scrub, &self.holdings.counts);
+        if cx.now >= self.upkeep.scrub_at {
+            let (bytes, per, every) = if scrub.hurry > 0 {
+                (self.tuning.upkeep_bytes_per_s, Duration::from_secs(1), HURRY)
+            } else {
+                (
+                    counts.live + counts.names * SEEK,
+                    self.tuning.scrub_period,
+                    self.tuning.scrub_every,
+                )
+            };
+            let share = (u128::from(bytes) * every.as_nanos() / per.as_nanos().max(1)) as u64;
+            scrub.bytes = if scrub.hurry > 0 { share } else { share.max(SCRUB_BYTES) };
+            scrub.names = counts.names;
+            self.upkeep.scrub_at = if counts.names > 0 { cx.now + every } else { Time::NEVER };
+        }
+        while !scrub.reading && scrub.bytes > 0 && scrub.names > 0 {
+            let index = self.holdings.index();
+            let next = index.after(scrub.cursor).next().or_else(|| index.after(None).next());
+            let Some(&entry) = next else { return };
+            scrub.cursor = Some(entry.name);
+            scrub.bytes = scrub.bytes.saturating_sub(entry.place().cost() + SEEK);
+            scrub.hurry = scrub.hurry.saturating_sub(1);
+            scrub.names -= 1;
+            if entry.place().body.is_some() {
+                scrub.reading = true;
+                return self.read_at(cx, entry.name, entry.place(), Purpose::Scrub);
+            }
+        }
+    }
+}
