@@ -11,12 +11,15 @@
 //! Peers and sites are numbered from 0, and every time is on one clock: the simulator's, or the
 //! hosts' wall clock.
 
+mod check;
 mod faults;
 mod file;
 mod load;
 mod placement;
+mod report;
 mod topology;
 
+pub use check::{Evidence, Promise, Seen, Sighting, Violation};
 pub use faults::{Action, Cut, Director, Disk, Impairment, Place, Timeline};
 pub use file::{
     Amount, Expect, Fabric, Fault, FaultKind, Load, Mix, Phase, Scenario, ScenarioError, Size,
@@ -27,6 +30,7 @@ pub use load::{
     Source, Value, Workload, nominal_len,
 };
 pub use placement::{Placement, PlacementLog};
+pub use report::{KindReport, Report};
 pub use topology::{Topology, peer_index, peer_name, role_id, role_index, site_name};
 
 use selvedge_types::{Duration, Rng};

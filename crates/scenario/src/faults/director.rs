@@ -6,13 +6,29 @@ use selvedge_types::{Duration, Rng, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+#[derive(Clone, Copy)]
+struct Firing {
+    fault: usize,
+    round: usize,
+    /// The peer that reached the fault's mark.
+    marked: Option<usize>,
+}
+
 enum Cue {
-    Fire { fault: usize, round: usize },
+    Fire(Firing),
+    /// The load is over, so the faults that still wait for a mark never fire.
+    Disarm,
     CopyDisks,
     Restart(usize),
-    Resume { peer: usize, life: u32 },
+    Resume {
+        peer: usize,
+        life: u32,
+    },
     Heal(u32),
-    Mend { peer: usize, id: u32 },
+    Mend {
+        peer: usize,
+        id: u32,
+    },
 }
 
 /// The faults that hold one peer. Where they overlap, it is released when the last one ends.
@@ -31,6 +47,8 @@ pub struct Director {
     workload: Arc<Workload>,
     start: Time,
     cues: BTreeMap<(Time, u32), Cue>,
+    /// Firings that wait for a mark.
+    armed: Vec<Firing>,
     last_id: u32,
     holds: Vec<Holds>,
     conditions: Conditions,
@@ -46,6 +64,7 @@ impl Director {
             workload: workload.clone(),
             start,
             cues: BTreeMap::new(),
+            armed: Vec::new(),
             last_id: 0,
             holds: vec![Holds::default(); scenario.most_peers()],
             conditions: Conditions::new(workload.topology()),
@@ -58,8 +77,11 @@ impl Director {
         }
         for (index, fault) in scenario.faults.iter().enumerate() {
             for (round, at) in fault.firings(scenario.duration).enumerate() {
-                director.cue(start + at, Cue::Fire { fault: index, round });
+                director.cue(start + at, Cue::Fire(Firing { fault: index, round, marked: None }));
             }
+        }
+        if scenario.faults.iter().any(|fault| fault.on_mark.is_some()) {
+            director.cue(start + scenario.duration, Cue::Disarm);
         }
         director
     }
@@ -79,6 +101,16 @@ impl Director {
         let action = self.ready.pop_front()?;
         self.timeline.push((now, action.clone()));
         Some(action)
+    }
+
+    /// Says that `peer` reached the coverage mark `name`. The deadline may come forward.
+    pub fn marked(&mut self, now: Time, name: &str, peer: usize) {
+        let faults = &self.workload.scenario().faults;
+        let waits = |firing: &Firing| faults[firing.fault].on_mark.as_deref() == Some(name);
+        if let Some(index) = self.armed.iter().position(waits) {
+            let firing = Firing { marked: Some(peer), ..self.armed.remove(index) };
+            self.cue(now, Cue::Fire(firing));
+        }
     }
 
     /// The peers that run unhindered on the majority's side, and so must come to hold one view.
@@ -116,7 +148,8 @@ impl Director {
 
     fn take(&mut self, now: Time, cue: Cue, view: &dyn Placement) {
         match cue {
-            Cue::Fire { fault, round } => self.fire(now, fault, round, view),
+            Cue::Fire(firing) => self.fire(now, firing, view),
+            Cue::Disarm => self.armed.clear(),
             Cue::CopyDisks => self.order(Action::CopyDisks),
             Cue::Heal(id) => self.order(Action::Heal(id)),
             Cue::Restart(peer) => {
@@ -141,9 +174,13 @@ impl Director {
         }
     }
 
-    fn fire(&mut self, now: Time, index: usize, round: usize, view: &dyn Placement) {
+    fn fire(&mut self, now: Time, firing: Firing, view: &dyn Placement) {
+        let Firing { fault: index, round, marked } = firing;
         let workload = self.workload.clone();
         let fault = &workload.scenario().faults[index];
+        if fault.on_mark.is_some() && marked.is_none() {
+            return self.armed.push(firing);
+        }
         // The stream depends on the firing and not on the fault's place in the file, so taking
         // one fault out of a failing scenario leaves the others' draws as they were.
         let name = format!("{:?} {:?} {} {:?}", fault.at, fault.kind, fault.who, fault.lasts);
@@ -158,9 +195,9 @@ impl Director {
             }
             return;
         }
-        let peers = self.resolve(now, fault, fault.who, round, view, rng);
+        let peers = self.resolve(now, firing, fault.who, view, rng);
         if fault.kind == FaultKind::Partition {
-            let from = fault.from.map(|who| self.resolve(now, fault, who, round, view, rng));
+            let from = fault.from.map(|who| self.resolve(now, firing, who, view, rng));
             let (id, from) = (self.id(), from.map(|peers| self.group(&peers)));
             let group = self.group(&peers);
             self.order(Action::Cut(Cut { id, group, from, one_way: fault.one_way }));
@@ -271,9 +308,8 @@ impl Director {
     fn resolve(
         &self,
         now: Time,
-        fault: &Fault,
+        Firing { fault, round, marked }: Firing,
         who: Who,
-        round: usize,
         view: &dyn Placement,
         rng: &mut Rng,
     ) -> Vec<usize> {
@@ -284,7 +320,7 @@ impl Director {
         };
         let draw = |count: usize, rng: &mut Rng| {
             // An operator declares the dead lost, and every other fault falls on the living.
-            let wanted = match fault.kind {
+            let wanted = match self.workload.scenario().faults[fault].kind {
                 FaultKind::DeclareLost => Process::Dead,
                 _ => Process::Running,
             };
@@ -309,6 +345,7 @@ impl Director {
                 let turns = (round * count..).take(count.min(machines.len()));
                 turns.map(|turn| turn % machines.len()).collect()
             }
+            Who::Marked => marked.into_iter().collect(),
             Who::Proposer => view.next_proposer().into_iter().collect(),
             Who::HottestOwner => view.owner_of(&hottest()).into_iter().collect(),
             Who::Holders(count) => {

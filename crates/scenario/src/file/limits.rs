@@ -114,6 +114,12 @@ impl Scenario {
         table.require(kind == Partition || fault.from.is_none(), "from", only_cuts)?;
         let ends = !matches!(kind, Join | Leave | Corrupt | DeclareLost);
         table.require(ends || fault.lasts.is_none(), "lasts", "is not for a fault with no end")?;
+        let is_marked = fault.who == Who::Marked || fault.from == Some(Who::Marked);
+        table.require(
+            !is_marked || fault.on_mark.is_some(),
+            "on_mark",
+            "is needed for \"marked\"",
+        )?;
         let counted = matches!(fault.who, Who::Peers(_));
         table.require(kind != Join || counted, "who", "must be \"peers:N\" for a join")?;
         let (fits, cause) = match (kind, fault.amount) {
@@ -144,7 +150,7 @@ impl Scenario {
             Who::Peers(count) | Who::Next(count) => (count, 1..=peers),
             Who::Holders(count) => (count, 1..=3),
             Who::Share(ppm) => return table.require(ppm > 0, key, "names nobody"),
-            Who::HottestOwner | Who::Proposer => (0, 0..=0),
+            Who::HottestOwner | Who::Proposer | Who::Marked => (0, 0..=0),
         };
         let needs_role = matches!(who, Who::Holders(_) | Who::HottestOwner);
         table.require(!needs_role || self.fabric.roles > 0, key, "needs `fabric.roles` above 0")?;

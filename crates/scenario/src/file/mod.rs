@@ -48,6 +48,8 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// Limits that the run must keep, beyond the promises.
     pub expect: Option<Expect>,
+    /// The simulator's own settings, which it checks. A live run ignores them.
+    pub sim: Option<toml::Table>,
 }
 
 /// The `[fabric]` table.
@@ -185,13 +187,15 @@ pub struct Fault {
     pub one_way: bool,
     /// A partition cuts `who` from these alone, and not from all the rest.
     pub from: Option<Who>,
+    /// Each firing waits until some peer reaches this coverage mark. Only in the simulator.
+    pub on_mark: Option<String>,
 }
 
 impl Fault {
     /// A permanent fault that fires once.
     pub fn new(at: Duration, kind: FaultKind, who: Who) -> Fault {
         let (lasts, every, until, amount, from) = (None, None, None, None, None);
-        Fault { at, kind, who, lasts, every, until, amount, one_way: false, from }
+        Fault { at, kind, who, lasts, every, until, amount, one_way: false, from, on_mark: None }
     }
 
     /// The times at which it fires, in a load that lasts `duration`.

@@ -189,6 +189,8 @@ pub enum Who {
     Holders(usize),
     /// The peer that would propose the next view.
     Proposer,
+    /// The peer that reached the fault's `on_mark`.
+    Marked,
 }
 
 impl FromStr for Who {
@@ -204,6 +206,7 @@ impl FromStr for Who {
             ("next", _, Ok(count), _) => Ok(Who::Next(count)),
             ("holders", _, Ok(count), _) => Ok(Who::Holders(count)),
             ("owner", "hottest", ..) => Ok(Who::HottestOwner),
+            ("marked", "", ..) => Ok(Who::Marked),
             ("proposer", "", ..) => Ok(Who::Proposer),
             _ => Err(format!(
                 "{text:?} names nobody: write site:N, sites:N, peer:N, peers:N, peers:N%, next:N, \
@@ -224,6 +227,7 @@ impl fmt::Display for Who {
             Who::Next(count) => write!(f, "next:{count}"),
             Who::HottestOwner => f.write_str("owner:hottest"),
             Who::Holders(count) => write!(f, "holders:{count}"),
+            Who::Marked => f.write_str("marked"),
             Who::Proposer => f.write_str("proposer"),
         }
     }

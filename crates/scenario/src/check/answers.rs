@@ -1,0 +1,46 @@
+//! Answers that are wrong on their face, acknowledged chunks that can't be read, and crashes.
+
+use super::{Promise, Seen, Verdict, evidence::Case};
+use crate::{Mark, peer_name};
+
+pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
+    let evidence = case.evidence;
+    let during = evidence.records.iter().flat_map(|record| &record.marks);
+    for mark in during.chain(evidence.findings.iter().flat_map(|findings| &findings.marks)) {
+        let (promise, at, what) = match mark {
+            Mark::Absent { hash, at } => (
+                Promise::Durability,
+                at,
+                format!("the acknowledged chunk {hash} was called absent"),
+            ),
+            Mark::WrongBytes { hash, at } => {
+                (Promise::RightAnswers, at, format!("the chunk {hash} came back with other bytes"))
+            }
+            Mark::Nonsense { what, at } => (Promise::RightAnswers, at, format!("nonsense: {what}")),
+        };
+        verdict.broke(promise, format_args!("at {}, {what}", case.clock(*at)));
+    }
+
+    let (connected, slots) = (case.conditions.connected(), evidence.placements.slot_count());
+    for findings in &evidence.findings {
+        for (hash, cause) in &findings.unstored {
+            verdict.broke(Promise::Liveness, format_args!("could not preload {hash}: {cause}"));
+        }
+        for (hash, cause) in &findings.unread_chunks {
+            verdict.acknowledged_lost += 1;
+            if case.is_beyond_promise(hash.slot(slots), &connected) {
+                verdict.lost_beyond_promise += 1;
+            } else {
+                let detail = format_args!("could not read back the chunk {hash}: {cause}");
+                verdict.broke(Promise::Durability, detail);
+            }
+        }
+    }
+
+    for sighting in &case.sightings {
+        if let Seen::Fatal(cause) = &sighting.seen {
+            let (peer, at) = (peer_name(sighting.peer), case.clock(sighting.at));
+            verdict.broke(Promise::NoCrash, format_args!("at {at}, {peer} ended: {cause}"));
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! What the checkers are given.
+
+use crate::faults::{Conditions, Process};
+use crate::{Action, Findings, PlacementLog, SiteRecord, Timeline, Workload};
+use selvedge_types::{Duration, Event, Fence, Generation, Hash, RoleId, SlotId, Time, ViewVersion};
+use serde::{Deserialize, Serialize};
+
+/// The events that the checkers use. [`Event`] describes each.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Seen {
+    ViewAdopted {
+        version: ViewVersion,
+        digest: Hash,
+    },
+    Activated {
+        role: RoleId,
+        generation: Generation,
+    },
+    Deactivated {
+        role: RoleId,
+        generation: Generation,
+    },
+    FencedPut {
+        slot: SlotId,
+        hash: Hash,
+        fence: Fence,
+    },
+    Stopped,
+    /// Also for a process that ended when nothing had told it to.
+    Fatal(String),
+}
+
+impl Seen {
+    /// `None` for an event that no checker uses.
+    pub fn of(event: &Event) -> Option<Seen> {
+        Some(match *event {
+            Event::ViewAdopted { version, digest } => Seen::ViewAdopted { version, digest },
+            Event::Activated { ref role, generation } => {
+                Seen::Activated { role: role.clone(), generation }
+            }
+            Event::Deactivated { ref role, generation } => {
+                Seen::Deactivated { role: role.clone(), generation }
+            }
+            Event::FencedPut { slot, hash, ref fence } => {
+                Seen::FencedPut { slot, hash, fence: fence.clone() }
+            }
+            Event::Stopped => Seen::Stopped,
+            Event::Fatal(ref cause) => Seen::Fatal(cause.clone()),
+            _ => return None,
+        })
+    }
+}
+
+/// An event of one peer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sighting {
+    /// When, on the run's clock and not the peer's.
+    pub at: Time,
+    /// The peer's number.
+    pub peer: usize,
+    /// What.
+    pub seen: Seen,
+}
+
+/// Everything that is known of a run.
+#[derive(Clone, Debug, Default)]
+pub struct Evidence {
+    /// When the load began.
+    pub start: Time,
+    /// When the watching ended.
+    pub end: Time,
+    /// What was done to the peers.
+    pub timeline: Timeline,
+    /// Every peer's events from its founding on, each peer's own in order.
+    pub sightings: Vec<Sighting>,
+    /// Who held each slot.
+    pub placements: PlacementLog,
+    /// One for each site, in any order.
+    pub records: Vec<SiteRecord>,
+    /// From the preload and from the read-back.
+    pub findings: Vec<Findings>,
+    /// The most by which two clocks that stamped these times may have differed.
+    pub clock_error: Duration,
+    /// The longest that an action may have taken to come into force.
+    pub fault_lag: Duration,
+}
+
+/// The evidence, with what several checkers derive from it.
+pub(super) struct Case<'a> {
+    pub workload: &'a Workload,
+    pub evidence: &'a Evidence,
+    /// In order of time.
+    pub sightings: Vec<&'a Sighting>,
+    /// By site.
+    pub records: Vec<Option<&'a SiteRecord>>,
+    /// As the last action left them.
+    pub conditions: Conditions,
+    /// For each peer, when it was started again.
+    pub restarts: Vec<Vec<Time>>,
+}
+
+impl<'a> Case<'a> {
+    pub fn new(workload: &'a Workload, evidence: &'a Evidence) -> Case<'a> {
+        let mut conditions = Conditions::new(workload.topology());
+        let mut restarts = vec![Vec::new(); workload.scenario().most_peers()];
+        for (at, action) in &evidence.timeline {
+            conditions.apply(action);
+            if let Action::Start { peer, .. } = *action {
+                restarts[peer].push(*at);
+            }
+        }
+        let is_known = |sighting: &&Sighting| sighting.peer < conditions.peers.len();
+        let mut sightings: Vec<_> = evidence.sightings.iter().filter(is_known).collect();
+        sightings.sort_by_key(|sighting| sighting.at);
+        let mut records = vec![None; workload.topology().sites()];
+        for record in &evidence.records {
+            records[record.site] = Some(record);
+        }
+        Case { workload, evidence, sightings, records, conditions, restarts }
+    }
+
+    /// Seconds from the start of the load, for messages.
+    pub fn clock(&self, at: Time) -> String {
+        format!("{:.3} s", (at.0 as i128 - self.evidence.start.0 as i128) as f64 / 1e9)
+    }
+
+    /// Whether the run ends with more taken from `slot` than the promises allow for, so that it
+    /// may rightly be unavailable: the fabric's majority, or a quorum of the slot's holders.
+    pub fn is_beyond_promise(&self, slot: SlotId, connected: &[bool]) -> bool {
+        let history: Vec<_> = self.evidence.placements.history(slot).collect();
+        let fewest = history.iter().map(|(.., holders)| holders.len()).min().unwrap_or(3);
+        let mut lost: Vec<_> = history.into_iter().flat_map(|(.., holders)| holders).collect();
+        lost.sort_unstable();
+        lost.dedup();
+        lost.retain(|&peer| {
+            self.conditions.peers.get(peer).is_some_and(|machine| {
+                machine.damaged || !(connected[peer] || machine.process == Process::Leaving)
+            })
+        });
+        // A restarted holder is in doubt until it has heard from the others, so one loss is
+        // enough to hold up a slot whose other holder restarted before they could level.
+        let doubted =
+            self.evidence.placements.history(slot).flat_map(|(.., holders)| holders).any(|peer| {
+                !lost.contains(&peer) && self.restarts.get(peer).is_some_and(|at| !at.is_empty())
+            });
+        let losses = lost.len() + usize::from(doubted && !lost.is_empty());
+        !connected.contains(&true) || losses * 2 >= fewest
+    }
+}

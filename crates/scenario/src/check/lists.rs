@@ -1,0 +1,186 @@
+//! Linearizability of the `list` roles, by sorting.
+//!
+//! Every value is unique and every reply states the list's length, so the replies themselves fix
+//! the only possible order: the append that made the length n, then the reads of n. A history is
+//! linearizable exactly when they agree on the values, and that order keeps to real time.
+
+use super::{Promise, Verdict, evidence::Case};
+use crate::{End, Kind, Reply, Request, Value, role_id};
+use selvedge_types::Time;
+use std::collections::{BTreeMap, btree_map::Entry};
+
+struct Answered<'a> {
+    request: &'a Request,
+    reply: &'a Reply,
+}
+
+pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
+    let mut histories: BTreeMap<u32, Vec<Answered<'_>>> = BTreeMap::new();
+    for record in &case.evidence.records {
+        for reply in &record.replies {
+            let request = &record.requests[reply.request as usize];
+            histories.entry(request.key).or_default().push(Answered { request, reply });
+        }
+    }
+
+    let findings = &case.evidence.findings;
+    let (connected, slots) = (case.conditions.connected(), case.evidence.placements.slot_count());
+    for (role, cause) in findings.iter().flat_map(|findings| &findings.unread_lists) {
+        let history = histories.get(role).into_iter().flatten();
+        let acknowledged = history.filter(|op| op.request.kind == Kind::RoleWrite).count() as u64;
+        verdict.acknowledged_lost += acknowledged;
+        if case.is_beyond_promise(role_id(*role).slot(slots), &connected) {
+            verdict.lost_beyond_promise += acknowledged;
+        } else {
+            verdict
+                .broke(Promise::Liveness, format_args!("could not read back list/{role}: {cause}"));
+        }
+    }
+
+    for (role, values) in findings.iter().flat_map(|findings| &findings.lists) {
+        let history = histories.remove(role).unwrap_or_default();
+        List { case, role: *role, verdict }.check(history, Some(values));
+    }
+    for (role, history) in histories {
+        List { case, role, verdict }.check(history, None);
+    }
+}
+
+struct List<'a> {
+    case: &'a Case<'a>,
+    role: u32,
+    verdict: &'a mut Verdict,
+}
+
+impl<'a> List<'a> {
+    fn check(&mut self, mut history: Vec<Answered<'_>>, read_back: Option<&[Value]>) {
+        let values = self.agree(&history, read_back);
+        let appends = self.check_origins(&values);
+        self.check_order(&history, appends);
+        self.check_generations(&mut history);
+    }
+
+    fn broke(&mut self, promise: Promise, detail: std::fmt::Arguments<'_>) {
+        self.verdict.broke(promise, format_args!("list/{}: {detail}", self.role));
+    }
+
+    fn describe(&self, request: &Request) -> String {
+        let (sent, ended) = (self.case.clock(request.sent()), self.case.clock(request.ended()));
+        format!("the {} from {sent} to {ended}", request.kind.name())
+    }
+
+    /// The value at each index, on which every reply and the read-back must agree.
+    fn agree(
+        &mut self,
+        history: &[Answered<'_>],
+        read_back: Option<&[Value]>,
+    ) -> BTreeMap<u32, Value> {
+        let mut values: BTreeMap<_, _> =
+            (0..).zip(read_back.unwrap_or(&[]).iter().copied()).collect();
+        for Answered { request, reply } in history {
+            let Some(index) = reply.length.checked_sub(1) else { continue };
+            let fault = match values.entry(index) {
+                Entry::Occupied(known) if *known.get() == reply.last => continue,
+                Entry::Occupied(_) => "holds another value",
+                Entry::Vacant(_) if read_back.is_some() => "is past the end of the list read back",
+                Entry::Vacant(unknown) => {
+                    unknown.insert(reply.last);
+                    continue;
+                }
+            };
+            let is_lost = request.kind == Kind::RoleWrite && read_back.is_some();
+            self.verdict.acknowledged_lost += u64::from(is_lost);
+            let promise = if is_lost { Promise::Durability } else { Promise::Linearizability };
+            let request = self.describe(request);
+            self.broke(promise, format_args!("{request} was given index {index}, which {fault}"));
+        }
+        values
+    }
+
+    /// Each value must come from one append to this role that was not refused. Returns those
+    /// appends, with the length that each made.
+    fn check_origins(&mut self, values: &BTreeMap<u32, Value>) -> Vec<(u32, &'a Request)> {
+        let mut indexes = BTreeMap::new();
+        let mut appends = Vec::new();
+        for (&index, &value) in values {
+            // What earlier runs left on the same fabric comes before everything of this one.
+            if value == Value::FOREIGN && appends.is_empty() {
+                continue;
+            }
+            let (site, number) = value.origin();
+            let record = self.case.records.get(site).copied().flatten();
+            let request = record.and_then(|record| record.requests.get(number));
+            let request = request.filter(|op| op.kind == Kind::RoleWrite && op.key == self.role);
+            let fault = match (request, indexes.insert(value, index)) {
+                (None, _) => "a value that nobody appended to it".into(),
+                (_, Some(first)) => format!("the same value as index {first}"),
+                (Some(request), _) if request.end == End::Refused => {
+                    format!("the value of {}, which was refused", self.describe(request))
+                }
+                (Some(request), _) => {
+                    appends.push((index + 1, request));
+                    continue;
+                }
+            };
+            self.broke(Promise::Linearizability, format_args!("index {index} holds {fault}"));
+        }
+        appends
+    }
+
+    /// No request may end before one that comes earlier in the order was sent. An append whose
+    /// outcome was unknown has no end, and takes part if its value was ever seen.
+    fn check_order(&mut self, history: &[Answered<'_>], appends: Vec<(u32, &Request)>) {
+        let reads = history.iter().filter(|op| op.request.kind == Kind::RoleRead);
+        let reads = reads.map(|op| (op.reply.length, op.request));
+        let mut order: Vec<_> = appends.into_iter().chain(reads).collect();
+        order.sort_by_key(|(length, op)| (*length, op.kind == Kind::RoleRead, op.sent()));
+        let mut latest: Option<(u32, &Request)> = None;
+        for (length, request) in order {
+            let ended = if request.end == End::Ok { request.ended() } else { Time::NEVER };
+            match latest {
+                Some((shorter, later)) if ended + self.case.evidence.clock_error < later.sent() => {
+                    let (first, second) = (self.describe(request), self.describe(later));
+                    self.broke(
+                        Promise::Linearizability,
+                        format_args!(
+                            "{first} saw length {length}, and then {second} saw {shorter}"
+                        ),
+                    );
+                    latest = Some((length, request));
+                }
+                Some((_, later)) if later.sent() >= request.sent() => {}
+                _ => latest = Some((length, request)),
+            }
+        }
+    }
+
+    /// Generations must not fall along the list, or from one request to a later one.
+    fn check_generations(&mut self, history: &mut [Answered<'_>]) {
+        history.sort_by_key(|op| (op.reply.generation, op.reply.length));
+        let (mut latest, mut longest): (Option<&Answered<'_>>, u32) = (None, 0);
+        for generation in history.chunk_by(|a, b| a.reply.generation == b.reply.generation) {
+            let newer = generation[0].reply.generation;
+            let mut appends = generation.iter().filter(|op| op.request.kind == Kind::RoleWrite);
+            if let Some(Answered { reply, .. }) = appends.find(|op| op.reply.length <= longest) {
+                let index = reply.length - 1;
+                let detail = format_args!(
+                    "generation {newer} appended at index {index}, and a lower one saw {longest} values"
+                );
+                self.broke(Promise::Fencing, detail);
+            }
+            let first = generation.iter().min_by_key(|op| op.request.ended());
+            if let Some((first, later)) = first.zip(latest)
+                && first.request.ended() + self.case.evidence.clock_error < later.request.sent()
+            {
+                let (first, second) = (self.describe(first.request), self.describe(later.request));
+                let older = later.reply.generation;
+                let detail = format_args!(
+                    "generation {newer} answered {first}, and then {older} answered {second}"
+                );
+                self.broke(Promise::Fencing, detail);
+            }
+            latest = generation.iter().chain(latest).max_by_key(|op| op.request.sent());
+            longest = longest.max(generation[generation.len() - 1].reply.length);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! A minority acknowledges no write and activates no role.
+
+use super::{Promise, Seen, Spans, Verdict, before, evidence::Case};
+use crate::faults::{Conditions, Machine, Process};
+use crate::{Action, Cut, End, Kind, Place, peer_name, site_name};
+use selvedge_types::{Duration, Time, ViewVersion};
+
+/// A proof of majority contact may be this old.
+const WINDOW: Duration = Duration::from_secs(3);
+
+pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
+    let evidence = case.evidence;
+    let whole_cuts = evidence.timeline.iter().filter_map(|(at, action)| match action {
+        Action::Cut(cut) if cut.from.is_none() => Some((*at, cut)),
+        _ => None,
+    });
+    let mut slowed = None;
+    for (at, cut) in whole_cuts {
+        let heal = evidence.timeline.iter().find(|(_, action)| *action == Action::Heal(cut.id));
+        let from = at + evidence.fault_lag + evidence.clock_error;
+        let to = before(heal.map_or(Time::NEVER, |(at, _)| *at), evidence.clock_error);
+        let is_minority = minority_test(case, cut, to);
+        let cut = format!("the cut at {}", case.clock(at));
+
+        for record in &evidence.records {
+            if !is_minority(Place::Clients(record.site)) {
+                continue;
+            }
+            let requests = record.requests.iter().filter(|request| request.end == End::Ok);
+            let writes = requests.filter(|op| matches!(op.kind, Kind::ChunkPut | Kind::RoleWrite));
+            for write in writes.filter(|write| write.sent() > from + WINDOW && write.ended() < to) {
+                let (kind, site) = (write.kind.name(), site_name(record.site));
+                let sent = case.clock(write.sent());
+                let detail =
+                    format_args!("after {cut}, a {kind} sent by {site} at {sent} was acknowledged");
+                verdict.broke(Promise::Minority, detail);
+            }
+        }
+
+        let slowed = slowed.get_or_insert_with(|| slowed_spans(case));
+        let mut held_at_cut = vec![ViewVersion(0); case.conditions.peers.len()];
+        for sighting in case.sightings.iter().take_while(|sighting| sighting.at < to) {
+            let (at, peer) = (sighting.at, sighting.peer);
+            match &sighting.seen {
+                Seen::ViewAdopted { version, .. } if at <= from => held_at_cut[peer] = *version,
+                Seen::Activated { role, generation }
+                    if at > from && is_minority(Place::Peer(peer)) =>
+                {
+                    // An activation that had its proof before the cut may still be committing.
+                    let began_before = generation.view() <= held_at_cut[peer];
+                    if !began_before || (at > from + WINDOW && !slowed.touches(from, at)) {
+                        let (peer, at) = (peer_name(peer), case.clock(at));
+                        let detail = format_args!("after {cut}, {peer} activated {role} at {at}");
+                        verdict.broke(Promise::Minority, detail);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+/// Tells whether a place is on a side that has at most half of the roster until `to`, whichever
+/// of the joins and leaves ordered by then have taken effect.
+fn minority_test<'a>(case: &Case<'_>, cut: &'a Cut, to: Time) -> impl Fn(Place) -> bool + 'a {
+    let founders = case.workload.topology().founders();
+    let mut is_certain = vec![true; founders];
+    for (_, action) in case.evidence.timeline.iter().take_while(|(at, _)| *at < to) {
+        match *action {
+            Action::Join { .. } => is_certain.push(false),
+            Action::Leave(peer) | Action::DeclareLost(peer) => is_certain[peer] = false,
+            _ => {}
+        }
+    }
+    let small = [false, true].map(|side| {
+        let is_here = |peer: &usize| cut.group.contains(&Place::Peer(*peer)) == side;
+        let here = (0..is_certain.len()).filter(is_here).count();
+        here <= (0..is_certain.len()).filter(|peer| !is_here(peer) && is_certain[*peer]).count()
+    });
+    move |place| small[usize::from(cut.group.contains(&place))]
+}
+
+/// When any peer was paused or hindered.
+fn slowed_spans(case: &Case<'_>) -> Spans {
+    let is_slow = |peer: &Machine| peer.process == Process::Paused || peer.impairment.hinders();
+    let any_slow = |conditions: &Conditions| vec![conditions.peers.iter().any(is_slow)];
+    Spans::track(case.workload.topology(), &case.evidence.timeline, any_slow).remove(0)
+}

@@ -1,0 +1,174 @@
+//! The report of a run. `docs/scenarios.md` defines each figure.
+
+mod latency;
+mod table;
+
+pub use latency::KindReport;
+
+use crate::check::{Spans, Verdict};
+use crate::faults::Conditions;
+use crate::{Action, Bodies, End, Evidence, Expect, Kind, Promise, Violation, Workload};
+use latency::Sample;
+use selvedge_types::{Duration, Time};
+use serde::Serialize;
+use std::collections::BTreeMap;
+
+/// The storm is this long, from the first fault.
+const STORM: Duration = Duration::from_secs(30);
+
+/// What a run showed. It prints as a table, and serialises as the JSON report.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+#[allow(missing_docs)]
+pub struct Report {
+    pub scenario: String,
+    pub seed: u64,
+    pub ok: bool,
+    pub violations: Vec<Violation>,
+    pub requests: BTreeMap<Kind, KindReport>,
+    pub stranded: BTreeMap<Kind, KindReport>,
+    /// How many requests failed for each cause, the stranded included.
+    pub failure_causes: BTreeMap<String, u64>,
+    pub storm_p99_ms: Option<f64>,
+    pub calm_p99_ms: Option<f64>,
+    pub longest_role_gap_ms: f64,
+    pub generation_changes: u64,
+    pub most_generation_changes: u64,
+    pub views: u64,
+    pub slots_moved: u64,
+    pub view_convergence_ms: Option<f64>,
+    /// Acknowledged writes, the preloaded chunks included.
+    pub acknowledged: u64,
+    pub acknowledged_lost: u64,
+    /// Those of `acknowledged_lost` that the faults put beyond the promises.
+    pub lost_beyond_promise: u64,
+    pub stand_in_bodies: bool,
+    /// The longest that a request waited for the load generator itself.
+    pub longest_send_lag_ms: f64,
+    pub wan_bytes: u64,
+    pub wall_s: f64,
+    pub peak_rss_mb: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub peer_cpu_s: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub trace_hash: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub messages: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub simulated_s: Option<f64>,
+    /// For plots: the p99 of the requests due in each second of the load, without the stranded.
+    pub p99_ms_by_second: BTreeMap<Kind, Vec<Option<f64>>>,
+}
+
+fn millis(span: Duration) -> f64 {
+    span.as_micros() as f64 / 1e3
+}
+
+impl Report {
+    /// Checks every promise and works out the figures. The caller fills in those that only it
+    /// can know: `wan_bytes` and the fields after it, up to `simulated_s`.
+    pub fn new(workload: &Workload, evidence: &Evidence) -> Report {
+        let (scenario, verdict) = (workload.scenario(), Verdict::of(workload, evidence));
+        let preloaded = scenario.load.as_ref().map_or(0, |load| u64::from(load.preload_chunks));
+        let unstored = evidence.findings.iter().map(|findings| findings.unstored.len() as u64);
+        let mut report = Report {
+            scenario: scenario.name.clone(),
+            seed: workload.seed(),
+            ok: verdict.violations.is_empty(),
+            violations: verdict.violations,
+            longest_role_gap_ms: millis(verdict.longest_role_gap),
+            generation_changes: verdict.generation_changes,
+            most_generation_changes: verdict.most_generation_changes,
+            views: verdict.views,
+            slots_moved: evidence.placements.moves_after(evidence.start),
+            view_convergence_ms: verdict.view_convergence.map(millis),
+            acknowledged: preloaded.saturating_sub(unstored.sum()),
+            acknowledged_lost: verdict.acknowledged_lost,
+            lost_beyond_promise: verdict.lost_beyond_promise,
+            stand_in_bodies: workload.bodies() == Bodies::StandIn,
+            ..Report::default()
+        };
+        report.count_requests(workload, evidence);
+        if let Some(expect) = &scenario.expect {
+            report.hold_to(expect);
+        }
+        report
+    }
+
+    /// Adds what a checker outside this crate found.
+    pub fn add_violation(&mut self, violation: Violation) {
+        self.ok = false;
+        self.violations.push(violation);
+    }
+
+    /// Failed requests of all kinds, without the stranded.
+    pub fn failed(&self) -> u64 {
+        self.requests.values().map(|kind| kind.failed).sum()
+    }
+
+    fn count_requests(&mut self, workload: &Workload, evidence: &Evidence) {
+        let (start, timeline) = (evidence.start, &evidence.timeline);
+        let out_of_reach = Spans::track(workload.topology(), timeline, Conditions::stranded);
+        let first_fault = timeline.iter().find(|(_, action)| *action != Action::CopyDisks);
+        let first_fault = first_fault.map_or(Time::NEVER, |(at, _)| *at);
+        let seconds = workload.scenario().duration.as_secs_f64().ceil() as usize;
+
+        let [mut all, mut stranded, mut calm, mut storm]: [[Sample; 4]; 4] = Default::default();
+        let mut by_second = Kind::ALL.map(|_| vec![Sample::default(); seconds]);
+        let mut longest_lag_us = 0;
+        for record in &evidence.records {
+            for request in &record.requests {
+                let (kind, due) = (request.kind as usize, request.due);
+                let is_write = matches!(request.kind, Kind::ChunkPut | Kind::RoleWrite);
+                self.acknowledged += u64::from(is_write && request.end == End::Ok);
+                longest_lag_us = longest_lag_us.max(request.lag_us);
+                if out_of_reach[record.site].touches(due, request.ended() + Duration::from_nanos(1))
+                {
+                    stranded[kind].add(request);
+                    continue;
+                }
+                all[kind].add(request);
+                if let Some(second) = by_second[kind].get_mut((due - start).as_secs() as usize) {
+                    second.add(request);
+                }
+                if due < first_fault {
+                    calm[kind].add(request);
+                } else if due < first_fault + STORM {
+                    storm[kind].add(request);
+                }
+            }
+            for (cause, count) in &record.causes {
+                *self.failure_causes.entry(cause.clone()).or_default() += count;
+            }
+        }
+
+        let reports = |samples: [Sample; 4]| {
+            Kind::ALL.into_iter().zip(samples.map(|mut sample| sample.report())).collect()
+        };
+        let p99 = |mut sample: Sample| sample.percentile_ms(990);
+        let worst = |samples: [Sample; 4]| samples.into_iter().filter_map(p99).reduce(f64::max);
+        (self.requests, self.stranded) = (reports(all), reports(stranded));
+        (self.calm_p99_ms, self.storm_p99_ms) = (worst(calm), worst(storm));
+        let by_second = by_second.map(|seconds| seconds.into_iter().map(p99).collect());
+        self.p99_ms_by_second = Kind::ALL.into_iter().zip(by_second).collect();
+        self.longest_send_lag_ms = f64::from(longest_lag_us) / 1e3;
+    }
+
+    fn hold_to(&mut self, expect: &Expect) {
+        let convergence_ms = self.view_convergence_ms.unwrap_or(f64::INFINITY);
+        let most_changes = self.most_generation_changes as f64;
+        for (key, limit, figure) in [
+            ("failed", expect.failed, self.failed() as f64),
+            ("acknowledged_lost", expect.acknowledged_lost, self.acknowledged_lost as f64),
+            ("longest_role_gap_ms", expect.longest_role_gap_ms, self.longest_role_gap_ms),
+            ("generation_changes", expect.generation_changes, self.generation_changes as f64),
+            ("most_generation_changes", expect.most_generation_changes, most_changes),
+            ("slots_moved", expect.slots_moved, self.slots_moved as f64),
+            ("view_convergence_ms", expect.view_convergence_ms, convergence_ms),
+        ] {
+            if let Some(limit) = limit.filter(|&limit| figure > limit as f64) {
+                let detail = format!("{key} is {figure}, and the scenario allows {limit}");
+                self.add_violation(Violation { promise: Promise::Expectation, detail });
+            }
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! The report, for people.
+
+use super::{KindReport, Report};
+use bytesize::ByteSize;
+use std::{cmp::Reverse, fmt};
+
+const MOST_CAUSES: usize = 3;
+
+fn ms(millis: Option<f64>) -> String {
+    millis.map_or("-".into(), |millis| format!("{millis:.1} ms"))
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}, seed {}\n", self.scenario.escape_debug(), self.seed)?;
+        for (title, kinds) in [("requests", &self.requests), ("stranded", &self.stranded)] {
+            if kinds.values().all(|kind| kind.sent == 0) {
+                continue;
+            }
+            writeln!(f, "{title:<12}      sent        ok    failed    p50 ms    p99 ms  p99.9 ms")?;
+            for (kind, KindReport { sent, ok, failed, p50_ms, p99_ms, p999_ms }) in kinds {
+                write!(f, "  {:<10}{sent:>10}{ok:>10}{failed:>10}", kind.name())?;
+                writeln!(f, "{p50_ms:>10.1}{p99_ms:>10.1}{p999_ms:>10.1}")?;
+            }
+            writeln!(f)?;
+        }
+
+        let mut row = |name: &str, value: String| writeln!(f, "{name:<22}{value}");
+        let mut causes: Vec<_> = self.failure_causes.iter().collect();
+        causes.sort_by_key(|(_, count)| Reverse(**count));
+        for (cause, count) in causes.into_iter().take(MOST_CAUSES) {
+            row("failures", format!("{count}, {cause}"))?;
+        }
+        row("calm p99", ms(self.calm_p99_ms))?;
+        row("storm p99", ms(self.storm_p99_ms))?;
+        row("longest role gap", ms(Some(self.longest_role_gap_ms)))?;
+        let (changes, most) = (self.generation_changes, self.most_generation_changes);
+        row("generation changes", format!("{changes}, at most {most} for one role"))?;
+        row("views", format!("{}, moving {} slots", self.views, self.slots_moved))?;
+        row("one view after", ms(self.view_convergence_ms))?;
+        row(
+            "acknowledged writes",
+            format!("{}, lost {}", self.acknowledged, self.acknowledged_lost),
+        )?;
+        if self.lost_beyond_promise > 0 {
+            let lost = self.lost_beyond_promise;
+            row("beyond the promise", format!("{lost} of the lost: too many holders were taken"))?;
+        }
+        row("between sites", ByteSize(self.wan_bytes).display().si().to_string())?;
+        if self.stand_in_bodies {
+            row("chunk bodies", "stand-ins, charged at full size".into())?;
+        }
+        if let Some(cpu_s) = self.peer_cpu_s {
+            row("peer CPU", format!("{cpu_s:.1} s"))?;
+        }
+        if self.longest_send_lag_ms >= 1.0 {
+            row("longest send lag", ms(Some(self.longest_send_lag_ms)))?;
+        }
+        if let Some((seconds, messages)) = self.simulated_s.zip(self.messages) {
+            row("simulated", format!("{seconds:.1} s, {messages} messages"))?;
+        }
+        if let Some(hash) = &self.trace_hash {
+            row("trace hash", hash.clone())?;
+        }
+        row("took", format!("{:.1} s, peak memory {:.0} MB", self.wall_s, self.peak_rss_mb))?;
+
+        writeln!(f)?;
+        for violation in &self.violations {
+            writeln!(f, "VIOLATION {violation}")?;
+        }
+        write!(f, "{}", if self.ok { "ok: every promise held" } else { "FAILED" })
+    }
+}
