@@ -3,7 +3,7 @@
 mod conditions;
 mod director;
 
-pub(crate) use conditions::{Conditions, Process};
+pub(crate) use conditions::{Conditions, Machine, Process};
 pub use director::Director;
 
 use crate::Amount;
