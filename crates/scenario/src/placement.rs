@@ -1,6 +1,8 @@
 //! What faults and checkers need to know of a view.
 
-use selvedge_types::{RoleId, SlotId, Time};
+use crate::peer_index;
+use selvedge_types::{PeerId, RoleId, SlotId, Time};
+use selvedge_view::View;
 use serde::{Deserialize, Serialize};
 
 /// A view, in terms of a scenario's peer numbers.
@@ -13,6 +15,30 @@ pub trait Placement {
     fn owner_of(&self, role: &RoleId) -> Option<usize>;
     /// Who proposes the next view.
     fn next_proposer(&self) -> Option<usize>;
+}
+
+impl Placement for View {
+    fn slots(&self) -> u32 {
+        self.slot_count()
+    }
+
+    fn holders(&self, slot: SlotId) -> [Option<usize>; 3] {
+        let holders = self.slot(slot).holders;
+        std::array::from_fn(|place| number(self, *holders.get(place)?))
+    }
+
+    fn owner_of(&self, role: &RoleId) -> Option<usize> {
+        number(self, self.owner(role)?)
+    }
+
+    fn next_proposer(&self) -> Option<usize> {
+        number(self, self.proposer()?)
+    }
+}
+
+/// Joiners get their ids in the order of their admission, so only the name tells the number.
+fn number(view: &View, peer: PeerId) -> Option<usize> {
+    peer_index(&view.member(peer)?.name)
 }
 
 type Holders = [Option<u16>; 3];

@@ -1,7 +1,9 @@
 //! Where a scenario's peers are, what they are called, and how far apart their sites lie.
 
 use crate::{Scenario, stream};
-use selvedge_types::{Duration, RoleId, SmolStr};
+use selvedge_types::net::SocketAddr;
+use selvedge_types::{Duration, FabricId, RoleId, SmolStr};
+use selvedge_view::{Applicant, DEFAULT_SLOTS, Founding, Grace};
 use smol_str::format_smolstr;
 use std::ops::Range;
 
@@ -28,6 +30,32 @@ pub fn role_id(role: u32) -> RoleId {
 /// The number of `role`, if it is one of a scenario's.
 pub fn role_index(role: &RoleId) -> Option<u32> {
     role.as_str().strip_prefix("list/")?.parse().ok()
+}
+
+impl Scenario {
+    /// The fabric's founding, for peers that run `kinds` and each listen at their `address`.
+    pub fn founding(
+        &self,
+        fabric: FabricId,
+        kinds: &[SmolStr],
+        address: impl Fn(usize) -> SocketAddr,
+    ) -> Founding {
+        let topology = Topology::new(self, 0);
+        let applicant = |peer| Applicant {
+            name: peer_name(peer),
+            site: site_name(topology.site_of(peer)),
+            address: address(peer),
+            weight: 1,
+            kinds: kinds.to_vec(),
+        };
+        Founding {
+            fabric,
+            slots: self.fabric.slots.unwrap_or(DEFAULT_SLOTS),
+            members: (0..self.fabric.peers).map(applicant).collect(),
+            declared: vec![("list".into(), self.fabric.roles)],
+            grace: self.fabric.grace.map(Grace::of).unwrap_or_default(),
+        }
+    }
 }
 
 /// The sites of a scenario. Founders are numbered site by site, and joiners after them.

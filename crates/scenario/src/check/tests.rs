@@ -1,1 +1,357 @@
-//! Each checker, shown to fail.
+//! Each checker passes a right history, and fails one that differs from it in one way.
+
+use super::*;
+use crate::*;
+use selvedge_types::{Fence, Generation, Hash, RoleId, SlotId, ViewVersion};
+use std::sync::Arc;
+
+/// Five peers at five sites. Peers 0, 1 and 2 hold the only slot.
+pub(crate) struct OneSlot(pub [usize; 3]);
+
+impl Placement for OneSlot {
+    fn slots(&self) -> u32 {
+        1
+    }
+    fn holders(&self, _: SlotId) -> [Option<usize>; 3] {
+        self.0.map(Some)
+    }
+    fn owner_of(&self, _: &RoleId) -> Option<usize> {
+        Some(self.0[1])
+    }
+    fn next_proposer(&self) -> Option<usize> {
+        Some(4)
+    }
+}
+
+fn ms(millis: u64) -> Time {
+    Time(millis * 1_000_000)
+}
+
+struct Run {
+    workload: Arc<Workload>,
+    evidence: Evidence,
+}
+
+impl Run {
+    /// A healthy fabric in view 1, in which peer 0 owns the only role. The load begins at 1 s.
+    fn new() -> Run {
+        let text = "name = 't'\nduration = '60s'\n[fabric]\npeers = 5\nsites = 5\nroles = 1";
+        let workload = Workload::new(&Scenario::parse(text).unwrap(), 1, Bodies::Real, 0);
+        let records = (0..5).map(|site| SiteRecord { site, ..SiteRecord::default() }).collect();
+        let evidence =
+            Evidence { start: ms(1000), end: ms(99_000), records, ..Evidence::default() };
+        let mut run = Run { workload, evidence };
+        run.evidence.placements.record(Time(0), &OneSlot([0, 1, 2]));
+        (0..5).for_each(|peer| run.adopt(1, peer, 1));
+        run.activate(2, 0, 1);
+        run
+    }
+
+    fn see(&mut self, at: u64, peer: usize, seen: Seen) {
+        self.evidence.sightings.push(Sighting { at: ms(at), peer, seen });
+    }
+
+    fn adopt(&mut self, at: u64, peer: usize, version: u8) {
+        let (version, digest) = (ViewVersion(version.into()), Hash([version; 32]));
+        self.see(at, peer, Seen::ViewAdopted { version, digest });
+    }
+
+    fn activate(&mut self, at: u64, peer: usize, view: u64) {
+        let generation = Generation::first_in(ViewVersion(view));
+        self.see(at, peer, Seen::Activated { role: role_id(0), generation });
+    }
+
+    fn act(&mut self, at: u64, action: Action) {
+        self.evidence.timeline.push((ms(at), action));
+    }
+
+    fn cut_off(&mut self, at: u64, until: u64, sites: &[usize]) {
+        let group = sites.iter().flat_map(|&site| [Place::Peer(site), Place::Clients(site)]);
+        self.act(
+            at,
+            Action::Cut(Cut { id: 1, group: group.collect(), from: None, one_way: false }),
+        );
+        self.act(until, Action::Heal(1));
+    }
+
+    fn request(&mut self, site: usize, kind: Kind, [from, to]: [u64; 2], end: End) -> Value {
+        let (requests, latency_us) =
+            (&mut self.evidence.records[site].requests, (to - from) * 1000);
+        let latency_us = latency_us as u32;
+        requests.push(Request { due: ms(from), lag_us: 0, latency_us, key: 0, kind, end });
+        Value::new(site, requests.len() as u32 - 1)
+    }
+
+    fn reply(&mut self, to: Value, length: u32, last: Value) {
+        let (request, generation) = (to.origin().1 as u32, Generation(7));
+        self.evidence.records[0].replies.push(Reply { request, length, last, generation });
+    }
+
+    fn append(&mut self, during: [u64; 2], index: u32) -> Value {
+        let value = self.request(0, Kind::RoleWrite, during, End::Ok);
+        self.reply(value, index + 1, value);
+        value
+    }
+
+    fn read(&mut self, during: [u64; 2], length: u32, last: Value) {
+        let request = self.request(0, Kind::RoleRead, during, End::Ok);
+        self.reply(request, length, last);
+    }
+
+    fn read_back(&mut self, values: &[Value]) {
+        self.evidence.findings =
+            vec![Findings { lists: vec![(0, values.into())], ..Findings::default() }];
+    }
+
+    #[track_caller]
+    fn passes(&self) -> Report {
+        let report = Report::new(&self.workload, &self.evidence);
+        assert!(report.ok, "{report}");
+        report
+    }
+
+    #[track_caller]
+    fn breaks(&self, promise: Promise, words: &str) -> Report {
+        let report = Report::new(&self.workload, &self.evidence);
+        let mut found = report.violations.iter();
+        assert!(found.any(|it| it.promise == promise && it.detail.contains(words)), "{report}");
+        assert!(!report.ok);
+        report
+    }
+}
+
+/// Two appends, one after the other, which are both read back.
+fn two_appends() -> (Run, Value, Value) {
+    let mut run = Run::new();
+    let (a, b) = (run.append([2000, 2100], 0), run.append([3000, 3100], 1));
+    run.read_back(&[a, b]);
+    run.passes();
+    (run, a, b)
+}
+
+#[test]
+fn a_read_that_overlaps_an_append_may_see_either_length() {
+    let (mut run, a, b) = two_appends();
+    run.read([1500, 2001], 0, Value::FOREIGN);
+    run.read([3050, 3200], 1, a);
+    run.read([2900, 3060], 2, b);
+    run.passes();
+}
+
+#[test]
+fn a_stale_read_fails_unless_the_clocks_can_explain_it() {
+    let (mut run, a, _) = two_appends();
+    run.read([3110, 3200], 1, a);
+    run.breaks(Promise::Linearizability, "saw length 2, and then");
+    run.evidence.clock_error = Duration::from_millis(10);
+    run.passes();
+}
+
+#[test]
+fn a_read_may_not_go_back_on_another_read() {
+    let (mut run, a, b) = two_appends();
+    run.read([3010, 3020], 2, b);
+    run.read([3030, 3040], 1, a);
+    run.breaks(Promise::Linearizability, "saw length 2, and then");
+}
+
+#[test]
+fn a_read_may_not_see_an_append_that_was_not_yet_sent() {
+    let (mut run, _, b) = two_appends();
+    run.read([2500, 2600], 2, b);
+    run.breaks(Promise::Linearizability, "and then the role_write");
+}
+
+#[test]
+fn appends_keep_to_real_time() {
+    let mut run = Run::new();
+    run.append([2000, 2100], 1);
+    run.append([3000, 3100], 0);
+    run.breaks(Promise::Linearizability, "and then");
+}
+
+#[test]
+fn two_appends_may_not_share_an_index() {
+    let mut run = Run::new();
+    run.append([2000, 2100], 0);
+    run.append([2000, 2100], 0);
+    run.breaks(Promise::Linearizability, "holds another value");
+}
+
+#[test]
+fn an_acknowledged_append_must_be_read_back_once() {
+    let (mut run, a, b) = two_appends();
+    run.read_back(&[a]);
+    assert_eq!(run.breaks(Promise::Durability, "past the end").acknowledged_lost, 1);
+    run.read_back(&[a, b, a]);
+    run.breaks(Promise::Linearizability, "the same value as index 0");
+    run.read_back(&[a, b, Value::FOREIGN]);
+    run.breaks(Promise::Linearizability, "nobody appended");
+}
+
+#[test]
+fn an_unknown_append_may_land_late_and_a_refused_one_never() {
+    let (mut run, a, b) = two_appends();
+    let unknown = run.request(1, Kind::RoleWrite, [1000, 1100], End::Unknown);
+    let refused = run.request(1, Kind::RoleWrite, [4000, 4100], End::Refused);
+    run.read_back(&[a, b, unknown]);
+    run.passes();
+    run.read_back(&[a, b, refused]);
+    run.breaks(Promise::Linearizability, "which was refused");
+}
+
+#[test]
+fn generations_never_go_back() {
+    let (mut run, _, b) = two_appends();
+    run.read([4000, 4100], 2, b);
+    run.evidence.records[0].replies[1].generation = Generation(8);
+    run.breaks(Promise::Fencing, "and then 7 answered");
+
+    let mut run = Run::new();
+    run.append([2000, 2100], 0);
+    run.append([2000, 2100], 1);
+    run.evidence.records[0].replies[0].generation = Generation(8);
+    run.breaks(Promise::Fencing, "generation 8 appended at index 0");
+}
+
+#[test]
+fn a_generation_has_one_owner() {
+    let mut run = Run::new();
+    run.activate(2000, 1, 2);
+    assert_eq!(run.passes().generation_changes, 1);
+    run.activate(2500, 2, 2);
+    run.breaks(Promise::OneOwner, "peer-1 activated");
+}
+
+#[test]
+fn a_quorum_may_not_take_a_stale_chunk() {
+    let mut run = Run::new();
+    let mut vouch = |at, peer, generation: u8| {
+        let fence = Fence { role: role_id(0), generation: Generation(generation.into()) };
+        run.see(at, peer, Seen::FencedPut { slot: SlotId(0), hash: Hash([generation; 32]), fence });
+        Report::new(&run.workload, &run.evidence).ok
+    };
+    assert!(vouch(2000, 0, 2) && vouch(2001, 1, 2) && vouch(2002, 2, 1));
+    assert!(!vouch(2003, 0, 1));
+    run.breaks(Promise::Fencing, "two holders");
+}
+
+#[test]
+fn one_version_has_one_digest() {
+    let mut run = Run::new();
+    run.see(2000, 3, Seen::ViewAdopted { version: ViewVersion(1), digest: Hash([9; 32]) });
+    run.breaks(Promise::OnePlacement, "view 1");
+}
+
+#[test]
+fn connected_peers_converge() {
+    let mut run = Run::new();
+    run.cut_off(2000, 10_000, &[4]);
+    (0..4).for_each(|peer| run.adopt(5000, peer, 2));
+    run.breaks(Promise::Convergence, "peer-4 ended with view 1 of 2");
+    run.adopt(12_000, 4, 2);
+    assert_eq!(run.passes().view_convergence_ms, Some(2000.0));
+    (0..4).for_each(|peer| run.adopt(20_000, peer, 3));
+    run.breaks(Promise::Convergence, "peer-4 still lacked view 3");
+}
+
+#[test]
+fn a_restarted_peer_holds_no_view_until_it_says_so() {
+    let mut run = Run::new();
+    run.act(2000, Action::Kill(4));
+    run.passes();
+    run.act(3000, Action::Start { peer: 4, disk: Disk::Kept });
+    run.breaks(Promise::Convergence, "peer-4");
+}
+
+#[test]
+fn a_minority_acknowledges_no_write_after_the_window() {
+    let mut run = Run::new();
+    run.cut_off(2000, 20_000, &[3, 4]);
+    run.request(4, Kind::ChunkPut, [4900, 6000], End::Ok);
+    run.request(4, Kind::ChunkPut, [15_000, 20_100], End::Ok);
+    run.request(4, Kind::ChunkGet, [9000, 9100], End::Ok);
+    run.request(2, Kind::ChunkPut, [9000, 9100], End::Ok);
+    let report = run.passes();
+    assert_eq!(
+        (report.stranded[&Kind::ChunkPut].sent, report.requests[&Kind::ChunkPut].sent),
+        (2, 1)
+    );
+    run.request(4, Kind::ChunkPut, [5001, 5100], End::Ok);
+    run.breaks(Promise::Minority, "site-4");
+}
+
+#[test]
+fn a_minority_activates_nothing() {
+    let mut run = Run::new();
+    run.cut_off(2000, 20_000, &[1, 2]);
+    (0..5).for_each(|peer| run.adopt(2100, peer, 2));
+    run.activate(2200, 1, 2);
+    run.breaks(Promise::Minority, "peer-1 activated");
+}
+
+#[test]
+fn a_gap_counts_only_while_a_quorum_lives() {
+    let mut run = Run::new();
+    run.act(2000, Action::Kill(0));
+    run.breaks(Promise::Liveness, "no owner from 1.000 s");
+    run.act(2400, Action::Pause(2));
+    run.act(9000, Action::Resume(2));
+    run.activate(9700, 1, 2);
+    assert_eq!(run.passes().longest_role_gap_ms, 700.0);
+    run.act(20_000, Action::Pause(1));
+    run.act(23_000, Action::Resume(1));
+    assert_eq!(run.passes().longest_role_gap_ms, 700.0);
+}
+
+#[test]
+fn a_paused_owner_does_not_act() {
+    let mut run = Run::new();
+    run.act(2000, Action::Pause(0));
+    run.act(5000, Action::Resume(0));
+    assert_eq!(run.passes().longest_role_gap_ms, 3000.0);
+}
+
+#[test]
+fn an_unreadable_chunk_is_excused_only_when_two_holders_are_gone() {
+    let mut run = Run::new();
+    let unread_chunks = vec![(Hash::default(), "unavailable".into())];
+    run.evidence.findings.push(Findings { unread_chunks, ..Findings::default() });
+    run.act(2000, Action::Kill(1));
+    run.breaks(Promise::Durability, "could not read back");
+    run.act(2000, Action::Kill(2));
+    let report = run.passes();
+    assert_eq!((report.acknowledged_lost, report.lost_beyond_promise), (1, 1));
+    run.evidence.records[0].marks.push(Mark::Absent { hash: Hash::default(), at: ms(3000) });
+    run.breaks(Promise::Durability, "called absent");
+}
+
+#[test]
+fn a_peer_may_not_end_by_itself() {
+    let mut run = Run::new();
+    run.see(2000, 3, Seen::Fatal("out of cheese".into()));
+    run.breaks(Promise::NoCrash, "out of cheese");
+}
+
+#[test]
+fn failures_count_as_ten_seconds_and_the_storm_as_thirty() {
+    let mut run = Run::new();
+    run.act(10_000, Action::Kill(4));
+    run.evidence.placements.record(ms(50_000), &OneSlot([3, 1, 0]));
+    for millis in 1..=100 {
+        run.request(0, Kind::ChunkGet, [2000, 2000 + millis], End::Ok);
+    }
+    run.request(0, Kind::ChunkPut, [39_999, 40_499], End::Ok);
+    run.request(0, Kind::ChunkPut, [40_000, 40_001], End::Refused);
+    run.request(4, Kind::ChunkPut, [9000, 19_000], End::Unknown);
+    let report = run.passes();
+    assert_eq!((report.calm_p99_ms, report.storm_p99_ms), (Some(99.0), Some(500.0)));
+    let puts = &report.requests[&Kind::ChunkPut];
+    assert_eq!((puts.sent, puts.failed, puts.p99_ms), (2, 1, 10_000.0));
+    assert_eq!((report.stranded[&Kind::ChunkPut].failed, report.slots_moved), (1, 1));
+
+    let expect = Some(Expect { failed: Some(0), ..Expect::default() });
+    let scenario = Scenario { expect, ..run.workload.scenario().clone() };
+    run.workload = Workload::new(&scenario, 1, Bodies::Real, 0);
+    run.breaks(Promise::Expectation, "failed is 1");
+}

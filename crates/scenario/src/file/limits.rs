@@ -3,6 +3,7 @@
 use super::{Amount, Fault, FaultKind, Load, Scenario, ScenarioError, Who};
 use crate::load::SMALLEST_CHUNK_BYTES;
 use selvedge_types::{Duration, MAX_CHUNK_BYTES};
+use selvedge_view::{MAX_DECLARED, MAX_SLOTS};
 use std::{fmt::Debug, ops::RangeInclusive};
 
 const MOST_PEERS: usize = 20_000;
@@ -73,8 +74,8 @@ impl Scenario {
         let (table, fabric) = (Table("fabric.".into()), &self.fabric);
         table.within("peers", fabric.peers, 1..=MOST_PEERS)?;
         table.within("sites", fabric.sites, 1..=fabric.peers.min(MOST_SITES))?;
-        table.within("roles", fabric.roles, 0..=MOST_KEYS)?;
-        table.within("slots", fabric.slots.unwrap_or(1), 1..=1 << 20)?;
+        table.within("roles", fabric.roles, 0..=MAX_DECLARED)?;
+        table.within("slots", fabric.slots.unwrap_or(1), 1..=MAX_SLOTS)?;
         if let Some(largest) = fabric.largest_site {
             let fewest = if fabric.sites == 1 { fabric.peers } else { 1 };
             table.within("largest_site", largest, fewest..=fabric.peers - (fabric.sites - 1))?;
