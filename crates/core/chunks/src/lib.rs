@@ -1,2 +1,271 @@
 //! How a Selvedge peer keeps, compares and mends its chunks.
+//!
+//! Names and bodies travel apart. Learning makes another holder's names known here, which is
+//! all that a correct "not found" needs, and takes a few round trips. The bodies of names that
+//! are only wanted then follow in the background, within a bandwidth limit.
 #![no_std]
+
+extern crate alloc;
+
+mod cache;
+mod fetcher;
+mod holder;
+mod learner;
+mod message;
+mod server;
+mod tuning;
+
+pub use cache::Cache;
+pub use message::{MendingMessage, Probe, Verdict};
+pub use selvedge_store::{Presence, Span, Stats, Summary};
+pub use tuning::Tuning;
+
+use alloc::sync::Arc;
+use fetcher::Fetcher;
+use holder::{Holder, Ticket};
+use learner::Learner;
+use selvedge_store::{SegmentNotice, Segments};
+use selvedge_types::disk::DiskDone;
+use selvedge_types::net::{Endpoint, Envelope, WireError};
+use selvedge_types::request::Refusal;
+use selvedge_types::{Bytes, Cx, Hash, PeerId, SlotId, Time, ViewVersion};
+use selvedge_view::View;
+use server::Server;
+
+/// The bugs that can be planted in this crate.
+pub const PLANTED: &[&str] = &["mending-learns-nothing", "mending-takes-silence-for-absence"];
+
+/// What [`Chunks`] tells the peer. Poll after every call, `flush` included.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Notice {
+    /// The store serves. With `damaged`, names that were durable may be gone; it is said once.
+    Opened { damaged: bool },
+    /// The end of a put or vouch. After a failed put the bytes may still turn up at a restart.
+    Stored { ticket: u64, ok: bool },
+    /// The end of a read. The bytes are unchecked.
+    Read { ticket: u64, bytes: Option<Bytes> },
+    /// The end of a learn.
+    Learned { ticket: u64, ok: bool },
+    /// Nothing is wanted in the slot any more.
+    Filled(SlotId),
+}
+
+/// A holder's chunk work. The peer checks view, epoch, standing and fences before calling it.
+#[derive(Clone)]
+pub struct Chunks {
+    holder: Holder,
+    learner: Learner,
+    fetcher: Fetcher,
+    server: Server,
+}
+
+impl Chunks {
+    /// Starts to recover the store of a fabric with `slots` slots.
+    pub fn open(cx: &mut Cx, slots: u32, tuning: Tuning) -> Chunks {
+        let holder = Holder::new(Segments::open(cx, slots, tuning.store.clone()), slots, tuning);
+        Chunks {
+            holder,
+            learner: Learner::new(cx),
+            fetcher: Fetcher::new(),
+            server: Server::default(),
+        }
+    }
+
+    /// Adopts a view. `me` is set while the view lists this very process.
+    pub fn on_view(&mut self, cx: &mut Cx, view: Arc<View>, me: Option<PeerId>) {
+        self.holder.seat = me.map(|me| (view, me));
+        self.fetcher.wake(cx.now, &self.holder);
+    }
+
+    /// Takes the result of a file operation.
+    pub fn on_disk(&mut self, cx: &mut Cx, done: DiskDone) {
+        self.holder.store.on_disk(cx, done);
+        self.drain(cx);
+    }
+
+    /// Takes a message from another peer.
+    pub fn on_frame(
+        &mut self,
+        cx: &mut Cx,
+        from: Endpoint,
+        envelope: Envelope,
+        body: Bytes,
+    ) -> Result<(), WireError> {
+        let holder = &mut self.holder;
+        match envelope.message()? {
+            MendingMessage::Compare { round, probes } => {
+                server::compare(cx, holder, from, round, &probes)
+            }
+            MendingMessage::Compared { round, verdicts } => {
+                self.learner.on_compared(cx, holder, (from, round), verdicts);
+            }
+            MendingMessage::Fetch(names) => self.server.on_fetch(cx, holder, from, names),
+            MendingMessage::Body(name) => self.fetcher.on_body(cx, holder, from, name, body),
+            MendingMessage::Unserved(names) => {
+                for (name, lacks_in) in names {
+                    self.fetcher.on_unserved(cx, holder, from, name, lacks_in);
+                }
+            }
+            MendingMessage::Rotten(name) => holder.store.recheck(cx, name),
+        }
+        self.drain(cx);
+        Ok(())
+    }
+
+    /// What is known of a chunk.
+    pub fn lookup(&self, name: &Hash) -> Presence {
+        self.holder.store.lookup(name)
+    }
+
+    /// Stores a chunk whose hash the caller has checked, and then says `Stored`.
+    pub fn put(
+        &mut self,
+        cx: &mut Cx,
+        name: Hash,
+        body: Bytes,
+        ticket: u64,
+    ) -> Result<(), Refusal> {
+        self.holder.note_request(cx.now);
+        self.holder.store.put(cx, name, body, Ticket::Peer(ticket))
+    }
+
+    /// Says `Stored` with whether the chunk is durable here and matches its name.
+    pub fn vouch(&mut self, cx: &mut Cx, name: Hash, ticket: u64) {
+        self.holder.store.vouch(cx, name, Ticket::Peer(ticket));
+        self.drain(cx);
+    }
+
+    /// Reads a chunk, and then says `Read`.
+    pub fn read(&mut self, cx: &mut Cx, name: Hash, ticket: u64) {
+        self.holder.note_request(cx.now);
+        self.holder.store.read(cx, name, Ticket::Peer(ticket));
+        self.drain(cx);
+    }
+
+    /// Checks a chunk that a reader calls rotten. If it is, it becomes wanted and is fetched.
+    pub fn recheck(&mut self, cx: &mut Cx, name: Hash) {
+        self.holder.store.recheck(cx, name);
+    }
+
+    /// A digest of the slot's held and wanted names.
+    pub fn summary(&self, slot: SlotId) -> Summary {
+        self.holder.store.summary(self.holder.store.span(slot))
+    }
+
+    /// Says `Learned` once every name that `source` has in the slot now is durably held or wanted
+    /// here. It fails unless both ends are in `epoch`, and when `source` does not answer.
+    pub fn learn(
+        &mut self,
+        cx: &mut Cx,
+        slot: SlotId,
+        source: PeerId,
+        epoch: ViewVersion,
+        ticket: u64,
+    ) {
+        self.learner.learn(cx.now, &mut self.holder, (slot, epoch), source, ticket);
+    }
+
+    /// Whether nothing is wanted in the slot.
+    pub fn is_filled(&self, slot: SlotId) -> bool {
+        self.holder.store.next_unfilled(slot) != Some(slot)
+    }
+
+    /// Forgets a slot's chunks. Puts in flight still land, and a restart may bring chunks back.
+    pub fn drop_slot(&mut self, cx: &mut Cx, slot: SlotId) {
+        self.learner.drop_slot(&mut self.holder, slot);
+        self.holder.store.drop_slot(cx, slot);
+    }
+
+    /// The slots that have any name, in order.
+    pub fn occupied(&self) -> impl Iterator<Item = SlotId> {
+        self.holder.store.occupied()
+    }
+
+    /// Whether a segment ended in unreadable bytes at the start. A crash leaves such bytes, but
+    /// after an orderly stop they are rot, and the disk must be doubted after all.
+    pub fn was_torn(&self) -> bool {
+        self.holder.store.was_torn()
+    }
+
+    /// When the group commit in flight began.
+    pub fn stalled_since(&self) -> Option<Time> {
+        self.holder.store.stalled_since()
+    }
+
+    /// Whether the last write failed.
+    pub fn is_failing(&self) -> bool {
+        self.holder.store.is_failing()
+    }
+
+    /// Whether no write is unfinished.
+    pub fn is_idle(&self) -> bool {
+        self.holder.store.is_idle()
+    }
+
+    /// The store's figures.
+    pub fn stats(&self) -> Stats {
+        self.holder.store.stats()
+    }
+
+    /// The same as [`flush`](Chunks::flush).
+    pub fn tick(&mut self, cx: &mut Cx) {
+        self.flush(cx);
+    }
+
+    /// Runs what is due, sends what has gathered and starts a group commit.
+    pub fn flush(&mut self, cx: &mut Cx) {
+        self.learner.flush(cx, &mut self.holder);
+        self.fetcher.flush(cx, &mut self.holder);
+        self.holder.store.flush(cx);
+        self.drain(cx);
+    }
+
+    /// When the next tick is wanted.
+    pub fn deadline(&self) -> Time {
+        self.holder.store.deadline().min(self.learner.deadline()).min(self.fetcher.deadline())
+    }
+
+    /// The next notice.
+    pub fn poll(&mut self) -> Option<Notice> {
+        self.holder.notices.pop_front()
+    }
+
+    fn drain(&mut self, cx: &mut Cx) {
+        while let Some(notice) = self.holder.store.poll() {
+            let notice = match notice {
+                SegmentNotice::Opened { damaged } => {
+                    self.fetcher.wake(cx.now, &self.holder);
+                    Notice::Opened { damaged }
+                }
+                SegmentNotice::Filled(slot) => Notice::Filled(slot),
+                SegmentNotice::Stored { ticket: Ticket::Peer(ticket), ok } => {
+                    Notice::Stored { ticket, ok }
+                }
+                SegmentNotice::Read { ticket: Ticket::Peer(ticket), bytes } => {
+                    Notice::Read { ticket, bytes }
+                }
+                own => {
+                    self.on_own(cx, own);
+                    continue;
+                }
+            };
+            self.holder.notices.push_back(notice);
+        }
+    }
+
+    /// Takes a notice that concerns mending alone.
+    fn on_own(&mut self, cx: &mut Cx, notice: SegmentNotice<Ticket>) {
+        match notice {
+            SegmentNotice::Stored { ticket: Ticket::Learn(slot, number), ok } => {
+                self.learner.finish(&mut self.holder, (slot, number), ok);
+                self.fetcher.wake(cx.now, &self.holder);
+            }
+            SegmentNotice::Read { ticket: Ticket::Serve(to, name), bytes } => {
+                self.server.on_read(cx, to, name, bytes);
+            }
+            SegmentNotice::Rotten => self.fetcher.wake(cx.now, &self.holder),
+            _ => {}
+        }
+    }
+}

@@ -161,6 +161,11 @@ impl<T> Segments<T> {
         }
     }
 
+    /// Whether a body for `name` is on its way to the disk.
+    pub fn is_writing(&self, name: &Hash) -> bool {
+        self.writer.waiting.contains_key(name)
+    }
+
     /// The length that a read of `name` would give, if there is a body to read.
     pub fn size(&self, name: &Hash) -> Option<u32> {
         Some(self.holdings.readable(name)?.body?.len)

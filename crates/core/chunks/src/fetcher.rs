@@ -1,0 +1,236 @@
+//! Fetching wanted bodies in the background, from the slot's other members.
+
+use crate::holder::{Holder, Ticket};
+use crate::message::MendingMessage;
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use selvedge_store::{Pace, Presence};
+use selvedge_types::net::{Endpoint, Lane};
+use selvedge_types::{Bytes, Cx, Hash, SlotConfig, SlotId, Time, ViewVersion};
+
+/// The most bodies asked for at once.
+const WINDOW: u64 = 256;
+
+/// The most wanted names that one flush looks at.
+const STRIDE: usize = 1024;
+
+/// The search for one body.
+#[derive(Clone, Debug)]
+struct Search {
+    /// Who is yet to answer. The last has been asked.
+    sources: Vec<Endpoint>,
+    deadline: Time,
+    /// The slot's epoch, while every answer so far says that there is no body in it.
+    hopeless_in: Option<ViewVersion>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Fetcher {
+    /// Where the pass over the wanted names is, if one is running.
+    cursor: Option<(SlotId, Option<Hash>)>,
+    next_pass: Time,
+    /// How many passes in a row have had no news to act on.
+    idle_passes: u32,
+    resume_at: Time,
+    paused_until: Time,
+    searches: BTreeMap<Hash, Search>,
+    expire_at: Time,
+    asks: BTreeMap<Endpoint, Vec<Hash>>,
+    /// The last holder that did not answer. It is asked last.
+    silent: Option<Endpoint>,
+    /// Sizes are not known in advance, so the window follows a moving average.
+    usual_bytes: u64,
+    pace: Pace,
+}
+
+impl Fetcher {
+    pub fn new() -> Fetcher {
+        Fetcher {
+            cursor: None,
+            next_pass: Time::NEVER,
+            idle_passes: 0,
+            resume_at: Time::NEVER,
+            paused_until: Time(0),
+            searches: BTreeMap::new(),
+            expire_at: Time::NEVER,
+            asks: BTreeMap::new(),
+            silent: None,
+            usual_bytes: 64 << 10,
+            pace: Pace::default(),
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        (if self.cursor.is_some() { self.resume_at } else { self.next_pass }).min(self.expire_at)
+    }
+
+    /// There may be new wants, or new sources.
+    pub fn wake(&mut self, now: Time, holder: &Holder) {
+        if holder.store.next_unfilled(SlotId(0)).is_some() {
+            (self.next_pass, self.idle_passes) = (now, 0);
+        }
+    }
+
+    pub fn flush(&mut self, cx: &mut Cx, holder: &mut Holder) {
+        if cx.now >= self.expire_at {
+            self.expire(cx, holder);
+        }
+        if self.cursor.is_none() && cx.now >= self.next_pass {
+            (self.cursor, self.next_pass) = (Some((SlotId(0), None)), Time::NEVER);
+            self.resume_at = cx.now;
+        }
+        if self.cursor.is_some() && cx.now >= self.resume_at {
+            self.resume_at = self.advance(cx, holder);
+        }
+        while let Some((to, names)) = self.asks.pop_first() {
+            cx.send(to, Lane::Data, &MendingMessage::Fetch(names));
+        }
+    }
+
+    fn expire(&mut self, cx: &mut Cx, holder: &mut Holder) {
+        let late = self.searches.iter().filter(|(_, search)| cx.now >= search.deadline);
+        let late: Vec<_> = late.filter_map(|(name, s)| Some((*name, *s.sources.last()?))).collect();
+        for (name, source) in late {
+            cx.mark("mending-fetch-timed-out");
+            self.silent = Some(source);
+            self.on_unserved(cx, holder, source, name, None);
+        }
+        let deadlines = self.searches.values().map(|search| search.deadline);
+        self.expire_at = deadlines.min().unwrap_or(Time::NEVER);
+    }
+
+    /// Starts as many searches as the limits allow, and says when to go on.
+    fn advance(&mut self, cx: &mut Cx, holder: &mut Holder) -> Time {
+        let window = (holder.tuning.window_bytes / self.usual_bytes.max(1)).clamp(2, WINDOW);
+        if self.searches.len() as u64 > window / 2 {
+            return Time::NEVER;
+        } else if !self.pace.allows(cx.now) || cx.now < self.paused_until {
+            return self.pace.rested_at().max(self.paused_until);
+        } else if !holder.store.has_room(cx.now) {
+            return cx.now + holder.tuning.pause;
+        }
+        for _ in 0..STRIDE {
+            if self.searches.len() as u64 >= window {
+                return Time::NEVER;
+            }
+            let Some((from, after)) = self.cursor else { break };
+            let Some(slot) = holder.store.next_unfilled(from) else {
+                self.end_pass(cx.now, holder);
+                return Time::NEVER;
+            };
+            let me = holder.seat.as_ref().map(|(_, me)| *me);
+            let config =
+                holder.config(slot).filter(|config| me.is_some_and(|me| config.has_member(me)));
+            let name = holder.store.wanted(slot, after).next();
+            self.cursor = Some((SlotId(slot.0 + 1), None));
+            if let (Some(config), Some(name)) = (config, name) {
+                self.cursor = Some((slot, Some(name)));
+                if !self.searches.contains_key(&name) && !holder.store.is_writing(&name) {
+                    let others = config.up.iter().filter(|&&peer| Some(peer) != me);
+                    let mut sources: Vec<_> = others.filter_map(|&p| holder.endpoint(p)).collect();
+                    cx.rng.shuffle(&mut sources);
+                    sources.sort_by_key(|&source| Some(source) != self.silent);
+                    let hopeless_in = all_can_answer(&config).then_some(config.epoch);
+                    self.ask(
+                        cx,
+                        holder,
+                        name,
+                        Search { sources, deadline: Time::NEVER, hopeless_in },
+                    );
+                }
+            }
+        }
+        cx.now + holder.tuning.pause
+    }
+
+    fn end_pass(&mut self, now: Time, holder: &Holder) {
+        self.cursor = None;
+        if holder.store.next_unfilled(SlotId(0)).is_some() {
+            let wait = holder.tuning.refetch * (1 << self.idle_passes.min(4));
+            self.next_pass = self.next_pass.min(now + wait);
+            self.idle_passes = self.idle_passes.saturating_add(1);
+        }
+    }
+
+    /// Asks the search's next source, or ends the search.
+    fn ask(&mut self, cx: &mut Cx, holder: &mut Holder, name: Hash, search: Search) {
+        if let Some(&source) = search.sources.last() {
+            let deadline = cx.now + holder.tuning.timeout;
+            self.expire_at = self.expire_at.min(deadline);
+            self.searches.insert(name, Search { deadline, ..search });
+            return self.asks.entry(source).or_default().push(name);
+        }
+        let epoch = holder.config(name.slot(holder.slots)).map(|config| config.epoch);
+        if epoch.is_some() && search.hopeless_in == epoch {
+            cx.mark("mending-want-dropped");
+            holder.store.give_up(cx, &name);
+        }
+    }
+
+    fn take(&mut self, now: Time, name: &Hash) -> Option<Search> {
+        let search = self.searches.remove(name)?;
+        self.resume_at = now;
+        if self.searches.is_empty() {
+            self.expire_at = Time::NEVER;
+        }
+        Some(search)
+    }
+
+    pub fn on_unserved(
+        &mut self,
+        cx: &mut Cx,
+        holder: &mut Holder,
+        from: Endpoint,
+        name: Hash,
+        lacks_in: Option<ViewVersion>,
+    ) {
+        let was_asked = self.searches.get(&name).is_some_and(|s| s.sources.last() == Some(&from));
+        let Some(mut search) = was_asked.then(|| self.take(cx.now, &name)).flatten() else {
+            return;
+        };
+        search.sources.pop();
+        if lacks_in.is_none() {
+            self.idle_passes = 0;
+            if search.sources.is_empty() {
+                self.paused_until = cx.now + holder.tuning.pause;
+            }
+        }
+        if !cx.bug("mending-takes-silence-for-absence") {
+            search.hopeless_in.take_if(|epoch| Some(*epoch) != lacks_in);
+        }
+        self.ask(cx, holder, name, search);
+    }
+
+    /// A body that comes late is still taken.
+    pub fn on_body(
+        &mut self,
+        cx: &mut Cx,
+        holder: &mut Holder,
+        from: Endpoint,
+        name: Hash,
+        body: Bytes,
+    ) {
+        holder.charge(&mut self.pace, cx.now, body.len() as u64);
+        self.usual_bytes = (self.usual_bytes * 7 + body.len() as u64) / 8;
+        self.silent.take_if(|silent| *silent == from);
+        if Hash::of(&body) != name {
+            cx.mark("mending-rotten-source");
+            cx.send(from, Lane::Data, &MendingMessage::Rotten(name));
+            return self.on_unserved(cx, holder, from, name, None);
+        }
+        self.take(cx.now, &name);
+        self.idle_passes = 0;
+        // If the store refuses it, it stays wanted and the next pass asks again.
+        if holder.store.lookup(&name) == Presence::Wanted
+            && holder.store.put(cx, name, body, Ticket::Fetched).is_ok()
+        {
+            cx.mark("mending-fetched");
+        }
+    }
+}
+
+/// Whether nobody who may still bring a body is down. A holder that is down and being replaced
+/// is not waited for, or a name whose write never finished would block its replacement for ever.
+fn all_can_answer(config: &SlotConfig) -> bool {
+    config.next.as_ref().unwrap_or(&config.holders).iter().all(|peer| config.up.contains(peer))
+}

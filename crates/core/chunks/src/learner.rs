@@ -1,0 +1,241 @@
+//! Learning the names that another holder has, by narrowing the ranges whose digests differ.
+
+use crate::Notice;
+use crate::holder::{Holder, Ticket};
+use crate::message::{MOST_ASKED, MendingMessage, PARTS, Probe, Verdict};
+use alloc::collections::{BTreeMap, VecDeque};
+use alloc::vec::Vec;
+use selvedge_store::{Presence, Span};
+use selvedge_types::net::{Endpoint, Lane};
+use selvedge_types::{Cx, PeerId, SlotId, Time, ViewVersion};
+
+/// How many questions may be out to one holder.
+const ROUNDS: usize = 4;
+
+/// How many ranges are asked about next, after an answer has run out of room.
+const FEW: usize = 16;
+
+/// Ordered by slot, so that a dropped slot's learns are found at once.
+type LearnId = (SlotId, u64);
+
+#[derive(Clone, Debug)]
+struct Learn {
+    ticket: u64,
+    epoch: ViewVersion,
+    /// How many of its ranges and writes are unfinished.
+    open: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Range {
+    learn: LearnId,
+    span: Option<Span>,
+    /// Since when it has been put off.
+    put_off: Option<Time>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Source {
+    queue: VecDeque<Range>,
+    rounds: usize,
+    /// How many ranges the next question holds. It grows while answers have room.
+    width: usize,
+    paused_until: Time,
+}
+
+#[derive(Clone, Debug)]
+struct Round {
+    source: Endpoint,
+    ranges: Vec<Range>,
+    deadline: Time,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Learner {
+    learns: BTreeMap<LearnId, Learn>,
+    sources: BTreeMap<Endpoint, Source>,
+    /// In order of sending, and so of deadline.
+    rounds: BTreeMap<u64, Round>,
+    /// It starts at random, so that no answer to an earlier process is taken for one to this.
+    counter: u64,
+    /// When there may be something to send.
+    send_at: Time,
+}
+
+impl Learner {
+    pub fn new(cx: &mut Cx) -> Learner {
+        let (learns, sources, rounds) = Default::default();
+        Learner { learns, sources, rounds, counter: cx.rng.u64() >> 8, send_at: Time::NEVER }
+    }
+
+    pub fn deadline(&self) -> Time {
+        let first = self.rounds.first_key_value();
+        first.map_or(Time::NEVER, |(_, round)| round.deadline).min(self.send_at)
+    }
+
+    pub fn learn(
+        &mut self,
+        now: Time,
+        holder: &mut Holder,
+        (slot, epoch): (SlotId, ViewVersion),
+        source: PeerId,
+        ticket: u64,
+    ) {
+        let in_epoch = holder.config(slot).is_some_and(|config| config.epoch == epoch);
+        let Some(source) = holder.endpoint(source).filter(|_| in_epoch) else {
+            return holder.notices.push_back(Notice::Learned { ticket, ok: false });
+        };
+        self.counter += 1;
+        let learn = (slot, self.counter);
+        self.learns.insert(learn, Learn { ticket, epoch, open: 1 });
+        let fresh = || Source { width: MOST_ASKED, ..Source::default() };
+        let queue = &mut self.sources.entry(source).or_insert_with(fresh).queue;
+        queue.push_back(Range { learn, span: None, put_off: None });
+        self.send_at = now;
+    }
+
+    pub fn drop_slot(&mut self, holder: &mut Holder, slot: SlotId) {
+        for (_, learn) in self.learns.extract_if((slot, 0)..=(slot, u64::MAX), |_, _| true) {
+            holder.notices.push_back(Notice::Learned { ticket: learn.ticket, ok: false });
+        }
+    }
+
+    /// One of a learn's ranges or writes has ended.
+    pub fn finish(&mut self, holder: &mut Holder, id: LearnId, ok: bool) {
+        let Some(learn) = self.learns.get_mut(&id) else { return };
+        learn.open -= 1;
+        if learn.open == 0 || !ok {
+            holder.notices.push_back(Notice::Learned { ticket: learn.ticket, ok });
+            self.learns.remove(&id);
+        }
+    }
+
+    pub fn flush(&mut self, cx: &mut Cx, holder: &mut Holder) {
+        while let Some((_, round)) = self.rounds.first_key_value()
+            && cx.now >= round.deadline
+        {
+            cx.mark("mending-compare-timed-out");
+            self.give_up(holder, round.source);
+        }
+        if cx.now < self.send_at {
+            return;
+        }
+        self.send_at = Time::NEVER;
+        for (&to, source) in &mut self.sources {
+            while source.rounds < ROUNDS && !source.queue.is_empty() {
+                if cx.now < source.paused_until {
+                    self.send_at = self.send_at.min(source.paused_until);
+                    break;
+                }
+                let ask = |range: Range| {
+                    let (slot, span) = (range.learn.0, range.span);
+                    let epoch = self.learns.get(&range.learn)?.epoch;
+                    let summary = holder.store.summary(span.unwrap_or(holder.store.span(slot)));
+                    Some((range, Probe { slot, epoch, span, summary }))
+                };
+                let count = source.queue.len().min(source.width).min(holder.tuning.probes);
+                let (ranges, probes): (Vec<_>, _) =
+                    source.queue.drain(..count).filter_map(ask).unzip();
+                if !ranges.is_empty() {
+                    self.counter += 1;
+                    source.rounds += 1;
+                    let deadline = cx.now + holder.tuning.timeout;
+                    self.rounds.insert(self.counter, Round { source: to, ranges, deadline });
+                    cx.send(
+                        to,
+                        Lane::Data,
+                        &MendingMessage::Compare { round: self.counter, probes },
+                    );
+                }
+            }
+        }
+        self.sources.retain(|_, source| source.rounds > 0 || !source.queue.is_empty());
+    }
+
+    /// Fails everything asked of a holder that has not answered.
+    fn give_up(&mut self, holder: &mut Holder, source: Endpoint) {
+        let asked = self.rounds.extract_if(.., |_, round| round.source == source);
+        let mut ranges: Vec<_> = asked.flat_map(|(_, round)| round.ranges).collect();
+        ranges.extend(self.sources.remove(&source).into_iter().flat_map(|source| source.queue));
+        for range in ranges {
+            self.finish(holder, range.learn, false);
+        }
+    }
+
+    pub fn on_compared(
+        &mut self,
+        cx: &mut Cx,
+        holder: &mut Holder,
+        (from, round): (Endpoint, u64),
+        verdicts: Vec<Verdict>,
+    ) {
+        let fits = |asked: &Round| asked.source == from && asked.ranges.len() == verdicts.len();
+        if !self.rounds.get(&round).is_some_and(fits) {
+            return;
+        }
+        let (Some(round), Some(mut source)) =
+            (self.rounds.remove(&round), self.sources.remove(&from))
+        else {
+            return;
+        };
+        source.rounds -= 1;
+        source.width = if verdicts.contains(&Verdict::Again) { FEW } else { source.width + FEW };
+        for (range, verdict) in round.ranges.into_iter().zip(verdicts) {
+            self.on_verdict(cx, holder, &mut source, range, verdict);
+        }
+        self.sources.insert(from, source);
+        self.send_at = cx.now;
+    }
+
+    fn on_verdict(
+        &mut self,
+        cx: &mut Cx,
+        holder: &mut Holder,
+        source: &mut Source,
+        range: Range,
+        verdict: Verdict,
+    ) {
+        let Some(learn) = self.learns.get_mut(&range.learn) else { return };
+        let (slot, number) = range.learn;
+        let span = range.span.unwrap_or(holder.store.span(slot));
+        match verdict {
+            Verdict::Level => return self.finish(holder, range.learn, true),
+            Verdict::Again => return source.queue.push_front(range),
+            Verdict::Parts(parts)
+                if span.first < span.last && parts.len() == span.split(PARTS).count() =>
+            {
+                cx.mark("mending-range-split");
+                for (part, theirs) in span.split(PARTS).zip(parts) {
+                    if theirs.count > 0 && theirs != holder.store.summary(part) {
+                        learn.open += 1;
+                        // Going deep first keeps the queue short.
+                        source.queue.push_front(Range { span: Some(part), put_off: None, ..range });
+                    }
+                }
+                return self.finish(holder, range.learn, true);
+            }
+            Verdict::Stale | Verdict::Parts(_) => return self.finish(holder, range.learn, false),
+            Verdict::Names(mut names) => {
+                names.retain(|name| {
+                    span.contains(name) && holder.store.lookup(name) == Presence::Absent
+                });
+                if names.is_empty() || cx.bug("mending-learns-nothing") {
+                    return self.finish(holder, range.learn, true);
+                }
+                // The range stays open until the names are durable, since an orderly restart
+                // keeps the trust that learning them earns.
+                if holder.store.want(cx, names, Ticket::Learn(slot, number)).is_ok() {
+                    return;
+                }
+            }
+            Verdict::Later => {}
+        }
+        cx.mark("mending-put-off");
+        let since = range.put_off.unwrap_or(cx.now);
+        if cx.now - since >= holder.tuning.timeout {
+            return self.finish(holder, range.learn, false);
+        }
+        source.queue.push_back(Range { put_off: Some(since), ..range });
+        source.paused_until = cx.now + holder.tuning.pause;
+    }
+}

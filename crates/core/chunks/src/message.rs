@@ -1,0 +1,66 @@
+//! What holders say to each other about chunks. The side that answers keeps no state.
+
+use alloc::vec::Vec;
+use selvedge_store::{Span, Summary};
+use selvedge_types::net::{Message, Protocol};
+use selvedge_types::{Hash, SlotId, ViewVersion};
+use serde::{Deserialize, Serialize};
+
+/// How many parts a range that differs is split into.
+pub(crate) const PARTS: u64 = 16;
+
+/// The most ranges or names that one message asks about.
+pub(crate) const MOST_ASKED: usize = 1024;
+
+/// The messages of [`Protocol::Mending`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum MendingMessage {
+    /// Asks what the receiver has in some ranges that the sender may lack.
+    Compare { round: u64, probes: Vec<Probe> },
+    /// One verdict for each probe.
+    Compared { round: u64, verdicts: Vec<Verdict> },
+    /// Asks for bodies.
+    Fetch(Vec<Hash>),
+    /// The frame's body is this chunk, unchecked.
+    Body(Hash),
+    /// These bodies won't come. With an epoch, the sender has none in that epoch of the chunk's
+    /// slot; without, it can't say or is too busy.
+    Unserved(Vec<(Hash, Option<ViewVersion>)>),
+    /// The body that the receiver sent does not match this name.
+    Rotten(Hash),
+}
+
+/// One range to compare.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probe {
+    /// The slot that it is in.
+    pub slot: SlotId,
+    /// The epoch in which the slot must be.
+    pub epoch: ViewVersion,
+    /// `None` for the whole slot.
+    pub span: Option<Span>,
+    /// What the sender has there.
+    pub summary: Summary,
+}
+
+/// How one range compares.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// There is nothing to learn.
+    Level,
+    /// Every name in it.
+    Names(Vec<Hash>),
+    /// A digest of each part of it.
+    Parts(Vec<Summary>),
+    /// The answer had no room left for this range.
+    Again,
+    /// The answerer has not reached the epoch yet.
+    Later,
+    /// The answerer has left the epoch.
+    Stale,
+}
+
+impl Message for MendingMessage {
+    const PROTOCOL: Protocol = Protocol::Mending;
+}

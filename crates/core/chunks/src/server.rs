@@ -1,0 +1,88 @@
+//! Answering other holders.
+
+use crate::holder::{Holder, Ticket};
+use crate::message::{MOST_ASKED, MendingMessage, PARTS, Probe, Verdict};
+use alloc::{vec, vec::Vec};
+use selvedge_store::Pace;
+use selvedge_types::net::{Endpoint, Lane};
+use selvedge_types::{Bytes, Cx, Hash};
+
+/// The most names in one answer, apart from ranges small enough to be listed in any case.
+const ANSWER_NAMES: u64 = 8192;
+
+/// The most names listed for one range.
+const RANGE_NAMES: u64 = 2048;
+
+/// The most reads that wait for the disk on behalf of other holders.
+const READS: usize = 512;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Server {
+    pace: Pace,
+    reading: usize,
+}
+
+/// Says how each range differs.
+pub(crate) fn compare(cx: &mut Cx, holder: &Holder, to: Endpoint, round: u64, probes: &[Probe]) {
+    let mut room = ANSWER_NAMES;
+    let verdicts = probes.iter().take(MOST_ASKED).map(|probe| judge(holder, probe, &mut room));
+    let verdicts = verdicts.collect();
+    cx.send(to, Lane::Data, &MendingMessage::Compared { round, verdicts });
+}
+
+fn judge(holder: &Holder, probe: &Probe, room: &mut u64) -> Verdict {
+    match holder.config(probe.slot).map(|config| config.epoch) {
+        Some(epoch) if epoch == probe.epoch => {}
+        Some(epoch) if epoch > probe.epoch => return Verdict::Stale,
+        _ => return Verdict::Later,
+    }
+    let span = probe.span.unwrap_or(holder.store.span(probe.slot));
+    let mine = holder.store.summary(span);
+    if mine.count == 0 || mine == probe.summary {
+        return Verdict::Level;
+    }
+    // Splitting would save nothing when the asker lacks a good share of the names anyway.
+    let lacks_many = mine.count.saturating_sub(probe.summary.count) * 8 >= mine.count;
+    if mine.count <= holder.tuning.leaf_names
+        || span.first == span.last
+        || (lacks_many && mine.count <= RANGE_NAMES)
+    {
+        if mine.count > *room && mine.count > holder.tuning.leaf_names && *room < ANSWER_NAMES {
+            return Verdict::Again;
+        }
+        *room = room.saturating_sub(mine.count);
+        return Verdict::Names(holder.store.names(span).collect());
+    }
+    Verdict::Parts(span.split(PARTS).map(|part| holder.store.summary(part)).collect())
+}
+
+impl Server {
+    pub fn on_fetch(&mut self, cx: &mut Cx, holder: &mut Holder, to: Endpoint, names: Vec<Hash>) {
+        let mut unserved = Vec::new();
+        for name in names.into_iter().take(MOST_ASKED) {
+            match holder.store.size(&name) {
+                Some(size) if self.reading < READS && self.pace.allows(cx.now) => {
+                    holder.charge(&mut self.pace, cx.now, size.into());
+                    self.reading += 1;
+                    holder.store.read(cx, name, Ticket::Serve(to, name));
+                }
+                None if !holder.store.is_writing(&name) => {
+                    let config = holder.config(name.slot(holder.slots));
+                    unserved.push((name, config.map(|config| config.epoch)));
+                }
+                _ => unserved.push((name, None)),
+            }
+        }
+        if !unserved.is_empty() {
+            cx.send(to, Lane::Data, &MendingMessage::Unserved(unserved));
+        }
+    }
+
+    pub fn on_read(&mut self, cx: &mut Cx, to: Endpoint, name: Hash, body: Option<Bytes>) {
+        self.reading -= 1;
+        match body {
+            Some(body) => cx.send_with(to, Lane::Bulk, &MendingMessage::Body(name), body),
+            None => cx.send(to, Lane::Data, &MendingMessage::Unserved(vec![(name, None)])),
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Limits and timeouts.
+
+use selvedge_types::{Duration, Rng};
+
+/// How a holder compares and fetches chunks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tuning {
+    /// The segment store's.
+    pub store: selvedge_store::Tuning,
+    /// How many ranges one message compares. At most 1,024.
+    pub probes: usize,
+    /// A range with no more names than this is listed, not split.
+    pub leaf_names: u64,
+    /// How long another holder may take to answer.
+    pub timeout: Duration,
+    /// The wait when another holder, or the disk, can't take work just now.
+    pub pause: Duration,
+    /// The first wait before wanted chunks are asked for again. It doubles up to 16 times this.
+    pub refetch: Duration,
+    /// About how many bytes of bodies are asked for at once.
+    pub window_bytes: u64,
+    /// The limit on bodies fetched, and on bodies served to other holders.
+    pub repair_bytes_per_s: u64,
+    /// The same limit while the peer has had a request in the last second.
+    pub busy_repair_bytes_per_s: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning {
+            store: selvedge_store::Tuning::default(),
+            probes: 1024,
+            leaf_names: 16,
+            timeout: Duration::from_secs(3),
+            pause: Duration::from_millis(50),
+            refetch: Duration::from_millis(500),
+            window_bytes: 4 << 20,
+            repair_bytes_per_s: 64 << 20,
+            busy_repair_bytes_per_s: 16 << 20,
+        }
+    }
+}
+
+impl Tuning {
+    /// Legal but odd values, for sweeps.
+    pub fn draw(rng: &mut Rng) -> Tuning {
+        Tuning {
+            store: selvedge_store::Tuning::draw(rng),
+            probes: rng.pick(&[8, 64, 1024]),
+            leaf_names: rng.pick(&[1, 4, 16]),
+            timeout: Duration::from_millis(rng.pick(&[1500, 3000])),
+            pause: Duration::from_millis(rng.pick(&[20, 50])),
+            refetch: Duration::from_millis(rng.pick(&[50, 500])),
+            window_bytes: rng.pick(&[256 << 10, 4 << 20]),
+            repair_bytes_per_s: rng.pick(&[8 << 20, 64 << 20]),
+            busy_repair_bytes_per_s: rng.pick(&[2 << 20, 16 << 20]),
+        }
+    }
+}
