@@ -1,5 +1,84 @@
 //! How Selvedge's peers join and agree on views.
+//!
+//! Each version is one [`paxos`] decision, in which every member of the roster is an acceptor.
+//! Whatever a peer wants of the next view is an [`Ask`], which travels to the first peer in the
+//! view's succession that answers. That peer proposes, and its calls, the votes and the decision
+//! travel along a two-level tree. [`Membership`] holds all this together, and drives the
+//! failure detector.
 #![no_std]
+
 extern crate alloc;
 
+mod asks;
+mod folder;
+mod lead;
+mod machine;
 pub mod paxos;
+mod presence;
+mod tree;
+mod tuning;
+mod voter;
+mod wire;
+
+pub use asks::{Ask, Dated};
+pub use folder::founding_files;
+pub use machine::Membership;
+pub use selvedge_view::Wish;
+pub use tuning::Tuning;
+pub use wire::{Hop, MembershipMessage, Topic};
+
+use alloc::{sync::Arc, vec::Vec};
+use selvedge_types::net::SocketAddr;
+use selvedge_types::{FabricId, SmolStr, Standing};
+use selvedge_view::{Applicant, View};
+
+/// The bugs that can be planted in this crate.
+pub const PLANTED: &[&str] = &[
+    "member-minority-decides",
+    "member-ignores-accepted",
+    "member-trusts-doubted-votes",
+    "member-trusts-restart",
+];
+
+/// Who a peer is, as its operator and its credentials say.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Identity {
+    /// The fabric that it belongs to.
+    pub fabric: FabricId,
+    /// Its name there.
+    pub name: SmolStr,
+    /// The peers that may fail together with it.
+    pub site: SmolStr,
+    /// Where others reach it.
+    pub address: SocketAddr,
+    /// Its share of the slots, relative to others.
+    pub weight: u16,
+    /// The kinds of role that it runs.
+    pub kinds: Vec<SmolStr>,
+    /// Peers to ask for a view when it has none, or when nobody in its own answers.
+    pub seeds: Vec<SocketAddr>,
+}
+
+impl Identity {
+    /// How the peer describes itself to the fabric.
+    pub fn applicant(&self) -> Applicant {
+        let Identity { name, site, address, weight, kinds, .. } = self.clone();
+        Applicant { name, site, address, weight, kinds }
+    }
+}
+
+/// What [`Membership`] tells its parent.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum Notice {
+    /// Each adopted version, in order. `skipped` is set after a start or a snapshot.
+    View { view: Arc<View>, skipped: bool },
+    /// Given once, just before the first view that lists this process.
+    Admitted(Standing),
+    /// There is a newer proof of majority contact.
+    Proof,
+    /// A view shows this peer's stop or removal, or the wait for one has timed out.
+    MayStop,
+    /// [`Membership::close`] is done.
+    Closed,
+}

@@ -1,0 +1,180 @@
+//! Finds the first peer in the succession that answers, and hands it the asks on the desk.
+
+use super::Desk;
+use super::desk::PLANNER_SLOWDOWN;
+use crate::Tuning;
+use crate::wire::MembershipMessage;
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
+use selvedge_types::net::SocketAddr;
+use selvedge_types::{Cx, PeerId, Time};
+use selvedge_view::View;
+
+const ASKS_PER_PETITION: usize = 4096;
+
+/// After each silence twice as many ranks are tried at once, up to two to the power of this.
+const MOST_DOUBLINGS: u32 = 6;
+
+/// How many peers a proposer that gets no quorum asks to try as well.
+const HELPERS: usize = 2;
+
+/// A petition that has not been acknowledged.
+struct Errand {
+    id: u64,
+    to: SocketAddr,
+    /// Later ranks that were greeted at the same time, and have not answered.
+    greeted: Vec<SocketAddr>,
+    deadline: Time,
+}
+
+/// Delivers asks, and knows whether this peer must propose them itself.
+pub(crate) struct Courier {
+    /// Addresses that have failed to answer since there were last no asks.
+    silent: BTreeSet<SocketAddr>,
+    silences: u32,
+    errand: Option<Errand>,
+    petitions: u64,
+    /// Who had the first rank among those not suspected, when that was last worked out.
+    leader: Option<PeerId>,
+    /// Whether that must be worked out again.
+    is_stale: bool,
+    repeat_at: Time,
+    repeats: u32,
+}
+
+impl Courier {
+    pub fn new() -> Courier {
+        Courier {
+            silent: BTreeSet::new(),
+            silences: 0,
+            errand: None,
+            petitions: 0,
+            leader: None,
+            is_stale: false,
+            repeat_at: Time::NEVER,
+            repeats: 0,
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.errand.as_ref().map_or(Time::NEVER, |errand| errand.deadline).min(self.repeat_at)
+    }
+
+    /// Who is to propose the asks on the desk, if there are any.
+    pub fn leader(&self) -> Option<PeerId> {
+        self.leader
+    }
+
+    /// Whether nobody has answered for a while.
+    pub fn is_lost(&self) -> bool {
+        self.silences > 1 || self.silent.len() > 2
+    }
+
+    pub fn is_suspect(&self, view: &View, desk: &Desk, peer: PeerId) -> bool {
+        desk.has_verdict_on(peer)
+            || view.member(peer).is_none_or(|member| self.silent.contains(&member.address))
+    }
+
+    /// Gives every rank another chance.
+    pub fn forgive(&mut self) {
+        self.silent.clear();
+        self.is_stale = true;
+    }
+
+    /// Notes that the peer at `address` has a view and is running.
+    pub fn on_answer(&mut self, address: SocketAddr) {
+        self.is_stale |= self.silent.remove(&address);
+        if let Some(errand) = &mut self.errand {
+            errand.greeted.retain(|&greeted| greeted != address);
+        }
+    }
+
+    pub fn on_taken(&mut self, id: u64) {
+        if self.errand.take_if(|errand| errand.id == id).is_some() {
+            self.silences = 0;
+        }
+    }
+
+    pub fn on_unreachable(&mut self, now: Time, address: SocketAddr) {
+        if let Some(errand) = self.errand.as_mut().filter(|errand| errand.to == address) {
+            errand.greeted.clear();
+            errand.deadline = now;
+        }
+    }
+
+    pub fn run(&mut self, cx: &mut Cx, view: &View, me: Option<PeerId>, desk: &mut Desk, tuning: &Tuning) {
+        if desk.is_empty() {
+            if self.repeat_at != Time::NEVER {
+                *self = Courier { petitions: self.petitions, ..Courier::new() };
+            }
+            return;
+        }
+        if let Some(errand) = self.errand.take_if(|errand| errand.deadline <= cx.now) {
+            cx.mark("member-petition-unanswered");
+            self.silent.extend(errand.greeted.into_iter().chain([errand.to]));
+            self.silences += 1;
+            desk.refresh_all();
+        }
+        if self.repeat_at <= cx.now {
+            self.repeats = self.repeats.wrapping_add(1);
+            desk.refresh_own(self.repeats.is_multiple_of(PLANNER_SLOWDOWN));
+            desk.reconsider(cx.now);
+            (self.repeat_at, self.is_stale) = (Time::NEVER, true);
+        }
+        if self.repeat_at == Time::NEVER {
+            self.repeat_at = cx.now + tuning.repeat;
+        }
+        if core::mem::take(&mut self.is_stale) || desk.has_fresh() {
+            self.deliver(cx, view, me, desk, tuning);
+        }
+    }
+
+    fn deliver(&mut self, cx: &mut Cx, view: &View, me: Option<PeerId>, desk: &mut Desk, tuning: &Tuning) {
+        let ranks = view.succession();
+        let will_do = |peer: PeerId| Some(peer) == me || !self.is_suspect(view, desk, peer);
+        let Some(first) = ranks.iter().position(|&peer| will_do(peer)) else {
+            // A newcomer has tried everyone, and starts again at the next repeat.
+            desk.take_fresh(usize::MAX);
+            return self.silent.clear();
+        };
+        // Asks that many peers make at once go by way of one of the first few ranks, which
+        // gathers them. The proposer is spared a link, and a view to send, for each.
+        let detour = (ranks.len() > tuning.direct_roster && self.silent.is_empty())
+            .then(|| me.map_or(cx.rng.u64() as usize, |me| me.0 as usize) % ranks.len().isqrt())
+            .filter(|&rank| !ranks[..=rank].iter().any(|&peer| Some(peer) == me))
+            .filter(|&rank| will_do(ranks[rank]) && desk.is_leisurely());
+        if self.leader.replace(ranks[first]).is_some_and(|before| before != ranks[first]) {
+            desk.refresh_all();
+            self.errand = None;
+        }
+        if self.leader == me || self.errand.is_some() || !desk.has_fresh() {
+            return;
+        }
+        let rank = detour.filter(|_| desk.is_leisurely()).unwrap_or(first);
+        let later = ranks[rank..].iter().take_while(|&&peer| Some(peer) != me);
+        let mut addresses = later
+            .filter(|&&peer| !self.is_suspect(view, desk, peer))
+            .filter_map(|&peer| Some(view.member(peer)?.address))
+            .take(1 << self.silences.min(MOST_DOUBLINGS));
+        let Some(to) = addresses.next() else { return };
+        let greeted: Vec<_> = addresses.collect();
+        greeted.iter().for_each(|&address| MembershipMessage::Hello.send(cx, address));
+        self.petitions += 1;
+        let (id, asks) = (self.petitions, desk.take_fresh(ASKS_PER_PETITION));
+        MembershipMessage::Petition { id, help: false, asks }.send(cx, to);
+        self.errand = Some(Errand { id, to, greeted, deadline: cx.now + tuning.patience });
+    }
+
+    /// Asks some of the next ranks after `me` to propose, since they may reach more of the roster.
+    pub fn call_helpers(&self, cx: &mut Cx, view: &View, me: PeerId, desk: &Desk) {
+        let after = view.succession().iter().skip_while(|&&peer| peer != me).skip(1);
+        let mut able: Vec<_> =
+            after.filter(|&&peer| !self.is_suspect(view, desk, peer)).take(4 * HELPERS).collect();
+        cx.rng.shuffle(&mut able);
+        let asks = desk.for_views().take(ASKS_PER_PETITION).cloned().collect();
+        let petition = MembershipMessage::Petition { id: 0, help: true, asks };
+        for member in able.into_iter().take(HELPERS).filter_map(|&peer| view.member(peer)) {
+            petition.send(cx, member.address);
+        }
+    }
+}

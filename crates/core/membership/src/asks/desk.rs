@@ -1,0 +1,222 @@
+//! The asks that this peer holds: its own, and those that it is to pass on or propose.
+
+use super::{Ask, Dated};
+use crate::Tuning;
+use crate::wire::encode;
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
+use selvedge_types::operation::Order;
+use selvedge_types::{Bytes, Duration, PeerId, SlotId, SmolStr, Time};
+use selvedge_view::{View, Wish};
+
+/// Others' asks are dropped past this many. Those who made them repeat them.
+const CAPACITY: usize = 1 << 18;
+
+/// Wishes for the planner are many and patient, so they are repeated this much less often.
+pub(super) const PLANNER_SLOWDOWN: u32 = 4;
+
+/// A later ask replaces an earlier one with the same key. Edits are made in this order, so a
+/// successor is admitted before a verdict on its predecessor, and joiners see who is really up.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Key {
+    Readmit(SmolStr),
+    Stop(PeerId),
+    Down(PeerId),
+    Up(PeerId),
+    Stalled(PeerId),
+    Yield(PeerId, SlotId),
+    Order(Bytes),
+    FirstAdmit(SmolStr),
+    MoveReady(PeerId, SlotId),
+}
+
+impl Key {
+    fn of(ask: &Ask) -> Key {
+        match *ask {
+            Ask::Admit { ref applicant, predecessor, .. } => match predecessor {
+                Some(_) => Key::Readmit(applicant.name.clone()),
+                None => Key::FirstAdmit(applicant.name.clone()),
+            },
+            Ask::Down { peer, .. } => Key::Down(peer),
+            Ask::Up { peer, .. } => Key::Up(peer),
+            Ask::Wish { peer, ref wish, .. } => match *wish {
+                Wish::MoveReady { slot, .. } => Key::MoveReady(peer, slot),
+                Wish::Stalled(_) => Key::Stalled(peer),
+                Wish::Yield { slot } => Key::Yield(peer, slot),
+                Wish::Stop { .. } => Key::Stop(peer),
+                Wish::Order(ref order) => Key::Order(encode(&[], order)),
+            },
+        }
+    }
+}
+
+/// Who answers for an ask.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    /// This process, which repeats it until it is met or moot.
+    Own,
+    /// Someone who will repeat it, so it is forgotten if they stop.
+    Passing,
+}
+
+struct Entry {
+    dated: Dated,
+    /// Never, for the peer's own.
+    expires: Time,
+}
+
+/// New asks that a proposer has yet to look at.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrivals {
+    pub first: Time,
+    pub last: Time,
+    pub is_urgent: bool,
+}
+
+/// Open asks, without repeats.
+pub(crate) struct Desk {
+    entries: BTreeMap<Key, Entry>,
+    /// Those that have come or been repeated since they were last handed on.
+    fresh: BTreeSet<Key>,
+    pub arrivals: Option<Arrivals>,
+    pub sweep_at: Time,
+}
+
+impl Desk {
+    pub fn new() -> Desk {
+        let (entries, fresh) = Default::default();
+        Desk { entries, fresh, arrivals: None, sweep_at: Time::NEVER }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn add(&mut self, now: Time, view: &View, dated: Dated, origin: Origin, tuning: &Tuning) {
+        if !dated.is_open(view) || (origin == Origin::Passing && self.entries.len() >= CAPACITY) {
+            return;
+        }
+        let key = Key::of(&dated.ask);
+        let mut expires = match (origin, &dated.ask) {
+            (Origin::Own, _) => Time::NEVER,
+            (_, Ask::Down { .. }) => now + tuning.verdict_life,
+            (_, ask) if ask.is_for_planner() => now + tuning.repeat * 3 * PLANNER_SLOWDOWN,
+            _ => now + (tuning.repeat * 3 + tuning.patience * 2),
+        };
+        let held = self.entries.get(&key);
+        let is_own = held.is_some_and(|held| held.expires == Time::NEVER);
+        let is_new = held.is_none_or(|held| held.dated.ask != dated.ask);
+        if held.is_some_and(|held| held.dated.view > dated.view)
+            || (is_own && origin == Origin::Passing)
+        {
+            return;
+        }
+        if is_own && !is_new {
+            expires = Time::NEVER;
+        } else {
+            self.fresh.insert(key.clone());
+        }
+        // Repeats count too, because what held an ask back before may have passed.
+        if !dated.ask.is_for_planner() {
+            self.note_arrival(now, is_new, dated.ask.is_urgent());
+        }
+        self.sweep_at = self.sweep_at.min(expires);
+        self.entries.insert(key, Entry { dated, expires });
+    }
+
+    /// Has the proposer look at the asks again.
+    pub fn note_arrival(&mut self, now: Time, is_new: bool, is_urgent: bool) {
+        let arrivals = self.arrivals.get_or_insert(Arrivals { first: now, last: now, is_urgent });
+        arrivals.is_urgent |= is_urgent;
+        if is_new {
+            arrivals.last = now;
+        }
+    }
+
+    /// Drops the asks for which `is_over` holds.
+    pub fn drop_if(&mut self, is_over: impl Fn(&Dated) -> bool) {
+        self.retain(|entry| !is_over(&entry.dated));
+    }
+
+    fn retain(&mut self, keep: impl Fn(&Entry) -> bool) {
+        self.entries.retain(|_, entry| keep(entry));
+        self.fresh.retain(|key| self.entries.contains_key(key));
+        if self.entries.is_empty() {
+            (self.arrivals, self.sweep_at) = (None, Time::NEVER);
+        }
+    }
+
+    /// Drops what `view` has met or made moot, and puts the rest before the proposer again.
+    pub fn on_view(&mut self, now: Time, view: &View) {
+        self.drop_if(|dated| !dated.is_open(view));
+        self.reconsider(now);
+    }
+
+    /// Puts every ask before the proposer again.
+    pub fn reconsider(&mut self, now: Time) {
+        if self.for_views().next().is_some() {
+            let is_urgent = self.for_views().any(|dated| dated.ask.is_urgent());
+            self.note_arrival(now, false, is_urgent);
+        }
+    }
+
+    /// Forgets the asks that nobody has repeated.
+    pub fn sweep(&mut self, now: Time) {
+        if self.sweep_at <= now {
+            self.retain(|entry| entry.expires > now);
+            let next = self.entries.values().map(|entry| entry.expires).min();
+            self.sweep_at = next.unwrap_or(Time::NEVER).max(now + Duration::from_millis(200));
+        }
+    }
+
+    /// The asks that a proposer turns into edits, in order.
+    pub fn for_views(&self) -> impl Iterator<Item = &Dated> {
+        let entries = self.entries.range(..Key::MoveReady(PeerId(0), SlotId(0)));
+        entries.map(|(_, entry)| &entry.dated)
+    }
+
+    pub fn has_verdict_on(&self, peer: PeerId) -> bool {
+        self.entries.contains_key(&Key::Down(peer))
+    }
+
+    /// Whether an operator has given up on a peer, and no view says so yet.
+    pub fn has_declared_loss(&self) -> bool {
+        let orders = self.entries.range(Key::Order(Bytes::new())..Key::FirstAdmit("".into()));
+        orders.into_iter().any(|(_, entry)| {
+            matches!(entry.dated.ask, Ask::Wish { wish: Wish::Order(Order::DeclareLost(_)), .. })
+        })
+    }
+
+    pub fn has_fresh(&self) -> bool {
+        !self.fresh.is_empty()
+    }
+
+    /// Whether everything that is to be handed on is this peer's own, and can take a detour.
+    pub fn is_leisurely(&self) -> bool {
+        let mut fresh = self.fresh.iter().filter_map(|key| self.entries.get(key));
+        fresh.all(|entry| entry.expires == Time::NEVER && !entry.dated.ask.is_urgent())
+    }
+
+    /// Takes up to `limit` of the asks that are to be handed on.
+    pub fn take_fresh(&mut self, limit: usize) -> Vec<Dated> {
+        let keys = core::iter::from_fn(|| self.fresh.pop_first()).take(limit);
+        keys.filter_map(|key| Some(self.entries.get(&key)?.dated.clone())).collect()
+    }
+
+    /// Has every ask handed on again.
+    pub fn refresh_all(&mut self) {
+        self.fresh = self.entries.keys().cloned().collect();
+    }
+
+    /// Has the peer's own asks handed on again. Returns whether it has any.
+    pub fn refresh_own(&mut self, with_planners: bool) -> bool {
+        let mut any = false;
+        for (key, entry) in self.entries.iter().filter(|(_, entry)| entry.expires == Time::NEVER) {
+            any = true;
+            if with_planners || !entry.dated.ask.is_for_planner() {
+                self.fresh.insert(key.clone());
+            }
+        }
+        any
+    }
+}

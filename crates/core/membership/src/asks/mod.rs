@@ -1,0 +1,122 @@
+//! What peers want of the next view, and how it reaches whoever proposes.
+//!
+//! There is no election. A peer with something to ask gives it to the first in the view's
+//! succession who answers, and proposes it itself if nobody before it does.
+
+mod courier;
+mod desk;
+mod roll_call;
+
+pub(crate) use courier::Courier;
+pub(crate) use desk::{Desk, Origin};
+pub(crate) use roll_call::RollCalls;
+
+use alloc::boxed::Box;
+use selvedge_types::{Incarnation, PeerId, Standing, ViewVersion};
+use selvedge_view::{Applicant, Cause, Edit, Member, State, View, Wish};
+use serde::{Deserialize, Serialize};
+
+/// One thing for a view to do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Ask {
+    /// List this process in place of `predecessor`.
+    Admit {
+        applicant: Box<Applicant>,
+        incarnation: Incarnation,
+        predecessor: Option<Incarnation>,
+        standing: Standing,
+        rules: u16,
+    },
+    /// A verdict of the peer's observers.
+    Down { peer: PeerId, incarnation: Incarnation, cause: Cause },
+    /// The peer is marked down, and is running.
+    Up { peer: PeerId, incarnation: Incarnation },
+    /// A wish of this process.
+    Wish { peer: PeerId, incarnation: Incarnation, wish: Wish },
+}
+
+/// An ask, with the view that it was made in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Dated {
+    pub view: ViewVersion,
+    pub ask: Ask,
+}
+
+impl Dated {
+    /// Whether the ask is neither met nor moot. An older view than its own can't tell.
+    pub(crate) fn is_open(&self, view: &View) -> bool {
+        let listed = |peer, incarnation| {
+            view.member(peer).filter(|member| member.incarnation == Some(incarnation))
+        };
+        // Evidence from before a peer last went down or came back says nothing about it now.
+        let is_current = |member: &Member| member.since <= self.view;
+        match self.ask {
+            _ if view.version() < self.view => true,
+            Ask::Admit { ref applicant, predecessor, .. } => {
+                match view.find(&applicant.name).and_then(|peer| view.member(peer)) {
+                    Some(member) => member.is_listed() && member.incarnation == predecessor,
+                    None => true,
+                }
+            }
+            Ask::Down { peer, incarnation, .. } => {
+                listed(peer, incarnation).is_some_and(|m| m.is_up() && is_current(m))
+            }
+            Ask::Up { peer, incarnation } => {
+                listed(peer, incarnation).is_some_and(|m| may_come_up(m) && is_current(m))
+            }
+            Ask::Wish { peer, ref wish, .. } if matches!(wish, Wish::Order(_)) => {
+                !view.reflects(peer, wish)
+            }
+            Ask::Wish { peer, incarnation, ref wish } => {
+                listed(peer, incarnation).is_some() && !view.reflects(peer, wish)
+            }
+        }
+    }
+}
+
+/// Whether the member is down for a reason that its being alive disproves.
+pub(crate) fn may_come_up(member: &Member) -> bool {
+    matches!(member.state, State::Down(cause) if cause != Cause::Stopped)
+}
+
+impl Ask {
+    /// The process that it is about.
+    pub(crate) fn incarnation(&self) -> Incarnation {
+        let (Ask::Admit { incarnation, .. }
+        | Ask::Down { incarnation, .. }
+        | Ask::Up { incarnation, .. }
+        | Ask::Wish { incarnation, .. }) = *self;
+        incarnation
+    }
+
+    /// Whether roles or an operator wait for it, so that it must not wait for a batch.
+    pub(crate) fn is_urgent(&self) -> bool {
+        match self {
+            Ask::Down { .. } => true,
+            Ask::Admit { .. } | Ask::Up { .. } => false,
+            Ask::Wish { wish, .. } => {
+                matches!(wish, Wish::Stalled(true) | Wish::Yield { .. } | Wish::Order(_))
+            }
+        }
+    }
+
+    /// Whether only the planner can act on it, in its own time.
+    pub(crate) fn is_for_planner(&self) -> bool {
+        matches!(self, Ask::Wish { wish: Wish::MoveReady { .. }, .. })
+    }
+
+    /// The edit that meets the ask.
+    pub(crate) fn edit(&self, view: &View) -> Option<Edit> {
+        Some(match self.clone() {
+            Ask::Admit { applicant, incarnation, predecessor, standing, rules } => {
+                Edit::Admit { applicant, incarnation, predecessor, standing, rules }
+            }
+            Ask::Down { peer, incarnation, cause } => Edit::Down { peer, incarnation, cause },
+            Ask::Up { peer, incarnation } => Edit::Up { peer, incarnation },
+            Ask::Wish { wish: Wish::Order(order), .. } => Edit::Order(order),
+            Ask::Wish { peer, wish, .. } => view.edit_for(peer, &wish)?,
+        })
+    }
+}

@@ -1,0 +1,58 @@
+//! Keeps a second copy of a peer from displacing the first while that still runs.
+//!
+//! A process that asks from the listed address has taken over the port, so it needs no check.
+
+use crate::Tuning;
+use crate::wire::MembershipMessage;
+use alloc::collections::BTreeMap;
+use selvedge_types::net::SocketAddr;
+use selvedge_types::{Cx, Incarnation, Time};
+
+/// A question to one listed process.
+struct RollCall {
+    began: Time,
+    asked: Time,
+    is_refused: bool,
+}
+
+/// The listed processes that someone at another address wants to replace.
+#[derive(Default)]
+pub(crate) struct RollCalls(BTreeMap<(SocketAddr, Incarnation), RollCall>);
+
+impl RollCalls {
+    /// Whether the process has failed to answer. It is asked again each time this is called.
+    pub fn is_gone(
+        &mut self,
+        cx: &mut Cx,
+        listed: (SocketAddr, Incarnation),
+        tuning: &Tuning,
+    ) -> bool {
+        let fresh = || RollCall { began: cx.now, asked: cx.now, is_refused: false };
+        let call = self.0.entry(listed).or_insert_with(fresh);
+        // Time in which nobody asked, as when this peer was paused, is no evidence.
+        if cx.now - call.asked > tuning.repeat * 2 + tuning.batch_limit {
+            *call = fresh();
+        }
+        call.asked = cx.now;
+        let is_gone = call.is_refused || cx.now - call.began >= tuning.roll_call;
+        if !is_gone {
+            MembershipMessage::RollCall.send(cx, listed.0);
+        }
+        is_gone
+    }
+
+    /// Notes which process is at `address`, if any. Returns whether a wait has ended.
+    pub fn on_found(&mut self, address: SocketAddr, found: Option<Incarnation>) -> bool {
+        if let Some(found) = found {
+            self.0.remove(&(address, found));
+        }
+        let there = (address, Incarnation(0))..=(address, Incarnation(u64::MAX));
+        let calls = self.0.range_mut(there);
+        calls.fold(false, |any, (_, call)| !core::mem::replace(&mut call.is_refused, true) || any)
+    }
+
+    /// Forgets the questions that nobody has repeated for a long time.
+    pub fn tidy(&mut self, now: Time, tuning: &Tuning) {
+        self.0.retain(|_, call| now - call.asked < tuning.roll_call);
+    }
+}

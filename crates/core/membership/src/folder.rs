@@ -1,0 +1,271 @@
+//! What a peer keeps on disk about its identity, its view and its votes.
+
+use crate::paxos::Acceptor;
+use crate::wire::encode;
+use crate::{Identity, Tuning};
+use alloc::{format, string::String, sync::Arc, vec, vec::Vec};
+use selvedge_store::{Journal, JournalNotice, Lsn};
+use selvedge_types::disk::Area;
+use selvedge_types::{Bytes, Cx, FabricId, Hash, Incarnation, SmolStr, Standing, ViewVersion};
+use selvedge_view::{Member, View, Views};
+use serde::{Deserialize, Serialize};
+
+const PREFIX: &str = "views";
+
+/// Starts every record but a snapshot, which is stored as it is so that its bytes can be shared.
+const MAGIC: &[u8] = b"member";
+const FORMAT: u8 = 1;
+
+/// A process that fails this often without being admitted finds its disk taken for an old one.
+const STARTS_KEPT: usize = 1024;
+
+/// The secret that an orderly stop leaves on disk, and whose hash it leaves in the view.
+pub(crate) type Token = [u8; 32];
+
+#[derive(Serialize, Deserialize)]
+enum Record {
+    Owner { fabric: FabricId, name: SmolStr },
+    Started(Incarnation),
+    Changed(Bytes),
+    Voted(ViewVersion, Acceptor),
+    Closed(Incarnation, Token),
+}
+
+impl Record {
+    fn encode(&self) -> Bytes {
+        encode(MAGIC, &(FORMAT, self))
+    }
+}
+
+/// The files of a founder's first data folder.
+pub fn founding_files(view: &View, name: &str) -> Vec<(SmolStr, Vec<Bytes>)> {
+    let owner = Record::Owner { fabric: view.fabric(), name: name.into() };
+    vec![Journal::file_of(PREFIX, &[owner.encode(), view.snapshot()])]
+}
+
+/// What the folder held at the start.
+#[derive(Default)]
+pub(crate) struct Recovered {
+    pub view: Option<Arc<View>>,
+    pub vote: Option<(ViewVersion, Acceptor)>,
+}
+
+/// The journal, and what it says about the processes that used this folder before.
+pub(crate) struct Folder {
+    pub journal: Journal,
+    fabric: FabricId,
+    name: SmolStr,
+    incarnation: Incarnation,
+    /// Until the journal has been replayed.
+    recovered: Option<Recovered>,
+    starts: Vec<Incarnation>,
+    closed: Option<(Incarnation, Token)>,
+    /// Whether the folder was empty or damaged at the start.
+    is_blank: bool,
+    /// Where this process's own start is recorded.
+    started_at: Option<Lsn>,
+    /// Whether the journal lacks views, so that only a checkpoint can continue it.
+    has_gap: bool,
+    checkpoint_end: Lsn,
+    /// The size past which compaction is next considered.
+    compact_at: u64,
+    compact_bytes: u64,
+    backlog_bytes: u64,
+}
+
+impl Folder {
+    pub fn open(cx: &mut Cx, me: &Identity, incarnation: Incarnation, tuning: &Tuning) -> Folder {
+        Folder {
+            journal: Journal::open(cx, Area::Views, PREFIX, tuning.journal.clone()),
+            fabric: me.fabric,
+            name: me.name.clone(),
+            incarnation,
+            recovered: Some(Recovered::default()),
+            starts: Vec::new(),
+            closed: None,
+            is_blank: false,
+            started_at: None,
+            has_gap: false,
+            checkpoint_end: Lsn(0),
+            compact_at: tuning.compact_bytes,
+            compact_bytes: tuning.compact_bytes,
+            backlog_bytes: tuning.backlog_bytes,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.recovered.is_none()
+    }
+
+    /// Takes the journal's notices, and gives what was recovered once replay ends. An error
+    /// means that the folder is not this peer's, and nothing has been added to it.
+    pub fn poll(&mut self, cx: &mut Cx, views: &dyn Views) -> Result<Option<Recovered>, String> {
+        while let Some(notice) = self.journal.poll() {
+            match notice {
+                JournalNotice::Record(bytes) => self.replay(views, bytes)?,
+                JournalNotice::Opened { empty, damaged, .. } => {
+                    return Ok(self.begin(cx, empty, damaged));
+                }
+                JournalNotice::Durable => {}
+            }
+        }
+        Ok(None)
+    }
+
+    fn replay(&mut self, views: &dyn Views, bytes: Bytes) -> Result<(), String> {
+        let Some(recovered) = &mut self.recovered else { return Ok(()) };
+        let record = match bytes.strip_prefix(MAGIC) {
+            Some([FORMAT, record @ ..]) => postcard::from_bytes(record)
+                .map_err(|error| format!("the data folder has an unreadable record: {error}"))?,
+            Some(_) => return Err("the data folder was written by a later release".into()),
+            None => {
+                let view = views
+                    .decode(bytes)
+                    .map_err(|error| format!("the data folder's view can't be read: {error}"))?;
+                let fabric = view.fabric();
+                recovered.view = Some(view);
+                return self.check_fabric(fabric);
+            }
+        };
+        match record {
+            Record::Owner { fabric, name } => {
+                self.check_fabric(fabric)?;
+                if name != self.name {
+                    let me = &self.name;
+                    return Err(format!("the data folder belongs to peer {name:?}, not {me:?}"));
+                }
+            }
+            Record::Started(start) if self.starts.contains(&start) => {}
+            Record::Started(start) => self.starts.push(start),
+            Record::Changed(change) => {
+                // A change that does not apply is fetched again, and reported then if it must be.
+                let next = recovered.view.as_ref().and_then(|base| {
+                    views.apply(base, &*views.change(change)?).ok()
+                });
+                self.has_gap |= next.is_none();
+                recovered.view = next.or(recovered.view.take());
+            }
+            Record::Voted(version, acceptor) => recovered.vote = Some((version, acceptor)),
+            Record::Closed(incarnation, token) => self.closed = Some((incarnation, token)),
+        }
+        Ok(())
+    }
+
+    fn check_fabric(&self, found: FabricId) -> Result<(), String> {
+        if found == self.fabric {
+            return Ok(());
+        }
+        Err(format!(
+            "the data folder belongs to another fabric ({:016x}, not {:016x})",
+            found.0, self.fabric.0
+        ))
+    }
+
+    fn begin(&mut self, cx: &mut Cx, empty: bool, damaged: bool) -> Option<Recovered> {
+        self.is_blank = empty || damaged || self.has_gap;
+        if self.is_blank {
+            // Forgetting the earlier starts makes later ones know too that something is missing.
+            cx.mark(if empty { "member-empty-folder" } else { "member-damaged-folder" });
+            self.starts.clear();
+        }
+        self.starts.push(self.incarnation);
+        self.starts.drain(..self.starts.len().saturating_sub(STARTS_KEPT));
+        let recovered = self.recovered.take()?;
+        if self.is_blank {
+            let vote = recovered.vote.as_ref().map(|(version, acceptor)| (*version, acceptor));
+            self.checkpoint(recovered.view.as_deref(), vote);
+        } else {
+            self.journal.append(Record::Started(self.incarnation).encode());
+        }
+        self.started_at = Some(self.journal.last());
+        Some(recovered)
+    }
+
+    /// Whether this process's start is on disk, so that it may ask to be admitted.
+    pub fn has_start(&self) -> bool {
+        self.started_at.is_some_and(|lsn| lsn <= self.journal.durable())
+    }
+
+    /// How far this folder can be believed as the successor of what the view lists.
+    pub fn standing(&self, cx: &Cx, member: Option<&Member>) -> Standing {
+        let Some((member, listed)) = member.and_then(|member| Some((member, member.incarnation?)))
+        else {
+            return Standing::Trusted;
+        };
+        let left = self.closed.map(|(by, token)| (by, Some(Hash::of(&token))));
+        if !self.starts.contains(&listed) {
+            Standing::Blank
+        } else if left == Some((listed, member.stop_token)) || cx.bug("member-trusts-restart") {
+            Standing::Trusted
+        } else {
+            Standing::Doubted
+        }
+    }
+
+    /// How far its votes can be believed before a view lists this process. A stop token does not
+    /// help, since a copy of the folder may have voted with the same token before.
+    pub fn unlisted_standing(&self, cx: &Cx, member: &Member) -> Standing {
+        let ceiling = if self.is_blank { Standing::Blank } else { Standing::Doubted };
+        self.standing(cx, Some(member)).min(ceiling)
+    }
+
+    /// Records `view`, by its encoded change if it follows the one before.
+    pub fn record_view(&mut self, cx: &mut Cx, view: &View, change: Option<Bytes>) {
+        match change {
+            Some(change) if self.has_room() => {
+                self.journal.append(Record::Changed(change).encode());
+            }
+            _ => self.has_gap = true,
+        }
+        if self.journal.bytes() > self.compact_at && self.journal.durable() >= self.checkpoint_end {
+            self.compact_at = 2 * view.snapshot().len() as u64 + self.compact_bytes;
+            if self.journal.bytes() > self.compact_at && self.has_room() {
+                cx.mark("member-compacted");
+                self.checkpoint(Some(view), None);
+            }
+        }
+    }
+
+    /// Records what the acceptor has said about `version`. `None` if the disk is too far behind.
+    pub fn record_vote(&mut self, version: ViewVersion, acceptor: &Acceptor) -> Option<Lsn> {
+        self.has_room()
+            .then(|| self.journal.append(Record::Voted(version, acceptor.clone()).encode()))
+    }
+
+    fn has_room(&self) -> bool {
+        !self.has_gap && self.journal.pending_bytes() <= self.backlog_bytes
+    }
+
+    /// Closes a gap once the backlog allows. `acceptor` is that of the version after `view`.
+    pub fn mend(&mut self, view: &View, acceptor: &Acceptor) {
+        if self.has_gap && self.journal.pending_bytes() <= self.backlog_bytes {
+            self.checkpoint(Some(view), Some((ViewVersion(view.version().0 + 1), acceptor)));
+        }
+    }
+
+    fn checkpoint(&mut self, view: Option<&View>, vote: Option<(ViewVersion, &Acceptor)>) {
+        let owner = Record::Owner { fabric: self.fabric, name: self.name.clone() };
+        let starts = self.starts.iter().map(|&start| Record::Started(start));
+        let closed = self.closed.map(|(by, token)| Record::Closed(by, token));
+        let vote = vote.map(|(version, acceptor)| Record::Voted(version, acceptor.clone()));
+        let about = [owner].into_iter().chain(starts).chain(closed).map(|record| record.encode());
+        self.journal.begin_checkpoint();
+        for record in about.chain(view.map(View::snapshot)).chain(vote.map(|vote| vote.encode())) {
+            self.checkpoint_end = self.journal.append(record);
+        }
+        self.journal.end_checkpoint();
+        self.has_gap = false;
+    }
+
+    /// Ends the journal, with the token if this process has anything to vouch for.
+    pub fn close(&mut self, token: Option<Token>) {
+        if let Some(token) = token {
+            self.journal.append(Record::Closed(self.incarnation, token).encode());
+        }
+        self.journal.close();
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.journal.durable() >= self.journal.last()
+    }
+}

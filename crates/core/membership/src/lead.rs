@@ -1,0 +1,260 @@
+//! This peer as the proposer of the next version: when to bid, with what, and when to give way.
+
+use crate::asks::{Ask, Courier, Desk, RollCalls};
+use crate::paxos::{Ballot, Call, PeerSet, Phase, Progress, Proposer, Quorum, Votes};
+use crate::tree::{Fanout, News, Terrain};
+use crate::wire::{Topic, encode};
+use crate::Tuning;
+use alloc::{sync::Arc, vec::Vec};
+use selvedge_types::{Bytes, Cx, Incarnation, PeerId, Time, ViewVersion};
+use selvedge_view::{Edit, View};
+
+/// The most asks that one view takes, which keeps a change well within a frame.
+const ASKS_PER_VIEW: usize = 1 << 14;
+
+/// The wait after being outbid doubles this often at most.
+const MOST_DOUBLINGS: u32 = 3;
+
+/// What the rest of the peer lends to the proposer.
+pub(crate) struct Office<'a> {
+    pub view: &'a Arc<View>,
+    pub tuning: &'a Tuning,
+    pub incarnation: Incarnation,
+    /// Set while the view lists this process.
+    pub me: Option<PeerId>,
+    /// The highest ballot that this peer has heard as an acceptor.
+    pub promised: Option<Ballot>,
+    /// When this peer adopted the view.
+    pub adopted_at: Time,
+    pub desk: &'a mut Desk,
+    pub courier: &'a Courier,
+    pub roll_calls: &'a mut RollCalls,
+    pub proven: &'a PeerSet,
+}
+
+impl Office<'_> {
+    fn on_terrain<T>(&self, act: impl FnOnce(&Terrain) -> T) -> T {
+        let is_suspect = |peer| self.courier.is_suspect(self.view, self.desk, peer);
+        act(&Terrain { tuning: self.tuning, proven: self.proven, is_suspect: &is_suspect })
+    }
+}
+
+/// The bids for one version.
+#[derive(Default)]
+pub(crate) struct Lead {
+    proposer: Option<Proposer>,
+    /// Set while the proposer's call is out.
+    pub fanout: Option<Fanout>,
+    called_at: Time,
+    /// Whether the value on offer marks peers down.
+    has_verdicts: bool,
+    withdrawals: u32,
+    losses: u32,
+    highest_round: u32,
+    not_before: Time,
+    /// The planner's edits for this version.
+    pub planned: Vec<Edit>,
+    /// Since when this peer has wanted a quorum and not had one.
+    pub waiting_since: Option<Time>,
+}
+
+impl Lead {
+    pub fn on_tally(&mut self, topic: Topic, votes: &Votes) {
+        if let Some(proposer) = &mut self.proposer {
+            proposer.count(topic.ballot, topic.phase, votes);
+        }
+    }
+
+    /// The votes on the call that is out.
+    pub fn votes(&self) -> Option<&Votes> {
+        self.proposer.as_ref().filter(|_| self.fanout.is_some()).map(Proposer::votes)
+    }
+
+    /// Stops calling, because someone else is proposing.
+    pub fn stand_down(&mut self) {
+        (self.fanout, self.waiting_since) = (None, None);
+    }
+
+    /// When [`Lead::run`] has something to do, unless votes or asks come first.
+    pub fn deadline(&self, office: &Office) -> Time {
+        if let Some(fanout) = &self.fanout {
+            return fanout.retry_at;
+        }
+        let Office { tuning, view, .. } = office;
+        let due = match office.desk.arrivals {
+            _ if !self.planned.is_empty() => Time(0),
+            Some(arrivals) if arrivals.is_urgent => Time(0),
+            Some(arrivals) => {
+                let members = u32::try_from(view.roster_len()).unwrap_or(u32::MAX);
+                let spaced = office.adopted_at + tuning.spacing_per_member * members;
+                (arrivals.last + tuning.batch_lull).max(spaced).min(arrivals.first + tuning.batch_limit)
+            }
+            None => Time::NEVER,
+        };
+        due.max(self.not_before)
+    }
+
+    /// Moves the bid on, and returns the change once it is chosen.
+    pub fn run(&mut self, cx: &mut Cx, office: &mut Office) -> Option<Bytes> {
+        let quorum = self.quorum(cx, office);
+        let progress = self.proposer.as_ref().map(|proposer| proposer.progress(quorum));
+        match progress {
+            Some(Progress::Chosen(change)) => return Some(change),
+            _ if self.fanout.is_none() => {
+                if self.deadline(office) <= cx.now {
+                    self.bid(cx, office, quorum);
+                }
+            }
+            Some(Progress::Prepared(found)) => self.on_prepared(cx, office, found),
+            Some(Progress::Outbid(ballot)) => self.give_way(cx, office, ballot),
+            _ if self.deadline(office) <= cx.now => self.retry(cx, office),
+            _ => {}
+        }
+        None
+    }
+
+    fn quorum(&self, cx: &mut Cx, office: &Office) -> Quorum {
+        let roster = office.view.roster_len();
+        let is_stuck =
+            self.waiting_since.is_some_and(|since| cx.now - since >= office.tuning.stuck_after);
+        if is_stuck && office.desk.has_declared_loss() {
+            cx.mark("member-doubt-waived");
+            Quorum::without_doubt(roster)
+        } else if cx.bug("member-trusts-doubted-votes") {
+            Quorum::without_doubt(roster)
+        } else if cx.bug("member-minority-decides") {
+            Quorum::of(roster / 2)
+        } else {
+            Quorum::of(roster)
+        }
+    }
+
+    fn bid(&mut self, cx: &mut Cx, office: &mut Office, quorum: Quorum) {
+        let Some(change) = self.compose(cx, office) else { return self.stand_down() };
+        self.waiting_since.get_or_insert(cx.now);
+        let round = self.next_round(office);
+        let proposer = match &mut self.proposer {
+            Some(proposer) => {
+                if !matches!(proposer.progress(quorum), Progress::Prepared(_)) {
+                    proposer.restart(round);
+                }
+                proposer
+            }
+            None => {
+                let owns_zero = office.me.is_some() && office.view.proposer() == office.me;
+                let is_quick = owns_zero && office.promised.is_none() && !cx.rare("member-prepares");
+                let round = if is_quick { 0 } else { round };
+                self.proposer.insert(Proposer::new(Ballot { round, owner: office.incarnation }))
+            }
+        };
+        match proposer.progress(quorum) {
+            Progress::Prepared(found) => self.offer(cx, office, found.unwrap_or(change)),
+            _ => {
+                cx.mark("member-stepped-in");
+                self.call(cx, office);
+            }
+        }
+    }
+
+    fn next_round(&mut self, office: &Office) -> u32 {
+        let heard = office.promised.map_or(0, |ballot| ballot.round);
+        self.highest_round = self.highest_round.max(heard).min(u32::MAX - 1) + 1;
+        self.highest_round
+    }
+
+    fn on_prepared(&mut self, cx: &mut Cx, office: &mut Office, found: Option<Bytes>) {
+        // A quorum that was long in coming suggests that this peer was the one cut off, and a
+        // peer that has just voted is not down. Verdicts that still hold will be repeated.
+        let was_cut_off = cx.now - self.called_at > office.tuning.verdict_life;
+        let votes = self.proposer.as_ref().map(Proposer::votes);
+        office.desk.drop_if(|dated| match dated.ask {
+            Ask::Down { peer, .. } => was_cut_off || votes.is_some_and(|v| v.has_listed(peer)),
+            _ => false,
+        });
+        if found.is_some() {
+            cx.mark("member-value-inherited");
+        }
+        let found = found.filter(|_| !cx.bug("member-ignores-accepted"));
+        self.has_verdicts = false;
+        match found.or_else(|| self.compose(cx, office)) {
+            Some(change) => self.offer(cx, office, change),
+            None => self.stand_down(),
+        }
+    }
+
+    fn give_way(&mut self, cx: &mut Cx, office: &mut Office, ballot: Ballot) {
+        cx.mark("member-outbid");
+        // The first rival may be long dead. After that, the wait must outlast a rival's ballot.
+        let doublings = self.losses.checked_sub(1).map(|n| n.min(MOST_DOUBLINGS));
+        let wait = office.tuning.patience * doublings.map_or(0, |n| 1 << n);
+        self.not_before = cx.now + cx.rng.between(wait / 2, wait);
+        self.highest_round = self.highest_round.max(ballot.round);
+        self.losses += 1;
+        self.fanout = None;
+        office.desk.reconsider(cx.now);
+    }
+
+    fn retry(&mut self, cx: &mut Cx, office: &mut Office) {
+        let round_trips = office.tuning.verdict_life / 2 * (1 << self.withdrawals.min(5));
+        let is_offering = self.proposer.as_ref().is_some_and(|p| p.call().phase == Phase::Accept);
+        if is_offering && self.has_verdicts && cx.now - self.called_at > round_trips {
+            // Verdicts that find no quorum were probably reached on the wrong side of a cut, and
+            // must not be the first thing that the fabric decides when it heals.
+            cx.mark("member-verdicts-withdrawn");
+            self.withdrawals += 1;
+            let round = self.next_round(office);
+            self.proposer.iter_mut().for_each(|proposer| proposer.restart(round));
+            self.call(cx, office);
+        } else if let (Some(fanout), Some(proposer)) = (&mut self.fanout, &self.proposer) {
+            office.on_terrain(|terrain| fanout.retry(cx, terrain, |p| proposer.votes().has(p)));
+        }
+    }
+
+    fn offer(&mut self, cx: &mut Cx, office: &Office, change: Bytes) {
+        self.proposer.iter_mut().for_each(|proposer| proposer.offer(change.clone()));
+        self.call(cx, office);
+    }
+
+    fn call(&mut self, cx: &mut Cx, office: &Office) {
+        let Some(proposer) = &self.proposer else { return };
+        let Call { ballot, phase, value } = proposer.call().clone();
+        let version = ViewVersion(office.view.version().0 + 1);
+        let news = News::Call(Topic { version, ballot, phase });
+        self.called_at = cx.now;
+        self.fanout =
+            Some(office.on_terrain(|on| Fanout::start(cx, office.view.clone(), news, value, on)));
+    }
+
+    /// The change that meets as many asks as the view allows, if it allows any.
+    fn compose(&mut self, cx: &mut Cx, office: &mut Office) -> Option<Bytes> {
+        let Office { view, tuning, me, desk, roll_calls, .. } = office;
+        desk.sweep(cx.now);
+        desk.arrivals = None;
+        // If that many were down no quorum could say so, so the observers are the ones cut off.
+        let verdicts = desk.for_views().filter(|dated| matches!(dated.ask, Ask::Down { .. }));
+        let is_plausible = verdicts.count() * 2 < view.roster_len();
+        let mut edits = Vec::new();
+        for dated in desk.for_views().filter(|dated| dated.view <= view.version()) {
+            let is_ready = match &dated.ask {
+                Ask::Down { peer, .. } => is_plausible && Some(*peer) != *me,
+                Ask::Admit { applicant, predecessor: Some(listed), .. } => view
+                    .find(&applicant.name)
+                    .and_then(|peer| view.member(peer))
+                    .filter(|member| member.is_up() && member.address != applicant.address)
+                    .is_none_or(|member| roll_calls.is_gone(cx, (member.address, *listed), tuning)),
+                _ => true,
+            };
+            if is_ready && edits.len() < ASKS_PER_VIEW {
+                edits.extend(dated.ask.edit(view));
+            }
+        }
+        edits.extend(self.planned.iter().cloned());
+        let change = (!edits.is_empty()).then(|| view.prepare(edits).0);
+        let Some(change) = change.filter(|change| !change.edits.is_empty()) else {
+            self.planned.clear();
+            return None;
+        };
+        self.has_verdicts = change.edits.iter().any(|edit| matches!(edit, Edit::Down { .. }));
+        Some(encode(&[], &change))
+    }
+}

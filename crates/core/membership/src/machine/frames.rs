@@ -1,0 +1,217 @@
+//! What each message does.
+
+use super::Membership;
+use crate::asks::{Ask, Dated, Origin};
+use crate::presence::Ending;
+use crate::tree::{News, pass_on};
+use crate::voter::Summons;
+use crate::wire::{Hop, MembershipMessage as Message};
+use alloc::{format, vec::Vec};
+use selvedge_types::net::{Endpoint, Envelope, Protocol, Sender, SocketAddr, WireError};
+use selvedge_types::{Bytes, Cx, Duration, Incarnation, Standing, Time, ViewVersion};
+
+/// A peer tells those who can't know that they are behind at most this often.
+const NUDGE_EVERY: Duration = Duration::from_millis(5);
+
+/// After this many referrals have come to nothing, a newcomer fetches from the seed itself.
+const REFERRALS: usize = 3;
+
+impl Membership {
+    /// Takes a frame of the Follow, Membership or Watch protocol.
+    pub fn on_frame(
+        &mut self,
+        cx: &mut Cx,
+        from: Endpoint,
+        envelope: Envelope,
+        body: Bytes,
+    ) -> Result<(), WireError> {
+        // Nothing is said or written before the folder is known to be this peer's.
+        if self.is_halted || !self.folder.is_open() {
+            return Ok(());
+        }
+        match (envelope.protocol, from) {
+            (Protocol::Follow, _) => self.follower.on_frame(cx, from, envelope, body)?,
+            (Protocol::Watch, Endpoint::Peer(_)) => self.watch.on_frame(cx, from, envelope)?,
+            (Protocol::Membership, Endpoint::Peer(from)) => {
+                self.work_at = Time(0);
+                self.on_message(cx, from, envelope.sender, envelope.message()?, body);
+            }
+            _ => {}
+        }
+        self.drain(cx);
+        Ok(())
+    }
+
+    pub(super) fn on_other_version(&mut self, cx: &mut Cx, from: Endpoint, sender: Sender) {
+        let Endpoint::Peer(address) = from else { return };
+        if sender.view > self.version() {
+            if self.folder.is_open() && self.ahead.is_none_or(|(_, best)| best.view < sender.view) {
+                self.ahead = Some((from, sender));
+            }
+            return;
+        }
+        // Nobody sends to a process that is down or replaced, so it would never find out.
+        let member = self.view.as_ref().zip(sender.peer).and_then(|(view, peer)| view.member(peer));
+        if member.is_some_and(|member| member.since > sender.view)
+            && member.is_some_and(|member| !member.is_up() || member.address != address)
+            && cx.now - self.nudged_at >= NUDGE_EVERY
+        {
+            self.nudged_at = cx.now;
+            Message::Nudge.send(cx, address);
+        }
+    }
+
+    fn on_message(
+        &mut self,
+        cx: &mut Cx,
+        from: SocketAddr,
+        sender: Sender,
+        message: Message,
+        body: Bytes,
+    ) {
+        match message {
+            Message::Hello => self.welcome(cx, from),
+            Message::Welcome { fabric, .. } if fabric != self.presence.identity.fabric => {
+                if self.view.is_none() {
+                    self.halt(cx, format!("the seed at {from} belongs to another fabric"));
+                }
+                self.ahead = None;
+            }
+            Message::Welcome { source, .. } => {
+                self.courier.on_answer(from);
+                if self.view.is_none() && self.welcomes < REFERRALS {
+                    self.welcomes += 1;
+                    if source != self.presence.identity.address {
+                        self.ahead = Some((Endpoint::Peer(source), sender));
+                    }
+                }
+            }
+            Message::Petition { id, help, asks } => self.on_petition(cx, from, id, help, asks),
+            Message::Taken { id } => {
+                self.courier.on_answer(from);
+                self.courier.on_taken(id);
+            }
+            Message::Call { topic, hop } => {
+                self.on_call(cx, Summons { from, topic, hop, value: body });
+            }
+            Message::Vote { topic, votes } => {
+                self.relay.on_vote(cx.now, topic, &votes, self.tuning.gather_votes);
+            }
+            Message::Tally { topic, votes } => {
+                sender.peer.into_iter().for_each(|relay| self.proven.insert(relay));
+                if topic.version == self.next_version() {
+                    self.lead.on_tally(topic, &votes);
+                }
+            }
+            Message::Decided { version, hop } => self.on_decided(cx, from, version, hop, body),
+            Message::Spread { version } => {
+                let spread = self.spreads.iter_mut().find(|it| it.news == News::Decided(version));
+                if let Some((spread, relay)) = spread.zip(sender.peer) {
+                    spread.on_spread(relay);
+                    self.proven.insert(relay);
+                }
+            }
+            Message::Nudge => {}
+            Message::RollCall => Message::Present(self.presence.incarnation).send(cx, from),
+            Message::Present(incarnation) => self.on_present(cx, from, incarnation),
+            Message::Rejected { incarnation, cause } => {
+                if incarnation == self.presence.incarnation && !self.presence.was_admitted {
+                    self.halt(cx, cause);
+                }
+            }
+        }
+    }
+
+    pub(super) fn next_version(&self) -> ViewVersion {
+        ViewVersion(self.version().0 + 1)
+    }
+
+    fn welcome(&mut self, cx: &mut Cx, newcomer: SocketAddr) {
+        let Some(view) = &self.view else { return };
+        let drawn = selvedge_types::PeerId(cx.rng.below(view.id_limit() as u64) as u32);
+        let source = view
+            .member(drawn)
+            .filter(|member| member.is_up() && view.roster_len() > self.tuning.direct_roster)
+            .map_or(self.presence.identity.address, |member| member.address);
+        Message::Welcome { fabric: view.fabric(), source }.send(cx, newcomer);
+    }
+
+    fn on_petition(&mut self, cx: &mut Cx, from: SocketAddr, id: u64, help: bool, asks: Vec<Dated>) {
+        let is_leaving = !matches!(self.presence.ending, Ending::No | Ending::Asked(_));
+        let (Some(view), false) = (&self.view, is_leaving) else { return };
+        for dated in asks {
+            self.desk.add(cx.now, view, dated, Origin::Passing, &self.tuning);
+        }
+        if help {
+            cx.mark("member-helping");
+            self.help_until = cx.now + self.tuning.stuck_after;
+        }
+        Message::Taken { id }.send(cx, from);
+    }
+
+    pub(super) fn on_call(&mut self, cx: &mut Cx, summons: Summons) {
+        let version = summons.topic.version;
+        if version < self.next_version() {
+            return Message::Nudge.send(cx, summons.from);
+        }
+        if version > self.next_version() {
+            cx.mark("member-call-early");
+            if self.early_call.as_ref().is_none_or(|held| held.topic <= summons.topic) {
+                self.early_call = Some(summons);
+            }
+            return;
+        }
+        let Some((view, id)) = self.view.as_ref().zip(self.presence.id) else { return };
+        let Some(member) = view.member(id).filter(|member| member.is_listed()) else { return };
+        if matches!(summons.hop, Hop::ToUp | Hop::ToAll) {
+            return self.relay.take(cx, view, id, &summons);
+        }
+        if matches!(self.presence.ending, Ending::Closing(_) | Ending::Closed) {
+            return;
+        }
+        let standing = match self.presence.is_listed {
+            true => Standing::Trusted,
+            false => self.folder.unlisted_standing(cx, member),
+        };
+        self.voter.hear(cx, &mut self.folder, summons, (id, standing));
+    }
+
+    fn on_decided(
+        &mut self,
+        cx: &mut Cx,
+        from: SocketAddr,
+        version: ViewVersion,
+        hop: Hop,
+        change: Bytes,
+    ) {
+        if version == self.next_version() {
+            self.learn(cx, change.clone());
+        }
+        let Some((view, id)) = self.view.as_ref().zip(self.presence.id) else { return };
+        if matches!(hop, Hop::ToUp | Hop::ToAll) {
+            pass_on(cx, view, id, version, &change);
+        }
+        if hop != Hop::Relayed {
+            Message::Spread { version }.send(cx, from);
+        }
+    }
+
+    /// Turns away whoever wants to replace a process that has just shown that it runs.
+    fn on_present(&mut self, cx: &mut Cx, address: SocketAddr, found: Incarnation) {
+        let is_duplicate = |dated: &Dated| {
+            matches!(&dated.ask, Ask::Admit { applicant, predecessor, .. }
+                if *predecessor == Some(found) && applicant.address != address)
+        };
+        for dated in self.desk.for_views().filter(|dated| is_duplicate(dated)) {
+            if let Ask::Admit { applicant, incarnation, .. } = &dated.ask {
+                cx.mark("member-duplicate-rejected");
+                let cause = format!("peer {:?} is already running, at {address}", applicant.name);
+                Message::Rejected { incarnation: *incarnation, cause }.send(cx, applicant.address);
+            }
+        }
+        self.desk.drop_if(is_duplicate);
+        if self.roll_calls.on_found(address, Some(found)) {
+            self.desk.reconsider(cx.now);
+        }
+    }
+}

@@ -1,0 +1,295 @@
+//! The machine that a peer holds, and its public face.
+
+mod frames;
+mod steps;
+
+use crate::asks::{Ask, Courier, Desk, Origin, RollCalls};
+use crate::folder::Folder;
+use crate::lead::Lead;
+use crate::paxos::PeerSet;
+use crate::presence::{Ending, Presence};
+use crate::tree::{Fanout, Relay};
+use crate::voter::{Summons, Voter};
+use crate::{Identity, Notice, Tuning};
+use alloc::{collections::VecDeque, string::String, sync::Arc, vec::Vec};
+use selvedge_types::disk::DiskDone;
+use selvedge_types::net::{Endpoint, LinkEvent, Sender};
+use selvedge_types::{Cx, Event, PeerId, Time, ViewVersion};
+use selvedge_view::{Follower, Planner, View, Views, Wish};
+use selvedge_watch::Watch;
+
+/// One peer's part in keeping the chain of views.
+pub struct Membership {
+    tuning: Tuning,
+    views: Arc<dyn Views>,
+    presence: Presence,
+    folder: Folder,
+    follower: Follower,
+    watch: Watch,
+    view: Option<Arc<View>>,
+    adopted_at: Time,
+    /// The newest version that a frame of this batch showed, and who showed it. The fetch waits
+    /// for the end of the batch, since the frame often brings the change itself.
+    ahead: Option<(Endpoint, Sender)>,
+    voter: Voter,
+    /// A call about a version that this peer has yet to reach.
+    early_call: Option<Summons>,
+    relay: Relay,
+    desk: Desk,
+    courier: Courier,
+    roll_calls: RollCalls,
+    lead: Lead,
+    /// Kept while the view names this process as its proposer.
+    planner: Option<Planner>,
+    /// Decisions of this peer that some groups have not acknowledged.
+    spreads: Vec<Fanout>,
+    /// The relays that have answered this peer since its last decision but one.
+    proven: PeerSet,
+    /// Until then, this peer proposes because an earlier rank asked it to.
+    help_until: Time,
+    /// When this peer last gave its own earlier ranks and its helpers a chance.
+    escalated_at: Time,
+    /// When the seeds are next greeted, and how often they have been.
+    greet_at: Time,
+    greetings: usize,
+    welcomes: usize,
+    nudged_at: Time,
+    /// When `work` is next due. Zero after any input that may have given it some.
+    work_at: Time,
+    has_start: bool,
+    is_halted: bool,
+    notices: VecDeque<Notice>,
+}
+
+impl Membership {
+    /// Starts to read the data folder. A start never founds a fabric: an empty folder joins one.
+    pub fn boot(cx: &mut Cx, identity: Identity, views: Arc<dyn Views>, tuning: Tuning) -> Self {
+        let presence = Presence::new(cx, identity);
+        let identity = &presence.identity;
+        let checked = identity.applicant().check();
+        let mut membership = Membership {
+            folder: Folder::open(cx, identity, presence.incarnation, &tuning),
+            follower: Follower::new(views.clone(), Some(identity.fabric), tuning.view.clone()),
+            watch: Watch::new(tuning.watch.clone()),
+            tuning,
+            views,
+            presence,
+            view: None,
+            adopted_at: cx.now,
+            ahead: None,
+            voter: Voter::default(),
+            early_call: None,
+            relay: Relay::default(),
+            desk: Desk::new(),
+            courier: Courier::new(),
+            roll_calls: RollCalls::default(),
+            lead: Lead::default(),
+            planner: None,
+            spreads: Vec::new(),
+            proven: PeerSet::default(),
+            help_until: Time(0),
+            escalated_at: Time(0),
+            greet_at: Time::NEVER,
+            greetings: 0,
+            welcomes: 0,
+            nudged_at: Time(0),
+            work_at: Time::NEVER,
+            has_start: false,
+            is_halted: false,
+            notices: VecDeque::new(),
+        };
+        if let Err(cause) = checked {
+            membership.halt(cx, cause);
+        }
+        membership
+    }
+
+    /// The newest view.
+    pub fn view(&self) -> Option<&Arc<View>> {
+        self.view.as_ref()
+    }
+
+    /// This peer's id, while the view lists this very process, up or down.
+    pub fn me(&self) -> Option<PeerId> {
+        self.presence.me()
+    }
+
+    /// Whether there is fresh proof that more than half of the roster is in reach.
+    pub fn has_majority(&self, now: Time) -> bool {
+        self.me().is_some() && self.watch.has_majority(now)
+    }
+
+    /// When the challenge of the newest complete proof was issued.
+    pub fn proven_since(&self) -> Option<Time> {
+        self.me().and(self.watch.proven_since())
+    }
+
+    /// Begins a proof now.
+    pub fn want_proof(&mut self, cx: &mut Cx) {
+        if !self.is_halted {
+            self.watch.want_proof(cx);
+        }
+    }
+
+    /// Hints that `peer` may have failed.
+    pub fn suspect(&mut self, cx: &mut Cx, peer: PeerId) {
+        if !self.is_halted {
+            self.watch.suspect(cx, peer);
+        }
+    }
+
+    /// The members whose votes are missing, if this peer proposes and has long had no quorum.
+    pub fn waiting_for(&self, now: Time) -> Vec<PeerId> {
+        let since = self.lead.waiting_since.filter(|&since| now - since >= self.tuning.stuck_after);
+        let Some((view, votes)) = since.and(self.view.as_ref()).zip(self.lead.votes()) else {
+            return Vec::new();
+        };
+        view.members().map(|(peer, _)| peer).filter(|&peer| !votes.has(peer)).collect()
+    }
+
+    /// Asks for `wish` until a view reflects it or it is moot.
+    ///
+    /// The token in [`Wish::Stop`] is ignored, as the machine draws its own. Orders may be given
+    /// before admission, and [`selvedge_types::operation::Order::Remove`] is how a peer leaves.
+    pub fn wish(&mut self, cx: &mut Cx, wish: Wish) {
+        self.work_at = Time(0);
+        match wish {
+            Wish::Stop { .. } => return self.stop(cx),
+            Wish::Stalled(stalled) => {
+                self.presence.is_stalled = stalled;
+                self.drop_own(|ask| matches!(ask, Ask::Wish { wish: Wish::Stalled(_), .. }));
+                return self.ask_for_needs(cx);
+            }
+            _ => {}
+        }
+        if let Some(peer) = self.presence.id {
+            let incarnation = self.presence.incarnation;
+            self.ask(cx, Ask::Wish { peer, incarnation, wish }, Origin::Own);
+        }
+    }
+
+    /// Begins an orderly stop. [`Notice::MayStop`] follows.
+    pub fn stop(&mut self, cx: &mut Cx) {
+        if self.presence.ending == Ending::No {
+            let wait = self.me().map(|_| self.tuning.stop_patience).unwrap_or_default();
+            self.presence.ending = Ending::Asked(cx.now + wait);
+            self.drop_own(|ask| matches!(ask, Ask::Admit { .. } | Ask::Up { .. }));
+            self.ask_for_needs(cx);
+            self.work_at = Time(0);
+        }
+    }
+
+    /// Ends an orderly stop, once everything else that this peer vouched for is on disk. It
+    /// leaves the token that spares the next start from doubt. [`Notice::Closed`] follows.
+    pub fn close(&mut self, cx: &mut Cx) {
+        if !matches!(self.presence.ending, Ending::Closing(_) | Ending::Closed) {
+            if self.folder.is_open() && !self.is_halted {
+                self.folder.close(self.me().map(|_| self.presence.token));
+            }
+            self.presence.ending = Ending::Closing(cx.now + self.tuning.stop_patience);
+            self.work_at = Time(0);
+        }
+    }
+
+    /// Notes the envelope of any frame.
+    #[inline]
+    pub fn heard(&mut self, cx: &mut Cx, from: Endpoint, sender: Sender) {
+        if self.is_halted {
+            return;
+        }
+        if sender.view != self.version() {
+            self.on_other_version(cx, from, sender);
+        }
+        self.watch.heard(cx, from, sender);
+    }
+
+    /// Takes news of a link.
+    pub fn on_link(&mut self, cx: &mut Cx, to: Endpoint, event: LinkEvent) {
+        let (Endpoint::Peer(address), false) = (to, self.is_halted) else { return };
+        self.watch.on_link(cx, to, event);
+        self.courier.on_unreachable(cx.now, address);
+        for fanout in self.lead.fanout.iter_mut().chain(&mut self.spreads) {
+            fanout.on_unreachable(cx, address);
+        }
+        if event == LinkEvent::Refused && self.roll_calls.on_found(address, None) {
+            self.desk.reconsider(cx.now);
+        }
+        self.work_at = Time(0);
+        self.drain(cx);
+    }
+
+    /// Takes the result of a file operation in [`selvedge_types::disk::Area::Views`].
+    pub fn on_disk(&mut self, cx: &mut Cx, done: DiskDone) {
+        if self.is_halted {
+            return;
+        }
+        self.folder.journal.on_disk(cx, done);
+        match self.folder.poll(cx, &*self.views) {
+            Ok(Some(recovered)) => self.on_recovered(cx, recovered),
+            Ok(None) => {}
+            Err(cause) => return self.halt(cx, cause),
+        }
+        if self.has_start != self.folder.has_start() {
+            self.has_start = true;
+            self.ask_for_needs(cx);
+        }
+        self.work_at = Time(0);
+    }
+
+    /// Runs what is due.
+    pub fn tick(&mut self, cx: &mut Cx) {
+        if !self.is_halted {
+            self.follower.tick(cx);
+            self.watch.tick(cx);
+            self.drain(cx);
+            self.flush(cx);
+        }
+    }
+
+    /// Ends a batch of inputs. Notices may follow.
+    pub fn flush(&mut self, cx: &mut Cx) {
+        if self.is_halted {
+            return;
+        }
+        if let Some((from, sender)) = self.ahead.take() {
+            self.follower.heard(cx, from, sender);
+        }
+        self.watch.flush(cx);
+        self.drain(cx);
+        while self.work_at <= cx.now && !self.is_halted {
+            self.work(cx);
+        }
+        self.folder.journal.flush(cx);
+    }
+
+    /// When [`Membership::tick`] is due.
+    pub fn deadline(&self) -> Time {
+        if self.is_halted {
+            return Time::NEVER;
+        }
+        let parts = self.watch.deadline().min(self.follower.deadline());
+        parts.min(self.folder.journal.deadline()).min(self.work_at)
+    }
+
+    /// The next notice.
+    pub fn poll(&mut self) -> Option<Notice> {
+        self.notices.pop_front()
+    }
+
+    #[inline]
+    fn version(&self) -> ViewVersion {
+        self.view.as_ref().map_or(ViewVersion(0), |view| view.version())
+    }
+
+    /// Ends this process's part in the fabric, whether or not its host exits at once.
+    fn halt(&mut self, cx: &mut Cx, cause: String) {
+        (self.is_halted, self.presence.is_listed, cx.sender.peer) = (true, false, None);
+        self.notices.clear();
+        cx.emit(Event::Fatal(cause));
+    }
+
+    fn drop_own(&mut self, is_kind: impl Fn(&Ask) -> bool) {
+        let own = self.presence.incarnation;
+        self.desk.drop_if(|dated| dated.ask.incarnation() == own && is_kind(&dated.ask));
+    }
+}

@@ -1,0 +1,295 @@
+//! Adopting a view, and the work that follows any input.
+
+use super::Membership;
+use crate::Notice;
+use crate::asks::{Ask, Dated, Origin};
+use crate::folder::Recovered;
+use crate::lead::{Lead, Office};
+use crate::presence::Ending;
+use crate::tree::{Fanout, News, Relay, Terrain};
+use crate::voter::Voter;
+use crate::wire::{Hop, MembershipMessage as Message, encode};
+use alloc::{format, string::String, sync::Arc, vec::Vec};
+use selvedge_types::net::Sender;
+use selvedge_types::{Bytes, Cx, Event, Time};
+use selvedge_view::{Followed, Planner, View};
+
+/// Decisions that are pressed on silent groups at once. Heartbeats take over the oldest.
+const SPREADS: usize = 4;
+
+/// A newcomer says that no seed answers after this many greetings, and then ever less often.
+const GREETINGS_BEFORE_WARNING: usize = 16;
+
+impl Membership {
+    pub(super) fn on_recovered(&mut self, cx: &mut Cx, recovered: Recovered) {
+        let identity = &mut self.presence.identity;
+        identity.seeds.retain(|&seed| seed != identity.address);
+        cx.rng.shuffle(&mut identity.seeds);
+        self.greet_at = cx.now;
+        let Some(view) = recovered.view else {
+            if identity.seeds.is_empty() {
+                let cause = "the data folder holds no view, and there is no seed to get one from";
+                self.halt(cx, cause.into());
+            }
+            return;
+        };
+        self.follower.start_from(view.clone());
+        self.adopt(cx, view, true);
+        if let Some((_, acceptor)) = recovered.vote.filter(|vote| vote.0 == self.next_version()) {
+            self.voter = Voter::resume(acceptor);
+        }
+    }
+
+    /// Takes the notices of the follower and the failure detector.
+    #[inline]
+    pub(super) fn drain(&mut self, cx: &mut Cx) {
+        self.follow(cx, None);
+        while let Some(notice) = self.watch.poll().filter(|_| !self.is_halted) {
+            match notice {
+                selvedge_watch::Notice::Proof => self.notices.push_back(Notice::Proof),
+                selvedge_watch::Notice::Down { peers, cause } => {
+                    for (peer, incarnation) in peers {
+                        self.ask(cx, Ask::Down { peer, incarnation, cause }, Origin::Passing);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Adopts the follower's new views. `encoded` is the first one's change, if it is at hand.
+    fn follow(&mut self, cx: &mut Cx, mut encoded: Option<Bytes>) {
+        while let Some(followed) = self.follower.poll().filter(|_| !self.is_halted) {
+            match followed {
+                Followed::View { view, change } => {
+                    let skipped = change.is_none();
+                    if !matches!(self.presence.ending, Ending::Closing(_) | Ending::Closed) {
+                        let bytes = encoded.take().or_else(|| change.map(|it| encode(&[], &it)));
+                        self.folder.record_view(cx, &view, bytes);
+                    }
+                    self.adopt(cx, view, skipped);
+                }
+                Followed::Diverged(cause) => self.diverge(cx, cause),
+                Followed::Foreign { from, .. } => {
+                    cx.warn(format!("the process at {from:?} belongs to another fabric"));
+                }
+            }
+        }
+    }
+
+    fn diverge(&mut self, cx: &mut Cx, cause: String) {
+        self.halt(cx, format!("this peer stops serving, as it disagrees with the fabric: {cause}"));
+    }
+
+    /// Adopts the encoded change that was chosen for the next version.
+    pub(super) fn learn(&mut self, cx: &mut Cx, encoded: Bytes) {
+        let Some(change) = self.views.change(encoded.clone()) else {
+            return self.diverge(cx, format!("it can't read view {}", self.next_version()));
+        };
+        self.follower.adopt(cx, change);
+        self.follow(cx, Some(encoded));
+    }
+
+    fn adopt(&mut self, cx: &mut Cx, view: Arc<View>, skipped: bool) {
+        if let Err(cause) = self.presence.on_view(&view, &mut self.notices) {
+            return self.halt(cx, cause);
+        }
+        let me = self.me();
+        cx.sender = Sender { peer: me, view: view.version() };
+        cx.emit(Event::ViewAdopted { version: view.version(), digest: view.digest() });
+        (self.view, self.adopted_at, self.work_at) = (Some(view.clone()), cx.now, Time(0));
+        (self.voter, self.relay, self.lead) = (Voter::default(), Relay::default(), Lead::default());
+        self.help_until = Time(0);
+        self.desk.on_view(cx.now, &view);
+        self.courier.forgive();
+        self.roll_calls.tidy(cx.now, &self.tuning);
+        if me.is_none() || view.proposer() != me {
+            self.planner = None;
+        } else {
+            let planner = self.planner.get_or_insert_with(|| {
+                self.desk.refresh_all();
+                Planner::new(self.tuning.view.clone())
+            });
+            planner.on_view(cx.now, &view);
+        }
+        self.ask_for_needs(cx);
+        self.watch.on_view(cx, view.clone(), me);
+        let is_released = self.presence.is_released(&view);
+        self.notices.push_back(Notice::View { view, skipped });
+        if is_released && matches!(self.presence.ending, Ending::No | Ending::Asked(_)) {
+            self.presence.ending = Ending::Asked(cx.now);
+        }
+    }
+
+    pub(super) fn ask(&mut self, cx: &mut Cx, ask: Ask, origin: Origin) {
+        if let Some(view) = &self.view {
+            self.desk.add(cx.now, view, Dated { view: view.version(), ask }, origin, &self.tuning);
+            self.work_at = Time(0);
+        }
+    }
+
+    pub(super) fn ask_for_needs(&mut self, cx: &mut Cx) {
+        let need = self.view.as_ref().and_then(|view| self.presence.needs(cx, view, &self.folder));
+        need.into_iter().for_each(|ask| self.ask(cx, ask, Origin::Own));
+    }
+
+    /// Does whatever is due, and works out when something next will be.
+    pub(super) fn work(&mut self, cx: &mut Cx) {
+        let next = self.next_version();
+        let mut due = self.greet(cx);
+        if let Some(view) = self.view.clone() {
+            if !matches!(self.presence.ending, Ending::Closing(_) | Ending::Closed) {
+                self.folder.mend(&view, &self.voter.acceptor);
+            }
+            if let Some(summons) = self.early_call.take_if(|call| call.topic.version <= next) {
+                self.on_call(cx, summons);
+            }
+            self.voter.release(cx, self.folder.journal.durable());
+            self.relay.flush(cx);
+            self.desk.sweep(cx.now);
+            self.courier.run(cx, &view, self.presence.id, &mut self.desk, &self.tuning);
+            due = due.min(self.propose(cx, &view)).min(self.press_decisions(cx));
+            due = due.min(self.relay.deadline()).min(self.desk.sweep_at);
+            due = due.min(self.courier.deadline());
+        }
+        due = due.min(self.wind_down(cx));
+        // A new view is more work. Anything else that is due at once can wait for a tick.
+        let soonest = Time(cx.now.0 + 1);
+        self.work_at = if self.next_version() == next { due.max(soonest) } else { Time(0) };
+    }
+
+    /// Greets a seed while this peer has no view, or nobody in its view answers.
+    fn greet(&mut self, cx: &mut Cx) -> Time {
+        let seeds = &self.presence.identity.seeds;
+        if seeds.is_empty() || (self.view.is_some() && !self.courier.is_lost()) {
+            return Time::NEVER;
+        }
+        if self.greet_at <= cx.now {
+            Message::Hello.send(cx, seeds[self.greetings % seeds.len()]);
+            self.greetings += 1;
+            let is_early = self.view.is_none() && self.greetings < GREETINGS_BEFORE_WARNING;
+            let pause = if is_early { self.tuning.patience / 2 } else { self.tuning.repeat };
+            self.greet_at = cx.now + pause;
+            if self.view.is_none() && !is_early && self.greetings.is_power_of_two() {
+                cx.warn(format!("still waiting for a view from the seeds {seeds:?}"));
+            }
+        }
+        self.greet_at
+    }
+
+    fn wind_down(&mut self, cx: &mut Cx) -> Time {
+        let (ending, notice) = match self.presence.ending {
+            Ending::Asked(until) if until <= cx.now => (Ending::Free, Notice::MayStop),
+            Ending::Closing(until) if until <= cx.now || self.folder.is_settled() => {
+                (Ending::Closed, Notice::Closed)
+            }
+            Ending::Asked(until) | Ending::Closing(until) => return until,
+            _ => return Time::NEVER,
+        };
+        self.presence.ending = ending;
+        self.notices.push_back(notice);
+        Time::NEVER
+    }
+
+    /// Runs the proposer, if this peer is it.
+    fn propose(&mut self, cx: &mut Cx, view: &Arc<View>) -> Time {
+        let id = self.presence.id.filter(|&id| view.member(id).is_some_and(|m| m.is_listed()));
+        let is_first = self.planner.is_some() || self.courier.leader() == id;
+        let Some(id) = id.filter(|_| is_first || cx.now < self.help_until) else {
+            self.lead.stand_down();
+            return Time::NEVER;
+        };
+        let mut due = if is_first { self.plan(cx, view) } else { self.help_until };
+        let mut office = Office {
+            view,
+            tuning: &self.tuning,
+            incarnation: self.presence.incarnation,
+            me: self.presence.me(),
+            promised: self.voter.acceptor.promised(),
+            adopted_at: self.adopted_at,
+            desk: &mut self.desk,
+            courier: &self.courier,
+            roll_calls: &mut self.roll_calls,
+            proven: &self.proven,
+        };
+        if let Some(change) = self.lead.run(cx, &mut office) {
+            self.decide(cx, view, change);
+            return Time::NEVER;
+        }
+        due = due.min(self.lead.deadline(&office));
+        if let Some(since) = self.lead.waiting_since.filter(|_| is_first) {
+            if cx.now - since.max(self.escalated_at) >= self.tuning.stuck_after {
+                if self.escalated_at <= since {
+                    self.warn_of_wait(cx, view);
+                }
+                self.escalated_at = cx.now;
+                self.courier.call_helpers(cx, view, id, &self.desk);
+                self.courier.forgive();
+                return cx.now;
+            }
+            due = due.min(since.max(self.escalated_at) + self.tuning.stuck_after);
+        }
+        due
+    }
+
+    fn warn_of_wait(&self, cx: &mut Cx, view: &View) {
+        cx.mark("member-no-quorum");
+        let missing = self.waiting_for(cx.now);
+        let names = missing.iter().take(8).filter_map(|&peer| Some(&view.member(peer)?.name));
+        let (version, count, names) = (self.next_version(), missing.len(), Vec::from_iter(names));
+        cx.warn(format!("view {version} waits for votes; {count} are missing, such as {names:?}"));
+    }
+
+    /// Gives the planner the new wishes, and takes its edits when they are due.
+    fn plan(&mut self, cx: &mut Cx, view: &View) -> Time {
+        let fresh = self.desk.take_fresh(usize::MAX);
+        let Some(planner) = &mut self.planner else { return Time::NEVER };
+        for dated in fresh.into_iter().filter(|dated| dated.ask.is_for_planner()) {
+            if let (true, Ask::Wish { peer, wish, .. }) = (dated.view <= view.version(), dated.ask) {
+                planner.wish(cx.now, view, peer, wish);
+            }
+        }
+        if self.lead.fanout.is_some() || !self.lead.planned.is_empty() {
+            return Time::NEVER;
+        }
+        if planner.deadline() <= cx.now && self.presence.ending == Ending::No {
+            self.lead.planned = planner.plan(cx, view);
+        }
+        if self.presence.ending == Ending::No { planner.deadline() } else { Time::NEVER }
+    }
+
+    /// Adopts the change that this peer got chosen, and tells everyone.
+    fn decide(&mut self, cx: &mut Cx, base: &View, change: Bytes) {
+        let silent: Vec<_> = base
+            .members()
+            .filter_map(|(peer, _)| self.courier.is_suspect(base, &self.desk, peer).then_some(peer))
+            .collect();
+        self.learn(cx, change.clone());
+        let Some(view) = self.view.clone().filter(|view| view.version() > base.version()) else {
+            return;
+        };
+        let version = view.version();
+        // Those who have just been removed are in no group any more.
+        let changed = view.changed_members().unwrap_or_default();
+        for member in changed.iter().filter_map(|&peer| view.member(peer)) {
+            if !member.is_listed() {
+                Message::Decided { version, hop: Hop::Relayed }.send_with(cx, member.address, &change);
+            }
+        }
+        let is_suspect = |peer| silent.binary_search(&peer).is_ok();
+        let on = Terrain { tuning: &self.tuning, proven: &self.proven, is_suspect: &is_suspect };
+        self.spreads.drain(..self.spreads.len().saturating_sub(SPREADS - 1));
+        self.spreads.push(Fanout::start(cx, view, News::Decided(version), change, &on));
+        self.proven = Default::default();
+    }
+
+    fn press_decisions(&mut self, cx: &mut Cx) -> Time {
+        let on = Terrain { tuning: &self.tuning, proven: &self.proven, is_suspect: &|_| false };
+        for spread in self.spreads.iter_mut() {
+            if spread.retry_at <= cx.now {
+                spread.retry(cx, &on, |_| false);
+            }
+        }
+        self.spreads.retain(|spread| !spread.is_over());
+        self.spreads.iter().map(|spread| spread.retry_at).min().unwrap_or(Time::NEVER)
+    }
+}

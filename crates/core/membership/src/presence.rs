@@ -1,0 +1,119 @@
+//! This process's own place in the fabric, from asking to be admitted to stopping.
+
+use crate::asks::{Ask, may_come_up};
+use crate::folder::{Folder, Token};
+use crate::{Identity, Notice};
+use alloc::{boxed::Box, collections::VecDeque, format, string::String};
+use selvedge_types::{Cx, Hash, Incarnation, PeerId, Time};
+use selvedge_view::{RULES, View, Wish};
+
+/// How far an orderly stop has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Ending {
+    No,
+    /// A view has been asked to show the stop, and is awaited until then.
+    Asked(Time),
+    /// [`Notice::MayStop`] has been given.
+    Free,
+    /// The journal's end is awaited until then.
+    Closing(Time),
+    Closed,
+}
+
+/// Who this process is.
+pub(crate) struct Presence {
+    pub identity: Identity,
+    pub incarnation: Incarnation,
+    pub token: Token,
+    /// The member with this peer's name, whichever process the view lists for it.
+    pub id: Option<PeerId>,
+    /// Whether the view lists this very process.
+    pub is_listed: bool,
+    pub was_admitted: bool,
+    /// The last word on the disk, which holds however many views there are.
+    pub is_stalled: bool,
+    pub ending: Ending,
+}
+
+impl Presence {
+    pub fn new(cx: &mut Cx, identity: Identity) -> Presence {
+        let mut token = Token::default();
+        cx.rng.fill(&mut token);
+        Presence {
+            identity,
+            incarnation: Incarnation(cx.rng.u64()),
+            token,
+            id: None,
+            is_listed: false,
+            was_admitted: false,
+            is_stalled: false,
+            ending: Ending::No,
+        }
+    }
+
+    pub fn me(&self) -> Option<PeerId> {
+        self.id.filter(|_| self.is_listed)
+    }
+
+    /// Finds this peer in a new view. An error says why the process must exit.
+    pub fn on_view(&mut self, view: &View, notices: &mut VecDeque<Notice>) -> Result<(), String> {
+        let name = &self.identity.name;
+        self.id = self.id.or_else(|| view.find(name));
+        let member = self.id.and_then(|id| view.member(id));
+        let is_mine = member.is_some_and(|member| member.incarnation == Some(self.incarnation));
+        self.is_listed = is_mine && member.is_some_and(|member| member.is_listed());
+        let Some(member) = member else { return Ok(()) };
+        if !member.is_listed() && !is_mine {
+            return Err(format!("peer {name:?} was removed from the fabric, for good"));
+        }
+        if self.was_admitted && !is_mine {
+            let (version, address) = (member.admitted, member.address);
+            return Err(format!(
+                "another process, at {address}, took the place of peer {name:?} in view {version}"
+            ));
+        }
+        if !is_mine && view.rules() > RULES {
+            let rules = view.rules();
+            return Err(format!("the fabric follows rules {rules}, and this build knows {RULES}"));
+        }
+        if self.is_listed && !core::mem::replace(&mut self.was_admitted, true) {
+            notices.push_back(Notice::Admitted(member.standing));
+        }
+        Ok(())
+    }
+
+    /// Whether `view` shows that this process has stopped or left.
+    pub fn is_released(&self, view: &View) -> bool {
+        let member = self.id.and_then(|id| view.member(id));
+        member.is_some_and(|member| {
+            !member.is_listed() || (self.is_listed && member.stop_token.is_some())
+        })
+    }
+
+    /// What this process wants of the view after `view`, whatever it has asked before.
+    pub fn needs(&self, cx: &Cx, view: &View, folder: &Folder) -> Option<Ask> {
+        let (incarnation, member) = (self.incarnation, self.id.and_then(|id| view.member(id)));
+        match (self.me().zip(member), self.ending) {
+            (None, Ending::No) if folder.has_start() && !self.was_admitted => {
+                Some(Ask::Admit {
+                    applicant: Box::new(self.identity.applicant()),
+                    incarnation,
+                    predecessor: member.and_then(|member| member.incarnation),
+                    standing: folder.standing(cx, member),
+                    rules: RULES,
+                })
+            }
+            (Some((peer, member)), Ending::No) if may_come_up(member) => {
+                Some(Ask::Up { peer, incarnation })
+            }
+            (Some((peer, member)), Ending::No) if member.stalled != self.is_stalled => {
+                Some(Ask::Wish { peer, incarnation, wish: Wish::Stalled(self.is_stalled) })
+            }
+            (Some((peer, _)), Ending::Asked(_)) => {
+                let wish = Wish::Stop { token: Hash::of(&self.token) };
+                Some(Ask::Wish { peer, incarnation, wish })
+            }
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! The proposer's end of the tree: it picks relays, and others when they fail it.
+
+use super::is_audience;
+use crate::Tuning;
+use crate::paxos::PeerSet;
+use crate::wire::{Hop, MembershipMessage, Topic};
+use alloc::{sync::Arc, vec::Vec};
+use selvedge_types::net::SocketAddr;
+use selvedge_types::{Bytes, Cx, PeerId, Time, ViewVersion};
+use selvedge_view::View;
+
+/// A decision is sent this often at most. Heartbeats carry it to whoever is still behind.
+const DECISION_ROUNDS: u32 = 4;
+
+/// What goes down the tree.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum News {
+    Call(Topic),
+    Decided(ViewVersion),
+}
+
+/// What the proposer knows of the peers that it might pick.
+pub(crate) struct Terrain<'a> {
+    pub tuning: &'a Tuning,
+    /// Relays that have answered lately.
+    pub proven: &'a PeerSet,
+    /// Whether there is a verdict on a peer, or it has failed to answer.
+    pub is_suspect: &'a dyn Fn(PeerId) -> bool,
+}
+
+/// A group, or in a small fabric one member.
+struct Branch {
+    /// In the order in which they are tried as relays.
+    members: Vec<PeerId>,
+    tried: usize,
+    /// How many more may be tried in this round because a port refused.
+    spare: usize,
+    relay: Option<SocketAddr>,
+    is_done: bool,
+}
+
+/// One call or decision on its way to every group.
+pub(crate) struct Fanout {
+    view: Arc<View>,
+    pub news: News,
+    body: Bytes,
+    branches: Vec<Branch>,
+    is_direct: bool,
+    rounds: u32,
+    pub retry_at: Time,
+}
+
+impl Fanout {
+    /// Sends `news` down the groups of `view`.
+    pub fn start(cx: &mut Cx, view: Arc<View>, news: News, body: Bytes, on: &Terrain) -> Fanout {
+        let is_direct = view.roster_len() <= on.tuning.direct_roster;
+        let branch = |group: &[PeerId]| {
+            let mut members = group.to_vec();
+            members.retain(|&peer| matches!(news, News::Call(_)) || is_audience(&view, peer));
+            members.sort_by_cached_key(|&peer| {
+                ((on.is_suspect)(peer), !view.is_up(peer), !on.proven.contains(peer))
+            });
+            Branch { is_done: members.is_empty(), members, tried: 0, spare: 0, relay: None }
+        };
+        let branches = if is_direct {
+            view.members().map(|(peer, _)| branch(&[peer])).collect()
+        } else {
+            view.groups().iter().map(|group| branch(group)).collect()
+        };
+        let mut fanout =
+            Fanout { view, news, body, branches, is_direct, rounds: 0, retry_at: cx.now };
+        fanout.retry(cx, on, |_| false);
+        fanout
+    }
+
+    /// Tries further relays for each branch that has a member who is not `accounted` for.
+    pub fn retry(&mut self, cx: &mut Cx, on: &Terrain, accounted: impl Fn(PeerId) -> bool) {
+        self.rounds += 1;
+        if self.rounds > 1 {
+            cx.mark("member-relay-retried");
+        }
+        let is_decision = matches!(self.news, News::Decided(_));
+        for at in 0..self.branches.len() {
+            let branch = &mut self.branches[at];
+            branch.is_done |= branch.members.iter().all(|&peer| accounted(peer));
+            if branch.is_done {
+                continue;
+            }
+            // A call needs only a majority, but a decision is awaited by every group.
+            let is_unproven = is_decision && !on.proven.contains(branch.members[0]);
+            let width = if self.rounds > 1 || is_unproven { 2 } else { on.tuning.relays };
+            let width = width.min(branch.members.len());
+            branch.spare = branch.members.len() - width;
+            (0..width).for_each(|_| self.send(cx, at));
+        }
+        let is_last = is_decision && self.rounds >= DECISION_ROUNDS;
+        let pause = on.tuning.relay_patience * (1 + self.rounds / 3).min(3);
+        self.retry_at = if is_last { Time::NEVER } else { cx.now + pause };
+    }
+
+    fn send(&mut self, cx: &mut Cx, at: usize) {
+        // Dialling members that are down is wasted while those that are up will clearly do.
+        let has_margin = self.view.up_count() * 4 >= self.view.roster_len() * 3;
+        let hop = match () {
+            _ if self.is_direct => Hop::Direct,
+            _ if self.rounds == 1 && has_margin => Hop::ToUp,
+            _ => Hop::ToAll,
+        };
+        let branch = &mut self.branches[at];
+        let relay = branch.members[branch.tried % branch.members.len()];
+        branch.tried += 1;
+        branch.relay = self.view.member(relay).map(|member| member.address);
+        let message = match self.news {
+            News::Call(topic) => MembershipMessage::Call { topic, hop },
+            News::Decided(version) => MembershipMessage::Decided { version, hop },
+        };
+        branch.relay.into_iter().for_each(|to| message.send_with(cx, to, &self.body));
+    }
+
+    /// Tries the next relay at once, if the last one picked for a group can't be reached.
+    pub fn on_unreachable(&mut self, cx: &mut Cx, address: SocketAddr) {
+        let lost = |branch: &Branch| branch.relay == Some(address) && !branch.is_done;
+        if let Some(at) = self.branches.iter().position(lost)
+            && self.branches[at].spare > 0
+        {
+            cx.mark("member-relay-refused");
+            self.branches[at].spare -= 1;
+            self.send(cx, at);
+        }
+    }
+
+    /// Notes that `relay` has passed the decision on.
+    pub fn on_spread(&mut self, relay: PeerId) {
+        let at = if self.is_direct {
+            self.branches.iter().position(|branch| branch.members.contains(&relay))
+        } else {
+            self.view.group_of(relay).map(|(group, _)| group)
+        };
+        if let Some(branch) = at.and_then(|at| self.branches.get_mut(at)) {
+            branch.is_done = true;
+        }
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.retry_at == Time::NEVER || self.branches.iter().all(|branch| branch.is_done)
+    }
+}

@@ -1,0 +1,71 @@
+//! This peer as an acceptor: it hears calls, and answers once its disk agrees.
+
+use crate::folder::Folder;
+use crate::paxos::{Acceptor, Call};
+use crate::wire::{Hop, MembershipMessage, Topic};
+use alloc::collections::VecDeque;
+use selvedge_store::Lsn;
+use selvedge_types::net::SocketAddr;
+use selvedge_types::{Bytes, Cx, PeerId, Standing};
+
+/// Older answers are dropped beyond this. Proposers ask again.
+const ANSWERS_HELD: usize = 16;
+
+/// A call as it arrived.
+#[derive(Clone)]
+pub(crate) struct Summons {
+    pub from: SocketAddr,
+    pub topic: Topic,
+    pub hop: Hop,
+    pub value: Bytes,
+}
+
+/// The acceptor of the next version.
+#[derive(Default)]
+pub(crate) struct Voter {
+    pub acceptor: Acceptor,
+    /// Where the acceptor's present state is in the journal.
+    saved_at: Lsn,
+    answers: VecDeque<(Lsn, SocketAddr, MembershipMessage)>,
+}
+
+impl Voter {
+    /// Continues from what an earlier process recorded.
+    pub fn resume(acceptor: Acceptor) -> Voter {
+        Voter { acceptor, ..Voter::default() }
+    }
+
+    pub fn hear(
+        &mut self,
+        cx: &mut Cx,
+        folder: &mut Folder,
+        summons: Summons,
+        (me, standing): (PeerId, Standing),
+    ) {
+        let Summons { from, topic, hop, value } = summons;
+        let call = Call { ballot: topic.ballot, phase: topic.phase, value };
+        let mut next = self.acceptor.clone();
+        if next.hear(&call) {
+            let Some(lsn) = folder.record_vote(topic.version, &next) else {
+                return cx.mark("member-vote-withheld");
+            };
+            (self.acceptor, self.saved_at) = (next, lsn);
+        }
+        let votes = self.acceptor.vote(&call, me, standing);
+        let answer = match hop {
+            Hop::Relayed => MembershipMessage::Vote { topic, votes },
+            _ => MembershipMessage::Tally { topic, votes },
+        };
+        if self.answers.len() == ANSWERS_HELD {
+            self.answers.pop_front();
+        }
+        self.answers.push_back((self.saved_at, from, answer));
+    }
+
+    /// Sends the answers whose grounds are on disk.
+    pub fn release(&mut self, cx: &mut Cx, durable: Lsn) {
+        while let Some((_, to, answer)) = self.answers.pop_front_if(|(lsn, ..)| *lsn <= durable) {
+            answer.send(cx, to);
+        }
+    }
+}

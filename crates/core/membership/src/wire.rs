@@ -1,0 +1,83 @@
+//! The messages of joining and agreeing.
+
+use crate::asks::Dated;
+use crate::paxos::{Ballot, Phase, Votes};
+use alloc::{string::String, vec::Vec};
+use selvedge_types::net::{Endpoint, Lane, Message, Protocol, SocketAddr};
+use selvedge_types::{Bytes, Cx, FabricId, Incarnation, ViewVersion};
+use serde::{Deserialize, Serialize};
+
+/// Names one call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Topic {
+    /// The version being decided.
+    pub version: ViewVersion,
+    /// The ballot.
+    pub ballot: Ballot,
+    /// The phase.
+    pub phase: Phase,
+}
+
+/// Which step down the tree a message is taking.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hop {
+    /// From the proposer to one member.
+    Direct,
+    /// From the proposer to a relay, for the members of its group that are up.
+    ToUp,
+    /// From the proposer to a relay, for all of its group.
+    ToAll,
+    /// From a relay to a member.
+    Relayed,
+}
+
+/// What peers say to each other about views.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum MembershipMessage {
+    /// Asks whether a peer that has a view is there.
+    Hello,
+    /// It is. A newcomer should fetch its first view from `source`, to spare the seed.
+    Welcome { fabric: FabricId, source: SocketAddr },
+    /// What the next view should do. With `help`, the receiver is to propose it itself.
+    Petition { id: u64, help: bool, asks: Vec<Dated> },
+    /// The receiver of a petition will propose it or pass it on.
+    Taken { id: u64 },
+    /// A call to vote. The frame's body is the value, if there is one.
+    Call { topic: Topic, hop: Hop },
+    /// A member's answer, for its relay.
+    Vote { topic: Topic, votes: Votes },
+    /// Answers, for the proposer.
+    Tally { topic: Topic, votes: Votes },
+    /// The frame's body is the change that makes this version.
+    Decided { version: ViewVersion, hop: Hop },
+    /// A relay has passed a decision on.
+    Spread { version: ViewVersion },
+    /// Says nothing but the version in its envelope, to a peer that is behind.
+    Nudge,
+    /// Asks which process is at this address.
+    RollCall,
+    /// This one is.
+    Present(Incarnation),
+    /// The process will never be admitted, for this reason.
+    Rejected { incarnation: Incarnation, cause: String },
+}
+
+impl Message for MembershipMessage {
+    const PROTOCOL: Protocol = Protocol::Membership;
+}
+
+impl MembershipMessage {
+    pub(crate) fn send(&self, cx: &mut Cx, to: SocketAddr) {
+        self.send_with(cx, to, &Bytes::new());
+    }
+
+    pub(crate) fn send_with(&self, cx: &mut Cx, to: SocketAddr, body: &Bytes) {
+        cx.send_with(Endpoint::Peer(to), Lane::Control, self, body.clone());
+    }
+}
+
+/// Encodes a change or a record.
+pub(crate) fn encode(prefix: &[u8], value: &impl Serialize) -> Bytes {
+    postcard::to_extend(value, prefix.to_vec()).expect("every field can be encoded").into()
+}
