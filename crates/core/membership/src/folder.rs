@@ -139,9 +139,10 @@ impl Folder {
             Record::Started(start) => self.starts.push(start),
             Record::Changed(change) => {
                 // A change that does not apply is fetched again, and reported then if it must be.
-                let next = recovered.view.as_ref().and_then(|base| {
-                    views.apply(base, &*views.change(change)?).ok()
-                });
+                let next = recovered
+                    .view
+                    .as_ref()
+                    .and_then(|base| views.apply(base, &*views.change(change)?).ok());
                 self.has_gap |= next.is_none();
                 recovered.view = next.or(recovered.view.take());
             }

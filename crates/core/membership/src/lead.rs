@@ -1,10 +1,10 @@
 //! This peer as the proposer of the next version: when to bid, with what, and when to give way.
 
+use crate::Tuning;
 use crate::asks::{Ask, Courier, Desk, RollCalls};
 use crate::paxos::{Ballot, Call, PeerSet, Phase, Progress, Proposer, Quorum, Votes};
 use crate::tree::{Fanout, News, Terrain};
 use crate::wire::{Topic, encode};
-use crate::Tuning;
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_types::{Bytes, Cx, Incarnation, PeerId, Time, ViewVersion};
 use selvedge_view::{Edit, View};
@@ -87,7 +87,9 @@ impl Lead {
             Some(arrivals) => {
                 let members = u32::try_from(view.roster_len()).unwrap_or(u32::MAX);
                 let spaced = office.adopted_at + tuning.spacing_per_member * members;
-                (arrivals.last + tuning.batch_lull).max(spaced).min(arrivals.first + tuning.batch_limit)
+                (arrivals.last + tuning.batch_lull)
+                    .max(spaced)
+                    .min(arrivals.first + tuning.batch_limit)
             }
             None => Time::NEVER,
         };
@@ -98,16 +100,14 @@ impl Lead {
     pub fn run(&mut self, cx: &mut Cx, office: &mut Office) -> Option<Bytes> {
         let quorum = self.quorum(cx, office);
         let progress = self.proposer.as_ref().map(|proposer| proposer.progress(quorum));
+        let is_due = self.deadline(office) <= cx.now;
         match progress {
             Some(Progress::Chosen(change)) => return Some(change),
-            _ if self.fanout.is_none() => {
-                if self.deadline(office) <= cx.now {
-                    self.bid(cx, office, quorum);
-                }
-            }
+            _ if self.fanout.is_none() && is_due => self.bid(cx, office, quorum),
+            _ if self.fanout.is_none() => {}
             Some(Progress::Prepared(found)) => self.on_prepared(cx, office, found),
             Some(Progress::Outbid(ballot)) => self.give_way(cx, office, ballot),
-            _ if self.deadline(office) <= cx.now => self.retry(cx, office),
+            _ if is_due => self.retry(cx, office),
             _ => {}
         }
         None
@@ -142,7 +142,8 @@ impl Lead {
             }
             None => {
                 let owns_zero = office.me.is_some() && office.view.proposer() == office.me;
-                let is_quick = owns_zero && office.promised.is_none() && !cx.rare("member-prepares");
+                let is_quick =
+                    owns_zero && office.promised.is_none() && !cx.rare("member-prepares");
                 let round = if is_quick { 0 } else { round };
                 self.proposer.insert(Proposer::new(Ballot { round, owner: office.incarnation }))
             }

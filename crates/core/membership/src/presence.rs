@@ -1,6 +1,6 @@
 //! This process's own place in the fabric, from asking to be admitted to stopping.
 
-use crate::asks::{Ask, may_come_up};
+use crate::asks::Ask;
 use crate::folder::{Folder, Token};
 use crate::{Identity, Notice};
 use alloc::{boxed::Box, collections::VecDeque, format, string::String};
@@ -94,18 +94,13 @@ impl Presence {
     pub fn needs(&self, cx: &Cx, view: &View, folder: &Folder) -> Option<Ask> {
         let (incarnation, member) = (self.incarnation, self.id.and_then(|id| view.member(id)));
         match (self.me().zip(member), self.ending) {
-            (None, Ending::No) if folder.has_start() && !self.was_admitted => {
-                Some(Ask::Admit {
-                    applicant: Box::new(self.identity.applicant()),
-                    incarnation,
-                    predecessor: member.and_then(|member| member.incarnation),
-                    standing: folder.standing(cx, member),
-                    rules: RULES,
-                })
-            }
-            (Some((peer, member)), Ending::No) if may_come_up(member) => {
-                Some(Ask::Up { peer, incarnation })
-            }
+            (None, Ending::No) if folder.has_start() && !self.was_admitted => Some(Ask::Admit {
+                applicant: Box::new(self.identity.applicant()),
+                incarnation,
+                predecessor: member.and_then(|member| member.incarnation),
+                standing: folder.standing(cx, member),
+                rules: RULES,
+            }),
             (Some((peer, member)), Ending::No) if member.stalled != self.is_stalled => {
                 Some(Ask::Wish { peer, incarnation, wish: Wish::Stalled(self.is_stalled) })
             }

@@ -22,6 +22,10 @@ pub trait Views: Send + Sync {
     fn apply(&self, base: &Arc<View>, change: &Change) -> Result<Arc<View>, ApplyError>;
     /// As [`View::decode`].
     fn decode(&self, snapshot: Bytes) -> Result<Arc<View>, DecodeError>;
+    /// Reads an encoded [`Change`].
+    fn change(&self, encoded: Bytes) -> Option<Arc<Change>> {
+        postcard::from_bytes(&encoded).ok()
+    }
 }
 
 /// Computes every view itself.

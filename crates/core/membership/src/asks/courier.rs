@@ -38,6 +38,8 @@ pub(crate) struct Courier {
     leader: Option<PeerId>,
     /// Whether that must be worked out again.
     is_stale: bool,
+    /// Set when that is this peer, and kept until an earlier rank has taken its asks.
+    leads: bool,
     repeat_at: Time,
     repeats: u32,
 }
@@ -51,6 +53,7 @@ impl Courier {
             petitions: 0,
             leader: None,
             is_stale: false,
+            leads: false,
             repeat_at: Time::NEVER,
             repeats: 0,
         }
@@ -60,9 +63,9 @@ impl Courier {
         self.errand.as_ref().map_or(Time::NEVER, |errand| errand.deadline).min(self.repeat_at)
     }
 
-    /// Who is to propose the asks on the desk, if there are any.
-    pub fn leader(&self) -> Option<PeerId> {
-        self.leader
+    /// Whether this peer is to propose the asks on its desk.
+    pub fn leads(&self) -> bool {
+        self.leads
     }
 
     /// Whether nobody has answered for a while.
@@ -81,6 +84,12 @@ impl Courier {
         self.is_stale = true;
     }
 
+    /// Starts over with a new view's succession.
+    pub fn on_view(&mut self) {
+        self.forgive();
+        self.leads = false;
+    }
+
     /// Notes that the peer at `address` has a view and is running.
     pub fn on_answer(&mut self, address: SocketAddr) {
         self.is_stale |= self.silent.remove(&address);
@@ -91,7 +100,7 @@ impl Courier {
 
     pub fn on_taken(&mut self, id: u64) {
         if self.errand.take_if(|errand| errand.id == id).is_some() {
-            self.silences = 0;
+            (self.silences, self.leads) = (0, false);
         }
     }
 
@@ -102,7 +111,14 @@ impl Courier {
         }
     }
 
-    pub fn run(&mut self, cx: &mut Cx, view: &View, me: Option<PeerId>, desk: &mut Desk, tuning: &Tuning) {
+    pub fn run(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        me: Option<PeerId>,
+        desk: &mut Desk,
+        tuning: &Tuning,
+    ) {
         if desk.is_empty() {
             if self.repeat_at != Time::NEVER {
                 *self = Courier { petitions: self.petitions, ..Courier::new() };
@@ -129,7 +145,14 @@ impl Courier {
         }
     }
 
-    fn deliver(&mut self, cx: &mut Cx, view: &View, me: Option<PeerId>, desk: &mut Desk, tuning: &Tuning) {
+    fn deliver(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        me: Option<PeerId>,
+        desk: &mut Desk,
+        tuning: &Tuning,
+    ) {
         let ranks = view.succession();
         let will_do = |peer: PeerId| Some(peer) == me || !self.is_suspect(view, desk, peer);
         let Some(first) = ranks.iter().position(|&peer| will_do(peer)) else {
@@ -146,6 +169,9 @@ impl Courier {
         if self.leader.replace(ranks[first]).is_some_and(|before| before != ranks[first]) {
             desk.refresh_all();
             self.errand = None;
+        }
+        if self.leader == me && !core::mem::replace(&mut self.leads, true) {
+            desk.reconsider(cx.now);
         }
         if self.leader == me || self.errand.is_some() || !desk.has_fresh() {
             return;

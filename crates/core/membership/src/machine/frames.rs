@@ -136,7 +136,14 @@ impl Membership {
         Message::Welcome { fabric: view.fabric(), source }.send(cx, newcomer);
     }
 
-    fn on_petition(&mut self, cx: &mut Cx, from: SocketAddr, id: u64, help: bool, asks: Vec<Dated>) {
+    fn on_petition(
+        &mut self,
+        cx: &mut Cx,
+        from: SocketAddr,
+        id: u64,
+        help: bool,
+        asks: Vec<Dated>,
+    ) {
         let is_leaving = !matches!(self.presence.ending, Ending::No | Ending::Asked(_));
         let (Some(view), false) = (&self.view, is_leaving) else { return };
         for dated in asks {

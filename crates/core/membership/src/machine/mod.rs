@@ -54,6 +54,8 @@ pub struct Membership {
     greetings: usize,
     welcomes: usize,
     nudged_at: Time,
+    /// When this peer, if it is marked down, next considers asking to come up.
+    return_at: Time,
     /// When `work` is next due. Zero after any input that may have given it some.
     work_at: Time,
     has_start: bool,
@@ -69,7 +71,7 @@ impl Membership {
         let checked = identity.applicant().check();
         let mut membership = Membership {
             folder: Folder::open(cx, identity, presence.incarnation, &tuning),
-            follower: Follower::new(views.clone(), Some(identity.fabric), tuning.view.clone()),
+            follower: Follower::new(views.clone(), Some(identity.fabric), tuning.view),
             watch: Watch::new(tuning.watch.clone()),
             tuning,
             views,
@@ -93,6 +95,7 @@ impl Membership {
             greetings: 0,
             welcomes: 0,
             nudged_at: Time(0),
+            return_at: Time(0),
             work_at: Time::NEVER,
             has_start: false,
             is_halted: false,
@@ -194,13 +197,9 @@ impl Membership {
     /// Notes the envelope of any frame.
     #[inline]
     pub fn heard(&mut self, cx: &mut Cx, from: Endpoint, sender: Sender) {
-        if self.is_halted {
-            return;
-        }
-        if sender.view != self.version() {
+        if sender.view != self.version() && !self.is_halted {
             self.on_other_version(cx, from, sender);
         }
-        self.watch.heard(cx, from, sender);
     }
 
     /// Takes news of a link.

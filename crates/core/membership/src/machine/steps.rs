@@ -2,7 +2,7 @@
 
 use super::Membership;
 use crate::Notice;
-use crate::asks::{Ask, Dated, Origin};
+use crate::asks::{Ask, Dated, Origin, may_come_up};
 use crate::folder::Recovered;
 use crate::lead::{Lead, Office};
 use crate::presence::Ending;
@@ -100,14 +100,14 @@ impl Membership {
         (self.voter, self.relay, self.lead) = (Voter::default(), Relay::default(), Lead::default());
         self.help_until = Time(0);
         self.desk.on_view(cx.now, &view);
-        self.courier.forgive();
+        self.courier.on_view();
         self.roll_calls.tidy(cx.now, &self.tuning);
         if me.is_none() || view.proposer() != me {
             self.planner = None;
         } else {
             let planner = self.planner.get_or_insert_with(|| {
                 self.desk.refresh_all();
-                Planner::new(self.tuning.view.clone())
+                Planner::new(self.tuning.view)
             });
             planner.on_view(cx.now, &view);
         }
@@ -146,6 +146,7 @@ impl Membership {
             self.voter.release(cx, self.folder.journal.durable());
             self.relay.flush(cx);
             self.desk.sweep(cx.now);
+            due = due.min(self.seek_return(cx, &view));
             self.courier.run(cx, &view, self.presence.id, &mut self.desk, &self.tuning);
             due = due.min(self.propose(cx, &view)).min(self.press_decisions(cx));
             due = due.min(self.relay.deadline()).min(self.desk.sweep_at);
@@ -155,6 +156,24 @@ impl Membership {
         // A new view is more work. Anything else that is due at once can wait for a tick.
         let soonest = Time(cx.now.0 + 1);
         self.work_at = if self.next_version() == next { due.max(soonest) } else { Time(0) };
+    }
+
+    /// Asks to come up while this process is marked down and its observers would let it stay.
+    fn seek_return(&mut self, cx: &mut Cx, view: &View) -> Time {
+        let me = self.me().filter(|&me| view.member(me).is_some_and(may_come_up));
+        let Some(peer) = me.filter(|_| self.presence.ending == Ending::No) else {
+            return Time::NEVER;
+        };
+        if self.return_at <= cx.now {
+            self.return_at = cx.now + self.tuning.patience / 4;
+            if self.watch.may_return(cx.now) {
+                let incarnation = self.presence.incarnation;
+                self.ask(cx, Ask::Up { peer, incarnation }, Origin::Own);
+            } else {
+                self.drop_own(|ask| matches!(ask, Ask::Up { .. }));
+            }
+        }
+        self.return_at
     }
 
     /// Greets a seed while this peer has no view, or nobody in its view answers.
@@ -193,7 +212,7 @@ impl Membership {
     /// Runs the proposer, if this peer is it.
     fn propose(&mut self, cx: &mut Cx, view: &Arc<View>) -> Time {
         let id = self.presence.id.filter(|&id| view.member(id).is_some_and(|m| m.is_listed()));
-        let is_first = self.planner.is_some() || self.courier.leader() == id;
+        let is_first = self.planner.is_some() || self.courier.leads();
         let Some(id) = id.filter(|_| is_first || cx.now < self.help_until) else {
             self.lead.stand_down();
             return Time::NEVER;
@@ -244,7 +263,8 @@ impl Membership {
         let fresh = self.desk.take_fresh(usize::MAX);
         let Some(planner) = &mut self.planner else { return Time::NEVER };
         for dated in fresh.into_iter().filter(|dated| dated.ask.is_for_planner()) {
-            if let (true, Ask::Wish { peer, wish, .. }) = (dated.view <= view.version(), dated.ask) {
+            if let (true, Ask::Wish { peer, wish, .. }) = (dated.view <= view.version(), dated.ask)
+            {
                 planner.wish(cx.now, view, peer, wish);
             }
         }
@@ -272,7 +292,11 @@ impl Membership {
         let changed = view.changed_members().unwrap_or_default();
         for member in changed.iter().filter_map(|&peer| view.member(peer)) {
             if !member.is_listed() {
-                Message::Decided { version, hop: Hop::Relayed }.send_with(cx, member.address, &change);
+                Message::Decided { version, hop: Hop::Relayed }.send_with(
+                    cx,
+                    member.address,
+                    &change,
+                );
             }
         }
         let is_suspect = |peer| silent.binary_search(&peer).is_ok();
