@@ -107,7 +107,7 @@ fn expand(Options { kind, version, root }: &Options, block: &ItemImpl) -> Result
                 #(#hooks)*
             }
 
-            #[allow(dead_code)]
+            #[allow(dead_code, missing_docs, private_interfaces)]
             impl #reference {
                 #(#builders)*
             }

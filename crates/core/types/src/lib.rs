@@ -11,6 +11,7 @@ extern crate alloc;
 mod cx;
 pub mod disk;
 mod event;
+pub mod file;
 mod ids;
 pub mod net;
 pub mod operation;

@@ -1,0 +1,123 @@
+//! What a turn costs: `cargo bench -p selvedge-role`.
+
+use selvedge_role::{Call, Env, Flow, Input, List, Registry, Result, State, Turn, role};
+use selvedge_types::operation::Invocation;
+use selvedge_types::request::CallId;
+use selvedge_types::{Duration, Generation, Probe};
+use serde::{Deserialize, Serialize};
+use std::hint::black_box;
+use std::time::Instant;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Counter {
+    total: u64,
+}
+
+#[role(kind = "counter", crate = selvedge_role)]
+impl Counter {
+    pub fn add(&mut self, amount: u64) -> u64 {
+        self.total += amount;
+        self.total
+    }
+
+    pub async fn nap(cx: Flow<'_, Self>, times: u64) -> Result {
+        for _ in 0..times {
+            cx.sleep(Duration::ZERO).await?;
+        }
+        Ok(())
+    }
+}
+
+/// One role that is called 20,000 times in each second of its clock.
+struct Bench {
+    registry: Registry,
+    call: Invocation,
+    state: State,
+    calls: u64,
+    writes: usize,
+    written_bytes: usize,
+}
+
+impl Bench {
+    fn new<T>(call: Call<T>) -> Bench {
+        let registry = Registry::stock().with_role::<Counter>();
+        let call = call.into_invocation().expect("the call is well formed");
+        Bench { registry, call, state: State::new(), calls: 0, writes: 0, written_bytes: 0 }
+    }
+
+    fn env(&self) -> Env<'_> {
+        Env {
+            role: &self.call.role,
+            generation: Generation(5 << 10),
+            wall_ms: 1_800_000_000_000 + self.calls / 20,
+            seed: self.calls,
+            state_bytes: 0,
+            probe: &Probe { marks: false, rare: None, bug: None },
+        }
+    }
+
+    fn turn(&self, seq: u64) -> Turn {
+        let env = self.env();
+        let id = &CallId::Session { stamp: env.wall_ms, session: seq % 64, seq };
+        let (method, args) = (&self.call.method, &self.call.args);
+        self.registry.turn(&self.state, &env, Input::Call { id, method, args })
+    }
+
+    fn call(&mut self) {
+        self.calls += 1;
+        let mut turn = self.turn(self.calls);
+        loop {
+            for (key, value) in turn.writes {
+                self.writes += 1;
+                self.written_bytes += key.len() + value.as_ref().map_or(0, |value| value.len());
+                match value {
+                    Some(value) => self.state.insert(key, value),
+                    None => self.state.remove(&key),
+                };
+            }
+            if turn.next_timer.is_none() {
+                return;
+            }
+            turn = self.registry.turn(&self.state, &self.env(), Input::Timer);
+        }
+    }
+
+    /// Measures calls with their writes applied, after `warm` calls have filled the id memory.
+    fn measure(&mut self, name: &str, warm: u64, count: u64) {
+        (0..warm).for_each(|_| self.call());
+        (self.writes, self.written_bytes) = (0, 0);
+        time(name, count, |_| self.call());
+        let each = |total: usize| total as f64 / count as f64;
+        println!(
+            "  {:.2} writes and {:.0} bytes a call",
+            each(self.writes),
+            each(self.written_bytes)
+        );
+    }
+}
+
+fn time(name: &str, count: u64, work: impl FnMut(u64)) {
+    let start = Instant::now();
+    (0..count).for_each(work);
+    println!("{name}: {:.2} µs", start.elapsed().as_secs_f64() * 1e6 / count as f64);
+}
+
+fn main() {
+    let value = serde_json::value::to_raw_value(&"x".repeat(98)).expect("text is JSON");
+    let mut list = Bench::new(List::at(0).append(value));
+    list.measure("list.append and its writes, new list", 0, 10_000);
+    list.measure("list.append and its writes, 1-2 million values", 990_000, 1_000_000);
+    time("list.append, the turn alone", 1_000_000, |n| drop(black_box(list.turn(n << 32))));
+    let args = "{}".into();
+    time("list.read", 1_000_000, |_| {
+        black_box(list.registry.query(&list.state, &list.env(), "read", &args)).expect("it reads");
+    });
+    Bench::new(Counter::at(0).add(1)).measure("counter.add and its writes", 1_000_000, 1_000_000);
+    for awaits in [1, 10, 100, 1000] {
+        let name = format!("a call of {awaits} awaits");
+        Bench::new(Counter::at(0).nap(awaits)).measure(&name, 0, 20_000 / awaits);
+    }
+}

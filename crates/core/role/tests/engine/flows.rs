@@ -1,0 +1,216 @@
+//! Async methods, under repeats, reordering and failover.
+
+use crate::world::{World, id};
+use futures_util::future::join_all;
+use selvedge_role::{Error, Flow, Registry, Result, ensure, reject, role};
+use selvedge_types::{Duration, Hash, Rng};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+struct Account {
+    balance: u64,
+    log: Vec<u64>,
+}
+
+impl Default for Account {
+    fn default() -> Account {
+        Account { balance: 100, log: Vec::new() }
+    }
+}
+
+#[role(kind = "account", crate = selvedge_role)]
+impl Account {
+    pub fn balance(&self) -> u64 {
+        self.balance
+    }
+
+    pub fn log(&self) -> Vec<u64> {
+        self.log.clone()
+    }
+
+    fn deposit(&mut self, amount: u64) -> Result<u64> {
+        self.balance += amount;
+        ensure!(amount != 13, "unlucky");
+        Ok(amount)
+    }
+
+    pub async fn transfer(cx: Flow<'_, Self>, to: u64, amount: u64) -> Result {
+        cx.step("withdraw", |me, _| {
+            me.balance = me.balance.checked_sub(amount).ok_or_else(|| reject("too poor"))?;
+            Ok(())
+        })?;
+        if let Err(error) = cx.call(Account::at(to).deposit(amount)).await {
+            cx.step("refund", |me, _| {
+                me.balance += amount;
+                Ok(())
+            })?;
+            return Err(error);
+        }
+        Ok(())
+    }
+
+    pub async fn bounce(cx: Flow<'_, Self>, to: String, left: u64, fails: bool) -> Result<u64> {
+        if left == 0 {
+            ensure!(!fails, "the end");
+            return Ok(0);
+        }
+        Ok(cx.call(Account::at(to).bounce(cx.name().into(), left - 1, fails)).await? + 1)
+    }
+
+    /// Gives the order in which its branches ended, which the log must confirm.
+    pub async fn race(cx: Flow<'_, Self>, branches: u64) -> Result<Vec<u64>> {
+        let order = std::cell::RefCell::new(Vec::new());
+        let branch = async |n: u64| {
+            let amount = cx.call(Account::at(n + 1).deposit(100 + n)).await?;
+            cx.step("note", |me, _| {
+                me.log.push(amount);
+                Ok(())
+            })?;
+            order.borrow_mut().push(amount);
+            cx.call(Account::at(n + 1).balance()).await
+        };
+        join_all((0..branches).map(branch)).await.into_iter().collect::<Result<Vec<_>>>()?;
+        Ok(order.into_inner())
+    }
+
+    pub async fn chunks(cx: Flow<'_, Self>) -> Result<(usize, usize, bool, u64)> {
+        let (large, empty) = (cx.put(vec![7; 4 << 20]), cx.put(Vec::new()));
+        let (large, empty) = (large.await?, empty.await?);
+        let large = cx.get(large).await?.unwrap().len();
+        let empty = cx.get(empty).await?.unwrap().len();
+        let absent = cx.get(Hash::default()).await?.is_none();
+        Ok((large, empty, absent, cx.outside("db", &"hello").await?))
+    }
+
+    pub async fn nap(cx: Flow<'_, Self>, seconds: u64, limit: u64) -> Result<bool> {
+        let nap = cx.sleep(Duration::from_secs(seconds));
+        Ok(cx.timeout(Duration::from_secs(limit), nap).await?.is_some())
+    }
+
+    pub async fn forever(cx: Flow<'_, Self>) -> Result {
+        loop {
+            cx.sleep(Duration::ZERO).await?;
+        }
+    }
+
+    pub async fn foreign(_cx: Flow<'_, Self>) {
+        std::future::pending().await
+    }
+}
+
+fn world(seed: u64) -> World {
+    let mut world = World::new(Registry::default().with_role::<Account>());
+    world.rng = Rng::new(seed);
+    world
+}
+
+#[test]
+fn concurrent_transfers_move_exactly_what_they_report() {
+    for seed in 0..30 {
+        let (mut world, mut calls) = (world(seed), Vec::new());
+        for _ in 0..30 {
+            let (from, to) = (world.rng.below(3), world.rng.below(3));
+            let (amount, call) = (world.rng.pick(&[1, 13, 30]), world.fresh_id());
+            if world.send(&call, Account::at(from).transfer(to, amount)).is_none() {
+                assert_eq!(world.send(&call, Account::at(from).transfer(to, amount)), None);
+                calls.push((call, from, to, amount));
+            }
+        }
+        world.run(0);
+        let mut expected = [100i64; 3];
+        for (call, from, to, amount) in calls {
+            let result = world.result::<()>(&call).unwrap();
+            assert_eq!(result.is_err(), amount == 13);
+            let repeated = world.send(&call, Account::at(from).transfer(to, amount));
+            assert_eq!(repeated.unwrap().unwrap().1.map(drop), result);
+            if result.is_ok() {
+                expected[from as usize] -= amount as i64;
+                expected[to as usize] += amount as i64;
+            }
+        }
+        assert_eq!(
+            [0, 1, 2].map(|n| world.call(Account::at(n).balance()).unwrap() as i64),
+            expected
+        );
+    }
+}
+
+#[test]
+fn cycles_of_calls_do_not_deadlock() {
+    for seed in 0..30 {
+        let mut world = world(seed);
+        assert_eq!(world.call(Account::at("a").bounce("b".into(), 9, false)), Ok(9));
+        assert_eq!(world.call(Account::at("a").bounce("a".into(), 5, false)), Ok(5));
+        assert_eq!(
+            world.call(Account::at("a").bounce("b".into(), 4, true)),
+            Err(reject("the end"))
+        );
+    }
+}
+
+#[test]
+fn a_replay_keeps_the_order_of_a_race() {
+    // Above 30 futures, `join_all` polls only those that were woken.
+    for (seed, branches) in (0..10).zip([5, 40].into_iter().cycle()) {
+        let mut world = world(seed);
+        let order = world.call(Account::at(0).race(branches)).unwrap();
+        assert_eq!(order.len() as u64, branches);
+        assert_eq!(world.call(Account::at(0).log()), Ok(order));
+    }
+}
+
+#[test]
+fn chunks_and_outside_effects_give_their_results() {
+    assert_eq!(world(0).call(Account::at(0).chunks()), Ok((4 << 20, 0, true, 1)));
+}
+
+#[test]
+fn an_ended_call_leaves_no_timer_or_journal() {
+    let mut world = world(0);
+    for (seconds, in_time) in [(1, true), (1_000_000, false)] {
+        assert_eq!(world.call(Account::at(0).nap(seconds, 5)), Ok(in_time));
+        let owned = &world.roles[&id("account/0")];
+        assert_eq!((owned.state.len(), owned.next_timer), (2, None), "a ledger and a call id");
+    }
+}
+
+#[test]
+fn calls_that_could_never_end_are_stopped() {
+    assert!(matches!(world(0).call(Account::at(0).forever()), Err(Error::TooLarge(_))));
+    assert!(matches!(world(0).call(Account::at(0).foreign()), Err(Error::Crashed(_))));
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Reordered;
+
+#[role(kind = "account", crate = selvedge_role)]
+impl Reordered {
+    fn deposit(&mut self, amount: u64) -> u64 {
+        amount
+    }
+
+    pub async fn transfer(cx: Flow<'_, Self>, to: u64, amount: u64) -> Result {
+        let _ = cx.call(Reordered::at(to).deposit(amount)).await;
+        cx.step("withdraw", |_, _| Ok(()))
+    }
+}
+
+#[test]
+fn changed_code_parks_a_call_until_the_old_code_is_back() {
+    let mut world = world(0);
+    let call = world.fresh_id();
+    world.send(&call, Account::at(0).transfer(1, 10));
+    world.deploy(Registry::default().with_role::<Reordered>());
+    world.run(10_000);
+    assert_eq!(world.result::<()>(&call), None);
+    assert!(
+        world.warnings[0].contains("now does `call account/1 deposit`"),
+        "{:?}",
+        world.warnings
+    );
+
+    world.deploy(Registry::default().with_role::<Account>());
+    world.run(20_000);
+    assert_eq!(world.result::<()>(&call), Some(Ok(())));
+    assert_eq!(world.call(Account::at(0).balance()), Ok(90));
+}

@@ -1,0 +1,174 @@
+//! Roles in memory, with the test in the place of the peers.
+
+use selvedge_role::{Call, Effect, Env, Input, Registry, Reply, Result, State, Turn, outbox};
+use selvedge_types::request::{CallId, Refusal};
+use selvedge_types::{Bytes, Fence, Generation, Hash, Probe, Rng, RoleId};
+use serde::de::DeserializeOwned;
+use std::collections::{BTreeMap, BTreeSet};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+#[derive(Default)]
+pub struct Owned {
+    pub state: State,
+    pub generation: Generation,
+    pub next_timer: Option<u64>,
+    /// Added to the state's real size, to stand in for a large one.
+    pub ballast: u64,
+}
+
+pub struct World {
+    pub registry: Registry,
+    pub roles: BTreeMap<RoleId, Owned>,
+    pub now: u64,
+    pub rng: Rng,
+    pub warnings: Vec<String>,
+    resolved: Vec<(CallId, Result<Bytes>)>,
+    chunks: BTreeMap<Hash, Bytes>,
+    calls: u64,
+}
+
+pub fn id(role: &str) -> RoleId {
+    role.parse().unwrap()
+}
+
+impl World {
+    pub fn new(registry: Registry) -> World {
+        let registry = registry.with_guard(|code| {
+            catch_unwind(AssertUnwindSafe(code)).map_err(|_| "it panicked".into())
+        });
+        let (roles, warnings, resolved, chunks) = Default::default();
+        let rng = Rng::new(0);
+        World { registry, roles, now: 1_000_000, rng, warnings, resolved, chunks, calls: 0 }
+    }
+
+    pub fn turn(&mut self, role: &RoleId, input: Input) -> Turn {
+        if !self.roles.contains_key(role) {
+            self.fail_over(role);
+        }
+        let owned = self.roles.get_mut(role).unwrap();
+        let env = Env {
+            role,
+            generation: owned.generation,
+            wall_ms: self.now,
+            seed: self.rng.u64(),
+            state_bytes: owned.ballast,
+            probe: &Probe::default(),
+        };
+        let turn = self.registry.turn(&owned.state, &env, input);
+        for (key, value) in turn.writes.clone() {
+            match value {
+                Some(value) => owned.state.insert(key, value),
+                None => owned.state.remove(&key),
+            };
+        }
+        owned.next_timer = turn.next_timer;
+        self.warnings.extend(turn.warning.clone());
+        self.resolved.extend(turn.resolved.iter().map(|(id, _, r)| (id.clone(), r.clone())));
+        turn
+    }
+
+    pub fn fail_over(&mut self, role: &RoleId) {
+        self.roles.entry(role.clone()).or_default().generation.0 += 1;
+        self.turn(role, Input::Start);
+    }
+
+    /// Every role gets an owner that runs another build.
+    pub fn deploy(&mut self, registry: Registry) {
+        self.registry = World::new(registry).registry;
+        for role in self.roles.keys().cloned().collect::<Vec<_>>() {
+            self.fail_over(&role);
+        }
+    }
+
+    pub fn fresh_id(&mut self) -> CallId {
+        self.calls += 1;
+        CallId::Session { stamp: self.now, session: 1, seq: self.calls }
+    }
+
+    pub fn send<T>(&mut self, id: &CallId, call: Call<T>) -> Option<Result<Reply, Refusal>> {
+        let to = call.into_invocation().unwrap();
+        self.turn(&to.role, Input::Call { id, method: &to.method, args: &to.args }).reply
+    }
+
+    /// Makes a call, and lets the world run for up to an hour until it ends.
+    pub fn call<T: DeserializeOwned>(&mut self, call: Call<T>) -> Result<T> {
+        let id = self.fresh_id();
+        match self.send(&id, call) {
+            Some(reply) => Call::decode_reply(&reply.unwrap().1?),
+            None => {
+                self.run(3_600_000);
+                self.result(&id).expect("the call has not ended")
+            }
+        }
+    }
+
+    pub fn result<T: DeserializeOwned>(&self, call: &CallId) -> Option<Result<T>> {
+        let mut results = self.resolved.iter().filter(|(id, _)| id == call);
+        let (_, result) = results.next()?;
+        assert!(results.next().is_none(), "a call ended twice");
+        Some(result.clone().and_then(|reply| Call::decode_reply(&reply)))
+    }
+
+    /// Does effects and fires timers for `span_ms`, in a random order, with repeats and failovers.
+    pub fn run(&mut self, span_ms: u64) {
+        let end = self.now + span_ms;
+        for _ in 0..1_000_000 {
+            let ready = self.ready_effects();
+            let timers = self.roles.iter().filter_map(|(id, o)| Some((o.next_timer?, id.clone())));
+            if !ready.is_empty() {
+                let (role, number, effect) = self.rng.pick(&ready);
+                self.perform(&role, number, effect);
+            } else if let Some((due, role)) = timers.min().filter(|(due, _)| *due <= end) {
+                self.now = self.now.max(due);
+                self.turn(&role, Input::Timer);
+            } else {
+                self.now = end;
+                return;
+            }
+        }
+        panic!("the roles never come to rest");
+    }
+
+    /// A role has one letter under way to each receiver.
+    fn ready_effects(&self) -> Vec<(RoleId, u64, Effect)> {
+        let mut busy = BTreeSet::new();
+        let all = self.roles.iter().flat_map(|(role, owned)| {
+            outbox(&owned.state, 0).map(|(number, effect)| (role.clone(), number, effect))
+        });
+        all.filter(|(role, _, effect)| match effect {
+            Effect::Letter { invocation, .. } => {
+                busy.insert((role.clone(), invocation.role.clone()))
+            }
+            _ => true,
+        })
+        .collect()
+    }
+
+    fn perform(&mut self, role: &RoleId, number: u64, effect: Effect) {
+        let result = match effect {
+            Effect::Letter { invocation: to, seq } => {
+                let from = Fence { role: role.clone(), generation: self.roles[role].generation };
+                let id = &CallId::Letter { from, seq };
+                let input = Input::Call { id, method: &to.method, args: &to.args };
+                match self.turn(&to.role, input).reply.unwrap() {
+                    Ok((_, result)) => result,
+                    Err(Refusal::Busy { .. }) => return,
+                    Err(refusal) => panic!("a letter was refused: {refusal}"),
+                }
+            }
+            Effect::Put(bytes) => {
+                let hash = Hash::of(&bytes);
+                self.chunks.insert(hash, bytes);
+                Ok(Bytes::copy_from_slice(&hash.0))
+            }
+            Effect::Get(hash) => self.chunks.get(&hash).cloned().ok_or(selvedge_role::reject("no")),
+            Effect::Outside { seq, .. } => Ok(seq.to_string().into()),
+        };
+        if self.rng.one_in(4) {
+            return self.fail_over(role);
+        }
+        for _ in 0..=self.rng.below(2) {
+            self.turn(role, Input::Finished { effect: number, result: result.clone() });
+        }
+    }
+}
