@@ -1,2 +1,26 @@
 //! How a Selvedge caller routes, hedges and retries requests.
+//!
+//! A [`Router`] turns operations into requests to holders and owners, by a view that its parent
+//! supplies. A [`Client`] is a router that follows views by itself.
 #![no_std]
+
+extern crate alloc;
+
+mod client;
+mod health;
+mod heat;
+mod op;
+mod router;
+mod tuning;
+
+pub use client::{Client, ClientConfig, ClientInput};
+pub use router::{Counters, Router};
+pub use tuning::Tuning;
+
+/// The bugs that can be planted in this crate.
+pub const PLANTED: &[&str] = &[
+    "router-quorum-of-one",
+    "router-mixes-epochs",
+    "router-skips-witnesses",
+    "router-new-id-on-retry",
+];

@@ -1,0 +1,200 @@
+//! The core of a native client: a router that follows views by itself.
+
+use crate::{Counters, Router, Tuning};
+use alloc::{format, sync::Arc, vec::Vec};
+use selvedge_types::net::{Endpoint, Frame, LinkEvent, Protocol, Sender, SocketAddr, WireError};
+use selvedge_types::operation::Operation;
+use selvedge_types::{Cx, Duration, Event, Now, OpId, Outputs, Probe, Rng, SmolStr, Time};
+use selvedge_view::{Followed, Follower, View, Views};
+
+/// How often a busy client renews its request for the next view, in case it was lost.
+const CALM_GAP: Duration = Duration::from_secs(2);
+
+/// The same while an operation may be waiting for that view. Each renewal draws another peer.
+const WORRIED_GAP: Duration = Duration::from_millis(200);
+
+/// The first wait for a seed's snapshot before the next seed is asked. It grows to eight times this.
+const SEED_GAP: Duration = Duration::from_millis(250);
+
+/// What a client starts with.
+#[derive(Clone)]
+pub struct ClientConfig {
+    /// Peers to ask for the first view. One that answers is enough.
+    pub seeds: Vec<SocketAddr>,
+    /// The site that the client is in, if it knows.
+    pub site: Option<SmolStr>,
+    /// Fresh for every client.
+    pub seed: u64,
+    /// Makes views.
+    pub views: Arc<dyn Views>,
+    /// The simulation's switches.
+    pub probe: Probe,
+    /// Times and limits.
+    pub tuning: Tuning,
+}
+
+/// One input to a client.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum ClientInput {
+    /// A frame has arrived.
+    Frame { from: Endpoint, frame: Frame },
+    /// A link has failed.
+    Link { to: Endpoint, event: LinkEvent },
+    /// The time that the last flush returned has come.
+    Tick,
+    /// Begins an operation, whose outcome comes in [`Outputs::outcomes`].
+    Submit { op: OpId, operation: Operation },
+}
+
+/// A caller outside the fabric. Once it has a view, it is silent while it has nothing to do.
+#[derive(Clone)]
+pub struct Client {
+    rng: Rng,
+    probe: Probe,
+    core: Core,
+}
+
+#[derive(Clone)]
+struct Core {
+    router: Router,
+    follower: Follower,
+    seeds: Vec<SocketAddr>,
+    /// How often a view was asked for since the last one came, and when last.
+    asks: usize,
+    asked: Option<Time>,
+    first_seed: usize,
+}
+
+impl Client {
+    /// A client that has asked its first seed for a view.
+    pub fn new(now: Now, config: ClientConfig, out: &mut Outputs) -> Client {
+        let ClientConfig { seeds, site, seed, views, probe, tuning } = config;
+        let mut rng = Rng::new(seed);
+        let router = Router::new(&mut rng, site, tuning);
+        let follower = Follower::new(views, None, tuning.follow);
+        let core = Core { router, follower, seeds, asks: 0, asked: None, first_seed: 0 };
+        let mut client = Client { rng, probe, core };
+        client.flush(now, out);
+        client
+    }
+
+    /// Takes one input.
+    pub fn handle(&mut self, now: Now, input: ClientInput, out: &mut Outputs) {
+        let (mut cx, core) = self.split(now, out);
+        core.handle(&mut cx, input);
+    }
+
+    /// Ends a batch of inputs. Returns when the next [`ClientInput::Tick`] is due.
+    pub fn flush(&mut self, now: Now, out: &mut Outputs) -> Time {
+        let (mut cx, core) = self.split(now, out);
+        core.subscribe(&mut cx).min(core.router.deadline()).min(core.follower.deadline())
+    }
+
+    /// The newest view that the client has.
+    pub fn view(&self) -> Option<&Arc<View>> {
+        self.core.follower.view()
+    }
+
+    /// How many operations are unfinished.
+    pub fn in_flight(&self) -> usize {
+        self.core.router.in_flight()
+    }
+
+    /// What its router has done.
+    pub fn counters(&self) -> Counters {
+        self.core.router.counters()
+    }
+
+    fn split<'a>(&'a mut self, now: Now, out: &'a mut Outputs) -> (Cx<'a>, &'a mut Core) {
+        let sender = Sender { peer: None, view: self.core.follower.version() };
+        let (rng, probe) = (&mut self.rng, &self.probe);
+        (Cx { now: now.time, wall_ms: now.wall_ms, sender, rng, probe, out }, &mut self.core)
+    }
+}
+
+impl Core {
+    fn handle(&mut self, cx: &mut Cx, input: ClientInput) {
+        match input {
+            ClientInput::Frame { from, frame } => {
+                if let Err(error) = self.on_frame(cx, from, &frame) {
+                    cx.warn(format!("from {from:?}, {error}"));
+                }
+            }
+            // A seed that has failed is not waited for, until every seed has.
+            ClientInput::Link { .. } if self.follower.view().is_none() => {
+                self.asked.take_if(|_| self.asks < self.seeds.len());
+            }
+            ClientInput::Link { to, event } => self.router.on_link(cx, to, event),
+            ClientInput::Tick => {
+                self.follower.tick(cx);
+                self.router.tick(cx);
+            }
+            ClientInput::Submit { op, operation } => self.router.submit(cx, op, operation),
+        }
+        self.take_views(cx);
+        while let Some(outcome) = self.router.poll() {
+            cx.out.outcomes.push(outcome);
+        }
+    }
+
+    fn on_frame(&mut self, cx: &mut Cx, from: Endpoint, frame: &Frame) -> Result<(), WireError> {
+        let (envelope, body) = (frame.open()?, frame.body.clone());
+        match envelope.protocol {
+            Protocol::Answer => {
+                self.router.on_answer(cx, from, envelope.sender, envelope.message()?, body);
+            }
+            Protocol::Follow => self.follower.on_frame(cx, from, envelope, body)?,
+            _ => return Ok(()),
+        }
+        self.follower.heard(cx, from, envelope.sender);
+        Ok(())
+    }
+
+    fn take_views(&mut self, cx: &mut Cx) {
+        let mut newest = None;
+        while let Some(notice) = self.follower.poll() {
+            match notice {
+                Followed::View { view, .. } => newest = Some(view),
+                Followed::Diverged(why) => cx.emit(Event::Fatal(why)),
+                Followed::Foreign { from, fabric } => {
+                    cx.warn(format!("{from:?} belongs to another fabric, {fabric}"))
+                }
+            }
+        }
+        if let Some(view) = newest {
+            cx.sender.view = view.version();
+            self.first_seed += self.asks;
+            (self.asks, self.asked) = (0, None);
+            self.router.on_view(cx, view);
+        }
+    }
+
+    /// While there is work, keeps a nearby peer asked for the next view, so that it arrives as
+    /// soon as it has reached this site. Returns when to ask again.
+    fn subscribe(&mut self, cx: &mut Cx) -> Time {
+        let has_view = self.follower.view().is_some();
+        let worried = self.router.is_waiting_for_view(cx.now);
+        let gap = match (has_view, worried) {
+            (false, _) => SEED_GAP * self.asks.clamp(1, 8) as u32,
+            (true, true) => WORRIED_GAP,
+            (true, false) if self.router.in_flight() > 0 => CALM_GAP,
+            (true, false) => return Time::NEVER,
+        };
+        if let Some(due) = self.asked.map(|asked| asked + gap).filter(|&due| due > cx.now) {
+            return due;
+        }
+        // A view may be so old that only the seeds are left of it.
+        let peer = if !has_view || (worried && self.asks % 4 == 3) {
+            let turn = self.first_seed + if has_view { self.asks / 4 } else { self.asks };
+            turn.checked_rem(self.seeds.len()).map(|index| Endpoint::Peer(self.seeds[index]))
+        } else {
+            self.router.nearby_peer(cx)
+        };
+        if let Some(peer) = peer {
+            self.follower.ask(cx, peer);
+        }
+        (self.asks, self.asked) = (self.asks + 1, Some(cx.now));
+        cx.now + gap
+    }
+}

@@ -1,0 +1,169 @@
+//! How far away each site is, and which peers and sites have stopped answering.
+//!
+//! There are no timers. A peer is silent while it owes an answer that is overdue, and a site is
+//! while two of its peers are and none has been heard since. Any answer ends that.
+
+use alloc::vec::Vec;
+use selvedge_types::net::Lane;
+use selvedge_types::request::{Ask, Request};
+use selvedge_types::{Cx, Duration, OpId, PeerId, SiteId, Table, Time, ViewVersion};
+use selvedge_view::{Member, View};
+
+/// Marks the id of a ping. The other bits are the time at which it was sent.
+pub(crate) const PING: u64 = 1 << 63;
+
+/// The round trip assumed for a site until one is measured.
+const UNMEASURED: Duration = Duration::from_millis(100);
+
+/// The least time between pings to a silent peer, and to the peers of a silent site.
+const PING_GAP: Duration = Duration::from_millis(250);
+
+/// A site's round trip is measured again when it is this old.
+const STALE: Duration = Duration::from_secs(10);
+
+/// For how long one slow answer counts against a peer.
+const GRUDGE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug)]
+struct Site {
+    round_trip: Option<Duration>,
+    measured: Time,
+    next_ping: Time,
+    /// The earliest answer that the site owes, and the earliest that another peer of it owes.
+    first_due: (Time, PeerId),
+    second_due: Time,
+}
+
+const NEW_SITE: Site = Site {
+    round_trip: None,
+    measured: Time(0),
+    next_ping: Time(0),
+    first_due: (Time::NEVER, PeerId(0)),
+    second_due: Time::NEVER,
+};
+
+#[derive(Clone, Debug)]
+struct Peer {
+    /// The member's `since` when this record began. It says nothing of a later one.
+    since: ViewVersion,
+    due: Time,
+    next_ping: Time,
+    /// How much longer than its site's round trip its answers have been taking.
+    lag: Duration,
+    measured: Time,
+}
+
+/// Lower is better: down, then silent, then the expected time to an answer.
+pub(crate) type Rank = (bool, bool, Duration);
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Health {
+    pub home: Option<SiteId>,
+    sites: Vec<Site>,
+    peers: Table<PeerId, Peer>,
+    /// The smoothed lag of all answers, and its deviation. Under load both rise, so that hedges
+    /// don't add to it.
+    lag: Duration,
+    deviation: Duration,
+}
+
+impl Health {
+    fn site(&mut self, site: SiteId) -> &mut Site {
+        let index = usize::from(site.0);
+        if self.sites.len() <= index {
+            self.sites.resize(index + 1, NEW_SITE);
+        }
+        &mut self.sites[index]
+    }
+
+    fn peer(&mut self, peer: PeerId, member: &Member) -> &mut Peer {
+        let (since, never) = (member.since, Time::NEVER);
+        let fresh =
+            Peer { since, due: never, next_ping: Time(0), lag: Duration::ZERO, measured: Time(0) };
+        let record = self.peers.entry(peer).or_insert_with(|| fresh.clone());
+        if record.since != since {
+            *record = fresh;
+        }
+        record
+    }
+
+    pub fn round_trip(&self, site: SiteId) -> Option<Duration> {
+        self.sites.get(usize::from(site.0))?.round_trip
+    }
+
+    /// The measured site with the shortest round trip, unless the caller has named its own.
+    pub fn nearest_site(&self) -> Option<SiteId> {
+        let measured =
+            (0..=u16::MAX).zip(&self.sites).filter_map(|(id, s)| Some((s.round_trip?, id)));
+        self.home.or_else(|| measured.min().map(|(_, id)| SiteId(id)))
+    }
+
+    /// How long a healthy peer of this site may take over a quick request.
+    pub fn patience(&self, site: SiteId, least_slack: Duration) -> Duration {
+        let round_trip = self.round_trip(site).unwrap_or(UNMEASURED);
+        round_trip + round_trip / 8 + least_slack.max(self.lag + 4 * self.deviation)
+    }
+
+    /// Ranks `peer` as a source of answers, and pings it if that would improve the next ranking.
+    pub fn rank(&mut self, cx: &mut Cx, view: &View, peer: PeerId) -> Rank {
+        let Some(member) = view.member(peer) else { return (true, true, Duration::MAX) };
+        let (now, at_home) = (cx.now, self.home == Some(member.site));
+        let record = self.peers.get(&peer).filter(|record| record.since == member.since);
+        let silent = record.is_some_and(|record| record.due <= now);
+        let lag = record.filter(|r| now - r.measured < GRUDGE).map_or(Duration::ZERO, |r| r.lag);
+        let pingable = member.is_up() && record.is_none_or(|record| record.next_ping <= now);
+        let site = self.site(member.site);
+        let site_silent = site.second_due <= now;
+        let unsure = site_silent || site.round_trip.is_none() || now - site.measured > STALE;
+        let guess = if at_home { Duration::ZERO } else { UNMEASURED };
+        let rank = (!member.is_up(), silent || site_silent, site.round_trip.unwrap_or(guess) + lag);
+        if pingable && if unsure { site.next_ping <= now } else { silent } {
+            site.next_ping = now + PING_GAP / 4;
+            self.peer(peer, member).next_ping = now + PING_GAP;
+            let ping = Request { op: OpId(PING | now.0), epoch: ViewVersion(0), ask: Ask::Ping };
+            cx.send(selvedge_types::net::Endpoint::Peer(member.address), Lane::Data, &ping);
+        }
+        rank
+    }
+
+    /// Notes that `peer` owes an answer by `due`.
+    pub fn expect(&mut self, peer: PeerId, member: &Member, due: Time) {
+        let record = self.peer(peer, member);
+        record.due = record.due.min(due);
+        let site = self.site(member.site);
+        let (first, first_peer) = site.first_due;
+        if first_peer != peer {
+            site.second_due = site.second_due.min(first.max(due));
+        }
+        if due < first {
+            site.first_due = (due, peer);
+        }
+    }
+
+    /// Notes any answer from `peer`, and how long it took if it needed no waiting there.
+    pub fn heard(&mut self, now: Time, peer: PeerId, member: &Member, took: Option<Duration>) {
+        let site = self.site(member.site);
+        (site.first_due.0, site.second_due) = (Time::NEVER, Time::NEVER);
+        let lag = took.map(|took| {
+            // Queues, pauses and handshakes only ever add time, so the estimate falls at once and
+            // rises slowly.
+            let known = site.round_trip.unwrap_or(took).min(took);
+            let step = (took - known).min(known / 4) / 32;
+            (site.round_trip, site.measured) = (Some(known + step), now);
+            took - known
+        });
+        let limit = 4 * (self.lag + self.deviation) + Duration::from_millis(4);
+        let record = self.peer(peer, member);
+        record.due = Time::NEVER;
+        if let Some(lag) = lag.map(|lag| lag.min(limit)) {
+            (record.lag, record.measured) = ((3 * record.lag + lag) / 4, now);
+            self.deviation = (31 * self.deviation + lag.abs_diff(self.lag)) / 32;
+            self.lag = (31 * self.lag + lag) / 32;
+        }
+    }
+
+    /// Notes that the link to `peer` failed. Returns whether this router has ever used it.
+    pub fn broke(&mut self, now: Time, peer: PeerId) -> bool {
+        self.peers.get_mut(&peer).map(|record| record.due = record.due.min(now)).is_some()
+    }
+}

@@ -1,0 +1,63 @@
+//! Calling a role: the same id to whoever owns it, until one replies.
+
+use super::Run;
+use selvedge_types::operation::{Failure, Invocation, Outcome};
+use selvedge_types::request::{Ask, CallId, Refusal};
+use selvedge_types::{Bytes, PeerId, RoleId, SlotConfig};
+
+/// A new stamp is this far past what the role has forgotten, which may rise meanwhile.
+const RESTAMP_MARGIN_MS: u64 = 5000;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Call {
+    pub invocation: Invocation,
+    pub id: CallId,
+}
+
+impl Call {
+    pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
+        let (owner, config) = match locate(run, &self.invocation.role) {
+            Ok(found) => found?,
+            Err(failure) => return Some(Err(failure)),
+        };
+        if run.may_ask(owner, config.epoch) {
+            if let CallId::Session { seq, .. } = &mut self.id
+                && run.cx.bug("router-new-id-on-retry")
+            {
+                *seq = run.cx.rng.u64();
+            }
+            let (invocation, id) = (self.invocation.clone(), self.id.clone());
+            let ask = Ask::Call { invocation, id, round_trips: run.round_trips(&config) };
+            run.ask(owner, run.view.version(), ask, Bytes::new());
+        } else {
+            run.is_awaited(owner);
+        }
+        None
+    }
+
+    /// Makes this a new call. No attempt under the old id may have run, or still be on its way.
+    pub fn restamp(&mut self, run: &mut Run, forgotten: u64) {
+        if let CallId::Session { stamp, .. } = &mut self.id {
+            run.cx.mark("router-restamp");
+            *stamp = run.cx.wall_ms.max(forgotten.saturating_add(RESTAMP_MARGIN_MS));
+        }
+    }
+}
+
+/// The role's owner and slot, or `None` while the view gives it no owner that could answer.
+pub(super) fn locate(
+    run: &mut Run,
+    role: &RoleId,
+) -> Result<Option<(PeerId, SlotConfig)>, Failure> {
+    let config = run.view.slot(role.slot(run.view.slot_count()));
+    let Some(owner) = run.view.owner(role) else {
+        if run.contacts.nothing_can_have_run() && !run.view.runs_kind(role.kind()) {
+            return Err(Failure::NoSuchKind(role.kind().into()));
+        }
+        run.blocked(Refusal::NoQuorum);
+        return Ok(None);
+    };
+    let usable =
+        run.has_quorum(&config) && (config.missing.is_empty() || run.blocked(Refusal::Incomplete));
+    Ok(usable.then_some((owner, config)))
+}

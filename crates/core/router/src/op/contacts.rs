@@ -1,0 +1,295 @@
+//! What one operation has asked of whom, and what came back.
+
+use crate::health::{Health, Rank};
+use crate::{Counters, Tuning};
+use arrayvec::ArrayVec;
+use selvedge_types::net::{Endpoint, Lane};
+use selvedge_types::request::{Ask, Refusal, Request, RoundTrips};
+use selvedge_types::{
+    Bytes, Cx, Duration, Generation, OpId, PeerId, SlotConfig, Time, ViewVersion,
+};
+use selvedge_view::View;
+
+/// The low bits of a request's id count the operation's requests.
+pub(crate) const ATTEMPT_BITS: u32 = 7;
+
+/// Every request from this one on shares its number, so none of them can be ruled out.
+const LAST_ATTEMPT: u8 = (1 << ATTEMPT_BITS) - 1;
+
+/// Larger bodies go on the bulk lane.
+const DATA_LANE_BYTES: usize = 16 << 10;
+
+/// What is allowed for the fsyncs and the replication behind a slow request.
+const WORK: Duration = Duration::from_millis(250);
+
+/// Shorter round trips are not worth an owner's detour.
+const WIDE_AREA: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Heard {
+    Nothing,
+    /// A refusal, a bad chunk or a broken link.
+    Failure,
+    /// Its part of a quorum: absent, stored, or sealed at most so far.
+    Vouched {
+        epoch: ViewVersion,
+        sealed: Generation,
+    },
+}
+
+#[derive(Clone, Debug)]
+struct Contact {
+    peer: PeerId,
+    /// The view in which it was last asked.
+    view: ViewVersion,
+    /// Whether it was last asked as the owner.
+    as_owner: bool,
+    attempt: u8,
+    tries: u8,
+    sent: Time,
+    overdue: Time,
+    /// When it may be asked again.
+    again: Time,
+    heard: Heard,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Contacts {
+    list: ArrayVec<Contact, 5>,
+    attempts: u8,
+    /// One bit for each request that may have changed something, and was not refused.
+    may_have_run: u128,
+    /// The last obstacle, to name if time runs out.
+    pub refusal: Option<Refusal>,
+}
+
+fn attempt_of(op: OpId) -> u8 {
+    op.0 as u8 & LAST_ATTEMPT
+}
+
+impl Contacts {
+    fn of(&self, peer: PeerId) -> Option<&Contact> {
+        self.list.iter().find(|contact| contact.peer == peer)
+    }
+
+    fn of_mut(&mut self, peer: PeerId) -> Option<&mut Contact> {
+        self.list.iter_mut().find(|contact| contact.peer == peer)
+    }
+
+    pub fn is_untried(&self) -> bool {
+        self.attempts == 0
+    }
+
+    pub fn nothing_can_have_run(&self) -> bool {
+        self.may_have_run == 0
+    }
+
+    pub fn rule_out(&mut self, op: OpId) {
+        if attempt_of(op) < LAST_ATTEMPT {
+            self.may_have_run &= !(1 << attempt_of(op));
+        }
+    }
+
+    pub fn forget(&mut self, peer: PeerId) {
+        self.list.retain(|contact| contact.peer != peer);
+    }
+
+    pub fn heard(&self, peer: PeerId) -> Option<Heard> {
+        self.of(peer).map(|contact| contact.heard)
+    }
+
+    /// When the request with this id was sent to `peer`, if it is the last one that was.
+    pub fn sent(&self, peer: PeerId, op: OpId) -> Option<Time> {
+        let contact = self.of(peer).filter(|contact| contact.attempt == attempt_of(op))?;
+        (contact.attempt < LAST_ATTEMPT).then_some(contact.sent)
+    }
+
+    /// Gives up waiting for the peers in the sorted list `broken`. Returns whether there were any.
+    pub fn on_broken(&mut self, now: Time, broken: &[PeerId], tuning: &Tuning) -> bool {
+        let mut any = false;
+        for contact in self.list.iter_mut().filter(|contact| contact.heard == Heard::Nothing) {
+            if broken.binary_search(&contact.peer).is_ok() {
+                contact.fail(now, tuning, Duration::ZERO);
+                any = true;
+            }
+        }
+        any
+    }
+}
+
+impl Contact {
+    fn fail(&mut self, now: Time, tuning: &Tuning, at_least: Duration) {
+        let backoff = tuning.backoff * (1 << self.tries.saturating_sub(1).min(6));
+        (self.heard, self.again) = (Heard::Failure, now + backoff.max(at_least));
+    }
+}
+
+/// One pass over one operation.
+pub(crate) struct Run<'a, 'b> {
+    pub cx: &'a mut Cx<'b>,
+    pub view: &'a View,
+    pub tuning: &'a Tuning,
+    pub health: &'a mut Health,
+    pub counters: &'a mut Counters,
+    pub contacts: &'a mut Contacts,
+    pub id: u64,
+    /// When the operation wants its next pass.
+    pub wake: Time,
+    /// Whether a newer view might be what the operation is waiting for.
+    pub worried: bool,
+}
+
+impl Run<'_, '_> {
+    fn reached(&mut self, time: Time) -> bool {
+        if time > self.cx.now {
+            self.wake = self.wake.min(time);
+        }
+        time <= self.cx.now
+    }
+
+    pub fn rank(&mut self, peer: PeerId) -> Rank {
+        self.health.rank(self.cx, self.view, peer)
+    }
+
+    /// The slot's members, best first. Those about as near as each other share the load.
+    pub fn by_rank(&mut self, peers: impl Iterator<Item = PeerId>) -> ArrayVec<(Rank, PeerId), 4> {
+        let mut ranked = ArrayVec::new();
+        for peer in peers.take(4) {
+            let (down, silent, time) = self.rank(peer);
+            let blur = self.cx.rng.below(500_000 + time.as_nanos() as u64 / 16);
+            ranked.push(((down, silent, time.saturating_add(Duration::from_nanos(blur))), peer));
+        }
+        ranked.sort_unstable();
+        ranked
+    }
+
+    /// The generation that `peer` has sealed at most, if it has vouched in `epoch`.
+    pub fn vouched(&self, peer: PeerId, epoch: ViewVersion) -> Option<Generation> {
+        match self.contacts.heard(peer)? {
+            Heard::Vouched { epoch: theirs, sealed } => {
+                (theirs == epoch || self.cx.bug("router-mixes-epochs")).then_some(sealed)
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether `peer`'s answer is on its way and not yet overdue.
+    pub fn is_awaited(&mut self, peer: PeerId) -> bool {
+        let waiting = self.contacts.of(peer).filter(|contact| contact.heard == Heard::Nothing);
+        let Some(overdue) = waiting.map(|contact| contact.overdue) else { return false };
+        let late = self.reached(overdue);
+        self.worried |= late;
+        !late
+    }
+
+    /// Whether to ask `peer` now about a slot that is in `epoch`.
+    pub fn may_ask(&mut self, peer: PeerId, epoch: ViewVersion) -> bool {
+        let Some(contact) = self.contacts.of(peer) else { return true };
+        let again = contact.again;
+        let renewed = match contact.heard {
+            Heard::Nothing => self.view.member(peer).is_some_and(|m| m.admitted > contact.view),
+            Heard::Failure => contact.view < self.view.version(),
+            Heard::Vouched { epoch: theirs, .. } if theirs < epoch => contact.view < epoch,
+            Heard::Vouched { epoch: theirs, .. } => {
+                self.worried |= theirs > epoch;
+                return false;
+            }
+        };
+        self.worried |= contact.heard == Heard::Failure;
+        renewed || self.reached(again)
+    }
+
+    /// Forgets `peer` if it was last asked in the other capacity.
+    pub fn recast(&mut self, peer: PeerId, as_owner: bool) {
+        self.contacts.list.retain(|contact| contact.peer != peer || contact.as_owner == as_owner);
+    }
+
+    /// Whether the slot's up members could be a quorum. If not, nothing is sent, so that the
+    /// operation can still end as certainly not done.
+    pub fn has_quorum(&mut self, config: &SlotConfig) -> bool {
+        config.is_quorum(|_| true) || self.blocked(Refusal::NoQuorum)
+    }
+
+    /// Notes that only a newer view can help. Returns false.
+    pub fn blocked(&mut self, why: Refusal) -> bool {
+        (self.contacts.refusal, self.worried) = (Some(why), true);
+        false
+    }
+
+    pub fn ask(&mut self, peer: PeerId, epoch: ViewVersion, ask: Ask, body: Bytes) {
+        let Some(member) = self.view.member(peer) else { return };
+        let (now, attempt) = (self.cx.now, self.contacts.attempts);
+        self.contacts.attempts = LAST_ATTEMPT.min(attempt + 1);
+        let writes = matches!(ask, Ask::Put { .. } | Ask::Call { .. } | Ask::Order(_));
+        let as_owner = matches!(ask, Ask::Call { .. } | Ask::Query { .. });
+        self.contacts.may_have_run |= u128::from(writes) << attempt;
+
+        // A large body is given time as if the link carried 2 MB a second.
+        let transfer = Duration::from_micros(body.len() as u64 / 2);
+        let work = if writes || as_owner { WORK + transfer } else { Duration::ZERO };
+        let overdue = now + (self.health.patience(member.site, self.tuning.hedge_slack) + work);
+        self.health.expect(peer, member, overdue);
+
+        let tries = self.contacts.of(peer).map_or(1, |contact| contact.tries.saturating_add(1));
+        let repeated = self.contacts.heard(peer) == Some(Heard::Nothing);
+        let again = overdue + self.tuning.resend * (1 + u32::from(repeated));
+        self.contacts.forget(peer);
+        if self.contacts.list.is_full() {
+            self.contacts.list.remove(0);
+        }
+        let (view, heard) = (self.view.version(), Heard::Nothing);
+        let contact =
+            Contact { peer, view, as_owner, attempt, tries, sent: now, overdue, again, heard };
+        self.contacts.list.push(contact);
+        self.wake = self.wake.min(overdue);
+        self.counters.requests += 1;
+        self.counters.retries += u64::from(tries > 1);
+
+        let lane = if body.len() > DATA_LANE_BYTES { Lane::Bulk } else { Lane::Data };
+        let op = OpId(self.id << ATTEMPT_BITS | u64::from(attempt));
+        self.cx.send_with(Endpoint::Peer(member.address), lane, &Request { op, epoch, ask }, body);
+    }
+
+    /// Records an answer that counts towards a quorum.
+    pub fn note(&mut self, peer: PeerId, heard: Heard) {
+        let (now, tuning) = (self.cx.now, self.tuning);
+        if let Some(contact) = self.contacts.of_mut(peer) {
+            // The backoff applies only if the answer turns out to be of an older epoch than asked.
+            contact.fail(now, tuning, Duration::ZERO);
+            contact.heard = heard;
+        }
+    }
+
+    /// Records that request `op` came to nothing, unless a later one is on its way.
+    pub fn retry_later(&mut self, peer: PeerId, op: OpId, at_least: Duration) {
+        let (now, tuning) = (self.cx.now, self.tuning);
+        if let Some(contact) = self.contacts.of_mut(peer).filter(|c| c.attempt == attempt_of(op)) {
+            contact.fail(now, tuning, at_least);
+        }
+    }
+
+    /// Sets aside what `peer` vouched for, so that it is asked again.
+    pub fn discard(&mut self, peer: PeerId) {
+        let (now, tuning) = (self.cx.now, self.tuning);
+        if let Some(contact) = self.contacts.of_mut(peer) {
+            contact.fail(now, tuning, Duration::ZERO);
+        }
+    }
+
+    /// The round trips to the slot's members that are answering, if any of them is far away.
+    pub fn round_trips(&mut self, config: &SlotConfig) -> RoundTrips {
+        let mut trips = RoundTrips::new();
+        let mut far = false;
+        if self.view.site_count() > 1 {
+            for &peer in &config.up {
+                let (_, silent, _) = self.rank(peer);
+                let measured = self.view.member(peer).and_then(|m| self.health.round_trip(m.site));
+                if let Some(time) = measured.filter(|_| !silent) {
+                    far |= time >= WIDE_AREA;
+                    trips.push((peer, time.as_millis().try_into().unwrap_or(u16::MAX)));
+                }
+            }
+        }
+        if far { trips } else { RoundTrips::new() }
+    }
+}

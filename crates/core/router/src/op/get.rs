@@ -1,0 +1,89 @@
+//! Reading a chunk: the nearest healthy holder, then the next, until one has it or a quorum lacks it.
+
+use super::Run;
+use selvedge_types::net::Lane;
+use selvedge_types::operation::{Done, Outcome};
+use selvedge_types::request::{Ask, Refusal, Request};
+use selvedge_types::{Bytes, Duration, Hash, OpId, PeerId, ViewVersion};
+
+/// In a smaller fabric, the three holders are about all the peers that a cache could add.
+const CACHING_ROSTER: usize = 8;
+
+/// The most peers of one site that cache one chunk.
+const MAX_CACHES: u64 = 12;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Get {
+    pub hash: Hash,
+    /// How many of this caller's recent reads were of this chunk.
+    pub heat: u16,
+    pub cache: Option<PeerId>,
+}
+
+impl Get {
+    pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
+        let config = run.view.slot(self.hash.slot(run.view.slot_count()));
+        let first = run.contacts.is_untried();
+        if first {
+            self.cache = self.choose_cache(run);
+            if let Some(cache) = self.cache.take_if(|cache| config.has_member(*cache)) {
+                run.ask(cache, config.epoch, Ask::Get(self.hash), Bytes::new());
+                return None;
+            } else if let Some(cache) = self.cache {
+                run.counters.cached_reads += 1;
+                run.ask(cache, ViewVersion(0), Ask::GetCached(self.hash), Bytes::new());
+                return None;
+            }
+        } else {
+            if config.is_quorum(|peer| run.vouched(peer, config.epoch).is_some()) {
+                if config.missing.is_empty() {
+                    return Some(Ok(Done::Absent));
+                }
+                run.blocked(Refusal::Incomplete);
+            }
+            if config.members().chain(self.cache).any(|peer| run.is_awaited(peer)) {
+                return None;
+            }
+        }
+        // Holders that the view calls down come last but are asked, since a minority's view is old.
+        let mut ranked = run.by_rank(config.members());
+        // One that has not been asked goes before one that has already failed.
+        ranked.sort_by_key(|&(_, peer)| run.contacts.heard(peer).is_some());
+        for ((down, silent, _), peer) in ranked {
+            if run.may_ask(peer, config.epoch) {
+                run.counters.hedges += u64::from(!first);
+                run.ask(peer, config.epoch, Ask::Get(self.hash), Bytes::new());
+                if !down && !silent && !run.cx.rare("router-hedge-at-once") {
+                    break;
+                }
+            }
+        }
+        None
+    }
+
+    /// One of a few nearby peers that every caller at this site picks for this chunk.
+    fn choose_cache(&self, run: &mut Run) -> Option<PeerId> {
+        let warmth = u64::from(self.heat / run.tuning.hot_reads.max(1));
+        if warmth == 0 || run.view.roster_len() < CACHING_ROSTER {
+            return None;
+        }
+        let peers = run.view.site_members(run.health.nearest_site()?);
+        let [.., a, b, c, d, _, _, _] = self.hash.0;
+        let start = u64::from(u32::from_be_bytes([a, b, c, d]));
+        let place = start + run.cx.rng.below((warmth + 2).min(MAX_CACHES));
+        let peer = peers[place.checked_rem(peers.len() as u64)? as usize];
+        let (down, silent, _) = run.rank(peer);
+        (!down && !silent).then_some(peer)
+    }
+
+    /// Tells `peer` that its bytes did not match, and leaves it time to mend them.
+    pub fn on_rotten(&self, run: &mut Run, peer: PeerId, op: OpId) {
+        run.cx.mark("router-rotten");
+        run.counters.rotten += 1;
+        if let Some(to) = run.view.endpoint(peer) {
+            let report = Request { op, epoch: ViewVersion(0), ask: Ask::Rotten(self.hash) };
+            run.cx.send(to, Lane::Data, &report);
+        }
+        run.retry_later(peer, op, Duration::from_millis(250));
+    }
+}

@@ -1,0 +1,185 @@
+//! One operation in progress.
+//!
+//! Each kind has one function that looks at the view and at what has been heard, sends whatever
+//! is missing, and says whether the operation is over. It runs at submission, after an answer, on
+//! a new view and when its timer fires, and it is harmless to run it more often.
+
+mod call;
+mod contacts;
+mod get;
+mod order;
+mod put;
+mod query;
+
+pub(crate) use contacts::{ATTEMPT_BITS, Contacts, Run};
+
+use alloc::{format, string::String};
+use contacts::Heard;
+use selvedge_types::operation::{Done, Failure, Operation, Order, Outcome};
+use selvedge_types::request::{Answer, CallId, Refusal, Say};
+use selvedge_types::{
+    Bytes, Duration, Generation, Hash, MAX_CHUNK_BYTES, MAX_MESSAGE_BYTES, OpId, PeerId, Time,
+};
+
+/// The longest idempotency key.
+const MAX_KEY_BYTES: usize = 256;
+
+#[derive(Clone, Debug)]
+pub(crate) enum Task {
+    Get(get::Get),
+    Put(put::Put),
+    Call(call::Call),
+    Query(query::Query),
+    Order(Order),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Op {
+    pub caller: OpId,
+    pub expires: Time,
+    /// The time of its live entry in the router's timers.
+    pub wake: Time,
+    pub bytes: usize,
+    pub task: Task,
+    pub contacts: Contacts,
+}
+
+/// The payload that `operation` holds, if it is within the limits.
+pub(crate) fn weigh(operation: &Operation) -> Result<usize, Failure> {
+    let (what, size, limit) = match operation {
+        Operation::Get(_) | Operation::Order(_) => return Ok(0),
+        Operation::Put { bytes, .. } => ("a chunk", bytes.len(), MAX_CHUNK_BYTES),
+        Operation::Call { key: Some(key), .. } if key.len() > MAX_KEY_BYTES => {
+            ("an idempotency key", key.len(), MAX_KEY_BYTES)
+        }
+        // The sending role has checked a letter, which may carry a little more than its argument.
+        Operation::Deliver { invocation, .. } => return Ok(invocation.args.len()),
+        Operation::Call { invocation, .. } | Operation::Query(invocation) => {
+            if invocation.method.len() > MAX_KEY_BYTES {
+                ("a method's name", invocation.method.len(), MAX_KEY_BYTES)
+            } else {
+                ("an argument", invocation.args.len(), MAX_MESSAGE_BYTES)
+            }
+        }
+    };
+    if size > limit {
+        return Err(Failure::TooLarge(format!("{what} has at most {limit} bytes, not {size}")));
+    }
+    Ok(size)
+}
+
+impl Task {
+    /// `session` is the id of a call that brings none, and `heat` tells how hot a chunk is.
+    pub fn new(operation: Operation, session: CallId, heat: impl FnOnce(&Hash) -> u16) -> Task {
+        match operation {
+            Operation::Get(hash) => Task::Get(get::Get { heat: heat(&hash), hash, cache: None }),
+            Operation::Put { bytes, fence } => {
+                Task::Put(put::Put { hash: Hash::of(&bytes), bytes, fence })
+            }
+            Operation::Call { invocation, key } => {
+                Task::Call(call::Call { invocation, id: key.map_or(session, CallId::Key) })
+            }
+            Operation::Deliver { invocation, from, seq } => {
+                Task::Call(call::Call { invocation, id: CallId::Letter { from, seq } })
+            }
+            Operation::Query(invocation) => Task::Query(query::Query { invocation, reading: None }),
+            Operation::Order(order) => Task::Order(order),
+        }
+    }
+
+    /// Sends what is missing. Returns the outcome if there is one by now.
+    pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
+        match self {
+            Task::Get(get) => get.drive(run),
+            Task::Put(put) => put.drive(run),
+            Task::Call(call) => call.drive(run),
+            Task::Query(query) => query.drive(run),
+            Task::Order(order) => order::drive(order, run),
+        }
+    }
+
+    /// Takes an answer from `peer`, which is `listed` if it spoke as that member.
+    pub fn hear(
+        &mut self,
+        run: &mut Run,
+        (peer, listed): (PeerId, bool),
+        answer: Answer,
+        body: Bytes,
+    ) -> Option<Outcome> {
+        let Answer { op, epoch, say } = answer;
+        let vouched = |sealed| Heard::Vouched { epoch, sealed };
+        match (&mut *self, say) {
+            (Task::Get(get), Say::Chunk) => {
+                if Hash::of(&body) == get.hash {
+                    return Some(Ok(Done::Chunk(body)));
+                }
+                get.on_rotten(run, peer, op);
+            }
+            (Task::Call(_) | Task::Query(_), Say::Reply { generation, result }) => {
+                return Some(Ok(Done::Reply { generation, result }));
+            }
+            (Task::Order(_), Say::Ordered) => return Some(Ok(Done::Ordered)),
+            (Task::Get(_), Say::Absent) | (Task::Put(_), Say::Stored) if listed => {
+                run.note(peer, vouched(Generation(0)));
+            }
+            (Task::Query(_), Say::Sealed(sealed)) if listed => run.note(peer, vouched(sealed)),
+            (Task::Query(query), Say::Reading { generation, result }) if listed => {
+                query.reading = Some(query::Reading { from: peer, epoch, generation, result });
+                run.note(peer, vouched(generation));
+            }
+            (_, Say::Refused(refusal)) => return self.on_refusal(run, peer, op, refusal),
+            _ => run.retry_later(peer, op, Duration::ZERO),
+        }
+        self.drive(run)
+    }
+
+    fn on_refusal(
+        &mut self,
+        run: &mut Run,
+        peer: PeerId,
+        op: OpId,
+        refusal: Refusal,
+    ) -> Option<Outcome> {
+        run.contacts.rule_out(op);
+        let certain = run.contacts.nothing_can_have_run();
+        let wait = match refusal {
+            Refusal::Busy { retry_after_ms } => {
+                Duration::from_millis(retry_after_ms.min(2000).into())
+            }
+            _ => Duration::ZERO,
+        };
+        run.retry_later(peer, op, wait);
+        match (&mut *self, &refusal) {
+            (_, Refusal::Fenced(generation)) => return Some(Err(Failure::Fenced(*generation))),
+            // Every peer judges a token and a request alike, so no other attempt has run either.
+            (_, Refusal::Forbidden) => return Some(Err(Failure::Forbidden(format!("{refusal}")))),
+            (Task::Get(_), Refusal::Invalid(_)) => {}
+            (task, Refusal::Invalid(why)) if certain || !matches!(task, Task::Call(_)) => {
+                return Some(Err(Failure::Invalid(why.clone())));
+            }
+            (Task::Put(_), Refusal::NeedBody) => run.contacts.forget(peer),
+            (Task::Call(call), &Refusal::TooOld { forgotten }) if certain => {
+                call.restamp(run, forgotten);
+            }
+            _ => {}
+        }
+        run.contacts.refusal = Some(refusal);
+        self.drive(run)
+    }
+}
+
+impl Op {
+    /// The failure of an operation whose time is up.
+    pub fn give_up(&self, has_view: bool) -> Failure {
+        let cause = match &self.contacts.refusal {
+            Some(refusal) => format!("{refusal}"),
+            None if has_view => String::from("too few of the peers that it needs answered in time"),
+            None => String::from("no peer of the fabric could be reached"),
+        };
+        if self.contacts.nothing_can_have_run() {
+            Failure::Refused { cause, retry_after: Duration::from_secs(1) }
+        } else {
+            Failure::Unknown(cause)
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Reading a role in one round trip: the owner answers, and the rest of a quorum confirms that it
+//! has sealed no later generation.
+
+use super::{Run, call::locate};
+use arrayvec::ArrayVec;
+use selvedge_types::operation::{Done, Invocation, Outcome, RoleError};
+use selvedge_types::request::Ask;
+use selvedge_types::{Bytes, Generation, PeerId, SlotConfig, ViewVersion};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Query {
+    pub invocation: Invocation,
+    pub reading: Option<Reading>,
+}
+
+/// An owner's answer that still needs witnesses.
+#[derive(Clone, Debug)]
+pub(crate) struct Reading {
+    pub from: PeerId,
+    pub epoch: ViewVersion,
+    pub generation: Generation,
+    pub result: Result<Bytes, RoleError>,
+}
+
+impl Query {
+    pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
+        let (owner, config) = match locate(run, &self.invocation.role) {
+            Ok(found) => found?,
+            Err(failure) => return Some(Err(failure)),
+        };
+        if let Some(Reading { generation, result, .. }) = self.confirmed(run, &config) {
+            return Some(Ok(Done::Reply { generation, result }));
+        }
+        run.recast(owner, true);
+        let unread = self.reading.as_ref().is_none_or(|reading| reading.from != owner);
+        if unread && run.vouched(owner, config.epoch).is_some() {
+            run.discard(owner);
+        }
+        if run.may_ask(owner, config.epoch) {
+            let round_trips = run.round_trips(&config);
+            let ask = Ask::Query { invocation: self.invocation.clone(), round_trips };
+            run.ask(owner, run.view.version(), ask, Bytes::new());
+        } else {
+            run.is_awaited(owner);
+        }
+        self.call_witnesses(run, owner, &config);
+        None
+    }
+
+    /// Takes the reading if it is proven current, and drops it if it is proven stale.
+    fn confirmed(&mut self, run: &mut Run, config: &SlotConfig) -> Option<Reading> {
+        let reading = self.reading.as_ref().filter(|reading| reading.epoch == config.epoch)?;
+        let sealed = |peer| run.vouched(peer, config.epoch);
+        let agrees =
+            |peer| peer == reading.from || sealed(peer).is_some_and(|g| g <= reading.generation);
+        if config.is_quorum(agrees) || run.cx.bug("router-skips-witnesses") {
+            return self.reading.take();
+        }
+        if config.members().any(|peer| sealed(peer) > Some(reading.generation)) {
+            run.cx.mark("router-stale-reading");
+            self.reading = None;
+        }
+        None
+    }
+
+    /// Asks the nearest members, until those that have answered or soon will are a quorum.
+    fn call_witnesses(&self, run: &mut Run, owner: PeerId, config: &SlotConfig) {
+        let others = || config.up.iter().copied().filter(move |&peer| peer != owner);
+        let mut counted = ArrayVec::<PeerId, 4>::from_iter([owner]);
+        for peer in others() {
+            run.recast(peer, false);
+            if run.vouched(peer, config.epoch).is_some() || run.is_awaited(peer) {
+                counted.push(peer);
+            }
+        }
+        let enough = |counted: &[PeerId]| config.is_quorum(|peer| counted.contains(&peer));
+        if enough(&counted) {
+            return;
+        }
+        let mut ranked = run.by_rank(others().filter(|peer| !counted.contains(peer)));
+        ranked.sort_by_key(|&(_, peer)| run.contacts.heard(peer).is_some());
+        for ((_, silent, _), peer) in ranked {
+            if !enough(&counted) && run.may_ask(peer, config.epoch) {
+                run.ask(
+                    peer,
+                    config.epoch,
+                    Ask::Witness(self.invocation.role.clone()),
+                    Bytes::new(),
+                );
+                counted.extend((!silent).then_some(peer));
+            }
+        }
+    }
+}

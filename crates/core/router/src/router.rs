@@ -1,0 +1,279 @@
+//! The table of unfinished operations, and their timers.
+
+use crate::Tuning;
+use crate::health::{Health, PING};
+use crate::heat::Heat;
+use crate::op::{ATTEMPT_BITS, Contacts, Op, Run, Task, weigh};
+use alloc::collections::{BinaryHeap, VecDeque};
+use alloc::{boxed::Box, sync::Arc, vec::Vec};
+use core::cmp::Reverse;
+use selvedge_types::net::{Endpoint, LinkEvent, Sender};
+use selvedge_types::operation::{Failure, Operation, Outcome};
+use selvedge_types::request::{Answer, CallId, Say};
+use selvedge_types::{Bytes, Cx, Duration, OpId, PeerId, Rng, SmolStr, Table, Time};
+use selvedge_view::View;
+
+/// Failed links come in bursts, and each look through the operations serves a whole burst.
+const SWEEP_GAP: Duration = Duration::from_millis(2);
+
+/// How often an operation that may be waiting for a view says so again.
+const WORRY_GAP: Duration = Duration::from_millis(250);
+
+/// What a router has done since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    /// Requests sent, without pings.
+    pub requests: u64,
+    /// Requests sent to a peer that the operation had asked before.
+    pub retries: u64,
+    /// Chunk reads sent after the first of their operation.
+    pub hedges: u64,
+    /// Chunk reads sent to a cache.
+    pub cached_reads: u64,
+    /// Chunks that did not match their hash.
+    pub rotten: u64,
+}
+
+/// Carries operations through to their outcomes. While it has none it sends nothing.
+#[derive(Clone, Debug)]
+pub struct Router {
+    tuning: Tuning,
+    site: Option<SmolStr>,
+    view: Option<Arc<View>>,
+    session: u64,
+    /// Starts at random, so that an answer to an earlier process at this address matches nothing.
+    next_id: u64,
+    ops: Table<u64, Box<Op>>,
+    bytes: usize,
+    /// An entry is live if it equals its operation's `wake`. The first always is.
+    timers: BinaryHeap<Reverse<(Time, u64)>>,
+    broken: Vec<PeerId>,
+    next_sweep: Time,
+    worried_until: Time,
+    health: Health,
+    heat: Heat,
+    counters: Counters,
+    outcomes: VecDeque<(OpId, Outcome)>,
+}
+
+impl Router {
+    /// A router for a caller at `site`. Operations wait until it has a view.
+    pub fn new(rng: &mut Rng, site: Option<SmolStr>, tuning: Tuning) -> Router {
+        Router {
+            tuning,
+            site,
+            view: None,
+            session: rng.u64(),
+            next_id: rng.u64() >> (ATTEMPT_BITS + 2),
+            ops: Table::default(),
+            bytes: 0,
+            timers: BinaryHeap::new(),
+            broken: Vec::new(),
+            next_sweep: Time(0),
+            worried_until: Time(0),
+            health: Health::default(),
+            heat: Heat::default(),
+            counters: Counters::default(),
+            outcomes: VecDeque::new(),
+        }
+    }
+
+    /// Routes by `view` from now on, and redirects whatever it has moved.
+    pub fn on_view(&mut self, cx: &mut Cx, view: Arc<View>) {
+        if self.health.home.is_none() {
+            self.health.home = self.site.as_ref().and_then(|site| view.find_site(site));
+        }
+        self.view = Some(view);
+        self.drive_all(cx, |_| true);
+    }
+
+    /// Begins an operation. Its outcome comes from [`Router::poll`], under `op`.
+    pub fn submit(&mut self, cx: &mut Cx, op: OpId, operation: Operation) {
+        let bytes = match weigh(&operation) {
+            Ok(bytes) => bytes,
+            Err(failure) => return self.outcomes.push_back((op, Err(failure))),
+        };
+        if self.ops.len() >= self.tuning.max_operations
+            || self.bytes + bytes > self.tuning.max_bytes
+        {
+            cx.mark("router-full");
+            let cause = "the caller has too many unfinished requests".into();
+            let failure = Failure::Refused { cause, retry_after: Duration::from_millis(100) };
+            return self.outcomes.push_back((op, Err(failure)));
+        }
+        let id = self.next_id;
+        self.next_id += 1;
+        self.bytes += bytes;
+        let session = CallId::Session { stamp: cx.wall_ms, session: self.session, seq: id };
+        let task = Task::new(operation, session, |hash| self.heat.touch(cx.now, hash));
+        let (expires, contacts) = (cx.now + self.tuning.budget, Contacts::default());
+        self.ops.insert(
+            id,
+            Box::new(Op { caller: op, expires, wake: Time::NEVER, bytes, task, contacts }),
+        );
+        self.step(cx, id, Task::drive);
+    }
+
+    /// Takes an answer.
+    pub fn on_answer(
+        &mut self,
+        cx: &mut Cx,
+        from: Endpoint,
+        sender: Sender,
+        answer: Answer,
+        body: Bytes,
+    ) {
+        let Some(view) = self.view.as_ref().filter(|_| matches!(from, Endpoint::Peer(_))) else {
+            return;
+        };
+        let Some(peer) = sender.peer.or_else(|| view.peer_at(from)) else { return };
+        let id = answer.op.0 >> ATTEMPT_BITS;
+        let sent = match answer.say {
+            Say::Pong => Some(Time(answer.op.0 & !PING)).filter(|&sent| sent <= cx.now),
+            Say::Chunk | Say::Absent | Say::Sealed(_) => {
+                self.ops.get(&id).and_then(|op| op.contacts.sent(peer, answer.op))
+            }
+            _ => None,
+        };
+        if let Some(member) = view.member(peer) {
+            self.health.heard(cx.now, peer, member, sent.map(|sent| cx.now - sent));
+        }
+        self.step(cx, id, |task, run| task.hear(run, (peer, sender.peer.is_some()), answer, body));
+        self.drop_dead_timers();
+    }
+
+    /// Notes that frames to `to` may have been lost.
+    pub fn on_link(&mut self, cx: &mut Cx, to: Endpoint, _event: LinkEvent) {
+        if self.counters.requests == 0 {
+            return;
+        }
+        let Some(peer) = self.view.as_ref().and_then(|view| view.peer_at(to)) else { return };
+        if self.health.broke(cx.now, peer) && !self.ops.is_empty() {
+            if let Err(place) = self.broken.binary_search(&peer) {
+                self.broken.insert(place, peer);
+            }
+            self.tick(cx);
+        }
+    }
+
+    /// Hedges, resends and gives up where it is time to.
+    pub fn tick(&mut self, cx: &mut Cx) {
+        if !self.broken.is_empty() && self.next_sweep <= cx.now {
+            let (broken, now, tuning) = (core::mem::take(&mut self.broken), cx.now, self.tuning);
+            self.next_sweep = now + SWEEP_GAP;
+            self.drive_all(cx, |op| op.contacts.on_broken(now, &broken, &tuning));
+        }
+        while let Some(&Reverse((wake, id))) = self.timers.peek().filter(|top| top.0.0 <= cx.now) {
+            self.timers.pop();
+            let Some(op) = self.ops.get_mut(&id).filter(|op| op.wake == wake) else { continue };
+            op.wake = Time::NEVER;
+            if op.expires <= cx.now {
+                cx.mark("router-gave-up");
+                let failure = op.give_up(self.view.is_some());
+                self.finish(id, Err(failure));
+            } else {
+                self.step(cx, id, Task::drive);
+            }
+        }
+        self.drop_dead_timers();
+    }
+
+    /// When [`Router::tick`] is due.
+    pub fn deadline(&self) -> Time {
+        let sweep = if self.broken.is_empty() { Time::NEVER } else { self.next_sweep };
+        self.timers.peek().map_or(sweep, |top| sweep.min(top.0.0))
+    }
+
+    /// The next operation that has ended.
+    pub fn poll(&mut self) -> Option<(OpId, Outcome)> {
+        self.outcomes.pop_front()
+    }
+
+    /// How many operations are unfinished.
+    pub fn in_flight(&self) -> usize {
+        self.ops.len()
+    }
+
+    /// Whether an operation is overdue, refused or without an owner, so that a newer view may help.
+    pub fn is_waiting_for_view(&self, now: Time) -> bool {
+        now < self.worried_until && !self.ops.is_empty()
+    }
+
+    /// What this router has done.
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    /// A near and healthy peer, drawn afresh each time.
+    pub(crate) fn nearby_peer(&mut self, cx: &mut Cx) -> Option<Endpoint> {
+        let view = self.view.as_ref()?;
+        let near = self.health.nearest_site().map_or(&[][..], |site| view.site_members(site));
+        let mut drawn = [None; 4];
+        for (index, peer) in drawn.iter_mut().enumerate() {
+            let anyone = PeerId(cx.rng.below(view.id_limit() as u64) as u32);
+            let choice = if index < 3 && !near.is_empty() { cx.rng.pick(near) } else { anyone };
+            *peer = Some((self.health.rank(cx, view, choice), choice));
+        }
+        view.endpoint(drawn.into_iter().flatten().min()?.1)
+    }
+
+    /// Gives each operation that `chosen` picks a pass, oldest first.
+    fn drive_all(&mut self, cx: &mut Cx, mut chosen: impl FnMut(&mut Op) -> bool) {
+        let mut ids: Vec<_> =
+            self.ops.iter_mut().filter_map(|(&id, op)| chosen(op).then_some(id)).collect();
+        ids.sort_unstable();
+        ids.into_iter().for_each(|id| self.step(cx, id, Task::drive));
+        self.drop_dead_timers();
+    }
+
+    fn step(
+        &mut self,
+        cx: &mut Cx,
+        id: u64,
+        pass: impl FnOnce(&mut Task, &mut Run) -> Option<Outcome>,
+    ) {
+        let Some(op) = self.ops.get_mut(&id) else { return };
+        let mut wake = op.expires;
+        if let Some(view) = &self.view {
+            let mut run = Run {
+                cx,
+                view,
+                tuning: &self.tuning,
+                health: &mut self.health,
+                counters: &mut self.counters,
+                contacts: &mut op.contacts,
+                id,
+                wake,
+                worried: false,
+            };
+            if let Some(outcome) = pass(&mut op.task, &mut run) {
+                return self.finish(id, outcome);
+            }
+            wake = run.wake;
+            if run.worried {
+                wake = wake.min(cx.now + WORRY_GAP);
+                self.worried_until = cx.now + 2 * WORRY_GAP;
+            }
+        }
+        // Waking early is harmless, and cheaper than moving a timer after every answer.
+        if wake < op.wake {
+            op.wake = wake;
+            self.timers.push(Reverse((wake, id)));
+        }
+    }
+
+    fn finish(&mut self, id: u64, outcome: Outcome) {
+        if let Some(op) = self.ops.remove(&id) {
+            self.bytes -= op.bytes;
+            self.outcomes.push_back((op.caller, outcome));
+        }
+    }
+
+    fn drop_dead_timers(&mut self) {
+        while let Some(&Reverse((wake, id))) = self.timers.peek()
+            && self.ops.get(&id).is_none_or(|op| op.wake != wake)
+        {
+            self.timers.pop();
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! A router's times and limits.
+
+use selvedge_types::{Duration, Rng};
+
+/// No answer's correctness depends on any of these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Tuning {
+    /// How long an operation is retried.
+    pub budget: Duration,
+    /// How many operations may be unfinished. More are refused at once.
+    pub max_operations: usize,
+    /// How many bytes of chunks and arguments they may hold.
+    pub max_bytes: usize,
+    /// The least that an answer may be later than the round trip before another peer is asked.
+    pub hedge_slack: Duration,
+    /// The wait for an answer before a request is sent again. It doubles once.
+    pub resend: Duration,
+    /// The first wait after a refusal or a broken link. It doubles up to six times.
+    pub backoff: Duration,
+    /// A chunk is read through caches once it has this many of the last 1,000 to 2,000 reads,
+    /// within a second or two.
+    pub hot_reads: u16,
+    /// How a client follows views.
+    pub follow: selvedge_view::Tuning,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning {
+            budget: Duration::from_secs(10),
+            max_operations: 1 << 17,
+            max_bytes: 1 << 30,
+            hedge_slack: Duration::from_millis(8),
+            resend: Duration::from_secs(1),
+            backoff: Duration::from_millis(5),
+            hot_reads: 24,
+            follow: selvedge_view::Tuning::default(),
+        }
+    }
+}
+
+impl Tuning {
+    /// Legal but odd values, for sweeps.
+    pub fn draw(rng: &mut Rng) -> Tuning {
+        let ms = Duration::from_millis;
+        Tuning {
+            hedge_slack: rng.pick(&[ms(0), ms(8), ms(200)]),
+            resend: rng.pick(&[ms(100), ms(400), ms(1000)]),
+            backoff: rng.between(ms(2), ms(10)),
+            hot_reads: rng.pick(&[2, 24]),
+            follow: selvedge_view::Tuning::draw(rng),
+            ..Tuning::default()
+        }
+    }
+}
