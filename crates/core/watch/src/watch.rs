@@ -273,8 +273,9 @@ impl Listed {
                 self.prover.on_counted(cx, post, peer, (asked, lead), &peers);
             }
             WatchMessage::Accuse(accused) => {
+                let is_last = self.observer.is_last(post);
                 for case in accused {
-                    if self.judge.on_accuse(cx, post, peer, case) {
+                    if self.judge.on_accuse(cx, post, peer, case, is_last) {
                         self.observer.suspect(cx, post, case.0);
                     }
                 }

@@ -7,7 +7,7 @@ use alloc::vec;
 use selvedge_types::{Cx, Duration, Time};
 
 /// After this many tries the peer is probably cut off, and asks less often.
-const QUICK_TRIES: u32 = 4;
+const QUICK_TRIES: u32 = 6;
 
 #[derive(Clone, Default)]
 pub(crate) struct Holder {
@@ -74,7 +74,8 @@ impl Holder {
         }
 
         let max_lead = (cx.now - self.wanted.unwrap_or_default()).min(tuning.proof_reuse);
-        let patience = tuning.hedge * if self.tries <= QUICK_TRIES { 3 } else { 6 } / 2;
+        // Just long enough for a relay that is itself hedging to say so.
+        let patience = tuning.hedge * if self.tries <= QUICK_TRIES { 9 } else { 24 } / 8;
         self.last_ask = Some(cx.now);
         self.next_ask = cx.now + patience;
         for relay in chosen {

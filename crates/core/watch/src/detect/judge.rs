@@ -41,27 +41,27 @@ impl Judge {
         self.verdicts.pop().map(|(cause, peers)| Notice::Down { peers, cause })
     }
 
-    /// Hears a case against one peer. True if it needs a second opinion.
+    /// Hears a case against one peer. True if it needs a second opinion. With `is_last`,
+    /// there is nobody to give one.
     pub fn on_accuse(
         &mut self,
         cx: &mut Cx,
         post: &Post,
         by: PeerId,
         (peer, since, cause): (PeerId, ViewVersion, Cause),
+        is_last: bool,
     ) -> bool {
         let view = &post.view;
         if !view.is_up(peer) || view.member(peer).is_none_or(|member| member.since != since) {
             return false;
         }
         let accusation = Accusation { by, at: cx.now, as_of: since };
-        let (all, credible) = self.record(post, Accused::Peer(peer, since), accusation);
-        // An accuser that is down may be the one at fault, but it can point the judge at a peer.
-        let seen_for_itself = credible.iter().any(|accusation| accusation.by == post.me);
-        let proven = credible.len() >= 2 || (seen_for_itself && (all >= 2 || view.up_count() <= 2));
+        let accusers = self.record(post, Accused::Peer(peer, since), accusation).len();
+        let proven = accusers >= 2 || (by == post.me && (is_last || view.up_count() <= 2));
         if proven {
             self.convict(cx, post, peer, cause);
         }
-        !proven
+        !proven && view.is_up(by)
     }
 
     pub fn on_accuse_site(
@@ -77,7 +77,7 @@ impl Judge {
             return;
         }
         let accusation = Accusation { by, at: cx.now, as_of };
-        let (_, credible) = self.record(post, Accused::Site(site), accusation);
+        let credible = self.record(post, Accused::Site(site), accusation);
         let mut versions: Vec<ViewVersion> = credible.iter().map(|each| each.as_of).collect();
         versions.sort_unstable();
         // Only the peers that two accusers knew to be up, and none that has returned since.
@@ -90,14 +90,9 @@ impl Judge {
         }
     }
 
-    /// Files an accusation. Returns how many stand in its case, and those among them from peers
-    /// that are up. Of two parties that accuse each other, the first convicted is not heard.
-    fn record(
-        &mut self,
-        post: &Post,
-        accused: Accused,
-        new: Accusation,
-    ) -> (usize, Vec<Accusation>) {
+    /// Files an accusation, and returns those that stand in its case. Of two parties that accuse
+    /// each other, the first to be convicted is not heard.
+    fn record(&mut self, post: &Post, accused: Accused, new: Accusation) -> Vec<Accusation> {
         let stands = |at: Time| new.at - at < STANDS;
         if self.next_sweep <= new.at {
             self.next_sweep = new.at + STANDS;
@@ -112,7 +107,7 @@ impl Judge {
         case.push(new);
         let credible =
             |by| post.view.is_up(by) && !self.convicted.get(&by).is_some_and(|at| stands(*at));
-        (case.len(), case.iter().copied().filter(|each| credible(each.by)).collect())
+        case.iter().copied().filter(|each| credible(each.by)).collect()
     }
 
     fn convict(&mut self, cx: &mut Cx, post: &Post, peer: PeerId, cause: Cause) {

@@ -10,6 +10,10 @@ use selvedge_view::Cause;
 
 /// A dying process may accept a connection or two before its port closes.
 const REDIALS_PER_BEAT: u8 = 3;
+/// How often a peer accuses one that is not its neighbour, before it leaves that to them.
+const SECOND_OPINIONS: u32 = 3;
+/// A second verdict this soon after a return is taken to have the same cause.
+const PROBATION: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 struct Subject {
@@ -59,6 +63,12 @@ pub(crate) struct Observer {
     next_beat: Time,
     /// No accusation is due before this.
     next_check: Time,
+    /// When this peer last came back up, having been marked down while it ran.
+    returned: Option<Time>,
+    is_down: bool,
+    /// Whether it was marked down again soon after that.
+    relapsed: bool,
+    stay_down_until: Time,
 }
 
 impl Observer {
@@ -67,6 +77,18 @@ impl Observer {
     }
 
     pub fn on_view(&mut self, cx: &mut Cx, post: &mut Post, neighbours: &[PeerId]) {
+        if self.is_down && post.is_up() {
+            self.returned = Some(cx.now);
+        } else if !self.is_down && !post.is_up() {
+            self.relapsed = self.returned.is_some_and(|returned| cx.now - returned < PROBATION);
+        }
+        let mut former = self.subjects.iter().filter(|(_, subject)| subject.neighbour);
+        let changed = !self.is_down || former.any(|(peer, _)| !neighbours.contains(peer));
+        self.is_down = !post.is_up();
+        if self.is_down && self.relapsed && changed {
+            // Two neighbours that can't reach each other must not return in the same view.
+            self.stay_down_until = cx.now + cx.rng.between(post.tuning.beat, post.tuning.beat * 6);
+        }
         let view = &post.view;
         self.subjects.retain(|peer, subject| {
             view.member(*peer).is_some_and(|member| member.since == subject.since)
@@ -143,11 +165,21 @@ impl Observer {
         }
     }
 
-    /// Whether too few of its neighbours miss this peer for a verdict against it.
+    /// Whether too few of its neighbours miss this peer for a verdict against it. One is
+    /// enough if a judge agrees, which this peer can tell only from a relapse.
     pub fn is_heard(&self, post: &Post, now: Time) -> bool {
         let lately = |subject: &&Subject| subject.heard_within(now, post.tuning.beat * 3);
         let neighbours = self.subjects.values().filter(|subject| subject.neighbour);
-        neighbours.clone().count() - neighbours.filter(lately).count() < 2
+        let missed = neighbours.clone().count() - neighbours.filter(lately).count();
+        missed <= usize::from(!self.relapsed) && now >= self.stay_down_until
+    }
+
+    /// Whether this peer seems to be the last that is both up and running. Otherwise its own
+    /// neighbours, none of whom it has heard for so long, would have had it marked down.
+    pub fn is_last(&self, post: &Post) -> bool {
+        let mut neighbours = self.subjects.values().filter(|subject| subject.neighbour);
+        neighbours
+            .all(|subject| post.tuning.repeat * subject.accusations > post.tuning.longest_pause)
     }
 
     pub fn tick(&mut self, cx: &mut Cx, post: &mut Post, has_majority: bool) {
@@ -163,7 +195,7 @@ impl Observer {
             if subject.due(post) <= cx.now {
                 subject.next_accusation = cx.now + post.tuning.repeat;
                 // A refusal is evidence by itself, but repeating it is futile in a minority.
-                if has_majority || (subject.refused && subject.accusations == 0) {
+                if post.is_up() && (has_majority || (subject.refused && subject.accusations == 0)) {
                     let cause = if subject.refused { Cause::Refused } else { Cause::Silent };
                     accused.push((peer, subject.since, cause));
                     repeats = repeats.max(subject.accusations);
@@ -173,7 +205,8 @@ impl Observer {
             self.next_check = self.next_check.min(subject.due(post));
         }
         if !accused.is_empty() {
-            for judge in judges(&post.view, repeats, cx.rng) {
+            let last = self.is_last(post).then_some(post.me);
+            for judge in judges(&post.view, repeats, cx.rng).into_iter().chain(last) {
                 post.send(cx, judge, WatchMessage::Accuse(accused.clone()));
             }
         }
@@ -181,6 +214,8 @@ impl Observer {
 
     fn beat(&mut self, cx: &mut Cx, post: &mut Post) {
         self.next_beat = cx.now + post.tuning.beat;
+        self.subjects
+            .retain(|_, subject| subject.neighbour || subject.accusations < SECOND_OPINIONS);
         let mut verdict_near = false;
         for (&peer, subject) in &mut self.subjects {
             subject.redials = 0;

@@ -1,0 +1,114 @@
+//! Prints the figures that the journal quotes, in modelled time:
+//! `cargo test --release -p selvedge-watch -- --ignored --nocapture`.
+
+use crate::fabric::{Fabric, ms, sites};
+use selvedge_types::Duration;
+use std::fmt::Debug;
+
+fn shapes() -> [(usize, Vec<usize>); 2] {
+    [(200, sites(200, 20, 15)), (4000, sites(4000, 60, 300))]
+}
+
+fn spread<T: Ord + Debug>(mut values: Vec<T>) -> String {
+    values.sort_unstable();
+    let at = |percent: usize| values.get(values.len().saturating_sub(1) * percent / 100);
+    match (at(50), at(99), at(100)) {
+        (Some(median), Some(p99), Some(most)) => {
+            format!("median {median:.0?}, p99 {p99:.0?}, most {most:.0?}")
+        }
+        _ => "none".into(),
+    }
+}
+
+fn millis(spans: impl IntoIterator<Item = Duration>) -> String {
+    spread(spans.into_iter().map(|span| span.as_millis()).collect()) + " ms"
+}
+
+fn messages(fabric: &Fabric) -> u64 {
+    fabric.nodes.iter().map(|node| node.messages).sum::<u64>() / 2
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn contact() {
+    for (peers, shape) in shapes() {
+        let mut fabric = Fabric::new(&shape, 1);
+        fabric.run(ms(10_000));
+        let each = spread(fabric.nodes.iter().map(|node| node.messages / 10).collect());
+        let (all, bytes) = (messages(&fabric) / 10, fabric.bytes / 10);
+        let (links, lapses) = (fabric.links.len() / peers, fabric.lapses);
+        println!(
+            "{peers} idle: {all} messages/s, {bytes} B/s, {links} links a peer, {lapses} lapses"
+        );
+        println!("{peers} idle: messages/s sent and received by a peer: {each}");
+
+        let before = messages(&fabric);
+        for peer in fabric.some(23) {
+            let after = fabric.rng.between(ms(0), ms(60));
+            fabric.want_proof(peer, after);
+        }
+        fabric.run(ms(4000));
+        let extra = (messages(&fabric) - before).saturating_sub(4 * all);
+        let times = millis(fabric.proof_times.drain(..));
+        println!("{peers} fresh proofs for 23%: {times}; {extra} more messages");
+
+        for percent in [20, 30] {
+            fabric.lapses = 0;
+            (0..24).for_each(|_| fabric.storm(percent));
+            let (lapses, verdicts) = (fabric.lapses, fabric.verdicts.len());
+            println!(
+                "{peers} with {percent}% paused for 2 min: {lapses} lapses, {verdicts} verdicts"
+            );
+        }
+
+        let side: Vec<usize> = (1..=shape.len() / 3).flat_map(|site| fabric.site(site)).collect();
+        fabric.run(ms(5000));
+        fabric.isolate(&side, true, true);
+        let began = fabric.now;
+        fabric.lapses = 0;
+        fabric.run(ms(15_000));
+        let held = millis(side.iter().map(|&peer| fabric.nodes[peer].last_majority - began));
+        let lapses = fabric.lapses.saturating_sub(side.len() as u64);
+        println!(
+            "{peers} with a third cut off: proofs held {held}; {lapses} lapses in the majority"
+        );
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn detection() {
+    for (peers, shape) in shapes() {
+        let faults = ["kill", "silent peer", "silent site", "silent site, busy", "a third cut off"];
+        for fault in faults {
+            let mut times = Vec::new();
+            for seed in 0..if peers > 1000 { 10 } else { 100 } {
+                let mut fabric = Fabric::new(&shape, seed);
+                if fault.ends_with("busy") {
+                    fabric.jitter = ms(50);
+                    fabric.run(ms(3000));
+                }
+                let victims = match fault {
+                    "kill" | "silent peer" => vec![fabric.rng.below(peers as u64) as usize],
+                    "a third cut off" => {
+                        let mut order: Vec<usize> = (0..shape.len()).collect();
+                        fabric.rng.shuffle(&mut order);
+                        order[..shape.len() / 3].iter().flat_map(|&at| fabric.site(at)).collect()
+                    }
+                    _ => fabric.site(0),
+                };
+                let began = fabric.now;
+                match fault {
+                    "kill" => fabric.kill(victims[0]),
+                    "a third cut off" => fabric.isolate(&victims, true, true),
+                    _ => fabric.power_off(&victims),
+                }
+                while fabric.verdicts.len() < victims.len() && fabric.now - began < ms(30_000) {
+                    fabric.run(ms(100));
+                }
+                times.push(fabric.verdict_time(&victims, began));
+            }
+            println!("{peers} {fault}: the last verdict after {}", millis(times));
+        }
+    }
+}
