@@ -1,7 +1,7 @@
 //! The state machine, which routes each input to the parts that it concerns.
 
 use crate::contact::{Holder, Poller, Prover, Question, Silent};
-use crate::detect::{Duties, Judge, Observer, Sentry, judges};
+use crate::detect::{Duties, Judge, Observer, Parole, Sentry, judges};
 use crate::post::{Post, group};
 use crate::{Roster, Tuning, WatchMessage};
 use alloc::{boxed::Box, collections::BTreeSet, sync::Arc, vec::Vec};
@@ -44,6 +44,7 @@ struct Listed {
     poller: Poller,
     silent: Silent,
     observer: Observer,
+    parole: Parole,
     sentries: Vec<Sentry>,
     /// Sites that a former sentry here accused and never heard again.
     unheard: BTreeSet<SiteId>,
@@ -145,9 +146,9 @@ impl Watch {
     /// A fabric with no majority of up peers needs everyone, and may have no judge left.
     pub fn may_return(&self, now: Time) -> bool {
         self.listed.as_ref().is_some_and(|listed| {
-            let Listed { post, holder, observer, .. } = &**listed;
+            let Listed { post, holder, observer, parole, .. } = &**listed;
             post.view.up_count() * 2 <= post.view.roster_len()
-                || (holder.has_majority(now) && observer.is_heard(post, now))
+                || parole.is_granted(post, holder, observer, now)
         })
     }
 }
@@ -161,6 +162,7 @@ impl Listed {
             poller: Poller::default(),
             silent: Silent::default(),
             observer: Observer::default(),
+            parole: Parole::default(),
             sentries: Vec::new(),
             unheard: BTreeSet::new(),
             judge: Judge::default(),
@@ -201,6 +203,9 @@ impl Listed {
         post.view = view;
         let duties = Duties::of(post);
         self.holder.on_view(post, cx.now);
+        let lost_neighbour =
+            self.observer.neighbours().any(|old| !duties.neighbours.contains(&old));
+        self.parole.on_view(cx, post, &mut self.holder, lost_neighbour);
         self.observer.on_view(cx, post, &duties.neighbours);
 
         let mut former = mem::take(&mut self.sentries);

@@ -11,9 +11,11 @@
 mod duties;
 mod judge;
 mod observer;
+mod parole;
 mod sentry;
 
 pub(crate) use duties::{Duties, judges};
 pub(crate) use judge::Judge;
 pub(crate) use observer::Observer;
+pub(crate) use parole::Parole;
 pub(crate) use sentry::Sentry;

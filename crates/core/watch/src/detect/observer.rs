@@ -12,8 +12,6 @@ use selvedge_view::Cause;
 const REDIALS_PER_BEAT: u8 = 3;
 /// How often a peer accuses one that is not its neighbour, before it leaves that to them.
 const SECOND_OPINIONS: u32 = 3;
-/// A second verdict this soon after a return is taken to have the same cause.
-const PROBATION: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 struct Subject {
@@ -63,12 +61,6 @@ pub(crate) struct Observer {
     next_beat: Time,
     /// No accusation is due before this.
     next_check: Time,
-    /// When this peer last came back up, having been marked down while it ran.
-    returned: Option<Time>,
-    is_down: bool,
-    /// Whether it was marked down again soon after that.
-    relapsed: bool,
-    stay_down_until: Time,
 }
 
 impl Observer {
@@ -77,18 +69,6 @@ impl Observer {
     }
 
     pub fn on_view(&mut self, cx: &mut Cx, post: &mut Post, neighbours: &[PeerId]) {
-        if self.is_down && post.is_up() {
-            self.returned = Some(cx.now);
-        } else if !self.is_down && !post.is_up() {
-            self.relapsed = self.returned.is_some_and(|returned| cx.now - returned < PROBATION);
-        }
-        let mut former = self.subjects.iter().filter(|(_, subject)| subject.neighbour);
-        let changed = !self.is_down || former.any(|(peer, _)| !neighbours.contains(peer));
-        self.is_down = !post.is_up();
-        if self.is_down && self.relapsed && changed {
-            // Two neighbours that can't reach each other must not return in the same view.
-            self.stay_down_until = cx.now + cx.rng.between(post.tuning.beat, post.tuning.beat * 6);
-        }
         let view = &post.view;
         self.subjects.retain(|peer, subject| {
             view.member(*peer).is_some_and(|member| member.since == subject.since)
@@ -165,13 +145,14 @@ impl Observer {
         }
     }
 
-    /// Whether too few of its neighbours miss this peer for a verdict against it. One is
-    /// enough if a judge agrees, which this peer can tell only from a relapse.
-    pub fn is_heard(&self, post: &Post, now: Time) -> bool {
-        let lately = |subject: &&Subject| subject.heard_within(now, post.tuning.beat * 3);
-        let neighbours = self.subjects.values().filter(|subject| subject.neighbour);
-        let missed = neighbours.clone().count() - neighbours.filter(lately).count();
-        missed <= usize::from(!self.relapsed) && now >= self.stay_down_until
+    pub fn neighbours(&self) -> impl Iterator<Item = PeerId> + '_ {
+        self.subjects.iter().filter(|(_, subject)| subject.neighbour).map(|(&peer, _)| peer)
+    }
+
+    /// How many neighbours it has not been in contact with lately.
+    pub fn missed(&self, post: &Post, now: Time) -> usize {
+        let missed = |peer: &PeerId| !self.subjects[peer].heard_within(now, post.tuning.beat * 3);
+        self.neighbours().filter(missed).count()
     }
 
     /// Whether this peer seems to be the last that is both up and running. Otherwise its own

@@ -1,0 +1,49 @@
+//! Decides when a peer that was marked down, though it still runs, may ask to come back.
+
+use super::Observer;
+use crate::contact::Holder;
+use crate::post::Post;
+use selvedge_types::{Cx, Duration, Time};
+
+/// A second verdict this soon after a return is taken to have the same cause.
+const PROBATION: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Default)]
+pub(crate) struct Parole {
+    /// When this peer learned that it is down, if it is.
+    down_since: Option<Time>,
+    /// When it last came back up.
+    returned: Option<Time>,
+    /// Whether it was marked down again soon after that.
+    relapsed: bool,
+    not_before: Time,
+}
+
+impl Parole {
+    pub fn on_view(&mut self, cx: &mut Cx, post: &Post, holder: &mut Holder, lost_neighbour: bool) {
+        if post.is_up() {
+            self.returned = self.down_since.take().map(|_| cx.now).or(self.returned);
+            return;
+        }
+        let newly_down = self.down_since.is_none();
+        if newly_down {
+            self.down_since = Some(cx.now);
+            self.relapsed = self.returned.is_some_and(|returned| cx.now - returned < PROBATION);
+            holder.want(post, cx.now);
+        }
+        if self.relapsed && (newly_down || lost_neighbour) {
+            cx.mark("watch-relapse");
+            // Two neighbours that can't reach each other must not return in the same view.
+            self.not_before = cx.now + cx.rng.between(post.tuning.beat, post.tuning.beat * 6);
+        }
+    }
+
+    /// Whether it has reached a majority since the verdict, and too few neighbours miss it for
+    /// another. One is enough if a judge agrees, which this peer can tell only from a relapse.
+    pub fn is_granted(&self, post: &Post, holder: &Holder, observer: &Observer, now: Time) -> bool {
+        holder.has_majority(now)
+            && holder.proven_since() >= self.down_since
+            && observer.missed(post, now) <= usize::from(!self.relapsed)
+            && now >= self.not_before
+    }
+}
