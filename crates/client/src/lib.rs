@@ -1,1 +1,167 @@
-//! The native Selvedge client.
+//! Selvedge's native client. It follows the view, and goes straight to holders and owners.
+//!
+//! ```no_run
+//! # async fn example() -> anyhow::Result<()> {
+//! use selvedge_client::{Client, ClientCredentials, Options};
+//!
+//! let credentials = ClientCredentials::load("fabric/write.toml")?;
+//! let client = Client::connect(Options::new(credentials, vec!["127.0.0.1:7000".parse()?])).await?;
+//! let hash = client.put("hello".into()).await?;
+//! assert_eq!(client.get(hash).await?, Some("hello".into()));
+//! # Ok(())
+//! # }
+//! ```
+
+mod event_loop;
+
+pub use selvedge_links::{ClientCredentials, Faults, Traffic};
+
+use anyhow::{Result, bail, ensure};
+use event_loop::{Contact, State};
+use selvedge_links::{Handle, Limits};
+use selvedge_types::net::SocketAddr;
+use selvedge_types::operation::{Done, Failure, Invocation, Operation, Outcome, RoleError};
+use selvedge_types::{Bytes, Duration, Generation, Hash, SmolStr};
+use selvedge_view::{Unshared, View, Views};
+use std::sync::Arc;
+use tokio::sync::watch;
+
+/// How to reach a fabric.
+#[derive(Clone)]
+pub struct Options {
+    /// The fabric's authority and a token.
+    pub credentials: ClientCredentials,
+    /// Some of the fabric's peers.
+    pub seeds: Vec<SocketAddr>,
+    /// The site that the client is at or near, so that it reads from close by.
+    pub site: Option<SmolStr>,
+    /// Beyond this many links, the quietest are closed.
+    pub max_links: usize,
+    /// How long [`Client::connect`] waits for a view.
+    pub connect_timeout: Duration,
+    /// Lets many clients in one process share their views.
+    pub views: Arc<dyn Views>,
+    /// The faults that a test run makes on the client's links.
+    pub faults: Option<Arc<Faults>>,
+}
+
+impl Options {
+    /// The defaults.
+    pub fn new(credentials: ClientCredentials, seeds: Vec<SocketAddr>) -> Options {
+        Options {
+            credentials,
+            seeds,
+            site: None,
+            max_links: Limits::default().links,
+            connect_timeout: Duration::from_secs(10),
+            views: Arc::new(Unshared),
+            faults: None,
+        }
+    }
+}
+
+/// What a role's method gave.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reply {
+    /// The generation that ran the method.
+    pub generation: Generation,
+    /// The JSON result, or the role's error.
+    pub result: Result<Bytes, RoleError>,
+}
+
+/// A connection to a fabric. Clones share one task, which ends when the last is dropped.
+#[derive(Clone)]
+pub struct Client {
+    handle: Handle<State>,
+    contact: watch::Receiver<Contact>,
+}
+
+impl Client {
+    /// Starts the client as a task of the current tokio runtime, and waits for its first view.
+    pub async fn connect(options: Options) -> Result<Client> {
+        let (seeds, patience) = (options.seeds.clone(), options.connect_timeout);
+        ensure!(!seeds.is_empty(), "give the address of at least one peer");
+        let mut client = Client::start(options)?;
+        let settled = client.contact.wait_for(|contact| {
+            contact.view.is_some() || seeds.iter().all(|seed| contact.rejections.contains_key(seed))
+        });
+        drop(tokio::time::timeout(patience, settled).await);
+        let Contact { view, rejections } = client.contact.borrow().clone();
+        match rejections.first_key_value() {
+            _ if view.is_some() => Ok(client),
+            Some((seed, cause)) => bail!("can't use the peer at {seed}: {cause}"),
+            None => bail!("no peer answered within {patience:?}; the first seed is {}", seeds[0]),
+        }
+    }
+
+    /// Starts the client without waiting. Operations wait for a view, within their time.
+    pub fn start(options: Options) -> Result<Client> {
+        let (handle, contact) = event_loop::spawn(options)?;
+        Ok(Client { handle, contact })
+    }
+
+    /// Starts `operation` at once, and gives its outcome when awaited. It is retried as needed.
+    pub fn execute(&self, operation: Operation) -> impl Future<Output = Outcome> + use<> {
+        self.handle.execute(operation)
+    }
+
+    /// Starts `operation`, and calls `done` once with its outcome. `done` must not block.
+    pub fn submit_with(&self, operation: Operation, done: impl FnOnce(Outcome) + Send + 'static) {
+        self.handle.submit_with(operation, done);
+    }
+
+    /// Reads a chunk. `None` means that it is certainly absent.
+    pub async fn get(&self, hash: Hash) -> Result<Option<Bytes>, Failure> {
+        match self.execute(Operation::Get(hash)).await? {
+            Done::Chunk(bytes) => Ok(Some(bytes)),
+            Done::Absent => Ok(None),
+            other => unreachable!("a read ended as {other:?}"),
+        }
+    }
+
+    /// Stores a chunk on a quorum of its holders.
+    pub async fn put(&self, bytes: Bytes) -> Result<Hash, Failure> {
+        match self.execute(Operation::Put { bytes, fence: None }).await? {
+            Done::Stored(hash) => Ok(hash),
+            other => unreachable!("a write ended as {other:?}"),
+        }
+    }
+
+    /// Runs a method once. Calls with the same `key` count as one.
+    pub async fn call(
+        &self,
+        invocation: Invocation,
+        key: Option<SmolStr>,
+    ) -> Result<Reply, Failure> {
+        self.execute(Operation::Call { invocation, key }).await.map(Reply::of)
+    }
+
+    /// Runs a read-only method, linearizably.
+    pub async fn query(&self, invocation: Invocation) -> Result<Reply, Failure> {
+        self.execute(Operation::Query(invocation)).await.map(Reply::of)
+    }
+
+    /// The newest view that the client has. It is `Some` after [`Client::connect`].
+    pub fn view(&self) -> Option<Arc<View>> {
+        self.contact.borrow().view.clone()
+    }
+
+    /// The links' counters.
+    pub async fn traffic(&self) -> Traffic {
+        self.handle.visit(|state| state.links.traffic()).await.unwrap_or_default()
+    }
+
+    /// Replaces the faults that a test run makes on the client's links.
+    pub async fn set_faults(&self, faults: Arc<Faults>) {
+        self.handle.visit(|state| state.links.set_faults(faults)).await;
+    }
+}
+
+impl Reply {
+    fn of(done: Done) -> Reply {
+        match done {
+            Done::Reply { generation, result } => Reply { generation, result },
+            other => unreachable!("a method ended as {other:?}"),
+        }
+    }
+}
