@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 use selvedge_types::net::{Message, Protocol};
-use selvedge_types::{Bytes, Duration, PeerId, SiteId, ViewVersion};
+use selvedge_types::{Duration, PeerId, SiteId, ViewVersion};
 use selvedge_view::{Cause, View};
 use serde::{Deserialize, Serialize};
 
@@ -50,10 +50,6 @@ pub enum WatchMessage {
     Accuse(Vec<(PeerId, ViewVersion, Cause)>),
     /// To a judge: the sender can't reach the peers that this view lists as up in the site.
     AccuseSite { site: SiteId, as_of: ViewVersion },
-    /// Asks for `Ages`.
-    Gossip(Stamp),
-    /// For each id, how long ago it was last known to be in reach.
-    Ages { stamp: Stamp, ages: Bytes },
 }
 
 impl Message for WatchMessage {

@@ -37,8 +37,6 @@ pub struct Tuning {
     pub direct_roster: usize,
     /// In a roster up to this size, it does so when it wants a fresh proof.
     pub direct_fresh_roster: usize,
-    /// For comparison only: prove contact by gossip with this period, and use no relays.
-    pub gossip: Option<Duration>,
 }
 
 impl Default for Tuning {
@@ -58,7 +56,6 @@ impl Default for Tuning {
             spacing: ms(30),
             direct_roster: 5,
             direct_fresh_roster: 32,
-            gossip: None,
         }
     }
 }
@@ -81,7 +78,6 @@ impl Tuning {
             spacing: rng.between(ms(1), ms(60)),
             direct_roster: rng.pick(&[0, 5, 9]),
             direct_fresh_roster: rng.pick(&[0, 32]),
-            gossip: None,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The state machine, which routes each input to the parts that it concerns.
 
-use crate::contact::{Gossip, Holder, Poller, Prover, Question, Silent};
+use crate::contact::{Holder, Poller, Prover, Question, Silent};
 use crate::detect::{Duties, Judge, Observer, Parole, Sentry, judges};
 use crate::post::{Post, group};
 use crate::{Roster, Tuning, WatchMessage};
@@ -39,7 +39,6 @@ pub struct Watch {
 #[derive(Clone)]
 struct Listed {
     post: Post,
-    gossip: Gossip,
     holder: Holder,
     prover: Prover,
     poller: Poller,
@@ -158,7 +157,6 @@ impl Listed {
     fn new(post: Post, now: Time) -> Listed {
         Listed {
             post,
-            gossip: Gossip::default(),
             holder: Holder::default(),
             prover: Prover::default(),
             poller: Poller::default(),
@@ -192,7 +190,6 @@ impl Listed {
             }
         }
         let proofs = self.holder.deadline().min(self.prover.deadline()).min(self.poller.deadline());
-        let proofs = if self.post.tuning.gossip.is_some() { self.gossip.next } else { proofs };
         let others = proofs.min(self.observer.deadline()).min(self.warm.1);
         self.deadline =
             self.sentries.iter().map(Sentry::deadline).fold(others, Time::min).max(cx.now);
@@ -271,16 +268,6 @@ impl Listed {
                     self.on_proof(cx, had_majority);
                 }
             }
-            WatchMessage::Gossip(stamp) => self.gossip.on_ask(cx, post, from, stamp),
-            WatchMessage::Ages { stamp, ages } => {
-                let Some(asked) = post.read(stamp, now) else { return };
-                let had_majority = self.holder.has_majority(now);
-                if let Some(lead) = self.gossip.on_ages(post, now, asked, &ages)
-                    && self.holder.on_proven(cx, post, now, lead, Roster::of(&post.view))
-                {
-                    self.on_proof(cx, had_majority);
-                }
-            }
             WatchMessage::Unproven => self.silent.heard(peer),
             WatchMessage::Count { stamp, max_lead } => {
                 self.poller.on_count(cx, post, question(stamp, max_lead));
@@ -321,10 +308,7 @@ impl Listed {
         for sentry in &mut self.sentries {
             sentry.tick(cx, post, &mut self.holder);
         }
-        match post.tuning.gossip {
-            Some(period) => self.gossip.tick(cx, post, period),
-            None => self.holder.tick(cx, post, &mut self.silent),
-        }
+        self.holder.tick(cx, post, &mut self.silent);
         self.prover.tick(cx, post, &mut self.silent);
         self.poller.tick(cx, post);
         self.observer.tick(cx, post, self.holder.has_majority(cx.now));

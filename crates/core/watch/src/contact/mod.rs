@@ -6,14 +6,12 @@
 //! proof is the same question with an age of zero. Any peer will serve as a relay when asked:
 //! there is no election, and an asker that gets no answer just asks the next.
 
-mod gossip;
 mod holder;
 mod pace;
 mod poller;
 mod prover;
 mod silent;
 
-pub(crate) use gossip::Gossip;
 pub(crate) use holder::Holder;
 pub(crate) use poller::Poller;
 pub(crate) use prover::Prover;

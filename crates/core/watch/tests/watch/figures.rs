@@ -31,10 +31,8 @@ fn messages(fabric: &Fabric) -> u64 {
 #[test]
 #[ignore = "a measurement"]
 fn contact() {
-    let period = std::env::var("GOSSIP_MS").ok().map(|period| ms(period.parse().unwrap()));
-    let tuning = selvedge_watch::Tuning { gossip: period, ..Default::default() };
     for (peers, shape) in shapes() {
-        let mut fabric = Fabric::tuned(&shape, 1, tuning.clone());
+        let mut fabric = Fabric::new(&shape, 1);
         fabric.run(ms(10_000));
         let each = spread(fabric.nodes.iter().map(|node| node.messages / 10).collect());
         let (all, bytes) = (messages(&fabric) / 10, fabric.bytes / 10);
