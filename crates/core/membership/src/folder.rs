@@ -203,6 +203,11 @@ impl Folder {
         }
     }
 
+    /// Whether any earlier process left a stop token here.
+    pub fn has_stop_token(&self) -> bool {
+        self.closed.is_some()
+    }
+
     /// How far its votes can be believed before a view lists this process. A stop token does not
     /// help, since a copy of the folder may have voted with the same token before.
     pub fn unlisted_standing(&self, cx: &Cx, member: &Member) -> Standing {

@@ -1,2 +1,68 @@
 //! One Selvedge peer as a pure state machine.
+//!
+//! An adapter calls [`Peer::handle`] for each input and [`Peer::flush`] after each batch, carries
+//! out the [`Outputs`](selvedge_types::Outputs), and sends [`Input::Tick`] at the time that
+//! `flush` returned. The live adapters and the simulator both do only that.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `shelf` | What the peer holds: slots, role replicas, fences and chunks |
+//! | `levelling` | Catching up with the other holders of a slot |
+//! | `replication` | A replica's side of seals and role logs |
+//! | `owner` | Activating roles, running their turns and gating their outputs |
+//! | `serving` | A holder's side of chunk requests |
 #![no_std]
+
+extern crate alloc;
+
+mod describe;
+mod holding;
+mod levelling;
+mod orders;
+mod owner;
+mod parking;
+mod peer;
+mod replication;
+mod serving;
+mod shelf;
+mod status;
+mod tuning;
+
+use alloc::vec::Vec;
+pub use describe::describe;
+pub use levelling::LevellingMessage;
+pub use peer::{Config, Input, Peer};
+pub use replication::{ReplicationMessage, Step};
+pub use selvedge_membership::{Identity, founding_files};
+pub use shelf::{Pos, Record};
+pub use status::{Counters, RoleStatus, SlotCounts, Status, WaitingSlot};
+pub use tuning::{HoldingTuning, Tuning};
+
+/// The names of every planted bug in the core.
+pub fn planted() -> Vec<&'static str> {
+    const OWN: &[&str] = &[
+        "replica-ignores-seal",
+        "ack-before-journal-sync",
+        "commit-without-quorum",
+        "activate-without-quorum",
+        "longest-log-wins",
+        "trust-restarted-disk",
+        "level-from-any-one",
+        "move-ready-before-copy",
+        "put-ignores-fence",
+        "write-without-majority",
+        "witness-hides-seal",
+        "outbox-not-resent",
+    ];
+    [
+        OWN,
+        selvedge_view::PLANTED,
+        selvedge_membership::PLANTED,
+        selvedge_watch::PLANTED,
+        selvedge_store::PLANTED,
+        selvedge_chunks::PLANTED,
+        selvedge_role::PLANTED,
+        selvedge_router::PLANTED,
+    ]
+    .concat()
+}

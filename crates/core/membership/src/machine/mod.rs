@@ -64,6 +64,12 @@ pub struct Membership {
 }
 
 impl Membership {
+    /// Whether an earlier process left a stop token. A peer that is trusted without one has never
+    /// been admitted before.
+    pub fn has_stop_token(&self) -> bool {
+        self.folder.has_stop_token()
+    }
+
     /// Starts to read the data folder. A start never founds a fabric: an empty folder joins one.
     pub fn boot(cx: &mut Cx, identity: Identity, views: Arc<dyn Views>, tuning: Tuning) -> Self {
         let presence = Presence::new(cx, identity);

@@ -1,0 +1,307 @@
+//! The peer's data plane: routes inputs among the shelf and the machines that work on it.
+
+use crate::Tuning;
+use crate::levelling::{Levelling, LevellingMessage};
+use crate::owner::{Around, Owners, Work};
+use crate::replication::{self, Exports, Pulls, ReplicationMessage, Step};
+use crate::serving::Serving;
+use crate::shelf::Shelf;
+use alloc::{sync::Arc, vec::Vec};
+use selvedge_chunks::Notice;
+use selvedge_role::Registry;
+use selvedge_types::net::{Endpoint, Lane};
+use selvedge_types::operation::{Done, Failure, Operation, Outcome, RoleError};
+use selvedge_types::request::{Answer, Ask, Refusal, Say};
+use selvedge_types::{Bytes, Cx, OpId, PeerId, SlotId, Standing, Time, ViewVersion};
+use selvedge_view::{View, Wish};
+
+/// Operations from this number up are the peer's own.
+pub const FIRST_OWN_OP: u64 = 1 << 63;
+
+/// Where an answer goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Caller {
+    pub to: Endpoint,
+    pub op: OpId,
+}
+
+impl Caller {
+    pub fn answer(self, cx: &mut Cx, epoch: ViewVersion, say: Say) {
+        cx.send(self.to, Lane::Data, &Answer { op: self.op, epoch, say });
+    }
+
+    pub fn refuse(self, cx: &mut Cx, epoch: ViewVersion, why: Refusal) {
+        self.answer(cx, epoch, Say::Refused(why));
+    }
+}
+
+/// What is known about reaching a majority of the fabric.
+#[derive(Clone, Copy, Default)]
+pub struct Contact {
+    pub majority: bool,
+    /// When the newest complete proof began.
+    pub proven_since: Option<Time>,
+}
+
+/// What the data plane wants of membership and the router.
+#[derive(Default)]
+pub struct Asks {
+    pub proof: bool,
+    pub wishes: Vec<Wish>,
+    pub operations: Vec<(OpId, Operation)>,
+    ops: u64,
+}
+
+impl Asks {
+    pub fn new_op(&mut self) -> OpId {
+        self.ops += 1;
+        OpId(FIRST_OWN_OP + self.ops)
+    }
+
+    pub fn submit(&mut self, operation: Operation) -> OpId {
+        let op = self.new_op();
+        self.operations.push((op, operation));
+        op
+    }
+}
+
+pub struct Holding {
+    pub shelf: Shelf,
+    pub levelling: Levelling,
+    pub owners: Owners,
+    pub asks: Asks,
+    /// The peer refreshes it before each input.
+    pub contact: Contact,
+    pulls: Pulls,
+    exports: Exports,
+    serving: Serving,
+    stalled: bool,
+}
+
+impl Holding {
+    pub fn open(cx: &mut Cx, view: Arc<View>, registry: Registry, tuning: &Tuning) -> Holding {
+        Holding {
+            shelf: Shelf::open(cx, view, tuning),
+            levelling: Levelling::new(),
+            owners: Owners::new(registry),
+            asks: Asks::default(),
+            contact: Contact::default(),
+            pulls: Pulls::new(),
+            exports: Exports::default(),
+            serving: Serving::new(tuning.holding.cache_bytes),
+            stalled: false,
+        }
+    }
+
+    fn owners(&mut self) -> (&mut Owners, Around<'_>) {
+        let Holding { owners, shelf, pulls, asks, contact, .. } = self;
+        (owners, Around { shelf, pulls, asks, contact: *contact })
+    }
+
+    /// Takes up the peer's slots. `first` says that this peer was never admitted before.
+    pub fn admit(&mut self, cx: &mut Cx, me: PeerId, standing: Standing, first: bool) {
+        let entered = self.shelf.admit(cx, me, standing, first);
+        self.enter(cx, &entered, false);
+        self.levelling.audit_now(cx);
+    }
+
+    pub fn on_view(&mut self, cx: &mut Cx, view: Arc<View>, skipped: bool) {
+        let previous = core::mem::replace(&mut self.shelf.view, view);
+        let Some(me) = self.shelf.me else {
+            return self.shelf.chunks.on_view(cx, self.shelf.view.clone(), None);
+        };
+        let entered = self.shelf.follow(cx, me, skipped);
+        self.enter(cx, &entered, skipped);
+        if skipped || !previous.is_up(me) {
+            self.levelling.audit_now(cx);
+        }
+    }
+
+    fn enter(&mut self, cx: &mut Cx, slots: &[SlotId], skipped: bool) {
+        self.shelf.chunks.on_view(cx, self.shelf.view.clone(), self.shelf.me);
+        for &slot in slots {
+            self.levelling.on_epoch(cx, &mut self.shelf, slot);
+        }
+        self.levelling.take_trusted();
+        let (owners, mut around) = self.owners();
+        owners.on_view(cx, &mut around, skipped);
+    }
+
+    pub fn on_request(&mut self, cx: &mut Cx, caller: Caller, ask: Ask, body: Bytes) {
+        let Holding { shelf, serving, asks, contact, .. } = self;
+        let (hash, result) = match ask {
+            Ask::Get(hash) => (hash, serving.get(cx, shelf, *contact, (caller, hash))),
+            Ask::GetCached(hash) => {
+                (hash, serving.get_cached(cx, shelf, (asks, *contact), (caller, hash)))
+            }
+            Ask::Put { hash, fence, has_body } => {
+                (hash, serving.put(cx, shelf, (caller, hash, fence), has_body.then_some(body)))
+            }
+            Ask::Rotten(hash) => return shelf.chunks.recheck(cx, hash),
+            Ask::Witness(role) => {
+                let say = replication::witness(cx, shelf, &role);
+                return caller.answer(cx, shelf.epoch(shelf.slot_of(&role)), say);
+            }
+            Ask::Call { invocation, id, round_trips } => {
+                return self.on_work(cx, caller, Work { invocation, id: Some(id), round_trips });
+            }
+            Ask::Query { invocation, round_trips } => {
+                return self.on_work(cx, caller, Work { invocation, id: None, round_trips });
+            }
+            Ask::Order(_) | Ask::Ping => return,
+        };
+        if let Err(refusal) = result {
+            caller.refuse(cx, shelf.epoch(hash.slot(shelf.view.slot_count())), refusal);
+        }
+    }
+
+    fn on_work(&mut self, cx: &mut Cx, caller: Caller, work: Work) {
+        let (owners, mut around) = self.owners();
+        owners.on_request(cx, &mut around, caller, work);
+    }
+
+    pub fn on_replication(&mut self, cx: &mut Cx, from: PeerId, message: ReplicationMessage) {
+        let ReplicationMessage { role, epoch, step } = message;
+        let Holding { shelf, pulls, exports, .. } = self;
+        let state = match step {
+            Step::Seal(generation) => {
+                return replication::on_append(cx, shelf, pulls, (from, &role, generation), None);
+            }
+            Step::Append { generation, after, records } => {
+                let log = Some((after, records));
+                return replication::on_append(cx, shelf, pulls, (from, &role, generation), log);
+            }
+            Step::Handover(handover) => {
+                return replication::on_handover(cx, shelf, (from, &role, epoch), handover);
+            }
+            Step::Pull { have, resume } => {
+                return exports.on_pull(cx, shelf, (from, role), (have, resume));
+            }
+            Step::Patch { after, records } => {
+                return pulls.on_patch(cx, shelf, (from, &role), (after, records));
+            }
+            Step::Page { pos, offset, last, pairs } => {
+                return pulls.on_page(cx, shelf, (from, &role), (pos, offset, last, pairs));
+            }
+            Step::State { seal, last } => Some((seal, last)),
+            Step::NotReady => None,
+        };
+        let (owners, mut around) = self.owners();
+        owners.on_state(cx, &mut around, (from, &role, epoch), state);
+    }
+
+    pub fn on_levelling(&mut self, cx: &mut Cx, from: PeerId, message: LevellingMessage) {
+        self.levelling.on_message(cx, &mut self.shelf, &mut self.pulls, from, message);
+    }
+
+    pub fn on_durable(&mut self, cx: &mut Cx) {
+        let (owners, mut around) = self.owners();
+        owners.on_durable(cx, &mut around);
+    }
+
+    pub fn on_proof(&mut self, cx: &mut Cx) {
+        let (owners, mut around) = self.owners();
+        owners.on_proof(cx, &mut around);
+    }
+
+    /// One of the peer's own operations ended.
+    pub fn on_outcome(&mut self, cx: &mut Cx, op: OpId, outcome: Outcome) {
+        let Some(outcome) = self.serving.on_outcome(cx, &self.shelf, op, outcome) else { return };
+        let result = match outcome {
+            Ok(Done::Reply { result, .. }) => Some(result),
+            Ok(Done::Chunk(bytes)) => Some(Ok(bytes)),
+            Ok(Done::Stored(hash)) => Some(Ok(Bytes::copy_from_slice(&hash.0))),
+            Ok(Done::Absent) => Some(Err(RoleError::Rejected("there is no such chunk".into()))),
+            Err(Failure::TooLarge(cause)) => Some(Err(RoleError::TooLarge(cause))),
+            // A kind that nobody runs may be one that a rolling upgrade has yet to bring.
+            Ok(Done::Ordered) | Err(_) => None,
+        };
+        self.on_effect(cx, op, result);
+    }
+
+    pub fn on_effect(&mut self, cx: &mut Cx, op: OpId, result: Option<Result<Bytes, RoleError>>) {
+        let (owners, mut around) = self.owners();
+        owners.on_effect(cx, &mut around, op, result);
+    }
+
+    /// Passes notices between the machines, and says whether there were any.
+    pub fn pump(&mut self, cx: &mut Cx) -> bool {
+        let mut any = false;
+        while let Some(notice) = self.shelf.chunks.poll() {
+            any = true;
+            self.on_chunks(cx, notice);
+        }
+        while let Some((role, source)) = self.pulls.poll() {
+            any = true;
+            if self.shelf.view.owner(&role) == Some(source) {
+                replication::report(cx, &mut self.shelf, source, &role);
+            }
+            let slot = self.shelf.slot_of(&role);
+            self.levelling.review(cx, &mut self.shelf, slot);
+            let (owners, mut around) = self.owners();
+            owners.consider(cx, &mut around, &role);
+        }
+        for slot in self.levelling.take_trusted() {
+            let (owners, mut around) = self.owners();
+            owners.consider_slot(cx, &mut around, slot);
+        }
+        any
+    }
+
+    fn on_chunks(&mut self, cx: &mut Cx, notice: Notice) {
+        let Holding { shelf, serving, levelling, .. } = self;
+        match notice {
+            Notice::Opened { damaged } => shelf.on_chunks_opened(damaged),
+            Notice::Read { ticket, bytes } => serving.on_read(cx, shelf, ticket, bytes),
+            Notice::Stored { ticket, ok } => {
+                if let Some(slot) = serving.on_stored(cx, shelf, ticket, ok) {
+                    levelling.audit_later(cx, shelf, slot);
+                }
+            }
+            Notice::Learned { ticket, ok } => levelling.on_learned(cx, shelf, ticket, ok),
+            Notice::Filled(slot) => levelling.settle(cx, shelf, slot),
+        }
+    }
+
+    pub fn flush(&mut self, cx: &mut Cx) {
+        let (owners, mut around) = self.owners();
+        owners.flush(cx, &mut around);
+        self.pulls.flush(cx, &self.shelf);
+        self.levelling.flush(cx, &self.shelf, &mut self.asks);
+        self.shelf.flush(cx);
+        let stalled = cx.now >= self.stall_deadline();
+        if stalled != self.stalled && (stalled || self.shelf.stalled_since().is_none()) {
+            cx.mark("disk-stalls");
+            self.stalled = stalled;
+            self.asks.wishes.push(Wish::Stalled(stalled));
+        }
+    }
+
+    fn stall_deadline(&self) -> Time {
+        self.shelf
+            .stalled_since()
+            .map_or(Time::NEVER, |since| since + self.shelf.tuning.stall_limit)
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx) {
+        self.shelf.tick(cx);
+        self.pulls.tick(cx);
+        self.exports.tick(cx);
+        self.levelling.tick(cx, &mut self.shelf, &mut self.pulls);
+        let (owners, mut around) = self.owners();
+        owners.tick(cx, &mut around);
+    }
+
+    pub fn deadline(&self) -> Time {
+        let stall = if self.stalled { Time::NEVER } else { self.stall_deadline() };
+        let machines =
+            self.pulls.deadline().min(self.levelling.deadline()).min(self.owners.deadline());
+        machines.min(self.shelf.deadline()).min(stall)
+    }
+
+    /// Gives up every role and slot, for an orderly stop.
+    pub fn close(&mut self, cx: &mut Cx) {
+        self.shelf.close();
+        self.enter(cx, &[], false);
+    }
+}

@@ -1,0 +1,68 @@
+//! When a member has heard from enough others to have everything that a slot ever acknowledged.
+
+use crate::shelf::{Shelf, Slot};
+use selvedge_types::{Cx, PeerId, SlotConfig, SlotId, Standing, ViewVersion};
+use selvedge_view::View;
+use serde::{Deserialize, Serialize};
+
+/// What a member says about its own copy.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    pub standing: Standing,
+    /// The last epoch in which it was level. A doubted member gives the last that its disk
+    /// records: a rollback can lose what came after that record, but not what came before.
+    pub level: ViewVersion,
+}
+
+impl Claim {
+    pub fn own(shelf: &Shelf, slot: SlotId, held: &Slot) -> Claim {
+        let level = match held.standing {
+            Standing::Blank => ViewVersion(0),
+            _ => held.level.max(shelf.replicas.levelled(slot)),
+        };
+        Claim { standing: held.standing, level }
+    }
+}
+
+/// Whether `peer` can have nothing that a member who was level in `level`, and the members that
+/// have been up since, don't also have.
+pub fn is_excused(view: &View, peer: PeerId, level: ViewVersion) -> bool {
+    !view.is_up(peer) && view.member(peer).is_some_and(|member| member.since <= level)
+}
+
+/// `claims` are those of the members whose data the peer has taken, itself included.
+/// `heard_all` says that they are all the members that are up.
+pub fn is_enough(
+    cx: &mut Cx,
+    view: &View,
+    config: &SlotConfig,
+    claims: &[(PeerId, Claim)],
+    heard_all: bool,
+) -> bool {
+    if !config.missing.is_empty() {
+        // Nothing is enough for an incomplete slot, and nothing is certified from one. Its members
+        // pool what they have, so that it is whole again when the missing holders return.
+        cx.mark("level-incomplete-slot");
+        return heard_all;
+    }
+    let level = claims.iter().map(|(_, claim)| claim.level).max().unwrap_or_default();
+    if level == config.epoch {
+        return true;
+    }
+    let answer = |peer| {
+        let claim = claims.iter().find(|(from, _)| *from == peer);
+        let excused = || is_excused(view, peer, level).then_some(Standing::Trusted);
+        claim.map(|(_, claim)| claim.standing).or_else(excused)
+    };
+    if config.is_enough(answer) {
+        return true;
+    }
+    // An operator's word covers the faults that had happened when it was given, and no later one.
+    let known =
+        |&peer: &PeerId| view.member(peer).is_none_or(|member| member.since <= config.floor);
+    let ordered = heard_all && config.floor > ViewVersion(0) && config.holders.iter().all(known);
+    if ordered {
+        cx.mark("level-by-order");
+    }
+    ordered
+}

@@ -1,0 +1,341 @@
+//! Holders catching up with each other.
+//!
+//! A member asks the others what they have of a slot in the present epoch, and takes whatever it
+//! lacks: seals, fences and role logs in full, and chunks by name. It is *level* once it has done
+//! so with enough of them to have seen everything acknowledged in earlier epochs. That ends a
+//! restarted disk's doubt, fills an incoming holder, and lets two holders carry on as if a third
+//! that is down did not count. The same exchange, some time after a write, restores third copies.
+
+mod enough;
+mod report;
+
+use crate::holding::Asks;
+use crate::replication::Pulls;
+use crate::shelf::{Pos, Shelf};
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
+use alloc::vec::Vec;
+use arrayvec::ArrayVec;
+use enough::{Claim, is_enough};
+pub use report::LevellingMessage;
+use report::{Question, Report};
+use selvedge_store::Lsn;
+use selvedge_types::net::Lane;
+use selvedge_types::{Cx, Duration, PeerId, RoleId, SlotId, Standing, Time, ViewVersion};
+use selvedge_view::Wish;
+
+const QUESTIONS_PER_MESSAGE: usize = 2048;
+
+/// How far the peer has got with one other member.
+enum Progress {
+    Asked,
+    /// Waiting for these logs, and for the chunk names if there is a ticket.
+    Taking {
+        claim: Claim,
+        logs: Vec<(RoleId, Pos)>,
+        ticket: Option<u64>,
+    },
+    Taken(Claim),
+}
+
+struct Round {
+    sources: ArrayVec<(PeerId, Progress), 3>,
+    retry_at: Time,
+    retries: u32,
+}
+
+pub struct Levelling {
+    rounds: BTreeMap<SlotId, Round>,
+    retry_at: Time,
+    /// Questions wait for the end of the batch, so that each pair of peers shares a message.
+    questions: BTreeMap<PeerId, Vec<Question>>,
+    /// Slots whose copies may differ, and when to compare them.
+    unaudited: BTreeSet<SlotId>,
+    audit_at: Time,
+    /// Moves that this peer is ready for, once the journal is durable.
+    ready: VecDeque<(Lsn, SlotId, ViewVersion)>,
+    trusted: Vec<SlotId>,
+    tickets: u32,
+}
+
+impl Levelling {
+    pub fn new() -> Levelling {
+        let (rounds, questions, unaudited, ready, trusted) = Default::default();
+        let (retry_at, audit_at) = (Time::NEVER, Time::NEVER);
+        Levelling { rounds, retry_at, questions, unaudited, audit_at, ready, trusted, tickets: 0 }
+    }
+
+    /// The slot has entered a new epoch, in which earlier answers count for nothing.
+    pub fn on_epoch(&mut self, cx: &mut Cx, shelf: &mut Shelf, slot: SlotId) {
+        self.rounds.remove(&slot);
+        if must_level(shelf, slot) {
+            self.begin(cx, shelf, slot);
+        } else {
+            self.audit_later(cx, shelf, slot);
+            self.settle(cx, shelf, slot);
+        }
+    }
+
+    /// Another member may lack something of the slot, or have something that this one lacks.
+    pub fn audit_later(&mut self, cx: &mut Cx, shelf: &Shelf, slot: SlotId) {
+        if self.unaudited.insert(slot) && self.audit_at == Time::NEVER {
+            let after = shelf.tuning.audit_after;
+            self.audit_at = cx.now + cx.rng.between(after / 2, after);
+        }
+    }
+
+    /// The peer was away, so it should look for what it missed without delay.
+    pub fn audit_now(&mut self, cx: &Cx) {
+        self.audit_at = cx.now;
+    }
+
+    fn begin(&mut self, cx: &mut Cx, shelf: &mut Shelf, slot: SlotId) {
+        let (Some(me), Some(held)) = (shelf.me, shelf.slots.get(slot)) else { return };
+        if !held.config.up.contains(&me) {
+            return;
+        }
+        let others = held.config.up.iter().filter(|&&peer| peer != me);
+        let sources: ArrayVec<_, 3> = others.map(|&peer| (peer, Progress::Asked)).collect();
+        let question = Question::about(shelf, slot, held);
+        for (peer, _) in &sources {
+            self.questions.entry(*peer).or_default().push(question.clone());
+        }
+        let retry_at = cx.now + 2 * shelf.tuning.resend;
+        self.retry_at = self.retry_at.min(retry_at);
+        self.rounds.insert(slot, Round { sources, retry_at, retries: 0 });
+        self.review(cx, shelf, slot);
+    }
+
+    pub fn on_message(
+        &mut self,
+        cx: &mut Cx,
+        shelf: &mut Shelf,
+        pulls: &mut Pulls,
+        from: PeerId,
+        message: LevellingMessage,
+    ) {
+        match message {
+            LevellingMessage::Ask(questions) => {
+                for slot in report::answer(cx, shelf, from, &questions) {
+                    self.audit_later(cx, shelf, slot);
+                }
+            }
+            LevellingMessage::Tell(reports) => {
+                for report in reports {
+                    self.take(cx, shelf, pulls, from, report);
+                }
+            }
+        }
+    }
+
+    fn take(
+        &mut self,
+        cx: &mut Cx,
+        shelf: &mut Shelf,
+        pulls: &mut Pulls,
+        from: PeerId,
+        report: Report,
+    ) {
+        let Report { slot, epoch, claim, same_chunks, logs, fences } = report;
+        let current = shelf.slots.get(slot).is_some_and(|held| held.config.epoch == epoch);
+        let Some(round) = self.rounds.get_mut(&slot).filter(|_| current) else { return };
+        let asked = |(peer, progress): &&mut (PeerId, Progress)| {
+            *peer == from && matches!(progress, Progress::Asked)
+        };
+        let Some((_, progress)) = round.sources.iter_mut().find(asked) else { return };
+        for fence in &fences {
+            shelf.replicas.raise_fence(slot, fence);
+        }
+        let mut lacking = Vec::new();
+        for (role, seal, last) in logs {
+            shelf.replicas.seal(&role, seal);
+            if shelf.replicas.last_of(&role) < last {
+                pulls.queue(&role, from, last);
+                lacking.push((role, last));
+            }
+        }
+        let ticket = (!same_chunks).then(|| {
+            self.tickets = self.tickets.wrapping_add(1);
+            let ticket = u64::from(self.tickets) << 32 | u64::from(slot.0);
+            shelf.chunks.learn(cx, slot, from, epoch, ticket);
+            ticket
+        });
+        *progress = Progress::Taking { claim, logs: lacking, ticket };
+        self.review(cx, shelf, slot);
+    }
+
+    pub fn on_learned(&mut self, cx: &mut Cx, shelf: &mut Shelf, learned: u64, ok: bool) {
+        let slot = SlotId(learned as u32);
+        for (_, progress) in
+            self.rounds.get_mut(&slot).into_iter().flat_map(|round| &mut round.sources)
+        {
+            match progress {
+                Progress::Taking { ticket, .. } if *ticket == Some(learned) && ok => *ticket = None,
+                Progress::Taking { ticket, .. } if *ticket == Some(learned) => {
+                    *progress = Progress::Asked
+                }
+                _ => {}
+            }
+        }
+        self.review(cx, shelf, slot);
+    }
+
+    /// Sees whether the slot's round has got anywhere.
+    pub fn review(&mut self, cx: &mut Cx, shelf: &mut Shelf, slot: SlotId) {
+        let Some(round) = self.rounds.get_mut(&slot) else { return };
+        let mut claims = ArrayVec::<(PeerId, Claim), 4>::new();
+        for (peer, progress) in &mut round.sources {
+            if let Progress::Taking { claim, logs, ticket } = progress {
+                // From the end only, so that a slot of many roles isn't searched after each pull.
+                while logs.pop_if(|(role, last)| shelf.replicas.last_of(role) >= *last).is_some() {}
+                if logs.is_empty() && ticket.is_none() {
+                    *progress = Progress::Taken(*claim);
+                }
+            }
+            if let Progress::Taken(claim) = progress {
+                claims.push((*peer, *claim));
+            }
+        }
+        let heard_all = claims.len() == round.sources.len();
+        let (Some(me), Some(held)) = (shelf.me, shelf.slots.get(slot)) else { return };
+        let hasty = cx.bug("level-from-any-one") && !claims.is_empty();
+        claims.push((me, Claim::own(shelf, slot, held)));
+        if !held.is_level()
+            && (is_enough(cx, &shelf.view, &held.config, &claims, heard_all) || hasty)
+            && let Some(held) = shelf.slots.get_mut(slot)
+        {
+            (held.standing, held.level) = (Standing::Trusted, held.config.epoch);
+            self.trusted.push(slot);
+            self.settle(cx, shelf, slot);
+        }
+        if heard_all && !must_level(shelf, slot) {
+            self.rounds.remove(&slot);
+        }
+    }
+
+    /// Acts on a slot that is level and has every chunk's bytes.
+    pub fn settle(&mut self, cx: &mut Cx, shelf: &mut Shelf, slot: SlotId) {
+        let (Some(me), Some(held)) = (shelf.me, shelf.slots.get(slot)) else { return };
+        if !(held.is_level() && (shelf.chunks.is_filled(slot) || cx.bug("move-ready-before-copy")))
+        {
+            return;
+        }
+        let (config, recorded) = (&held.config, shelf.replicas.levelled(slot));
+        let newly_down = |&peer: &PeerId| !enough::is_excused(&shelf.view, peer, recorded);
+        let mut down = config.holders.iter().filter(|peer| !config.up.contains(peer));
+        if shelf.replicas.is_blank(slot) || down.any(newly_down) {
+            shelf.replicas.record_levelled(slot, config.epoch);
+        }
+        if let Some(next) = &config.next
+            && next.contains(&me)
+            && next.iter().all(|peer| config.up.contains(peer))
+        {
+            self.ready.push_back((shelf.replicas.journal().last(), slot, config.placed));
+        }
+    }
+
+    /// The slots that became level since the last call.
+    pub fn take_trusted(&mut self) -> Vec<SlotId> {
+        core::mem::take(&mut self.trusted)
+    }
+
+    /// The holders of the slot that are silent, or whose answers count as silence.
+    pub fn waiting_for(&self, shelf: &Shelf, slot: SlotId) -> Vec<PeerId> {
+        let (Some(held), Some(round)) = (shelf.slots.get(slot), self.rounds.get(&slot)) else {
+            return Vec::new();
+        };
+        let standing = |holder| match round.sources.iter().find(|(peer, _)| *peer == holder) {
+            Some((_, Progress::Taken(claim))) => claim.standing,
+            _ if shelf.me == Some(holder) => held.standing,
+            _ => Standing::Blank,
+        };
+        held.config
+            .holders
+            .iter()
+            .copied()
+            .filter(|&peer| standing(peer) == Standing::Blank)
+            .collect()
+    }
+
+    pub fn flush(&mut self, cx: &mut Cx, shelf: &Shelf, asks: &mut Asks) {
+        while let Some((peer, questions)) = self.questions.pop_first() {
+            for batch in questions.chunks(QUESTIONS_PER_MESSAGE) {
+                shelf.send(cx, peer, Lane::Data, &LevellingMessage::Ask(batch.to_vec()));
+            }
+        }
+        let durable = shelf.replicas.journal().durable();
+        while let Some((_, slot, placed)) = self.ready.pop_front_if(|(lsn, ..)| *lsn <= durable) {
+            cx.mark("move-ready");
+            asks.wishes.push(Wish::MoveReady { slot, placed });
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx, shelf: &mut Shelf, pulls: &mut Pulls) {
+        if cx.now >= self.retry_at {
+            let due = self.rounds.iter().filter(|(_, round)| round.retry_at <= cx.now);
+            for slot in due.map(|(&slot, _)| slot).collect::<Vec<_>>() {
+                self.retry(cx, shelf, pulls, slot);
+            }
+            let next = self.rounds.values().map(|round| round.retry_at).min();
+            self.retry_at =
+                next.map_or(Time::NEVER, |next| next.max(cx.now + Duration::from_millis(100)));
+        }
+        if cx.now >= self.audit_at {
+            self.audit_at = Time::NEVER;
+            for slot in core::mem::take(&mut self.unaudited) {
+                if self.rounds.contains_key(&slot) {
+                    self.audit_later(cx, shelf, slot);
+                } else {
+                    self.begin(cx, shelf, slot);
+                }
+            }
+        }
+    }
+
+    fn retry(&mut self, cx: &mut Cx, shelf: &mut Shelf, pulls: &mut Pulls, slot: SlotId) {
+        let (Some(held), Some(round)) = (shelf.slots.get(slot), self.rounds.get_mut(&slot)) else {
+            self.rounds.remove(&slot);
+            return;
+        };
+        if round.retries >= 3 && !must_level(shelf, slot) {
+            self.rounds.remove(&slot);
+            return self.audit_later(cx, shelf, slot);
+        }
+        round.retries += 1;
+        round.retry_at = cx.now + shelf.tuning.resend * (2 << round.retries.min(2));
+        // If every answer is in and they aren't enough, only different answers can help.
+        let stuck =
+            round.sources.iter().all(|(_, progress)| matches!(progress, Progress::Taken(_)));
+        for (peer, progress) in &mut round.sources {
+            match progress {
+                Progress::Taking { logs, .. } => {
+                    logs.iter().for_each(|(role, last)| pulls.queue(role, *peer, *last));
+                }
+                Progress::Taken(_) if !stuck => {}
+                _ => {
+                    *progress = Progress::Asked;
+                    self.questions
+                        .entry(*peer)
+                        .or_default()
+                        .push(Question::about(shelf, slot, held));
+                }
+            }
+        }
+        if stuck {
+            cx.mark("level-waits-for-holder");
+        }
+        self.review(cx, shelf, slot);
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.retry_at.min(self.audit_at)
+    }
+}
+
+/// A trusted holder among two more that are up gains nothing from being level.
+fn must_level(shelf: &Shelf, slot: SlotId) -> bool {
+    shelf.slots.get(slot).is_some_and(|held| {
+        let config = &held.config;
+        let calm = config.next.is_none() && config.up.len() == config.holders.len();
+        !held.is_level() && (held.standing != Standing::Trusted || !calm)
+    })
+}

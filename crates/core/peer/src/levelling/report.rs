@@ -1,0 +1,116 @@
+//! What members ask and tell each other about their slots.
+
+use super::enough::Claim;
+use crate::shelf::{Pos, Shelf, Slot};
+use alloc::vec::Vec;
+use selvedge_chunks::Summary;
+use selvedge_types::net::{Lane, Message, Protocol};
+use selvedge_types::{Cx, Fence, Generation, PeerId, RoleId, SlotId, ViewVersion};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A message is cut off once it lists this many slots, roles and fences.
+const ITEMS_PER_MESSAGE: usize = 4096;
+
+/// Between two members of some slots.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LevellingMessage {
+    /// What do you have of these slots?
+    Ask(Vec<Question>),
+    /// Answers for those that are in the same epoch here.
+    Tell(Vec<Report>),
+}
+
+impl Message for LevellingMessage {
+    const PROTOCOL: Protocol = Protocol::Levelling;
+}
+
+/// One slot, with digests of what the asker has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Question {
+    slot: SlotId,
+    epoch: ViewVersion,
+    chunks: Summary,
+    roles: u64,
+}
+
+/// One slot. The lists are left empty where the asker's digest showed that it has the same.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub slot: SlotId,
+    pub epoch: ViewVersion,
+    pub claim: Claim,
+    pub same_chunks: bool,
+    /// Each role's seal and last place.
+    pub logs: Vec<(RoleId, Generation, Pos)>,
+    pub fences: Vec<Fence>,
+}
+
+impl Question {
+    pub fn about(shelf: &Shelf, slot: SlotId, held: &Slot) -> Question {
+        let (chunks, roles) = (shelf.chunks.summary(slot), digest(shelf, slot));
+        Question { slot, epoch: held.config.epoch, chunks, roles }
+    }
+}
+
+fn logs(shelf: &Shelf, slot: SlotId) -> impl Iterator<Item = (&RoleId, Generation, Pos)> {
+    let roles = shelf.replicas.contents(slot).into_iter().flat_map(|contents| &contents.roles);
+    roles.filter_map(|role| {
+        let replica = shelf.replicas.get(role).filter(|replica| replica.seal > Generation(0))?;
+        Some((role, replica.seal, replica.log.last()))
+    })
+}
+
+fn fences(shelf: &Shelf, slot: SlotId) -> impl Iterator<Item = (&RoleId, &Generation)> {
+    shelf.replicas.contents(slot).into_iter().flat_map(|contents| &contents.fences)
+}
+
+/// A sum, because members come by their roles in different orders.
+fn digest(shelf: &Shelf, slot: SlotId) -> u64 {
+    let logs = logs(shelf, slot)
+        .map(|(role, seal, last)| [role.point(), seal.0, last.generation.0, last.index]);
+    let fences = fences(shelf, slot).map(|(role, fence)| [role.point(), 0, 0, fence.0]);
+    let hash = |words: [u64; 4]| xxh3_64(words.map(u64::to_le_bytes).as_flattened());
+    logs.chain(fences).map(hash).fold(0, u64::wrapping_add)
+}
+
+/// Answers `questions`, and returns the slots of which the asker has something else.
+pub fn answer(cx: &mut Cx, shelf: &Shelf, from: PeerId, questions: &[Question]) -> Vec<SlotId> {
+    let (mut differing, mut reports, mut items) = (Vec::new(), Vec::new(), 0);
+    for &Question { slot, epoch, chunks, roles } in questions {
+        let Some(held) = shelf.slots.get(slot).filter(|held| held.config.epoch == epoch) else {
+            continue;
+        };
+        let (claim, same_chunks) =
+            (Claim::own(shelf, slot, held), shelf.chunks.summary(slot) == chunks);
+        let mut report =
+            Report { slot, epoch, claim, same_chunks, logs: Vec::new(), fences: Vec::new() };
+        let same_roles = digest(shelf, slot) == roles;
+        if !same_roles {
+            report
+                .logs
+                .extend(logs(shelf, slot).map(|(role, seal, last)| (role.clone(), seal, last)));
+            let fence =
+                |(role, &generation): (&RoleId, _)| Fence { role: role.clone(), generation };
+            report.fences.extend(fences(shelf, slot).map(fence));
+        }
+        if !(same_chunks && same_roles) {
+            differing.push(slot);
+        }
+        items += 1 + report.logs.len() + report.fences.len();
+        reports.push(report);
+        if items >= ITEMS_PER_MESSAGE {
+            shelf.send(
+                cx,
+                from,
+                Lane::Data,
+                &LevellingMessage::Tell(core::mem::take(&mut reports)),
+            );
+            items = 0;
+        }
+    }
+    if !reports.is_empty() {
+        shelf.send(cx, from, Lane::Data, &LevellingMessage::Tell(reports));
+    }
+    differing
+}

@@ -1,0 +1,349 @@
+//! One role on its owner: sealing a quorum, adopting the newest log, and keeping replicas fed.
+
+use super::gate::Gate;
+use super::outbox::Outbox;
+use super::turns::Work;
+use super::{Around, Shared};
+use crate::holding::Caller;
+use crate::replication::{ReplicationMessage, Step};
+use crate::shelf::{Pos, Shelf};
+use alloc::collections::VecDeque;
+use alloc::vec::Vec;
+use selvedge_types::net::{Frame, Lane, Outgoing};
+use selvedge_types::request::{CallId, Refusal, Say};
+use selvedge_types::{
+    Bytes, Cx, Event, Generation, PeerId, RoleId, SlotConfig, SlotId, Table, Time, ViewVersion,
+};
+use selvedge_view::Wish;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Phase {
+    /// For this peer's copy of the slot to be trusted, or for a view to take a generation from.
+    Waiting,
+    /// For a sealed quorum, its newest log, and a proof of majority contact begun after `called`.
+    Sealing { called: Time },
+    /// Turns run. Their outputs wait at the gate.
+    Running,
+}
+
+pub struct Activation {
+    pub role: RoleId,
+    pub slot: SlotId,
+    pub generation: Generation,
+    pub phase: Phase,
+    pub gate: Gate,
+    pub outbox: Outbox,
+    /// Requests that wait for the role to run, each with when to give up.
+    pub queued: VecDeque<(Time, Caller, Work)>,
+    /// Callers whose methods go on in later turns.
+    pub unfinished: Table<CallId, Caller>,
+    /// When the role's next durable timer is due.
+    pub timer_at: Time,
+    /// The time of this activation's entry in the owners' timers.
+    pub armed: Time,
+    resend_at: Time,
+    resends: u32,
+    /// Since when no other member has answered.
+    unanswered: Option<Time>,
+}
+
+impl Activation {
+    pub fn new(role: RoleId, slot: SlotId) -> Activation {
+        Activation {
+            role,
+            slot,
+            generation: Generation(0),
+            phase: Phase::Waiting,
+            gate: Gate::default(),
+            outbox: Outbox::default(),
+            queued: VecDeque::new(),
+            unfinished: Table::default(),
+            timer_at: Time::NEVER,
+            armed: Time::NEVER,
+            resend_at: Time::NEVER,
+            resends: 0,
+            unanswered: None,
+        }
+    }
+
+    pub fn acting(&self) -> Option<(Generation, u64)> {
+        (self.gate.commit > 0).then_some((self.generation, self.gate.commit))
+    }
+
+    /// Gives up the role. Callers try again at its next owner.
+    pub fn end(&mut self, cx: &mut Cx, shelf: &Shelf) {
+        let epoch = shelf.epoch(self.slot);
+        self.step_down(cx, epoch);
+        for (_, caller, _) in self.queued.drain(..) {
+            caller.refuse(cx, epoch, Refusal::Misdirected);
+        }
+    }
+
+    fn step_down(&mut self, cx: &mut Cx, epoch: ViewVersion) {
+        if self.acting().is_some() {
+            cx.emit(Event::Deactivated { role: self.role.clone(), generation: self.generation });
+        }
+        let old = core::mem::replace(self, Activation::new(self.role.clone(), self.slot));
+        old.gate.abandon(cx, epoch);
+        old.unfinished.values().for_each(|caller| caller.answer(cx, epoch, Say::Deposed));
+        (self.queued, self.armed) = (old.queued, old.armed);
+    }
+
+    /// Steps down if this peer's own replica has since been sealed by a later generation.
+    pub fn check_seal(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
+        if self.phase != Phase::Waiting
+            && around.shelf.replicas.seal_of(&self.role) != self.generation
+        {
+            cx.mark("owner-deposed");
+            self.step_down(cx, self.gate.epoch);
+            self.advance(cx, around, shared);
+        }
+    }
+
+    pub fn on_view(
+        &mut self,
+        cx: &mut Cx,
+        around: &mut Around,
+        shared: &mut Shared,
+        skipped: bool,
+    ) {
+        self.check_seal(cx, around, shared);
+        let Some(config) = config(around.shelf, self.slot) else { return };
+        if self.phase == Phase::Waiting {
+            return;
+        }
+        // Someone else may have owned the role in a view that this peer never saw.
+        if skipped || self.generation.view() < config.floor || !config.missing.is_empty() {
+            cx.mark("owner-activates-again");
+            self.step_down(cx, config.epoch);
+        } else if config.epoch != self.gate.epoch {
+            self.gate.enter(config.epoch, around.shelf.me);
+            (self.unanswered, self.resends) = (None, 0);
+            self.commit(cx, around, shared);
+            if self.phase != Phase::Running || self.gate.commit < self.gate.sent {
+                cx.mark("owner-changes-epoch-mid-write");
+                self.prompt(cx, around.shelf);
+            }
+        }
+    }
+
+    /// Takes the activation as far as it can go.
+    pub fn advance(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
+        if self.phase == Phase::Running {
+            return;
+        }
+        let (shelf, role) = (&mut *around.shelf, &self.role);
+        let Some(config) = shelf.vouching(self.slot).map(|slot| &slot.config) else { return };
+        match self.phase {
+            Phase::Waiting if config.missing.is_empty() => {
+                let next = shelf.replicas.seal_of(role).next_in(shelf.view.version());
+                let Some(generation) = next else { return };
+                cx.mark("owner-seals");
+                self.gate.enter(config.epoch, None);
+                (self.generation, self.phase) = (generation, Phase::Sealing { called: cx.now });
+                shelf.replicas.seal(role, generation);
+                let (lsn, last) = (shelf.replicas.journal().last(), shelf.replicas.last_of(role));
+                shared.syncing.push_back((lsn, role.clone(), generation, last));
+                around.asks.proof = true;
+            }
+            Phase::Sealing { called } => {
+                let sealed = |peer| self.gate.has(peer).is_some();
+                let quorum = config.is_quorum(sealed) || cx.bug("activate-without-quorum");
+                if !quorum || !shelf.me.is_some_and(sealed) {
+                    return;
+                }
+                let own = shelf.replicas.last_of(role);
+                let longest = cx.bug("longest-log-wins");
+                let newer =
+                    |(_, pos): &(_, Pos)| if longest { pos.index > own.index } else { *pos > own };
+                if let Some((source, goal)) = self.gate.newest().filter(newer) {
+                    cx.mark("owner-adopts-newer-log");
+                    around.pulls.start(cx, shelf, role, source, goal);
+                } else if around.contact.majority && around.contact.proven_since >= Some(called) {
+                    self.phase = Phase::Running;
+                    self.start(cx, around, shared);
+                } else {
+                    around.asks.proof |= !around.contact.majority;
+                    shared.unproven.insert(role.clone());
+                }
+            }
+            Phase::Waiting | Phase::Running => {}
+        }
+    }
+
+    /// This peer's own replica has the seal, and the log up to `pos`, on disk.
+    pub fn on_durable(
+        &mut self,
+        cx: &mut Cx,
+        around: &mut Around,
+        shared: &mut Shared,
+        generation: Generation,
+        pos: Pos,
+    ) {
+        let Some(me) = around.shelf.me.filter(|_| generation == self.generation) else { return };
+        self.gate.note(me, pos);
+        if self.phase == Phase::Running {
+            self.commit(cx, around, shared);
+            self.gate.hand_over(cx, around.shelf, &self.role, pos);
+        } else {
+            self.gate.time(cx.now, Pos::default());
+            self.prompt(cx, around.shelf);
+            self.advance(cx, around, shared);
+        }
+    }
+
+    pub fn on_state(
+        &mut self,
+        cx: &mut Cx,
+        around: &mut Around,
+        shared: &mut Shared,
+        (from, epoch): (PeerId, ViewVersion),
+        state: Option<(Generation, Pos)>,
+    ) {
+        self.unanswered = None;
+        let Some((seal, last)) = state.filter(|_| self.phase != Phase::Waiting) else { return };
+        if seal > self.generation {
+            around.shelf.replicas.seal(&self.role, seal);
+            return self.check_seal(cx, around, shared);
+        }
+        if seal < self.generation || epoch != self.gate.epoch {
+            return;
+        }
+        if let Some(sample) = self.gate.round_trip(cx.now, from, last) {
+            // It falls at once and rises slowly, so that a pause doesn't pass for distance.
+            let known = shared.round_trips.entry(from).or_insert(sample);
+            *known = sample.min(*known + *known / 8);
+        }
+        self.gate.note(from, last);
+        self.commit(cx, around, shared);
+        self.advance(cx, around, shared);
+    }
+
+    /// Releases whatever a quorum now has.
+    fn commit(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
+        let Some(config) = config(around.shelf, self.slot) else { return };
+        let first = self.gate.commit == 0;
+        if self.gate.advance(cx, config, self.generation) {
+            if first {
+                cx.emit(Event::Activated { role: self.role.clone(), generation: self.generation });
+            }
+            self.resends = 0;
+            self.gate.release(cx);
+            self.send_effects(cx, around, shared);
+        }
+    }
+
+    /// Sends the batch's new records to the other members.
+    pub fn replicate(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
+        let shelf = &*around.shelf;
+        let Some(replica) = shelf.replicas.get(&self.role) else { return };
+        let (generation, last) = (self.generation, replica.log.last());
+        if self.phase != Phase::Running || self.gate.sent == last.index {
+            return;
+        }
+        // Only a quiet role's timer is put off, or a busy one would never ask a member again.
+        if self.resend_at == Time::NEVER || self.gate.commit == self.gate.sent {
+            self.resend_at = cx.now + shelf.tuning.resend;
+        }
+        while let Some(after) = replica.log.at(self.gate.sent).filter(|&after| after < last) {
+            let records = replica.log.records_after(after.index, shelf.tuning.page_bytes, after);
+            self.gate.sent += records.len() as u64;
+            self.broadcast(cx, shelf, Step::Append { generation, after, records }, |_| true);
+        }
+        self.gate.time(cx.now, last);
+        self.unanswered.get_or_insert(cx.now);
+        shared.syncing.push_back((
+            shelf.replicas.journal().last(),
+            self.role.clone(),
+            generation,
+            last,
+        ));
+    }
+
+    /// Asks again every member that has not answered for all that was sent.
+    fn prompt(&mut self, cx: &mut Cx, shelf: &Shelf) {
+        let generation = self.generation;
+        let asked = if self.phase == Phase::Running {
+            let sent =
+                shelf.replicas.get(&self.role).and_then(|replica| replica.log.at(self.gate.sent));
+            sent.is_some_and(|after| {
+                let step = Step::Append { generation, after, records: Vec::new() };
+                self.broadcast(cx, shelf, step, |peer| self.gate.has(peer) < Some(after))
+            })
+        } else {
+            // The owner seals its own replica first.
+            shelf.me.is_some_and(|me| self.gate.has(me).is_some())
+                && self.broadcast(cx, shelf, Step::Seal(generation), |peer| {
+                    self.gate.has(peer).is_none()
+                })
+        };
+        self.resend_at = Time::NEVER;
+        if asked {
+            self.resend_at = cx.now + shelf.tuning.resend * (1 + self.resends.min(2));
+            self.unanswered.get_or_insert(cx.now);
+        }
+    }
+
+    /// Sends to the other members that are up and `wanted`, and says whether there were any.
+    fn broadcast(
+        &self,
+        cx: &mut Cx,
+        shelf: &Shelf,
+        step: Step,
+        wanted: impl Fn(PeerId) -> bool,
+    ) -> bool {
+        let message = ReplicationMessage { role: self.role.clone(), epoch: self.gate.epoch, step };
+        let members = config(shelf, self.slot).into_iter().flat_map(|config| &config.up);
+        let (sender, mut frame) = (cx.sender, None);
+        for &peer in members.filter(|&&peer| Some(peer) != shelf.me && wanted(peer)) {
+            let frame = frame.get_or_insert_with(|| Frame::new(sender, &message, Bytes::new()));
+            let to = shelf.view.endpoint(peer);
+            cx.out.sends.extend(to.map(|to| Outgoing {
+                to,
+                lane: Lane::Data,
+                frame: frame.clone(),
+            }));
+        }
+        frame.is_some()
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
+        if cx.now >= self.resend_at {
+            self.resends += 1;
+            self.prompt(cx, around.shelf);
+            self.yield_if_cut_off(cx, around);
+            self.advance(cx, around, shared);
+        }
+        self.refuse_overdue(cx, around);
+        self.fire_timers(cx, around, shared);
+        self.send_effects(cx, around, shared);
+    }
+
+    /// An owner that the fabric hears, but the slot's other holders don't, would block the role.
+    fn yield_if_cut_off(&mut self, cx: &mut Cx, around: &mut Around) {
+        let quorum = |config: &SlotConfig| config.is_quorum(|peer| self.gate.has(peer).is_some());
+        let blocked = match self.phase {
+            Phase::Running => self.gate.commit < self.gate.sent,
+            _ => !config(around.shelf, self.slot).is_some_and(quorum),
+        };
+        if !blocked || !around.contact.majority {
+            self.unanswered = None;
+        } else if self
+            .unanswered
+            .take_if(|since| cx.now - *since > around.shelf.tuning.yield_after)
+            .is_some()
+        {
+            cx.mark("owner-yields");
+            around.asks.wishes.push(Wish::Yield { slot: self.slot });
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        let queued = self.queued.front().map_or(Time::NEVER, |(until, ..)| *until);
+        self.resend_at.min(self.timer_at).min(queued).min(self.outbox.retry_at)
+    }
+}
+
+pub fn config(shelf: &Shelf, slot: SlotId) -> Option<&SlotConfig> {
+    shelf.slots.get(slot).map(|slot| &slot.config)
+}

@@ -1,0 +1,218 @@
+//! The roles that the peer owns: activating them, running their turns and gating their outputs.
+
+mod activation;
+mod gate;
+mod outbox;
+mod turns;
+
+use crate::holding::{Asks, Caller, Contact};
+use crate::replication::Pulls;
+use crate::shelf::{Pos, Shelf};
+use activation::Activation;
+use alloc::boxed::Box;
+use alloc::collections::{BTreeSet, BinaryHeap, VecDeque};
+use alloc::vec::Vec;
+use core::cmp::Reverse;
+use outbox::Target;
+use selvedge_role::Registry;
+use selvedge_store::Lsn;
+use selvedge_types::operation::RoleError;
+use selvedge_types::request::Refusal;
+use selvedge_types::{
+    Bytes, Cx, Duration, Generation, OpId, PeerId, RoleId, SlotId, Table, Time, ViewVersion,
+};
+pub use turns::Work;
+
+/// The rest of the peer, as an owner needs it.
+pub struct Around<'a> {
+    pub shelf: &'a mut Shelf,
+    pub pulls: &'a mut Pulls,
+    pub asks: &'a mut Asks,
+    pub contact: Contact,
+}
+
+/// What every activation shares.
+struct Shared {
+    registry: Registry,
+    /// Roles with records that have not been sent.
+    unsent: Vec<RoleId>,
+    /// What this peer's own replica will have vouched for, once the journal is durable.
+    syncing: VecDeque<(Lsn, RoleId, Generation, Pos)>,
+    /// Roles that wait only for a proof of majority contact.
+    unproven: BTreeSet<RoleId>,
+    round_trips: Table<PeerId, Duration>,
+    effects: Table<OpId, (RoleId, Generation, Target)>,
+}
+
+pub struct Owners {
+    active: Table<RoleId, Box<Activation>>,
+    /// An entry counts only while it equals its activation's `armed`.
+    timers: BinaryHeap<Reverse<(Time, RoleId)>>,
+    shared: Shared,
+}
+
+impl Owners {
+    pub fn new(registry: Registry) -> Owners {
+        let (unsent, syncing, unproven, round_trips, effects) = Default::default();
+        let shared = Shared { registry, unsent, syncing, unproven, round_trips, effects };
+        Owners { active: Table::default(), timers: BinaryHeap::new(), shared }
+    }
+
+    /// Gives the role's activation an input, if it has one, and sets its timer afterwards.
+    fn with(
+        &mut self,
+        cx: &mut Cx,
+        around: &mut Around,
+        role: &RoleId,
+        input: impl FnOnce(&mut Activation, &mut Cx, &mut Around, &mut Shared),
+    ) {
+        let Some(activation) = self.active.get_mut(role) else { return };
+        activation.check_seal(cx, around, &mut self.shared);
+        input(activation, cx, around, &mut self.shared);
+        let deadline = activation.deadline();
+        if deadline < activation.armed {
+            activation.armed = deadline;
+            self.timers.push(Reverse((deadline, role.clone())));
+        }
+    }
+
+    /// Starts to activate the role if the view gives it to this peer, and says whether it does.
+    pub fn consider(&mut self, cx: &mut Cx, around: &mut Around, role: &RoleId) -> bool {
+        if !self.active.contains_key(role) {
+            if !owns(around.shelf, role) {
+                return false;
+            }
+            let activation = Activation::new(role.clone(), around.shelf.slot_of(role));
+            self.active.insert(role.clone(), Box::new(activation));
+        }
+        self.with(cx, around, role, Activation::advance);
+        true
+    }
+
+    /// Considers every role of the slot: those declared, and those that calls have created.
+    pub fn consider_slot(&mut self, cx: &mut Cx, around: &mut Around, slot: SlotId) {
+        let created = around.shelf.replicas.contents(slot).into_iter().flat_map(|held| &held.roles);
+        let roles: Vec<RoleId> =
+            around.shelf.view.declared_in(slot).chain(created.cloned()).collect();
+        for role in &roles {
+            self.consider(cx, around, role);
+        }
+    }
+
+    pub fn on_view(&mut self, cx: &mut Cx, around: &mut Around, skipped: bool) {
+        for (_, mut activation) in self.active.extract_if(|role, _| !owns(around.shelf, role)) {
+            activation.end(cx, around.shelf);
+        }
+        for role in self.active.keys().cloned().collect::<Vec<_>>() {
+            if let Some(activation) = self.active.get_mut(&role) {
+                activation.on_view(cx, around, &mut self.shared, skipped);
+            }
+            self.with(cx, around, &role, Activation::advance);
+        }
+        for slot in around.shelf.slots.iter().map(|(slot, _)| slot).collect::<Vec<_>>() {
+            self.consider_slot(cx, around, slot);
+        }
+    }
+
+    pub fn on_request(&mut self, cx: &mut Cx, around: &mut Around, caller: Caller, work: Work) {
+        let role = work.invocation.role.clone();
+        if self.active.contains_key(&role) || self.consider(cx, around, &role) {
+            self.with(cx, around, &role, |it, cx, around, shared| {
+                it.serve(cx, around, shared, caller, work)
+            });
+        } else {
+            caller.refuse(
+                cx,
+                around.shelf.epoch(around.shelf.slot_of(&role)),
+                Refusal::Misdirected,
+            );
+        }
+    }
+
+    /// A replica says what it has sealed and stored, or with `None` that it can't say yet.
+    pub fn on_state(
+        &mut self,
+        cx: &mut Cx,
+        around: &mut Around,
+        (from, role, epoch): (PeerId, &RoleId, ViewVersion),
+        state: Option<(Generation, Pos)>,
+    ) {
+        self.with(cx, around, role, |it, cx, around, shared| {
+            it.on_state(cx, around, shared, (from, epoch), state)
+        });
+    }
+
+    pub fn on_durable(&mut self, cx: &mut Cx, around: &mut Around) {
+        let durable = around.shelf.replicas.journal().durable();
+        while let Some((_, role, generation, pos)) =
+            self.shared.syncing.pop_front_if(|(lsn, ..)| *lsn <= durable)
+        {
+            self.with(cx, around, &role, |it, cx, around, shared| {
+                it.on_durable(cx, around, shared, generation, pos)
+            });
+        }
+    }
+
+    pub fn on_proof(&mut self, cx: &mut Cx, around: &mut Around) {
+        for role in core::mem::take(&mut self.shared.unproven) {
+            self.with(cx, around, &role, Activation::advance);
+        }
+    }
+
+    /// An effect ended with this result, or with `None` if it must be sent again.
+    pub fn on_effect(
+        &mut self,
+        cx: &mut Cx,
+        around: &mut Around,
+        op: OpId,
+        result: Option<Result<Bytes, RoleError>>,
+    ) {
+        if let Some((role, generation, target)) = self.shared.effects.remove(&op) {
+            self.with(cx, around, &role, |it, cx, around, shared| {
+                if it.generation == generation {
+                    it.finish_effect(cx, around, shared, &target, result);
+                }
+            });
+        }
+    }
+
+    pub fn flush(&mut self, cx: &mut Cx, around: &mut Around) {
+        while let Some(role) = self.shared.unsent.pop() {
+            self.with(cx, around, &role, Activation::replicate);
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx, around: &mut Around) {
+        let mut due = Vec::new();
+        while self.deadline() <= cx.now {
+            due.extend(self.timers.pop());
+        }
+        for Reverse((at, role)) in due {
+            self.with(cx, around, &role, |it, cx, around, shared| {
+                if it.armed == at {
+                    it.armed = Time::NEVER;
+                    it.tick(cx, around, shared);
+                }
+            });
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.timers.peek().map_or(Time::NEVER, |Reverse((at, _))| *at)
+    }
+
+    /// The generation in which the peer acts as the role's owner, and its last committed index.
+    pub fn acting(&self, role: &RoleId) -> Option<(Generation, u64)> {
+        self.active.get(role)?.acting()
+    }
+
+    /// How many roles the peer acts as the owner of, and how many more it is activating.
+    pub fn counts(&self) -> (usize, usize) {
+        let acting = self.active.values().filter(|it| it.acting().is_some()).count();
+        (acting, self.active.len() - acting)
+    }
+}
+
+fn owns(shelf: &Shelf, role: &RoleId) -> bool {
+    shelf.me.is_some() && shelf.view.owner(role) == shelf.me
+}

@@ -1,0 +1,225 @@
+//! Runs a role's turns. Each sees the turns before it, committed or not, so they pipeline.
+
+use super::activation::{Activation, Phase, config};
+use super::{Around, Shared};
+use crate::holding::Caller;
+use crate::replication::Handover;
+use crate::shelf::{Pos, Record, Shelf};
+use alloc::{format, vec};
+use selvedge_role::{Env, Input, Reply, State};
+use selvedge_types::operation::Invocation;
+use selvedge_types::request::{CallId, Refusal, RoundTrips, Say};
+use selvedge_types::{Cx, Duration, Time};
+
+/// The wall clock may jump, so a durable timer is looked at again at least this often.
+const TIMER_RECHECK: Duration = Duration::from_secs(10);
+const TIMERS_PER_TICK: usize = 64;
+/// A replica is asked to hand over a reply only if that saves at least this much.
+const WORTH_A_MESSAGE: Duration = Duration::from_millis(4);
+
+/// A request for an owner.
+pub struct Work {
+    pub invocation: Invocation,
+    /// `None` for a query.
+    pub id: Option<CallId>,
+    pub round_trips: RoundTrips,
+}
+
+impl Activation {
+    /// Writes the generation's first record, then serves those who waited for it.
+    pub fn start(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
+        self.gate.sent = around.shelf.replicas.last_of(&self.role).index;
+        self.turn(cx, around.shelf, shared, Input::Start);
+        for (_, caller, work) in core::mem::take(&mut self.queued) {
+            self.serve(cx, around, shared, caller, work);
+        }
+    }
+
+    pub fn serve(
+        &mut self,
+        cx: &mut Cx,
+        around: &mut Around,
+        shared: &mut Shared,
+        caller: Caller,
+        work: Work,
+    ) {
+        let shelf = &mut *around.shelf;
+        if let Some(refusal) = self.refusal(shelf, work.id.is_some()) {
+            return caller.refuse(cx, shelf.epoch(self.slot), refusal);
+        }
+        if self.phase != Phase::Running {
+            return self.queued.push_back((cx.now + shelf.tuning.patience, caller, work));
+        }
+        let Work { invocation: Invocation { method, args, .. }, id, round_trips } = work;
+        let Some(id) = id else {
+            let Some((state, env)) = self.prepare(cx, shelf) else { return };
+            let reply = (self.generation, shared.registry.query(state, &env, &method, &args));
+            let pos = self.offer(cx, shelf, shared, (caller, &round_trips), &reply);
+            let (generation, result) = reply;
+            return self.gate.answer(cx, pos.index, caller, Say::Reading { generation, result });
+        };
+        match self.turn(cx, shelf, shared, Input::Call { id: &id, method: &method, args: &args }) {
+            Some(Ok(reply)) => {
+                let pos = self.offer(cx, shelf, shared, (caller, &round_trips), &reply);
+                let (generation, result) = reply;
+                self.gate.answer(cx, pos.index, caller, Say::Reply { generation, result });
+            }
+            Some(Err(refusal)) => caller.refuse(cx, self.gate.epoch, refusal),
+            None => {
+                // Only the newest attempt waits here. An earlier one asks again if it still cares.
+                let earlier =
+                    self.unfinished.insert(id, caller).filter(|earlier| *earlier != caller);
+                earlier.inspect(|earlier| earlier.answer(cx, self.gate.epoch, Say::Deposed));
+            }
+        }
+    }
+
+    fn refusal(&self, shelf: &Shelf, writes: bool) -> Option<Refusal> {
+        let Some(config) = config(shelf, self.slot) else { return Some(Refusal::Misdirected) };
+        let waiting = self.queued.len() + self.gate.waiting() + self.unfinished.len();
+        if !config.missing.is_empty() {
+            Some(Refusal::Incomplete)
+        } else if !config.is_quorum(|_| true) {
+            Some(Refusal::NoQuorum)
+        } else if writes && shelf.replicas.journal().is_failing() {
+            Some(Refusal::Disk)
+        } else if waiting >= shelf.tuning.waiting_calls || writes && self.is_backlogged(shelf) {
+            Some(Refusal::Busy { retry_after_ms: 100 })
+        } else {
+            None
+        }
+    }
+
+    pub fn is_backlogged(&self, shelf: &Shelf) -> bool {
+        self.gate.uncommitted_bytes > shelf.tuning.uncommitted_bytes || shelf.is_backlogged()
+    }
+
+    pub fn refuse_overdue(&mut self, cx: &mut Cx, around: &Around) {
+        let now = cx.now;
+        while let Some((_, caller, _)) = self.queued.pop_front_if(|(until, ..)| *until <= now) {
+            let why =
+                if around.contact.majority { Refusal::CatchingUp } else { Refusal::NoMajority };
+            caller.refuse(cx, around.shelf.epoch(self.slot), why);
+        }
+    }
+
+    fn prepare<'a, 'c: 'a>(
+        &'a self,
+        cx: &mut Cx<'c>,
+        shelf: &'a Shelf,
+    ) -> Option<(&'a State, Env<'a>)> {
+        let log = &shelf.replicas.get(&self.role)?.log;
+        let env = Env {
+            role: &self.role,
+            generation: self.generation,
+            wall_ms: cx.wall_ms,
+            seed: cx.rng.u64(),
+            state_bytes: log.state_bytes(),
+            probe: cx.probe,
+        };
+        Some((log.state(), env))
+    }
+
+    /// Runs one turn and logs its writes. Returns the reply to a call that ends in it.
+    pub fn turn(
+        &mut self,
+        cx: &mut Cx,
+        shelf: &mut Shelf,
+        shared: &mut Shared,
+        input: Input,
+    ) -> Option<Result<Reply, Refusal>> {
+        let first = matches!(input, Input::Start);
+        let (state, env) = self.prepare(cx, shelf)?;
+        let turn = shared.registry.turn(state, &env, input);
+        turn.mark.inspect(|mark| cx.mark(mark));
+        if let Some(warning) = turn.warning {
+            cx.warn(format!("role {}: {warning}", self.role));
+        }
+        // A reply always gets a record, since its commit is what shows the reply to be current.
+        let mut last = shelf.replicas.last_of(&self.role);
+        if first || !turn.writes.is_empty() || matches!(turn.reply, Some(Ok(_))) {
+            if self.gate.sent == last.index {
+                shared.unsent.push(self.role.clone());
+            }
+            let pos = Pos { generation: self.generation, index: last.index + 1 };
+            let record = Record { pos, writes: turn.writes };
+            self.gate.add_record(pos.index, record.size());
+            let keep_after = self.gate.commit.min(self.gate.sent);
+            shelf.replicas.patch(&self.role, last, vec![record], keep_after);
+            last = pos;
+        }
+        for (id, generation, result) in turn.resolved {
+            if let Some(caller) = self.unfinished.remove(&id) {
+                self.gate.answer(cx, last.index, caller, Say::Reply { generation, result });
+            }
+        }
+        if (turn.has_effects || first)
+            && let Some(replica) = shelf.replicas.get(&self.role)
+        {
+            self.outbox.collect(
+                replica.log.state(),
+                last.index,
+                first && cx.bug("outbox-not-resent"),
+            );
+        }
+        let wait =
+            |due: u64| Duration::from_millis(due.saturating_sub(cx.wall_ms)).min(TIMER_RECHECK);
+        self.timer_at = turn.next_timer.map_or(Time::NEVER, |due| cx.now + wait(due));
+        turn.reply
+    }
+
+    pub fn fire_timers(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
+        for _ in 0..TIMERS_PER_TICK {
+            if cx.now < self.timer_at {
+                return;
+            }
+            if !around.contact.majority || self.is_backlogged(around.shelf) {
+                self.timer_at = cx.now + around.shelf.tuning.resend;
+                return;
+            }
+            self.turn(cx, around.shelf, shared, Input::Timer);
+        }
+        self.timer_at = self.timer_at.max(cx.now + Duration::from_millis(1));
+    }
+
+    /// Returns the place that a reply given now depends on. While that is uncommitted, the reply
+    /// also goes to each replica from which it would reach the caller sooner: owner to replica to
+    /// caller is one wide-area trip fewer than owner to replica to owner to caller.
+    fn offer(
+        &mut self,
+        cx: &mut Cx,
+        shelf: &Shelf,
+        shared: &Shared,
+        (caller, from_caller): (Caller, &RoundTrips),
+        (generation, result): &Reply,
+    ) -> Pos {
+        let pos = shelf.replicas.last_of(&self.role);
+        let (Some(me), Some(config)) = (shelf.me, config(shelf, self.slot)) else { return pos };
+        let to_caller = |member| {
+            let known = from_caller.iter().find(|(peer, _)| *peer == member);
+            known.map(|(_, ms)| Duration::from_millis(u64::from(*ms)) / 2)
+        };
+        let Some(direct) = to_caller(me).filter(|_| pos.index > self.gate.commit) else {
+            return pos;
+        };
+        let replicas = || {
+            let enough = |&&peer: &&_| peer != me && config.is_quorum(|it| it == peer || it == me);
+            let members = config.up.iter().filter(enough);
+            members.filter_map(|&peer| Some((peer, *shared.round_trips.get(&peer)?)))
+        };
+        let Some(nearest) = replicas().map(|(_, round_trip)| round_trip).min() else { return pos };
+        for (replica, round_trip) in replicas() {
+            let sooner =
+                |last: Duration| round_trip / 2 + last + WORTH_A_MESSAGE < nearest + direct;
+            if to_caller(replica).is_some_and(sooner) || cx.rare("owner-hands-over") {
+                let (Caller { to, op }, generation) = (caller, *generation);
+                self.gate
+                    .offer(replica, Handover { pos, to, op, generation, result: result.clone() });
+            }
+        }
+        if let Some(durable) = self.gate.has(me) {
+            self.gate.hand_over(cx, shelf, &self.role, durable);
+        }
+        pos
+    }
+}

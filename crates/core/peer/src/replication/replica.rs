@@ -1,0 +1,93 @@
+//! The fence itself: what a replica accepts from an owner, and what it vouches for.
+
+use super::{Handover, Pulls, ReplicationMessage, Step};
+use crate::shelf::{Pos, Record, Shelf};
+use alloc::vec::Vec;
+use selvedge_types::net::Lane;
+use selvedge_types::request::{Answer, Refusal, Say};
+use selvedge_types::{Cx, Generation, PeerId, RoleId, ViewVersion};
+
+/// Takes a seal, with the records that come with it, and answers.
+pub fn on_append(
+    cx: &mut Cx,
+    shelf: &mut Shelf,
+    pulls: &mut Pulls,
+    (owner, role, generation): (PeerId, &RoleId, Generation),
+    log: Option<(Pos, Vec<Record>)>,
+) {
+    let open = shelf
+        .vouching(shelf.slot_of(role))
+        .is_some_and(|slot| generation.view() >= slot.config.floor);
+    if open && !shelf.is_backlogged() {
+        shelf.replicas.seal(role, generation);
+        let current = shelf.replicas.seal_of(role) == generation;
+        if !current {
+            cx.mark("replica-refuses-stale-owner");
+        }
+        let ignore_seal = cx.bug("replica-ignores-seal");
+        if let Some((after, records)) = log.filter(|_| current || ignore_seal) {
+            let end = records.last().map_or(after, |record| record.pos);
+            let taken = shelf.replicas.patch(role, after, records, u64::MAX);
+            if !taken && shelf.replicas.last_of(role) < end {
+                cx.mark("replica-finds-gap");
+                pulls.start(cx, shelf, role, owner, end);
+            }
+        }
+    }
+    report(cx, shelf, owner, role);
+}
+
+/// Tells `to` what this replica has, once that is on disk. The epoch is today's, because from
+/// now on anyone who levels with this peer sees all of it.
+pub fn report(cx: &mut Cx, shelf: &mut Shelf, to: PeerId, role: &RoleId) {
+    let slot = shelf.slot_of(role);
+    let (Some(to), Some(held)) = (shelf.view.endpoint(to), shelf.slots.get(slot)) else { return };
+    let message = |step| ReplicationMessage { role: role.clone(), epoch: held.config.epoch, step };
+    match shelf.vouching(slot).and(shelf.replicas.get(role)) {
+        Some(replica) => {
+            let last = replica.log.last();
+            let seal = if cx.bug("replica-ignores-seal") && last.index > 0 {
+                last.generation
+            } else {
+                replica.seal
+            };
+            let state = message(Step::State { seal, last });
+            shelf.send_after(cx, replica.lsn, to, &state);
+        }
+        None => cx.send(to, Lane::Data, &message(Step::NotReady)),
+    }
+}
+
+/// Passes on a reply if this replica and the owner are a quorum that has its record. The seal is
+/// checked after the request began, so that the reply is current as well as committed.
+pub fn on_handover(
+    cx: &mut Cx,
+    shelf: &mut Shelf,
+    (owner, role, epoch): (PeerId, &RoleId, ViewVersion),
+    handover: Handover,
+) {
+    let Handover { pos, to, op, generation, result } = handover;
+    let (Some(slot), Some(replica)) =
+        (shelf.vouching(shelf.slot_of(role)), shelf.replicas.get(role))
+    else {
+        return;
+    };
+    let quorum = slot.config.epoch == epoch
+        && slot.config.is_quorum(|peer| peer == owner || Some(peer) == shelf.me);
+    if quorum && replica.seal == pos.generation && replica.log.last() >= pos {
+        cx.mark("replica-hands-over-reply");
+        let answer = Answer { op, epoch, say: Say::Reply { generation, result } };
+        shelf.send_after(cx, replica.lsn, to, &answer);
+    }
+}
+
+/// What this member says to a reader of `role`. A seal that is not yet on disk only errs high.
+pub fn witness(cx: &Cx, shelf: &Shelf, role: &RoleId) -> Say {
+    let slot = shelf.slot_of(role);
+    match shelf.vouching(slot) {
+        Some(_) if cx.bug("witness-hides-seal") => Say::Sealed(Generation(0)),
+        Some(_) => Say::Sealed(shelf.replicas.seal_of(role)),
+        None if shelf.slots.get(slot).is_some() => Say::Refused(Refusal::CatchingUp),
+        None => Say::Refused(Refusal::Misdirected),
+    }
+}

@@ -1,0 +1,246 @@
+//! A holder's side of chunk requests.
+
+use crate::holding::{Asks, Caller, Contact};
+use crate::shelf::Shelf;
+use alloc::{format, vec::Vec};
+use selvedge_chunks::{Cache, Presence};
+use selvedge_types::net::Lane;
+use selvedge_types::operation::{Done, Operation, Outcome};
+use selvedge_types::request::{Answer, Refusal, Say};
+use selvedge_types::{
+    Bytes, Cx, Event, Fence, Hash, MAX_CHUNK_BYTES, OpId, SlotId, Table, ViewVersion,
+};
+
+/// The most disk operations, and the most readers of chunks being fetched, that may wait at once.
+const MAX_WAITING: usize = 8192;
+/// A smaller body is not worth putting behind large ones.
+const SMALL_BODY: usize = 16 << 10;
+const BUSY: Refusal = Refusal::Busy { retry_after_ms: 50 };
+
+struct Ticket {
+    caller: Caller,
+    hash: Hash,
+    fence: Option<Fence>,
+}
+
+pub struct Serving {
+    tickets: Table<u64, Ticket>,
+    issued: u64,
+    cache: Cache,
+    /// The hot chunks being fetched from their holders, and who waits for each.
+    fetches: Table<OpId, Hash>,
+    readers: Table<Hash, Vec<Caller>>,
+    waiting_readers: usize,
+}
+
+impl Serving {
+    pub fn new(cache_bytes: usize) -> Serving {
+        let (tickets, fetches, readers) = Default::default();
+        Serving {
+            tickets,
+            issued: 0,
+            cache: Cache::new(cache_bytes),
+            fetches,
+            readers,
+            waiting_readers: 0,
+        }
+    }
+
+    fn ticket(&mut self, ticket: Ticket) -> Result<u64, Refusal> {
+        if self.tickets.len() >= MAX_WAITING {
+            return Err(BUSY);
+        }
+        self.issued += 1;
+        self.tickets.insert(self.issued, ticket);
+        Ok(self.issued)
+    }
+
+    /// Bytes that match their hash are right whoever serves them. Only absence needs standing.
+    pub fn get(
+        &mut self,
+        cx: &mut Cx,
+        shelf: &mut Shelf,
+        contact: Contact,
+        (caller, hash): (Caller, Hash),
+    ) -> Result<(), Refusal> {
+        match shelf.chunks.lookup(&hash) {
+            Presence::Held => {
+                let ticket = self.ticket(Ticket { caller, hash, fence: None })?;
+                shelf.chunks.read(cx, hash, ticket);
+                Ok(())
+            }
+            Presence::Wanted => Err(Refusal::CatchingUp),
+            Presence::Absent => {
+                let slot = slot_of(shelf, &hash);
+                shelf.slots.get(slot).ok_or(Refusal::Misdirected)?;
+                let config = &shelf.vouching(slot).ok_or(Refusal::CatchingUp)?.config;
+                if !config.missing.is_empty() {
+                    return Err(Refusal::Incomplete);
+                }
+                // Two holders cut off for longer than the grace time may have been replaced.
+                if !contact.majority {
+                    return Err(Refusal::NoMajority);
+                }
+                caller.answer(cx, config.epoch, Say::Absent);
+                Ok(())
+            }
+        }
+    }
+
+    pub fn on_read(&mut self, cx: &mut Cx, shelf: &Shelf, ticket: u64, bytes: Option<Bytes>) {
+        let Some(Ticket { caller, hash, .. }) = self.tickets.remove(&ticket) else { return };
+        match bytes {
+            Some(bytes) => send_chunk(cx, caller, bytes),
+            None => caller.refuse(cx, epoch_of(shelf, &hash), Refusal::Disk),
+        }
+    }
+
+    /// Serves a hot chunk that this peer may not be a holder of.
+    pub fn get_cached(
+        &mut self,
+        cx: &mut Cx,
+        shelf: &mut Shelf,
+        (asks, contact): (&mut Asks, Contact),
+        (caller, hash): (Caller, Hash),
+    ) -> Result<(), Refusal> {
+        if let Some(bytes) = self.cache.get(&hash) {
+            send_chunk(cx, caller, bytes);
+        } else if shelf.holds(&hash) {
+            return self.get(cx, shelf, contact, (caller, hash));
+        } else if self.waiting_readers >= MAX_WAITING {
+            return Err(BUSY);
+        } else {
+            self.waiting_readers += 1;
+            let readers = self.readers.entry(hash).or_default();
+            if readers.is_empty() {
+                self.fetches.insert(asks.submit(Operation::Get(hash)), hash);
+            }
+            readers.push(caller);
+        }
+        Ok(())
+    }
+
+    /// Takes the outcome of `op` if it is a fetch for the cache, and otherwise gives it back.
+    pub fn on_outcome(
+        &mut self,
+        cx: &mut Cx,
+        shelf: &Shelf,
+        op: OpId,
+        outcome: Outcome,
+    ) -> Option<Outcome> {
+        let Some(hash) = self.fetches.remove(&op) else { return Some(outcome) };
+        for caller in self.readers.remove(&hash).unwrap_or_default() {
+            self.waiting_readers -= 1;
+            match &outcome {
+                Ok(Done::Chunk(bytes)) => send_chunk(cx, caller, bytes.clone()),
+                _ => caller.refuse(cx, epoch_of(shelf, &hash), Refusal::Misdirected),
+            }
+        }
+        if let Ok(Done::Chunk(bytes)) = outcome {
+            self.cache.insert(hash, bytes);
+        }
+        None
+    }
+
+    /// `body` is `None` when the caller only asks the holder to vouch for the chunk again.
+    pub fn put(
+        &mut self,
+        cx: &mut Cx,
+        shelf: &mut Shelf,
+        (caller, hash, fence): (Caller, Hash, Option<Fence>),
+        body: Option<Bytes>,
+    ) -> Result<(), Refusal> {
+        let slot = slot_of(shelf, &hash);
+        may_vouch(cx, shelf, slot, fence.as_ref())?;
+        match &body {
+            Some(body) if body.len() > MAX_CHUNK_BYTES => {
+                return Err(Refusal::Invalid(format!(
+                    "a chunk is at most {MAX_CHUNK_BYTES} bytes"
+                )));
+            }
+            Some(body) if Hash::of(body) != hash => {
+                return Err(Refusal::Invalid("the bytes don't match the hash".into()));
+            }
+            None if !shelf.holds(&hash) => return Err(Refusal::NeedBody),
+            _ => {}
+        }
+        fence.iter().for_each(|fence| shelf.replicas.raise_fence(slot, fence));
+        let ticket = self.ticket(Ticket { caller, hash, fence })?;
+        match body {
+            Some(body) => shelf
+                .chunks
+                .put(cx, hash, body, ticket)
+                .inspect_err(|_| drop(self.tickets.remove(&ticket))),
+            None => {
+                shelf.chunks.vouch(cx, hash, ticket);
+                Ok(())
+            }
+        }
+    }
+
+    /// Vouches for a chunk in today's epoch, since from now on levelling finds it. Returns its slot.
+    pub fn on_stored(
+        &mut self,
+        cx: &mut Cx,
+        shelf: &mut Shelf,
+        ticket: u64,
+        ok: bool,
+    ) -> Option<SlotId> {
+        let Ticket { caller, hash, fence } = self.tickets.remove(&ticket)?;
+        let (slot, epoch) = (slot_of(shelf, &hash), epoch_of(shelf, &hash));
+        match (may_vouch(cx, shelf, slot, fence.as_ref()), fence) {
+            (Err(fenced @ Refusal::Fenced(_)), _) => caller.refuse(cx, epoch, fenced),
+            (Ok(()), None) if ok => caller.answer(cx, epoch, Say::Stored),
+            (Ok(()), Some(fence)) if ok => {
+                if cx.probe.marks {
+                    cx.emit(Event::FencedPut { slot, hash, fence });
+                }
+                let lsn = shelf.replicas.journal().last();
+                shelf.send_after(
+                    cx,
+                    lsn,
+                    caller.to,
+                    &Answer { op: caller.op, epoch, say: Say::Stored },
+                );
+            }
+            // The bytes may be on the disk all the same, so this is no refusal.
+            _ => caller.answer(cx, epoch, Say::Deposed),
+        }
+        Some(slot)
+    }
+}
+
+fn may_vouch(
+    cx: &mut Cx,
+    shelf: &Shelf,
+    slot: SlotId,
+    fence: Option<&Fence>,
+) -> Result<(), Refusal> {
+    let up = |held: &&crate::shelf::Slot| shelf.me.is_some_and(|me| held.config.up.contains(&me));
+    let held = shelf.slots.get(slot).filter(up).ok_or(Refusal::Misdirected)?;
+    let Some(fence) = fence else { return Ok(()) };
+    shelf.vouching(slot).ok_or(Refusal::CatchingUp)?;
+    if !held.config.missing.is_empty() {
+        return Err(Refusal::Incomplete);
+    }
+    let highest = shelf.replicas.fence_of(slot, &fence.role);
+    if fence.generation < highest && !cx.bug("put-ignores-fence") {
+        cx.mark("put-fenced");
+        return Err(Refusal::Fenced(highest));
+    }
+    Ok(())
+}
+
+fn slot_of(shelf: &Shelf, hash: &Hash) -> SlotId {
+    hash.slot(shelf.view.slot_count())
+}
+
+fn epoch_of(shelf: &Shelf, hash: &Hash) -> ViewVersion {
+    shelf.epoch(slot_of(shelf, hash))
+}
+
+fn send_chunk(cx: &mut Cx, caller: Caller, bytes: Bytes) {
+    let lane = if bytes.len() <= SMALL_BODY { Lane::Data } else { Lane::Bulk };
+    let answer = Answer { op: caller.op, epoch: ViewVersion(0), say: Say::Chunk };
+    cx.send_with(caller.to, lane, &answer, bytes);
+}

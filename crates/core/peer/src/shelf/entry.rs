@@ -1,0 +1,49 @@
+//! The records of the role journal.
+
+use super::log::{Pair, Pos, Record, Rewind};
+use alloc::{borrow::Cow, format, string::String, vec::Vec};
+use selvedge_types::{Bytes, Fence, Generation, RoleId, SlotId, ViewVersion};
+use serde::{Deserialize, Serialize};
+
+/// The first byte of every record.
+const FORMAT: u8 = 1;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Entry<'a> {
+    /// The replica refuses lower generations from now on.
+    Seal { role: RoleId, generation: Generation },
+    /// Changes a log that ends at `from`. After a checkpoint has removed the start of the journal,
+    /// those that precede the role's image fit nothing and are skipped.
+    Patch { role: RoleId, from: Pos, rewind: Option<Rewind>, records: Cow<'a, [Record]> },
+    /// Part of a role's whole state. It replaces the log once the last page has been read.
+    Page { role: RoleId, pos: Pos, first: bool, last: bool, pairs: Cow<'a, [Pair]> },
+    /// The slot refuses chunks from lower generations of this role.
+    Fence { slot: SlotId, fence: Fence },
+    /// Everything about the slot is forgotten.
+    Dropped(SlotId),
+    /// The disk had everything that the slot acknowledged before `epoch`.
+    Levelled { slot: SlotId, epoch: ViewVersion },
+    /// Replaces every `Levelled`. With `blank`, a slot that has none is known to have lost data.
+    Marks { blank: bool, levelled: Vec<(SlotId, ViewVersion)> },
+    /// Ends an orderly stop, with the slots that were trusted and complete.
+    Closed { trusted: Vec<SlotId> },
+}
+
+impl Entry<'_> {
+    pub fn encode(&self) -> Bytes {
+        let bytes = postcard::to_extend(&(FORMAT, self), Vec::with_capacity(256));
+        bytes.expect("entries have only encodable fields").into()
+    }
+
+    /// The journal has verified the record's checksum, so a failure means another release.
+    pub fn decode(bytes: &[u8]) -> Result<Entry<'static>, String> {
+        match bytes.split_first() {
+            Some((&FORMAT, rest)) => postcard::from_bytes(rest)
+                .map_err(|error| format!("a record of the role journal can't be read: {error}")),
+            other => Err(format!(
+                "the role journal has format {}, and this build reads {FORMAT}",
+                other.map_or(0, |(version, _)| *version)
+            )),
+        }
+    }
+}

@@ -1,0 +1,306 @@
+//! One replica's copy of a role: its state, and the recent records that led to it.
+//!
+//! A record is applied as soon as it is accepted, committed or not, and can be undone while it is
+//! in the tail. So owners and replicas keep the same thing, and a replica needs no commit index.
+
+use alloc::{collections::VecDeque, vec::Vec};
+use selvedge_role::{State, Write};
+use selvedge_types::{Bytes, Generation};
+use serde::{Deserialize, Serialize};
+
+/// What a record, a write or an entry costs in memory beyond its own bytes, roughly.
+const OVERHEAD: u64 = 64;
+const MAX_TAIL_BYTES: u64 = 32 << 20;
+
+/// A record's place. Logs that share a place share everything before it, and of two logs the one
+/// that ends at the greater place is the newer.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Pos {
+    /// The activation that wrote the record.
+    pub generation: Generation,
+    /// Counts the role's records from 1.
+    pub index: u64,
+}
+
+/// One turn's changes to a role's state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// Its place.
+    pub pos: Pos,
+    /// Keys with their new values, or `None` to remove them.
+    pub writes: Vec<Write>,
+}
+
+/// A key and its value.
+pub type Pair = (Bytes, Bytes);
+
+impl Record {
+    /// Roughly the memory that it takes.
+    pub(crate) fn size(&self) -> u64 {
+        let write = |(key, value): &Write| entry_size(key, value.as_ref().map_or(0, Bytes::len));
+        OVERHEAD + self.writes.iter().map(write).sum::<u64>()
+    }
+}
+
+fn entry_size(key: &Bytes, value_len: usize) -> u64 {
+    (key.len() + value_len) as u64 + OVERHEAD
+}
+
+/// How many of `pairs` make a page of about `bytes`. At least one, if there are any.
+pub fn page_len(pairs: &[Pair], bytes: u64) -> usize {
+    let mut total = 0;
+    let fits = |(key, value): &&Pair| {
+        let before = total;
+        total += entry_size(key, value.len());
+        before < bytes
+    };
+    pairs.iter().take_while(fits).count()
+}
+
+struct Applied {
+    record: Record,
+    /// The value that each write replaced.
+    undo: Vec<Option<Bytes>>,
+    size: u64,
+}
+
+/// The writes that take a log back to an earlier place.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rewind {
+    pub to: Pos,
+    pub writes: Vec<Write>,
+}
+
+/// Enough about a log for another replica to find the last place that they share.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outline {
+    /// The earliest index that it can be rewound to.
+    pub base: u64,
+    /// The last place of each generation since then, newest first.
+    pub ends: Vec<Pos>,
+}
+
+#[derive(Default)]
+pub struct Log {
+    state: State,
+    state_bytes: u64,
+    /// The place just before the tail.
+    base: Pos,
+    tail: VecDeque<Applied>,
+    tail_bytes: u64,
+}
+
+impl Log {
+    pub fn from_image(pos: Pos, pairs: Vec<Pair>) -> Log {
+        let state: State = pairs.into_iter().collect();
+        let state_bytes = state.iter().map(|(key, value)| entry_size(key, value.len())).sum();
+        Log { state, state_bytes, base: pos, ..Log::default() }
+    }
+
+    pub fn image(&self) -> Vec<Pair> {
+        self.state.iter().map(|(key, value)| (key.clone(), value.clone())).collect()
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    pub fn state_bytes(&self) -> u64 {
+        self.state_bytes
+    }
+
+    pub fn last(&self) -> Pos {
+        self.tail.back().map_or(self.base, |applied| applied.record.pos)
+    }
+
+    /// The place with this index, if it is recent enough to be known.
+    pub fn at(&self, index: u64) -> Option<Pos> {
+        match index.checked_sub(self.base.index)? {
+            0 => Some(self.base),
+            ahead => Some(self.tail.get(usize::try_from(ahead - 1).ok()?)?.record.pos),
+        }
+    }
+
+    fn contains(&self, pos: Pos) -> bool {
+        self.at(pos.index) == Some(pos)
+    }
+
+    /// Applies the record that follows the last.
+    pub fn push(&mut self, record: Record) {
+        let undo: Vec<_> = record.writes.iter().map(|write| self.write(write.clone())).collect();
+        let size = record.size() + undo.iter().flatten().map(|old| old.len() as u64).sum::<u64>();
+        self.tail_bytes += size;
+        self.tail.push_back(Applied { record, undo, size });
+    }
+
+    fn write(&mut self, (key, value): Write) -> Option<Bytes> {
+        let empty = entry_size(&key, 0);
+        self.state_bytes += value.as_ref().map_or(0, |value| empty + value.len() as u64);
+        let old = match value {
+            Some(value) => self.state.insert(key, value),
+            None => self.state.remove(&key),
+        };
+        self.state_bytes -= old.as_ref().map_or(0, |old| empty + old.len() as u64);
+        old
+    }
+
+    /// Forgets old records, but none after the index `keep_after`. Once the tail is half the size
+    /// of the state, an image is about as cheap a way to catch up.
+    pub fn trim(&mut self, least_bytes: u64, keep_after: u64) {
+        let limit = (self.state_bytes / 2).min(MAX_TAIL_BYTES).max(least_bytes);
+        while self.tail_bytes > limit && self.base.index < keep_after {
+            let Some(oldest) = self.tail.pop_front() else { break };
+            self.tail_bytes -= oldest.size;
+            self.base = oldest.record.pos;
+        }
+    }
+
+    /// Where `records`, which follow `after` in another log, join this one: the last place that
+    /// both have, and how many of the records precede it. `None` unless they are well formed,
+    /// join, and make this log newer.
+    pub fn join(&self, after: Pos, records: &[Record]) -> Option<(Pos, usize)> {
+        let mut end = after;
+        let mut joint = self.contains(after).then_some((after, 0));
+        for (count, record) in (1..).zip(records) {
+            if end.index.checked_add(1) != Some(record.pos.index) || record.pos < end {
+                return None;
+            }
+            end = record.pos;
+            if self.contains(end) {
+                joint = Some((end, count));
+            }
+        }
+        joint.filter(|_| end > self.last())
+    }
+
+    /// Undoes every record after `to`, which the log contains.
+    pub fn rewind(&mut self, to: Pos) -> Rewind {
+        let mut writes = Vec::new();
+        while let Some(applied) = self.tail.pop_back_if(|applied| applied.record.pos > to) {
+            self.tail_bytes -= applied.size;
+            let keys = applied.record.writes.into_iter().map(|(key, _)| key);
+            writes.extend(keys.zip(applied.undo).rev());
+        }
+        for write in &writes {
+            self.write(write.clone());
+        }
+        Rewind { to, writes }
+    }
+
+    /// Repeats a rewind on recovery, when the undone records may no longer be in the tail.
+    pub fn replay_rewind(&mut self, rewind: Rewind) {
+        for write in rewind.writes {
+            self.write(write);
+        }
+        self.tail.clear();
+        (self.base, self.tail_bytes) = (rewind.to, 0);
+    }
+
+    /// The places that the log knows, newest first.
+    fn places(&self) -> impl Iterator<Item = Pos> + '_ {
+        self.tail.iter().rev().map(|applied| applied.record.pos).chain([self.base])
+    }
+
+    pub fn outline(&self) -> Outline {
+        let mut ends: Vec<Pos> = self.places().collect();
+        ends.dedup_by_key(|pos| pos.generation);
+        Outline { base: self.base.index, ends }
+    }
+
+    /// The last place that this log shares with the outlined one, if both still know it.
+    pub fn shared_with(&self, other: &Outline) -> Option<Pos> {
+        let within = |pos: &Pos| {
+            other.ends.iter().any(|end| end.generation == pos.generation && pos.index <= end.index)
+        };
+        self.places().take_while(|pos| pos.index >= other.base).find(within)
+    }
+
+    /// The records after `index`, which the log knows: about `bytes` of them, but at least enough
+    /// to pass the place `beyond`.
+    pub fn records_after(&self, index: u64, bytes: u64, beyond: Pos) -> Vec<Record> {
+        let skip = index.saturating_sub(self.base.index) as usize;
+        let (mut records, mut total) = (Vec::<Record>::new(), 0);
+        for applied in self.tail.range(skip.min(self.tail.len())..) {
+            total += applied.size;
+            if total > bytes && records.last().is_some_and(|record| record.pos > beyond) {
+                break;
+            }
+            records.push(applied.record.clone());
+        }
+        records
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use selvedge_types::Rng;
+
+    fn grow(log: &mut Log, rng: &mut Rng, generation: u64, count: u64) {
+        for _ in 0..count {
+            let pos = Pos { generation: Generation(generation), index: log.last().index + 1 };
+            let byte = |rng: &mut Rng| Bytes::from(alloc::vec![rng.below(6) as u8]);
+            let write = |_| (byte(rng), (!rng.one_in(3)).then(|| byte(rng)));
+            log.push(Record { pos, writes: (0..3).map(write).collect() });
+        }
+    }
+
+    fn catch_up(log: &mut Log, source: &Log) -> Option<Rewind> {
+        let after = source.shared_with(&log.outline())?;
+        let records = source.records_after(after.index, u64::MAX, log.last());
+        let (joint, skip) = log.join(after, &records)?;
+        let rewind = log.rewind(joint);
+        records.into_iter().skip(skip).for_each(|record| log.push(record));
+        Some(rewind)
+    }
+
+    /// Two logs with a common start, one going on in generation 1 and one in generation 2.
+    fn forked(seed: u64, stale: u64, fresh: u64) -> (Log, Log) {
+        let (mut old, mut new, mut rng) = (Log::default(), Log::default(), Rng::new(seed));
+        grow(&mut old, &mut rng, 1, 1 + seed % 7);
+        catch_up(&mut new, &old).unwrap();
+        grow(&mut old, &mut rng, 1, stale);
+        grow(&mut new, &mut rng, 2, fresh);
+        (old, new)
+    }
+
+    #[test]
+    fn schedule_11_a_longer_log_of_an_older_generation_loses() {
+        let (mut old, mut new) = forked(1, 5, 2);
+        assert!(catch_up(&mut new, &old).is_none());
+        assert!(catch_up(&mut old, &new).is_some());
+        assert_eq!((old.last(), old.state()), (new.last(), new.state()));
+    }
+
+    #[test]
+    fn trap_14_a_diverged_log_rewinds_to_exactly_the_shared_place() {
+        for seed in 0..200 {
+            let (mut old, new) = forked(seed, seed % 5, 1 + seed % 3);
+            let mut recovered = Log::from_image(old.last(), old.image());
+            let rewind = catch_up(&mut old, &new).unwrap();
+            assert_eq!(rewind.to.index, 1 + seed % 7);
+            assert_eq!((old.state(), old.state_bytes()), (new.state(), new.state_bytes()));
+
+            let records = new.records_after(rewind.to.index, u64::MAX, Pos::default());
+            recovered.replay_rewind(rewind);
+            records.into_iter().for_each(|record| recovered.push(record));
+            assert_eq!((recovered.last(), recovered.state()), (new.last(), new.state()));
+        }
+    }
+
+    #[test]
+    fn a_fork_older_than_the_tail_needs_an_image() {
+        let (old, new) = forked(3, 4, 2);
+        assert_eq!(new.shared_with(&Log::from_image(old.last(), old.image()).outline()), None);
+    }
+
+    #[test]
+    fn records_with_a_gap_do_not_join() {
+        let (old, _) = forked(2, 3, 0);
+        let mut records = old.records_after(0, u64::MAX, Pos::default());
+        records.remove(1);
+        assert_eq!(Log::default().join(Pos::default(), &records), None);
+    }
+}

@@ -1,0 +1,230 @@
+//! What the peer holds: its slots, and their role replicas, fences and chunks.
+
+mod checkpoint;
+mod entry;
+mod log;
+mod recovery;
+mod replicas;
+mod slots;
+
+use crate::{HoldingTuning, Tuning};
+use alloc::collections::VecDeque;
+use alloc::{sync::Arc, vec::Vec};
+use checkpoint::Checkpoint;
+use entry::Entry;
+pub use log::{Outline, Pair, Pos, Record, page_len};
+use recovery::Recovery;
+pub use replicas::Replicas;
+use selvedge_chunks::{Chunks, Presence};
+use selvedge_store::{Journal, JournalNotice, Lsn};
+use selvedge_types::disk::{Area, DiskDone};
+use selvedge_types::net::{Endpoint, Frame, Lane, Message, Outgoing};
+use selvedge_types::{Bytes, Cx, Event, Hash, PeerId, RoleId, SlotId, Standing, Time, ViewVersion};
+use selvedge_view::View;
+pub use slots::{Slot, Slots};
+
+pub struct Shelf {
+    pub tuning: HoldingTuning,
+    pub view: Arc<View>,
+    /// The peer's id, once the disk has been read and a view lists this incarnation.
+    pub me: Option<PeerId>,
+    pub slots: Slots,
+    pub replicas: Replicas,
+    pub chunks: Chunks,
+    recovery: Recovery,
+    checkpoint: Checkpoint,
+    /// The most that each half of the disk allows, once it has been read.
+    roles_opened: Option<Standing>,
+    chunks_opened: Option<Standing>,
+    /// Frames that vouch for journal entries. They leave in order, once those are durable.
+    gated: VecDeque<(Lsn, Outgoing)>,
+    closing: bool,
+}
+
+impl Shelf {
+    pub fn open(cx: &mut Cx, view: Arc<View>, tuning: &Tuning) -> Shelf {
+        let journal = Journal::open(cx, Area::Roles, "roles", tuning.journal.clone());
+        Shelf {
+            tuning: tuning.holding,
+            me: None,
+            slots: Slots::default(),
+            replicas: Replicas::new(journal, view.slot_count(), tuning.holding),
+            chunks: Chunks::open(cx, view.slot_count(), tuning.chunks.clone()),
+            view,
+            recovery: Recovery::default(),
+            checkpoint: Checkpoint::default(),
+            roles_opened: None,
+            chunks_opened: None,
+            gated: VecDeque::new(),
+            closing: false,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.roles_opened.is_some() && self.chunks_opened.is_some()
+    }
+
+    pub fn on_chunks_opened(&mut self, damaged: bool) {
+        let intact = if self.chunks.was_torn() { Standing::Doubted } else { Standing::Trusted };
+        self.chunks_opened = Some(if damaged { Standing::Blank } else { intact });
+    }
+
+    pub fn on_journal_disk(&mut self, cx: &mut Cx, done: DiskDone) {
+        self.replicas.journal.on_disk(cx, done);
+        while let Some(notice) = self.replicas.journal.poll() {
+            match notice {
+                JournalNotice::Record(record) => {
+                    if let Err(cause) = self.recovery.replay(&mut self.replicas, &record) {
+                        return cx.emit(Event::Fatal(cause));
+                    }
+                }
+                JournalNotice::Opened { damaged, .. } => {
+                    self.roles_opened =
+                        Some(if damaged { Standing::Blank } else { Standing::Trusted });
+                }
+                JournalNotice::Durable => {}
+            }
+        }
+        let durable = self.replicas.journal.durable();
+        while let Some((_, outgoing)) = self.gated.pop_front_if(|(lsn, _)| *lsn <= durable) {
+            cx.out.sends.push(outgoing);
+        }
+    }
+
+    /// Takes up the peer's slots, once the disk is open. `admitted` is what membership made of
+    /// the data folder, and `first` says that no earlier process of this peer was ever admitted.
+    pub fn admit(
+        &mut self,
+        cx: &mut Cx,
+        me: PeerId,
+        admitted: Standing,
+        first: bool,
+    ) -> Vec<SlotId> {
+        let disk = self.roles_opened.min(self.chunks_opened).unwrap_or(Standing::Blank);
+        let mut standing = if first { Standing::Trusted } else { admitted.min(disk) };
+        if standing == Standing::Blank {
+            cx.mark("slots-blank-disk");
+            cx.warn("the data folder is empty, damaged or old; catching up from others".into());
+            self.replicas.record_blank();
+        }
+        // The journal stays damaged until it has been written again.
+        if self.roles_opened == Some(Standing::Blank) {
+            self.checkpoint.begin(&mut self.replicas);
+        }
+        self.replicas.wiped = self.view.member(me).map_or(ViewVersion(0), |member| member.wiped);
+        let bug = cx.bug("trust-restarted-disk");
+        if bug {
+            standing = Standing::Trusted;
+        }
+        self.me = Some(me);
+        self.slots.found(self.replicas.slots.keys().copied().chain(self.chunks.occupied()));
+        let (closed, replicas) = (core::mem::take(&mut self.recovery).closed, &self.replicas);
+        let changes = self.slots.adopt(&self.view, me, true, |slot| {
+            if standing == Standing::Trusted && (first || bug || closed.contains(&slot)) {
+                Standing::Trusted
+            } else if replicas.is_blank(slot) {
+                Standing::Blank
+            } else {
+                Standing::Doubted
+            }
+        });
+        self.drop_slots(cx, &changes.left);
+        changes.entered
+    }
+
+    /// Follows `self.view`, and returns the slots that entered a new epoch.
+    pub fn follow(&mut self, cx: &mut Cx, me: PeerId, skipped: bool) -> Vec<SlotId> {
+        let changes = self.slots.adopt(&self.view, me, skipped, |_| Standing::Blank);
+        self.drop_slots(cx, &changes.left);
+        changes.entered
+    }
+
+    fn drop_slots(&mut self, cx: &mut Cx, slots: &[SlotId]) {
+        for &slot in slots {
+            cx.mark("slots-dropped");
+            self.replicas.drop_slot(slot);
+            self.chunks.drop_slot(cx, slot);
+        }
+    }
+
+    pub fn slot_of(&self, role: &RoleId) -> SlotId {
+        role.slot(self.view.slot_count())
+    }
+
+    pub fn epoch(&self, slot: SlotId) -> ViewVersion {
+        self.slots.get(slot).map_or_else(|| self.view.slot(slot).epoch, |held| held.config.epoch)
+    }
+
+    pub fn holds(&self, hash: &Hash) -> bool {
+        self.chunks.lookup(hash) == Presence::Held
+    }
+
+    /// The slot, if the peer may seal, witness and accept fenced effects for it.
+    pub fn vouching(&self, slot: SlotId) -> Option<&Slot> {
+        self.slots.get(slot).filter(|slot| self.me.is_some_and(|me| slot.vouches(me)))
+    }
+
+    pub fn send<M: Message>(&self, cx: &mut Cx, to: PeerId, lane: Lane, message: &M) {
+        if let Some(to) = self.view.endpoint(to) {
+            cx.send(to, lane, message);
+        }
+    }
+
+    /// Sends `message` once the journal is durable up to `lsn`.
+    pub fn send_after<M: Message>(&mut self, cx: &mut Cx, lsn: Lsn, to: Endpoint, message: &M) {
+        let frame = Frame::new(cx.sender, message, Bytes::new());
+        let outgoing = Outgoing { to, lane: Lane::Data, frame };
+        if lsn <= self.replicas.journal.durable() || cx.bug("ack-before-journal-sync") {
+            cx.out.sends.push(outgoing);
+        } else if !self.is_backlogged() {
+            self.gated.push_back((lsn, outgoing));
+        }
+    }
+
+    /// Whether the journal is too far behind to be given more.
+    pub fn is_backlogged(&self) -> bool {
+        self.replicas.journal.pending_bytes() > 64 << 20 || self.gated.len() > 1 << 18
+    }
+
+    pub fn stalled_since(&self) -> Option<Time> {
+        self.replicas.journal.stalled_since()
+    }
+
+    pub fn flush(&mut self, cx: &mut Cx) {
+        if self.me.is_some() && !self.closing {
+            self.checkpoint.step(cx, &mut self.replicas);
+        }
+        self.replicas.journal.flush(cx);
+        self.chunks.flush(cx);
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx) {
+        self.replicas.journal.tick(cx);
+        self.chunks.tick(cx);
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.replicas.journal.deadline().min(self.chunks.deadline())
+    }
+
+    /// Records which slots the next start may trust. Nothing may change them afterwards.
+    pub fn close(&mut self) {
+        let complete = |(id, slot): (SlotId, &Slot)| {
+            (slot.standing == Standing::Trusted && self.chunks.is_filled(id)).then_some(id)
+        };
+        let mut trusted: Vec<SlotId> = self.slots.iter().filter_map(complete).collect();
+        trusted.sort_unstable();
+        self.closing = true;
+        if self.me.take().is_some() {
+            self.replicas.write(&Entry::Closed { trusted });
+            self.replicas.journal.close();
+        }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        let journal = &self.replicas.journal;
+        self.closing
+            && journal.durable() >= journal.last()
+            && (!self.is_open() || self.chunks.is_idle())
+    }
+}

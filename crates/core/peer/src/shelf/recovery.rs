@@ -1,0 +1,64 @@
+//! Reads the role journal back into replicas.
+
+use super::entry::Entry;
+use super::log::{Log, Pair};
+use super::replicas::Replicas;
+use alloc::collections::BTreeSet;
+use alloc::{string::String, vec::Vec};
+use selvedge_store::Lsn;
+use selvedge_types::SlotId;
+
+#[derive(Default)]
+pub struct Recovery {
+    /// The pages of the image being read. An image's pages are always next to each other.
+    image: Option<Vec<Pair>>,
+    /// The slots of a `Closed` entry, while that is the last one read.
+    pub closed: BTreeSet<SlotId>,
+}
+
+impl Recovery {
+    pub fn replay(&mut self, replicas: &mut Replicas, record: &[u8]) -> Result<(), String> {
+        self.closed.clear();
+        let earlier_pages = self.image.take();
+        match Entry::decode(record)? {
+            Entry::Seal { role, generation } => {
+                let replica = replicas.replica(&role);
+                replica.seal = replica.seal.max(generation);
+            }
+            Entry::Patch { role, from, rewind, records } if replicas.last_of(&role) == from => {
+                let least = replicas.tuning.tail_bytes;
+                replicas.edit(&role, Lsn::default(), |log| {
+                    if let Some(rewind) = rewind {
+                        log.replay_rewind(rewind);
+                    }
+                    records.into_owned().into_iter().for_each(|record| log.push(record));
+                    log.trim(least, u64::MAX);
+                });
+            }
+            Entry::Patch { .. } => {}
+            Entry::Page { role, pos, first, last, pairs } => {
+                let Some(mut image) = first.then(Vec::new).or(earlier_pages) else { return Ok(()) };
+                image.extend(pairs.into_owned());
+                if !last {
+                    self.image = Some(image);
+                } else if pos > replicas.last_of(&role) {
+                    replicas.edit(&role, Lsn::default(), |log| *log = Log::from_image(pos, image));
+                }
+            }
+            Entry::Fence { slot, fence } => {
+                let fences = &mut replicas.slots.entry(slot).or_default().fences;
+                let generation = fences.entry(fence.role).or_default();
+                *generation = fence.generation.max(*generation);
+            }
+            Entry::Dropped(slot) => {
+                replicas.forget(slot);
+            }
+            Entry::Levelled { slot, epoch } => {
+                replicas.slots.entry(slot).or_default().levelled = epoch
+            }
+            Entry::Marks { blank, levelled } => replicas.set_marks(blank, levelled),
+            Entry::Closed { trusted } => self.closed = trusted.into_iter().collect(),
+        }
+        Ok(())
+    }
+}

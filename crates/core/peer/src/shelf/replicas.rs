@@ -1,0 +1,222 @@
+//! Every role replica and chunk fence that the peer holds, and the journal that keeps them.
+//!
+//! A change shows in memory at once. Whoever vouches for it first waits for its [`Lsn`].
+
+use super::entry::Entry;
+use super::log::{Log, Pair, Pos, Record, page_len};
+use crate::HoldingTuning;
+use alloc::borrow::Cow;
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use selvedge_store::{Journal, Lsn};
+use selvedge_types::{Fence, Generation, RoleId, SlotId, Table, ViewVersion};
+
+#[derive(Default)]
+pub struct Replica {
+    /// No lower generation is accepted. It is never below that of the last record.
+    pub seal: Generation,
+    pub log: Log,
+    /// The journal has all of the above once this is durable.
+    pub lsn: Lsn,
+}
+
+/// What the journal says about one slot.
+#[derive(Default)]
+pub struct Contents {
+    pub roles: Vec<RoleId>,
+    /// For each role that stored a chunk here, the highest generation that did.
+    pub fences: BTreeMap<RoleId, Generation>,
+    /// The disk had everything acknowledged before this epoch, or 0.
+    pub levelled: ViewVersion,
+}
+
+pub struct Replicas {
+    pub(super) journal: Journal,
+    pub(super) tuning: HoldingTuning,
+    pub(super) slot_count: u32,
+    pub(super) roles: Table<RoleId, Replica>,
+    pub(super) slots: BTreeMap<SlotId, Contents>,
+    /// The disk lost data, so a slot that has not levelled since is blank.
+    pub(super) blank: bool,
+    /// The last view that admitted this peer with a blank disk, which no crash can erase.
+    pub(super) wiped: ViewVersion,
+    /// The size of every role's state together.
+    pub(super) state_bytes: u64,
+}
+
+impl Replicas {
+    pub fn new(journal: Journal, slot_count: u32, tuning: HoldingTuning) -> Replicas {
+        let (roles, slots) = Default::default();
+        Replicas {
+            journal,
+            tuning,
+            slot_count,
+            roles,
+            slots,
+            blank: false,
+            wiped: ViewVersion(0),
+            state_bytes: 0,
+        }
+    }
+
+    pub fn journal(&self) -> &Journal {
+        &self.journal
+    }
+
+    pub fn get(&self, role: &RoleId) -> Option<&Replica> {
+        self.roles.get(role)
+    }
+
+    pub fn seal_of(&self, role: &RoleId) -> Generation {
+        self.get(role).map_or(Generation(0), |replica| replica.seal)
+    }
+
+    pub fn last_of(&self, role: &RoleId) -> Pos {
+        self.get(role).map_or(Pos::default(), |replica| replica.log.last())
+    }
+
+    pub fn count(&self) -> usize {
+        self.roles.len()
+    }
+
+    pub fn contents(&self, slot: SlotId) -> Option<&Contents> {
+        self.slots.get(&slot)
+    }
+
+    pub fn levelled(&self, slot: SlotId) -> ViewVersion {
+        self.contents(slot).map_or(ViewVersion(0), |contents| contents.levelled)
+    }
+
+    /// Whether the slot is known to have lost data that it has not got back.
+    pub fn is_blank(&self, slot: SlotId) -> bool {
+        let levelled = self.levelled(slot);
+        levelled < self.wiped || self.blank && levelled == ViewVersion(0)
+    }
+
+    pub(super) fn replica(&mut self, role: &RoleId) -> &mut Replica {
+        let (slots, slot_count) = (&mut self.slots, self.slot_count);
+        self.roles.entry(role.clone()).or_insert_with(|| {
+            slots.entry(role.slot(slot_count)).or_default().roles.push(role.clone());
+            Replica::default()
+        })
+    }
+
+    /// Changes a role's log, and keeps its seal and the total size in step.
+    pub(super) fn edit(&mut self, role: &RoleId, lsn: Lsn, change: impl FnOnce(&mut Log)) {
+        let replica = self.replica(role);
+        let before = replica.log.state_bytes();
+        change(&mut replica.log);
+        replica.seal = replica.seal.max(replica.log.last().generation);
+        replica.lsn = lsn;
+        let after = replica.log.state_bytes();
+        self.state_bytes = self.state_bytes + after - before;
+    }
+
+    pub(super) fn write(&mut self, entry: &Entry) -> Lsn {
+        self.journal.append(entry.encode())
+    }
+
+    /// Raises the role's seal to `generation`, if it is lower.
+    pub fn seal(&mut self, role: &RoleId, generation: Generation) {
+        if generation > self.seal_of(role) {
+            let lsn = self.write(&Entry::Seal { role: role.clone(), generation });
+            let replica = self.replica(role);
+            (replica.seal, replica.lsn) = (generation, lsn);
+        }
+    }
+
+    /// Takes `records`, which follow `after` in another log, if they join this one and make it
+    /// newer. Nothing after the index `keep_after` leaves the tail.
+    pub fn patch(
+        &mut self,
+        role: &RoleId,
+        after: Pos,
+        mut records: Vec<Record>,
+        keep_after: u64,
+    ) -> bool {
+        let log = &self.replica(role).log;
+        let from = log.last();
+        let Some((joint, known)) = log.join(after, &records) else { return false };
+        records.drain(..known);
+        let mut rewind = None;
+        if joint != from {
+            self.edit(role, Lsn::default(), |log| rewind = Some(log.rewind(joint)));
+        }
+        let borrowed = Cow::Borrowed(&records[..]);
+        let lsn = self.write(&Entry::Patch { role: role.clone(), from, rewind, records: borrowed });
+        let least = self.tuning.tail_bytes;
+        self.edit(role, lsn, |log| {
+            records.into_iter().for_each(|record| log.push(record));
+            log.trim(least, keep_after);
+        });
+        true
+    }
+
+    /// Replaces the role's log with an image of another, if that is newer.
+    pub fn install(&mut self, role: &RoleId, pos: Pos, pairs: Vec<Pair>) {
+        if pos > self.last_of(role) {
+            let lsn = self.write_image(role, pos, &pairs);
+            self.edit(role, lsn, |log| *log = Log::from_image(pos, pairs));
+        }
+    }
+
+    pub(super) fn write_image(&mut self, role: &RoleId, pos: Pos, mut pairs: &[Pair]) -> Lsn {
+        let mut first = true;
+        loop {
+            let (page, rest) = pairs.split_at(page_len(pairs, self.tuning.page_bytes));
+            let (role, last) = (role.clone(), rest.is_empty());
+            let lsn = self.write(&Entry::Page { role, pos, first, last, pairs: page.into() });
+            if last {
+                return lsn;
+            }
+            (pairs, first) = (rest, false);
+        }
+    }
+
+    /// The highest generation of `role` that has stored a chunk in `slot`.
+    pub fn fence_of(&self, slot: SlotId, role: &RoleId) -> Generation {
+        self.contents(slot)
+            .and_then(|contents| contents.fences.get(role).copied())
+            .unwrap_or_default()
+    }
+
+    pub fn raise_fence(&mut self, slot: SlotId, fence: &Fence) {
+        if fence.generation > self.fence_of(slot, &fence.role) {
+            self.slots.entry(slot).or_default().fences.insert(fence.role.clone(), fence.generation);
+            self.write(&Entry::Fence { slot, fence: fence.clone() });
+        }
+    }
+
+    pub fn record_levelled(&mut self, slot: SlotId, epoch: ViewVersion) {
+        self.slots.entry(slot).or_default().levelled = epoch;
+        self.write(&Entry::Levelled { slot, epoch });
+    }
+
+    /// Records that the disk lost data, so that a restart doesn't turn that into mere doubt.
+    pub fn record_blank(&mut self) {
+        self.set_marks(true, Vec::new());
+        self.write(&Entry::Marks { blank: true, levelled: Vec::new() });
+    }
+
+    pub(super) fn set_marks(&mut self, blank: bool, levelled: Vec<(SlotId, ViewVersion)>) {
+        self.blank = blank;
+        self.slots.values_mut().for_each(|contents| contents.levelled = ViewVersion(0));
+        for (slot, epoch) in levelled {
+            self.slots.entry(slot).or_default().levelled = epoch;
+        }
+    }
+
+    pub fn drop_slot(&mut self, slot: SlotId) {
+        if self.forget(slot) {
+            self.write(&Entry::Dropped(slot));
+        }
+    }
+
+    pub(super) fn forget(&mut self, slot: SlotId) -> bool {
+        let Some(contents) = self.slots.remove(&slot) else { return false };
+        for replica in contents.roles.iter().filter_map(|role| self.roles.remove(role)) {
+            self.state_bytes -= replica.log.state_bytes();
+        }
+        true
+    }
+}

@@ -1,0 +1,211 @@
+//! What a peer tells an operator, or a checker, about itself.
+
+use crate::Peer;
+use crate::holding::Holding;
+use crate::shelf::Pos;
+use alloc::vec::Vec;
+use selvedge_types::request::Ask;
+use selvedge_types::{
+    Generation, Hash, Now, PeerId, RoleId, SlotId, SmolStr, Standing, ViewVersion,
+};
+use selvedge_view::View;
+use serde::Serialize;
+
+/// A status lists at most this many of the slots that wait.
+const LISTED_SLOTS: usize = 20;
+
+/// Totals since the process started.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Counters {
+    /// Frames received.
+    pub frames: u64,
+    /// Frames that were malformed, or of a protocol that their sender may not speak.
+    pub bad_frames: u64,
+    /// Views adopted.
+    pub views: u64,
+    /// Chunk reads taken on.
+    pub chunk_gets: u64,
+    /// Chunk writes taken on.
+    pub chunk_puts: u64,
+    /// Calls to roles taken on.
+    pub role_calls: u64,
+    /// Queries of roles taken on.
+    pub role_queries: u64,
+    /// Requests refused for want of a view, majority contact or access.
+    pub turned_away: u64,
+}
+
+impl Counters {
+    pub(crate) fn count(&mut self, ask: &Ask) {
+        match ask {
+            Ask::Get(_) | Ask::GetCached(_) => self.chunk_gets += 1,
+            Ask::Put { .. } => self.chunk_puts += 1,
+            Ask::Call { .. } => self.role_calls += 1,
+            Ask::Query { .. } => self.role_queries += 1,
+            _ => {}
+        }
+    }
+}
+
+/// How many of the peer's slots are in each condition.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct SlotCounts {
+    /// The peer vouches for them.
+    pub trusted: usize,
+    /// It restarted, and has not caught up yet.
+    pub doubted: usize,
+    /// It is known to lack their data.
+    pub blank: usize,
+    /// It still has chunks to fetch for them.
+    pub filling: usize,
+    /// They are changing holders.
+    pub moving: usize,
+    /// They have lost holders that never handed over.
+    pub incomplete: usize,
+}
+
+/// A slot that the peer can't vouch for, or that is incomplete.
+#[derive(Clone, Debug, Serialize)]
+pub struct WaitingSlot {
+    /// The slot.
+    pub slot: SlotId,
+    /// The peers whose data it waits for.
+    pub waits_for: Vec<SmolStr>,
+}
+
+/// A peer's state.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Status {
+    /// Its name.
+    pub id: SmolStr,
+    /// Its site.
+    pub site: SmolStr,
+    /// The version of its view, or 0.
+    pub view: ViewVersion,
+    /// The digest of that view's placement.
+    pub placement_digest: Hash,
+    /// Whether it has a fresh proof that a majority of the fabric is in reach.
+    pub majority: bool,
+    /// Whether it is up, in contact, caught up, and acting for every role that it owns.
+    pub ready: bool,
+    /// Whether the fabric has enough peers to keep three copies.
+    pub redundant: bool,
+    /// The members of the roster.
+    pub peers: usize,
+    /// Those of them that are up.
+    pub peers_up: usize,
+    /// The peers whose votes a stuck view waits for.
+    pub view_waits_for: Vec<SmolStr>,
+    /// Its slots.
+    pub slots: SlotCounts,
+    /// The first few of them that wait for other peers.
+    pub waiting: Vec<WaitingSlot>,
+    /// The roles that it acts as the owner of.
+    pub roles_acting: usize,
+    /// The roles that it is activating.
+    pub roles_activating: usize,
+    /// The roles that it has a replica of.
+    pub role_replicas: usize,
+    /// Its chunks.
+    pub chunks: selvedge_chunks::Stats,
+    /// Totals since it started.
+    pub counters: Counters,
+}
+
+/// One role as one peer knows it.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct RoleStatus {
+    /// The role's slot.
+    pub slot: SlotId,
+    /// How far this peer's copy of the slot can be believed, if it has one.
+    pub standing: Option<Standing>,
+    /// The peers whose data the slot waits for.
+    pub waits_for: Vec<SmolStr>,
+    /// The generation in which this peer acts as the owner, if it does.
+    pub acting: Option<Generation>,
+    /// The last index that it knows, as the owner, to be committed.
+    pub committed: Option<u64>,
+    /// The highest generation that its replica has sealed.
+    pub sealed: Generation,
+    /// Where its replica's log ends.
+    pub last: Pos,
+    /// The size of its replica's state.
+    pub state_bytes: u64,
+}
+
+impl Peer {
+    /// The peer's state. This looks at each of its slots.
+    pub fn status(&self, now: Now) -> Status {
+        let (identity, membership) = (&self.parts.identity, &self.parts.membership);
+        let mut status = Status {
+            id: identity.name.clone(),
+            site: identity.site.clone(),
+            majority: membership.has_majority(now.time),
+            counters: self.parts.counters,
+            ..Status::default()
+        };
+        let Some(holding) = &self.parts.holding else { return status };
+        let (shelf, view) = (&holding.shelf, &holding.shelf.view);
+        (status.view, status.placement_digest) = (view.version(), view.placement_digest());
+        (status.peers, status.peers_up) = (view.roster_len(), view.up_count());
+        status.redundant = status.peers >= 3;
+        status.view_waits_for = names(view, membership.waiting_for(now.time));
+        (status.roles_acting, status.roles_activating) = holding.owners.counts();
+        (status.role_replicas, status.chunks) = (shelf.replicas.count(), shelf.chunks.stats());
+        let (counts, mut waiting) = (&mut status.slots, Vec::new());
+        for (id, slot) in shelf.slots.iter() {
+            match slot.standing {
+                Standing::Trusted => counts.trusted += 1,
+                Standing::Doubted => counts.doubted += 1,
+                Standing::Blank => counts.blank += 1,
+            }
+            counts.filling += usize::from(!shelf.chunks.is_filled(id));
+            counts.moving += usize::from(slot.config.next.is_some());
+            counts.incomplete += usize::from(!slot.config.missing.is_empty());
+            if slot.standing != Standing::Trusted || !slot.config.missing.is_empty() {
+                waiting.push(id);
+            }
+        }
+        let behind = counts.doubted + counts.blank + status.roles_activating;
+        status.ready = status.majority && behind == 0 && shelf.me.is_some_and(|me| view.is_up(me));
+        waiting.sort_unstable();
+        let describe = |slot| WaitingSlot { slot, waits_for: waits_for(holding, slot) };
+        status.waiting = waiting.into_iter().take(LISTED_SLOTS).map(describe).collect();
+        status
+    }
+
+    /// What the peer knows of `role`.
+    pub fn explain_role(&self, role: &RoleId) -> RoleStatus {
+        let Some(holding) = &self.parts.holding else { return RoleStatus::default() };
+        let (shelf, acting) = (&holding.shelf, holding.owners.acting(role));
+        let slot = shelf.slot_of(role);
+        RoleStatus {
+            slot,
+            standing: shelf.slots.get(slot).map(|held| held.standing),
+            waits_for: waits_for(holding, slot),
+            acting: acting.map(|(generation, _)| generation),
+            committed: acting.map(|(_, index)| index),
+            sealed: shelf.replicas.seal_of(role),
+            last: shelf.replicas.last_of(role),
+            state_bytes: shelf.replicas.get(role).map_or(0, |replica| replica.log.state_bytes()),
+        }
+    }
+
+    /// Whether the peer has the chunk on its disk.
+    pub fn holds(&self, hash: &Hash) -> bool {
+        self.parts.holding.as_ref().is_some_and(|holding| holding.shelf.holds(hash))
+    }
+}
+
+fn waits_for(holding: &Holding, slot: SlotId) -> Vec<SmolStr> {
+    let shelf = &holding.shelf;
+    let mut peers = shelf.view.slot(slot).missing.to_vec();
+    if shelf.vouching(slot).is_none() {
+        peers.extend(holding.levelling.waiting_for(shelf, slot));
+    }
+    names(&shelf.view, peers)
+}
+
+fn names(view: &View, peers: Vec<PeerId>) -> Vec<SmolStr> {
+    peers.into_iter().filter_map(|peer| Some(view.member(peer)?.name.clone())).collect()
+}

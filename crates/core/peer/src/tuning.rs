@@ -1,0 +1,102 @@
+//! Timeouts and limits. No promise depends on any of them.
+
+use selvedge_types::{Duration, Rng};
+
+/// Those of every machine in a peer.
+#[derive(Clone, Debug, Default)]
+pub struct Tuning {
+    /// Views, detection and majority contact.
+    pub membership: selvedge_membership::Tuning,
+    /// The journal of role logs.
+    pub journal: selvedge_store::Tuning,
+    /// Chunk storage and mending.
+    pub chunks: selvedge_chunks::Tuning,
+    /// The peer's own requests.
+    pub router: selvedge_router::Tuning,
+    /// What roles remember, and their limits.
+    pub roles: selvedge_role::Tuning,
+    /// Roles and slots.
+    pub holding: HoldingTuning,
+}
+
+impl Tuning {
+    /// Legal but odd values, for a sweep.
+    pub fn draw(rng: &mut Rng) -> Tuning {
+        Tuning {
+            membership: selvedge_membership::Tuning::draw(rng),
+            journal: selvedge_store::Tuning::draw(rng),
+            chunks: selvedge_chunks::Tuning::draw(rng),
+            router: selvedge_router::Tuning::draw(rng),
+            roles: selvedge_role::Tuning::draw(rng),
+            holding: HoldingTuning::draw(rng),
+        }
+    }
+}
+
+/// Those of roles and slots.
+#[derive(Clone, Copy, Debug)]
+pub struct HoldingTuning {
+    /// How long a request waits for a view, a proof or an activation before it is refused.
+    pub patience: Duration,
+    /// How long a seal, an append or a levelling question waits before it is sent again.
+    pub resend: Duration,
+    /// How long a transfer of a role's log may make no progress.
+    pub pull_timeout: Duration,
+    /// How long after a write its slot is compared with the other holders' copies.
+    pub audit_after: Duration,
+    /// How long an owner goes unanswered by a slot's other holders before it gives the slot up.
+    /// It is longer than it takes to mark a silent peer down.
+    pub yield_after: Duration,
+    /// How long the disk may stall before the peer gives up its roles.
+    pub stall_limit: Duration,
+    /// The least of a role's recent records kept, so that a replica can catch up from them.
+    pub tail_bytes: u64,
+    /// The size of one page of a log or image.
+    pub page_bytes: u64,
+    /// The most that a role may have uncommitted before it refuses calls.
+    pub uncommitted_bytes: u64,
+    /// The most requests that may wait on one role.
+    pub waiting_calls: usize,
+    /// The journal is not compacted below this size.
+    pub checkpoint_bytes: u64,
+    /// The memory for other holders' hot chunks.
+    pub cache_bytes: usize,
+}
+
+impl Default for HoldingTuning {
+    fn default() -> HoldingTuning {
+        HoldingTuning {
+            patience: Duration::from_secs(1),
+            resend: Duration::from_millis(400),
+            pull_timeout: Duration::from_secs(3),
+            audit_after: Duration::from_secs(20),
+            yield_after: Duration::from_secs(8),
+            stall_limit: Duration::from_secs(3),
+            tail_bytes: 16 << 10,
+            page_bytes: 1 << 20,
+            uncommitted_bytes: 16 << 20,
+            waiting_calls: 32_768,
+            checkpoint_bytes: 32 << 20,
+            cache_bytes: 32 << 20,
+        }
+    }
+}
+
+impl HoldingTuning {
+    fn draw(rng: &mut Rng) -> HoldingTuning {
+        let usual = HoldingTuning::default();
+        let ms = Duration::from_millis;
+        HoldingTuning {
+            patience: rng.between(ms(300), ms(1500)),
+            resend: rng.between(ms(150), ms(600)),
+            audit_after: rng.between(ms(500), ms(10_000)),
+            tail_bytes: rng.pick(&[0, 1 << 10, usual.tail_bytes]),
+            page_bytes: rng.pick(&[2 << 10, 16 << 10, usual.page_bytes]),
+            uncommitted_bytes: rng.pick(&[16 << 10, usual.uncommitted_bytes]),
+            waiting_calls: rng.pick(&[64, usual.waiting_calls]),
+            checkpoint_bytes: rng.pick(&[2 << 10, 32 << 10, usual.checkpoint_bytes]),
+            cache_bytes: rng.pick(&[8 << 10, usual.cache_bytes]),
+            ..usual
+        }
+    }
+}
