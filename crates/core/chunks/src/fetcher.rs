@@ -150,6 +150,7 @@ impl Fetcher {
             self.next_pass = self.next_pass.min(now + wait);
             self.idle_passes = self.idle_passes.saturating_add(1);
         }
+        self.next_pass = self.next_pass.max(now + holder.tuning.pause);
     }
 
     /// Asks the search's next source, or ends the search.

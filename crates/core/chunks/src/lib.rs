@@ -215,9 +215,10 @@ impl Chunks {
 
     /// Runs what is due, sends what has gathered and starts a group commit.
     pub fn flush(&mut self, cx: &mut Cx) {
+        self.holder.store.flush(cx);
+        self.drain(cx);
         self.learner.flush(cx, &mut self.holder);
         self.fetcher.flush(cx, &mut self.holder);
-        self.holder.store.flush(cx);
         self.drain(cx);
     }
 

@@ -325,7 +325,7 @@ impl<T> Segments<T> {
             (Job::Commit, result) => self.on_committed(cx, result.err()),
             (Job::Seal(segment), result) => self.on_sealed(cx, segment, result.is_ok()),
             (Job::Remove(segment), Ok(_)) => {
-                let file = File::Index.name(segment);
+                let file = File::Data.name(segment);
                 self.jobs.start(cx, Job::Ignore, DiskOp::Remove { file });
             }
             (Job::Remove(_) | Job::Ignore, _) => {}

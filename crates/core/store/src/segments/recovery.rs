@@ -139,9 +139,8 @@ impl Recovery {
         if scan.data_size.is_some() {
             Scan { index_size: None, len: self.scan_bytes, failures: 0, ..scan }.read(cx, jobs);
         } else {
-            // Either its removal was cut short, or the segment and its names are both lost.
-            self.damaged = true;
-            self.keep(cx, jobs, scan, Seal::Done);
+            // A power cut leaves this of a segment that was never synced.
+            self.keep(cx, jobs, Scan { gap: true, ..scan }, Seal::Done);
         }
     }
 

@@ -168,8 +168,9 @@ impl<T> Segments<T> {
             }
             if segment.names == 0 {
                 // Segment numbers are not reused while a process lives, so this can't touch a
-                // chunk that is put again.
-                let file = File::Data.name(number);
+                // chunk that is put again. The index goes first, since one that is torn and
+                // alone would look like damage.
+                let file = File::Index.name(number);
                 self.jobs.start(cx, Job::Remove(number), DiskOp::Remove { file });
                 return false;
             }

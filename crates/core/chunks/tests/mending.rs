@@ -1,0 +1,358 @@
+//! Three holders of the same slots learn and fetch from each other over a lossy network.
+
+use selvedge_chunks::{
+    Cache, Chunks, MendingMessage, Notice, Presence, Probe, Span, Tuning, Verdict,
+};
+use selvedge_store::testing::Bench;
+use selvedge_types::net::{Endpoint, Frame, Outgoing, Sender};
+use selvedge_types::{
+    Bytes, Duration, FabricId, Hash, Incarnation, PeerId, Rng, SlotId, Standing, Time, ViewVersion,
+};
+use selvedge_view::{Applicant, Cause, Edit, Founding, Grace, RULES, View};
+use std::{ops::Range, sync::Arc};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn chunk(number: u64) -> (Hash, Bytes) {
+    let body = number.to_le_bytes().repeat(8);
+    (Hash::of(&body), body.into())
+}
+
+struct Node {
+    bench: Bench,
+    chunks: Chunks,
+    notices: Vec<Notice>,
+}
+
+struct Net {
+    nodes: Vec<Node>,
+    view: Arc<View>,
+    tuning: Tuning,
+    rng: Rng,
+    now: Time,
+    /// One frame in this many is lost.
+    loss: Option<u64>,
+    silent: Option<usize>,
+    /// The size of every frame's head, and of every body.
+    head_bytes: usize,
+    body_bytes: usize,
+}
+
+impl Net {
+    fn new(seed: u64, slots: u32, tuning: Tuning) -> Net {
+        let applicant = |number: u16| Applicant {
+            name: format!("p{number}").into(),
+            site: format!("s{number}").into(),
+            address: ([127, 0, 0, 1], 1 + number).into(),
+            weight: 1,
+            kinds: Vec::new(),
+        };
+        let (members, grace) = ((0..3).map(applicant).collect(), Grace::default());
+        let founding =
+            Founding { fabric: FabricId(1), slots, members, declared: Vec::new(), grace };
+        let admit = |number| Edit::Admit {
+            applicant: applicant(number).into(),
+            incarnation: Incarnation(1),
+            predecessor: None,
+            standing: Standing::Trusted,
+            rules: RULES,
+        };
+        let view = View::found(founding).unwrap().prepare((0..3).map(admit).collect()).1.into();
+        let node = |number| {
+            let mut bench = Bench::new(seed * 3 + number);
+            let chunks = Chunks::open(&mut bench.cx(), slots, tuning.clone());
+            Node { bench, chunks, notices: Vec::new() }
+        };
+        let (nodes, rng, now) = ((0..3).map(node).collect(), Rng::new(seed), Time(0));
+        let (loss, silent, head_bytes, body_bytes) = Default::default();
+        let mut net = Net { nodes, view, tuning, rng, now, loss, silent, head_bytes, body_bytes };
+        (0..3).for_each(|at| net.adopt(at));
+        net.run(SECOND);
+        net
+    }
+
+    fn adopt(&mut self, at: usize) {
+        let Node { bench, chunks, .. } = &mut self.nodes[at];
+        chunks.on_view(&mut bench.cx(), self.view.clone(), Some(PeerId(at as u32)));
+    }
+
+    fn edit(&mut self, edit: Edit) {
+        self.view = self.view.prepare(vec![edit]).1.into();
+    }
+
+    fn restart(&mut self, at: usize) {
+        let Node { bench, chunks, .. } = &mut self.nodes[at];
+        bench.crash();
+        *chunks = Chunks::open(&mut bench.cx(), self.view.slot_count(), self.tuning.clone());
+        self.adopt(at);
+    }
+
+    /// Each hop takes 10 ms.
+    fn run(&mut self, span: Duration) {
+        let end = self.now + span;
+        while self.now < end {
+            let mut frames = Vec::new();
+            for (at, Node { bench, chunks, notices }) in self.nodes.iter_mut().enumerate() {
+                chunks.flush(&mut bench.cx());
+                while let Some(done) = bench.step() {
+                    chunks.on_disk(&mut bench.cx(), done);
+                    chunks.flush(&mut bench.cx());
+                }
+                assert!(chunks.deadline() > self.now, "the deadline does not advance");
+                notices.extend(std::iter::from_fn(|| chunks.poll()));
+                frames.extend(bench.out.sends.drain(..).map(|send| (at, send)));
+            }
+            let next = self.nodes.iter().map(|node| node.chunks.deadline()).fold(end, Time::min);
+            self.now = if frames.is_empty() { next } else { self.now + SECOND / 100 };
+            self.nodes.iter_mut().for_each(|node| node.bench.now = self.now);
+            for (from, Outgoing { to, frame, .. }) in frames {
+                self.head_bytes += frame.head.len();
+                self.body_bytes += frame.body.len();
+                let to = self.view.peer_at(to).unwrap().0 as usize;
+                let lost = self.loss.is_some_and(|loss| self.rng.one_in(loss));
+                if !lost && self.silent != Some(from) {
+                    self.deliver(from, to, &frame);
+                }
+            }
+        }
+    }
+
+    fn deliver(&mut self, from: usize, to: usize, frame: &Frame) -> bool {
+        let from: Endpoint = self.view.endpoint(PeerId(from as u32)).unwrap();
+        let Node { bench, chunks, .. } = &mut self.nodes[to];
+        let take = |envelope| chunks.on_frame(&mut bench.cx(), from, envelope, frame.body.clone());
+        frame.open().and_then(take).is_ok()
+    }
+
+    fn put(&mut self, at: usize, numbers: impl IntoIterator<Item = u64>) {
+        for (name, body) in numbers.into_iter().map(chunk) {
+            let Node { bench, chunks, .. } = &mut self.nodes[at];
+            chunks.put(&mut bench.cx(), name, body, 0).unwrap();
+        }
+        self.run(SECOND / 100);
+    }
+
+    /// Learns every slot, and says whether that worked.
+    fn learn(&mut self, at: usize, source: u32) -> bool {
+        let slots = self.view.slot_count();
+        let Node { bench, chunks, notices } = &mut self.nodes[at];
+        notices.clear();
+        for slot in (0..slots).map(SlotId) {
+            chunks.learn(&mut bench.cx(), slot, PeerId(source), self.view.slot(slot).epoch, 0);
+        }
+        for _ in 0..10_000 {
+            self.run(SECOND / 100);
+            let ended = self.nodes[at].notices.iter().filter_map(|notice| match notice {
+                Notice::Learned { ok, .. } => Some(*ok),
+                _ => None,
+            });
+            let ended: Vec<_> = ended.collect();
+            if ended.len() == slots as usize {
+                return !ended.contains(&false);
+            }
+        }
+        panic!("a learn never ended");
+    }
+
+    fn count(&self, at: usize, numbers: Range<u64>, presence: Presence) -> usize {
+        numbers.filter(|&number| self.nodes[at].chunks.lookup(&chunk(number).0) == presence).count()
+    }
+
+    fn rot(&mut self, at: usize, number: u64) {
+        let (disk, body) = (&mut self.nodes[at].bench.disk, chunk(number).1);
+        let (name, offset) = (disk.files())
+            .find_map(|(name, bytes)| {
+                Some((name.clone(), bytes.windows(64).position(|b| body == b)?))
+            })
+            .unwrap();
+        disk.flip(&name, offset + 32);
+    }
+
+    fn recheck(&mut self, at: usize, number: u64) {
+        let Node { bench, chunks, .. } = &mut self.nodes[at];
+        chunks.recheck(&mut bench.cx(), chunk(number).0);
+    }
+}
+
+#[test]
+fn holders_end_up_with_every_chunk_despite_loss_and_restarts() {
+    for seed in 0..60 {
+        let mut rng = Rng::new(seed);
+        let mut net = Net::new(seed, rng.pick(&[1, 5, 300]), Tuning::draw(&mut rng));
+        let count = rng.pick(&[3, 100, 1500]);
+        for at in 0..3 {
+            let share = rng.pick(&[1, 2, 50]);
+            net.put(at, (0..count).filter(|number| number % 3 == at as u64 || !rng.one_in(share)));
+        }
+        net.loss = Some(20);
+        for (at, source) in [(0, 1), (0, 2), (1, 0), (2, 0)] {
+            assert!((0..200).any(|_| net.learn(at, source)), "seed {seed}");
+            net.restart(at);
+            net.run(SECOND / 100);
+        }
+        for at in 0..3 {
+            assert_eq!(net.count(at, 0..count, Presence::Absent), 0, "seed {seed}");
+        }
+        net.run(120 * SECOND);
+        for at in 0..3 {
+            assert_eq!(net.count(at, 0..count, Presence::Held), count as usize, "seed {seed}");
+            let (mine, first) = (&net.nodes[at].chunks, &net.nodes[0].chunks);
+            let mut slots = (0..net.view.slot_count()).map(SlotId);
+            assert!(
+                slots.all(|slot| mine.is_filled(slot) && mine.summary(slot) == first.summary(slot))
+            );
+        }
+    }
+}
+
+#[test]
+fn the_cost_of_learning_follows_the_difference() {
+    let mut net = Net::new(1, 2, Tuning::default());
+    net.put(0, 0..40_000);
+    net.put(1, 0..40_000);
+    let mut next = 40_000;
+    for missed in [0, 1, 10, 100] {
+        net.put(0, next..next + missed);
+        next += missed;
+        net.head_bytes = 0;
+        assert!(net.learn(1, 0));
+        assert!(net.head_bytes < 200 + 2000 * missed as usize, "{missed}: {}", net.head_bytes);
+        net.run(5 * SECOND);
+        assert_eq!(net.count(1, 0..next, Presence::Held), next as usize);
+    }
+    assert_eq!(net.body_bytes, 111 * 64);
+    assert!(net.learn(2, 0));
+    assert_eq!(net.count(2, 0..next, Presence::Absent), 0);
+}
+
+#[test]
+fn learning_needs_both_ends_in_the_epoch() {
+    let mut net = Net::new(1, 2, Tuning::default());
+    net.put(0, 0..10);
+    let old = net.view.clone();
+    net.edit(Edit::Down { peer: PeerId(2), incarnation: Incarnation(1), cause: Cause::Silent });
+    net.adopt(1);
+    assert!(!net.learn(1, 0), "the source is behind");
+    assert!(!net.learn(0, 1), "the learner is behind");
+    let new = std::mem::replace(&mut net.view, old);
+    assert!(!net.learn(0, 1), "the source is ahead");
+    net.view = new;
+    net.adopt(0);
+    net.silent = Some(0);
+    assert!(!net.learn(1, 0), "the source is silent");
+    net.silent = None;
+    assert!(net.learn(1, 0));
+}
+
+#[test]
+fn rot_is_mended_even_when_the_first_source_is_rotten_too() {
+    for seed in 0..10 {
+        let mut net = Net::new(seed, 1, Tuning::default());
+        (0..3).for_each(|at| net.put(at, 0..5));
+        net.rot(0, 3);
+        net.rot(1, 3);
+        net.run(70 * SECOND);
+        assert!(net.nodes[0].notices.contains(&Notice::Filled(SlotId(0))));
+        for Node { bench, chunks, .. } in &mut net.nodes {
+            chunks.read(&mut bench.cx(), chunk(3).0, 9);
+        }
+        net.run(SECOND);
+        let read = Notice::Read { ticket: 9, bytes: Some(chunk(3).1) };
+        assert!(net.nodes.iter().all(|node| node.notices.contains(&read)));
+    }
+}
+
+#[test]
+fn a_want_is_dropped_only_when_every_member_says_that_it_has_no_body() {
+    let mut net = Net::new(1, 1, Tuning::default());
+    net.put(0, 0..2);
+    net.rot(0, 1);
+    net.recheck(0, 1);
+    net.silent = Some(2);
+    net.run(30 * SECOND);
+    assert_eq!(net.count(0, 1..2, Presence::Wanted), 1, "a member is silent");
+    let (peer, incarnation) = (PeerId(2), Incarnation(1));
+    net.edit(Edit::Down { peer, incarnation, cause: Cause::Silent });
+    (0..3).for_each(|at| net.adopt(at));
+    net.run(30 * SECOND);
+    assert!(!net.nodes[0].chunks.is_filled(SlotId(0)), "a member is down");
+    net.silent = None;
+    net.edit(Edit::Up { peer, incarnation });
+    (0..3).for_each(|at| net.adopt(at));
+    net.run(SECOND);
+    assert_eq!(net.count(0, 1..2, Presence::Absent), 1);
+}
+
+#[test]
+fn fetching_keeps_to_its_limit_and_yields_to_requests() {
+    let fetched = |busy: bool| {
+        let (repair_bytes_per_s, busy_repair_bytes_per_s) = (400 * 1088, 100 * 1088);
+        let tuning = Tuning { repair_bytes_per_s, busy_repair_bytes_per_s, ..Tuning::default() };
+        let mut net = Net::new(1, 1, tuning);
+        net.put(0, 0..9000);
+        assert!(net.learn(1, 0));
+        for _ in 0..20 {
+            let Node { bench, chunks, .. } = &mut net.nodes[1];
+            if busy {
+                chunks.read(&mut bench.cx(), Hash::default(), 0);
+            }
+            net.run(SECOND / 2);
+        }
+        net.count(1, 0..9000, Presence::Held)
+    };
+    let (calm, busy) = (fetched(false), fetched(true));
+    assert!((2000..4300).contains(&calm) && (500..1300).contains(&busy), "{calm} and {busy}");
+}
+
+#[test]
+fn mangled_messages_never_panic() {
+    let mut net = Net::new(1, 3, Tuning::default());
+    net.put(0, 0..200);
+    let (name, summary) = (chunk(1).0, net.nodes[0].chunks.summary(SlotId(0)));
+    let (mut rng, mut understood) = (Rng::new(1), 0);
+    for _ in 0..10_000 {
+        // A question that is really out lets a mangled answer get past the first check.
+        let Node { bench, chunks, .. } = &mut net.nodes[0];
+        let epoch = net.view.slot(SlotId(0)).epoch;
+        chunks.learn(&mut bench.cx(), SlotId(0), PeerId(1), epoch, 0);
+        chunks.flush(&mut bench.cx());
+        let asked =
+            bench.out.sends.drain(..).find_map(|send| match send.frame.open().ok()?.message() {
+                Ok(MendingMessage::Compare { round, probes }) => Some((round, probes.len())),
+                _ => None,
+            });
+        let (round, count) = asked.unwrap_or_default();
+        let [first, last] = [0; 2].map(|_| rng.pick(&[0, 1, 1 << 63, u64::MAX]));
+        let (slot, span) = (SlotId(rng.pick(&[0, 2, 3, u32::MAX])), Some(Span { first, last }));
+        let parts = Verdict::Parts(vec![summary; rng.pick(&[0, 1, 16])]);
+        let verdict = rng.pick(&[parts, Verdict::Names(vec![name, Hash([7; 32])]), Verdict::Level]);
+        let message = rng.pick(&[
+            MendingMessage::Compare { round, probes: vec![Probe { slot, epoch, span, summary }] },
+            MendingMessage::Compared { round, verdicts: vec![verdict; count] },
+            MendingMessage::Fetch(vec![name; 3]),
+            MendingMessage::Body(name),
+            MendingMessage::Unserved(vec![(name, Some(ViewVersion(u64::MAX)))]),
+            MendingMessage::Rotten(name),
+        ]);
+        let mut head = Frame::new(Sender::default(), &message, Bytes::new()).head.to_vec();
+        for _ in 0..rng.below(3) {
+            let at = rng.below(head.len() as u64) as usize;
+            head[at] = rng.u64() as u8;
+        }
+        understood += u32::from(net.deliver(1, 0, &Frame { head: head.into(), body: "x".into() }));
+        net.run(SECOND / 20);
+    }
+    assert!(understood > 5000);
+    assert_eq!(net.count(0, 0..200, Presence::Held), 200);
+}
+
+#[test]
+fn the_cache_is_bounded_and_keeps_what_is_read() {
+    let mut cache = Cache::new(10_000);
+    for (name, body) in (0..1000).map(chunk) {
+        cache.insert(name, body);
+        assert!(cache.bytes() <= 10_000 && cache.get(&chunk(0).0).is_some());
+    }
+    cache.insert(Hash::default(), vec![0; 20_000].into());
+    assert_eq!([1, 999].map(|number| cache.get(&chunk(number).0)), [None, Some(chunk(999).1)]);
+}
