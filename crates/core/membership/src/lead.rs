@@ -2,15 +2,13 @@
 
 use crate::Tuning;
 use crate::asks::{Ask, Courier, Desk, RollCalls};
+use crate::compose::{compose, joiners, room_for_joiners};
 use crate::paxos::{Ballot, Call, PeerSet, Phase, Progress, Proposer, Quorum, Votes};
 use crate::tree::{Fanout, News, Terrain};
 use crate::wire::{Topic, encode};
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_types::{Bytes, Cx, Incarnation, PeerId, Time, ViewVersion};
 use selvedge_view::{Edit, View};
-
-/// The most asks that one view takes, which keeps a change well within a frame.
-const ASKS_PER_VIEW: usize = 1 << 14;
 
 /// The wait after being outbid doubles this often at most.
 const MOST_DOUBLINGS: u32 = 3;
@@ -48,6 +46,8 @@ pub(crate) struct Lead {
     called_at: Time,
     /// Whether the value on offer marks peers down.
     has_verdicts: bool,
+    /// How many were asking to join when the bid began.
+    joiners: usize,
     withdrawals: u32,
     losses: u32,
     highest_round: u32,
@@ -105,6 +105,7 @@ impl Lead {
             Some(Progress::Chosen(change)) => return Some(change),
             _ if self.fanout.is_none() && is_due => self.bid(cx, office, quorum),
             _ if self.fanout.is_none() => {}
+            Some(Progress::Prepared(None)) if !is_due && self.awaits_room(office) => {}
             Some(Progress::Prepared(found)) => self.on_prepared(cx, office, found),
             Some(Progress::Outbid(ballot)) => self.give_way(cx, office, ballot),
             _ if is_due => self.retry(cx, office),
@@ -130,20 +131,25 @@ impl Lead {
     }
 
     fn bid(&mut self, cx: &mut Cx, office: &mut Office, quorum: Quorum) {
-        let Some(change) = self.compose(cx, office) else { return self.stand_down() };
+        // Joiners need the first phase, whose votes show who is alive. Nothing urgent waits for it.
+        let is_urgent = office.desk.arrivals.is_some_and(|arrivals| arrivals.is_urgent);
+        let mut change = if is_urgent { self.compose(cx, office, 0) } else { None };
+        self.joiners = if change.is_some() { 0 } else { joiners(office) };
+        change = change.or_else(|| self.compose(cx, office, self.joiners));
+        let Some(change) = change else { return self.stand_down() };
+        let may_skip = self.joiners == 0 && !cx.rare("member-prepares");
         self.waiting_since.get_or_insert(cx.now);
         let round = self.next_round(office);
         let proposer = match &mut self.proposer {
             Some(proposer) => {
-                if !matches!(proposer.progress(quorum), Progress::Prepared(_)) {
+                if !may_skip || !matches!(proposer.progress(quorum), Progress::Prepared(_)) {
                     proposer.restart(round);
                 }
                 proposer
             }
             None => {
                 let owns_zero = office.me.is_some() && office.view.proposer() == office.me;
-                let is_quick =
-                    owns_zero && office.promised.is_none() && !cx.rare("member-prepares");
+                let is_quick = owns_zero && office.promised.is_none() && may_skip;
                 let round = if is_quick { 0 } else { round };
                 self.proposer.insert(Proposer::new(Ballot { round, owner: office.incarnation }))
             }
@@ -157,6 +163,14 @@ impl Lead {
         }
     }
 
+    /// Whether the votes still to come would let more of the joiners in.
+    fn awaits_room(&self, office: &Office) -> bool {
+        let alive = self.votes().map_or(0, Votes::count);
+        alive < office.view.up_count()
+            && room_for_joiners(office.view, alive) < self.joiners
+            && office.desk.arrivals.is_none_or(|arrivals| !arrivals.is_urgent)
+    }
+
     fn next_round(&mut self, office: &Office) -> u32 {
         let heard = office.promised.map_or(0, |ballot| ballot.round);
         self.highest_round = self.highest_round.max(heard).min(u32::MAX - 1) + 1;
@@ -168,6 +182,7 @@ impl Lead {
         // peer that has just voted is not down. Verdicts that still hold will be repeated.
         let was_cut_off = cx.now - self.called_at > office.tuning.verdict_life;
         let votes = self.proposer.as_ref().map(Proposer::votes);
+        let room = room_for_joiners(office.view, votes.map_or(0, Votes::count));
         office.desk.drop_if(|dated| match dated.ask {
             Ask::Down { peer, .. } => was_cut_off || votes.is_some_and(|v| v.has_listed(peer)),
             _ => false,
@@ -177,7 +192,7 @@ impl Lead {
         }
         let found = found.filter(|_| !cx.bug("member-ignores-accepted"));
         self.has_verdicts = false;
-        match found.or_else(|| self.compose(cx, office)) {
+        match found.or_else(|| self.compose(cx, office, room)) {
             Some(change) => self.offer(cx, office, change),
             None => self.stand_down(),
         }
@@ -226,32 +241,8 @@ impl Lead {
             Some(office.on_terrain(|on| Fanout::start(cx, office.view.clone(), news, value, on)));
     }
 
-    /// The change that meets as many asks as the view allows, if it allows any.
-    fn compose(&mut self, cx: &mut Cx, office: &mut Office) -> Option<Bytes> {
-        let Office { view, tuning, me, desk, roll_calls, .. } = office;
-        desk.sweep(cx.now);
-        desk.arrivals = None;
-        // If that many were down no quorum could say so, so the observers are the ones cut off.
-        let verdicts = desk.for_views().filter(|dated| matches!(dated.ask, Ask::Down { .. }));
-        let is_plausible = verdicts.count() * 2 < view.roster_len();
-        let mut edits = Vec::new();
-        for dated in desk.for_views().filter(|dated| dated.view <= view.version()) {
-            let is_ready = match &dated.ask {
-                Ask::Down { peer, .. } => is_plausible && Some(*peer) != *me,
-                Ask::Admit { applicant, predecessor: Some(listed), .. } => view
-                    .find(&applicant.name)
-                    .and_then(|peer| view.member(peer))
-                    .filter(|member| member.is_up() && member.address != applicant.address)
-                    .is_none_or(|member| roll_calls.is_gone(cx, (member.address, *listed), tuning)),
-                _ => true,
-            };
-            if is_ready && edits.len() < ASKS_PER_VIEW {
-                edits.extend(dated.ask.edit(view));
-            }
-        }
-        edits.extend(self.planned.iter().cloned());
-        let change = (!edits.is_empty()).then(|| view.prepare(edits).0);
-        let Some(change) = change.filter(|change| !change.edits.is_empty()) else {
+    fn compose(&mut self, cx: &mut Cx, office: &mut Office, room: usize) -> Option<Bytes> {
+        let Some(change) = compose(cx, office, &self.planned, room) else {
             self.planned.clear();
             return None;
         };

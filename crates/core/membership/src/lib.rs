@@ -10,6 +10,7 @@
 extern crate alloc;
 
 mod asks;
+mod compose;
 mod folder;
 mod lead;
 mod machine;

@@ -1,0 +1,62 @@
+//! Turns the asks on a proposer's desk into a change.
+
+use crate::asks::Ask;
+use crate::lead::Office;
+use alloc::vec::Vec;
+use selvedge_types::Cx;
+use selvedge_view::{Change, Edit, View};
+
+/// The most asks that one view takes, which keeps a change well within a frame.
+const ASKS_PER_VIEW: usize = 1 << 14;
+
+/// How many may join while `alive` members stay a majority without them. A view counts a member
+/// as up for seconds after it vanishes, so only those who have just voted are taken as alive.
+pub(crate) fn room_for_joiners(view: &View, alive: usize) -> usize {
+    match view.roster_len() {
+        1 => 1,
+        roster => (2 * alive).saturating_sub(roster + 1),
+    }
+}
+
+/// How many are asking to join.
+pub(crate) fn joiners(office: &Office) -> usize {
+    office.desk.for_views().filter(|dated| is_joiner(office.view, &dated.ask)).count()
+}
+
+fn is_joiner(view: &View, ask: &Ask) -> bool {
+    matches!(ask, Ask::Admit { applicant, predecessor: None, .. }
+        if view.find(&applicant.name).is_none())
+}
+
+/// The change that meets as many asks as the view allows, with at most `room` joiners.
+pub(crate) fn compose(
+    cx: &mut Cx,
+    office: &mut Office,
+    planned: &[Edit],
+    mut room: usize,
+) -> Option<Change> {
+    let Office { view, tuning, me, desk, roll_calls, .. } = office;
+    desk.sweep(cx.now);
+    desk.arrivals = None;
+    // If that many were down no quorum could say so, so the observers are the ones cut off.
+    let verdicts = desk.for_views().filter(|dated| matches!(dated.ask, Ask::Down { .. }));
+    let is_plausible = verdicts.count() * 2 < view.roster_len();
+    let mut edits = Vec::new();
+    for dated in desk.for_views().filter(|dated| dated.view <= view.version()) {
+        let is_ready = match &dated.ask {
+            Ask::Down { peer, .. } => is_plausible && Some(*peer) != *me,
+            Ask::Admit { applicant, predecessor: Some(listed), .. } => view
+                .find(&applicant.name)
+                .and_then(|peer| view.member(peer))
+                .filter(|member| member.is_up() && member.address != applicant.address)
+                .is_none_or(|member| roll_calls.is_gone(cx, (member.address, *listed), tuning)),
+            ask if is_joiner(view, ask) => room.checked_sub(1).map(|left| room = left).is_some(),
+            _ => true,
+        };
+        if is_ready && edits.len() < ASKS_PER_VIEW {
+            edits.extend(dated.ask.edit(view));
+        }
+    }
+    edits.extend_from_slice(planned);
+    (!edits.is_empty()).then(|| view.prepare(edits).0).filter(|change| !change.edits.is_empty())
+}

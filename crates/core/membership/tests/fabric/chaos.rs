@@ -1,0 +1,69 @@
+//! Random faults on random fabrics. The world checks for forks throughout.
+
+use crate::world::{World, ms};
+use selvedge_membership::{Membership, Tuning, Wish};
+use selvedge_store::testing::Disk;
+use selvedge_types::Rng;
+use selvedge_types::operation::Order;
+
+fn strike(world: &mut World, old_disk: &mut Disk, step: u32) {
+    let peers = world.hosts.len();
+    let host = world.rng.below(peers as u64) as usize;
+    let other = world.rng.below(peers as u64) as usize;
+    match world.rng.below(14) {
+        _ if world.hosts[host].machine.is_none() => world.start(host),
+        0 => world.kill(host),
+        1 => world.cut_power(host),
+        2 => {
+            let span = world.rng.between(ms(100), ms(7000));
+            world.pause(host, span);
+        }
+        3 => world.partition(&Vec::from_iter(host.min(other)..=host.max(other))),
+        4 => world.cuts.extend((0..other).filter(|&to| to != host).map(|to| (host, to))),
+        5 | 6 => world.cuts.clear(),
+        7 => world.with(host, Membership::stop),
+        8 => world.hosts[host].disk_delay = world.rng.pick(&[ms(1), ms(300)]),
+        9 => world.hosts[host].bench.disk.full ^= true,
+        // Only the last host is ever rolled back, which is within the allowance at any size.
+        10 => *old_disk = world.hosts[peers - 1].bench.disk.clone(),
+        11 if peers > 1 => world.restart_from(peers - 1, old_disk.clone()),
+        _ => {
+            let order = Order::DeclareRoles { kind: format!("k{step}").into(), count: 1 };
+            world.with(host, |machine, cx| machine.wish(cx, Wish::Order(order)));
+        }
+    }
+}
+
+fn survive(seed: u64) {
+    let mut rng = Rng::new(seed);
+    let peers = rng.pick(&[1, 2, 3, 3, 4, 5, 5, 7, 12, 36]);
+    let mut world = World::founded(seed, peers, rng.pick(&[1, 3, 7]));
+    world.tuning = Tuning::draw(&mut rng);
+    let mut old_disk = world.hosts[peers - 1].bench.disk.clone();
+    (0..peers).for_each(|host| world.start(host));
+    for step in 0..60 {
+        strike(&mut world, &mut old_disk, step);
+        let longest = rng.pick(&[5, 200, 2000]);
+        world.run(rng.between(ms(0), ms(longest)));
+    }
+    world.cuts.clear();
+    for host in &mut world.hosts {
+        (host.disk_delay, host.bench.disk.full) = (ms(1), false);
+    }
+    // Pauses and stops run out.
+    world.run(ms(10_000));
+    for host in 0..peers {
+        assert_eq!(world.hosts[host].fatal, None);
+        if world.hosts[host].machine.is_none() {
+            world.start(host);
+        }
+    }
+    world.converge(ms(5000));
+}
+
+#[test]
+fn one_chain_and_recovery_after_any_faults() {
+    let seeds = std::env::var("SEEDS").map_or(200, |count| count.parse().unwrap());
+    let failed = (0..seeds).filter(|&seed| std::panic::catch_unwind(|| survive(seed)).is_err());
+    assert_eq!(failed.collect::<Vec<u64>>(), [0; 0]);
+}

@@ -1,0 +1,117 @@
+//! Peers and proposers that die, pause or are cut off.
+
+use crate::world::{World, ms};
+use selvedge_membership::Wish;
+use selvedge_types::PeerId;
+use selvedge_types::operation::Order;
+
+#[test]
+fn a_killed_peer_is_down_everywhere_at_once_even_if_it_proposed() {
+    for (peers, sites, limit) in [(3, 1, 200), (50, 1, 200), (5, 5, 1000), (120, 10, 1000)] {
+        for offset in [0, 1] {
+            let mut world = World::running(1, peers, sites);
+            let victim = (world.proposer(0) + offset) % peers;
+            world.kill(victim);
+            // Stands in for the link event that a real port gives without waiting for a beat.
+            for host in (0..peers).filter(|&host| host != victim) {
+                world.with(host, |machine, cx| machine.suspect(cx, PeerId(victim as u32)));
+            }
+            let took = world.converge(ms(limit));
+            println!("{peers} peers, {sites} sites, proposer + {offset}: {took:?}");
+        }
+    }
+}
+
+#[test]
+fn a_site_with_the_proposer_goes_and_returns_in_a_handful_of_views() {
+    let mut world = World::running(2, 200, 10);
+    let site: Vec<_> = (world.proposer(0) % 10..200).step_by(10).collect();
+    let before = world.newest();
+    site.iter().for_each(|&host| world.cut_power(host));
+    world.converge(ms(2500));
+    assert!(world.newest() - before <= 2);
+    for &host in &site {
+        world.start(host);
+        world.run(ms(20));
+    }
+    world.converge(ms(2000));
+    assert!(world.newest() - before <= 10, "{} views", world.newest() - before);
+}
+
+#[test]
+fn views_go_on_while_the_proposer_and_a_fifth_of_the_peers_pause() {
+    for seed in 0..5 {
+        let mut world = World::running(seed, 100, 10);
+        let mut hosts: Vec<_> = (0..100).filter(|&host| host != world.proposer(0)).collect();
+        world.rng.shuffle(&mut hosts);
+        world.pause(world.proposer(0), ms(4000));
+        hosts[1..20].iter().for_each(|&host| world.pause(host, ms(4000)));
+        world.kill(hosts[0]);
+        world.until(ms(3500), |world| world.is_known_down(hosts[0]));
+        world.run(ms(4000));
+        world.converge(ms(1));
+    }
+}
+
+#[test]
+fn a_peer_that_was_wrongly_marked_down_comes_back_up() {
+    let mut world = World::running(3, 9, 3);
+    world.pause(4, ms(9000));
+    world.until(ms(7000), |world| world.is_known_down(4));
+    world.converge(ms(8000));
+    assert!(world.hosts[4].fatal.is_none());
+}
+
+#[test]
+fn a_cut_off_proposer_takes_nobody_down_when_the_cut_heals() {
+    for cut in [1500, 3000, 4000, 12_000] {
+        let mut world = World::running(4, 60, 5);
+        let proposer = world.proposer(0);
+        let site: Vec<_> = (proposer % 5..60).step_by(5).collect();
+        world.partition(&site);
+        world.run(ms(cut));
+        world.cuts.clear();
+        world.run(ms(1000));
+        world.converge(ms(4000));
+        let view = world.view(0);
+        let mut others = view.members().filter(|(peer, _)| !site.contains(&(peer.0 as usize)));
+        assert!(others.all(|(_, member)| member.since == member.admitted), "after {cut} ms");
+    }
+}
+
+#[test]
+fn a_proposer_that_reaches_only_a_minority_gets_help() {
+    let mut world = World::running(5, 9, 3);
+    let ranks: Vec<_> = world.view(0).succession().iter().map(|peer| peer.0 as usize).collect();
+    world.cuts.extend(ranks[4..].iter().map(|&far| (ranks[0], far)));
+    let order = Order::DeclareRoles { kind: "k".into(), count: 1 };
+    world.with(ranks[1], |machine, cx| machine.wish(cx, Wish::Order(order.clone())));
+    world.until(ms(10_000), |world| world.view(ranks[1]).has_order(&order) == Ok(true));
+}
+
+#[test]
+fn a_second_copy_does_not_displace_a_running_peer() {
+    let mut world = World::running(6, 5, 2);
+    let copy = world.add_host();
+    for original in [world.proposer(0), 3] {
+        world.hosts[copy].identity.name = world.hosts[original].identity.name.clone();
+        world.restart_from(copy, world.hosts[original].bench.disk.clone());
+        world.until(ms(2000), |world| world.hosts[copy].fatal.is_some());
+        assert!(world.hosts[copy].fatal.as_ref().unwrap().contains("already running"));
+        assert!(world.is_converged() && world.hosts[original].fatal.is_none());
+    }
+}
+
+#[test]
+fn only_an_operator_unsticks_a_view_that_waits_on_doubted_votes() {
+    let mut world = World::running(7, 3, 1);
+    (0..3).for_each(|host| world.cut_power(host));
+    let before = world.newest();
+    (1..3).for_each(|host| world.start(host));
+    world.run(ms(10_000));
+    assert_eq!(world.newest(), before);
+    let waits = |host: usize| world.hosts[host].machine.as_ref().unwrap().waiting_for(world.now);
+    assert!(waits(1) == [PeerId(0)] || waits(2) == [PeerId(0)]);
+    world.with(2, |machine, cx| machine.wish(cx, Wish::Order(Order::DeclareLost("p0".into()))));
+    world.converge(ms(12_000));
+}

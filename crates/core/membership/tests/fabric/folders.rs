@@ -1,0 +1,111 @@
+//! What a start makes of its data folder.
+
+use crate::world::{World, ms};
+use selvedge_membership::{Membership, Wish};
+use selvedge_store::testing::Disk;
+use selvedge_types::operation::Order;
+use selvedge_types::{FabricId, Standing};
+
+fn contents(disk: &Disk) -> Vec<(String, Vec<u8>)> {
+    disk.files().map(|(name, bytes)| (name.to_string(), bytes.to_vec())).collect()
+}
+
+#[track_caller]
+fn assert_refused(world: &mut World, host: usize, cause: &str) {
+    let before = contents(&world.hosts[host].bench.disk);
+    world.start(host);
+    world.run(ms(1000));
+    let fatal = world.hosts[host].fatal.clone().expect("the process exits");
+    assert!(fatal.contains(cause), "{fatal}");
+    assert_eq!(contents(&world.hosts[host].bench.disk), before);
+}
+
+#[test]
+fn a_folder_of_another_fabric_or_peer_is_refused_and_left_alone() {
+    let mut world = World::running(1, 5, 1);
+    world.with(0, Membership::stop);
+    world.kill(1);
+    world.run(ms(1000));
+    let spare = world.add_host();
+    for owner in [0, 1] {
+        world.hosts[spare].bench.disk = world.hosts[owner].bench.disk.clone();
+        assert_refused(&mut world, spare, &format!("belongs to peer \"p{owner}\""));
+        world.hosts[owner].identity.fabric = FabricId(8);
+        assert_refused(&mut world, owner, "another fabric");
+    }
+}
+
+#[test]
+fn an_empty_folder_never_founds_a_fabric() {
+    let mut world = World::founded(2, 1, 1);
+    world.hosts[0].identity.seeds.truncate(1);
+    world.restart_from(0, Disk::new(0));
+    world.run(ms(1000));
+    assert!(world.hosts[0].fatal.as_ref().unwrap().contains("no seed"));
+    assert!(world.chain.is_empty());
+}
+
+#[test]
+fn a_restart_is_doubted_and_an_empty_old_or_damaged_folder_is_blank() {
+    let mut world = World::running(3, 5, 2);
+    let old = world.hosts[4].bench.disk.clone();
+    let standing_with = |world: &mut World, disk| {
+        world.restart_from(4, disk);
+        world.converge(ms(2000));
+        world.run(ms(500));
+        world.hosts[4].standing.unwrap()
+    };
+    assert_eq!(standing_with(&mut world, old.clone()), Standing::Doubted);
+    assert_eq!(standing_with(&mut world, old), Standing::Blank);
+    assert_eq!(standing_with(&mut world, Disk::new(0)), Standing::Blank);
+    let mut damaged = world.hosts[4].bench.disk.clone();
+    let (name, _) = contents(&damaged).into_iter().max_by_key(|(_, bytes)| bytes.len()).unwrap();
+    damaged.flip(&name, 60);
+    assert_eq!(standing_with(&mut world, damaged), Standing::Blank);
+    let mended = world.hosts[4].bench.disk.clone();
+    assert_eq!(standing_with(&mut world, mended), Standing::Doubted);
+}
+
+fn make_views(world: &mut World, count: u32) {
+    for _ in 0..count {
+        let newest = world.newest();
+        let order = Order::DeclareRoles { kind: "k".into(), count: newest as u32 };
+        world.with(1, |machine, cx| machine.wish(cx, Wish::Order(order)));
+        world.until(ms(1000), |world| world.view(1).version().0 > newest);
+    }
+}
+
+#[test]
+fn the_history_on_disk_stays_bounded() {
+    let mut world = World::founded(4, 3, 1);
+    world.tuning.compact_bytes = 4096;
+    (0..3).for_each(|host| world.start(host));
+    world.converge(ms(2000));
+    make_views(&mut world, 500);
+    assert!(world.hosts[2].bench.disk.bytes() < 10_000);
+    world.partition(&[2]);
+    world.kill(2);
+    world.start(2);
+    world.run(ms(100));
+    assert!(world.view(2).version().0 > 495);
+}
+
+#[test]
+fn slow_or_full_disks_at_the_proposer_and_a_voter_block_nothing() {
+    let mut world = World::founded(5, 5, 1);
+    world.tuning.backlog_bytes = 1000;
+    (0..5).for_each(|host| world.start(host));
+    world.converge(ms(2000));
+    let proposer = world.proposer(0);
+    let voter = (proposer + 2) % 5;
+    world.hosts[proposer].bench.disk.full = true;
+    world.hosts[voter].disk_delay = ms(5000);
+    make_views(&mut world, 100);
+
+    // Both catch up on disk, and their votes count again.
+    world.hosts[proposer].bench.disk.full = false;
+    world.hosts[voter].disk_delay = ms(1);
+    world.run(ms(6000));
+    (0..5).filter(|&host| ![proposer, voter].contains(&host)).skip(1).for_each(|h| world.kill(h));
+    world.converge(ms(1000));
+}

@@ -1,0 +1,117 @@
+//! Founding, joining, stopping and leaving.
+
+use crate::world::{World, ms};
+use selvedge_membership::{Membership, Wish};
+use selvedge_types::{PeerId, Standing};
+
+const SHAPES: [(usize, usize); 6] = [(1, 1), (2, 1), (3, 3), (7, 1), (40, 1), (90, 6)];
+
+#[test]
+fn founders_are_admitted_in_few_views_and_then_fall_silent() {
+    for (peers, sites) in SHAPES {
+        let mut world = World::running(1, peers, sites);
+        assert!(world.newest() <= 4, "{peers} founders took {} views", world.newest());
+        assert!(world.hosts.iter().all(|host| host.standing == Some(Standing::Trusted)));
+        let frames = world.frames;
+        world.run(ms(20_000));
+        assert_eq!(world.frames, frames);
+    }
+}
+
+#[test]
+fn founders_may_start_slowly_and_in_any_order() {
+    let mut world = World::founded(2, 60, 4);
+    let mut order: Vec<_> = (0..60).collect();
+    world.rng.shuffle(&mut order);
+    order.iter().for_each(|&host| world.cut_power(host));
+    for host in order {
+        world.start(host);
+        world.run(ms(150));
+    }
+    world.converge(ms(3000));
+}
+
+#[test]
+fn a_sole_founder_grows_by_joins() {
+    let mut world = World::running(3, 1, 3);
+    for _ in 0..50 {
+        let host = world.add_host();
+        world.start(host);
+    }
+    world.converge(ms(8000));
+    assert_eq!(world.view(0).roster_len(), 51);
+}
+
+#[test]
+fn an_orderly_stop_spares_the_next_start_from_doubt_once() {
+    let mut world = World::running(4, 5, 2);
+    let proposer = world.proposer(0);
+    world.with(proposer, Membership::stop);
+    world.until(ms(600), |world| world.hosts[proposer].machine.is_none());
+    world.converge(ms(200));
+    let copy = world.hosts[proposer].bench.disk.clone();
+    world.start(proposer);
+    world.converge(ms(2000));
+    assert_eq!(world.hosts[proposer].standing, Some(Standing::Trusted));
+    world.restart_from(proposer, copy);
+    world.converge(ms(2000));
+    assert_eq!(world.hosts[proposer].standing, Some(Standing::Blank));
+}
+
+#[test]
+fn all_peers_can_stop_at_once_and_start_again() {
+    for (peers, sites) in SHAPES {
+        let mut world = World::running(5, peers, sites);
+        (0..peers).for_each(|host| world.with(host, Membership::stop));
+        world.until(ms(2000), |world| world.hosts.iter().all(|host| host.machine.is_none()));
+        (0..peers).for_each(|host| world.start(host));
+        world.converge(ms(4000));
+        assert!(world.hosts.iter().all(|host| host.standing == Some(Standing::Trusted)), "{peers}");
+    }
+}
+
+#[test]
+fn a_stop_without_a_quorum_ends_and_is_doubted() {
+    let mut world = World::running(6, 3, 1);
+    world.partition(&[2]);
+    world.with(2, Membership::stop);
+    world.until(ms(2000), |world| world.hosts[2].machine.is_none());
+    world.cuts.clear();
+    world.start(2);
+    world.converge(ms(2000));
+    assert_eq!(world.hosts[2].standing, Some(Standing::Doubted));
+}
+
+#[test]
+fn a_stalled_disk_is_shown_and_withdrawn_even_when_the_wishes_cross() {
+    let mut world = World::running(7, 5, 5);
+    let is_stalled = |world: &World| world.view(0).member(PeerId(3)).unwrap().stalled;
+    world.with(3, |machine, cx| machine.wish(cx, Wish::Stalled(true)));
+    world.with(3, |machine, cx| machine.wish(cx, Wish::Stalled(false)));
+    world.until(ms(1000), is_stalled);
+    world.until(ms(1000), |world| !is_stalled(world));
+}
+
+#[test]
+fn a_peer_leaves_for_good() {
+    let mut world = World::running(8, 5, 1);
+    let order = selvedge_types::operation::Order::Remove("p4".into());
+    world.with(4, |machine, cx| machine.wish(cx, Wish::Order(order)));
+    for _ in 0..100 {
+        // There is no data, so every move is ready at once.
+        let view = world.view(0);
+        for slot in view.unusual_slots() {
+            let config = view.slot(slot);
+            for peer in config.next.into_iter().flatten() {
+                let wish = Wish::MoveReady { slot, placed: config.placed };
+                world.with(peer.0 as usize, |machine, cx| machine.wish(cx, wish));
+            }
+        }
+        world.run(ms(100));
+    }
+    assert!(world.hosts[4].machine.is_none() && world.hosts[4].fatal.is_none());
+    assert_eq!(world.view(0).roster_len(), 4);
+    world.start(4);
+    world.until(ms(1000), |world| world.hosts[4].fatal.is_some());
+    assert!(world.hosts[4].fatal.as_ref().unwrap().contains("removed"));
+}

@@ -1,0 +1,150 @@
+//! Schedules that broke an earlier design, and traps that other systems fell into.
+
+use crate::world::{World, ms};
+use selvedge_membership::Wish;
+use selvedge_membership::paxos::{Acceptor, Ballot, Progress, Proposer, Quorum};
+use selvedge_store::testing::Disk;
+use selvedge_types::operation::Order;
+use selvedge_types::{Incarnation, PeerId, Standing};
+
+fn order(world: &mut World, host: usize, order: Order) {
+    world.with(host, |machine, cx| machine.wish(cx, Wish::Order(order)));
+}
+
+#[test]
+fn schedule_1_a_full_power_cut_recovers_with_disks_at_different_versions() {
+    for (peers, sites) in [(1, 1), (2, 2), (3, 3), (10, 2), (80, 8)] {
+        let mut world = World::running(1, peers, sites);
+        for host in (0..peers).rev() {
+            order(&mut world, 0, Order::DeclareRoles { kind: "k".into(), count: host as u32 + 1 });
+            world.run(ms(37));
+            world.cut_power(host);
+        }
+        if peers > 2 {
+            world.hosts[1].bench.disk = Disk::new(0);
+        }
+        (0..peers).for_each(|host| world.start(host));
+        world.converge(ms(5000));
+    }
+}
+
+#[test]
+fn schedule_1_a_member_that_is_down_still_votes() {
+    let mut world = World::running(2, 3, 3);
+    world.pause(2, ms(8000));
+    world.until(ms(7000), |world| world.is_known_down(2));
+    world.kill(1);
+    world.converge(ms(8000));
+}
+
+/// Whether both proposers of schedule 2 see their own value chosen.
+fn schedule_2_forks(quorum: Quorum) -> bool {
+    let [a, b, c, d, e] = [0, 1, 2, 3, 4];
+    let mut acceptors = vec![(Acceptor::default(), Standing::Trusted); 5];
+    let ask = |acceptors: &mut [(Acceptor, Standing)], proposer: &mut Proposer, who: &[usize]| {
+        let call = proposer.call().clone();
+        for &at in who {
+            let (acceptor, standing) = &mut acceptors[at];
+            acceptor.hear(&call);
+            let vote = acceptor.vote(&call, PeerId(at as u32), *standing);
+            proposer.count(call.ballot, call.phase, &vote);
+        }
+    };
+    let mut first = Proposer::new(Ballot { round: 0, owner: Incarnation(0) });
+    let mut second = Proposer::new(Ballot { round: 1, owner: Incarnation(4) });
+    ask(&mut acceptors, &mut second, &[e, b]);
+    acceptors[b] = (Acceptor::default(), Standing::Doubted);
+    ask(&mut acceptors, &mut second, &[d]);
+    assert_eq!(second.progress(quorum), Progress::Prepared(None));
+    first.offer("first".into());
+    ask(&mut acceptors, &mut first, &[a, b, c]);
+    second.offer("second".into());
+    ask(&mut acceptors, &mut second, &[e, d, b]);
+    [first, second].iter().all(|proposer| matches!(proposer.progress(quorum), Progress::Chosen(_)))
+}
+
+#[test]
+fn schedule_2_a_rolled_back_promise_does_not_fork_the_chain() {
+    assert!(!schedule_2_forks(Quorum::of(5)));
+    assert!(schedule_2_forks(Quorum::without_doubt(5)));
+}
+
+#[test]
+fn schedule_8_a_long_cut_does_not_shrink_the_roster() {
+    let mut world = World::running(3, 20, 4);
+    world.partition(&Vec::from_iter(11..20));
+    world.run(ms(1_300_000));
+    assert_eq!((world.view(0).up_count(), world.view(0).roster_len()), (11, 20));
+    world.partition(&Vec::from_iter(0..6));
+    world.run(ms(1000));
+    let newest = world.newest();
+    order(&mut world, 0, Order::DeclareRoles { kind: "k".into(), count: 1 });
+    world.run(ms(30_000));
+    assert_eq!(world.newest(), newest);
+    world.cuts.clear();
+    world.converge(ms(5000));
+}
+
+#[test]
+fn schedule_8_joiners_that_vanish_leave_the_founders_a_majority() {
+    let mut world = World::running(4, 3, 1);
+    for _ in 0..4 {
+        let host = world.add_host();
+        world.start(host);
+    }
+    world.until(ms(1000), |world| world.view(0).roster_len() > 3);
+    (3..7).for_each(|host| world.cut_power(host));
+    world.converge(ms(8000));
+    let declared = Order::DeclareRoles { kind: "k".into(), count: 1 };
+    order(&mut world, 0, declared.clone());
+    world.until(ms(2000), |world| world.view(0).has_order(&declared) == Ok(true));
+}
+
+#[test]
+fn trap_6_a_minority_evicts_nobody_by_any_path() {
+    let mut world = World::running(5, 5, 1);
+    let side = [world.proposer(0), (world.proposer(0) + 1) % 5];
+    world.partition(&side);
+    let before = world.view(side[0]).version();
+    for name in (0..5).filter(|host| !side.contains(host)).map(|host| format!("p{host}")) {
+        order(&mut world, side[0], Order::Remove(name.as_str().into()));
+        order(&mut world, side[1], Order::DeclareLost(name.into()));
+    }
+    world.run(ms(30_000));
+    assert!(side.iter().all(|&host| world.view(host).version() == before));
+    assert!(world.newest() > before.0);
+}
+
+#[test]
+fn trap_7_a_replaced_process_that_still_runs_exits() {
+    let mut world = World::running(6, 5, 2);
+    let (old, new) = (world.proposer(0), world.add_host());
+    world.pause(old, ms(10_000));
+    world.hosts[new].identity.name = world.hosts[old].identity.name.clone();
+    world.restart_from(new, world.hosts[old].bench.disk.clone());
+    world.until(ms(9000), |world| world.hosts[new].standing.is_some());
+    world.until(ms(7000), |world| world.hosts[old].fatal.is_some());
+    assert!(world.hosts[old].fatal.as_ref().unwrap().contains("took the place"));
+    world.converge(ms(1000));
+}
+
+#[test]
+fn trap_9_rival_proposers_never_publish_one_version_twice() {
+    for seed in 0..20 {
+        let mut world = World::running(seed, 5, 5);
+        let ranks: Vec<_> = world.view(0).succession().iter().map(|peer| peer.0 as usize).collect();
+        // The first three ranks can't hear each other, so each believes that it must propose.
+        for &a in &ranks[..3] {
+            world.cuts.extend(ranks[..3].iter().filter(|&&b| b != a).map(|&b| (a, b)));
+        }
+        let declare = |n: usize| Order::DeclareRoles { kind: format!("k{n}").into(), count: 1 };
+        for (n, &host) in ranks[..3].iter().enumerate().rev() {
+            order(&mut world, host, declare(n));
+            let wait = world.rng.between(ms(350), ms(550));
+            world.run(wait);
+        }
+        world.until(ms(5000), |world| {
+            (0..3).all(|n| world.view(ranks[4]).has_order(&declare(n)) == Ok(true))
+        });
+    }
+}
