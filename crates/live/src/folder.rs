@@ -1,7 +1,8 @@
 //! A peer's data folder, and the lock that keeps it to one process.
 
 use anyhow::{Context, Result, bail, ensure};
-use selvedge_types::{Bytes, FabricId, SmolStr};
+use selvedge_types::{Bytes, FabricId};
+use selvedge_view::View;
 use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -71,18 +72,14 @@ fn read_label(label: &[u8]) -> Option<(FabricId, &str)> {
     (label_of(fabric, name).as_bytes() == label).then_some((fabric, name))
 }
 
-/// Durably makes a new data folder that holds `files`.
-pub fn write_folder(
-    path: &Path,
-    fabric: FabricId,
-    name: &str,
-    files: &[(SmolStr, Vec<Bytes>)],
-) -> Result<()> {
-    let _locked = DataFolder::open(path, fabric, name)?;
+/// Durably makes the first data folder of the founder `name`, from the founding view.
+pub fn found_folder(path: impl AsRef<Path>, view: &View, name: &str) -> Result<()> {
+    let path = path.as_ref();
+    let _locked = DataFolder::open(path, view.fabric(), name)?;
     let write = || {
         ensure!(fs::read_dir(path)?.count() == 1, "it is not empty");
-        for (file, parts) in files {
-            write_synced(&path.join(file.as_str()), parts)?;
+        for (file, parts) in selvedge_peer::founding_files(view, name) {
+            write_synced(&path.join(file.as_str()), &parts)?;
         }
         Ok(File::open(path)?.sync_all()?)
     };

@@ -5,9 +5,11 @@
 
 mod disk;
 mod folder;
+mod host;
 mod records;
 
-pub use folder::{DataFolder, write_folder};
+pub use folder::found_folder;
+pub use host::{Host, PeerHandle, Running, Settings, start};
 pub use records::{Happened, Record, read_records};
 pub use selvedge_links::{
     Authority, ClientCredentials, Credentials, Cut, Faults, Limits, PeerFaults, TokenDigests,

@@ -86,9 +86,14 @@ impl Disk {
         {
             return Some(DiskDone { tag: request.tag, result: Ok(DiskReply::Data(bytes)) });
         }
+        self.start_on_thread(request);
+        None
+    }
+
+    /// Starts an operation whose result [`Disk::poll`] will give.
+    pub fn start_on_thread(&mut self, request: DiskRequest) {
         let worker = if request.tag.area == Area::Chunks { &self.chunks } else { &self.journals };
         worker.requests.send(request).expect("a disk thread runs for as long as its queue is open");
-        None
     }
 
     /// The next result, or `None` with the task's waker registered.

@@ -1,6 +1,10 @@
 //! The command line. Each command has a file with its `Args` and its `run`.
 
 mod completions;
+mod host;
+mod init;
+mod issue;
+mod peer;
 
 use crate::Program;
 use std::process::ExitCode;
@@ -33,5 +37,9 @@ macro_rules! commands {
 
 // A command's help is the comment on its `Args`.
 commands! {
+    Init => init,
+    Issue => issue,
+    Host => host,
+    Peer => peer,
     Completions => completions,
 }

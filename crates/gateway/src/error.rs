@@ -1,0 +1,99 @@
+//! Errors, and the status that each is given.
+
+use crate::reply::{self, Reply};
+use hyper::StatusCode;
+use hyper::header::{ALLOW, HeaderName, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE};
+use selvedge_types::Duration;
+use selvedge_types::operation::{Done, Failure, RoleError};
+use serde_json::json;
+
+/// A request that failed.
+#[derive(Debug)]
+pub struct Error {
+    status: StatusCode,
+    /// For programs. It never changes.
+    code: &'static str,
+    /// For people.
+    cause: String,
+    header: Option<(HeaderName, HeaderValue)>,
+}
+
+impl Error {
+    pub fn new(status: StatusCode, code: &'static str, cause: impl ToString) -> Error {
+        Error { status, code, cause: cause.to_string(), header: None }
+    }
+
+    pub fn with(self, name: HeaderName, value: impl Into<HeaderValue>) -> Error {
+        Error { header: Some((name, value.into())), ..self }
+    }
+
+    pub fn invalid(cause: impl ToString) -> Error {
+        Error::new(StatusCode::BAD_REQUEST, "invalid", cause)
+    }
+
+    pub fn not_found(cause: impl ToString) -> Error {
+        Error::new(StatusCode::NOT_FOUND, "not_found", cause)
+    }
+
+    pub fn too_large(cause: impl ToString) -> Error {
+        Error::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", cause)
+    }
+
+    /// Certainly not done.
+    pub fn refused(cause: impl ToString, retry_after: Duration) -> Error {
+        let seconds = retry_after.as_millis().div_ceil(1000).max(1) as u64;
+        Error::new(StatusCode::SERVICE_UNAVAILABLE, "refused", cause).with(RETRY_AFTER, seconds)
+    }
+
+    pub fn wrong_method(allowed: &'static str) -> Error {
+        let cause = format!("this path takes {allowed}");
+        Error::new(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", cause)
+            .with(ALLOW, HeaderValue::from_static(allowed))
+    }
+
+    /// The core ended an operation in a way that belongs to another kind.
+    pub fn unexpected(done: &Done) -> Error {
+        Error::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", format!("unexpected {done:?}"))
+    }
+
+    pub fn into_reply(self) -> Reply {
+        let mut reply = reply::json(&json!({ "error": self.code, "cause": self.cause }));
+        *reply.status_mut() = self.status;
+        reply.headers_mut().extend(self.header);
+        if self.status == StatusCode::UNAUTHORIZED {
+            for scheme in ["Bearer", "Basic realm=\"Selvedge: give a token as the password\""] {
+                reply.headers_mut().append(WWW_AUTHENTICATE, HeaderValue::from_static(scheme));
+            }
+        }
+        reply
+    }
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Error {
+        let (status, code) = match &failure {
+            Failure::Refused { cause, retry_after } => return Error::refused(cause, *retry_after),
+            Failure::Unknown(_) => (StatusCode::GATEWAY_TIMEOUT, "unknown"),
+            Failure::Invalid(cause) => return Error::invalid(cause),
+            Failure::TooLarge(cause) => return Error::too_large(cause),
+            Failure::Forbidden(_) => (StatusCode::FORBIDDEN, "forbidden"),
+            Failure::NoSuchKind(_) => (StatusCode::NOT_FOUND, "no_such_kind"),
+            Failure::Fenced(_) => (StatusCode::CONFLICT, "fenced"),
+        };
+        Error::new(status, code, failure)
+    }
+}
+
+impl From<RoleError> for Error {
+    fn from(error: RoleError) -> Error {
+        let (status, code) = match &error {
+            RoleError::NoSuchMethod(_) => (StatusCode::NOT_FOUND, "no_such_method"),
+            RoleError::BadArgument(_) => (StatusCode::BAD_REQUEST, "bad_argument"),
+            RoleError::Rejected(_) => (StatusCode::CONFLICT, "rejected"),
+            RoleError::TooLarge(cause) => return Error::too_large(cause),
+            RoleError::Crashed(_) => (StatusCode::INTERNAL_SERVER_ERROR, "role_failed"),
+            RoleError::KeyReused => (StatusCode::UNPROCESSABLE_ENTITY, "key_reused"),
+        };
+        Error::new(status, code, error)
+    }
+}

@@ -1,0 +1,85 @@
+//! Prometheus metrics.
+
+use hyper::StatusCode;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::{encoding::EncodeLabelSet, encoding::text::encode, registry::Registry};
+use selvedge_live::Traffic;
+use serde_json::Value;
+use std::time::Duration;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+struct Labels {
+    route: &'static str,
+    status: u16,
+}
+
+/// What the gateway itself measures.
+pub struct Metrics {
+    requests: Family<Labels, Histogram, fn() -> Histogram>,
+}
+
+impl Default for Metrics {
+    fn default() -> Metrics {
+        let histogram = || Histogram::new(exponential_buckets(0.000_25, 2.0, 17));
+        Metrics { requests: Family::new_with_constructor(histogram) }
+    }
+}
+
+impl Metrics {
+    pub fn observe(&self, route: &'static str, status: StatusCode, took: Duration) {
+        let labels = Labels { route, status: status.as_u16() };
+        self.requests.get_or_create(&labels).observe(took.as_secs_f64());
+    }
+
+    /// The text of a scrape, with every number and flag in the peer's `status`.
+    pub fn render(&self, status: &Value, traffic: Traffic) -> String {
+        let mut registry = Registry::with_prefix("selvedge");
+        let help = "Time until the head of the response";
+        registry.register("http_request_seconds", help, self.requests.clone());
+        add_status(&mut registry, "", status);
+        for (name, help, value) in [
+            ("links", "Links that are open or being opened", traffic.links),
+            ("link_queued_bytes", "Bytes waiting to be sent", traffic.queued_bytes),
+        ] {
+            registry.register(name, help, ConstGauge::new(value as i64));
+        }
+        for (name, help, value) in [
+            ("link_dials", "Links dialled", traffic.dials),
+            ("link_breaks", "Links that broke or could not be opened", traffic.broken),
+            ("link_rejections", "Links refused for credentials or bad input", traffic.rejected),
+            ("sent_frames", "Frames given to links", traffic.frames_sent),
+            ("sent_bytes", "Bytes given to links", traffic.bytes_sent),
+            ("dropped_frames", "Frames dropped because a queue was full", traffic.frames_dropped),
+            ("received_frames", "Frames received", traffic.frames_received),
+            ("received_bytes", "Bytes received", traffic.bytes_received),
+            ("wan_received_bytes", "Bytes received from other sites", traffic.wan_bytes),
+        ] {
+            registry.register(name, help, ConstCounter::new(value));
+        }
+        let mut text = String::new();
+        encode(&mut text, &registry).expect("a string takes any text");
+        text
+    }
+}
+
+fn add_status(registry: &mut Registry, path: &str, value: &Value) {
+    let number = match value {
+        Value::Object(fields) => {
+            for (name, field) in fields {
+                add_status(registry, format!("{path}.{name}").trim_start_matches('.'), field);
+            }
+            return;
+        }
+        Value::Bool(flag) => u64::from(*flag),
+        Value::Number(number) => number.as_u64().unwrap_or_default(),
+        Value::Array(_) | Value::String(_) | Value::Null => return,
+    };
+    let help = format!("The field {path} of /v1/status");
+    match path.strip_prefix("counters.") {
+        Some(name) => registry.register(name.replace('.', "_"), help, ConstCounter::new(number)),
+        None => registry.register(path.replace('.', "_"), help, ConstGauge::new(number as f64)),
+    }
+}

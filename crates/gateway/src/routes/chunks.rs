@@ -1,0 +1,69 @@
+//! Storing and reading chunks.
+
+use super::Answer;
+use crate::auth::Granted;
+use crate::error::Error;
+use crate::reply::Reply;
+use crate::{Gateway, reply};
+use hyper::StatusCode;
+use hyper::body::Incoming;
+use hyper::header::{CACHE_CONTROL, ETAG, HeaderValue, IF_NONE_MATCH, X_CONTENT_TYPE_OPTIONS};
+use hyper::http::request::Parts;
+use selvedge_live::PeerHandle;
+use selvedge_types::net::Access;
+use selvedge_types::operation::{Done, Operation};
+use selvedge_types::{Bytes, Hash, MAX_CHUNK_BYTES};
+
+pub const OCTETS: &str = "application/octet-stream";
+
+pub async fn put(gateway: &Gateway, granted: Granted, body: Incoming) -> Answer {
+    granted.require(Access::Write)?;
+    let (bytes, _counted) = gateway.uploads.read(body, "a chunk", MAX_CHUNK_BYTES).await?;
+    match gateway.peer.execute(Operation::Put { bytes, fence: None }).await? {
+        Done::Stored(hash) => {
+            let mut reply = reply::bytes(reply::JSON, format!("{{\"hash\":\"{hash}\"}}\n"));
+            *reply.status_mut() = StatusCode::CREATED;
+            Ok(reply)
+        }
+        other => Err(Error::unexpected(&other)),
+    }
+}
+
+pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash) -> Answer {
+    let reply = match unchanged(head, hash) {
+        Some(reply) => reply,
+        None => reply::bytes(OCTETS, fetch(&gateway.peer, hash).await?),
+    };
+    Ok(immutable(reply, hash))
+}
+
+pub async fn fetch(peer: &PeerHandle, hash: Hash) -> Result<Bytes, Error> {
+    match peer.execute(Operation::Get(hash)).await? {
+        Done::Chunk(bytes) => Ok(bytes),
+        Done::Absent => Err(Error::not_found(format!("the chunk {hash} is not in the fabric"))),
+        other => Err(Error::unexpected(&other)),
+    }
+}
+
+pub fn etag(hash: Hash) -> String {
+    format!("\"{hash}\"")
+}
+
+/// The answer to a caller that says it has these bytes already.
+pub fn unchanged(head: &Parts, hash: Hash) -> Option<Reply> {
+    head.headers.get(IF_NONE_MATCH)?.to_str().ok()?.contains(&etag(hash)).then(|| {
+        let mut reply = reply::bytes(OCTETS, Bytes::new());
+        *reply.status_mut() = StatusCode::NOT_MODIFIED;
+        reply
+    })
+}
+
+/// Marks a reply as cacheable for good, and as data that a browser must not run.
+pub fn immutable(mut reply: Reply, hash: Hash) -> Reply {
+    reply.headers_mut().extend([
+        (ETAG, reply::header(etag(hash))),
+        (CACHE_CONTROL, HeaderValue::from_static("private, max-age=31536000, immutable")),
+        (X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff")),
+    ]);
+    reply
+}

@@ -1,0 +1,103 @@
+//! The roster, the declared roles, and operators' orders about both.
+
+use super::{Answer, placement};
+use crate::auth::Granted;
+use crate::error::Error;
+use crate::{Gateway, reply};
+use hyper::body::Incoming;
+use hyper::http::request::Parts;
+use selvedge_types::RoleId;
+use selvedge_types::net::Access;
+use selvedge_types::operation::{Operation, Order};
+use selvedge_view::{Member, State, View};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+const MOST_ROLES: usize = 1000;
+
+pub async fn peers(gateway: &Gateway) -> Answer {
+    let view = gateway.view().await?;
+    let peers: Vec<_> = view.members().map(|(_, member)| describe_peer(&view, member)).collect();
+    let proposer = view.proposer().and_then(|peer| placement::name(&view, peer));
+    Ok(reply::json(&json!({ "view": view.version(), "proposer": proposer, "peers": peers })))
+}
+
+pub fn describe_peer(view: &View, member: &Member) -> Value {
+    json!({
+        "id": member.name,
+        "site": view.site_name(member.site),
+        "address": member.address,
+        "weight": member.weight,
+        "kinds": member.kinds,
+        "up": member.is_up(),
+        "down_because": if let State::Down(cause) = member.state { Some(cause) } else { None },
+        "since_view": member.since,
+        "settled": member.settled,
+        "stalled": member.stalled,
+        "out": member.out,
+        "draining": member.draining,
+        "leaving": member.leaving,
+        "lost": member.lost,
+    })
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Page {
+    kind: Option<String>,
+    from: Option<usize>,
+    limit: Option<usize>,
+}
+
+pub async fn roles(gateway: &Gateway, head: &Parts) -> Answer {
+    let page: Page =
+        serde_urlencoded::from_str(head.uri.query().unwrap_or_default()).map_err(Error::invalid)?;
+    let limit = page.limit.unwrap_or(MOST_ROLES);
+    if limit > MOST_ROLES {
+        return Err(Error::invalid(format!("limit is at most {MOST_ROLES}")));
+    }
+    let view = gateway.view().await?;
+    let wanted = |kind: &str| page.kind.as_ref().is_none_or(|wanted| wanted == kind);
+    let kinds: Vec<_> = view.declared().iter().filter(|(kind, _)| wanted(kind)).collect();
+    let roles: Vec<_> = (kinds.iter())
+        .flat_map(|(kind, count)| (0..*count).map(move |number| (kind, number)))
+        .skip(page.from.unwrap_or(0))
+        .take(limit)
+        .filter_map(|(kind, number)| RoleId::new(kind, number).ok())
+        .map(|role| placement::describe_role(&view, &role))
+        .collect();
+    let total: u64 = kinds.iter().map(|(_, count)| u64::from(*count)).sum();
+    Ok(reply::json(&json!({ "view": view.version(), "total": total, "roles": roles })))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Declaration {
+    count: u32,
+}
+
+pub async fn declare(gateway: &Gateway, granted: Granted, kind: &str, body: Incoming) -> Answer {
+    granted.require(Access::Admin)?;
+    let (body, _) = gateway.uploads.read(body, "a declaration", 1024).await?;
+    let Declaration { count } = serde_json::from_slice(&body).map_err(Error::invalid)?;
+    give(gateway, Order::DeclareRoles { kind: kind.into(), count }).await
+}
+
+pub async fn order(gateway: &Gateway, granted: Granted, peer: &str, order: &str) -> Answer {
+    granted.require(Access::Admin)?;
+    let order = match order {
+        "drain" => Order::Drain,
+        "undrain" => Order::Undrain,
+        "remove" => Order::Remove,
+        "declare-lost" => Order::DeclareLost,
+        _ => {
+            return Err(Error::not_found("the orders are drain, undrain, remove and declare-lost"));
+        }
+    };
+    give(gateway, order(peer.into())).await
+}
+
+async fn give(gateway: &Gateway, order: Order) -> Answer {
+    gateway.peer.execute(Operation::Order(order)).await?;
+    Ok(reply::json(&json!({ "ordered": true })))
+}

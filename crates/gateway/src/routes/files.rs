@@ -1,0 +1,94 @@
+//! Whole files, streamed from their chunk lists.
+
+use super::Answer;
+use super::chunks::{OCTETS, etag, fetch, immutable, unchanged};
+use crate::error::Error;
+use crate::{Gateway, reply};
+use futures_util::{Stream, TryStreamExt, stream};
+use http_body_util::{BodyExt, Either, StreamBody};
+use http_range_header::{RangeUnsatisfiableError, parse_range_header};
+use hyper::StatusCode;
+use hyper::body::Frame;
+use hyper::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, HeaderValue, IF_RANGE, RANGE};
+use hyper::http::request::Parts;
+use selvedge_live::PeerHandle;
+use selvedge_types::file::{ChunkList, Walk};
+use selvedge_types::{Bytes, Duration, Hash};
+use std::ops::Range;
+
+/// How many of a file's parts are fetched at once.
+const READ_AHEAD: usize = 4;
+
+pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash) -> Answer {
+    if let Some(reply) = unchanged(head, hash) {
+        return Ok(immutable(reply, hash));
+    }
+    let permit = (gateway.downloads.clone().try_acquire_owned())
+        .map_err(|_| Error::refused("too many downloads are under way", Duration::ZERO))?;
+    let root = ChunkList::decode(&fetch(&gateway.peer, hash).await?).map_err(Error::invalid)?;
+    let (size, mut reply) = (root.bytes(), reply::bytes(OCTETS, Bytes::new()));
+    let range = match wanted_range(head, hash, size)? {
+        None => 0..size,
+        Some(range) => {
+            let text = format!("bytes {}-{}/{size}", range.start, range.end - 1);
+            reply.headers_mut().insert(CONTENT_RANGE, reply::header(text));
+            *reply.status_mut() = StatusCode::PARTIAL_CONTENT;
+            range
+        }
+    };
+    reply.headers_mut().insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
+    reply.headers_mut().insert(CONTENT_LENGTH, (range.end - range.start).into());
+    // Once the head has gone, an error can only cut the body short of its stated length.
+    let frames =
+        read(gateway.peer.clone(), &root, range).map_ok(Frame::data).map_err(move |error| {
+            let _held_by_the_stream = &permit;
+            tracing::warn!(file = %hash, ?error, "a download failed");
+            std::io::Error::other("a part of the file can't be read")
+        });
+    *reply.body_mut() = Either::Right(StreamBody::new(frames).boxed_unsync());
+    Ok(immutable(reply, hash))
+}
+
+/// HTTP lets a server ignore a range, as this does with several at once and with malformed ones.
+fn wanted_range(head: &Parts, hash: Hash, size: u64) -> Result<Option<Range<u64>>, Error> {
+    let same_file = head.headers.get(IF_RANGE).is_none_or(|tag| *tag == etag(hash));
+    let header = head.headers.get(RANGE).filter(|_| same_file);
+    let Some(Ok(ranges)) = header.and_then(|text| text.to_str().ok()).map(parse_range_header)
+    else {
+        return Ok(None);
+    };
+    match ranges.validate(size).as_deref() {
+        Ok([range]) => Ok(Some(*range.start()..range.end() + 1)),
+        Err(RangeUnsatisfiableError::Unsatisfiable) => {
+            let cause = format!("the file has {size} bytes");
+            Err(Error::new(StatusCode::RANGE_NOT_SATISFIABLE, "bad_range", cause)
+                .with(CONTENT_RANGE, reply::header(format!("bytes */{size}"))))
+        }
+        _ => Ok(None),
+    }
+}
+
+fn read(
+    peer: PeerHandle,
+    root: &ChunkList,
+    range: Range<u64>,
+) -> impl Stream<Item = Result<Bytes, Error>> + use<> {
+    let state = (Walk::new(root, range.clone()), peer.clone());
+    let pieces = stream::try_unfold(state, async |(mut walk, peer)| {
+        while let Some(piece) = walk.next_piece() {
+            if piece.list.is_none() {
+                return Ok(Some((piece, (walk, peer))));
+            }
+            walk.open(piece, &fetch(&peer, piece.part.hash).await?).map_err(Error::invalid)?;
+        }
+        Ok(None)
+    });
+    let parts =
+        pieces.map_ok(move |piece| {
+            let (peer, range) = (peer.clone(), range.clone());
+            async move {
+                piece.cut(fetch(&peer, piece.part.hash).await?, &range).map_err(Error::invalid)
+            }
+        });
+    parts.try_buffered(READ_AHEAD)
+}

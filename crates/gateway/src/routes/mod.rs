@@ -1,0 +1,141 @@
+//! From a request's path to its handler.
+
+mod chunks;
+mod fabric;
+mod files;
+mod health;
+mod placement;
+mod roles;
+
+use crate::Gateway;
+use crate::auth::Granted;
+use crate::error::Error;
+use crate::reply::{self, Reply};
+use hyper::body::Incoming;
+use hyper::http::request::Parts;
+use hyper::{Method, Request};
+use percent_encoding::percent_decode_str;
+use selvedge_live::Host;
+use selvedge_types::{Duration, Hash, RoleId};
+use selvedge_view::View;
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::time::Instant;
+
+type Answer = Result<Reply, Error>;
+
+/// Answers one request.
+pub async fn answer(gateway: &Gateway, request: Request<Incoming>) -> Reply {
+    let (began, (head, body)) = (Instant::now(), request.into_parts());
+    let mut label = "other";
+    let reply = route(gateway, &head, body, &mut label).await.unwrap_or_else(Error::into_reply);
+    gateway.metrics.observe(label, reply.status(), began.elapsed());
+    reply
+}
+
+async fn route(
+    gateway: &Gateway,
+    head: &Parts,
+    body: Incoming,
+    label: &mut &'static str,
+) -> Answer {
+    let mut segments = [""; 6];
+    let path = head.uri.path().split('/').skip(1);
+    let count = segments.iter_mut().zip(path).map(|(slot, segment)| *slot = segment).count();
+    // Names the route for the metrics, and checks the method.
+    let mut is = |name, allowed: &'static str| {
+        *label = name;
+        let asked = if head.method == Method::HEAD { "GET" } else { head.method.as_str() };
+        if asked == allowed { Ok(()) } else { Err(Error::wrong_method(allowed)) }
+    };
+    match segments[..count] {
+        ["healthz"] => return is("health", "GET").and(health::alive(gateway).await),
+        ["readyz"] => return is("health", "GET").and(health::ready(gateway).await),
+        ["v1", "openapi.json"] => {
+            is("openapi", "GET")?;
+            return Ok(reply::bytes(reply::JSON, include_str!("../../openapi.json")));
+        }
+        _ => {}
+    }
+    let granted = Granted::to(head, &gateway.tokens)?;
+    match segments[..count] {
+        ["v1", "chunks"] => {
+            is("chunk_put", "POST")?;
+            chunks::put(gateway, granted, body).await
+        }
+        ["v1", "chunks", hash] => {
+            is("chunk_get", "GET")?;
+            chunks::get(gateway, head, parse_hash(hash)?).await
+        }
+        ["v1", "files", hash] | ["v1", "files", hash, _] => {
+            is("file_get", "GET")?;
+            files::get(gateway, head, parse_hash(hash)?).await
+        }
+        ["v1", "roles", kind, name, method] => {
+            is("role_call", "POST")?;
+            roles::call(gateway, granted, head, parse_role(kind, name)?, &decode(method)?, body)
+                .await
+        }
+        ["v1", "roles"] => {
+            is("roles", "GET")?;
+            fabric::roles(gateway, head).await
+        }
+        ["v1", "roles", kind] => {
+            is("order", "PUT")?;
+            fabric::declare(gateway, granted, &decode(kind)?, body).await
+        }
+        ["v1", "peers"] => {
+            is("peers", "GET")?;
+            fabric::peers(gateway).await
+        }
+        ["v1", "peers", name, order] => {
+            is("order", "POST")?;
+            fabric::order(gateway, granted, &decode(name)?, order).await
+        }
+        ["v1", detail @ ("placement" | "explain"), "roles", kind, name] => {
+            is("placement", "GET")?;
+            placement::of_role(gateway, parse_role(kind, name)?, detail == "explain").await
+        }
+        ["v1", detail @ ("placement" | "explain"), "chunks", hash] => {
+            is("placement", "GET")?;
+            placement::of_chunk(gateway, parse_hash(hash)?, detail == "explain").await
+        }
+        ["v1", "status"] => {
+            is("status", "GET")?;
+            health::status(gateway).await
+        }
+        ["metrics"] => {
+            is("metrics", "GET")?;
+            health::metrics(gateway).await
+        }
+        _ => Err(Error::not_found("there is no such path; /v1/openapi.json lists them")),
+    }
+}
+
+fn decode(segment: &str) -> Result<Cow<'_, str>, Error> {
+    percent_decode_str(segment).decode_utf8().map_err(|_| Error::invalid("the path is not UTF-8"))
+}
+
+fn parse_hash(segment: &str) -> Result<Hash, Error> {
+    segment.parse().map_err(Error::invalid)
+}
+
+fn parse_role(kind: &str, name: &str) -> Result<RoleId, Error> {
+    RoleId::new(&decode(kind)?, decode(name)?).map_err(Error::invalid)
+}
+
+impl Gateway {
+    /// Looks at the peer between two of its inputs.
+    async fn visit<T: Send + 'static>(
+        &self,
+        visit: impl FnOnce(&mut Host) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let seen = self.peer.visit(visit).await;
+        seen.ok_or_else(|| Error::refused("the peer has stopped", Duration::ZERO))
+    }
+
+    async fn view(&self) -> Result<Arc<View>, Error> {
+        let view = self.visit(|host| host.peer().view().cloned()).await?;
+        view.ok_or_else(|| Error::refused("the peer has no view yet", Duration::ZERO))
+    }
+}

@@ -1,0 +1,58 @@
+//! Calling roles.
+
+use super::Answer;
+use crate::auth::Granted;
+use crate::error::Error;
+use crate::{Gateway, reply};
+use hyper::body::Incoming;
+use hyper::header::HeaderName;
+use hyper::http::request::Parts;
+use selvedge_types::net::Access;
+use selvedge_types::operation::{Done, Invocation, Operation};
+use selvedge_types::{MAX_MESSAGE_BYTES, RoleId, SmolStr};
+
+const GENERATION: HeaderName = HeaderName::from_static("selvedge-generation");
+const MAX_KEY_BYTES: usize = 255;
+
+pub async fn call(
+    gateway: &Gateway,
+    granted: Granted,
+    head: &Parts,
+    role: RoleId,
+    method: &str,
+    body: Incoming,
+) -> Answer {
+    // During an upgrade the owner may know a method that this peer does not. It refuses a query
+    // that would write, so a reader may safely try.
+    let may_write = granted.require(Access::Write);
+    let is_query = gateway.registry.is_query(role.kind(), method).unwrap_or(may_write.is_err());
+    if !is_query {
+        may_write?;
+    }
+    let key = idempotency_key(head)?;
+    let (args, _counted) = gateway.uploads.read(body, "an argument", MAX_MESSAGE_BYTES).await?;
+    let invocation = Invocation { role, method: method.into(), args };
+    let operation =
+        if is_query { Operation::Query(invocation) } else { Operation::Call { invocation, key } };
+    match gateway.peer.execute(operation).await? {
+        Done::Reply { generation, result: Ok(result) } => {
+            let mut reply = reply::bytes(reply::JSON, result);
+            reply.headers_mut().insert(GENERATION, generation.0.into());
+            Ok(reply)
+        }
+        Done::Reply { generation, result: Err(error) } => {
+            Err(Error::from(error).with(GENERATION, generation.0))
+        }
+        other => Err(Error::unexpected(&other)),
+    }
+}
+
+fn idempotency_key(head: &Parts) -> Result<Option<SmolStr>, Error> {
+    match head.headers.get("idempotency-key").map(|key| key.to_str()) {
+        None => Ok(None),
+        Some(Ok(key)) if (1..=MAX_KEY_BYTES).contains(&key.len()) => Ok(Some(key.into())),
+        Some(_) => Err(Error::invalid(format!(
+            "an idempotency key is 1 to {MAX_KEY_BYTES} printable ASCII characters"
+        ))),
+    }
+}

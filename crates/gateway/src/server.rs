@@ -1,0 +1,145 @@
+//! Connections: accepting them, HTTPS, and closing them in order.
+
+use crate::{Gateway, routes};
+use anyhow::{Context, Result};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use rustls::ServerConfig;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use std::convert::Infallible;
+use std::path::Path;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+
+const MOST_CONNECTIONS: usize = 4096;
+/// How long a connection may wait for its next request's head.
+const IDLE: Duration = Duration::from_secs(120);
+const HANDSHAKE: Duration = Duration::from_secs(10);
+/// How long the rest of a refused body is discarded, so that its sender can read the refusal.
+const LINGER: Duration = Duration::from_secs(2);
+
+/// Reads a certificate chain and its key, both in PEM.
+pub fn https(certificate: &Path, key: &Path) -> Result<Arc<ServerConfig>> {
+    let chain = CertificateDer::pem_file_iter(certificate)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("can't read certificates from {}", certificate.display()))?;
+    let key = PrivateKeyDer::from_pem_file(key)
+        .with_context(|| format!("can't read a key from {}", key.display()))?;
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let config = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)
+        .context("can't serve HTTPS with this certificate and key")?;
+    Ok(Arc::new(config))
+}
+
+/// A gateway that serves until it is closed or dropped.
+pub struct Server {
+    closing: watch::Sender<()>,
+}
+
+impl Server {
+    /// Serves on tasks of the current tokio runtime.
+    pub fn start(
+        gateway: Gateway,
+        listener: TcpListener,
+        tls: Option<Arc<ServerConfig>>,
+    ) -> Server {
+        let (closing, mut watcher) = watch::channel(());
+        let acceptor = Acceptor {
+            gateway: Arc::new(gateway),
+            tls: tls.map(TlsAcceptor::from),
+            closing: watcher.clone(),
+        };
+        tokio::spawn(async move {
+            tokio::select! {
+                () = acceptor.accept(listener) => {}
+                _ = watcher.changed() => {}
+            }
+        });
+        Server { closing }
+    }
+
+    /// Takes no more requests, and waits up to `patience` for those under way.
+    pub async fn close(&self, patience: Duration) {
+        self.closing.send_replace(());
+        let _ = timeout(patience, self.closing.closed()).await;
+    }
+}
+
+#[derive(Clone)]
+struct Acceptor {
+    gateway: Arc<Gateway>,
+    tls: Option<TlsAcceptor>,
+    closing: watch::Receiver<()>,
+}
+
+impl Acceptor {
+    async fn accept(self, listener: TcpListener) {
+        let room = Arc::new(Semaphore::new(MOST_CONNECTIONS));
+        while let Ok(permit) = room.clone().acquire_owned().await {
+            match listener.accept().await {
+                Ok((socket, _)) => {
+                    let acceptor = self.clone();
+                    tokio::spawn(async move {
+                        acceptor.open(socket).await;
+                        drop(permit);
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "can't accept an HTTP connection");
+                    tokio::time::sleep(Duration::from_millis(200)).await;
+                }
+            }
+        }
+    }
+
+    async fn open(mut self, socket: TcpStream) {
+        let _ = socket.set_nodelay(true);
+        match self.tls.take() {
+            None => self.serve(socket).await,
+            Some(tls) => {
+                if let Ok(Ok(stream)) = timeout(HANDSHAKE, tls.accept(socket)).await {
+                    Box::pin(self.serve(stream)).await;
+                }
+            }
+        }
+    }
+
+    async fn serve(mut self, mut stream: impl AsyncRead + AsyncWrite + Unpin) {
+        let gateway = &*self.gateway;
+        let service = service_fn(|request| async {
+            Ok::<_, Infallible>(routes::answer(gateway, request).await)
+        });
+        {
+            let mut connection = pin!(
+                http1::Builder::new()
+                    .timer(TokioTimer::new())
+                    .header_read_timeout(IDLE)
+                    .serve_connection(TokioIo::new(&mut stream), service)
+            );
+            tokio::select! {
+                biased;
+                _ = &mut connection => {}
+                _ = self.closing.changed() => {
+                    connection.as_mut().graceful_shutdown();
+                    return drop(connection.await);
+                }
+            }
+        }
+        drop(self);
+        let linger = async {
+            let _ = stream.shutdown().await;
+            tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+        };
+        let _ = timeout(LINGER, linger).await;
+    }
+}

@@ -1,0 +1,86 @@
+//! Sends the core's events to the log and the record file.
+
+use crate::records::{Happened, Recorder};
+use anyhow::Result;
+use selvedge_types::{Event, Severity};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+/// How often readiness is looked for, until it is recorded.
+const READY_CHECK: Duration = Duration::from_millis(100);
+const WAN_BYTES_CHECK: Duration = Duration::from_secs(1);
+
+pub struct Logbook {
+    recorder: Option<Recorder>,
+    next_check: Instant,
+    was_ready: bool,
+    wan_bytes: u64,
+}
+
+impl Logbook {
+    pub fn open(record: Option<&Path>) -> Result<Logbook> {
+        let recorder = record.map(Recorder::open).transpose()?;
+        let mut logbook =
+            Logbook { recorder, next_check: Instant::now(), was_ready: false, wan_bytes: 0 };
+        logbook.record(Happened::Started);
+        Ok(logbook)
+    }
+
+    pub fn event(&mut self, event: Event) {
+        match &event {
+            Event::ViewAdopted { version, digest } => {
+                tracing::info!(%version, ?digest, "adopted a view");
+            }
+            Event::Activated { role, generation } => {
+                tracing::debug!(%role, %generation, "activated")
+            }
+            Event::Deactivated { role, generation } => {
+                tracing::debug!(%role, %generation, "deactivated");
+            }
+            Event::Note(Severity::Info, text) => tracing::info!("{text}"),
+            Event::Note(Severity::Warning, text) => tracing::warn!("{text}"),
+            Event::Stopped => tracing::info!("stopped in order"),
+            _ => {}
+        }
+        if let Some(what) = Happened::of(event) {
+            self.record(what);
+        }
+    }
+
+    pub fn record(&mut self, what: Happened) {
+        if let Some(recorder) = &mut self.recorder {
+            recorder.add(what);
+        }
+    }
+
+    pub fn record_wan_bytes(&mut self, bytes: u64) {
+        if std::mem::replace(&mut self.wan_bytes, bytes) != bytes {
+            self.record(Happened::WanBytes(bytes));
+        }
+    }
+
+    /// Records what no event announces, if it is time to look.
+    pub fn check(&mut self, is_ready: impl FnOnce() -> bool, wan_bytes: u64) {
+        if self.recorder.is_none() || Instant::now() < self.next_check {
+            return;
+        }
+        if !self.was_ready && is_ready() {
+            self.was_ready = true;
+            self.record(Happened::Ready);
+        }
+        self.record_wan_bytes(wan_bytes);
+        self.next_check =
+            Instant::now() + if self.was_ready { WAN_BYTES_CHECK } else { READY_CHECK };
+    }
+
+    /// Counters wait for the next round, but readiness is worth waking for.
+    pub fn deadline(&self) -> Option<Instant> {
+        (self.recorder.is_some() && !self.was_ready).then_some(self.next_check)
+    }
+
+    pub fn flush(&mut self) {
+        if let Some(recorder) = &mut self.recorder {
+            recorder.flush();
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! One peer's core joined to its links, disk and clocks.
+
+mod logbook;
+mod round;
+mod switch;
+
+use crate::disk::Disk;
+use crate::folder::DataFolder;
+use anyhow::{Context, Result, ensure};
+use logbook::Logbook;
+use round::EventLoop;
+use selvedge_links::{Clock, Credentials, Handle, Limits, Links, Mailbox, Traffic, drive, random};
+use selvedge_peer::{Config, Identity, Input, Peer, Tuning};
+use selvedge_role::Registry;
+use selvedge_types::net::SocketAddr;
+use selvedge_types::{Now, Outputs, Probe, SmolStr};
+use selvedge_view::{Applicant, Unshared};
+use std::path::PathBuf;
+use std::sync::Arc;
+use tokio::task::JoinHandle;
+
+/// How to run a peer.
+#[derive(Clone)]
+pub struct Settings {
+    /// Who it is.
+    pub credentials: Credentials,
+    /// Its data folder.
+    pub dir: PathBuf,
+    /// The peers that may fail together with it.
+    pub site: SmolStr,
+    /// Where it listens for links.
+    pub listen: SocketAddr,
+    /// Where others reach it.
+    pub advertise: SocketAddr,
+    /// Whom to ask if its folder has no view.
+    pub seeds: Vec<SocketAddr>,
+    /// Its share of the slots, relative to others.
+    pub weight: u16,
+    /// Its roles and outside resources.
+    pub registry: Registry,
+    /// The bounds on its links.
+    pub limits: Limits,
+    /// A file to append [`Record`](crate::Record)s to.
+    pub record: Option<PathBuf>,
+    /// The file of [`Faults`](crate::Faults) to make. A production peer has none.
+    pub fault_switch: Option<PathBuf>,
+}
+
+/// Submits operations to a running peer, and visits its [`Host`].
+pub type PeerHandle = Handle<Host>;
+
+/// A peer that has started.
+pub struct Running {
+    /// The way in.
+    pub handle: PeerHandle,
+    /// Ends with the peer: well after an orderly stop or leave, and otherwise with the cause.
+    pub task: JoinHandle<Result<()>>,
+}
+
+/// A running peer, as a visitor sees it.
+pub struct Host {
+    peer: Peer,
+    out: Outputs,
+    clock: Clock,
+    links: Links,
+    disk: Disk,
+    logbook: Logbook,
+    address: SocketAddr,
+    fault_switch: Option<PathBuf>,
+    _folder: DataFolder,
+}
+
+/// Starts a peer as a task of the current tokio runtime.
+pub fn start(settings: Settings) -> Result<Running> {
+    let Settings { credentials, site, advertise: address, weight, registry, .. } = settings;
+    let (fabric, name, kinds) = (credentials.fabric, credentials.name.clone(), registry.kinds());
+    ensure!(
+        !address.ip().is_unspecified() && address.port() != 0,
+        "others can't reach a peer at {address}: give the address to advertise"
+    );
+    Applicant { name: name.clone(), site: site.clone(), address, weight, kinds: kinds.clone() }
+        .check()
+        .map_err(anyhow::Error::msg)?;
+    let folder = DataFolder::open(&settings.dir, fabric, &name)?;
+    let listener = selvedge_links::listen(settings.listen)?;
+    let links = Links::of_peer(&credentials, site.clone(), address, listener, settings.limits)?;
+    let disk = Disk::start(folder.path()).context("can't start the disk threads")?;
+    let logbook = Logbook::open(settings.record.as_deref())?;
+    let config = Config {
+        identity: Identity { fabric, name, site, address, weight, kinds, seeds: settings.seeds },
+        registry: registry.clone(),
+        views: Arc::new(Unshared),
+        tuning: Tuning::default(),
+        probe: Probe::default(),
+        seed: random(),
+    };
+    let (clock, mut out) = (Clock::default(), Outputs::default());
+    let peer = Peer::boot(clock.now(), config, &mut out);
+    let fault_switch = settings.fault_switch;
+    let mut host =
+        Host { peer, out, clock, links, disk, logbook, address, fault_switch, _folder: folder };
+    host.read_faults()?;
+    let (handle, mailbox) = Mailbox::new();
+    let mut event_loop = Box::new(EventLoop::new(host, mailbox, handle.clone(), registry));
+    Ok(Running { handle, task: tokio::spawn(drive(move |cx| event_loop.round(cx))) })
+}
+
+impl Host {
+    /// The core.
+    pub fn peer(&self) -> &Peer {
+        &self.peer
+    }
+
+    /// The time, as the core sees it.
+    pub fn now(&self) -> Now {
+        self.clock.now()
+    }
+
+    /// The links' counters.
+    pub fn traffic(&self) -> Traffic {
+        self.links.traffic()
+    }
+
+    /// Begins an orderly stop.
+    pub fn stop(&mut self) {
+        self.handle(Input::Stop);
+    }
+
+    /// Begins to leave the fabric for good.
+    pub fn leave(&mut self) {
+        self.handle(Input::Leave);
+    }
+
+    fn handle(&mut self, input: Input) {
+        self.peer.handle(self.clock.now(), input, &mut self.out);
+    }
+}

@@ -1,0 +1,164 @@
+//! One round of the event loop: take every input that is ready, flush once, write once.
+
+use super::{Host, PeerHandle};
+use anyhow::{Result, anyhow};
+use selvedge_links::{Arrival, Command, Mailbox, Next};
+use selvedge_peer::Input;
+use selvedge_role::Registry;
+use selvedge_types::disk::{DiskOp, DiskRequest};
+use selvedge_types::operation::OutsideEffect;
+use selvedge_types::{Event, OpId, Time};
+use std::collections::VecDeque;
+use std::task::Context;
+
+/// The most commands taken in one round, so that the gateway can't starve the links.
+const COMMANDS_PER_ROUND: usize = 1024;
+/// The most that is read from the page cache in one round.
+const READ_BYTES_PER_ROUND: u64 = 8 << 20;
+/// After reading this much, it is sent while it is still in the processor's cache.
+const READ_BYTES_PER_WRITE: u64 = 512 << 10;
+
+pub struct EventLoop {
+    host: Host,
+    mailbox: Mailbox<Host>,
+    handle: PeerHandle,
+    registry: Registry,
+    arrivals: Vec<Arrival>,
+    /// Reads that the core has asked for, and that the page cache may answer.
+    reads: VecDeque<DiskRequest>,
+    next_tick: Time,
+    ending: Option<Result<()>>,
+}
+
+impl EventLoop {
+    pub fn new(host: Host, mailbox: Mailbox<Host>, handle: PeerHandle, registry: Registry) -> Self {
+        let (arrivals, reads) = (Vec::new(), VecDeque::new());
+        EventLoop {
+            host,
+            mailbox,
+            handle,
+            registry,
+            arrivals,
+            reads,
+            next_tick: Time::NEVER,
+            ending: None,
+        }
+    }
+
+    pub fn round(&mut self, cx: &mut Context) -> Next<Result<()>> {
+        let commands_left = self.take_inputs(cx);
+        self.dispatch();
+        self.read();
+        let host = &mut self.host;
+        self.next_tick = host.peer.flush(host.clock.now(), &mut host.out);
+        self.dispatch();
+
+        let Host { peer, clock, links, disk, logbook, .. } = &mut self.host;
+        logbook.check(|| peer.status(clock.now()).ready, links.traffic().wan_bytes);
+        // A checker must find an activation on record before it can see any of its effects.
+        logbook.flush();
+        links.flush();
+        if let Some(ending) = self.ending.take() {
+            return Next::Exit(ending);
+        }
+        if commands_left || links.is_busy() || !self.reads.is_empty() {
+            return Next::Again;
+        }
+        let deadlines = [clock.instant(self.next_tick), disk.deadline(), logbook.deadline()];
+        Next::Wait(deadlines.into_iter().flatten().chain([links.deadline()]).min())
+    }
+
+    /// Says whether commands may be left.
+    fn take_inputs(&mut self, cx: &mut Context) -> bool {
+        let host = &mut self.host;
+        host.links.poll(cx, &mut self.arrivals);
+        for arrival in self.arrivals.drain(..) {
+            match arrival {
+                Arrival::Frame { from, access, frame } => {
+                    host.handle(Input::Frame { from, access, frame })
+                }
+                Arrival::Link { to, event } => host.handle(Input::Link { to, event }),
+                Arrival::Rejected { to, cause } => tracing::warn!(%to, cause, "a link was refused"),
+            }
+        }
+        while let Some(done) = host.disk.poll(cx) {
+            host.handle(Input::Disk(done));
+        }
+        let mut commands = 0;
+        while commands < COMMANDS_PER_ROUND
+            && let Some(command) = self.mailbox.poll(cx)
+        {
+            commands += 1;
+            match command {
+                Command::Submit(op, operation) => host.handle(Input::Submit { op, operation }),
+                Command::Visit(visit) => visit(host),
+            }
+        }
+        if self.next_tick <= host.clock.now().time {
+            host.handle(Input::Tick);
+        }
+        commands == COMMANDS_PER_ROUND
+    }
+
+    fn read(&mut self) {
+        let (mut total, mut written) = (0, 0);
+        while total < READ_BYTES_PER_ROUND
+            && let Some(request) = self.reads.pop_front()
+        {
+            if let DiskOp::Read { len, .. } = request.op {
+                total += u64::from(len).max(4096);
+            }
+            if let Some(done) = self.host.disk.submit(request) {
+                self.host.handle(Input::Disk(done));
+                self.dispatch();
+            }
+            if total - written >= READ_BYTES_PER_WRITE {
+                written = total;
+                self.host.logbook.flush();
+                self.host.links.flush();
+            }
+        }
+    }
+
+    /// Hands the core's outputs to the adapters.
+    fn dispatch(&mut self) {
+        let Host { peer, out, links, disk, logbook, .. } = &mut self.host;
+        for request in out.disk.drain(..) {
+            match &request.op {
+                DiskOp::Read { .. } => self.reads.push_back(request),
+                _ => disk.start_on_thread(request),
+            }
+        }
+        for event in out.events.drain(..) {
+            match &event {
+                Event::Stopped => drop(self.ending.get_or_insert(Ok(()))),
+                Event::Fatal(cause) => self.ending = Some(Err(anyhow!("{cause}"))),
+                Event::ViewAdopted { .. } => {
+                    let view = peer.view().cloned();
+                    links.bar(move |name| view.as_ref().is_some_and(|view| view.was_removed(name)));
+                }
+                _ => {}
+            }
+            logbook.event(event);
+        }
+        if self.ending.is_some() {
+            logbook.record_wan_bytes(links.traffic().wan_bytes);
+        }
+        out.sends.drain(..).for_each(|outgoing| links.send(outgoing));
+        out.outcomes.drain(..).for_each(|(op, outcome)| self.mailbox.finish(op, outcome));
+        for (op, effect) in out.outside.drain(..) {
+            tokio::spawn(apply(self.registry.clone(), self.handle.clone(), op, effect));
+        }
+    }
+}
+
+/// Runs an outside resource on a thread that may block, and gives the core its answer.
+async fn apply(registry: Registry, handle: PeerHandle, op: OpId, effect: OutsideEffect) {
+    let run = move || match registry.resource(&effect.resource) {
+        Some(resource) => resource.apply(&effect),
+        None => Err(format!("this program has no resource called {:?}", effect.resource)),
+    };
+    let result =
+        tokio::task::spawn_blocking(run).await.unwrap_or_else(|panic| Err(panic.to_string()));
+    handle.visit(move |host| host.handle(Input::Outside { op, result })).await;
+}

@@ -1,0 +1,141 @@
+//! `selvedge host`: runs all the peers of one host.
+
+use super::issue::Bundle;
+use super::peer::resolve;
+use crate::Program;
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitCode, Stdio};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Runs every peer that has credentials in a host's folder, one process each.
+///
+/// It stays in the foreground and writes DIR/host.json. SIGTERM or SIGINT stops its peers in
+/// order. It does not restart a peer that dies.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The host's folder, from `init` or `issue`.
+    #[arg(long)]
+    dir: PathBuf,
+    /// Names the peers that may fail together with this host.
+    #[arg(long)]
+    site: String,
+    /// Where others reach peer 0. Peer N's port is N higher, here and below.
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: String,
+    /// Where peer 0 listens [default: where it is advertised]
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: Option<String>,
+    /// Where peer 0 serves HTTP.
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:8000")]
+    http: String,
+    /// The address that a peer of the fabric advertises. Give several.
+    #[arg(long = "seed", required = true, value_name = "HOST:PORT", value_delimiter = ',')]
+    seeds: Vec<String>,
+    /// Has each peer record to NAME.jsonl in this folder, for a run's checkers.
+    #[arg(long, value_name = "DIR", help_heading = "Testing")]
+    records: Option<PathBuf>,
+    /// More options for every peer. See `selvedge peer --help`.
+    #[arg(last = true, value_name = "PEER OPTIONS")]
+    more: Vec<OsString>,
+}
+
+pub fn run(args: Args, _: &Program) -> Result<ExitCode> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(supervise(&args))
+}
+
+/// The peers that still run. They are stopped whenever this command ends.
+#[derive(Default)]
+struct Peers(Vec<(String, Child)>);
+
+impl Peers {
+    fn signal(&self, signal: Signal) {
+        for (_, child) in &self.0 {
+            let _ = kill_process(Pid::from_child(child), signal);
+        }
+    }
+
+    /// Forgets the peers that have ended, and says whether all of those ended well.
+    fn reap(&mut self) -> bool {
+        let mut well = true;
+        self.0.retain_mut(|(name, child)| {
+            let Ok(Some(status)) = child.try_wait() else { return true };
+            if !status.success() {
+                eprintln!("the peer {name} ended with {status}");
+                well = false;
+            }
+            false
+        });
+        well
+    }
+}
+
+impl Drop for Peers {
+    fn drop(&mut self) {
+        self.signal(Signal::TERM);
+    }
+}
+
+async fn supervise(args: &Args) -> Result<ExitCode> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut read_faults = signal(SignalKind::user_defined1())?;
+    let mut child_ended = signal(SignalKind::child())?;
+    let lock = std::fs::File::open(&args.dir)
+        .with_context(|| format!("can't open {}", args.dir.display()))?;
+    lock.try_lock().with_context(|| format!("{} is in use", args.dir.display()))?;
+    let (mut peers, mut well) = (start(args)?, true);
+    while !peers.0.is_empty() {
+        tokio::select! {
+            _ = terminate.recv() => peers.signal(Signal::TERM),
+            _ = interrupt.recv() => peers.signal(Signal::TERM),
+            _ = read_faults.recv() => peers.signal(Signal::USR1),
+            _ = child_ended.recv() => well &= peers.reap(),
+        }
+    }
+    Ok(if well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn start(args: &Args) -> Result<Peers> {
+    let bundle = Bundle(std::path::absolute(&args.dir)?);
+    let (advertise, http) = (resolve(&args.advertise)?, resolve(&args.http)?);
+    let listen = args.listen.as_deref().map_or(Ok(advertise), resolve)?;
+    let names = bundle.peers()?;
+    ensure!(!names.is_empty(), "{} has no credentials", args.dir.display());
+    let (mut peers, mut listing) = (Peers::default(), Vec::new());
+    for (number, name) in names {
+        let address = |first| Bundle::peer_address(first, number).map(|own| own.to_string());
+        let mut command = Command::new(std::env::current_exe()?);
+        command.arg("peer").arg("--credentials").arg(bundle.credentials(&name));
+        command.arg("--dir").arg(bundle.data(&name));
+        command.args([format!("--site={}", args.site), format!("--seed={}", args.seeds.join(","))]);
+        command.args(["--listen", &address(listen)?, "--advertise", &address(advertise)?]);
+        command.args(["--http", &address(http)?]);
+        if let Some(records) = &args.records {
+            std::fs::create_dir_all(records)?;
+            command
+                .arg("--record")
+                .arg(std::path::absolute(records.join(format!("{name}.jsonl")))?);
+        }
+        let child = command.args(&args.more).stdin(Stdio::null()).spawn();
+        let child = child.with_context(|| format!("can't start the peer {name}"))?;
+        let words = [command.get_program()].into_iter().chain(command.get_args());
+        let (pid, words) = (child.id(), words.map(|word| word.to_string_lossy()));
+        peers.0.push((name.clone(), child));
+        listing.push(json!({
+            "id": name,
+            "site": args.site,
+            "pid": pid,
+            "address": address(advertise)?,
+            "http": address(http)?,
+            "dir": bundle.data(&name).to_string_lossy(),
+            "command": words.collect::<Vec<_>>(),
+        }));
+    }
+    std::fs::write(bundle.0.join("host.json"), format!("{:#}\n", json!({ "peers": listing })))?;
+    Ok(peers)
+}

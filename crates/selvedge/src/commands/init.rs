@@ -1,0 +1,109 @@
+//! `selvedge init`: founds a fabric for several hosts.
+
+use super::issue::Bundle;
+use super::peer::resolve;
+use crate::Program;
+use anyhow::{Context, Result, bail, ensure};
+use selvedge_live::{Authority, found_folder};
+use selvedge_types::{Duration, SmolStr, net::Access};
+use selvedge_view::{Applicant, DEFAULT_SLOTS, Founding, Grace, View};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+/// The authority's file, in the folder that `init` makes.
+pub(super) const AUTHORITY: &str = "authority.toml";
+
+/// Founds a fabric: makes its authority, its tokens and a folder to copy to each founding host.
+#[derive(clap::Args)]
+pub struct Args {
+    /// A new folder for the results.
+    #[arg(long)]
+    dir: PathBuf,
+    /// A founding host, whose peers take ports from PORT up. More hosts can join later.
+    #[arg(long = "host", required = true, value_name = "NAME,SITE,HOST:PORT[,PEERS]", value_parser = parse_host)]
+    hosts: Vec<FoundingHost>,
+    /// Keeps KIND/0 to KIND/(COUNT - 1) always on. A bare count is for the kind `list`.
+    #[arg(long, value_name = "[KIND=]COUNT", value_parser = parse_roles)]
+    roles: Vec<(SmolStr, u32)>,
+    /// The units of placement. It can't be changed later.
+    #[arg(long, default_value_t = DEFAULT_SLOTS)]
+    slots: u32,
+    /// How long a peer may be down before its data is copied elsewhere
+    /// [default: 10m, and 1h when most of its site is down]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    grace: Option<Duration>,
+}
+
+#[derive(Clone)]
+struct FoundingHost {
+    name: String,
+    site: SmolStr,
+    address: SocketAddr,
+    peers: u16,
+}
+
+fn parse_host(text: &str) -> Result<FoundingHost> {
+    let (name, site, address, peers) = match text.split(',').collect::<Vec<_>>()[..] {
+        [name, site, address] => (name, site, address, 1),
+        [name, site, address, peers] => (name, site, address, peers.parse()?),
+        _ => bail!("write NAME,SITE,HOST:PORT or NAME,SITE,HOST:PORT,PEERS"),
+    };
+    ensure!(peers > 0, "a host has at least one peer");
+    Ok(FoundingHost { name: name.into(), site: site.into(), address: resolve(address)?, peers })
+}
+
+fn parse_roles(text: &str) -> Result<(SmolStr, u32)> {
+    let (kind, count) = text.split_once('=').unwrap_or(("list", text));
+    Ok((kind.into(), count.parse()?))
+}
+
+pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
+    let (dir, kinds) = (&args.dir, program.registry().kinds());
+    let is_new = dir.read_dir().map_or(true, |mut entries| entries.next().is_none());
+    ensure!(is_new, "{} is not empty, and a fabric is founded only once", dir.display());
+    for (kind, _) in &args.roles {
+        ensure!(kinds.contains(kind), "this program has no role kind {kind:?}");
+    }
+
+    // Everything is checked before anything is written.
+    let authority = Authority::generate()?;
+    let (mut members, mut founders) = (Vec::new(), Vec::new());
+    for host in &args.hosts {
+        for number in 0..host.peers {
+            let credentials = authority.issue(&Bundle::peer_name(&host.name, number))?;
+            members.push(Applicant {
+                name: credentials.name.clone(),
+                site: host.site.clone(),
+                address: Bundle::peer_address(host.address, number)?,
+                weight: 1,
+                kinds: kinds.clone(),
+            });
+            founders.push((Bundle::of_host(dir, &host.name), credentials));
+        }
+    }
+    let (fabric, grace) = (authority.fabric(), args.grace.map_or_else(Grace::default, Grace::of));
+    let founding = Founding { fabric, slots: args.slots, members, declared: args.roles, grace };
+    let view = View::found(founding).context("can't found the fabric")?;
+
+    authority.save(dir.join(AUTHORITY))?;
+    for (file, access) in
+        [("read.toml", Access::Read), ("write.toml", Access::Write), ("admin.toml", Access::Admin)]
+    {
+        authority.client(access).save(dir.join(file))?;
+    }
+    for (bundle, credentials) in &founders {
+        credentials.save(bundle.credentials(&credentials.name))?;
+        found_folder(bundle.data(&credentials.name), &view, &credentials.name)?;
+    }
+
+    println!("Founded fabric {fabric} with {} peers in {}.", founders.len(), dir.display());
+    println!("Keep {AUTHORITY} secret. Clients use read.toml, write.toml or admin.toml.");
+    println!("Move each folder under hosts/ to its host, and start it there:");
+    let seeds: Vec<_> = args.hosts.iter().take(5).map(|host| host.address.to_string()).collect();
+    for FoundingHost { name, site, address, .. } in &args.hosts {
+        let (site, seeds) = (shlex::try_quote(site)?, seeds.join(","));
+        println!("  selvedge host --dir {name} --site {site} --advertise {address} --seed {seeds}");
+    }
+    Ok(ExitCode::SUCCESS)
+}

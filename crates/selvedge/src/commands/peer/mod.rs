@@ -1,0 +1,154 @@
+//! `selvedge peer`: runs one peer.
+
+mod options;
+
+pub(super) use options::resolve;
+
+use crate::Program;
+use anyhow::{Context, Result, bail, ensure};
+use options::Options;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use selvedge_gateway::{Gateway, Server};
+use selvedge_live::{Credentials, Host, Limits, Running, Settings};
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::level_filters::LevelFilter;
+
+/// How long an orderly stop waits for HTTP requests that are under way.
+const DRAIN: Duration = Duration::from_secs(5);
+/// How long an orderly stop may take in all. A disk that hangs must not hold the process.
+const STOP: Duration = Duration::from_secs(60);
+/// Threads are started only while outside resources are being called.
+const RESOURCE_THREADS: usize = 16;
+
+/// Runs one peer.
+///
+/// SIGTERM or SIGINT stops it in order, and SIGUSR2 makes it leave the fabric for good.
+#[derive(clap::Args)]
+pub struct Args {
+    /// A TOML file with any of the options below. Flags and the environment override it.
+    #[arg(long, env = "SELVEDGE_PEER_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    options: Options,
+    /// Appends views and activations to this file, for a run's checkers.
+    #[arg(long, value_name = "FILE", help_heading = "Testing")]
+    record: Option<PathBuf>,
+    /// Makes the faults in this file, which is read again on SIGUSR1. They destroy data.
+    #[arg(long, value_name = "FILE", help_heading = "Testing")]
+    fault_switch: Option<PathBuf>,
+}
+
+pub fn run(mut args: Args, program: &Program) -> Result<ExitCode> {
+    if let Some(path) = &args.config {
+        args.options = args.options.or_file(path)?;
+    }
+    start_logging(&args.options)?;
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .max_blocking_threads(RESOURCE_THREADS)
+        .enable_all()
+        .build()?;
+    let code = runtime.block_on(serve(args, program));
+    runtime.shutdown_background();
+    code
+}
+
+fn start_logging(options: &Options) -> Result<()> {
+    let level: LevelFilter =
+        options.log.as_deref().unwrap_or("info").parse().context("bad --log")?;
+    let logs = tracing_subscriber::fmt()
+        .with_max_level(level)
+        .with_target(false)
+        .log_internal_errors(false)
+        .with_writer(std::io::stderr);
+    // A program that has set up its own logging keeps it.
+    let _ = match options.log_json {
+        Some(true) => logs.json().flatten_event(true).try_init(),
+        _ => logs.with_ansi(std::io::stderr().is_terminal()).try_init(),
+    };
+    Ok(())
+}
+
+fn settings(args: &Args, program: &Program) -> Result<Settings> {
+    let options = &args.options;
+    let credentials = options.credentials.as_ref().context(
+        "a peer does not listen without credentials: give --credentials, from `init` or `issue`",
+    )?;
+    let listen = resolve(options.listen.as_deref().unwrap_or("127.0.0.1:7000"))?;
+    let limits = Limits::default();
+    Ok(Settings {
+        credentials: Credentials::load(credentials)?,
+        dir: options.dir.clone().context("give the data folder with --dir")?,
+        site: options.site.as_ref().context("give the peer's site with --site")?.into(),
+        listen,
+        advertise: options.advertise.as_deref().map_or(Ok(listen), resolve)?,
+        seeds: options.seeds.iter().flatten().map(|seed| resolve(seed)).collect::<Result<_>>()?,
+        weight: options.weight.unwrap_or(1),
+        registry: program.registry().clone(),
+        limits: Limits { links: options.max_links.unwrap_or(limits.links), ..limits },
+        record: args.record.clone(),
+        fault_switch: args.fault_switch.clone(),
+    })
+}
+
+async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut read_faults = signal(SignalKind::user_defined1())?;
+    let mut leave = signal(SignalKind::user_defined2())?;
+
+    let (settings, options) = (settings(&args, program)?, &args.options);
+    let http = resolve(options.http.as_deref().unwrap_or("127.0.0.1:8000"))?;
+    let tls = match (&options.https_cert, &options.https_key) {
+        (Some(certificate), Some(key)) => Some(selvedge_gateway::https(certificate, key)?),
+        (None, None) => None,
+        _ => bail!("give both --https-cert and --https-key, or neither"),
+    };
+    ensure!(
+        tls.is_some() || http.ip().is_loopback() || options.allow_plain_http == Some(true),
+        "plain HTTP on {http} would expose tokens: give --https-cert and --https-key, \
+         or --allow-plain-http"
+    );
+    let Settings { credentials, site, advertise, .. } = settings.clone();
+    let Running { handle, mut task } = selvedge_live::start(settings)?;
+    let gateway = Gateway::new(handle.clone(), credentials.tokens, program.registry().clone());
+    let server = Server::start(gateway, selvedge_live::listen(http)?, tls);
+    tracing::info!(name = %credentials.name, %site, %advertise, %http, "started");
+
+    let stop = async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!("stopping in order");
+        server.close(DRAIN).await;
+        handle.visit(Host::stop).await;
+        tokio::time::sleep(STOP).await;
+    };
+    let mut stop = std::pin::pin!(stop);
+    let ending = loop {
+        tokio::select! {
+            ending = &mut task => break ending.unwrap_or_else(|panic| Err(panic.into())),
+            () = &mut stop => break Err(anyhow::anyhow!("the orderly stop took over {STOP:?}")),
+            _ = leave.recv() => drop(handle.visit(Host::leave).await),
+            _ = read_faults.recv() => {
+                if let Some(Err(error)) = handle.visit(Host::read_faults).await {
+                    break Err(error);
+                }
+            }
+        }
+    };
+    server.close(Duration::from_millis(100)).await;
+    Ok(ending.map_or_else(
+        |error| {
+            tracing::error!("{error:#}");
+            ExitCode::FAILURE
+        },
+        |()| ExitCode::SUCCESS,
+    ))
+}

@@ -1,0 +1,90 @@
+//! A peer's options, from flags, the environment and a file, in that order of precedence.
+
+use anyhow::{Context, Result};
+use serde::Deserialize;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+
+/// Each is also a key of the config file.
+#[derive(clap::Args, Default, Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
+pub struct Options {
+    /// The peer's credentials, from `init` or `issue`. Keep them outside the data folder.
+    #[arg(long, env = "SELVEDGE_PEER_CREDENTIALS", value_name = "FILE")]
+    pub credentials: Option<PathBuf>,
+    /// The data folder. A peer whose folder is empty joins through its seeds.
+    #[arg(long, env = "SELVEDGE_PEER_DIR")]
+    pub dir: Option<PathBuf>,
+    /// Names the peers that may fail together with this one.
+    #[arg(long, env = "SELVEDGE_PEER_SITE")]
+    pub site: Option<String>,
+    /// Where to listen for peers and native clients [default: 127.0.0.1:7000]
+    #[arg(long, env = "SELVEDGE_PEER_LISTEN", value_name = "HOST:PORT")]
+    pub listen: Option<String>,
+    /// Where others reach this peer [default: where it listens]
+    #[arg(long, env = "SELVEDGE_PEER_ADVERTISE", value_name = "HOST:PORT")]
+    pub advertise: Option<String>,
+    /// The address that a peer of the fabric advertises. Give several.
+    #[arg(
+        long = "seed",
+        env = "SELVEDGE_PEER_SEEDS",
+        value_name = "HOST:PORT",
+        value_delimiter = ','
+    )]
+    pub seeds: Option<Vec<String>>,
+    /// This peer's share of the data, relative to others [default: 1]
+    #[arg(long, env = "SELVEDGE_PEER_WEIGHT")]
+    pub weight: Option<u16>,
+    /// Where to serve HTTP [default: 127.0.0.1:8000]
+    #[arg(long, env = "SELVEDGE_PEER_HTTP", value_name = "HOST:PORT")]
+    pub http: Option<String>,
+    /// Serves HTTPS instead, with this certificate chain in PEM.
+    #[arg(long, env = "SELVEDGE_PEER_HTTPS_CERT", value_name = "FILE")]
+    pub https_cert: Option<PathBuf>,
+    /// The key of that certificate, in PEM.
+    #[arg(long, env = "SELVEDGE_PEER_HTTPS_KEY", value_name = "FILE")]
+    pub https_key: Option<PathBuf>,
+    /// Serves plain HTTP beyond loopback, although tokens then cross the network unencrypted.
+    #[arg(long, env = "SELVEDGE_PEER_ALLOW_PLAIN_HTTP", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
+    pub allow_plain_http: Option<bool>,
+    /// Beyond this many links, the quietest are closed [default: 512]
+    #[arg(long, env = "SELVEDGE_PEER_MAX_LINKS", value_name = "N")]
+    pub max_links: Option<usize>,
+    /// The least level that is logged to standard error: error, warn, info or debug [default: info]
+    #[arg(long, env = "SELVEDGE_PEER_LOG", value_name = "LEVEL")]
+    pub log: Option<String>,
+    /// Logs one JSON object a line.
+    #[arg(long, env = "SELVEDGE_PEER_LOG_JSON", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
+    pub log_json: Option<bool>,
+}
+
+impl Options {
+    /// Fills what is unset from the file at `path`, whose own paths are relative to its folder.
+    pub fn or_file(self, path: &Path) -> Result<Options> {
+        let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(path)?)?);
+        let file: Options = read().with_context(|| format!("can't read {}", path.display()))?;
+        let beside = |other: Option<PathBuf>| Some(path.parent()?.join(other?));
+        Ok(Options {
+            credentials: self.credentials.or(beside(file.credentials)),
+            dir: self.dir.or(beside(file.dir)),
+            site: self.site.or(file.site),
+            listen: self.listen.or(file.listen),
+            advertise: self.advertise.or(file.advertise),
+            seeds: self.seeds.or(file.seeds),
+            weight: self.weight.or(file.weight),
+            http: self.http.or(file.http),
+            https_cert: self.https_cert.or(beside(file.https_cert)),
+            https_key: self.https_key.or(beside(file.https_key)),
+            allow_plain_http: self.allow_plain_http.or(file.allow_plain_http),
+            max_links: self.max_links.or(file.max_links),
+            log: self.log.or(file.log),
+            log_json: self.log_json.or(file.log_json),
+        })
+    }
+}
+
+/// The lowest address of a host, so that every machine picks the same one.
+pub fn resolve(address: &str) -> Result<SocketAddr> {
+    let lowest = || address.to_socket_addrs()?.min().context("the host has no address");
+    lowest().with_context(|| format!("can't resolve {address:?} as HOST:PORT"))
+}
