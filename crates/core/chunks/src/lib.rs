@@ -39,7 +39,7 @@ pub const PLANTED: &[&str] = &["mending-learns-nothing", "mending-takes-silence-
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub enum Notice {
-    /// The store serves. With `damaged`, names that were durable may be gone; it is said once.
+    /// The store serves. With `damaged`, names that were durable may be gone.
     Opened { damaged: bool },
     /// The end of a put or vouch. After a failed put the bytes may still turn up at a restart.
     Stored { ticket: u64, ok: bool },
@@ -186,6 +186,11 @@ impl Chunks {
     /// after an orderly stop they are rot, and the disk must be doubted after all.
     pub fn was_torn(&self) -> bool {
         self.holder.store.was_torn()
+    }
+
+    /// Says that the user has durably recorded the damage. Until then every start reports it.
+    pub fn accept_damage(&mut self, cx: &mut Cx) {
+        self.holder.store.accept_damage(cx);
     }
 
     /// When the group commit in flight began.

@@ -121,6 +121,11 @@ fn a_bad_list_before_a_good_one_is_damage_and_costs_only_its_own_names() {
         rig.bench.disk.flip("chunks-000000001.seg", offset);
         assert!(rig.reopen());
         assert_eq!(rig.lookup(1), Presence::Absent);
+        rig.wait(MINUTE);
+        assert!(rig.reopen(), "the damage has not been accepted");
+        rig.store.accept_damage(&mut rig.bench.cx());
+        rig.wait(MINUTE);
+        assert!(!rig.reopen());
         assert!((2..5).all(|number| rig.reads_back(number)));
     }
 }

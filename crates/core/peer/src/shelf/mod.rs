@@ -38,6 +38,8 @@ pub struct Shelf {
     chunks_opened: Option<Standing>,
     /// Frames that vouch for journal entries. They leave in order, once those are durable.
     gated: VecDeque<(Lsn, Outgoing)>,
+    /// The entry that records a blank disk, until it is durable.
+    blank_at: Option<Lsn>,
     closing: bool,
 }
 
@@ -56,6 +58,7 @@ impl Shelf {
             roles_opened: None,
             chunks_opened: None,
             gated: VecDeque::new(),
+            blank_at: None,
             closing: false,
         }
     }
@@ -86,6 +89,9 @@ impl Shelf {
             }
         }
         let durable = self.replicas.journal.durable();
+        if self.blank_at.take_if(|lsn| *lsn <= durable).is_some() {
+            self.chunks.accept_damage(cx);
+        }
         while let Some((_, outgoing)) = self.gated.pop_front_if(|(lsn, _)| *lsn <= durable) {
             cx.out.sends.push(outgoing);
         }
@@ -106,6 +112,9 @@ impl Shelf {
             cx.mark("slots-blank-disk");
             cx.warn("the data folder is empty, damaged or old; catching up from others".into());
             self.replicas.record_blank();
+        }
+        if self.chunks_opened == Some(Standing::Blank) {
+            self.blank_at = Some(self.replicas.journal.last());
         }
         // The journal stays damaged until it has been written again.
         if self.roles_opened == Some(Standing::Blank) {

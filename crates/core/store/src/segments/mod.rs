@@ -47,7 +47,7 @@ pub enum Presence {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub enum SegmentNotice<T> {
-    /// The store serves. With `damaged`, names that were durable may be gone; it is said once.
+    /// The store serves. With `damaged`, names that were durable may be gone.
     Opened { damaged: bool },
     /// The end of a put, vouch or want. After a failure the bytes may still turn up at a restart.
     Stored { ticket: T, ok: bool },
@@ -112,6 +112,8 @@ pub struct Segments<T> {
     /// Until the store opens: whether it is damaged.
     opening: Option<bool>,
     torn: bool,
+    /// No file is sealed or removed while it may be the only evidence of damage.
+    keeps_evidence: bool,
     holdings: Holdings,
     writer: Writer<T>,
     upkeep: Upkeep,
@@ -132,6 +134,7 @@ impl<T> Segments<T> {
             recovery: None,
             opening: Some(false),
             torn: false,
+            keeps_evidence: false,
             holdings: Holdings::default(),
             writer: Writer::new(),
             upkeep: Upkeep::new(),
@@ -150,6 +153,13 @@ impl<T> Segments<T> {
     /// orderly stop they are rot, which may have taken the last names with it.
     pub fn was_torn(&self) -> bool {
         self.torn
+    }
+
+    /// Says that the user has durably recorded the damage. Until then every start reports it.
+    pub fn accept_damage(&mut self, cx: &mut Cx) {
+        if core::mem::take(&mut self.keeps_evidence) {
+            self.upkeep.review_by(cx.now);
+        }
     }
 
     /// What is known of `name`.
@@ -354,7 +364,7 @@ impl<T> Segments<T> {
             cx.warn("a damaged segment has lost the names of some chunks".into());
         }
         self.opening = Some(recovery.damaged && !cx.bug("segment-hides-damage"));
-        self.torn = recovery.torn;
+        (self.torn, self.keeps_evidence) = (recovery.torn, recovery.damaged);
         self.writer.segment = recovery.highest + 1;
         self.holdings = recovery.finish(self.slots);
         self.upkeep.salvage_by(cx.now);

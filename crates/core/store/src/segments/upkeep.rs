@@ -147,6 +147,9 @@ impl<T> Segments<T> {
     /// Decides what each segment needs.
     fn review(&mut self, cx: &mut Cx) {
         self.upkeep.review_at = Time::NEVER;
+        if self.keeps_evidence {
+            return;
+        }
         let pinned: BTreeSet<u32> =
             self.holdings.salvage.iter().map(|(_, at)| at.segment).collect();
         let (mut sparse, mut small) = (BTreeSet::new(), Vec::new());
