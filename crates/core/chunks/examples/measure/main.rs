@@ -1,11 +1,9 @@
 //! Measures the chunk store on real files, without a network. It needs Linux's `/proc`.
 
-mod engines;
 mod folder;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use engines::{Engine, Kind};
 use folder::Folder;
 use selvedge_chunks::Notice;
 use selvedge_types::{Bytes, Duration, FabricId, Hash, Incarnation, PeerId, Rng, SlotId, Standing};
@@ -26,8 +24,6 @@ struct Args {
     batch: u64,
     #[arg(long, default_value_t = 49)]
     slots: u32,
-    #[arg(long, default_value = "segments")]
-    engine: Kind,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -53,17 +49,15 @@ fn figure(file: &str, key: &str) -> Result<f64> {
     Ok(rest.split_whitespace().next().unwrap_or_default().parse()?)
 }
 
-/// Microseconds of CPU in all threads, the kernel's included.
+/// Microseconds of CPU, the kernel's included.
 fn cpu() -> Result<f64> {
-    let mut nanos = 0.0;
-    for task in fs::read_dir("/proc/self/task")? {
-        nanos += figure(&format!("task/{}/schedstat", task?.file_name().display()), "")?;
-    }
-    Ok(nanos / 1e3)
+    // The kernel brings the figure up to date when the thread gives way.
+    std::thread::yield_now();
+    Ok(figure("schedstat", "")? / 1e3)
 }
 
 fn fill(args: &Args) -> Result<()> {
-    let mut engine = Engine::open(args.engine, &args.dir, args.slots)?;
+    let mut folder = Folder::open(&args.dir, args.slots)?;
     let (start, before) = (Instant::now(), cpu()?);
     let mut making = 0.0;
     for first in (0..args.count).step_by(args.batch as usize) {
@@ -71,7 +65,7 @@ fn fill(args: &Args) -> Result<()> {
         let numbers = first..args.count.min(first + args.batch);
         let chunks = numbers.map(|number| chunk(number, args.size)).collect();
         making += began.elapsed().as_secs_f64();
-        engine.put(chunks)?;
+        folder.put(chunks)?;
     }
     let count = args.count as f64;
     println!(
@@ -87,8 +81,8 @@ fn fill(args: &Args) -> Result<()> {
 
 fn reopen(args: &Args) -> Result<()> {
     let (start, before) = (Instant::now(), figure("status", "RssAnon:")?);
-    let mut engine = Engine::open(args.engine, &args.dir, args.slots)?;
-    ensure!(engine.read(chunk(args.count - 1, args.size).0)? == Some(args.size), "it is lost");
+    let mut folder = Folder::open(&args.dir, args.slots)?;
+    ensure!(folder.read(chunk(args.count - 1, args.size).0).is_some(), "it is lost");
     println!(
         "serves after {:.3} s, {:.1} resident bytes a chunk, peak {:.1} MB",
         start.elapsed().as_secs_f64(),
@@ -100,7 +94,7 @@ fn reopen(args: &Args) -> Result<()> {
     let names: Vec<_> = (0..reads).map(|_| chunk(rng.below(args.count), args.size).0).collect();
     let before = cpu()?;
     for name in names {
-        ensure!(engine.read(name)? == Some(args.size), "{name} is lost");
+        ensure!(folder.read(name).is_some_and(|body| body.len() == args.size), "{name} is lost");
     }
     println!("{:.2} us of CPU a read", (cpu()? - before) / reads as f64);
     Ok(())
