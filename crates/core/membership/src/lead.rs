@@ -7,11 +7,11 @@ use crate::paxos::{Ballot, Call, PeerSet, Phase, Progress, Proposer, Quorum, Vot
 use crate::tree::{Fanout, News, Terrain};
 use crate::wire::{Topic, encode};
 use alloc::{sync::Arc, vec::Vec};
-use selvedge_types::{Bytes, Cx, Incarnation, PeerId, Time, ViewVersion};
+use selvedge_types::{Bytes, Cx, Duration, Incarnation, PeerId, Time, ViewVersion};
 use selvedge_view::{Edit, View};
 
 /// The wait after being outbid doubles this often at most.
-const MOST_DOUBLINGS: u32 = 3;
+const MOST_DOUBLINGS: u32 = 2;
 
 /// What the rest of the peer lends to the proposer.
 pub(crate) struct Office<'a> {
@@ -22,6 +22,10 @@ pub(crate) struct Office<'a> {
     pub me: Option<PeerId>,
     /// The highest ballot that this peer has heard as an acceptor.
     pub promised: Option<Ballot>,
+    /// When that acceptor last heard a new ballot or phase.
+    pub called_at: Option<Time>,
+    /// Whether this peer proposes only because an earlier rank asked for help.
+    pub is_helper: bool,
     /// When this peer adopted the view.
     pub adopted_at: Time,
     pub desk: &'a mut Desk,
@@ -46,6 +50,8 @@ pub(crate) struct Lead {
     called_at: Time,
     /// Whether the value on offer marks peers down.
     has_verdicts: bool,
+    /// Whether any call has gone without a quorum for a while.
+    has_retried: bool,
     /// How many were asking to join when the bid began.
     joiners: usize,
     withdrawals: u32,
@@ -93,7 +99,22 @@ impl Lead {
             }
             None => Time::NEVER,
         };
-        due.max(self.not_before)
+        // Only the first in rank, and only once, may cut into a rival's ballot that is moving.
+        let has_rival = office.promised.is_some_and(|ballot| ballot.owner != office.incarnation);
+        let defers = has_rival && (office.is_helper || self.losses > 0);
+        let quiet = office.called_at.filter(|_| defers).map(|at| at + self.grace(office));
+        due.max(self.not_before).max(quiet.unwrap_or_default())
+    }
+
+    /// How long one phase of a rival's ballot may take.
+    fn grace(&self, office: &Office) -> Duration {
+        let Tuning { patience, relay_patience, .. } = *office.tuning;
+        (patience + relay_patience) * (1 << (self.losses / 2).min(MOST_DOUBLINGS))
+    }
+
+    /// Since when the call that is out has had no quorum.
+    pub fn unanswered_since(&self) -> Option<Time> {
+        self.fanout.as_ref().map(|_| self.called_at)
     }
 
     /// Moves the bid on, and returns the change once it is chosen.
@@ -200,9 +221,8 @@ impl Lead {
 
     fn give_way(&mut self, cx: &mut Cx, office: &mut Office, ballot: Ballot) {
         cx.mark("member-outbid");
-        // The first rival may be long dead. After that, the wait must outlast a rival's ballot.
-        let doublings = self.losses.checked_sub(1).map(|n| n.min(MOST_DOUBLINGS));
-        let wait = office.tuning.patience * doublings.map_or(0, |n| 1 << n);
+        // This peer's own acceptor may not hear the rival. The first one may be long dead, though.
+        let wait = if self.losses == 0 { Duration::ZERO } else { self.grace(office) };
         self.not_before = cx.now + cx.rng.between(wait / 2, wait);
         self.highest_round = self.highest_round.max(ballot.round);
         self.losses += 1;
@@ -211,9 +231,10 @@ impl Lead {
     }
 
     fn retry(&mut self, cx: &mut Cx, office: &mut Office) {
-        let round_trips = office.tuning.verdict_life / 2 * (1 << self.withdrawals.min(5));
+        self.has_retried = true;
+        let patience = office.tuning.verdict_life / 2 * (1 << self.withdrawals.min(5));
         let is_offering = self.proposer.as_ref().is_some_and(|p| p.call().phase == Phase::Accept);
-        if is_offering && self.has_verdicts && cx.now - self.called_at > round_trips {
+        if is_offering && self.has_verdicts && cx.now - self.called_at > patience {
             // Verdicts that find no quorum were probably reached on the wrong side of a cut, and
             // must not be the first thing that the fabric decides when it heals.
             cx.mark("member-verdicts-withdrawn");
@@ -235,7 +256,10 @@ impl Lead {
         let Some(proposer) = &self.proposer else { return };
         let Call { ballot, phase, value } = proposer.call().clone();
         let version = ViewVersion(office.view.version().0 + 1);
-        let news = News::Call(Topic { version, ballot, phase });
+        // Dialling members that are down is wasted while those that are up will clearly do.
+        let has_margin = office.view.up_count() * 4 >= office.view.roster_len() * 3;
+        let to_all = self.has_retried || !has_margin || office.me.is_none();
+        let news = News::Call { topic: Topic { version, ballot, phase }, to_all };
         self.called_at = cx.now;
         self.fanout =
             Some(office.on_terrain(|on| Fanout::start(cx, office.view.clone(), news, value, on)));

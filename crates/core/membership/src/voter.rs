@@ -6,7 +6,7 @@ use crate::wire::{Hop, MembershipMessage, Topic};
 use alloc::collections::VecDeque;
 use selvedge_store::Lsn;
 use selvedge_types::net::SocketAddr;
-use selvedge_types::{Bytes, Cx, PeerId, Standing};
+use selvedge_types::{Bytes, Cx, PeerId, Standing, Time};
 
 /// Older answers are dropped beyond this. Proposers ask again.
 const ANSWERS_HELD: usize = 16;
@@ -24,6 +24,8 @@ pub(crate) struct Summons {
 #[derive(Default)]
 pub(crate) struct Voter {
     pub acceptor: Acceptor,
+    /// When it last heard a new ballot or phase.
+    pub called_at: Option<Time>,
     /// Where the acceptor's present state is in the journal.
     saved_at: Lsn,
     answers: VecDeque<(Lsn, SocketAddr, MembershipMessage)>,
@@ -46,6 +48,7 @@ impl Voter {
         let call = Call { ballot: topic.ballot, phase: topic.phase, value };
         let mut next = self.acceptor.clone();
         if next.hear(&call) {
+            self.called_at = Some(cx.now);
             let Some(lsn) = folder.record_vote(topic.version, &next) else {
                 return cx.mark("member-vote-withheld");
             };

@@ -92,6 +92,8 @@ impl Membership {
                 self.courier.on_taken(id);
             }
             Message::Call { topic, hop } => {
+                // If a rival has an earlier rank, it should have this peer's asks.
+                self.courier.on_answer(from);
                 self.on_call(cx, Summons { from, topic, hop, value: body });
             }
             Message::Vote { topic, votes } => {

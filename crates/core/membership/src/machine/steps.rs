@@ -224,6 +224,8 @@ impl Membership {
             incarnation: self.presence.incarnation,
             me: self.presence.me(),
             promised: self.voter.acceptor.promised(),
+            called_at: self.voter.called_at,
+            is_helper: !is_first,
             adopted_at: self.adopted_at,
             desk: &mut self.desk,
             courier: &self.courier,
@@ -235,9 +237,9 @@ impl Membership {
             return Time::NEVER;
         }
         due = due.min(self.lead.deadline(&office));
-        if let Some(since) = self.lead.waiting_since.filter(|_| is_first) {
+        if let Some(since) = self.lead.unanswered_since().filter(|_| is_first) {
             if cx.now - since.max(self.escalated_at) >= self.tuning.stuck_after {
-                if self.escalated_at <= since {
+                if self.escalated_at <= self.adopted_at {
                     self.warn_of_wait(cx, view);
                 }
                 self.escalated_at = cx.now;

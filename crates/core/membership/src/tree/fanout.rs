@@ -15,7 +15,11 @@ const DECISION_ROUNDS: u32 = 4;
 /// What goes down the tree.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum News {
-    Call(Topic),
+    /// Members that are down get it too if `to_all` is set, and in any case when it is repeated.
+    Call {
+        topic: Topic,
+        to_all: bool,
+    },
     Decided(ViewVersion),
 }
 
@@ -56,7 +60,7 @@ impl Fanout {
         let is_direct = view.roster_len() <= on.tuning.direct_roster;
         let branch = |group: &[PeerId]| {
             let mut members = group.to_vec();
-            members.retain(|&peer| matches!(news, News::Call(_)) || is_audience(&view, peer));
+            members.retain(|&peer| matches!(news, News::Call { .. }) || is_audience(&view, peer));
             members.sort_by_cached_key(|&peer| {
                 ((on.is_suspect)(peer), !view.is_up(peer), !on.proven.contains(peer))
             });
@@ -99,19 +103,17 @@ impl Fanout {
     }
 
     fn send(&mut self, cx: &mut Cx, at: usize) {
-        // Dialling members that are down is wasted while those that are up will clearly do.
-        let has_margin = self.view.up_count() * 4 >= self.view.roster_len() * 3;
-        let hop = match () {
+        let hop = match self.news {
             _ if self.is_direct => Hop::Direct,
-            _ if self.rounds == 1 && has_margin => Hop::ToUp,
-            _ => Hop::ToAll,
+            News::Call { to_all, .. } if to_all || self.rounds > 1 => Hop::ToAll,
+            _ => Hop::ToUp,
         };
         let branch = &mut self.branches[at];
         let relay = branch.members[branch.tried % branch.members.len()];
         branch.tried += 1;
         branch.relay = self.view.member(relay).map(|member| member.address);
         let message = match self.news {
-            News::Call(topic) => MembershipMessage::Call { topic, hop },
+            News::Call { topic, .. } => MembershipMessage::Call { topic, hop },
             News::Decided(version) => MembershipMessage::Decided { version, hop },
         };
         branch.relay.into_iter().for_each(|to| message.send_with(cx, to, &self.body));
