@@ -107,8 +107,15 @@ impl Moves {
                 cx.mark("planner-cancel-move");
                 round.edits.push(Edit::CancelMove(slot));
             } else {
-                slow += usize::from(running.started + round.interval() * 4 <= round.now);
-                load.add(row.members(), is_repair(view, &row.holders));
+                // A slow move keeps repairs away only from the peers that it is waiting for.
+                let is_slow = running.started + round.interval() * 4 <= round.now;
+                slow += usize::from(is_slow);
+                let repair = is_repair(view, &row.holders);
+                for peer in row.members() {
+                    let awaited = next.contains(&peer) && !running.is_ready(view, &[peer]);
+                    load.add(peer, repair && (awaited || !is_slow));
+                }
+                round.reached(running.started + round.interval() * 4);
             }
         }
         if finished.len() > slow && self.limited {
@@ -174,7 +181,7 @@ impl Moves {
             if room > 0
                 && load.allows(members.clone().filter(|&p| view.is_up(p)), repair, self.window)
             {
-                load.add(members, repair);
+                members.for_each(|peer| load.add(peer, repair));
                 round.edits.push(Edit::StartMove { slot, next });
                 room -= 1;
             } else {
@@ -196,12 +203,10 @@ impl Load {
         Load(vec![(0, 0); if view.retargeted().0 > 1 { view.id_limit() } else { 0 }])
     }
 
-    fn add(&mut self, peers: impl Iterator<Item = PeerId>, repair: bool) {
-        for peer in peers {
-            if let Some((all, repairs)) = self.0.get_mut(peer.0 as usize) {
-                *all += 1;
-                *repairs += u32::from(repair);
-            }
+    fn add(&mut self, peer: PeerId, repair: bool) {
+        if let Some((all, repairs)) = self.0.get_mut(peer.0 as usize) {
+            *all += 1;
+            *repairs += u32::from(repair);
         }
     }
 
@@ -229,7 +234,7 @@ fn is_stuck(round: &mut Round, roster: &Roster, row: &Row, started: Time) -> boo
     let needed = |peer: &PeerId| {
         sources * 2 <= row.holders.len() || row.next().is_some_and(|next| next.contains(peer))
     };
-    row.incoming().is_some_and(|peer| !view.is_up(peer))
+    row.incoming().and_then(|peer| view.member(peer)).is_some_and(|m| !m.is_up() || m.stalled)
         || row.holders.iter().filter(|peer| needed(peer)).any(|&peer| {
             let down_since = roster.down_since(view, peer);
             is_gone(view, peer) || down_since.is_some_and(|since| round.reached(since + patience))

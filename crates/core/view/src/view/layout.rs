@@ -37,7 +37,8 @@ impl Layout {
     }
 }
 
-/// Makes each site a group, but splits those over twice `size` and pools those under half of it.
+/// Makes each site a group, but splits those over twice `size` and pools those under a quarter
+/// of it. A group that mixes sites costs its tree one more wide-area round trip.
 fn group(sites: &[Vec<PeerId>], size: usize) -> Vec<Vec<PeerId>> {
     let mut groups = Vec::new();
     let mut pool = Vec::new();
@@ -47,7 +48,7 @@ fn group(sites: &[Vec<PeerId>], size: usize) -> Vec<Vec<PeerId>> {
             let part =
                 |n: usize| site[n * site.len() / parts..(n + 1) * site.len() / parts].to_vec();
             groups.extend((0..parts).map(part));
-        } else if site.len() * 2 >= size {
+        } else if site.len() * 4 >= size {
             groups.push(site.clone());
         } else {
             pool.extend(site);

@@ -1,0 +1,173 @@
+use crate::caller::Caller;
+use selvedge_types::net::LinkEvent;
+use selvedge_types::operation::{Done, Failure, Operation};
+use selvedge_types::request::{Ask, Refusal, Say};
+use selvedge_types::*;
+use std::collections::BTreeSet;
+
+const BODY: Bytes = Bytes::from_static(b"a chunk");
+
+fn get() -> Operation {
+    Operation::Get(Hash::of(&BODY))
+}
+
+fn put() -> Operation {
+    Operation::Put { bytes: BODY, fence: None }
+}
+
+#[test]
+fn a_read_goes_to_the_nearest_holder_and_is_hedged_to_the_next() {
+    let mut caller = Caller::warm(3, 3, 1);
+    caller.submit(get());
+    assert_eq!(caller.sent::<1>()[0].to, PeerId(0));
+    caller.wait(10);
+    let [hedge] = caller.sent();
+    assert_eq!(hedge.to, PeerId(1));
+    caller.answer_with(&hedge, Say::Chunk, BODY);
+    assert_eq!(caller.outcome(), Some(Ok(Done::Chunk(BODY))));
+    assert_eq!(caller.router.deadline(), Time::NEVER);
+
+    caller.submit(get());
+    assert_eq!(caller.sent::<1>()[0].to, PeerId(1), "the silent holder is passed over");
+}
+
+#[test]
+fn two_silent_peers_turn_reads_away_from_their_whole_site() {
+    let mut caller = Caller::warm(60, 3, 256);
+    let mut asked = BTreeSet::new();
+    for number in 0..100u8 {
+        caller.submit(Operation::Get(Hash::of(&[number, 1])));
+        for _ in 0..2 {
+            for sent in caller.drain() {
+                if sent.to.0 % 3 == 0 {
+                    asked.insert(sent.to);
+                } else {
+                    caller.answer_with(&sent, Say::Chunk, vec![number, 1].into());
+                }
+            }
+            caller.wait(10);
+        }
+        assert!(matches!(caller.outcome(), Some(Ok(Done::Chunk(_)))));
+    }
+    assert_eq!(asked.len(), 2);
+}
+
+#[test]
+fn a_refused_link_is_not_waited_for() {
+    let mut caller = Caller::warm(3, 3, 1);
+    caller.submit(get());
+    let to = caller.sent::<1>()[0].to;
+    let to = caller.view.endpoint(to).unwrap();
+    caller.act(|router, cx| router.on_link(cx, to, LinkEvent::Refused));
+    assert_eq!(caller.sent::<1>()[0].to, PeerId(1));
+}
+
+#[test]
+fn rotten_bytes_are_reported_and_never_returned() {
+    let mut caller = Caller::warm(3, 3, 1);
+    caller.submit(get());
+    let [first] = caller.sent();
+    caller.answer_with(&first, Say::Chunk, Bytes::from_static(b"rot"));
+    let [report, second] = caller.sent();
+    assert_eq!((report.to, report.request.ask), (first.to, Ask::Rotten(Hash::of(&BODY))));
+    assert_eq!((second.to, caller.outcome()), (PeerId(1), None));
+}
+
+#[test]
+fn absence_takes_a_quorum_of_one_epoch() {
+    let mut caller = Caller::warm(3, 3, 1);
+    caller.submit(get());
+    let [first] = caller.sent();
+    caller.answer(&first, Say::Absent);
+    let [second] = caller.sent();
+    caller.mark_down(PeerId(2));
+    caller.answer(&second, Say::Absent);
+    for _ in 0..3 {
+        assert_eq!(caller.outcome(), None);
+        let asked = caller.drain();
+        asked.iter().for_each(|sent| caller.answer(sent, Say::Absent));
+        if caller.router.in_flight() == 0 {
+            break;
+        }
+    }
+    assert_eq!(caller.outcome(), Some(Ok(Done::Absent)));
+}
+
+#[test]
+fn holders_that_the_view_calls_down_are_still_read() {
+    let mut caller = Caller::warm(3, 3, 1);
+    caller.mark_down(PeerId(0));
+    caller.submit(get());
+    caller.wait(200);
+    let [_, _, last] = caller.sent();
+    assert_eq!(last.to, PeerId(0));
+    caller.answer_with(&last, Say::Chunk, BODY);
+    assert_eq!(caller.outcome(), Some(Ok(Done::Chunk(BODY))));
+}
+
+#[test]
+fn a_hot_chunk_is_read_through_a_few_peers_of_the_callers_site() {
+    for (peers, expected) in [(90, 4..=13), (6, 1..=1)] {
+        let mut caller = Caller::warm(peers, 3, 64);
+        let mut asked = BTreeSet::new();
+        for _ in 0..2000 {
+            caller.submit(get());
+            let [sent] = caller.sent();
+            caller.answer_with(&sent, Say::Chunk, BODY);
+            asked.insert(sent.to);
+        }
+        assert!(expected.contains(&asked.len()) && asked.iter().all(|peer| peer.0 % 3 == 0));
+    }
+}
+
+#[test]
+fn a_copy_from_an_earlier_epoch_must_be_vouched_for_again() {
+    let mut caller = Caller::new(3, 3, 1);
+    caller.submit(put());
+    let [a, mut b, c] = caller.sent();
+    caller.answer(&a, Say::Stored);
+    caller.mark_down(c.to);
+    let [again] = caller.sent();
+    assert_eq!((again.to, again.body.len()), (a.to, 0));
+    b.request.epoch = caller.view.version();
+    caller.answer(&b, Say::Stored);
+    caller.answer(&again, Say::Refused(Refusal::NeedBody));
+    let [whole] = caller.sent();
+    assert_eq!((caller.outcome(), &whole.body), (None, &BODY));
+    caller.answer(&whole, Say::Stored);
+    assert_eq!(caller.outcome(), Some(Ok(Done::Stored(Hash::of(&BODY)))));
+}
+
+#[test]
+fn a_write_is_refused_only_if_every_request_was() {
+    for (first, certain) in
+        [(Say::Refused(Refusal::Disk), true), (Say::Stored, false), (Say::Deposed, false)]
+    {
+        let mut caller = Caller::new(3, 3, 1);
+        caller.submit(put());
+        let mut first = Some(first);
+        while caller.router.in_flight() > 0 {
+            for sent in caller.drain() {
+                caller.answer(&sent, first.take().unwrap_or(Say::Refused(Refusal::NoMajority)));
+            }
+            caller.wait(1);
+        }
+        match caller.outcome() {
+            Some(Err(Failure::Refused { cause, .. })) => {
+                assert!(certain && cause.contains("majority"))
+            }
+            other => assert!(!certain && matches!(other, Some(Err(Failure::Unknown(_))))),
+        }
+    }
+}
+
+#[test]
+fn limits_are_enforced_before_anything_is_sent() {
+    let mut caller = Caller::new(3, 3, 1);
+    caller.submit(Operation::Put { bytes: vec![0; MAX_CHUNK_BYTES + 1].into(), fence: None });
+    assert!(matches!(caller.outcome(), Some(Err(Failure::TooLarge(_)))));
+    caller.sent::<0>();
+    (0..=selvedge_router::Tuning::default().max_operations).for_each(|_| caller.submit(get()));
+    assert!(matches!(caller.outcome(), Some(Err(Failure::Refused { .. }))));
+    assert_eq!(caller.outcome(), None);
+}

@@ -1,0 +1,5 @@
+//! A router against scripted answers.
+
+mod caller;
+mod chunks;
+mod roles;

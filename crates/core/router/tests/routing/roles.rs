@@ -1,0 +1,140 @@
+use crate::caller::{Caller, Sent};
+use selvedge_types::operation::{Done, Failure, Invocation, Operation};
+use selvedge_types::request::{Ask, CallId, Refusal, RoundTrips, Say};
+use selvedge_types::*;
+use selvedge_view::Edit;
+
+fn invocation(kind: &str) -> Invocation {
+    Invocation { role: RoleId::new(kind, 0).unwrap(), method: "m".into(), args: Bytes::new() }
+}
+
+fn call() -> Operation {
+    Operation::Call { invocation: invocation("list"), key: None }
+}
+
+fn parts(sent: &Sent) -> (CallId, RoundTrips) {
+    let Ask::Call { id, round_trips, .. } = sent.request.ask.clone() else { panic!("{sent:?}") };
+    (id, round_trips)
+}
+
+fn reading(generation: u64) -> Say {
+    Say::Reading { generation: Generation(generation), result: Ok(Bytes::new()) }
+}
+
+fn replied(generation: u64) -> Option<Result<Done, Failure>> {
+    Some(Ok(Done::Reply { generation: Generation(generation), result: Ok(Bytes::new()) }))
+}
+
+#[test]
+fn a_call_goes_to_the_new_owner_with_the_view_that_names_it() {
+    let mut caller = Caller::warm(3, 3, 1);
+    caller.submit(call());
+    let [first] = caller.sent();
+    caller.wait(400);
+    assert!(caller.router.is_waiting_for_view(caller.now));
+    caller.mark_down(first.to);
+    let [second] = caller.sent();
+    assert_ne!(second.to, first.to);
+    assert_eq!(parts(&second).0, parts(&first).0);
+    caller.answer(&second, Say::Reply { generation: Generation(5), result: Ok(Bytes::new()) });
+    assert_eq!(caller.outcome(), replied(5));
+}
+
+#[test]
+fn a_call_is_restamped_only_if_no_attempt_can_have_run() {
+    let too_old = Say::Refused(Refusal::TooOld { forgotten: 9000 });
+    let mut caller = Caller::new(3, 3, 1);
+    caller.submit(call());
+    let [first] = caller.sent();
+    caller.answer(&first, too_old.clone());
+    caller.wait(5);
+    let [unanswered] = caller.sent();
+    assert!(matches!(parts(&unanswered).0, CallId::Session { stamp: 9001.., .. }));
+    while caller.router.in_flight() > 0 {
+        caller.wait(10);
+        for sent in caller.drain() {
+            assert_eq!(parts(&sent).0, parts(&unanswered).0);
+            caller.answer(&sent, Say::Refused(Refusal::TooOld { forgotten: 90_000 }));
+        }
+    }
+    assert!(matches!(caller.outcome(), Some(Err(Failure::Unknown(_)))));
+}
+
+#[test]
+fn a_call_without_a_quorum_or_a_kind_is_certainly_not_done() {
+    let mut caller = Caller::new(3, 3, 1);
+    caller.submit(Operation::Query(invocation("other")));
+    assert_eq!(caller.outcome(), Some(Err(Failure::NoSuchKind("other".into()))));
+    caller.mark_down(PeerId(0));
+    caller.mark_down(PeerId(1));
+    caller.submit(call());
+    caller.wait(10_000);
+    caller.sent::<0>();
+    assert!(matches!(caller.outcome(), Some(Err(Failure::Refused { .. }))));
+}
+
+#[test]
+fn round_trips_are_sent_only_across_a_wide_area() {
+    for (sites, expected) in [(1, 0), (3, 3)] {
+        let mut caller = Caller::warm(3, sites, 1);
+        caller.submit(call());
+        assert_eq!(parts(&caller.sent::<1>()[0]).1.len(), expected);
+    }
+}
+
+#[test]
+fn a_reading_needs_a_witness_that_has_sealed_nothing_newer() {
+    let mut caller = Caller::warm(3, 3, 1);
+    caller.submit(Operation::Query(invocation("list")));
+    let [owner, witness] = caller.sent();
+    caller.answer(&owner, reading(4));
+    caller.answer(&witness, Say::Sealed(Generation(5)));
+    assert_eq!(caller.outcome(), None);
+    caller.wait(5);
+    let [again] = caller.sent();
+    caller.answer(&again, reading(5));
+    assert_eq!(caller.outcome(), replied(5));
+}
+
+#[test]
+fn a_witness_of_another_epoch_confirms_nothing() {
+    let mut caller = Caller::warm(3, 3, 1);
+    caller.submit(Operation::Query(invocation("list")));
+    let [owner, mut witness] = caller.sent();
+    witness.request.epoch.0 += 1;
+    caller.answer(&owner, reading(4));
+    caller.answer(&witness, Say::Sealed(Generation(4)));
+    assert_eq!(caller.outcome(), None);
+}
+
+#[test]
+fn a_silent_witness_is_replaced() {
+    let mut caller = Caller::warm(3, 3, 1);
+    caller.submit(Operation::Query(invocation("list")));
+    let [owner, _] = caller.sent();
+    caller.answer(&owner, reading(4));
+    caller.wait(40);
+    let [other] = caller.sent();
+    caller.answer(&other, Say::Sealed(Generation(4)));
+    assert_eq!(caller.outcome(), replied(4));
+}
+
+#[test]
+fn during_a_move_the_incoming_holder_alone_is_no_witness() {
+    let mut caller = Caller::new(4, 4, 1);
+    let mut next = caller.view.slot(SlotId(0)).holders;
+    let incoming = (0..4).map(PeerId).find(|peer| !next.contains(peer)).unwrap();
+    let outgoing = caller.view.owner(&invocation("list").role).unwrap();
+    next.retain(|peer| *peer != outgoing);
+    next.push(incoming);
+    caller.edit(vec![Edit::StartMove { slot: SlotId(0), next }]);
+    caller.submit(Operation::Query(invocation("list")));
+    caller.wait(300);
+    let sent = caller.sent::<4>();
+    let to = |peer| sent.iter().find(|sent| sent.to == peer).unwrap();
+    let (mut owner, mut witness) = (to(outgoing).clone(), to(incoming).clone());
+    (owner.request.epoch, witness.request.epoch) = (caller.view.version(), caller.view.version());
+    caller.answer(&owner, reading(4));
+    caller.answer(&witness, Say::Sealed(Generation(4)));
+    assert_eq!(caller.outcome(), None);
+}

@@ -1,0 +1,136 @@
+//! A chain of views with a planner, in which every move becomes ready at once unless told not to.
+
+use selvedge_types::net::{Sender, SocketAddr};
+use selvedge_types::operation::Order;
+use selvedge_types::*;
+use selvedge_view::*;
+use std::sync::Arc;
+
+pub fn applicant(number: u32, site: u32) -> Applicant {
+    Applicant {
+        name: format!("p{number}").into(),
+        site: format!("s{site}").into(),
+        address: SocketAddr::from((number.to_be_bytes(), 7000)),
+        weight: 1,
+        kinds: vec!["list".into()],
+    }
+}
+
+pub fn founded(peers: u32, sites: u32, slots: u32) -> View {
+    let members = (0..peers).map(|number| applicant(number, number % sites)).collect();
+    let (fabric, declared) = (FabricId(7), vec![("list".into(), 100)]);
+    View::found(Founding { fabric, slots, members, declared, grace: Grace::default() }).unwrap()
+}
+
+pub fn role(number: u32) -> RoleId {
+    RoleId::new("list", number).unwrap()
+}
+
+pub fn with_cx<T>(now: Time, out: &mut Outputs, act: impl FnOnce(&mut Cx) -> T) -> T {
+    let (rng, probe, sender) = (&mut Rng::new(now.0), &Probe::default(), Sender::default());
+    act(&mut Cx { now, wall_ms: 0, sender, rng, probe, out })
+}
+
+pub struct Fabric {
+    pub view: Arc<View>,
+    pub planner: Planner,
+    pub now: Time,
+    pub sites: u32,
+    /// The peers that never say that a move is ready.
+    pub slow: Vec<PeerId>,
+    pub moves: usize,
+}
+
+impl Fabric {
+    /// Every founder is up.
+    pub fn new(peers: u32, sites: u32, slots: u32) -> Fabric {
+        let (view, planner) =
+            (Arc::new(founded(peers, sites, slots)), Planner::new(Tuning::default()));
+        let mut fabric = Fabric { view, planner, now: Time(0), sites, slow: Vec::new(), moves: 0 };
+        fabric.start(0..peers);
+        fabric
+    }
+
+    /// Decides those of `edits` that apply, and returns how many do.
+    pub fn decide(&mut self, edits: Vec<Edit>) -> usize {
+        let (change, view) = self.view.prepare(edits);
+        assert_eq!(self.view.apply(&change).as_ref(), Ok(&view));
+        self.moves += change.edits.iter().filter(|e| matches!(e, Edit::FinishMove { .. })).count();
+        self.view = Arc::new(view);
+        self.planner.on_view(self.now, &self.view);
+        change.edits.len()
+    }
+
+    pub fn admission(&self, number: u32, standing: Standing) -> Edit {
+        let applicant = Box::new(applicant(number, number % self.sites));
+        let member = self.view.find(&applicant.name).and_then(|peer| self.view.member(peer));
+        let predecessor = member.and_then(|member| member.incarnation);
+        let incarnation = Incarnation(self.view.version().0);
+        Edit::Admit { applicant, incarnation, predecessor, standing, rules: RULES }
+    }
+
+    pub fn start(&mut self, numbers: impl IntoIterator<Item = u32>) -> usize {
+        self.decide(numbers.into_iter().map(|n| self.admission(n, Standing::Doubted)).collect())
+    }
+
+    pub fn failure(&self, number: u32) -> Edit {
+        let peer = PeerId(number);
+        let incarnation = self.view.member(peer).and_then(|m| m.incarnation).unwrap_or_default();
+        Edit::Down { peer, incarnation, cause: Cause::Silent }
+    }
+
+    pub fn kill(&mut self, numbers: impl IntoIterator<Item = u32>) {
+        self.decide(numbers.into_iter().map(|number| self.failure(number)).collect());
+    }
+
+    pub fn order(&mut self, order: fn(SmolStr) -> Order, number: u32) {
+        assert_eq!(self.decide(vec![Edit::Order(order(format!("p{number}").into()))]), 1);
+    }
+
+    /// Joins peers as fast as views admit them, until there are `total`.
+    pub fn grow_to(&mut self, total: u32) {
+        while self.view.id_limit() < total as usize {
+            assert!(self.start(self.view.id_limit() as u32..total) > 0);
+        }
+    }
+
+    pub fn run(&mut self, seconds: u64) {
+        let end = self.now + Duration::from_secs(seconds);
+        for _ in 0..100_000 {
+            for slot in self.view.unusual_slots() {
+                let SlotConfig { next, placed, .. } = self.view.slot(slot);
+                let able = |peer: &PeerId| self.view.is_up(*peer) && !self.slow.contains(peer);
+                for peer in next.into_iter().flatten().filter(able) {
+                    self.planner.wish(self.now, &self.view, peer, Wish::MoveReady { slot, placed });
+                }
+            }
+            self.now = self.now.max(self.planner.deadline().min(end));
+            if self.now == end {
+                return;
+            }
+            let edits =
+                with_cx(self.now, &mut Outputs::default(), |cx| self.planner.plan(cx, &self.view));
+            if !edits.is_empty() {
+                assert!(self.decide(edits) > 0, "the planner proposed only what does not apply");
+            }
+        }
+        panic!("the planner never rests");
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = (SlotId, SlotConfig)> + '_ {
+        (0..self.view.slot_count()).map(|slot| (SlotId(slot), self.view.slot(SlotId(slot))))
+    }
+
+    pub fn owners(&self) -> Vec<Option<PeerId>> {
+        (0..600).map(|number| self.view.owner(&role(number))).collect()
+    }
+
+    #[track_caller]
+    pub fn assert_at_target(&self) {
+        for ((slot, mut config), mut goal) in self.slots().zip(self.view.target()) {
+            config.holders.sort();
+            goal.sort();
+            assert_eq!((config.holders, config.next), (goal, None), "slot {slot}");
+        }
+    }
+}

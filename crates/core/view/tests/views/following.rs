@@ -1,0 +1,102 @@
+use crate::fabric::{applicant, founded, with_cx};
+use selvedge_types::net::Endpoint;
+use selvedge_types::*;
+use selvedge_view::*;
+use std::sync::Arc;
+
+/// Follower 0 decides views, and follower 1 follows them.
+struct Pair {
+    ends: [Follower; 2],
+    now: Time,
+    out: Outputs,
+}
+
+fn endpoint(index: usize) -> Endpoint {
+    Endpoint::Peer(applicant(index as u32, 0).address)
+}
+
+impl Pair {
+    fn new(fabric: Option<FabricId>) -> Pair {
+        let tuning = Tuning { history: 4, ..Tuning::default() };
+        let mut ends =
+            [None, fabric].map(|fabric| Follower::new(Arc::new(Unshared), fabric, tuning));
+        ends[0].start_from(Arc::new(founded(3, 3, 8)));
+        let mut pair = Pair { ends, now: Time(0), out: Outputs::default() };
+        pair.act(1, |follower, cx| follower.ask(cx, endpoint(0)));
+        pair
+    }
+
+    fn act(&mut self, index: usize, act: impl FnOnce(&mut Follower, &mut Cx)) {
+        with_cx(self.now, &mut self.out, |cx| act(&mut self.ends[index], cx));
+    }
+
+    fn decide(&mut self, count: usize) {
+        for _ in 0..count {
+            let change = Arc::new(self.ends[0].view().unwrap().prepare(Vec::new()).0);
+            self.act(0, |follower, cx| follower.adopt(cx, change));
+        }
+    }
+
+    fn show(&mut self) {
+        let sender = net::Sender { peer: None, view: self.ends[0].version() };
+        self.act(1, |follower, cx| follower.heard(cx, endpoint(0), sender));
+    }
+
+    /// Delivers everything, and returns the versions that follower 1 took, and whether by a change.
+    fn deliver(&mut self) -> Vec<(u64, bool)> {
+        while let Some(sent) = self.out.sends.pop() {
+            let to = usize::from(sent.to == endpoint(1));
+            let (envelope, body) = (sent.frame.open().unwrap(), sent.frame.body.clone());
+            self.act(to, |follower, cx| {
+                follower.on_frame(cx, endpoint(1 - to), envelope, body).unwrap()
+            });
+        }
+        let taken = |notice| match notice {
+            Followed::View { view, change } => Some((view.version().0, change.is_some())),
+            _ => None,
+        };
+        std::iter::from_fn(|| self.ends[1].poll()).filter_map(taken).collect()
+    }
+}
+
+#[test]
+fn the_near_get_changes_and_the_far_a_snapshot() {
+    let mut pair = Pair::new(None);
+    assert_eq!(pair.deliver(), [(1, false)]);
+    pair.decide(2);
+    pair.show();
+    assert_eq!(pair.deliver(), [(2, true), (3, true)]);
+    pair.decide(5);
+    pair.show();
+    assert_eq!(pair.deliver(), [(8, false)]);
+    assert_eq!(pair.ends[1].deadline(), Time::NEVER);
+}
+
+#[test]
+fn a_subscriber_gets_the_next_view_unasked() {
+    let mut pair = Pair::new(None);
+    pair.deliver();
+    pair.act(1, |follower, cx| follower.ask(cx, endpoint(0)));
+    assert_eq!(pair.deliver(), []);
+    pair.decide(1);
+    assert_eq!(pair.deliver(), [(2, true)]);
+}
+
+#[test]
+fn a_lost_fetch_is_repeated() {
+    let mut pair = Pair::new(None);
+    pair.deliver();
+    pair.decide(1);
+    pair.show();
+    pair.out.sends.clear();
+    pair.now = pair.ends[1].deadline();
+    pair.act(1, Follower::tick);
+    assert_eq!(pair.deliver(), [(2, true)]);
+}
+
+#[test]
+fn another_fabric_is_not_followed() {
+    let mut pair = Pair::new(Some(FabricId(8)));
+    assert_eq!(pair.deliver(), []);
+    assert!(pair.ends[1].view().is_none());
+}

@@ -1,0 +1,8 @@
+//! Views, placement, the planner and the follower, through the public interface.
+
+mod edits;
+mod fabric;
+mod following;
+mod placement;
+mod planning;
+mod schedules;

@@ -1,0 +1,177 @@
+use crate::fabric::Fabric;
+use selvedge_types::operation::Order;
+use selvedge_types::*;
+use selvedge_view::Edit;
+
+#[test]
+fn a_site_restart_moves_no_slot_and_each_of_its_roles_twice() {
+    let mut fabric = Fabric::new(200, 10, 4096);
+    let (home, site) = (fabric.owners(), || (0..200).step_by(10));
+    fabric.kill(site());
+    let away = fabric.owners();
+    for (home, away) in home.iter().zip(&away) {
+        assert_eq!(home != away, home.unwrap().0 % 10 == 0);
+    }
+    fabric.run(15);
+    fabric.start(site());
+    fabric.run(19);
+    assert_eq!(fabric.owners(), away);
+    fabric.run(3600);
+    assert_eq!((fabric.owners(), fabric.moves), (home, 0));
+    assert_eq!(fabric.planner.deadline(), Time::NEVER);
+}
+
+#[test]
+fn a_peer_that_flaps_waits_longer() {
+    let mut fabric = Fabric::new(5, 5, 16);
+    for _ in 0..3 {
+        fabric.kill([1]);
+        fabric.start([1]);
+    }
+    fabric.run(79);
+    assert!(!fabric.view.member(PeerId(1)).unwrap().settled);
+    fabric.run(2);
+    assert!(fabric.view.member(PeerId(1)).unwrap().settled);
+}
+
+#[test]
+fn growth_by_joins_ends_balanced_and_moves_little() {
+    for founders in [1, 3] {
+        let mut fabric = Fabric::new(founders, 12, 8192);
+        fabric.grow_to(300);
+        fabric.run(60);
+        fabric.assert_at_target();
+        assert!(
+            fabric
+                .view
+                .members()
+                .all(|(p, _)| fabric.view.slots_of(p).len() * 300 * 100 <= 3 * 8192 * 115)
+        );
+        assert!(fabric.moves <= 3 * 8192, "{}", fabric.moves);
+    }
+}
+
+#[test]
+fn a_lost_peer_is_replaced_after_the_grace_time_and_removed_after_days() {
+    let mut fabric = Fabric::new(12, 4, 256);
+    fabric.kill([5]);
+    fabric.run(599);
+    assert_eq!(fabric.moves, 0);
+    fabric.run(30);
+    fabric.assert_at_target();
+    assert!(fabric.slots().all(|(_, config)| config.up.len() == 3));
+    assert!(!fabric.view.was_removed("p5"));
+    fabric.run(7 * 86_400);
+    assert!(fabric.view.was_removed("p5"));
+    assert_eq!(fabric.start([5]), 0);
+}
+
+#[test]
+fn a_lost_site_gets_an_hour() {
+    let mut fabric = Fabric::new(12, 4, 256);
+    fabric.kill([0, 4, 8]);
+    fabric.run(3599);
+    assert_eq!(fabric.moves, 0);
+    fabric.run(30);
+    assert!(fabric.slots().all(|(_, config)| config.up.len() == 3));
+}
+
+#[test]
+fn peers_leave_until_one_is_left() {
+    let mut fabric = Fabric::new(5, 2, 64);
+    for number in 0..4 {
+        fabric.order(Order::Remove, number);
+        fabric.run(30);
+        assert_eq!(fabric.view.roster_len(), 4 - number as usize);
+        fabric.assert_at_target();
+    }
+    assert!(fabric.view.has_order(&Order::Remove("p4".into())).unwrap_err().contains("no other"));
+}
+
+#[test]
+fn a_move_waits_for_every_next_holder() {
+    let mut fabric = Fabric::new(3, 4, 16);
+    fabric.slow = vec![PeerId(3)];
+    fabric.grow_to(4);
+    fabric.run(600);
+    assert!(fabric.moves == 0 && fabric.view.unusual_slots().len() > 0);
+    fabric.slow.clear();
+    fabric.run(10);
+    fabric.assert_at_target();
+}
+
+/// Two holders of slot 0, lost past the grace time.
+fn incomplete() -> (Fabric, [u32; 2]) {
+    let mut fabric = Fabric::new(12, 12, 64);
+    let holders = fabric.view.slot(SlotId(0)).holders;
+    let lost = [holders[0].0, holders[1].0];
+    fabric.kill(lost);
+    fabric.run(700);
+    let config = fabric.view.slot(SlotId(0));
+    assert_eq!((&config.missing[..], config.up.len()), (&holders[..2], 3));
+    assert!(config.holders.contains(&holders[2]));
+    (fabric, lost)
+}
+
+#[test]
+fn an_incomplete_slot_is_whole_again_once_its_holders_return() {
+    let (mut fabric, [first, second]) = incomplete();
+    fabric.start([first]);
+    fabric.run(100);
+    assert_eq!(fabric.view.slot(SlotId(0)).missing[..], [PeerId(second)]);
+    fabric.start([second]);
+    fabric.run(100);
+    assert_eq!(fabric.view.unusual_slots().len(), 0);
+    assert_eq!(fabric.view.slot(SlotId(0)).floor, ViewVersion(0));
+    fabric.assert_at_target();
+}
+
+#[test]
+fn a_holder_that_returns_wiped_completes_nothing_until_it_is_declared_lost() {
+    let (mut fabric, [first, second]) = incomplete();
+    fabric.decide(vec![fabric.admission(first, Standing::Blank)]);
+    fabric.start([first, second]);
+    fabric.run(100);
+    assert_eq!(fabric.view.slot(SlotId(0)).missing[..], [PeerId(first)]);
+    fabric.order(Order::DeclareLost, first);
+    assert_eq!(fabric.view.slot(SlotId(0)).floor, fabric.view.version());
+    fabric.run(100);
+    assert_eq!(fabric.view.unusual_slots().len(), 0);
+    fabric.assert_at_target();
+}
+
+#[test]
+fn a_yield_ends_by_itself() {
+    let mut fabric = Fabric::new(3, 3, 1);
+    let home = fabric.owners();
+    fabric.decide(vec![Edit::Yield { slot: SlotId(0), peer: PeerId(0) }]);
+    fabric.run(29);
+    assert!(!fabric.owners().contains(&Some(PeerId(0))));
+    fabric.run(2);
+    assert_eq!(fabric.owners(), home);
+}
+
+#[test]
+fn after_any_churn_the_fabric_reaches_its_target_and_rests() {
+    for seed in 0..150 {
+        let rng = &mut Rng::new(seed);
+        let mut fabric = Fabric::new(1 + rng.below(12) as u32, 1 + rng.below(5) as u32, 32);
+        fabric.planner = selvedge_view::Planner::new(selvedge_view::Tuning::draw(rng));
+        for _ in 0..25 {
+            let number = rng.below(fabric.view.id_limit() as u64 + 1) as u32;
+            let order = rng.pick(&[Order::Drain, Order::Undrain, Order::Remove]);
+            fabric.decide(vec![match rng.below(5) {
+                0 | 1 => fabric.failure(number),
+                2 | 3 => fabric.admission(number, Standing::Doubted),
+                _ => Edit::Order(order(format!("p{number}").into())),
+            }]);
+            let seconds = rng.pick(&[0, 1, 3, 700, 4000]);
+            fabric.run(seconds);
+        }
+        fabric.start(0..fabric.view.id_limit() as u32);
+        fabric.run(3600);
+        assert_eq!(fabric.view.unusual_slots().len(), 0, "seed {seed}");
+        assert_eq!(fabric.planner.deadline(), Time::NEVER, "seed {seed}");
+        fabric.assert_at_target();
+    }
+}

@@ -1,0 +1,111 @@
+//! Schedules that broke an earlier design, or another system.
+
+use crate::fabric::{Fabric, role};
+use selvedge_types::operation::Order;
+use selvedge_types::*;
+use selvedge_view::*;
+
+#[test]
+fn a_build_that_places_differently_refuses_the_view() {
+    let fabric = Fabric::new(4, 4, 1);
+    let holders = fabric.view.slot(SlotId(0)).holders;
+    let spare = (0..4).map(PeerId).find(|peer| !holders.contains(peer)).unwrap();
+    let replacing = |index: usize| {
+        let mut next = holders.clone();
+        next[index] = spare;
+        fabric.view.prepare(vec![Edit::StartMove { slot: SlotId(0), next }]).0
+    };
+    let forked = Change { digest: replacing(1).digest, ..replacing(0) };
+    assert!(matches!(fabric.view.apply(&forked), Err(ApplyError::Digest { .. })));
+}
+
+#[test]
+fn the_rules_rise_only_when_every_up_peer_knows_them() {
+    let mut fabric = Fabric::new(3, 3, 4);
+    for number in 0..3 {
+        assert!(fabric.view.check(&Edit::Rules(RULES + 1)).is_err());
+        let mut upgraded = fabric.admission(number, Standing::Trusted);
+        if let Edit::Admit { rules, .. } = &mut upgraded {
+            *rules += 1;
+        }
+        fabric.decide(vec![upgraded]);
+    }
+    let (change, raised) = fabric.view.prepare(vec![Edit::Rules(RULES + 1)]);
+    assert_eq!(fabric.view.apply(&change), Err(ApplyError::Rules(RULES + 1)));
+    assert_eq!(View::decode(raised.snapshot()), Err(DecodeError::Rules(RULES + 1)));
+    assert!(raised.check(&fabric.admission(0, Standing::Trusted)).is_err());
+}
+
+#[test]
+fn a_long_cut_shrinks_no_roster_and_starts_no_move() {
+    let mut fabric = Fabric::new(40, 40, 256);
+    fabric.kill(22..40);
+    fabric.run(30 * 86_400);
+    assert_eq!(
+        fabric.decide((22..40).map(PeerId).flat_map(|p| [Edit::Out(p), Edit::Remove(p)]).collect()),
+        0
+    );
+    assert_eq!(
+        (fabric.view.roster_len(), fabric.view.unusual_slots().len(), fabric.moves),
+        (40, 0, 0)
+    );
+}
+
+#[test]
+fn joiners_that_vanish_leave_a_majority() {
+    let mut fabric = Fabric::new(3, 3, 4);
+    assert_eq!(fabric.start(3..7), 2);
+    fabric.kill(3..5);
+    assert_eq!(fabric.start(5..7), 0);
+    assert!(fabric.view.up_count() * 2 > fabric.view.roster_len());
+}
+
+#[test]
+fn moves_to_a_dead_peer_are_cancelled() {
+    let mut fabric = Fabric::new(6, 7, 256);
+    fabric.slow = vec![PeerId(6)];
+    fabric.grow_to(7);
+    fabric.run(5);
+    assert!(fabric.view.slots_of(PeerId(6)).len() > 0);
+    fabric.kill([6]);
+    fabric.run(1);
+    assert_eq!(fabric.view.slots_of(PeerId(6)).len(), 0);
+}
+
+#[test]
+fn moves_that_cannot_finish_starve_no_repair() {
+    let mut fabric = Fabric::new(9, 10, 1024);
+    fabric.slow = vec![PeerId(9)];
+    fabric.grow_to(10);
+    fabric.run(5);
+    fabric.kill([0]);
+    fabric.run(900);
+    for ((slot, config), goal) in fabric.slots().zip(fabric.view.target()) {
+        let needs_the_slow_peer = goal.contains(&PeerId(9));
+        assert!(needs_the_slow_peer || config.up.len() == 3, "slot {slot}");
+    }
+}
+
+#[test]
+fn joins_and_removals_during_a_handover_leave_one_owner_a_version() {
+    let mut fabric = Fabric::new(5, 5, 32);
+    fabric.order(Order::Remove, 0);
+    for step in 0..12 {
+        fabric.start([5 + step]);
+        fabric.run(2);
+        let late = View::decode(fabric.view.snapshot()).unwrap();
+        assert_eq!(late.proposer(), fabric.view.proposer());
+        assert!((0..600).map(|number| late.owner(&role(number))).eq(fabric.owners()));
+    }
+    assert!(fabric.view.was_removed("p0"));
+}
+
+#[test]
+fn two_layouts_under_one_version_cannot_share_a_chain() {
+    let fabric = Fabric::new(5, 5, 32);
+    let (_, ours) = fabric.view.prepare(vec![fabric.failure(1)]);
+    let (_, theirs) = fabric.view.prepare(vec![fabric.failure(2)]);
+    assert_eq!(ours.version(), theirs.version());
+    assert_ne!(ours.placement_digest(), theirs.placement_digest());
+    assert!(matches!(ours.apply(&theirs.prepare(Vec::new()).0), Err(ApplyError::Digest { .. })));
+}
