@@ -13,16 +13,19 @@
 //! ```
 
 mod event_loop;
+mod files;
 
 pub use selvedge_links::{ClientCredentials, Faults, Traffic};
 
 use anyhow::{Result, bail, ensure};
 use event_loop::{Contact, State};
 use selvedge_links::{Handle, Limits};
+use selvedge_role::{Call, CallError};
 use selvedge_types::net::SocketAddr;
 use selvedge_types::operation::{Done, Failure, Invocation, Operation, Outcome, RoleError};
 use selvedge_types::{Bytes, Duration, Generation, Hash, SmolStr};
 use selvedge_view::{Unshared, View, Views};
+use serde::de::DeserializeOwned;
 use std::sync::Arc;
 use tokio::sync::watch;
 
@@ -139,6 +142,11 @@ impl Client {
     /// Runs a read-only method, linearizably.
     pub async fn query(&self, invocation: Invocation) -> Result<Reply, Failure> {
         self.execute(Operation::Query(invocation)).await.map(Reply::of)
+    }
+
+    /// Makes a typed call, such as `Counter::at("a").add(1)`.
+    pub async fn invoke<T: DeserializeOwned>(&self, call: Call<T>) -> Result<T, CallError> {
+        Call::decode_outcome(self.execute(call.into_operation()?).await)
     }
 
     /// The newest view that the client has. It is `Some` after [`Client::connect`].

@@ -1,6 +1,42 @@
 //! A peer-to-peer runtime for fenced, replicated roles and content-addressed chunks.
+//!
+//! Write a service as a [`role`], give it to a [`Program`], and the resulting binary runs peers,
+//! simulates whole fabrics and talks to them.
+//!
+//! ```no_run
+//! use selvedge::{Program, role};
+//! use serde::{Deserialize, Serialize};
+//!
+//! #[derive(Default, Serialize, Deserialize)]
+//! struct Counter {
+//!     total: u64,
+//! }
+//!
+//! #[role(kind = "counter")]
+//! impl Counter {
+//!     pub fn add(&mut self, amount: u64) -> u64 {
+//!         self.total += amount;
+//!         self.total
+//!     }
+//! }
+//!
+//! fn main() -> std::process::ExitCode {
+//!     Program::new().role::<Counter>().main()
+//! }
+//! ```
 
+pub mod cli;
 mod commands;
 mod program;
 
 pub use program::Program;
+pub use selvedge_client as client;
+#[doc(hidden)]
+pub use selvedge_role::__private;
+pub use selvedge_role::{
+    Admission, Appended, Call, CallError, Context, Entries, Error, FenceRecord, Flow, Json, Key,
+    List, ListRef, Map, Page, Pending, Registry, Resource, Result, Role, Value, ensure, limits,
+    reject, role,
+};
+pub use selvedge_types::operation::{Done, Failure, Operation, Order, Outcome, OutsideEffect};
+pub use selvedge_types::{Bytes, Duration, Fence, Generation, Hash, Rng, RoleId, file};

@@ -1,7 +1,7 @@
 //! The builder that gives a user's binary every command.
 
 use crate::commands::Cli;
-use clap::Parser;
+use clap::{Args, FromArgMatches, Parser, Subcommand};
 use selvedge_role::{Registry, Resource, Role};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::ExitCode;
@@ -49,11 +49,32 @@ impl Program {
     /// Runs the command that the process's arguments name. The exit code is 0 for success, 1 for
     /// a broken promise or a failed operation, and 2 for bad usage or input.
     pub fn main(self) -> ExitCode {
-        Cli::parse().run(&self).unwrap_or_else(|error| {
-            eprintln!("error: {error:#}");
-            ExitCode::from(2)
+        exit_code(Cli::parse().run(&self))
+    }
+
+    /// The same, with the program's own commands `C` listed before the stock ones. An error from
+    /// `run` is printed, and exits with 2.
+    pub fn main_with<C: Subcommand>(
+        self,
+        run: impl FnOnce(C, &Program) -> anyhow::Result<ExitCode>,
+    ) -> ExitCode {
+        let own = C::augment_subcommands(clap::Command::new("selvedge"));
+        let about = own.get_about().cloned();
+        let matches = Cli::augment_args(own).about(about.unwrap_or_default()).get_matches();
+        exit_code(match matches.subcommand_name().is_some_and(C::has_subcommand) {
+            true => run(C::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()), &self),
+            false => {
+                Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()).run(&self)
+            }
         })
     }
+}
+
+fn exit_code(ended: anyhow::Result<ExitCode>) -> ExitCode {
+    ended.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(2)
+    })
 }
 
 impl Default for Program {

@@ -12,7 +12,7 @@ mod engine;
 pub mod limits;
 mod list;
 
-pub use api::call::Call;
+pub use api::call::{Call, CallError};
 pub use api::context::Context;
 pub use api::error::{Error, Result, reject};
 pub use api::flow::{Flow, Pending};

@@ -1,12 +1,18 @@
 //! The command line. Each command has a file with its `Args` and its `run`.
 
+mod call;
 mod completions;
+mod get;
 mod host;
 mod init;
 mod issue;
+mod orders;
 mod peer;
+mod peers;
+mod put;
 
 use crate::Program;
+use orders::{declare, declare_lost, drain, remove};
 use std::process::ExitCode;
 
 /// A peer-to-peer runtime for fenced, replicated roles and content-addressed chunks.
@@ -41,5 +47,13 @@ commands! {
     Issue => issue,
     Host => host,
     Peer => peer,
+    Put => put,
+    Get => get,
+    Call => call,
+    Peers => peers,
+    Declare => declare,
+    Drain => drain,
+    Remove => remove,
+    DeclareLost => declare_lost,
     Completions => completions,
 }

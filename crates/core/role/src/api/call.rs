@@ -4,7 +4,7 @@ use super::json;
 use crate::{Error, Result};
 use alloc::string::ToString;
 use core::{fmt::Display, marker::PhantomData};
-use selvedge_types::operation::{Invocation, Operation};
+use selvedge_types::operation::{Done, Failure, Invocation, Operation, Outcome};
 use selvedge_types::{RoleId, SmolStr};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -43,6 +43,33 @@ impl<T: DeserializeOwned> Call<T> {
     /// Reads the JSON of a reply.
     pub fn decode_reply(reply: &[u8]) -> Result<T> {
         json::decode("the reply", reply)
+    }
+
+    /// Reads the outcome of the operation that [`Call::into_operation`] gave.
+    pub fn decode_outcome(outcome: Outcome) -> Result<T, CallError> {
+        match outcome? {
+            Done::Reply { result, .. } => Self::decode_reply(&result?)
+                .map_err(|unreadable| Failure::Unknown(unreadable.to_string()).into()),
+            _ => Err(Failure::Invalid("the operation was not a call".into()).into()),
+        }
+    }
+}
+
+/// Why a client's call gave no reply.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// The role said no.
+    #[error(transparent)]
+    Role(#[from] Error),
+    /// The fabric could not make the call, or can't tell whether it did.
+    #[error(transparent)]
+    Fabric(#[from] Failure),
+}
+
+impl CallError {
+    /// Whether the call may take effect all the same.
+    pub fn is_unknown(&self) -> bool {
+        matches!(self, CallError::Fabric(Failure::Unknown(_)))
     }
 }
 

@@ -1,0 +1,145 @@
+//! Finds a fabric, connects to it, and turns a command's end into an exit code.
+
+use super::output::Output;
+use anyhow::{Context, Result};
+use selvedge_client::{Client, ClientCredentials, Options};
+use selvedge_role::CallError;
+use selvedge_types::SmolStr;
+use selvedge_types::net::SocketAddr;
+use selvedge_types::operation::{Failure, RoleError};
+use selvedge_view::View;
+use serde::Deserialize;
+use serde_json::json;
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+
+/// How many of a local fabric's peers are tried at first.
+const SEEDS: usize = 32;
+
+/// The flags that say where the fabric is. Flatten it into a command's arguments.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Fabric", about = None, long_about = None)]
+pub struct Fabric {
+    /// The folder of a fabric that `up` started
+    #[arg(long, env = "SELVEDGE_DIR", default_value = "fabric")]
+    dir: PathBuf,
+    /// A client's credentials, for any other fabric
+    #[arg(long, env = "SELVEDGE_CLIENT", value_name = "FILE", requires = "seeds")]
+    client: Option<PathBuf>,
+    /// A peer to contact first; may be repeated
+    #[arg(long = "seed", env = "SELVEDGE_SEEDS", value_name = "ADDRESS", value_delimiter = ',')]
+    seeds: Vec<SocketAddr>,
+    /// The site to read from, where there is a choice
+    #[arg(long, env = "SELVEDGE_SITE", value_name = "SITE")]
+    near: Option<String>,
+    /// Print one JSON object
+    #[arg(long, help_heading = None)]
+    json: bool,
+}
+
+/// A connection, and where to print.
+pub struct Session {
+    /// The connection.
+    pub client: Client,
+    /// Standard output.
+    pub output: Output,
+}
+
+/// The part of `fabric.json` that a client needs.
+#[derive(Deserialize)]
+struct LocalFabric {
+    #[serde(flatten)]
+    credentials: ClientCredentials,
+    peers: Vec<LocalPeer>,
+}
+
+#[derive(Deserialize)]
+struct LocalPeer {
+    address: SocketAddr,
+}
+
+/// Marks an error as the fabric's answer, rather than a mistake in the command.
+#[derive(Debug)]
+struct Failed(String);
+
+impl fmt::Display for Failed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Failed {}
+
+impl Fabric {
+    /// Connects and runs `command`.
+    pub fn run(self, command: impl AsyncFnOnce(&Session) -> Result<()>) -> Result<ExitCode> {
+        let output = Output { json: self.json };
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let ended = runtime.block_on(async {
+            let client = Client::connect(self.options()?).await;
+            command(&Session { client: client.map_err(Session::failed)?, output }).await
+        });
+        // A read of standard input may still be blocking one of its threads.
+        runtime.shutdown_background();
+        let Err(error) = ended else { return Ok(ExitCode::SUCCESS) };
+        if error.downcast_ref().map(std::io::Error::kind) == Some(std::io::ErrorKind::BrokenPipe) {
+            return Ok(ExitCode::SUCCESS);
+        }
+        eprintln!("error: {}", super::output::printable(&format!("{error:#}")));
+        output.print(&json!({ "error": format!("{error:#}") }), String::new)?;
+        Ok(ExitCode::from(if is_mistake(&error) { 2 } else { 1 }))
+    }
+
+    fn options(&self) -> Result<Options> {
+        let (credentials, found) = match &self.client {
+            Some(file) => (ClientCredentials::load(file)?, Vec::new()),
+            None => read_local(&self.dir.join("fabric.json"))?,
+        };
+        let seeds = if self.seeds.is_empty() { found } else { self.seeds.clone() };
+        Ok(Options {
+            site: self.near.as_deref().map(SmolStr::new),
+            ..Options::new(credentials, seeds)
+        })
+    }
+}
+
+/// Whether the command was wrong, rather than the fabric unable or a role unwilling.
+fn is_mistake(error: &anyhow::Error) -> bool {
+    let (failure, role_error) = match error.downcast_ref() {
+        Some(CallError::Fabric(failure)) => (Some(failure), None),
+        Some(CallError::Role(role_error)) => (None, Some(role_error)),
+        None => (error.downcast_ref(), error.downcast_ref()),
+    };
+    !(error.is::<Failed>()
+        || matches!(failure, Some(Failure::Refused { .. } | Failure::Unknown(_)))
+        || matches!(role_error, Some(RoleError::Rejected(_) | RoleError::Crashed(_))))
+}
+
+fn read_local(path: &Path) -> Result<(ClientCredentials, Vec<SocketAddr>)> {
+    let text = std::fs::read(path).with_context(|| {
+        format!(
+            "can't read {} (start a fabric with `up`, or name one with --dir, or with --client \
+             and --seed)",
+            path.display()
+        )
+    })?;
+    let LocalFabric { credentials, peers } = serde_json::from_slice(&text)
+        .with_context(|| format!("{} is malformed", path.display()))?;
+    let spread = peers.iter().step_by(peers.len().div_ceil(SEEDS).max(1));
+    Ok((credentials, spread.map(|peer| peer.address).collect()))
+}
+
+impl Session {
+    /// The newest view.
+    pub fn view(&self) -> Arc<View> {
+        self.client.view().expect("a connected client has a view")
+    }
+
+    /// An error that exits with 1: the command was well formed, and the answer is no.
+    pub fn failed(why: impl fmt::Display) -> anyhow::Error {
+        Failed(format!("{why:#}")).into()
+    }
+}

@@ -1,0 +1,10 @@
+//! What the commands for people share: finding the fabric, and printing.
+//!
+//! A program's own commands use it too: see [`Program::main_with`](crate::Program::main_with).
+
+mod fabric;
+pub(crate) mod output;
+pub(crate) mod wording;
+
+pub use fabric::{Fabric, Session};
+pub use output::Output;

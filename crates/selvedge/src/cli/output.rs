@@ -1,0 +1,59 @@
+//! Prints a result as JSON or as text.
+
+use anyhow::Result;
+use comfy_table::{Table, presets};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde::Serialize;
+use std::io::Write;
+
+/// Standard output, in the form that the user asked for.
+#[derive(Clone, Copy)]
+pub struct Output {
+    /// Whether `--json` was given.
+    pub json: bool,
+}
+
+impl Output {
+    /// Prints `value`, or the lines that `text` gives.
+    pub fn print(self, value: &impl Serialize, text: impl FnOnce() -> String) -> Result<()> {
+        self.print_verbatim(value, &if self.json { String::new() } else { printable(&text()) })
+    }
+
+    /// The same, for text that other programs read and that is safe on a terminal.
+    pub(crate) fn print_verbatim(self, value: &impl Serialize, text: &str) -> Result<()> {
+        let text = if self.json { &serde_json::to_string(value)? } else { text };
+        if !text.is_empty() {
+            writeln!(std::io::stdout(), "{}", text.trim_end())?;
+        }
+        Ok(())
+    }
+}
+
+/// Names and errors come from other people, and must not steer the terminal.
+pub(crate) fn printable(text: &str) -> String {
+    text.replace(|c: char| c.is_control() && c != '\n', "\u{fffd}")
+}
+
+/// Aligned columns. An empty `header` gives none.
+pub(crate) fn table<const N: usize>(
+    header: &[&str],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let mut table = Table::new();
+    table.load_preset(presets::NOTHING).add_rows(rows);
+    if !header.is_empty() {
+        table.set_header(header);
+    }
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt()
+}
+
+/// A bar on standard error, which shows only on a terminal.
+pub(crate) fn progress(bytes: Option<u64>) -> ProgressBar {
+    let template = match bytes {
+        Some(_) => "{wide_bar} {bytes}/{total_bytes} {bytes_per_sec} {eta}",
+        None => "{spinner} {bytes} {bytes_per_sec}",
+    };
+    let style = ProgressStyle::with_template(template).expect("the template is well formed");
+    bytes.map_or_else(ProgressBar::no_length, ProgressBar::new).with_style(style)
+}

@@ -1,0 +1,78 @@
+//! `selvedge get`.
+
+use crate::Program;
+use crate::cli::{Fabric, Session, output};
+use anyhow::{Context, Result, ensure};
+use selvedge_types::Hash;
+use selvedge_types::file::{ChunkList, Part};
+use serde_json::json;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use tokio::io::AsyncWrite;
+
+/// Fetch a file or a single chunk by its hash
+#[derive(clap::Args)]
+pub struct Args {
+    /// What `put` printed, or a chunk's hash
+    hash: Hash,
+    /// Where to write it [default: standard output]
+    #[arg(short, long, value_name = "FILE", required_if_eq("json", "true"))]
+    output: Option<PathBuf>,
+    /// Give the chunk itself, even if it is a file's chunk list
+    #[arg(long)]
+    raw: bool,
+    #[command(flatten)]
+    fabric: Fabric,
+}
+
+pub fn run(Args { hash, output, raw, fabric }: Args, _: &Program) -> Result<ExitCode> {
+    fabric.run(async |session| {
+        let chunk = session.client.get(hash).await?;
+        let chunk = chunk.ok_or_else(|| Session::failed(format!("the fabric has no {hash}")))?;
+        let list = ChunkList::decode(&chunk).ok().filter(|_| !raw).unwrap_or_else(|| ChunkList {
+            depth: 0,
+            parts: vec![Part { hash, bytes: chunk.len() as u64 }],
+        });
+        let Some(path) = output.filter(|path| path != Path::new("-")) else {
+            ensure!(!session.output.json, "with --json, name a file for --output");
+            return fetch(session, &list, tokio::io::stdout()).await;
+        };
+        save(session, &list, &path).await?;
+        let report = json!({ "hash": hash, "bytes": list.bytes(), "path": path.to_string_lossy() });
+        session.output.print(&report, String::new)
+    })
+}
+
+/// A file appears whole or not at all, so a failed fetch leaves what was there before.
+async fn save(session: &Session, list: &ChunkList, path: &Path) -> Result<()> {
+    let cannot = || format!("can't write {}", path.display());
+    let existing = path.metadata().ok();
+    if existing.as_ref().is_some_and(|existing| !existing.is_file()) {
+        // A device or a pipe must be written to, not replaced.
+        let sink = tokio::fs::File::create(path).await.with_context(cannot)?;
+        return fetch(session, list, sink).await;
+    }
+    let path = path.canonicalize().or_else(|_| std::path::absolute(path)).with_context(cannot)?;
+    let mode = existing.map_or(PermissionsExt::from_mode(0o666), |old| old.permissions());
+    let folder = path.parent().with_context(cannot)?;
+    let draft =
+        tempfile::Builder::new().permissions(mode).tempfile_in(folder).with_context(cannot)?;
+    let mut file = tokio::fs::File::from_std(draft.reopen()?);
+    tokio::select! {
+        fetched = fetch(session, list, &mut file) => fetched?,
+        _ = tokio::signal::ctrl_c() => return Err(Session::failed("interrupted")),
+    }
+    file.sync_all().await.with_context(cannot)?;
+    draft.persist(path).map(drop).with_context(cannot)
+}
+
+async fn fetch(session: &Session, list: &ChunkList, sink: impl AsyncWrite + Unpin) -> Result<()> {
+    let bar = output::progress(Some(list.bytes()));
+    let fetched = session.client.get_file(list, sink, |bytes| bar.inc(bytes)).await;
+    bar.finish_and_clear();
+    fetched.map_err(|error| match error.is::<std::io::Error>() {
+        true => error,
+        false => Session::failed(error),
+    })
+}

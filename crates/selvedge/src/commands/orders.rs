@@ -1,0 +1,138 @@
+//! `selvedge drain`, `remove`, `declare-lost` and `declare`: an operator's orders.
+
+use crate::cli::{Fabric, Session};
+use anyhow::{Result, anyhow};
+use selvedge_types::operation::{Operation, Order};
+use selvedge_types::{Duration, PeerId};
+use selvedge_view::View;
+use serde_json::json;
+use std::process::ExitCode;
+
+/// Gives an order, and returns once a view has it.
+async fn give(session: &Session, order: Order) -> Result<()> {
+    session.view().has_order(&order).map_err(|why| anyhow!(why))?;
+    session.client.execute(Operation::Order(order)).await?;
+    Ok(())
+}
+
+/// Shows the peer's slots going, until `is_done`.
+async fn watch(session: &Session, peer: &str, is_done: impl Fn(&View, PeerId) -> bool) {
+    let bar = indicatif::ProgressBar::new_spinner();
+    loop {
+        let view = session.view();
+        let Some(id) = view.find(peer).filter(|&id| !is_done(&view, id)) else { break };
+        bar.set_message(format!("{} slots left", view.slots_of(id).len()));
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    bar.finish_and_clear();
+}
+
+fn report(session: &Session, peer: &str, state: &str) -> Result<()> {
+    session.output.print(&json!({ "peer": peer, "state": state }), || format!("{peer}: {state}"))
+}
+
+pub(super) mod drain {
+    use super::*;
+
+    /// Move a peer's roles and slots to others, and keep it in the roster
+    #[derive(clap::Args)]
+    pub struct Args {
+        /// The peer's name
+        peer: String,
+        /// Let the peer take roles and slots again
+        #[arg(long)]
+        undo: bool,
+        /// Return only when the peer holds nothing
+        #[arg(long, conflicts_with = "undo")]
+        wait: bool,
+        #[command(flatten)]
+        fabric: Fabric,
+    }
+
+    pub fn run(Args { peer, undo, wait, fabric }: Args, _: &crate::Program) -> Result<ExitCode> {
+        fabric.run(async |session| {
+            let order = if undo { Order::Undrain } else { Order::Drain };
+            give(session, order(peer.as_str().into())).await?;
+            if wait {
+                watch(session, &peer, |view, id| view.slots_of(id).len() == 0).await;
+                return report(session, &peer, "drained");
+            }
+            report(session, &peer, if undo { "takes slots again" } else { "draining" })
+        })
+    }
+}
+
+pub(super) mod remove {
+    use super::*;
+
+    /// Drain a peer, and then remove it from the roster for good
+    #[derive(clap::Args)]
+    pub struct Args {
+        /// The peer's name, which can never be used again
+        peer: String,
+        /// Return only when the peer is removed
+        #[arg(long)]
+        wait: bool,
+        #[command(flatten)]
+        fabric: Fabric,
+    }
+
+    pub fn run(Args { peer, wait, fabric }: Args, _: &crate::Program) -> Result<ExitCode> {
+        fabric.run(async |session| {
+            give(session, Order::Remove(peer.as_str().into())).await?;
+            if wait {
+                watch(session, &peer, |view, _| view.was_removed(&peer)).await;
+            }
+            let is_removed = session.view().was_removed(&peer);
+            report(session, &peer, if is_removed { "removed" } else { "leaving" })
+        })
+    }
+}
+
+pub(super) mod declare_lost {
+    use super::*;
+
+    /// Stop waiting for a peer's data, and accept the loss of whatever only it had
+    #[derive(clap::Args)]
+    pub struct Args {
+        /// The peer's name
+        peer: String,
+        /// Confirm that acknowledged writes may be lost
+        #[arg(long, required = true)]
+        accept_data_loss: bool,
+        #[command(flatten)]
+        fabric: Fabric,
+    }
+
+    pub fn run(Args { peer, fabric, .. }: Args, _: &crate::Program) -> Result<ExitCode> {
+        fabric.run(async |session| {
+            give(session, Order::DeclareLost(peer.as_str().into())).await?;
+            report(session, &peer, "declared lost")
+        })
+    }
+}
+
+pub(super) mod declare {
+    use super::*;
+
+    /// Keep the roles KIND/0 to KIND/COUNT-1 always on, so that their timers fire without a call
+    #[derive(clap::Args)]
+    pub struct Args {
+        /// The kind of role
+        kind: String,
+        /// How many; lowering it deletes no state
+        count: u32,
+        #[command(flatten)]
+        fabric: Fabric,
+    }
+
+    pub fn run(Args { kind, count, fabric }: Args, _: &crate::Program) -> Result<ExitCode> {
+        fabric.run(async |session| {
+            let is_run = count == 0 || session.view().runs_kind(&kind);
+            anyhow::ensure!(is_run, "no peer runs roles of the kind {kind:?}");
+            give(session, Order::DeclareRoles { kind: kind.as_str().into(), count }).await?;
+            let report = json!({ "kind": kind, "count": count });
+            session.output.print(&report, || format!("{kind}: {count} declared"))
+        })
+    }
+}
