@@ -201,6 +201,7 @@ impl Parts {
             Input::Tick => self.tick(cx),
             Input::Submit { op, operation } => {
                 self.submitted += 1;
+                self.router.on_contact(cx, self.membership.has_majority(cx.now));
                 self.router.submit(cx, op, operation);
             }
             Input::Outside { op, result } => {
@@ -436,6 +437,7 @@ impl Parts {
                 self.unpark(cx);
             }
             Notice::Proof => {
+                self.router.on_contact(cx, self.membership.has_majority(cx.now));
                 self.refresh_contact(cx);
                 self.holding.iter_mut().for_each(|holding| holding.on_proof(cx));
                 self.unpark(cx);

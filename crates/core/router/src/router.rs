@@ -50,6 +50,7 @@ pub struct Router {
     broken: Vec<PeerId>,
     next_sweep: Time,
     worried_until: Time,
+    majority: bool,
     health: Health,
     heat: Heat,
     counters: Counters,
@@ -71,6 +72,7 @@ impl Router {
             broken: Vec::new(),
             next_sweep: Time(0),
             worried_until: Time(0),
+            majority: true,
             health: Health::default(),
             heat: Heat::default(),
             counters: Counters::default(),
@@ -85,6 +87,14 @@ impl Router {
         }
         self.view = Some(view);
         self.drive_all(cx, |_| true);
+    }
+
+    /// Tells a peer's router whether that peer reaches a majority. While it does not, writes wait
+    /// unsent, so that they end as certainly not done.
+    pub fn on_contact(&mut self, cx: &mut Cx, majority: bool) {
+        if !core::mem::replace(&mut self.majority, majority) && majority {
+            self.drive_all(cx, |op| op.contacts.nothing_can_have_run());
+        }
     }
 
     /// Begins an operation. Its outcome comes from [`Router::poll`], under `op`.
@@ -245,6 +255,7 @@ impl Router {
                 id,
                 wake,
                 worried: false,
+                majority: self.majority,
             };
             if let Some(outcome) = pass(&mut op.task, &mut run) {
                 return self.finish(id, outcome);

@@ -44,7 +44,7 @@ impl Default for Tuning {
             round_max: Duration::from_secs(10),
             probation: Duration::from_secs(20),
             yield_time: Duration::from_secs(30),
-            quiet: Duration::from_secs(1),
+            quiet: Duration::from_secs(2),
             moves_per_peer: 16,
             moves_per_view: 1 << 16,
             move_patience: Duration::from_secs(30),

@@ -20,6 +20,9 @@ impl Call {
             Ok(found) => found?,
             Err(failure) => return Some(Err(failure)),
         };
+        if !run.may_write() {
+            return None;
+        }
         if run.may_ask(owner, config.epoch) {
             if let CallId::Session { seq, .. } = &mut self.id
                 && run.cx.bug("router-new-id-on-retry")

@@ -137,6 +137,8 @@ pub(crate) struct Run<'a, 'b> {
     pub wake: Time,
     /// Whether a newer view might be what the operation is waiting for.
     pub worried: bool,
+    /// False if the caller is a peer that knows itself to be in a minority.
+    pub majority: bool,
 }
 
 impl Run<'_, '_> {
@@ -208,6 +210,11 @@ impl Run<'_, '_> {
     /// operation can still end as certainly not done.
     pub fn has_quorum(&mut self, config: &SlotConfig) -> bool {
         config.is_quorum(|_| true) || self.blocked(Refusal::NoQuorum)
+    }
+
+    /// Whether to send a write. One that may have run already has nothing to gain by waiting.
+    pub fn may_write(&mut self) -> bool {
+        self.majority || !self.contacts.nothing_can_have_run() || self.blocked(Refusal::NoMajority)
     }
 
     /// Notes that only a newer view can help. Returns false.

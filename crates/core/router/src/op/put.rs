@@ -21,7 +21,7 @@ impl Put {
         {
             return Some(Ok(Done::Stored(self.hash)));
         }
-        if !run.has_quorum(&config) {
+        if !run.has_quorum(&config) || !run.may_write() {
             return None;
         }
         for &peer in &config.up {

@@ -138,3 +138,16 @@ fn during_a_move_the_incoming_holder_alone_is_no_witness() {
     caller.answer(&witness, Say::Sealed(Generation(4)));
     assert_eq!(caller.outcome(), None);
 }
+
+#[test]
+fn a_peer_in_a_minority_sends_no_write_until_it_has_a_majority_again() {
+    let mut caller = Caller::new(3, 3, 1);
+    caller.act(|router, cx| router.on_contact(cx, false));
+    caller.submit(call());
+    caller.wait(10_000);
+    assert!(matches!(caller.outcome(), Some(Err(Failure::Refused { .. }))));
+    caller.submit(call());
+    caller.sent::<0>();
+    caller.act(|router, cx| router.on_contact(cx, true));
+    caller.sent::<1>();
+}

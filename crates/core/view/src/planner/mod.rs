@@ -4,6 +4,7 @@
 
 mod moves;
 mod roster;
+mod steps;
 
 use crate::{Edit, Tuning, View, Wish};
 use alloc::vec::Vec;

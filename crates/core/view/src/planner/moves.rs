@@ -1,5 +1,6 @@
 //! When slots move towards the target.
 
+use super::steps::{has_urgent_moves, is_gone, is_repair, refill, stays, step};
 use super::{Roster, Round};
 use crate::view::Row;
 use crate::{Edit, Tuning, View};
@@ -123,7 +124,7 @@ impl Moves {
         } else if slow > 3 * finished.len() {
             self.window = (self.window / 2).max(round.tuning.moves_per_peer.div_ceil(4)).max(1);
         }
-        if !self.balanced && self.is_quiet(round) {
+        if !self.balanced && (self.is_quiet(round) || has_urgent_moves(view)) {
             self.start_moves(cx, round, load, &finished);
         }
     }
@@ -170,6 +171,9 @@ impl Moves {
                 }
             } else if let Some(next) = step(view, row, holders, goal) {
                 let repair = is_repair(view, holders) || !complete;
+                if !repair && self.unrest.is_some() && holders.iter().all(|&p| stays(view, p)) {
+                    continue;
+                }
                 if repair { &mut repairs } else { &mut others }.push((slot, holders, next, repair));
             }
         }
@@ -217,16 +221,6 @@ impl Load {
     }
 }
 
-/// Whether the peer is down and its slots belong elsewhere.
-fn is_gone(view: &View, peer: PeerId) -> bool {
-    view.member(peer).is_none_or(|member| !member.is_up() && !member.takes_slots())
-}
-
-/// Whether moving a slot with these holders restores a copy.
-fn is_repair(view: &View, holders: &[PeerId]) -> bool {
-    holders.len() < 3 || holders.iter().any(|&peer| is_gone(view, peer))
-}
-
 /// A move narrows the slot's quorum, so one that can't end is given up.
 fn is_stuck(round: &mut Round, roster: &Roster, row: &Row, started: Time) -> bool {
     let (view, patience) = (round.view, round.tuning.move_patience);
@@ -240,70 +234,4 @@ fn is_stuck(round: &mut Round, roster: &Roster, row: &Row, started: Time) -> boo
             is_gone(view, peer) || down_since.is_some_and(|since| round.reached(since + patience))
         })
         || round.reached(started + round.tuning.move_timeout)
-}
-
-/// The holders after the slot's next move, if one can start.
-fn step(view: &View, row: &Row, holders: &Holders, goal: &Holders) -> Option<Holders> {
-    let usable = |peer: &PeerId| {
-        !holders.contains(peer) && view.member(*peer).is_some_and(|m| m.is_up() && !m.stalled)
-    };
-    let mut next = holders.clone();
-    if let Some(rare) = row.rare.as_ref().filter(|rare| !rare.missing.is_empty()) {
-        // Those with the old data stay in front, so that only a stand-in makes way.
-        let kept_data = |peer: &PeerId| view.member(*peer).is_some_and(|m| m.wiped < rare.refilled);
-        if let Some(back) = rare.missing.iter().copied().find(|p| usable(p) && kept_data(p)) {
-            let down = next.iter().position(|&peer| !view.is_up(peer));
-            if next.is_full() || down.is_some() {
-                next.remove(down.unwrap_or(2));
-            }
-            next.insert(0, back);
-            return next.iter().all(|&peer| view.is_up(peer)).then_some(next);
-        }
-        if !holders
-            .iter()
-            .any(|&peer| is_gone(view, peer) || view.member(peer).is_some_and(|m| m.draining))
-        {
-            return None;
-        }
-    }
-    let site = |peer: PeerId| view.member(peer).map(|member| member.site);
-    let surplus = (0..holders.len()).filter(|&index| !goal.contains(&holders[index]));
-    let urgency = |&index: &usize| {
-        let peer = holders[index];
-        (view.is_up(peer), view.member(peer).is_some_and(|member| member.takes_slots()))
-    };
-    let outgoing = surplus.min_by_key(urgency);
-    // On the way to its target, a slot should not have two copies in one site either.
-    let crowding = |peer: &PeerId| {
-        let staying = (0..holders.len()).filter(|&index| Some(index) != outgoing);
-        staying.filter(|&index| site(holders[index]) == site(*peer)).count()
-    };
-    match (goal.iter().copied().filter(usable).min_by_key(crowding), outgoing) {
-        (Some(incoming), _) if holders.len() < goal.len() => next.push(incoming),
-        (Some(incoming), Some(index)) => next[index] = incoming,
-        (None, Some(index)) if holders.len() > goal.len() && !goal.is_empty() => {
-            next.remove(index);
-        }
-        _ => return None,
-    }
-    next.iter().all(|&peer| view.is_up(peer)).then_some(next)
-}
-
-/// New holders for a slot that has too few up for a move, once all those that are down are out.
-fn refill(view: &View, row: &Row, goal: &Holders) -> Option<Holders> {
-    let down =
-        || row.holders.iter().filter(|&&peer| !view.is_up(peer)).filter_map(|&p| view.member(p));
-    if !down().all(|member| member.out)
-        || row.missing().len() + down().filter(|m| !m.lost).count() > 3
-    {
-        return None;
-    }
-    let mut holders: Holders =
-        row.holders.iter().copied().filter(|&peer| view.is_up(peer)).collect();
-    for &peer in goal {
-        if view.is_up(peer) && !holders.contains(&peer) && !holders.is_full() {
-            holders.push(peer);
-        }
-    }
-    (holders.len() >= goal.len().clamp(1, 2)).then_some(holders)
 }

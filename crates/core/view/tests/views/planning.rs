@@ -175,3 +175,11 @@ fn after_any_churn_the_fabric_reaches_its_target_and_rests() {
         fabric.assert_at_target();
     }
 }
+
+#[test]
+fn a_holder_that_nobody_can_replace_keeps_its_slots() {
+    let mut fabric = Fabric::new(3, 3, 16);
+    fabric.kill([2]);
+    fabric.run(86_400);
+    assert_eq!(fabric.view.slots_of(PeerId(2)).len(), 16);
+}

@@ -1,0 +1,92 @@
+//! Which single change takes a slot nearer to its target.
+
+use crate::View;
+use crate::view::Row;
+use selvedge_types::{Holders, PeerId};
+
+pub(super) fn stays(view: &View, peer: PeerId) -> bool {
+    view.member(peer).is_some_and(|member| member.takes_slots())
+}
+
+/// Whether a repair or a drain is waiting. Those are not put off for a crowd of joiners.
+pub(super) fn has_urgent_moves(view: &View) -> bool {
+    view.members().any(|(peer, member)| !member.takes_slots() && view.slots_of(peer).len() > 0)
+}
+
+/// Whether the peer is down and its slots belong elsewhere.
+pub(super) fn is_gone(view: &View, peer: PeerId) -> bool {
+    view.member(peer).is_none_or(|member| !member.is_up() && !member.takes_slots())
+}
+
+/// Whether moving a slot with these holders restores a copy.
+pub(super) fn is_repair(view: &View, holders: &[PeerId]) -> bool {
+    holders.len() < 3 || holders.iter().any(|&peer| is_gone(view, peer))
+}
+
+/// The holders after the slot's next move, if one can start.
+pub(super) fn step(view: &View, row: &Row, holders: &Holders, goal: &Holders) -> Option<Holders> {
+    let usable = |peer: &PeerId| {
+        !holders.contains(peer) && view.member(*peer).is_some_and(|m| m.is_up() && !m.stalled)
+    };
+    let mut next = holders.clone();
+    if let Some(rare) = row.rare.as_ref().filter(|rare| !rare.missing.is_empty()) {
+        // Those with the old data stay in front, so that only a stand-in makes way.
+        let kept_data = |peer: &PeerId| view.member(*peer).is_some_and(|m| m.wiped < rare.refilled);
+        if let Some(back) = rare.missing.iter().copied().find(|p| usable(p) && kept_data(p)) {
+            let down = next.iter().position(|&peer| !view.is_up(peer));
+            if next.is_full() || down.is_some() {
+                next.remove(down.unwrap_or(2));
+            }
+            next.insert(0, back);
+            return next.iter().all(|&peer| view.is_up(peer)).then_some(next);
+        }
+        if !holders
+            .iter()
+            .any(|&peer| is_gone(view, peer) || view.member(peer).is_some_and(|m| m.draining))
+        {
+            return None;
+        }
+    }
+    let site = |peer: PeerId| view.member(peer).map(|member| member.site);
+    let surplus = (0..holders.len()).filter(|&index| !goal.contains(&holders[index]));
+    let urgency = |&index: &usize| {
+        let peer = holders[index];
+        (view.is_up(peer), stays(view, peer))
+    };
+    let outgoing = surplus.min_by_key(urgency);
+    // On the way to its target, a slot should not have two copies in one site either.
+    let crowding = |peer: &PeerId| {
+        let staying = (0..holders.len()).filter(|&index| Some(index) != outgoing);
+        staying.filter(|&index| site(holders[index]) == site(*peer)).count()
+    };
+    match (goal.iter().copied().filter(usable).min_by_key(crowding), outgoing) {
+        (Some(incoming), _) if holders.len() < goal.len() => next.push(incoming),
+        (Some(incoming), Some(index)) => next[index] = incoming,
+        (None, Some(index)) if holders.len() > goal.len() && !goal.is_empty() => {
+            // With nobody to take its place, dropping a holder that may yet return gains nothing.
+            view.member(holders[index]).filter(|member| member.draining || member.lost)?;
+            next.remove(index);
+        }
+        _ => return None,
+    }
+    next.iter().all(|&peer| view.is_up(peer)).then_some(next)
+}
+
+/// New holders for a slot that has too few up for a move, once all those that are down are out.
+pub(super) fn refill(view: &View, row: &Row, goal: &Holders) -> Option<Holders> {
+    let down =
+        || row.holders.iter().filter(|&&peer| !view.is_up(peer)).filter_map(|&p| view.member(p));
+    if !down().all(|member| member.out)
+        || row.missing().len() + down().filter(|m| !m.lost).count() > 3
+    {
+        return None;
+    }
+    let mut holders: Holders =
+        row.holders.iter().copied().filter(|&peer| view.is_up(peer)).collect();
+    for &peer in goal {
+        if view.is_up(peer) && !holders.contains(&peer) && !holders.is_full() {
+            holders.push(peer);
+        }
+    }
+    (holders.len() >= goal.len().clamp(1, 2)).then_some(holders)
+}
