@@ -148,7 +148,7 @@ impl Holding {
             Ask::Query { invocation, round_trips } => {
                 return self.on_work(cx, caller, Work { invocation, id: None, round_trips });
             }
-            Ask::Order(_) | Ask::Ping => return,
+            Ask::Order(_) | Ask::Ping | Ask::Inspect(_) => return,
         };
         if let Err(refusal) = result {
             caller.refuse(cx, shelf.epoch(hash.slot(shelf.view.slot_count())), refusal);
@@ -214,7 +214,7 @@ impl Holding {
             Ok(Done::Absent) => Some(Err(RoleError::Rejected("there is no such chunk".into()))),
             Err(Failure::TooLarge(cause)) => Some(Err(RoleError::TooLarge(cause))),
             // A kind that nobody runs may be one that a rolling upgrade has yet to bring.
-            Ok(Done::Ordered) | Err(_) => None,
+            Ok(Done::Ordered | Done::Report(_)) | Err(_) => None,
         };
         self.on_effect(cx, op, result);
     }

@@ -308,6 +308,10 @@ impl Parts {
                 caller.answer(cx, ViewVersion(0), Say::Pong);
                 return Taken::Yes;
             }
+            (Ask::Inspect(topic), _) => {
+                self.report(cx, caller, &topic);
+                return Taken::Yes;
+            }
             (_, None) => Refusal::CatchingUp,
             (Ask::Order(order), Some(holding)) => {
                 if self.orders.take(cx, &holding.shelf.view, caller, &order) {
@@ -514,6 +518,7 @@ fn access_needed(ask: &Ask) -> Access {
         | Ask::Rotten(_)
         | Ask::Query { .. }
         | Ask::Witness(_)
+        | Ask::Inspect(_)
         | Ask::Ping => Access::Read,
     }
 }

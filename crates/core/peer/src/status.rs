@@ -1,12 +1,15 @@
 //! What a peer tells an operator, or a checker, about itself.
 
 use crate::Peer;
-use crate::holding::Holding;
+use crate::holding::{Caller, Holding};
+use crate::peer::Parts;
 use crate::shelf::Pos;
 use alloc::vec::Vec;
-use selvedge_types::request::Ask;
+use selvedge_types::net::Lane;
+use selvedge_types::operation::Topic;
+use selvedge_types::request::{Answer, Ask, Say};
 use selvedge_types::{
-    Generation, Hash, Now, PeerId, RoleId, SlotId, SmolStr, Standing, ViewVersion,
+    Cx, Generation, Hash, Now, PeerId, RoleId, SlotId, SmolStr, Standing, Time, ViewVersion,
 };
 use selvedge_view::View;
 use serde::Serialize;
@@ -136,20 +139,50 @@ pub struct RoleStatus {
 impl Peer {
     /// The peer's state. This looks at each of its slots.
     pub fn status(&self, now: Now) -> Status {
-        let (identity, membership) = (&self.parts.identity, &self.parts.membership);
+        self.parts.status(now.time)
+    }
+
+    /// What the peer knows of `role`.
+    pub fn explain_role(&self, role: &RoleId) -> RoleStatus {
+        self.parts.explain_role(role)
+    }
+
+    /// Whether the peer has the chunk on its disk.
+    pub fn holds(&self, hash: &Hash) -> bool {
+        self.parts.holds(hash)
+    }
+}
+
+impl Parts {
+    /// Answers an operator who asks over a link.
+    pub(crate) fn report(&self, cx: &mut Cx, caller: Caller, topic: &Topic) {
+        let json = match topic {
+            Topic::Status => serde_json::to_vec(&self.status(cx.now)),
+            Topic::Chunk(hash) => serde_json::to_vec(&self.holds(hash)),
+            Topic::Roles(roles) => {
+                let roles = roles.iter().take(Topic::MAX_ROLES).map(|role| self.explain_role(role));
+                serde_json::to_vec(&roles.collect::<Vec<_>>())
+            }
+        };
+        let answer = Answer { op: caller.op, epoch: ViewVersion(0), say: Say::Report };
+        cx.send_with(caller.to, Lane::Data, &answer, json.unwrap_or_default().into());
+    }
+
+    fn status(&self, now: Time) -> Status {
+        let (identity, membership) = (&self.identity, &self.membership);
         let mut status = Status {
             id: identity.name.clone(),
             site: identity.site.clone(),
-            majority: membership.has_majority(now.time),
-            counters: self.parts.counters,
+            majority: membership.has_majority(now),
+            counters: self.counters,
             ..Status::default()
         };
-        let Some(holding) = &self.parts.holding else { return status };
+        let Some(holding) = &self.holding else { return status };
         let (shelf, view) = (&holding.shelf, &holding.shelf.view);
         (status.view, status.placement_digest) = (view.version(), view.placement_digest());
         (status.peers, status.peers_up) = (view.roster_len(), view.up_count());
         status.redundant = status.peers >= 3;
-        status.view_waits_for = names(view, membership.waiting_for(now.time));
+        status.view_waits_for = names(view, membership.waiting_for(now));
         (status.roles_acting, status.roles_activating) = holding.owners.counts();
         (status.role_replicas, status.chunks) = (shelf.replicas.count(), shelf.chunks.stats());
         let (counts, mut waiting) = (&mut status.slots, Vec::new());
@@ -174,9 +207,8 @@ impl Peer {
         status
     }
 
-    /// What the peer knows of `role`.
-    pub fn explain_role(&self, role: &RoleId) -> RoleStatus {
-        let Some(holding) = &self.parts.holding else { return RoleStatus::default() };
+    fn explain_role(&self, role: &RoleId) -> RoleStatus {
+        let Some(holding) = &self.holding else { return RoleStatus::default() };
         let (shelf, acting) = (&holding.shelf, holding.owners.acting(role));
         let slot = shelf.slot_of(role);
         RoleStatus {
@@ -191,9 +223,8 @@ impl Peer {
         }
     }
 
-    /// Whether the peer has the chunk on its disk.
-    pub fn holds(&self, hash: &Hash) -> bool {
-        self.parts.holding.as_ref().is_some_and(|holding| holding.shelf.holds(hash))
+    fn holds(&self, hash: &Hash) -> bool {
+        self.holding.as_ref().is_some_and(|holding| holding.shelf.holds(hash))
     }
 }
 

@@ -1,7 +1,7 @@
 //! What a user asks of a fabric, and how it can end.
 
-use crate::{Duration, Fence, Generation, Hash, RoleId};
-use alloc::string::String;
+use crate::{Duration, Fence, Generation, Hash, PeerId, RoleId};
+use alloc::{string::String, vec::Vec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -53,6 +53,24 @@ pub enum Operation {
     Deliver { invocation: Invocation, from: Fence, seq: u64 },
     /// Gives an order, and ends once a view has it.
     Order(Order),
+    /// Asks one peer, up or down, what it knows.
+    Inspect { peer: PeerId, topic: Topic },
+}
+
+/// What a peer can report on, as JSON.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Topic {
+    /// Its status.
+    Status,
+    /// An array with its knowledge of each of these roles, of which there are at most 256.
+    Roles(Vec<RoleId>),
+    /// Whether it has this chunk.
+    Chunk(Hash),
+}
+
+impl Topic {
+    /// The most roles in one report.
+    pub const MAX_ROLES: usize = 256;
 }
 
 /// How an operation succeeded.
@@ -69,6 +87,8 @@ pub enum Done {
     Reply { generation: Generation, result: Result<Bytes, RoleError> },
     /// The order is in a view.
     Ordered,
+    /// The peer's JSON.
+    Report(Bytes),
 }
 
 /// Why a method gave no reply. Its changes to the role's state were undone.

@@ -4,7 +4,7 @@
 //! Answers carry the epoch in which they were given, and only those of one epoch form a quorum.
 
 use crate::net::{Message, Protocol};
-use crate::operation::{Invocation, Order, RoleError};
+use crate::operation::{Invocation, Order, RoleError, Topic};
 use crate::{Fence, Generation, Hash, OpId, PeerId, RoleId, ViewVersion};
 use alloc::string::String;
 use arrayvec::ArrayVec;
@@ -64,6 +64,8 @@ pub enum Ask {
     Order(Order),
     /// For any peer: `Pong`, at once.
     Ping,
+    /// For any peer: `Report`, at once.
+    Inspect(Topic),
 }
 
 /// To a caller.
@@ -102,6 +104,8 @@ pub enum Say {
     Deposed,
     /// This request changed nothing.
     Refused(Refusal),
+    /// The frame's body is JSON.
+    Report,
 }
 
 /// Why a peer did nothing.

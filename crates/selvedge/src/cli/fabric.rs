@@ -4,9 +4,9 @@ use super::output::Output;
 use anyhow::{Context, Result};
 use selvedge_client::{Client, ClientCredentials, Options};
 use selvedge_role::CallError;
-use selvedge_types::SmolStr;
 use selvedge_types::net::SocketAddr;
-use selvedge_types::operation::{Failure, RoleError};
+use selvedge_types::operation::{Done, Failure, Operation, RoleError, Topic};
+use selvedge_types::{Duration, PeerId, SmolStr};
 use selvedge_view::View;
 use serde::Deserialize;
 use serde_json::json;
@@ -18,12 +18,15 @@ use std::sync::Arc;
 /// How many of a local fabric's peers are tried at first.
 const SEEDS: usize = 32;
 
+/// How long a person should wait for one peer.
+const INSPECTION: Duration = Duration::from_secs(2);
+
 /// The flags that say where the fabric is. Flatten it into a command's arguments.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Fabric", about = None, long_about = None)]
 pub struct Fabric {
     /// The folder of a fabric that `up` started
-    #[arg(long, env = "SELVEDGE_DIR", default_value = "fabric")]
+    #[arg(long, env = "SELVEDGE_DIR", default_value = "selvedge-data")]
     dir: PathBuf,
     /// A client's credentials, for any other fabric
     #[arg(long, env = "SELVEDGE_CLIENT", value_name = "FILE", requires = "seeds")]
@@ -136,6 +139,15 @@ impl Session {
     /// The newest view.
     pub fn view(&self) -> Arc<View> {
         self.client.view().expect("a connected client has a view")
+    }
+
+    /// What a peer says of itself, or `None` if it does not answer soon.
+    pub(crate) async fn inspect(&self, peer: PeerId, topic: Topic) -> Option<serde_json::Value> {
+        let asked = self.client.execute(Operation::Inspect { peer, topic });
+        match tokio::time::timeout(INSPECTION, asked).await {
+            Ok(Ok(Done::Report(json))) => serde_json::from_slice(&json).ok(),
+            _ => None,
+        }
     }
 
     /// An error that exits with 1: the command was well formed, and the answer is no.

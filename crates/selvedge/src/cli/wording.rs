@@ -101,3 +101,9 @@ pub(crate) fn why_owner(view: &View, role: &RoleId, slot: &SlotConfig) -> &'stat
         Some(_) => "it is the first able, settled holder in the order drawn from the role's name",
     }
 }
+
+/// The names in a peer's report, as a list for people.
+pub(crate) fn listed(names: &serde_json::Value) -> Option<String> {
+    let names: Vec<_> = names.as_array()?.iter().filter_map(serde_json::Value::as_str).collect();
+    (!names.is_empty()).then(|| names.join(", "))
+}

@@ -2,6 +2,7 @@
 
 mod call;
 mod completions;
+mod explain;
 mod get;
 mod host;
 mod init;
@@ -10,6 +11,8 @@ mod orders;
 mod peer;
 mod peers;
 mod put;
+mod roles;
+mod status;
 
 use crate::Program;
 use orders::{declare, declare_lost, drain, remove};
@@ -50,7 +53,10 @@ commands! {
     Put => put,
     Get => get,
     Call => call,
+    Status => status,
     Peers => peers,
+    Roles => roles,
+    Explain => explain,
     Declare => declare,
     Drain => drain,
     Remove => remove,

@@ -34,7 +34,7 @@ pub fn run(Args { site, down, fabric }: Args, _: &Program) -> Result<ExitCode> {
     })
 }
 
-pub(super) fn table(peers: &[PeerRow]) -> String {
+fn table(peers: &[PeerRow]) -> String {
     let header = ["PEER", "SITE", "ADDRESS", "STATE", "SINCE VIEW", "SLOTS", "NOTES"];
     let rows = peers.iter().map(|peer| {
         [

@@ -15,8 +15,8 @@ pub(crate) use contacts::{ATTEMPT_BITS, Contacts, Run};
 
 use alloc::{format, string::String};
 use contacts::Heard;
-use selvedge_types::operation::{Done, Failure, Operation, Order, Outcome};
-use selvedge_types::request::{Answer, CallId, Refusal, Say};
+use selvedge_types::operation::{Done, Failure, Operation, Order, Outcome, Topic};
+use selvedge_types::request::{Answer, Ask, CallId, Refusal, Say};
 use selvedge_types::{
     Bytes, Duration, Generation, Hash, MAX_CHUNK_BYTES, MAX_MESSAGE_BYTES, OpId, PeerId, Time,
 };
@@ -31,6 +31,7 @@ pub(crate) enum Task {
     Call(call::Call),
     Query(query::Query),
     Order(Order),
+    Inspect(PeerId, Topic),
 }
 
 #[derive(Clone, Debug)]
@@ -47,7 +48,7 @@ pub(crate) struct Op {
 /// The payload that `operation` holds, if it is within the limits.
 pub(crate) fn weigh(operation: &Operation) -> Result<usize, Failure> {
     let (what, size, limit) = match operation {
-        Operation::Get(_) | Operation::Order(_) => return Ok(0),
+        Operation::Get(_) | Operation::Order(_) | Operation::Inspect { .. } => return Ok(0),
         Operation::Put { bytes, .. } => ("a chunk", bytes.len(), MAX_CHUNK_BYTES),
         Operation::Call { key: Some(key), .. } if key.len() > MAX_KEY_BYTES => {
             ("an idempotency key", key.len(), MAX_KEY_BYTES)
@@ -84,6 +85,7 @@ impl Task {
             }
             Operation::Query(invocation) => Task::Query(query::Query { invocation, reading: None }),
             Operation::Order(order) => Task::Order(order),
+            Operation::Inspect { peer, topic } => Task::Inspect(peer, topic),
         }
     }
 
@@ -95,6 +97,13 @@ impl Task {
             Task::Call(call) => call.drive(run),
             Task::Query(query) => query.drive(run),
             Task::Order(order) => order::drive(order, run),
+            Task::Inspect(peer, topic) => {
+                let version = run.view.version();
+                if !run.is_awaited(*peer) && run.may_ask(*peer, version) {
+                    run.ask(*peer, version, Ask::Inspect(topic.clone()), Bytes::new());
+                }
+                None
+            }
         }
     }
 
@@ -119,6 +128,7 @@ impl Task {
                 return Some(Ok(Done::Reply { generation, result }));
             }
             (Task::Order(_), Say::Ordered) => return Some(Ok(Done::Ordered)),
+            (Task::Inspect(..), Say::Report) => return Some(Ok(Done::Report(body))),
             (Task::Get(_), Say::Absent) | (Task::Put(_), Say::Stored) if listed => {
                 run.note(peer, vouched(Generation(0)));
             }

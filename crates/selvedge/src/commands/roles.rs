@@ -1,0 +1,105 @@
+//! `selvedge roles`.
+
+use crate::Program;
+use crate::cli::{Fabric, Session, output, wording};
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, stream};
+use selvedge_types::operation::Topic;
+use selvedge_types::{PeerId, RoleId, SmolStr};
+use selvedge_view::View;
+use serde::Serialize;
+use serde_json::json;
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+
+/// How many owners are asked at a time.
+const AT_ONCE: usize = 64;
+
+/// List the declared roles, with their owners and generations
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only this kind
+    kind: Option<String>,
+    /// Only those that this peer owns
+    #[arg(long, value_name = "PEER")]
+    owner: Option<String>,
+    /// List at most so many
+    #[arg(long, default_value_t = 100)]
+    limit: usize,
+    #[command(flatten)]
+    fabric: Fabric,
+}
+
+#[derive(Serialize)]
+struct Row {
+    role: RoleId,
+    owner: Option<SmolStr>,
+    /// `None` unless the owner says that it acts.
+    generation: Option<u64>,
+    holders: Vec<SmolStr>,
+}
+
+pub fn run(Args { kind, owner, limit, fabric }: Args, _: &Program) -> Result<ExitCode> {
+    fabric.run(async |session| {
+        let view = session.view();
+        let find =
+            |name: String| view.find(&name).with_context(|| format!("no peer is named {name:?}"));
+        let owner = owner.map(find).transpose()?;
+        if let Some(kind) = &kind {
+            ensure!(view.runs_kind(kind), "no peer runs roles of the kind {kind:?}");
+        }
+        let mut roles = (view.declared().iter())
+            .filter(|(declared, _)| kind.as_ref().is_none_or(|kind| declared == kind))
+            .flat_map(|(kind, count)| (0..*count).flat_map(|number| RoleId::new(kind, number)))
+            .filter(|role| owner.is_none() || view.owner(role) == owner);
+        let listed: Vec<_> = roles.by_ref().take(limit).collect();
+        let total = listed.len() + roles.count();
+        let generations = generations(session, &view, &listed).await;
+        let rows: Vec<_> = (listed.into_iter())
+            .map(|role| Row {
+                owner: view.owner(&role).map(|owner| wording::name(&view, owner)),
+                generation: generations.get(&role).copied(),
+                holders: wording::names(&view, view.slot(role.slot(view.slot_count())).holders),
+                role,
+            })
+            .collect();
+        let report = json!({ "view": view.version(), "total": total, "roles": rows });
+        session.output.print(&report, || text(&rows, total))
+    })
+}
+
+async fn generations(session: &Session, view: &View, roles: &[RoleId]) -> BTreeMap<RoleId, u64> {
+    let mut owned = BTreeMap::<PeerId, Vec<RoleId>>::new();
+    for role in roles {
+        if let Some(owner) = view.owner(role) {
+            owned.entry(owner).or_default().push(role.clone());
+        }
+    }
+    let batches = owned
+        .iter()
+        .flat_map(|(owner, roles)| roles.chunks(Topic::MAX_ROLES).map(|roles| (*owner, roles)));
+    let asking = stream::iter(batches).map(async |(owner, roles)| {
+        let report = session.inspect(owner, Topic::Roles(roles.into())).await.unwrap_or_default();
+        let acting = move |(at, role): (usize, &RoleId)| {
+            Some((role.clone(), report[at]["acting"].as_u64()?))
+        };
+        stream::iter(roles.iter().enumerate().filter_map(acting))
+    });
+    asking.buffer_unordered(AT_ONCE).flatten().collect().await
+}
+
+fn text(rows: &[Row], total: usize) -> String {
+    let cells = rows.iter().map(|row| {
+        [
+            row.role.to_string(),
+            row.owner.as_deref().unwrap_or("none").into(),
+            row.generation.map_or("not acting".into(), |generation| generation.to_string()),
+            row.holders.join(", "),
+        ]
+    });
+    let table = output::table(&["ROLE", "OWNER", "GENERATION", "HOLDERS"], cells);
+    match total - rows.len() {
+        0 => table,
+        more => format!("{table}\nand {more} more; raise --limit to see them"),
+    }
+}

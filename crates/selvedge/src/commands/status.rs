@@ -1,0 +1,186 @@
+//! `selvedge status`.
+
+use crate::Program;
+use crate::cli::{Fabric, Session, output, wording};
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, stream};
+use selvedge_types::operation::Topic;
+use selvedge_types::{Hash, PeerId, SlotId, SmolStr};
+use selvedge_view::View;
+use serde::Serialize;
+use serde_json::Value;
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+
+/// How many peers are asked by default, and at a time.
+const SAMPLE: usize = 64;
+
+/// How many problems the text shows.
+const SHOWN: usize = 20;
+
+/// Show the fabric's health, and what anything that is stuck waits for
+#[derive(clap::Args)]
+pub struct Args {
+    /// Show this one peer's own status
+    peer: Option<String>,
+    /// Ask every peer, rather than a sample of 64
+    #[arg(long, conflicts_with = "peer")]
+    all: bool,
+    #[command(flatten)]
+    fabric: Fabric,
+}
+
+#[derive(Serialize)]
+struct Report {
+    view: u64,
+    placement_digest: Hash,
+    sites: usize,
+    peers: usize,
+    peers_up: usize,
+    peers_asked: usize,
+    /// Of those asked.
+    peers_ready: usize,
+    /// Whether any peer asked has a fresh proof that a majority is in reach.
+    majority: bool,
+    redundant: bool,
+    declared: BTreeMap<SmolStr, u32>,
+    slots: Slots,
+    problems: Vec<String>,
+}
+
+#[derive(Default, Serialize)]
+struct Slots {
+    total: u32,
+    /// A holder is down, and the others are a quorum.
+    degraded: u32,
+    without_quorum: u32,
+    moving: u32,
+    incomplete: u32,
+}
+
+pub fn run(Args { peer, all, fabric }: Args, _: &Program) -> Result<ExitCode> {
+    fabric.run(async |session| match peer {
+        Some(name) => show_peer(session, &name).await,
+        None => {
+            let report = survey(session, all).await;
+            session.output.print(&report, || report.text())
+        }
+    })
+}
+
+async fn show_peer(session: &Session, name: &str) -> Result<()> {
+    let peer = session.view().find(name).with_context(|| format!("no peer is named {name:?}"))?;
+    let status = session.inspect(peer, Topic::Status).await;
+    let status = status.ok_or_else(|| Session::failed(format!("{name} does not answer")))?;
+    let fields = status.as_object().into_iter().flatten();
+    let text = |value: &Value| value.as_str().map_or_else(|| value.to_string(), Into::into);
+    session.output.print(&status, || {
+        output::table(&[], fields.map(|(name, value)| [name.clone(), text(value)]))
+    })
+}
+
+async fn survey(session: &Session, all: bool) -> Report {
+    let view = session.view();
+    // The succession goes round the sites and ends with the peers that are down. Those are
+    // asked only when they are many, since a fabric that is stuck may list nobody as up.
+    let has_majority = view.up_count() * 2 > view.roster_len();
+    let candidates = if has_majority { view.up_count() } else { view.roster_len() };
+    let asked =
+        view.succession().iter().take(if all { candidates } else { candidates.min(SAMPLE) });
+    let asking =
+        stream::iter(asked).map(async |&peer| (peer, session.inspect(peer, Topic::Status).await));
+    let answers: Vec<_> = asking.buffered(SAMPLE).collect().await;
+    let count = |flag| {
+        answers.iter().filter(|(_, it)| it.as_ref().is_some_and(|it| it[flag] == true)).count()
+    };
+    let (slots, mut problems) = survey_slots(&view);
+    problems.splice(
+        ..0,
+        answers.iter().flat_map(|(peer, status)| troubles(&view, *peer, status.as_ref())),
+    );
+    Report {
+        view: view.version().0,
+        placement_digest: view.placement_digest(),
+        sites: view.site_count(),
+        peers: view.roster_len(),
+        peers_up: view.up_count(),
+        peers_asked: answers.len(),
+        peers_ready: count("ready"),
+        majority: count("majority") > 0,
+        redundant: view.roster_len() >= 3,
+        declared: view.declared().iter().cloned().collect(),
+        slots,
+        problems,
+    }
+}
+
+fn survey_slots(view: &View) -> (Slots, Vec<String>) {
+    let mut slots = Slots { total: view.slot_count(), ..Slots::default() };
+    let mut stuck = BTreeMap::<String, u32>::new();
+    for slot in (0..slots.total).map(|slot| view.slot(SlotId(slot))) {
+        let has_quorum = slot.is_quorum(|_| true);
+        slots.degraded += u32::from(has_quorum && slot.up.len() < slot.members().count());
+        slots.without_quorum += u32::from(!has_quorum);
+        slots.moving += u32::from(slot.next.is_some());
+        slots.incomplete += u32::from(!slot.missing.is_empty());
+        if !has_quorum || !slot.missing.is_empty() {
+            *stuck.entry(wording::waits(view, &slot).swap_remove(0)).or_default() += 1;
+        }
+    }
+    (slots, stuck.iter().map(|(why, count)| format!("{count} slots: {why}")).collect())
+}
+
+fn troubles(view: &View, peer: PeerId, status: Option<&Value>) -> Vec<String> {
+    let name = wording::name(view, peer);
+    let Some(status) = status else { return vec![format!("{name} does not answer")] };
+    let mut troubles = Vec::new();
+    if status["view"] == view.version().0
+        && status["placement_digest"] != view.placement_digest().to_string()
+    {
+        troubles.push(format!("{name} has another placement for view {}", view.version()));
+    }
+    if status["majority"] != true {
+        troubles.push(format!("{name} has no proof that a majority is in reach"));
+    }
+    if let Some(peers) = wording::listed(&status["view_waits_for"]) {
+        troubles.push(format!("{name}: the next view waits for {peers}"));
+    }
+    let mut waiting = status["waiting"].as_array().into_iter().flatten();
+    troubles.extend(waiting.find_map(|slot| {
+        let peers = wording::listed(&slot["waits_for"])?;
+        Some(format!("{name}: slot {} waits for {peers}", slot["slot"]))
+    }));
+    troubles
+}
+
+impl Report {
+    fn text(&self) -> String {
+        let Slots { total, degraded, without_quorum, moving, incomplete } = self.slots;
+        let declared = self.declared.iter().map(|(kind, count)| format!("{count} {kind}"));
+        let mut rows = vec![
+            ("View", format!("{}, placement {:.12}", self.view, self.placement_digest)),
+            ("Peers", format!("{} of {} up, in {} sites", self.peers_up, self.peers, self.sites)),
+            ("Ready", format!("{} of {} asked", self.peers_ready, self.peers_asked)),
+            ("Majority", if self.majority { "yes" } else { "no, so writes are refused" }.into()),
+            (
+                "Roles",
+                declared.reduce(|a, b| format!("{a}, {b}")).unwrap_or("none declared".into()),
+            ),
+            (
+                "Slots",
+                format!(
+                    "{total}: {degraded} degraded, {without_quorum} without a quorum, \
+                     {moving} moving, {incomplete} incomplete"
+                ),
+            ),
+        ];
+        if !self.redundant {
+            rows.push(("Warning", "with fewer than 3 peers, nothing is redundant yet".into()));
+        }
+        rows.extend(self.problems.iter().take(SHOWN).map(|problem| ("Problem", problem.clone())));
+        if self.problems.len() > SHOWN {
+            rows.push(("", format!("and {} more; see --json", self.problems.len() - SHOWN)));
+        }
+        output::table(&[], rows.into_iter().map(|(label, text)| [label.into(), text]))
+    }
+}
