@@ -73,6 +73,13 @@ fn pauses_bring_no_verdict_even_on_busy_machines() {
 }
 
 #[test]
+fn short_stalls_everywhere_bring_no_verdict() {
+    let mut fabric = Fabric::new(&sites(200, 20, 15), 1);
+    (0..300).for_each(|_| fabric.stutter(70));
+    assert_eq!((fabric.verdicts.len(), fabric.lapses), (0, 0));
+}
+
+#[test]
 fn a_stall_of_the_whole_machine_brings_no_verdict() {
     for stall in [100, 400, 1000, 4000, 20_000] {
         let mut fabric = Fabric::new(&sites(200, 20, 15), stall);

@@ -215,6 +215,19 @@ impl Fabric {
         self.run(ms(5000));
     }
 
+    /// Stalls `percent` of the peers for up to 300 ms, as an overloaded machine does.
+    pub fn stutter(&mut self, percent: usize) {
+        for peer in self.some(percent) {
+            let span = self.rng.between(ms(50), ms(300));
+            self.pause(peer, span);
+        }
+        self.run(ms(300));
+    }
+
+    pub fn inject(&mut self, from: usize, to: usize, frame: Frame) {
+        self.push(self.now, to, Input::Frame(from, frame));
+    }
+
     /// Loses what `side` sends to the rest, if `mute`, and what it is sent, if `deaf`.
     pub fn isolate(&mut self, side: &[usize], mute: bool, deaf: bool) {
         let mut inside = vec![false; self.nodes.len()];

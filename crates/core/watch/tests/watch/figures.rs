@@ -3,6 +3,7 @@
 
 use crate::fabric::{Fabric, ms, sites};
 use selvedge_types::Duration;
+use selvedge_watch::Tuning;
 use std::fmt::Debug;
 
 fn shapes() -> [(usize, Vec<usize>); 2] {
@@ -110,5 +111,50 @@ fn detection() {
             }
             println!("{peers} {fault}: the last verdict after {}", millis(times));
         }
+    }
+}
+
+/// The price of each shorter timeout or smaller site, in false verdicts.
+#[test]
+#[ignore = "a measurement"]
+fn choices() {
+    let usual = Tuning::default;
+    for patience in [0, 50, 150, 500, 1500] {
+        let tuning = || Tuning { site_patience: ms(patience), ..usual() };
+        let (mut times, mut wrong) = (Vec::new(), [0; 2]);
+        for seed in 0..20 {
+            let mut fabric = Fabric::tuned(&sites(200, 20, 15), seed, tuning());
+            let (site, began) = (fabric.site(0), fabric.now);
+            fabric.power_off(&site);
+            fabric.run(ms(3000));
+            times.push(fabric.verdict_time(&site, began));
+            for (wrong, percent) in wrong.iter_mut().zip([40, 70]) {
+                let mut fabric = Fabric::tuned(&sites(200, 20, 15), seed, tuning());
+                (0..100).for_each(|_| fabric.stutter(percent));
+                *wrong += usize::from(!fabric.verdicts.is_empty());
+            }
+        }
+        let times = millis(times);
+        println!(
+            "patience {patience} ms: {times}; of 20 runs stuttering 40%, 70%: {wrong:?} wrong"
+        );
+    }
+    let storms = |shape: &[usize], tuning: Tuning, jitter| {
+        let wrong = (0..20).filter(|&seed| {
+            let mut fabric = Fabric::tuned(shape, seed, tuning.clone());
+            fabric.jitter = ms(jitter);
+            (0..12).for_each(|_| fabric.storm(20));
+            !fabric.verdicts.is_empty()
+        });
+        wrong.count()
+    };
+    for size in [2, 3, 4, 6, 8] {
+        let wrong = storms(&vec![size; 240 / size], Tuning { sizeable_site: size, ..usual() }, 0);
+        println!("sentries over sites of {size}: {wrong} of 20 pause storms wrong");
+    }
+    for pause in [3800, 4000, 4350] {
+        let tuning = Tuning { longest_pause: ms(pause), ..usual() };
+        let wrong = storms(&sites(200, 20, 15), tuning, 200);
+        println!("longest pause {pause} ms: {wrong} of 20 busy pause storms wrong");
     }
 }

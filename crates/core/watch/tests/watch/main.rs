@@ -4,3 +4,4 @@ mod contact;
 mod detection;
 mod fabric;
 mod figures;
+mod input;

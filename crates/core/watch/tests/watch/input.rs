@@ -1,0 +1,37 @@
+//! Messages that no healthy peer would send.
+
+use crate::fabric::{Fabric, ms};
+use selvedge_types::net::{Frame, Sender};
+use selvedge_types::{Bytes, Duration, PeerId, SiteId, ViewVersion};
+use selvedge_view::Cause;
+use selvedge_watch::{Roster, Stamp, WatchMessage};
+
+#[test]
+fn nonsense_and_answers_to_another_process_prove_nothing() {
+    let mut fabric = Fabric::new(&[3, 3, 3], 1);
+    fabric.isolate(&[0], true, true);
+    fabric.run(ms(3000));
+    let roster: Roster = postcard::from_bytes(&[9, 0]).unwrap();
+    for number in [0, 1, fabric.now.0, u64::MAX] {
+        let stamp: Stamp = postcard::from_bytes(&number.to_le_bytes()).unwrap();
+        let (peer, version) = (PeerId(number as u32), ViewVersion(number));
+        for lead in [Duration::ZERO, Duration::MAX] {
+            let messages = [
+                WatchMessage::Pong(stamp),
+                WatchMessage::Prove { stamp, max_lead: lead },
+                WatchMessage::Proven { stamp, lead, roster },
+                WatchMessage::Count { stamp, max_lead: lead },
+                WatchMessage::Counted { stamp, lead, peers: (0..99).map(PeerId).collect() },
+                WatchMessage::Accuse(vec![(peer, version, Cause::Stopped)]),
+                WatchMessage::AccuseSite { site: SiteId(number as u16), as_of: version },
+            ];
+            for message in messages {
+                let sender = Sender { peer: Some(peer), view: version };
+                fabric.inject(1, 0, Frame::new(sender, &message, Bytes::new()));
+                fabric.run(ms(1));
+                assert!(!fabric.has_majority(0), "{message:?}");
+            }
+        }
+    }
+    assert!(fabric.verdicts.is_empty());
+}
