@@ -13,6 +13,9 @@ use selvedge_view::{Edit, View};
 /// The wait after being outbid doubles this often at most.
 const MOST_DOUBLINGS: u32 = 2;
 
+/// No real contest gets this far, and a garbled round must not make this peer's own overflow.
+const HIGHEST_ROUND_HEARD: u32 = u32::MAX / 2;
+
 /// What the rest of the peer lends to the proposer.
 pub(crate) struct Office<'a> {
     pub view: &'a Arc<View>,
@@ -194,7 +197,7 @@ impl Lead {
 
     fn next_round(&mut self, office: &Office) -> u32 {
         let heard = office.promised.map_or(0, |ballot| ballot.round);
-        self.highest_round = self.highest_round.max(heard).min(u32::MAX - 1) + 1;
+        self.highest_round = self.highest_round.max(heard.min(HIGHEST_ROUND_HEARD)) + 1;
         self.highest_round
     }
 
@@ -224,7 +227,7 @@ impl Lead {
         // This peer's own acceptor may not hear the rival. The first one may be long dead, though.
         let wait = if self.losses == 0 { Duration::ZERO } else { self.grace(office) };
         self.not_before = cx.now + cx.rng.between(wait / 2, wait);
-        self.highest_round = self.highest_round.max(ballot.round);
+        self.highest_round = self.highest_round.max(ballot.round.min(HIGHEST_ROUND_HEARD));
         self.losses += 1;
         self.fanout = None;
         office.desk.reconsider(cx.now);

@@ -4,7 +4,7 @@ use crate::asks::Dated;
 use crate::paxos::{Ballot, Phase, Votes};
 use alloc::{string::String, vec::Vec};
 use selvedge_types::net::{Endpoint, Lane, Message, Protocol, SocketAddr};
-use selvedge_types::{Bytes, Cx, FabricId, Incarnation, ViewVersion};
+use selvedge_types::{Bytes, Cx, FabricId, Incarnation, PeerId, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// Names one call.
@@ -41,8 +41,9 @@ pub enum MembershipMessage {
     Welcome { fabric: FabricId, source: SocketAddr },
     /// What the next view should do. With `help`, the receiver is to propose it itself.
     Petition { id: u64, help: bool, asks: Vec<Dated> },
-    /// The receiver of a petition will propose it or pass it on.
-    Taken { id: u64 },
+    /// The receiver of a petition will propose it or pass it on. If the view has long had no
+    /// quorum, `missing` names some of the members whose votes it waits for.
+    Taken { id: u64, missing: Vec<PeerId> },
     /// A call to vote. The frame's body is the value, if there is one.
     Call { topic: Topic, hop: Hop },
     /// A member's answer, for its relay.

@@ -42,6 +42,8 @@ pub(crate) struct Courier {
     leads: bool,
     repeat_at: Time,
     repeats: u32,
+    /// Whose votes the view waits for, according to whoever last took this peer's asks.
+    pub missing: Vec<PeerId>,
 }
 
 impl Courier {
@@ -56,6 +58,7 @@ impl Courier {
             leads: false,
             repeat_at: Time::NEVER,
             repeats: 0,
+            missing: Vec::new(),
         }
     }
 
@@ -88,6 +91,7 @@ impl Courier {
     pub fn on_view(&mut self) {
         self.forgive();
         self.leads = false;
+        self.missing.clear();
     }
 
     /// Notes that the peer at `address` has a view and is running.
@@ -98,9 +102,9 @@ impl Courier {
         }
     }
 
-    pub fn on_taken(&mut self, id: u64) {
+    pub fn on_taken(&mut self, id: u64, missing: Vec<PeerId>) {
         if self.errand.take_if(|errand| errand.id == id).is_some() {
-            (self.silences, self.leads) = (0, false);
+            (self.silences, self.leads, self.missing) = (0, false, missing);
         }
     }
 

@@ -16,6 +16,9 @@ const NUDGE_EVERY: Duration = Duration::from_millis(5);
 /// After this many referrals have come to nothing, a newcomer fetches from the seed itself.
 const REFERRALS: usize = 3;
 
+/// How many of the members that a view waits for are named to those who petition.
+const MISSING_NAMED: usize = 16;
+
 impl Membership {
     /// Takes a frame of the Follow, Membership or Watch protocol.
     pub fn on_frame(
@@ -87,9 +90,9 @@ impl Membership {
                 }
             }
             Message::Petition { id, help, asks } => self.on_petition(cx, from, id, help, asks),
-            Message::Taken { id } => {
+            Message::Taken { id, missing } => {
                 self.courier.on_answer(from);
-                self.courier.on_taken(id);
+                self.courier.on_taken(id, missing);
             }
             Message::Call { topic, hop } => {
                 // If a rival has an earlier rank, it should have this peer's asks.
@@ -155,7 +158,8 @@ impl Membership {
             cx.mark("member-helping");
             self.help_until = cx.now + self.tuning.stuck_after;
         }
-        Message::Taken { id }.send(cx, from);
+        let missing = self.missing_voters(cx.now).take(MISSING_NAMED).collect();
+        Message::Taken { id, missing }.send(cx, from);
     }
 
     pub(super) fn on_call(&mut self, cx: &mut Cx, summons: Summons) {

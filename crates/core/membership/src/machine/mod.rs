@@ -1,6 +1,7 @@
 //! The machine that a peer holds, and its public face.
 
 mod frames;
+mod proposing;
 mod steps;
 
 use crate::asks::{Ask, Courier, Desk, Origin, RollCalls};
@@ -54,6 +55,8 @@ pub struct Membership {
     greetings: usize,
     welcomes: usize,
     nudged_at: Time,
+    /// When this process, if it is still not admitted, next says why.
+    complain_at: Time,
     /// When this peer, if it is marked down, next considers asking to come up.
     return_at: Time,
     /// When `work` is next due. Zero after any input that may have given it some.
@@ -64,12 +67,6 @@ pub struct Membership {
 }
 
 impl Membership {
-    /// Whether an earlier process left a stop token. A peer that is trusted without one has never
-    /// been admitted before.
-    pub fn has_stop_token(&self) -> bool {
-        self.folder.has_stop_token()
-    }
-
     /// Starts to read the data folder. A start never founds a fabric: an empty folder joins one.
     pub fn boot(cx: &mut Cx, identity: Identity, views: Arc<dyn Views>, tuning: Tuning) -> Self {
         let presence = Presence::new(cx, identity);
@@ -101,6 +98,7 @@ impl Membership {
             greetings: 0,
             welcomes: 0,
             nudged_at: Time(0),
+            complain_at: cx.now + steps::COMPLAIN_EVERY,
             return_at: Time(0),
             work_at: Time::NEVER,
             has_start: false,
@@ -147,13 +145,15 @@ impl Membership {
         }
     }
 
-    /// The members whose votes are missing, if this peer proposes and has long had no quorum.
+    /// Whether an earlier process left a stop token. A peer that is trusted without one has never
+    /// been admitted before.
+    pub fn has_stop_token(&self) -> bool {
+        self.folder.has_stop_token()
+    }
+
+    /// The members whose votes are missing, if this peer wants a view that has long had no quorum.
     pub fn waiting_for(&self, now: Time) -> Vec<PeerId> {
-        let since = self.lead.waiting_since.filter(|&since| now - since >= self.tuning.stuck_after);
-        let Some((view, votes)) = since.and(self.view.as_ref()).zip(self.lead.votes()) else {
-            return Vec::new();
-        };
-        view.members().map(|(peer, _)| peer).filter(|&peer| !votes.has(peer)).collect()
+        self.missing_voters(now).collect()
     }
 
     /// Asks for `wish` until a view reflects it or it is moot.
@@ -284,6 +284,16 @@ impl Membership {
     #[inline]
     fn version(&self) -> ViewVersion {
         self.view.as_ref().map_or(ViewVersion(0), |view| view.version())
+    }
+
+    fn missing_voters(&self, now: Time) -> impl Iterator<Item = PeerId> {
+        let since = self.lead.waiting_since.filter(|&since| now - since >= self.tuning.stuck_after);
+        let own = since.and(self.view.as_ref()).zip(self.lead.votes());
+        let told = self.courier.missing.iter().copied().filter(move |_| own.is_none());
+        let missing = own.into_iter().flat_map(|(view, votes)| {
+            view.members().map(|(peer, _)| peer).filter(|&peer| !votes.has(peer))
+        });
+        missing.chain(told)
     }
 
     /// Ends this process's part in the fabric, whether or not its host exits at once.

@@ -111,7 +111,7 @@ fn only_an_operator_unsticks_a_view_that_waits_on_doubted_votes() {
     world.run(ms(10_000));
     assert_eq!(world.newest(), before);
     let waits = |host: usize| world.hosts[host].machine.as_ref().unwrap().waiting_for(world.now);
-    assert!(waits(1) == [PeerId(0)] || waits(2) == [PeerId(0)]);
+    assert_eq!([waits(1), waits(2)], [[PeerId(0)]; 2]);
     world.with(2, |machine, cx| machine.wish(cx, Wish::Order(Order::DeclareLost("p0".into()))));
     world.converge(ms(12_000));
 }

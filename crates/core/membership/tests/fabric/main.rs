@@ -1,8 +1,10 @@
 //! Whole fabrics of membership machines, in virtual time.
 
+mod bad_input;
 mod chaos;
 mod failures;
 mod folders;
 mod lifecycle;
+mod measure;
 mod schedules;
 mod world;

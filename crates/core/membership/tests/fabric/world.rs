@@ -7,7 +7,7 @@ use selvedge_types::net::{Endpoint, Frame, LinkEvent, Protocol, SocketAddr};
 use selvedge_types::{
     Bytes, Cx, Duration, Event, FabricId, Hash, PeerId, Rng, Standing, Time, ViewVersion,
 };
-use selvedge_view::{Founding, Grace, Unshared, View};
+use selvedge_view::{Founding, Grace, Unshared, View, Views};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -46,6 +46,10 @@ pub struct World {
     pub hosts: Vec<Host>,
     pub rng: Rng,
     pub tuning: Tuning,
+    /// How the processes that start from now on compute views.
+    pub views: Arc<dyn Views>,
+    /// While set, keeps every frame sent.
+    pub captured: Option<Vec<Frame>>,
     /// Frames from the first host to the second are lost.
     pub cuts: BTreeSet<(usize, usize)>,
     /// Every version that any process has adopted, with its digest.
@@ -57,7 +61,7 @@ pub struct World {
     inputs: u64,
 }
 
-fn address(host: usize) -> SocketAddr {
+pub fn address(host: usize) -> SocketAddr {
     SocketAddr::from(([127, 0, 0, 1], 1 + host as u16))
 }
 
@@ -69,6 +73,8 @@ impl World {
             hosts: Vec::new(),
             rng: Rng::new(seed),
             tuning: Tuning::default(),
+            views: Arc::new(Unshared),
+            captured: None,
             cuts: BTreeSet::new(),
             chain: BTreeMap::new(),
             frames: 0,
@@ -137,7 +143,7 @@ impl World {
         (host.bench.now, host.bench.sender) = (self.now, Default::default());
         let (identity, tuning) = (host.identity.clone(), self.tuning.clone());
         let cx = &mut host.bench.cx();
-        host.machine = Some(Membership::boot(cx, identity, Arc::new(Unshared), tuning));
+        host.machine = Some(Membership::boot(cx, identity, self.views.clone(), tuning));
         self.with(at, |_, _| {});
     }
 
@@ -312,9 +318,10 @@ impl World {
             self.schedule(deadline, at, Input::Tick);
         }
         for sent in sends {
+            self.captured.iter_mut().for_each(|frames| frames.push(sent.frame.clone()));
             let Endpoint::Peer(to) = sent.to else { unreachable!("there are no clients") };
             self.frames += usize::from(sent.frame.open().unwrap().protocol != Protocol::Watch);
-            self.transmit(at, usize::from(to.port() - 1), Input::Frame(at, sent.frame));
+            self.transmit(at, usize::from(to.port().wrapping_sub(1)), Input::Frame(at, sent.frame));
         }
         if exits {
             self.kill(at);

@@ -1,0 +1,127 @@
+//! What a peer does while it is the one to propose.
+
+use super::Membership;
+use crate::asks::Ask;
+use crate::lead::Office;
+use crate::presence::Ending;
+use crate::tree::{Fanout, News, Terrain};
+use crate::wire::{Hop, MembershipMessage as Message};
+use alloc::{format, sync::Arc, vec::Vec};
+use selvedge_types::{Bytes, Cx, Time};
+use selvedge_view::View;
+
+/// Decisions that are pressed on silent groups at once. Heartbeats take over the oldest.
+const SPREADS: usize = 4;
+
+impl Membership {
+    /// Runs the proposer, if this peer is it.
+    pub(super) fn propose(&mut self, cx: &mut Cx, view: &Arc<View>) -> Time {
+        let id = self.presence.id.filter(|&id| view.member(id).is_some_and(|m| m.is_listed()));
+        let is_first = self.planner.is_some() || self.courier.leads();
+        let Some(id) = id.filter(|_| is_first || cx.now < self.help_until) else {
+            self.lead.stand_down();
+            return Time::NEVER;
+        };
+        let mut due = if is_first { self.plan(cx, view) } else { self.help_until };
+        let mut office = Office {
+            view,
+            tuning: &self.tuning,
+            incarnation: self.presence.incarnation,
+            me: self.presence.me(),
+            promised: self.voter.acceptor.promised(),
+            called_at: self.voter.called_at,
+            is_helper: !is_first,
+            adopted_at: self.adopted_at,
+            desk: &mut self.desk,
+            courier: &self.courier,
+            roll_calls: &mut self.roll_calls,
+            proven: &self.proven,
+        };
+        if let Some(change) = self.lead.run(cx, &mut office) {
+            self.decide(cx, view, change);
+            return Time::NEVER;
+        }
+        due = due.min(self.lead.deadline(&office));
+        if let Some(since) = self.lead.unanswered_since().filter(|_| is_first) {
+            if cx.now - since.max(self.escalated_at) >= self.tuning.stuck_after {
+                if self.escalated_at <= self.adopted_at {
+                    self.warn_of_wait(cx, view);
+                }
+                self.escalated_at = cx.now;
+                self.courier.call_helpers(cx, view, id, &self.desk);
+                self.courier.forgive();
+                return cx.now;
+            }
+            due = due.min(since.max(self.escalated_at) + self.tuning.stuck_after);
+        }
+        due
+    }
+
+    fn warn_of_wait(&self, cx: &mut Cx, view: &View) {
+        cx.mark("member-no-quorum");
+        let missing = self.waiting_for(cx.now);
+        let names = missing.iter().take(8).filter_map(|&peer| Some(&view.member(peer)?.name));
+        let (version, count, names) = (self.next_version(), missing.len(), Vec::from_iter(names));
+        cx.warn(format!("view {version} waits for votes; {count} are missing, such as {names:?}"));
+    }
+
+    /// Gives the planner the new wishes, and takes its edits when they are due.
+    fn plan(&mut self, cx: &mut Cx, view: &View) -> Time {
+        let fresh = self.desk.take_fresh(usize::MAX);
+        let Some(planner) = &mut self.planner else { return Time::NEVER };
+        for dated in fresh.into_iter().filter(|dated| dated.ask.is_for_planner()) {
+            if let (true, Ask::Wish { peer, wish, .. }) = (dated.view <= view.version(), dated.ask)
+            {
+                planner.wish(cx.now, view, peer, wish);
+            }
+        }
+        if self.lead.fanout.is_some() || !self.lead.planned.is_empty() {
+            return Time::NEVER;
+        }
+        if planner.deadline() <= cx.now && self.presence.ending == Ending::No {
+            self.lead.planned = planner.plan(cx, view);
+        }
+        if self.presence.ending == Ending::No { planner.deadline() } else { Time::NEVER }
+    }
+
+    /// Adopts the change that this peer got chosen, and tells everyone.
+    fn decide(&mut self, cx: &mut Cx, base: &View, change: Bytes) {
+        let silent: Vec<_> = base
+            .members()
+            .filter_map(|(peer, _)| self.courier.is_suspect(base, &self.desk, peer).then_some(peer))
+            .collect();
+        self.learn(cx, change.clone());
+        let Some(view) = self.view.clone().filter(|view| view.version() > base.version()) else {
+            return;
+        };
+        let version = view.version();
+        // Those who have just been removed are in no group any more.
+        let changed = view.changed_members().unwrap_or_default();
+        for member in changed.iter().filter_map(|&peer| view.member(peer)) {
+            if !member.is_listed() {
+                Message::Decided { version, hop: Hop::Relayed }.send_with(
+                    cx,
+                    member.address,
+                    &change,
+                );
+            }
+        }
+        let is_suspect = |peer| silent.binary_search(&peer).is_ok();
+        let on = Terrain { tuning: &self.tuning, proven: &self.proven, is_suspect: &is_suspect };
+        self.spreads.drain(..self.spreads.len().saturating_sub(SPREADS - 1));
+        self.spreads.push(Fanout::start(cx, view, News::Decided(version), change, &on));
+        self.proven = Default::default();
+    }
+
+    /// Tries other relays for the groups that have not acknowledged a decision.
+    pub(super) fn press_decisions(&mut self, cx: &mut Cx) -> Time {
+        let on = Terrain { tuning: &self.tuning, proven: &self.proven, is_suspect: &|_| false };
+        for spread in self.spreads.iter_mut() {
+            if spread.retry_at <= cx.now {
+                spread.retry(cx, &on, |_| false);
+            }
+        }
+        self.spreads.retain(|spread| !spread.is_over());
+        self.spreads.iter().map(|spread| spread.retry_at).min().unwrap_or(Time::NEVER)
+    }
+}
