@@ -1,0 +1,85 @@
+# Placement: capped rendezvous hashing without scoring every pair
+
+## The problem
+
+The target has to be balanced (fullest peer within 1.15x its share), move little when the roster
+changes (at most twice the minimum), spread copies over sites, and be computed by the proposer,
+which is an ordinary single-threaded peer. The starting design scored every pair of a slot and a
+peer, sorted the pairs and took them in order under a cap. Its model took 0.6 s and 43 MB at 4,000
+peers. A proposer that stops for 0.6 s delays its own roles and any verdict that arrives meanwhile.
+
+## Options
+
+All figures are from `cargo run --release -p selvedge-view --example placement`: 65,536 slots,
+60 sites, one core of a shared 32-core machine, one run each. "Moved" is against the joiners' share.
+
+| Method | Peers | Time | Fullest | Moved, 7.5% join at once | Moved, single joins |
+|---|---|---|---|---|---|
+| Every pair, no cap | 200 | 137 ms | 1.075x | 0.99x | 0.93x |
+| | 1,000 | 298 ms | 1.246x | 1.00x | 0.98x |
+| | 4,000 | 732 ms | 1.546x | 1.01x | 1.01x |
+| | 10,000 | 1,485 ms | 1.882x | 1.01x | 0.89x |
+| **Walks, cap 1.1** | 200 | 21 ms | 1.083x | 1.00x | 0.99x |
+| | 1,000 | 16 ms | 1.099x | 1.01x | 1.04x |
+| | 4,000 | 16 ms | 1.099x | 1.05x | 1.44x |
+| | 10,000 | 19 ms | 1.068x | 1.15x | 1.33x |
+
+Single joins are the mean of 2 for the first method and of 100 for the second. The design's own
+model of every pair with a cap, which was not rebuilt here, gave 1.12x, 1.1x and 1.7x at 4,000.
+
+A third option was to score every pair in bounded steps between other inputs. It removes the stall
+but not the work, and adds a half-finished target that each roster change invalidates. It was not built.
+
+## The choice
+
+Give each peer its own pseudo-random permutation of the slots, and let it walk that at a speed equal
+to its weight. The time at which a peer reaches a slot serves as the pair's score, so the pairs come
+out already sorted, and the walk ends when the last slot is full. That is a coupon collector's
+S ln S steps whatever the number of peers, which is why the time in the table is flat. Scores depend
+only on the pair, so it keeps rendezvous hashing's stability. It needs no logarithm for weights, and
+so no floats.
+
+Site spread is three walks: at most one copy a site, then two, then three. A walk drops a site once
+it has its limit in every open slot. Without that, a one-site fabric would have every peer walk all
+65,536 slots in vain.
+
+The cap is a whole number of slots. When a join lowers it by one, every peer at the cap gives up a
+slot at once. That is the likely reason why single joins cost more than a crowd; it was not isolated.
+
+## Views
+
+A view keeps members and slots in pages that versions share, and its digest is built on a sum of
+per-record hashes, so that an edit updates it in constant time. At 4,000 peers, from the same command:
+
+| Step | Cost |
+|---|---|
+| Apply one exit | 7 µs |
+| Apply 300 exits | 252 µs |
+| Snapshot | 783,022 bytes, 2.4 ms |
+| Decode and check a snapshot | 11.5 ms |
+| Index 1,000,000 declared roles, once | 116 ms |
+
+A slot's epoch is not stored. It is the latest of the slot's own last change and its members' last
+changes, so a site's exit writes 300 records and not the 14,000 or so slots that it touches.
+
+## When slots move
+
+The planner does not know how large a slot is. It gives each peer a window of 16 moves, multiplies
+it by four while moves end promptly, and halves it while they don't. Empty slots so move in bulk
+after a few rounds, and full ones a few at a time, with no size report in the protocol.
+
+Three first guesses were wrong:
+
+- **Repairs had their own window, so they could not starve.** They could. In a test with one joiner
+  that never finishes a move, repairs towards that joiner filled their sources' windows, and 138 of
+  1,024 slots still listed a dead peer five minutes after the grace time, with no move towards the
+  joiner running. A slow move now counts only against the peers that it is waiting for.
+- **All moves wait for the roster to rest for 2 s**, so that a crowd of joiners moves each slot
+  once. With a join every 2 s, a leaving peer was still there after 24 s. Now only rebalancing waits.
+- **A slot always follows its target.** With three peers and one out, the target has two holders.
+  Dropping the third leaves the same two peers as the quorum, and makes the absent one copy
+  everything again when it returns. A holder is now dropped without a replacement only by order.
+
+A holder that was replaced without handing over comes back by an ordinary move. Putting it straight
+back in place of a stand-in would be one view sooner, but two such swaps lose a chunk that only the
+two stand-ins had.
