@@ -18,6 +18,8 @@ extern crate alloc;
 mod describe;
 mod holding;
 mod levelling;
+#[cfg(test)]
+mod model;
 mod orders;
 mod owner;
 mod parking;

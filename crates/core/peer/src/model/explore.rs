@@ -1,0 +1,123 @@
+//! A delay-bounded model check: every way of stalling up to a given number of deliveries.
+//!
+//! Each run plays a script from the start, so the real machines need not be copied or hashed.
+
+use super::Step::{self, *};
+use super::std::{eprintln, thread};
+use super::world::World;
+use super::{A, B, C, D, X, Y};
+use alloc::{format, string::String, vec, vec::Vec};
+use selvedge_types::Rng;
+
+/// For how many steps a stall may last.
+const STALLS: [usize; 3] = [1, 3, 99];
+
+const SCRIPTS: &[&[Step]] = &[
+    // Owners change while the old ones still run.
+    &[Append(X, 1), Down(A), Append(Y, 2), Read(X), Up(A), Down(B), Append(X, 3), Read(Y), Up(B)],
+    // A disk is rolled back, and another holder then dies.
+    &[Copy(A), Append(X, 1), Put(X, 1), RollBack(A), Down(B), Read(Y), Get(Y, 1), Up(B)],
+    // A fence must outlast a wipe.
+    &[FencedPut(X, 1, 9), Wipe(B), FencedPut(Y, 2, 8), Get(Y, 1)],
+    // The owner is replaced under load.
+    &[Append(X, 1), Put(X, 1), Replace(A), Append(Y, 2), Down(B), Read(X), Get(Y, 1), Up(B)],
+    // The incoming holder restarts in the middle of a repair.
+    &[Put(X, 1), Down(C), Append(X, 1), Replace(C), Restart(D), Append(Y, 2), Get(Y, 1), Up(C)],
+    // Two holders carry the slot, lose power, and one comes back with an old disk.
+    &[Down(C), Copy(A), Append(X, 1), Kill(A), Restart(B), RollBack(A), Read(Y), Up(C)],
+    // Every holder loses power.
+    &[Append(X, 1), Put(X, 1), Append(Y, 2), Restart(A), Restart(B), Restart(C), Read(X)],
+];
+
+/// After any script the slot must recover, and still have everything.
+const ENDING: &[Step] =
+    &[Heal, Heal, Heal, Heal, Get(X, 1), Append(Y, 9), Heal, Read(X), Heal, Heal];
+
+/// Returns how many deliveries the script had.
+fn run(
+    script: &[Step],
+    delays: &[(usize, usize)],
+    bug: Option<&'static str>,
+) -> Result<usize, String> {
+    let mut world = World::new(bug);
+    world.delays = delays.to_vec();
+    let deliveries = world.play(script).deliveries;
+    world.delays.clear();
+    let history = &world.play(ENDING).history;
+    let recovered =
+        if history.ends_well(3) { Ok(()) } else { Err("the slot did not recover".into()) };
+    history
+        .check()
+        .and(recovered)
+        .map_err(|why| format!("{why}\nin {script:?}\nwith {delays:?}"))?;
+    Ok(deliveries)
+}
+
+/// Tries every extension of `delays` by up to `more` stalls, and counts the runs.
+fn explore(
+    script: &[Step],
+    delays: &[(usize, usize)],
+    more: usize,
+    bug: Option<&'static str>,
+) -> Result<usize, String> {
+    let deliveries = run(script, delays, bug)?;
+    let first = delays.last().map_or(1, |(delivery, _)| delivery + 1);
+    let mut runs = 1;
+    for delivery in (first..=deliveries).filter(|_| more > 0) {
+        for steps in STALLS {
+            runs += explore(script, &[delays, &[(delivery, steps)]].concat(), more - 1, bug)?;
+        }
+    }
+    Ok(runs)
+}
+
+fn explore_all(stalls: usize) {
+    thread::scope(|scope| {
+        for script in SCRIPTS {
+            scope.spawn(move || match explore(script, &[], stalls, None) {
+                Ok(runs) => eprintln!("{runs} schedules of {script:?}"),
+                Err(why) => panic!("{why}"),
+            });
+        }
+    });
+}
+
+/// Runs `count` schedules with up to eight stalls each.
+fn sample(count: usize, bug: Option<&'static str>) -> Result<(), String> {
+    let mut rng = Rng::new(1);
+    for script in SCRIPTS.iter().cycle().take(count) {
+        let mut delays = vec![(0, 0); 2 + rng.below(7) as usize];
+        delays.fill_with(|| (1 + rng.below(200) as usize, rng.pick(&STALLS)));
+        run(script, &delays, bug)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn every_schedule_with_one_stall_is_right() {
+    explore_all(1);
+}
+
+#[test]
+#[ignore = "takes about three minutes of CPU"]
+fn every_schedule_with_two_stalls_is_right() {
+    explore_all(2);
+}
+
+#[test]
+fn sampled_schedules_with_many_stalls_are_right() {
+    sample(3000, None).unwrap_or_else(|why| panic!("{why}"));
+}
+
+#[test]
+fn the_check_finds_planted_bugs() {
+    let bugs = [
+        "commit-without-quorum",
+        "activate-without-quorum",
+        "trust-restarted-disk",
+        "put-ignores-fence",
+        "ack-before-journal-sync",
+    ];
+    let missed: Vec<_> = bugs.into_iter().filter(|bug| sample(3000, Some(bug)).is_ok()).collect();
+    assert_eq!(missed, [""; 0]);
+}

@@ -1,0 +1,70 @@
+//! Checks of the slot protocol on one slot, four peers and two clients.
+//!
+//! The data planes and routers are the real ones. A script stands in for membership: it decides
+//! the views, and each peer learns them in its own time. Every frame, view and disk operation
+//! travels on a channel that a script, or the explorer, can hold up.
+
+extern crate std;
+
+mod explore;
+mod history;
+mod schedules;
+mod world;
+
+use selvedge_types::Standing;
+
+/// The slot's first holders are `A`, `B` and `C`, in the order in which they would own the list.
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+/// A member that holds nothing at first.
+const D: usize = 3;
+/// The clients.
+const X: usize = 4;
+const Y: usize = 5;
+
+/// What arrives in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Channel {
+    Link(usize, usize),
+    Views(usize),
+    Disk(usize),
+}
+
+/// One line of a script. After each, whatever is not held runs for half a second.
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Put(usize, u8),
+    FencedPut(usize, u8, u64),
+    Get(usize, u8),
+    Append(usize, u8),
+    Read(usize),
+    /// Calls a role that then acts on an outside resource.
+    Act(usize),
+    /// A view marks the peer down. It may well be running.
+    Down(usize),
+    Up(usize),
+    Kill(usize),
+    /// Keeps a copy of the peer's disk.
+    Copy(usize),
+    /// Starts a new process on the disk as it is.
+    Restart(usize),
+    /// The same on the copy.
+    RollBack(usize),
+    /// The same on an empty disk.
+    Wipe(usize),
+    /// Starts to replace this holder with `D`. The move ends when its members say they are ready.
+    Replace(usize),
+    Hold(Channel),
+    Release(Channel),
+    /// Holds every link to and from a node, and its views.
+    Cut(usize),
+    /// Releases everything.
+    Heal,
+}
+
+impl Step {
+    fn standing(self) -> Standing {
+        if matches!(self, Step::Wipe(_)) { Standing::Blank } else { Standing::Doubted }
+    }
+}

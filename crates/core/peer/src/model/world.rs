@@ -1,0 +1,406 @@
+//! Runs a script.
+
+use super::history::History;
+use super::{A, C, Channel, D, Step, X, Y};
+use crate::holding::{Caller, Contact, Holding};
+use crate::{ReplicationMessage, Tuning};
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
+use alloc::{boxed::Box, format, sync::Arc, vec, vec::Vec};
+use selvedge_role::{Context, Registry, Result, role};
+use selvedge_router::Router;
+use selvedge_store::testing::Disk;
+use selvedge_types::disk::{Area, DiskRequest};
+use selvedge_types::net::{Endpoint, Frame, Protocol, Sender, SocketAddr};
+use selvedge_types::operation::OutsideEffect;
+use selvedge_types::request::{Ask, Request, Say};
+use selvedge_types::*;
+use selvedge_view::{Applicant, Cause, Edit, Founding, Grace, RULES, View, Wish};
+
+const SLOT: SlotId = SlotId(0);
+
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+struct Actor;
+
+#[role(kind = "actor", crate = selvedge_role)]
+impl Actor {
+    pub fn act(&mut self, cx: &mut Context) -> Result<()> {
+        cx.send_outside("resource", &1);
+        Ok(())
+    }
+}
+
+enum Item {
+    Frame(Frame),
+    View(Arc<View>),
+    Disk(DiskRequest),
+}
+
+enum Machine {
+    Dead,
+    Peer(Box<Holding>, Option<(Standing, bool)>),
+    Client(Box<Router>),
+}
+
+struct Node {
+    machine: Machine,
+    view: Arc<View>,
+    disk: Disk,
+    copy: Disk,
+    parked: Vec<(usize, Frame)>,
+}
+
+pub struct World {
+    now: Time,
+    rng: Rng,
+    probe: Probe,
+    view: Arc<View>,
+    /// The roster id of each of the four peers.
+    ids: Vec<PeerId>,
+    nodes: Vec<Node>,
+    items: VecDeque<(Channel, Item)>,
+    /// Each held channel, and the step before which it is released.
+    held: BTreeMap<Channel, usize>,
+    ready: BTreeSet<usize>,
+    step: usize,
+    /// For some deliveries, by number: for how many steps their channel stalls first.
+    pub delays: Vec<(usize, usize)>,
+    pub deliveries: usize,
+    pub history: History,
+    /// Effects that reached the outside, which never answers.
+    pub outside: Vec<OutsideEffect>,
+}
+
+fn address(id: PeerId) -> SocketAddr {
+    ([127, 0, 0, 1], 1000 + id.0 as u16).into()
+}
+
+fn applicant(id: PeerId) -> Applicant {
+    let (name, kinds) = (SmolStr::from(format!("p{id}")), vec!["actor".into(), "list".into()]);
+    Applicant { site: name.clone(), name, address: address(id), weight: 1, kinds }
+}
+
+impl World {
+    pub fn new(bug: Option<&'static str>) -> World {
+        let members = (0..3).map(|id| applicant(PeerId(id))).collect();
+        let declared = vec![("list".into(), 1)];
+        let founding =
+            Founding { fabric: FabricId(1), slots: 1, members, declared, grace: Grace::default() };
+        let mut world = World {
+            now: Time(0),
+            rng: Rng::new(1),
+            probe: Probe { bug, ..Probe::default() },
+            view: Arc::new(View::found(founding).unwrap()),
+            ids: (0..4).map(PeerId).collect(),
+            nodes: Vec::new(),
+            items: VecDeque::new(),
+            held: BTreeMap::new(),
+            ready: BTreeSet::new(),
+            step: 0,
+            delays: Vec::new(),
+            deliveries: 0,
+            history: History::default(),
+            outside: Vec::new(),
+        };
+        (A..=D).for_each(|node| world.admit(node, Standing::Trusted));
+        let mut view = world.view.clone();
+        for node in A..=C {
+            world.ids[node] = view.owner(&History::list()).unwrap();
+            view = Arc::new(view.prepare(vec![world.down(node)]).1);
+        }
+        for node in A..=Y {
+            let (view, disk) = (world.view.clone(), Disk::new(node as u64));
+            world.nodes.push(Node {
+                machine: Machine::Dead,
+                view,
+                copy: disk.clone(),
+                disk,
+                parked: Vec::new(),
+            });
+            if node < X {
+                world.boot(node, Standing::Trusted);
+            } else {
+                let router = Router::new(&mut world.rng, None, Default::default());
+                world.nodes[node].machine = Machine::Client(Box::new(router));
+                world.items.push_back((Channel::Views(node), Item::View(world.view.clone())));
+            }
+        }
+        world.drain();
+        world.deliveries = 0;
+        world
+    }
+
+    fn decide(&mut self, edit: Edit) {
+        // The explorer may have delayed what a script's edit relies on.
+        if self.view.check(&edit).is_ok() {
+            self.view = Arc::new(self.view.prepare(vec![edit]).1);
+            let views = (0..self.nodes.len())
+                .map(|node| (Channel::Views(node), Item::View(self.view.clone())));
+            self.items.extend(views);
+        }
+    }
+
+    fn incarnation(&self, node: usize) -> Option<Incarnation> {
+        self.view.member(self.ids[node])?.incarnation
+    }
+
+    fn down(&self, node: usize) -> Edit {
+        let incarnation = self.incarnation(node).unwrap();
+        Edit::Down { peer: self.ids[node], incarnation, cause: Cause::Silent }
+    }
+
+    fn admit(&mut self, node: usize, standing: Standing) {
+        let (applicant, predecessor) =
+            (Box::new(applicant(self.ids[node])), self.incarnation(node));
+        let incarnation = Incarnation(self.rng.u64());
+        self.decide(Edit::Admit { applicant, incarnation, predecessor, standing, rules: RULES });
+    }
+
+    fn kill(&mut self, node: usize) {
+        self.nodes[node].machine = Machine::Dead;
+        self.nodes[node].parked.clear();
+        self.nodes[node].disk.crash();
+        self.ready.remove(&node);
+        self.items.retain(|(channel, _)| *channel != Channel::Disk(node));
+    }
+
+    fn boot(&mut self, node: usize, standing: Standing) {
+        self.items.retain(|(channel, _)| *channel != Channel::Views(node));
+        self.nodes[node].view = self.view.clone();
+        self.run(node, |it, cx| {
+            let registry = Registry::stock().with_role::<Actor>();
+            let mut holding = Holding::open(cx, it.view.clone(), registry, &Tuning::default());
+            holding.contact = Contact { majority: true, proven_since: Some(Time::NEVER) };
+            let admitted = Some((standing, standing == Standing::Trusted));
+            it.machine = Machine::Peer(Box::new(holding), admitted);
+        });
+    }
+
+    /// Plays `script`.
+    pub fn play(&mut self, script: &[Step]) -> &mut World {
+        script.iter().for_each(|&step| self.take(step));
+        self
+    }
+
+    fn take(&mut self, step: Step) {
+        self.step += 1;
+        self.held.retain(|_, until| *until > self.step);
+        match step {
+            Step::Down(node) => self.decide(self.down(node)),
+            Step::Up(node) => {
+                self.decide(Edit::Up {
+                    peer: self.ids[node],
+                    incarnation: self.incarnation(node).unwrap(),
+                });
+            }
+            Step::Kill(node) => self.kill(node),
+            Step::Copy(node) => self.nodes[node].copy = self.nodes[node].disk.clone(),
+            Step::Restart(node) | Step::RollBack(node) | Step::Wipe(node) => {
+                self.kill(node);
+                match step {
+                    Step::RollBack(_) => self.nodes[node].disk = self.nodes[node].copy.clone(),
+                    Step::Wipe(_) => self.nodes[node].disk = Disk::new(0),
+                    _ => {}
+                }
+                self.admit(node, step.standing());
+                self.boot(node, step.standing());
+            }
+            Step::Replace(node) => {
+                let next = (A..=D).filter(|&other| other != node).map(|other| self.ids[other]);
+                self.decide(Edit::StartMove { slot: SLOT, next: next.collect() });
+            }
+            Step::Hold(channel) => _ = self.held.insert(channel, usize::MAX),
+            Step::Release(channel) => _ = self.held.remove(&channel),
+            Step::Cut(node) => {
+                let links = (A..=Y)
+                    .flat_map(|other| [Channel::Link(node, other), Channel::Link(other, node)]);
+                self.held.extend(
+                    links.chain([Channel::Views(node)]).map(|channel| (channel, usize::MAX)),
+                );
+            }
+            Step::Heal => self.held.clear(),
+            _ => {
+                let (client, op, operation) = self.history.begin(step);
+                self.run(client, |it, cx| {
+                    if let Machine::Client(router) = &mut it.machine {
+                        router.submit(cx, op, operation);
+                    }
+                });
+            }
+        }
+        for _ in 0..2 {
+            self.drain();
+            self.now = self.now + Duration::from_millis(250);
+            for node in A..=Y {
+                self.run(node, |it, cx| match &mut it.machine {
+                    Machine::Peer(holding, _) => holding.tick(cx),
+                    Machine::Client(router) => router.tick(cx),
+                    Machine::Dead => {}
+                });
+            }
+        }
+        self.drain();
+    }
+
+    fn drain(&mut self) {
+        for _ in 0..100_000 {
+            let free = self.items.iter().position(|(channel, _)| !self.held.contains_key(channel));
+            let Some(index) = free else { return };
+            self.deliveries += 1;
+            match self.delays.iter().find(|(delivery, _)| *delivery == self.deliveries) {
+                Some((_, steps)) => _ = self.held.insert(self.items[index].0, self.step + steps),
+                None => {
+                    let (channel, item) = self.items.remove(index).unwrap();
+                    self.deliver(channel, item);
+                }
+            }
+        }
+        panic!("the protocols never fall quiet");
+    }
+
+    fn deliver(&mut self, channel: Channel, item: Item) {
+        let (Channel::Link(_, node) | Channel::Views(node) | Channel::Disk(node)) = channel;
+        match (item, channel) {
+            (Item::Frame(frame), Channel::Link(from, _)) => {
+                self.nodes[node].parked.push((from, frame))
+            }
+            (Item::View(view), _) => {
+                self.nodes[node].view = view.clone();
+                self.run(node, |it, cx| match &mut it.machine {
+                    Machine::Peer(holding, _) => holding.on_view(cx, view, false),
+                    Machine::Client(router) => router.on_view(cx, view),
+                    Machine::Dead => {}
+                });
+            }
+            (Item::Disk(request), _) => self.run(node, |it, cx| {
+                let (Machine::Peer(holding, _), done) = (&mut it.machine, it.disk.run(request))
+                else {
+                    return;
+                };
+                if done.tag.area == Area::Chunks {
+                    holding.shelf.chunks.on_disk(cx, done);
+                } else {
+                    holding.shelf.on_journal_disk(cx, done);
+                    holding.on_durable(cx);
+                }
+            }),
+            (Item::Frame(_), _) => unreachable!("frames travel on links"),
+        }
+        for (from, frame) in core::mem::take(&mut self.nodes[node].parked) {
+            let endpoint = self.endpoint(from);
+            self.run(node, |it, cx| {
+                if !receive(it, cx, endpoint, &frame) {
+                    it.parked.push((from, frame));
+                }
+            });
+        }
+    }
+
+    fn endpoint(&self, node: usize) -> Endpoint {
+        self.ids
+            .get(node)
+            .map_or(Endpoint::Client(ClientId(node as u64)), |&id| Endpoint::Peer(address(id)))
+    }
+
+    /// Gives a node an input, flushes it, and routes its outputs.
+    fn run(&mut self, node: usize, input: impl FnOnce(&mut Node, &mut Cx)) {
+        let (it, mut out, mut wishes) = (&mut self.nodes[node], Outputs::default(), Vec::new());
+        let sender = Sender { peer: self.ids.get(node).copied(), view: it.view.version() };
+        let (now, wall_ms) = (self.now, 1_000_000 + self.now.0 / 1_000_000);
+        let cx =
+            &mut Cx { now, wall_ms, sender, rng: &mut self.rng, probe: &self.probe, out: &mut out };
+        input(it, cx);
+        match &mut it.machine {
+            Machine::Peer(holding, admitted) => {
+                holding.pump(cx);
+                if let Some((standing, first)) = admitted.take_if(|_| holding.shelf.is_open()) {
+                    holding.admit(cx, self.ids[node], standing, first);
+                }
+                holding.flush(cx);
+                while holding.pump(cx) {
+                    holding.flush(cx);
+                }
+                wishes = core::mem::take(&mut holding.asks.wishes);
+            }
+            Machine::Client(router) => {
+                while let Some((op, outcome)) = router.poll() {
+                    self.history.end(op, outcome);
+                }
+            }
+            Machine::Dead => {}
+        }
+        for send in out.sends {
+            let to = (A..=Y).find(|&other| self.endpoint(other) == send.to).unwrap();
+            self.items.push_back((Channel::Link(node, to), Item::Frame(send.frame)));
+        }
+        self.items
+            .extend(out.disk.into_iter().map(|request| (Channel::Disk(node), Item::Disk(request))));
+        self.outside.extend(out.outside.into_iter().map(|(_, effect)| effect));
+        for wish in wishes {
+            let Wish::MoveReady { slot, placed } = wish else { continue };
+            self.ready.insert(node);
+            let ready = |peer: &PeerId| self.ready.iter().any(|&node| self.ids[node] == *peer);
+            if self.view.slot(SLOT).next.is_some_and(|next| next.iter().all(ready)) {
+                self.decide(Edit::FinishMove { slot, placed });
+            }
+        }
+    }
+
+    fn holding(&self, node: usize) -> Option<&Holding> {
+        let Machine::Peer(holding, _) = &self.nodes[node].machine else { return None };
+        Some(holding)
+    }
+
+    pub fn standing(&self, node: usize) -> Option<Standing> {
+        Some(self.holding(node)?.shelf.slots.get(SLOT)?.standing)
+    }
+
+    pub fn holds(&self, node: usize, chunk: u8) -> bool {
+        self.holding(node).is_some_and(|holding| holding.shelf.holds(&Hash::of(&[chunk])))
+    }
+
+    pub fn owner(&self, role: &RoleId) -> usize {
+        self.ids.iter().position(|&id| Some(id) == self.view.owner(role)).unwrap()
+    }
+
+    pub fn is_moving(&self) -> bool {
+        self.view.slot(SLOT).next.is_some()
+    }
+}
+
+/// Hands a frame to a node as `Peer` would, or says that it must wait for a view.
+fn receive(node: &mut Node, cx: &mut Cx, from: Endpoint, frame: &Frame) -> bool {
+    let (envelope, body, version) =
+        (frame.open().unwrap(), frame.body.clone(), node.view.version());
+    let sender = envelope.sender;
+    let holding = match &mut node.machine {
+        Machine::Peer(holding, None) => holding,
+        Machine::Peer(..) => return false,
+        Machine::Client(router) if envelope.protocol == Protocol::Answer => {
+            router.on_answer(cx, from, sender, envelope.message().unwrap(), body);
+            return true;
+        }
+        _ => return true,
+    };
+    match (envelope.protocol, sender.peer) {
+        (Protocol::Request, _) => match envelope.message().unwrap() {
+            Request { epoch, .. } if epoch > version => return false,
+            Request { op, ask: Ask::Ping, .. } => {
+                Caller { to: from, op }.answer(cx, version, Say::Pong)
+            }
+            Request { op, ask, .. } => holding.on_request(cx, Caller { to: from, op }, ask, body),
+        },
+        (Protocol::Replication, Some(peer)) => {
+            match envelope.message::<ReplicationMessage>().unwrap() {
+                message if message.epoch > version => return false,
+                message => holding.on_replication(cx, peer, message),
+            }
+        }
+        (Protocol::Levelling | Protocol::Mending, _) if sender.view > version => return false,
+        (Protocol::Levelling, Some(peer)) => {
+            holding.on_levelling(cx, peer, envelope.message().unwrap())
+        }
+        (Protocol::Mending, _) => holding.shelf.chunks.on_frame(cx, from, envelope, body).unwrap(),
+        _ => {}
+    }
+    true
+}
