@@ -3,6 +3,7 @@
 use crate::commands::Cli;
 use clap::{Args, FromArgMatches, Parser, Subcommand};
 use selvedge_role::{Registry, Resource, Role};
+use selvedge_sim::{Simulator, Workload};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::ExitCode;
 
@@ -16,12 +17,14 @@ use std::process::ExitCode;
 #[derive(Clone)]
 pub struct Program {
     registry: Registry,
+    simulator: Simulator,
 }
 
 impl Program {
     /// The stock program, which has the role kind `list`.
     pub fn new() -> Program {
-        Program { registry: Registry::stock().with_guard(catch_panic) }
+        let registry = Registry::stock().with_guard(catch_panic);
+        Program { simulator: Simulator::new(registry.clone()), registry }
     }
 
     /// Adds a kind of role.
@@ -39,6 +42,18 @@ impl Program {
     pub fn resource(mut self, name: &str, resource: impl Resource + 'static) -> Program {
         self.registry = self.registry.with_resource(name, resource);
         self
+    }
+
+    /// Adds requests and invariants of the program's own to every simulated run.
+    #[must_use]
+    pub fn workload(mut self, workload: impl Workload) -> Program {
+        self.simulator = self.simulator.workload(workload);
+        self
+    }
+
+    /// A simulator of this program, for its tests.
+    pub fn simulator(&self) -> Simulator {
+        self.simulator.clone().with_registry(self.registry.clone())
     }
 
     /// The program's roles and outside resources.

@@ -103,6 +103,12 @@ impl Director {
         Some(action)
     }
 
+    /// The marks that faults are waiting for.
+    pub fn awaited(&self) -> impl Iterator<Item = &str> {
+        let faults = &self.workload.scenario().faults;
+        self.armed.iter().filter_map(|firing| faults[firing.fault].on_mark.as_deref())
+    }
+
     /// Says that `peer` reached the coverage mark `name`. The deadline may come forward.
     pub fn marked(&mut self, now: Time, name: &str, peer: usize) {
         let faults = &self.workload.scenario().faults;

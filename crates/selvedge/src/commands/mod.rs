@@ -12,7 +12,10 @@ mod peer;
 mod peers;
 mod put;
 mod roles;
+mod sim;
 mod status;
+mod sweep;
+mod trace;
 
 use crate::Program;
 use orders::{declare, declare_lost, drain, remove};
@@ -61,5 +64,8 @@ commands! {
     Drain => drain,
     Remove => remove,
     DeclareLost => declare_lost,
+    Sim => sim,
+    Sweep => sweep,
+    Trace => trace,
     Completions => completions,
 }

@@ -1,0 +1,30 @@
+//! Lists the coverage marks in the core's source, so that a sweep can name those never reached.
+//!
+//! A mark exists only where it is reached, so no run can list the others. A packaged build has no
+//! core beside it and lists none, which costs its users nothing: the marks are not in their code.
+
+use std::collections::BTreeSet;
+use std::{env, fs, io, path::Path};
+
+fn scan(path: &Path, marks: &mut BTreeSet<String>) -> io::Result<()> {
+    if path.is_dir() && !path.ends_with("tests") {
+        fs::read_dir(path)?.try_for_each(|entry| scan(&entry?.path(), marks))?;
+    } else if path.extension().is_some_and(|extension| extension == "rs") {
+        let source = fs::read_to_string(path)?;
+        for opening in [".mark(\"", "mark = Some(\""] {
+            let names = source.split(opening).skip(1).filter_map(|rest| rest.split('"').next());
+            marks.extend(names.map(String::from));
+        }
+    }
+    Ok(())
+}
+
+fn main() -> io::Result<()> {
+    let (core, mut marks) = (Path::new("../core"), BTreeSet::new());
+    if core.join("peer").is_dir() {
+        println!("cargo::rerun-if-changed=../core");
+        scan(core, &mut marks)?;
+    }
+    let out = env::var_os("OUT_DIR").ok_or(io::ErrorKind::NotFound)?;
+    fs::write(Path::new(&out).join("marks.rs"), format!("&{:?}", Vec::from_iter(marks)))
+}

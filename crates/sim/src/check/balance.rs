@@ -1,0 +1,82 @@
+//! How evenly slots ended up, and at what cost in moves.
+
+use super::{Chain, Checked, Promise};
+use crate::Settings;
+use selvedge_types::{PeerId, SlotId};
+use selvedge_view::View;
+
+/// Placement at the end of a run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub struct Balance {
+    /// The fullest peer's slots, as a share of its due.
+    pub fullest_percent: u64,
+    /// Copies of slots that went to a new holder.
+    pub copies_moved: u64,
+    /// The fewest that could have given each peer as many slots as it ended with.
+    pub fewest_copies_moved: u64,
+}
+
+impl Balance {
+    pub(crate) fn of(chain: &Chain) -> Balance {
+        let views: Vec<&View> = chain.views.values().map(|view| &**view).collect();
+        let (first, last) = (views[0], views[views.len() - 1]);
+        let held = |view: &View, peer: PeerId| view.slots_of(peer).len() as u64;
+        let takers = || last.members().filter(|(_, member)| member.takes_slots());
+        let copies: u64 = takers().map(|(peer, _)| held(last, peer)).sum();
+        // A peer can't hold part of a slot, so its due is rounded up.
+        let due = copies.div_ceil(takers().count().max(1) as u64).max(1);
+        let arrivals = |pair: &[&View]| {
+            let adjacent = pair[1].version().0 == pair[0].version().0 + 1;
+            let all = || (0..last.slot_count()).map(SlotId).collect();
+            let slots =
+                pair[1].changed_slots().filter(|_| adjacent).map_or_else(all, <[_]>::to_vec);
+            let new_holders = |slot: SlotId| {
+                let before = pair[0].slot(slot).holders;
+                pair[1].slot(slot).holders.iter().filter(|peer| !before.contains(peer)).count()
+            };
+            slots.into_iter().map(new_holders).sum::<usize>() as u64
+        };
+        let gain = |(peer, _)| held(last, peer).saturating_sub(held(first, peer));
+        Balance {
+            fullest_percent: takers()
+                .map(|(peer, _)| held(last, peer) * 100 / due)
+                .max()
+                .unwrap_or(0),
+            copies_moved: views.windows(2).map(arrivals).sum(),
+            fewest_copies_moved: last.members().map(gain).sum(),
+        }
+    }
+
+    pub(crate) fn check(&self, settings: &Settings) -> Checked {
+        let Balance { fullest_percent, copies_moved, fewest_copies_moved } = *self;
+        let over = |limit: Option<u32>, value, base| {
+            limit.is_some_and(|limit| value * 100 > u64::from(limit) * base)
+        };
+        let detail = if over(settings.fullest_percent, fullest_percent, 100) {
+            format!("the fullest peer holds {fullest_percent}% of its share")
+        } else if over(settings.moved_percent, copies_moved, fewest_copies_moved) {
+            format!("{copies_moved} copies of slots moved, where {fewest_copies_moved} had to")
+        } else {
+            return Ok(());
+        };
+        Err((Promise::Expectation, detail))
+    }
+}
+
+/// Names a move or a refill that the view still calls for.
+pub fn unplaced(view: &View, must_work: impl Fn(SlotId) -> bool) -> Option<String> {
+    if let Some(slot) =
+        view.unusual_slots().find(|&slot| view.slot(slot).next.is_some() && must_work(slot))
+    {
+        return Some(format!("slot {slot} is still moving: {:?}", view.slot(slot)));
+    }
+    let slots = (0..).map(SlotId).zip(view.target());
+    slots.into_iter().find_map(|(slot, target)| {
+        let holders = view.slot(slot).holders;
+        let placed =
+            target.len() == holders.len() && target.iter().all(|peer| holders.contains(peer));
+        let can_move = must_work(slot) && target.iter().all(|&peer| view.is_up(peer));
+        (!placed && can_move)
+            .then(|| format!("slot {slot} is on {holders:?}, and belongs on {target:?}"))
+    })
+}

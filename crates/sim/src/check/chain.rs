@@ -1,0 +1,80 @@
+//! Views form one chain, and every peer that holds a version computes the same placement.
+
+use super::{Checked, Promise};
+use crate::world::{NodeId, node_at};
+use selvedge_types::{Hash, PeerId, SlotId, Table, ViewVersion};
+use selvedge_view::View;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// The machine of a member.
+pub fn node_of(view: &View, peer: PeerId) -> NodeId {
+    view.member(peer).and_then(|member| node_at(member.address)).unwrap_or(NodeId::MAX)
+}
+
+/// Every view that any peer has held.
+#[derive(Default)]
+pub struct Chain {
+    pub views: BTreeMap<ViewVersion, Arc<View>>,
+    digests: Table<ViewVersion, Hash>,
+    /// The version that each running process holds.
+    held: Table<NodeId, ViewVersion>,
+}
+
+impl Chain {
+    pub fn newest(&self) -> &Arc<View> {
+        self.views.values().next_back().expect("the founding view is recorded first")
+    }
+
+    pub fn holders(&self, slot: SlotId) -> Vec<NodeId> {
+        let view = self.newest();
+        view.slot(slot).holders.iter().map(|&peer| node_of(view, peer)).collect()
+    }
+
+    pub fn held_by(&self, node: NodeId) -> ViewVersion {
+        self.held.get(&node).copied().unwrap_or_default()
+    }
+
+    pub fn exited(&mut self, node: NodeId) {
+        self.held.remove(&node);
+    }
+
+    pub fn adopted(&mut self, node: NodeId, version: ViewVersion, digest: Hash) -> Checked {
+        let first = *self.digests.entry(version).or_insert(digest);
+        let detail = match self.held.insert(node, version) {
+            _ if first != digest => {
+                format!("view {version} is {digest:?} here, and {first:?} elsewhere")
+            }
+            Some(before) if before > version => {
+                format!("it went from view {before} back to {version}")
+            }
+            _ => return Ok(()),
+        };
+        Err((Promise::OnePlacement, detail))
+    }
+
+    /// A copy that a peer computed for itself is compared slot by slot, not by its own digest.
+    pub fn holds(&mut self, view: &Arc<View>) -> Checked {
+        let first = self.views.entry(view.version()).or_insert_with(|| view.clone());
+        if Arc::ptr_eq(first, view) {
+            return Ok(());
+        }
+        // Each version samples other slots, so that large fabrics stay cheap to check.
+        let (version, stride) = (view.version(), view.slot_count().div_ceil(1024));
+        let slots = (version.0 as u32 % stride..view.slot_count()).step_by(stride as usize);
+        let differs = |slot: &SlotId| {
+            first.slot(*slot) != view.slot(*slot)
+                || view
+                    .declared_in(*slot)
+                    .take(4)
+                    .any(|role| first.owner(&role) != view.owner(&role))
+        };
+        let detail = match slots.map(SlotId).find(differs) {
+            Some(slot) => {
+                format!("its view {version} places slot {slot} otherwise than others' do")
+            }
+            None if first.placement_digest() == view.placement_digest() => return Ok(()),
+            None => format!("its view {version} has another placement digest than others' have"),
+        };
+        Err((Promise::OnePlacement, detail))
+    }
+}

@@ -1,0 +1,65 @@
+//! An acknowledged chunk is on two of its holders' disks, and after repair on all three.
+
+use super::chain::node_of;
+use super::{Chain, Checked, Outlook, Promise};
+use crate::world::{Files, NodeId, World};
+use selvedge_types::{Bytes, Hash, ViewVersion};
+use selvedge_view::View;
+
+#[derive(Default)]
+pub struct Chunks {
+    acknowledged: Vec<(Hash, Bytes)>,
+    /// The peers whose disks have lost what they had synced.
+    pub damaged: Vec<NodeId>,
+}
+
+impl Chunks {
+    /// A client that held view `since` when it asked has been told that the chunk is stored.
+    pub fn acknowledged(
+        &mut self,
+        world: &World,
+        chain: &Chain,
+        (hash, body): (Hash, Bytes),
+        since: ViewVersion,
+    ) -> Checked {
+        // A disk may be damaged while its answer is on its way, which is the one loss allowed.
+        let has_quorum = |view: &View, has: fn(&Files, &[u8]) -> bool| {
+            let holders = view.slot(hash.slot(view.slot_count())).holders;
+            let nodes = holders.iter().map(|&peer| node_of(view, peer));
+            let stores = |node: &NodeId| {
+                self.damaged.contains(node) || has(&world.node(*node).disk.files, &body)
+            };
+            nodes.filter(stores).nth(holders.len() / 2).is_some()
+        };
+        let views = || chain.views.range(since..).rev().map(|(_, view)| view);
+        let stored = views().any(|view| has_quorum(view, Files::has_durable_part))
+            || views().any(|view| has_quorum(view, Files::has_durably));
+        self.acknowledged.push((hash, body));
+        stored.then_some(()).ok_or_else(|| {
+            let detail = "was acknowledged before a majority of its holders had it in synced bytes";
+            (Promise::Durability, format!("chunk {hash:?} {detail}"))
+        })
+    }
+
+    /// Names a chunk that one of its holders still lacks. The search goes on from there next time.
+    pub fn unrepaired(&mut self, world: &World, view: &View, outlook: &Outlook) -> Option<String> {
+        let lacking = |(hash, body): &(Hash, Bytes)| {
+            let config = view.slot(hash.slot(view.slot_count()));
+            let mut nodes = config.holders.iter().map(|&peer| node_of(view, peer));
+            let lacks = |node: &NodeId| {
+                // A scrubber takes days to come round, unless a read finds the rot first.
+                let disk = &world.node(*node).disk;
+                outlook.is_connected(*node) && !disk.rotten && !disk.files.has_durably(body)
+            };
+            let node = nodes.find(lacks).filter(|_| outlook.must_work(view, &config))?;
+            Some(format!("peer-{node} is a holder of chunk {hash:?}, and does not have it"))
+        };
+        while let Some(chunk) = self.acknowledged.last() {
+            if let Some(detail) = lacking(chunk) {
+                return Some(detail);
+            }
+            self.acknowledged.pop();
+        }
+        None
+    }
+}

@@ -1,0 +1,95 @@
+//! No resource accepts an effect of generation g after it has accepted one of g + 1.
+
+use crate::world::NodeId;
+use selvedge_types::operation::OutsideEffect;
+use selvedge_types::{Bytes, Fence, Generation, Hash, RoleId, SlotId, SmolStr, Table};
+
+/// What the holders of one slot have vouched for under one role's fences.
+#[derive(Default)]
+struct Vouches {
+    /// The highest generation for which a quorum has vouched.
+    accepted: Generation,
+    /// Who has vouched for each write, and whether that was after a later one was accepted.
+    writes: Table<(Generation, Hash), Vec<(NodeId, bool)>>,
+}
+
+/// The fenced resource is a slot's quorum.
+#[derive(Default)]
+pub struct Fences(Table<(SlotId, RoleId), Vouches>);
+
+impl Fences {
+    /// A quorum may complete late if it began early. One made wholly of late vouches may not.
+    pub fn vouched(
+        &mut self,
+        node: NodeId,
+        (slot, hash, fence): (SlotId, Hash, &Fence),
+        is_quorum: impl Fn(&[NodeId]) -> bool,
+    ) -> Result<(), String> {
+        let Fence { role, generation } = fence;
+        let vouches = self.0.entry((slot, role.clone())).or_default();
+        let voices = vouches.writes.entry((*generation, hash)).or_default();
+        voices.push((node, *generation < vouches.accepted));
+        let those = |only_late: bool| -> Vec<NodeId> {
+            voices.iter().filter(|(_, late)| *late || !only_late).map(|(node, _)| *node).collect()
+        };
+        if is_quorum(&those(true)) {
+            return Err(format!(
+                "a quorum of slot {slot} vouched for chunk {hash:?} from generation {generation} \
+                 of {role}, after one had vouched for generation {}",
+                vouches.accepted
+            ));
+        }
+        if is_quorum(&those(false)) {
+            vouches.accepted = vouches.accepted.max(*generation);
+        }
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+struct Ledger {
+    generation: Generation,
+    effects: Vec<Bytes>,
+}
+
+/// Stands in for every outside resource, and checks the token as a real one must.
+#[derive(Default)]
+pub struct Resources(Table<(SmolStr, RoleId), Ledger>);
+
+impl Resources {
+    /// Returns whether the resource accepts the effect. Only committed effects may arrive, so even
+    /// a stale owner's must be the ones that every other owner sends, with none left out.
+    pub fn receive(&mut self, effect: &OutsideEffect) -> Result<bool, String> {
+        let OutsideEffect { resource, fence: Fence { role, generation }, seq, payload } = effect;
+        let ledger = self.0.entry((resource.clone(), role.clone())).or_default();
+        let known = ledger.effects.len() as u64;
+        match seq.checked_sub(1).and_then(|index| ledger.effects.get(index as usize)) {
+            Some(first) if first == payload => {}
+            Some(_) => return Err(format!("{role} sent {resource} two different effects {seq}")),
+            None if *seq == known + 1 => ledger.effects.push(payload.clone()),
+            None => {
+                return Err(format!("{role} sent {resource} effect {seq} after effect {known}"));
+            }
+        }
+        ledger.generation = ledger.generation.max(*generation);
+        Ok(ledger.generation == *generation)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_quorum_of_late_vouches_breaks_the_fence() {
+        let mut fences = Fences::default();
+        let mut vouch = |node, generation, chunk: &[u8]| {
+            let fence = Fence { role: "a/b".parse().unwrap(), generation: Generation(generation) };
+            fences.vouched(node, (SlotId(0), Hash::of(chunk), &fence), |nodes| nodes.len() >= 2)
+        };
+        assert!(vouch(1, 1, b"early").is_ok());
+        assert!(vouch(1, 2, b"new").is_ok() && vouch(2, 2, b"new").is_ok());
+        assert!(vouch(3, 1, b"early").is_ok() && vouch(3, 1, b"late").is_ok());
+        assert!(vouch(1, 1, b"late").is_err());
+    }
+}

@@ -1,0 +1,61 @@
+//! The checks that only a simulator can make, since they need every frame, disk and event.
+//!
+//! They use what peers send, store and announce, and never the protocols' own bookkeeping. What
+//! can be checked from clients' histories is checked by the scenario crate, in both worlds.
+
+mod balance;
+mod chain;
+mod chunks;
+mod fences;
+mod owners;
+mod recovery;
+mod vouching;
+
+pub use balance::Balance;
+pub(crate) use balance::unplaced;
+pub use chain::Chain;
+pub use recovery::{Outlook, unrecovered};
+pub use vouching::Vouching;
+
+use crate::world::{NodeId, World};
+pub use selvedge_scenario::Promise;
+use selvedge_types::Event;
+
+/// An error is a violation.
+pub type Checked = Result<(), (Promise, String)>;
+
+#[derive(Default)]
+pub struct Checkers {
+    pub chain: Chain,
+    pub owners: owners::Owners,
+    pub chunks: chunks::Chunks,
+    pub resources: fences::Resources,
+    fences: fences::Fences,
+}
+
+impl Checkers {
+    pub fn on_event(&mut self, world: &mut World, node: NodeId, event: &Event) -> Checked {
+        match event {
+            &Event::ViewAdopted { version, digest } => self.chain.adopted(node, version, digest),
+            Event::Activated { role, generation } => {
+                let known = world.shared.generations.entry(role.clone()).or_default();
+                *known = (*known).max(*generation);
+                self.owners.activated(node, role, *generation, &self.chain)
+            }
+            Event::Deactivated { role, generation } => {
+                self.owners.deactivated(node, role, *generation);
+                Ok(())
+            }
+            Event::FencedPut { slot, hash, fence } => {
+                let holders = self.chain.holders(*slot);
+                let is_quorum = |nodes: &[NodeId]| {
+                    holders.iter().filter(|holder| nodes.contains(holder)).count() * 2
+                        > holders.len()
+                };
+                let vouched = self.fences.vouched(node, (*slot, *hash, fence), is_quorum);
+                vouched.map_err(|detail| (Promise::Fencing, detail))
+            }
+            _ => Ok(()),
+        }
+    }
+}

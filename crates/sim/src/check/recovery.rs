@@ -1,0 +1,95 @@
+//! Once the faults have ended, everything that can work does.
+
+use super::Checkers;
+use super::chain::node_of;
+use crate::world::{NodeId, World};
+use selvedge_types::{SlotConfig, SlotId};
+use selvedge_view::View;
+
+/// The state in which the faults have left each peer. All lists are sorted.
+#[derive(Default)]
+pub struct Outlook {
+    /// Those that run unhindered on the majority's side.
+    pub connected: Vec<NodeId>,
+    /// Those whose disks the fabric may rightly doubt, because they have restarted.
+    pub restarted: Vec<NodeId>,
+    /// Those that are out of reach for good, or whose disks have lost data.
+    pub lost: Vec<NodeId>,
+    /// Whether the operator will have declared them lost, where that was needed.
+    pub has_operator: bool,
+    /// Whether the fabric has to be able to agree on views.
+    pub has_views: bool,
+}
+
+impl Outlook {
+    pub fn is_connected(&self, node: NodeId) -> bool {
+        self.connected.binary_search(&node).is_ok()
+    }
+
+    fn is_lost(&self, node: NodeId) -> bool {
+        self.lost.binary_search(&node).is_ok()
+    }
+
+    /// Whether the connected peers are a majority even without the damaged, and without as many
+    /// of the restarted as agreement may have to doubt.
+    pub fn can_agree(&self, view: &View) -> bool {
+        let nodes = view.members().map(|(peer, _)| node_of(view, peer));
+        let voters: Vec<_> =
+            nodes.filter(|&node| self.is_connected(node) && !self.is_lost(node)).collect();
+        let (roster, majority) = (view.roster_len(), view.roster_len() / 2 + 1);
+        let restarted = voters.iter().filter(|node| self.restarted.binary_search(node).is_ok());
+        let doubted = restarted.count().min((roster / 10).max(1)).min(roster - majority);
+        let is_unharmed = self.lost.is_empty() && !self.connected.is_empty();
+        is_unharmed || voters.len() - if self.has_operator { 0 } else { doubted } >= majority
+    }
+
+    /// Whether every slot has to recover.
+    pub fn is_whole(&self, view: &View) -> bool {
+        let must_work = |slot| self.must_work(view, &view.slot(SlotId(slot)));
+        self.has_views && (self.lost.is_empty() || (0..view.slot_count()).all(must_work))
+    }
+
+    /// Whether the slot has to recover by itself. It may wait for an operator when it has no
+    /// quorum left, or when one holder is lost and another may have been rolled back.
+    pub fn must_work(&self, view: &View, config: &SlotConfig) -> bool {
+        let holders = || config.holders.iter().map(|&peer| node_of(view, peer));
+        let lost = holders().filter(|&node| self.is_lost(node)).count();
+        let doubted =
+            |&node: &NodeId| !self.is_lost(node) && self.restarted.binary_search(&node).is_ok();
+        let intact =
+            config.missing.is_empty() && (lost == 0 || holders().filter(doubted).count() == 0);
+        lost * 2 < config.holders.len() && (intact || self.has_operator)
+    }
+}
+
+/// Names the first thing that has not recovered.
+pub fn unrecovered(world: &World, checkers: &Checkers, outlook: &Outlook) -> Option<String> {
+    let view = checkers.chain.newest();
+    let version = view.version();
+    for &node in &outlook.connected {
+        let name = world.shared.names.of(node);
+        let held = checkers.chain.held_by(node);
+        if held != version {
+            return Some(format!("{name} holds view {held}, and the newest is {version}"));
+        }
+        if !view.find(name).is_some_and(|peer| view.is_up(peer)) {
+            return Some(format!("{name} is running, and view {version} does not have it up"));
+        }
+    }
+    let slots = (0..view.slot_count()).map(SlotId);
+    for (slot, role) in slots.flat_map(|slot| view.declared_in(slot).map(move |role| (slot, role)))
+    {
+        let acting = checkers.owners.acting(&role).filter(|&node| outlook.is_connected(node));
+        let named = view.owner(&role).map(|owner| node_of(view, owner));
+        if (acting.is_none() || acting != named) && outlook.must_work(view, &view.slot(slot)) {
+            let explain = |node| Some(world.node(node).peer()?.explain_role(&role));
+            return Some(format!(
+                "{role} has a live quorum and no acting owner; slot {slot} is {:?}, and its named \
+                 owner says {:?}",
+                view.slot(slot),
+                named.and_then(explain),
+            ));
+        }
+    }
+    None
+}

@@ -1,0 +1,159 @@
+//! Carries out the director's actions.
+
+use super::Runner;
+use crate::world::{Cut, Files, Happening, Life, NodeId, nanos};
+use selvedge_peer::Input;
+use selvedge_scenario::{Action, Amount, Disk, Impairment, Place, peer_name};
+use selvedge_types::operation::{Operation, Order};
+use selvedge_types::{OpId, Table};
+use std::collections::BTreeSet;
+
+/// What faults have left to be done later.
+#[derive(Default)]
+pub struct Aftermath {
+    /// Each peer's disk at the last copy.
+    copies: Vec<Files>,
+    /// Peers to start once they have stopped.
+    restarts: Table<NodeId, Disk>,
+    /// Peers whose processes have ended since the checkers last heard.
+    pub exited: Vec<NodeId>,
+    pub restarted: BTreeSet<NodeId>,
+    pub leaving: BTreeSet<NodeId>,
+    orders: u64,
+}
+
+impl Runner<'_> {
+    pub(super) fn carry_out(&mut self, action: Action) {
+        self.trace.announce(self.world.now, format!("fault {action:?}"));
+        match action {
+            Action::Kill(peer) => self.halt(peer as NodeId, true),
+            Action::PowerLoss(peer) => self.halt(peer as NodeId, false),
+            Action::Stop(peer) => self.give(peer as NodeId, 0, Input::Stop),
+            Action::Leave(peer) => {
+                self.aftermath.leaving.insert(peer as NodeId);
+                self.give(peer as NodeId, 0, Input::Leave);
+            }
+            Action::Pause(peer) => self.pause(peer as NodeId, true),
+            Action::Resume(peer) => self.pause(peer as NodeId, false),
+            Action::Start { peer, disk } => self.restart(peer as NodeId, disk),
+            Action::Join { peer, .. } => self.start(peer as NodeId),
+            Action::CopyDisks => {
+                let peers = 0..self.world.shared.net.peers;
+                self.aftermath.copies =
+                    peers.map(|peer| self.world.node(peer).disk.files.clone()).collect();
+            }
+            Action::Cut(cut) => self.cut(&cut),
+            Action::Heal(id) => {
+                self.world.shared.net.cuts.retain(|cut| cut.id != id);
+            }
+            Action::Impair { peer, impairment } => self.impair(peer as NodeId, impairment),
+            Action::Corrupt { peer, amount } => self.corrupt(peer as NodeId, amount),
+            Action::DeclareLost(peer) => self.declare_lost(peer as NodeId),
+        }
+    }
+
+    pub(super) fn start(&mut self, node: NodeId) {
+        self.fleet.start(&mut self.world, node, self.checkers.chain.newest());
+    }
+
+    /// Hands `input` to the node's present process after `delay`.
+    pub(super) fn give(&mut self, id: NodeId, delay: u64, input: Input) {
+        self.world.with(id, |node, local, shared| {
+            let input = Happening::Input(Box::new(input));
+            local.post.send(&shared.net, local.now + delay, id, node.boot, input);
+        });
+    }
+
+    fn halt(&mut self, id: NodeId, has_power: bool) {
+        self.aftermath.restarts.remove(&id);
+        self.world.with(id, |node, local, shared| node.halt(local, shared, has_power));
+        self.exited(id, if has_power { Life::Exited } else { Life::Dark });
+    }
+
+    /// The node's process has ended, by a fault or by itself.
+    pub(super) fn exited(&mut self, id: NodeId, life: Life) {
+        self.world.shared.net.hosts[id as usize].life = life;
+        self.checkers.chain.exited(id);
+        self.aftermath.exited.push(id);
+        if let Some(disk) = self.aftermath.restarts.remove(&id) {
+            self.restart(id, disk);
+        }
+    }
+
+    fn restart(&mut self, id: NodeId, disk: Disk) {
+        if self.world.node(id).process.is_some() {
+            self.aftermath.restarts.insert(id, disk);
+            return;
+        }
+        if disk != Disk::Kept {
+            let copy = self.aftermath.copies.get(id as usize).filter(|_| disk == Disk::Old);
+            let files = copy.cloned().unwrap_or_default();
+            self.world.with(id, |node, _, _| node.disk.files = files);
+            self.checkers.chunks.damaged.push(id);
+        }
+        self.aftermath.restarted.insert(id);
+        self.start(id);
+    }
+
+    fn pause(&mut self, id: NodeId, paused: bool) {
+        self.world.with(id, |node, local, shared| {
+            if let Some(process) = &mut node.process {
+                process.paused = paused;
+                // On waking, a real process may see its overdue timer before any of its mail.
+                if !paused && process.deadline <= local.now && local.rng.one_in(2) {
+                    process.inbox.push_front(Input::Tick);
+                }
+            }
+            node.schedule(local, shared);
+        });
+    }
+
+    fn cut(&mut self, cut: &selvedge_scenario::Cut) {
+        let net = &mut self.world.shared.net;
+        let place = |node: u32| match node.checked_sub(net.peers) {
+            Some(site) => Place::Clients(site as usize),
+            None => Place::Peer(node as usize),
+        };
+        let places = || (0..net.hosts.len() as u32).map(place);
+        let is_outside = |place: Place| {
+            !cut.group.contains(&place)
+                && cut.from.as_ref().is_none_or(|from| from.contains(&place))
+        };
+        let inside = places().map(|place| cut.group.contains(&place)).collect();
+        let outside = places().map(is_outside).collect();
+        net.cuts.push(Cut { id: cut.id, inside, outside, one_way: cut.one_way });
+    }
+
+    fn impair(&mut self, id: NodeId, impairment: Impairment) {
+        self.world.shared.net.hosts[id as usize].loss = impairment.loss_ppm.into();
+        self.world.with(id, |node, _, _| {
+            node.disk.slowness = nanos(impairment.disk_delay);
+            node.disk.full = impairment.disk_full;
+            node.disk.failing = impairment.failing_sync_ppm.into();
+            node.clock.jump_ms = impairment.clock_offset_ms;
+        });
+    }
+
+    fn corrupt(&mut self, id: NodeId, amount: Amount) {
+        self.checkers.chunks.damaged.push(id);
+        self.world.with(id, |node, local, _| {
+            node.disk.rotten = true;
+            node.disk.files.rot(&mut local.rng, |blocks| match amount {
+                Amount::Share(ppm) => (blocks * u64::from(ppm)).div_ceil(1_000_000),
+                Amount::Count(count) => count,
+                Amount::Micros(_) => 0,
+            });
+        });
+    }
+
+    /// The operator tells the first few peers that run, as a fabric without views passes on little.
+    pub(super) fn declare_lost(&mut self, lost: NodeId) {
+        let runs = |&peer: &NodeId| peer != lost && self.world.node(peer).process.is_some();
+        let peers: Vec<_> = (0..self.world.shared.net.peers).filter(runs).take(3).collect();
+        for peer in peers {
+            self.aftermath.orders += 1;
+            let operation = Operation::Order(Order::DeclareLost(peer_name(lost as usize)));
+            self.give(peer, 0, Input::Submit { op: OpId(self.aftermath.orders), operation });
+        }
+    }
+}

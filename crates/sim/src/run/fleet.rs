@@ -1,0 +1,148 @@
+//! Builds a scenario's world, and starts its processes.
+
+use crate::trace::{Names, Recorder};
+use crate::world::{
+    Clock, Conditions, Host, Life, Local, MICROSECOND, Machine, Node, NodeId, Post, Shared,
+    SharedViews, Site, World, address, nanos,
+};
+use crate::{Error, Settings};
+use selvedge_peer::{Config, Identity, Peer, Tuning, founding_files};
+use selvedge_role::Registry;
+use selvedge_router::{Client, ClientConfig};
+use selvedge_scenario::{Workload, peer_name, site_name};
+use selvedge_types::net::SocketAddr;
+use selvedge_types::{FabricId, Probe, Rng, SmolStr};
+use selvedge_view::{Unshared, View, Views};
+use std::sync::Arc;
+
+/// One way, between two machines of a site.
+const LOCAL_LATENCY: u64 = 100 * MICROSECOND;
+
+/// About this many peers compute every view for themselves.
+const INDEPENDENT_PEERS: u32 = 4;
+
+/// The most addresses that a process is given to find the fabric by.
+const SEEDS: usize = 8;
+
+/// Lays out the machines, all switched off. Each site's client comes after the peers.
+pub fn lay_out(
+    workload: &Workload,
+    settings: Settings,
+    recorder: impl Fn() -> Recorder,
+    threads: Option<rayon::ThreadPool>,
+    rng: &mut Rng,
+) -> World {
+    let (topology, peers) = (workload.topology(), workload.scenario().most_peers());
+    let count = topology.sites();
+    let mut sites: Vec<Site> = (0..count as u32)
+        .map(|site| Local::new(Post::new(site, settings.jitter_percent), rng.fork(), recorder()))
+        .map(Site::new)
+        .collect();
+    let places = (0..peers).map(|peer| topology.site_of(peer)).chain(0..count);
+    let mut place = |(id, site): (NodeId, usize)| {
+        let nodes = &mut sites[site].nodes;
+        nodes.push(Node::new(id, Clock::draw(rng, settings.drift_ppm)));
+        Host {
+            site: site as u32,
+            place: nodes.len() as u32 - 1,
+            life: Life::Exited,
+            boot: 0,
+            loss: 0,
+        }
+    };
+    let latency =
+        |pair| (nanos(topology.round_trip(pair / count, pair % count)) / 2).max(LOCAL_LATENCY);
+    let net = Conditions {
+        hosts: (0..).zip(places).map(&mut place).collect(),
+        peers: peers as u32,
+        cuts: Vec::new(),
+        sites: count as u32,
+        latencies: (0..count * count).map(latency).collect(),
+    };
+    let clients = (0..count).map(|site| format!("client-{site}").into());
+    let names = Names((0..peers).map(peer_name).chain(clients).collect());
+    let shared =
+        Shared { net, settings, names, armed: Vec::new(), generations: Default::default() };
+    World::new(sites, shared, threads)
+}
+
+/// What every process of a run starts from.
+pub struct Fleet {
+    pub founding: Arc<View>,
+    registry: Registry,
+    views: Arc<dyn Views>,
+    tuning: Tuning,
+    probe: Probe,
+}
+
+impl Fleet {
+    /// Founds the fabric, and gives each founder its first data folder.
+    pub fn found(
+        world: &mut World,
+        workload: &Workload,
+        mut registry: Registry,
+        declared: Vec<(SmolStr, u32)>,
+        bug: Option<&'static str>,
+    ) -> Result<Fleet, Error> {
+        let (fabric, settings) = (&workload.scenario().fabric, &world.shared.settings);
+        let mut tuning = Tuning::default();
+        if let Some(rng) = &mut settings.tuning.map(|seed| Rng::new(seed.into())) {
+            tuning = Tuning::draw(rng);
+            registry = registry.with_tuning(selvedge_role::Tuning::draw(rng));
+        }
+        let probe = Probe { marks: true, rare: settings.rare.map(u64::from), bug };
+        let id = FabricId(Rng::new(workload.seed()).u64());
+        let mut founding =
+            workload.scenario().founding(id, &registry.kinds(), |peer| address(peer as NodeId));
+        founding.declared.extend(declared);
+        let founding = View::found(founding)?;
+        for peer in 0..fabric.peers {
+            let files = founding_files(&founding, &peer_name(peer));
+            world.with(peer as NodeId, |node, _, _| node.disk.files = files.into_iter().collect());
+        }
+        let views = Arc::new(SharedViews::default());
+        Ok(Fleet { founding: Arc::new(founding), registry, views, tuning, probe })
+    }
+
+    /// Starts a peer or a client, on whatever its disk holds.
+    pub fn start(&self, world: &mut World, id: NodeId, view: &View) {
+        let net = &mut world.shared.net;
+        let (peers, host) = (net.peers, &mut net.hosts[id as usize]);
+        (host.life, host.boot) = (Life::Running, host.boot + 1);
+        let site = site_name(host.site as usize);
+        let is_independent = id < peers && id.is_multiple_of(peers.div_ceil(INDEPENDENT_PEERS));
+        let views = if is_independent { Arc::new(Unshared) } else { self.views.clone() };
+        world.with(id, |node, local, shared| {
+            let (seed, seeds) = (local.rng.u64(), seeds(view, id, &mut local.rng));
+            let (probe, tuning) = (self.probe, self.tuning.clone());
+            node.start(local, shared, |now, out| {
+                if id >= peers {
+                    let (site, tuning) = (Some(site), tuning.router);
+                    let config = ClientConfig { seeds, site, seed, views, probe, tuning };
+                    return Machine::Client(Box::new(Client::new(now, config, out)));
+                }
+                let identity = Identity {
+                    fabric: view.fabric(),
+                    name: peer_name(id as usize),
+                    site,
+                    address: address(id),
+                    weight: 1,
+                    kinds: self.registry.kinds(),
+                    seeds,
+                };
+                let registry = self.registry.clone();
+                let config = Config { identity, registry, views, tuning, probe, seed };
+                Machine::Peer(Box::new(Peer::boot(now, config, out)))
+            });
+        });
+    }
+}
+
+/// Addresses spread over the present roster, as an operator would give them.
+fn seeds(view: &View, me: NodeId, rng: &mut Rng) -> Vec<SocketAddr> {
+    let roster = view.succession();
+    let (first, count) = (rng.below(roster.len() as u64) as usize, roster.len().min(SEEDS));
+    let spread = (0..count).map(|nth| roster[(first + nth * roster.len() / count) % roster.len()]);
+    let addresses = spread.filter_map(|peer| Some(view.member(peer)?.address));
+    addresses.filter(|&seed| seed != address(me)).collect()
+}

@@ -1,0 +1,312 @@
+//! One run: the loop that advances the world, and passes what happens to the checkers.
+
+mod faults;
+mod fleet;
+mod stages;
+
+use crate::check::{Balance, Checked, Checkers, Promise};
+use crate::trace::{Header, Log, Recorder, Trace, build, seconds};
+use crate::users::Script;
+use crate::world::{Life, MILLISECOND, NEVER, Nanos, NodeId, SECOND, Seen, Sighting, World};
+use crate::{Error, Filter, Settings, Simulator};
+use faults::Aftermath;
+use fleet::Fleet;
+use selvedge_peer::Input;
+use selvedge_scenario::{Bodies, Director, Evidence, Report, Scenario, Violation, Workload};
+use selvedge_types::{Bytes, Event, Rng, Time};
+use selvedge_view::View;
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::sync::Arc;
+
+/// Above this many bytes of chunks, a run uses stand-ins unless it is told otherwise.
+const MOST_REAL_BYTES: f64 = (256 << 20) as f64;
+
+/// A run spells out this many of its own violations of each promise.
+const MOST_DETAILS: usize = 5;
+
+/// Where a run's records go, and how many threads it may use. None of it changes the run.
+#[derive(Default)]
+pub struct Options<'a> {
+    /// Threads to run the sites on. 0 and 1 both mean the caller's own.
+    pub threads: usize,
+    /// Takes the trace.
+    pub trace: Option<&'a mut dyn Write>,
+    /// Gives the trace a line for each step, so that a comparison can name one.
+    pub steps: bool,
+    /// Takes the readable log.
+    pub log: Option<(Filter, &'a mut dyn Write)>,
+}
+
+impl<'a> Options<'a> {
+    /// These options, with the trace going to `trace`.
+    pub fn tracing<'b>(self, trace: &'b mut dyn Write) -> Options<'b>
+    where
+        'a: 'b,
+    {
+        let log = self.log.map(|(filter, out)| (filter, out as &mut dyn Write));
+        Options { threads: self.threads, trace: Some(trace), steps: self.steps, log }
+    }
+}
+
+/// What a run showed.
+#[derive(Clone, Debug, Default, serde::Serialize)]
+pub struct Run {
+    /// The verdict and the figures. `wall_s` and `peak_rss_mb` are the caller's to fill in.
+    #[serde(flatten)]
+    pub report: Report,
+    /// When the load began, in simulated seconds.
+    pub load_began_s: f64,
+    /// Placement at the end.
+    pub balance: Balance,
+    /// How often each coverage mark was reached.
+    pub marks: BTreeMap<&'static str, u64>,
+}
+
+/// The run can't go on, and a violation or the trace's error says why.
+struct Halted;
+
+struct Runner<'a> {
+    world: World,
+    workload: Arc<Workload>,
+    fleet: Fleet,
+    scripts: Vec<Script>,
+    director: Option<Director>,
+    aftermath: Aftermath,
+    checkers: Checkers,
+    evidence: Evidence,
+    violations: Vec<Violation>,
+    /// Something has happened after which no figure means anything.
+    is_wrecked: bool,
+    /// More events than this, besides those that time alone brings, are a storm.
+    event_budget: u64,
+    trace: Trace<'a>,
+    sightings: Vec<Sighting>,
+    rng: Rng,
+}
+
+pub fn run(
+    simulator: &Simulator,
+    scenario: &Scenario,
+    seed: u64,
+    options: Options,
+) -> Result<Run, Error> {
+    scenario.validate()?;
+    let settings = Settings::of(scenario)?;
+    let simulator = simulator.with_couriers(settings.couriers);
+    let workload = Workload::new(scenario, seed, bodies(scenario, &settings), 0);
+    let Options { threads, trace, steps, log } = options;
+
+    let threads = threads.min(scenario.fabric.sites);
+    let pool = (threads > 1).then(|| rayon::ThreadPoolBuilder::new().num_threads(threads).build());
+    let log = log.map(|(filter, out)| Log::new(filter, out));
+    let recorder =
+        || Recorder::new(steps && trace.is_some(), log.as_ref().map(Log::filter).cloned());
+    let mut rng = Rng::new(seed);
+    let mut world = fleet::lay_out(&workload, settings, recorder, pool.transpose()?, &mut rng);
+    let Simulator { registry, declared, workloads, bug } = simulator;
+    let fleet = Fleet::found(&mut world, &workload, registry, declared, bug)?;
+    let header = || {
+        let (build, bug) = (build().into(), bug.map(Into::into));
+        Header { build, seed, bug, steps, scenario: scenario.to_toml() }
+    };
+    let preloaded = scenario.load.as_ref().map_or(0, |load| load.preload_chunks);
+    let roles: u64 = fleet.founding.declared().iter().map(|(_, count)| u64::from(*count)).sum();
+    let work = scenario.total(|_| 1.0) as u64 + u64::from(preloaded) + roles;
+    let mut runner = Runner {
+        event_budget: 5_000_000 + 1000 * (work + u64::from(fleet.founding.slot_count())),
+        trace: Trace::new(trace.map(|file| (file as &mut dyn Write, header())), log),
+        scripts: workloads.iter().map(|scripts| scripts()).collect(),
+        world,
+        workload,
+        fleet,
+        director: None,
+        aftermath: Aftermath::default(),
+        checkers: Checkers::default(),
+        evidence: Evidence::default(),
+        violations: Vec::new(),
+        is_wrecked: false,
+        sightings: Vec::new(),
+        rng,
+    };
+    let played = runner.play();
+    runner.conclude(played.is_ok())
+}
+
+fn bodies(scenario: &Scenario, settings: &Settings) -> Bodies {
+    let preloaded =
+        |load: &selvedge_scenario::Load| f64::from(load.preload_chunks) * load.mean_chunk_bytes();
+    let read_or_put = scenario.total(|load| {
+        let chunks = load.mix.chunk_put + load.mix.chunk_get;
+        load.mean_chunk_bytes() * chunks / load.mix.weights().iter().sum::<f64>()
+    });
+    let is_large = scenario.load.as_ref().map_or(0.0, preloaded) + read_or_put > MOST_REAL_BYTES;
+    if settings.stand_ins.unwrap_or(is_large) { Bodies::StandIn } else { Bodies::Real }
+}
+
+impl Runner<'_> {
+    /// Runs the world, with its faults, until `end`.
+    fn run_until(&mut self, end: Nanos) -> Result<(), Halted> {
+        loop {
+            self.observe();
+            self.direct();
+            let world = &mut self.world;
+            self.trace.collect(world.now, &mut world.sites, &world.shared.names);
+            let idling = u64::from(world.shared.net.peers) * (world.now / SECOND + 1) * 2000;
+            if world.events > self.event_budget + idling {
+                let detail = format!("a storm of {} events has not died down", world.events);
+                return self.wreck(detail);
+            }
+            if self.is_wrecked || self.trace.error.is_some() {
+                return Err(Halted);
+            }
+            if world.now >= end {
+                return Ok(());
+            }
+            let fault = self.director.as_ref().map_or(NEVER, |director| director.deadline().0);
+            world.advance(end.min(fault));
+        }
+    }
+
+    fn direct(&mut self) {
+        let now = Time(self.world.now);
+        if self.director.as_ref().is_none_or(|director| director.deadline() > now) {
+            return;
+        }
+        let view = self.checkers.chain.newest().clone();
+        while let Some(action) = self.director.as_mut().and_then(|d| d.poll(now, &*view)) {
+            self.carry_out(action);
+        }
+        let awaited = self.director.iter().flat_map(Director::awaited);
+        self.world.shared.armed = awaited.map(Into::into).collect();
+        self.observe();
+    }
+
+    fn observe(&mut self) {
+        let mut sightings = std::mem::take(&mut self.sightings);
+        self.world.take_sightings(&mut sightings);
+        if !self.aftermath.exited.is_empty() {
+            self.aftermath.exited.sort_unstable();
+            self.checkers.owners.exited(&std::mem::take(&mut self.aftermath.exited));
+        }
+        for Sighting { at, node, seen } in sightings.drain(..) {
+            if let Err((promise, detail)) = self.judge(at, node, seen) {
+                let name = self.world.shared.names.of(node);
+                self.violate(promise, format!("at {} s, {name}: {detail}", seconds(at)));
+            }
+        }
+        self.sightings = sightings;
+    }
+
+    fn judge(&mut self, at: Nanos, node: NodeId, seen: Seen) -> Checked {
+        match seen {
+            Seen::Event(event) => {
+                if let Event::Activated { role, generation } = &event {
+                    let name = self.world.shared.names.of(node);
+                    self.trace.record(at, name, &format!("activated {role} {generation}"));
+                }
+                self.testify(at, node, &event);
+                return self.checkers.on_event(&mut self.world, node, &event);
+            }
+            Seen::View(view) => return self.record_view(at, &view),
+            Seen::Stored { hash, body, since } => {
+                let Checkers { chunks, chain, .. } = &mut self.checkers;
+                return chunks.acknowledged(&self.world, chain, (hash, body), since);
+            }
+            Seen::Outside(op, effect) => {
+                let received = self.checkers.resources.receive(&effect);
+                let result = match received.map_err(|detail| (Promise::Fencing, detail))? {
+                    true => Ok(Bytes::from_static(b"null")),
+                    false => Err("a later generation has reached the resource".to_owned()),
+                };
+                let delay = self.rng.below(20 * MILLISECOND);
+                self.give(node, delay, Input::Outside { op, result });
+            }
+            Seen::Tripped(mark) => {
+                let now = Time(self.world.now);
+                self.director
+                    .iter_mut()
+                    .for_each(|director| director.marked(now, mark, node as usize));
+            }
+            Seen::Fatal(reason) => {
+                if !self.checkers.chain.newest().was_removed(self.world.shared.names.of(node)) {
+                    return Err((Promise::NoCrash, format!("it gave up: {reason}")));
+                }
+            }
+            Seen::Exited => {
+                self.testify(at, node, &Event::Stopped);
+                self.exited(node, Life::Exited);
+            }
+            Seen::Broken(promise, detail) => return Err((promise, detail)),
+        }
+        Ok(())
+    }
+
+    /// Keeps a peer's event for the scenario's own checkers.
+    fn testify(&mut self, at: Nanos, node: NodeId, event: &Event) {
+        let seen =
+            selvedge_scenario::Seen::of(event).filter(|_| node < self.world.shared.net.peers);
+        let sighting =
+            |seen| selvedge_scenario::Sighting { at: Time(at), peer: node as usize, seen };
+        self.evidence.sightings.extend(seen.map(sighting));
+    }
+
+    fn record_view(&mut self, at: Nanos, view: &Arc<View>) -> Checked {
+        let newest = self.checkers.chain.views.keys().next_back();
+        if newest.is_none_or(|&newest| view.version() > newest) {
+            self.evidence.placements.record(Time(at), &**view);
+            let (up, roster, unusual) =
+                (view.up_count(), view.roster_len(), view.unusual_slots().len());
+            let (version, digest) = (view.version(), view.digest());
+            let text =
+                format!("view {version} {digest:?}: {up} of {roster} up, {unusual} slots in flux");
+            self.trace.announce(at, text);
+        }
+        self.checkers.chain.holds(view)
+    }
+
+    fn violate(&mut self, promise: Promise, detail: String) {
+        self.is_wrecked |= promise == Promise::NoCrash;
+        if self.violations.iter().filter(|other| other.promise == promise).count() < MOST_DETAILS {
+            let violation = Violation { promise, detail };
+            self.trace.announce(self.world.now, format!("VIOLATION {violation}"));
+            self.violations.push(violation);
+        }
+    }
+
+    fn wreck(&mut self, detail: String) -> Result<(), Halted> {
+        self.violate(Promise::Liveness, format!("at {} s, {detail}", seconds(self.world.now)));
+        Err(Halted)
+    }
+
+    fn conclude(mut self, is_whole: bool) -> Result<Run, Error> {
+        let balance = Balance::of(&self.checkers.chain);
+        let (scenario, seed) = (self.workload.scenario().name.clone(), self.workload.seed());
+        let mut report = Report { scenario, seed, ..Report::default() };
+        if is_whole {
+            if let Err((promise, detail)) = balance.check(&self.world.shared.settings) {
+                self.violate(promise, detail);
+            }
+            self.evidence.end = Time(self.world.now);
+            self.evidence.timeline = self.director.map(Director::into_timeline).unwrap_or_default();
+            report = Report::new(&self.workload, &self.evidence);
+        }
+        for violation in &report.violations {
+            self.trace.announce(self.world.now, format!("VIOLATION {violation}"));
+        }
+        // The simulator's own come first, since they are nearer to the cause.
+        report.violations.splice(0..0, self.violations);
+        report.ok = report.violations.is_empty();
+
+        let World { now, mut sites, shared, .. } = self.world;
+        report.trace_hash = Some(self.trace.finish(now, &mut sites, &shared.names)?);
+        report.simulated_s = Some(now as f64 / 1e9);
+        report.messages = Some(sites.iter().map(|site| site.local.messages).sum());
+        report.wan_bytes = sites.iter().map(|site| site.local.post.wan_bytes).sum();
+        let mut marks = BTreeMap::new();
+        for (mark, count) in sites.iter().flat_map(|site| &site.local.marks) {
+            *marks.entry(*mark).or_default() += count;
+        }
+        Ok(Run { report, load_began_s: self.evidence.start.0 as f64 / 1e9, balance, marks })
+    }
+}

@@ -1,0 +1,238 @@
+//! The stages of a run, from founding to the last audit.
+
+use super::{Halted, Runner};
+use crate::check::{Outlook, Promise, unplaced, unrecovered};
+use crate::trace::seconds;
+use crate::users::{Stage, Traffic, User};
+use crate::world::{MILLISECOND, Nanos, NodeId, SECOND, nanos};
+use selvedge_scenario::{Director, Errands, SiteLoad};
+use selvedge_types::Time;
+
+/// How often the end of a stage is looked for.
+const GLANCE: Nanos = 100 * MILLISECOND;
+
+const FOUNDING_LIMIT: Nanos = 120 * SECOND;
+
+/// From the end of the last fault until every role that can have an owner has one.
+const RECOVERY_LIMIT: Nanos = 60 * SECOND;
+
+/// How long the operator watches a stuck fabric before giving an order, and between orders.
+const OPERATOR_PATIENCE: Nanos = 15 * SECOND;
+
+/// How long repair may go on without a new view or a mended chunk.
+const REPAIR_LIMIT: Nanos = 180 * SECOND;
+
+/// For clients and workloads to finish a stage, and for repair as a whole.
+const STAGE_LIMIT: Nanos = 3600 * SECOND;
+
+impl Runner<'_> {
+    pub(super) fn play(&mut self) -> Result<(), Halted> {
+        self.found()?;
+        self.preload()?;
+        self.load()?;
+        let outlook = self.recover()?;
+        self.read_back(&outlook)?;
+        self.audit(&outlook)
+    }
+
+    fn begin(&mut self, stage: &str) {
+        self.trace.announce(self.world.now, format!("stage: {stage}"));
+    }
+
+    /// Runs until `obstacle` names none, or gives the one that is left after `limit`.
+    fn wait(
+        &mut self,
+        limit: Nanos,
+        mut obstacle: impl FnMut(&mut Self) -> Option<String>,
+    ) -> Result<Option<String>, Halted> {
+        let start = self.world.now;
+        loop {
+            let (obstacle, waited) = (obstacle(self), self.world.now - start);
+            if obstacle.is_none() || waited >= limit {
+                return Ok(obstacle);
+            }
+            self.run_until(self.world.now + GLANCE.max(waited / 16).min(SECOND))?;
+        }
+    }
+
+    fn found(&mut self) -> Result<(), Halted> {
+        let founding = self.fleet.founding.clone();
+        let _first = self.record_view(0, &founding);
+        self.begin("founding");
+        let founders: Vec<NodeId> = (0..founding.roster_len() as NodeId).collect();
+        // Processes don't start in step, or all their timers would fire together for ever.
+        let mut starts: Vec<_> = founders.iter().map(|&id| (self.rng.below(GLANCE), id)).collect();
+        starts.sort_unstable();
+        for (at, founder) in starts {
+            self.run_until(at)?;
+            self.start(founder);
+        }
+        let outlook = Outlook { connected: founders, ..Outlook::default() };
+        let unready = |run: &mut Self| unrecovered(&run.world, &run.checkers, &outlook);
+        if let Some(obstacle) = self.wait(FOUNDING_LIMIT, unready)? {
+            return self.wreck(format!("the fabric has not come up: {obstacle}"));
+        }
+        let net = &self.world.shared.net;
+        (net.peers..net.peers + net.sites).for_each(|client| self.start(client));
+        Ok(())
+    }
+
+    fn preload(&mut self) -> Result<(), Halted> {
+        self.begin("preload");
+        for site in 0..self.world.sites.len() {
+            self.put_to_work(site, Traffic::Errands(Errands::preload(&self.workload, site).into()));
+        }
+        self.spawn(0, Stage::Prepare);
+        self.finish_stage()
+    }
+
+    fn load(&mut self) -> Result<(), Halted> {
+        self.begin("load");
+        let start = Time(self.world.now);
+        self.evidence.start = start;
+        self.director = Some(Director::new(&self.workload, start));
+        for site in 0..self.world.sites.len() {
+            self.put_to_work(
+                site,
+                Traffic::Load(SiteLoad::new(&self.workload, site, start).into()),
+            );
+            self.spawn(site, Stage::Run);
+        }
+        self.run_until(start.0 + nanos(self.workload.scenario().duration))?;
+        self.world.sites.iter_mut().for_each(|site| site.users.end_load());
+        while let Some(next) = self.director.as_ref().map(Director::deadline)
+            && next != Time::NEVER
+        {
+            self.run_until(next.0)?;
+        }
+        self.finish_stage()
+    }
+
+    fn recover(&mut self) -> Result<Outlook, Halted> {
+        self.begin("recovery");
+        let outlook = self.outlook();
+        let obstacle = |run: &mut Self| {
+            unrecovered(&run.world, &run.checkers, &outlook).filter(|_| outlook.has_views)
+        };
+        if outlook.has_operator {
+            for _ in 0..2 {
+                if self.wait(OPERATOR_PATIENCE, obstacle)?.is_some()
+                    && self.is_awaited(outlook.lost[0])
+                {
+                    self.begin("the operator declares the lost peer lost");
+                    self.declare_lost(outlook.lost[0]);
+                }
+            }
+        }
+        if let Some(obstacle) = self.wait(RECOVERY_LIMIT, obstacle)? {
+            self.wreck(format!("the faults have ended, but {obstacle}"))?;
+        }
+        Ok(outlook)
+    }
+
+    /// Whether any peer's status says that a slot or the view waits for `node`.
+    fn is_awaited(&self, node: NodeId) -> bool {
+        let name = self.world.shared.names.of(node);
+        let mut nodes = (0..self.world.shared.net.peers).map(|peer| self.world.node(peer));
+        nodes.any(|node| {
+            let status = node.peer().map(|peer| peer.status(node.clock.read(self.world.now)));
+            status.is_some_and(|status| waits_for(&status, name))
+        })
+    }
+
+    fn outlook(&self) -> Outlook {
+        let peers = self.director.iter().flat_map(Director::connected_peers);
+        let connected: Vec<NodeId> = peers.map(|peer| peer as NodeId).collect();
+        let is_lost = |node: &NodeId| {
+            // One that was told to leave hands its data over first, unless something stops it.
+            let is_gone = connected.binary_search(node).is_err()
+                && self.world.node(*node).boot > 0
+                && !self.aftermath.leaving.contains(node);
+            is_gone || self.checkers.chunks.damaged.contains(node)
+        };
+        let lost: Vec<NodeId> = (0..self.world.shared.net.peers).filter(is_lost).collect();
+        let restarted: Vec<NodeId> = self.aftermath.restarted.iter().copied().collect();
+        let has_operator = self.world.shared.settings.operator && lost.len() == 1;
+        let mut outlook = Outlook { connected, restarted, lost, has_operator, has_views: false };
+        outlook.has_views = outlook.can_agree(self.checkers.chain.newest());
+        outlook
+    }
+
+    fn read_back(&mut self, outlook: &Outlook) -> Result<(), Halted> {
+        self.begin("read-back");
+        let sites = self.director.as_ref().map(Director::connected_sites).unwrap_or_default();
+        let errands = Errands::read_back(&self.workload, &self.evidence.records, sites.len());
+        for (&site, errands) in sites.iter().zip(errands) {
+            self.put_to_work(site, Traffic::Errands(errands.into()));
+        }
+        // A workload's invariants may concern any role, so they need all of them to serve.
+        if outlook.is_whole(self.checkers.chain.newest()) {
+            self.spawn(sites[0], Stage::Check);
+        }
+        self.finish_stage()
+    }
+
+    /// Waits for every move to end and every acknowledged chunk to be on all its holders.
+    fn audit(&mut self, outlook: &Outlook) -> Result<(), Halted> {
+        self.begin("audit");
+        let mut obstacle = |run: &mut Self| {
+            let view = run.checkers.chain.newest().clone();
+            let must_work = |slot| outlook.must_work(&view, &view.slot(slot));
+            let moving = if view.retargeted().0 > 1 { unplaced(&view, must_work) } else { None };
+            let unrepaired = || run.checkers.chunks.unrepaired(&run.world, &view, outlook);
+            moving.or_else(unrepaired).filter(|_| outlook.has_views)
+        };
+        let (start, mut before) = (self.world.now, None);
+        while let Some(left) = self.wait(REPAIR_LIMIT, &mut obstacle)? {
+            if before.replace(left.clone()).as_ref() == Some(&left)
+                || self.world.now > start + STAGE_LIMIT
+            {
+                let at = seconds(self.world.now);
+                self.violate(Promise::Durability, format!("at {at} s, repair has stalled: {left}"));
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn put_to_work(&mut self, site: usize, traffic: Traffic) {
+        self.world.at_site(site, |site, shared| {
+            site.users.traffic = traffic;
+            site.serve_users(shared);
+        });
+    }
+
+    fn spawn(&mut self, site: usize, stage: Stage) {
+        for script in &self.scripts {
+            let user = User::new(site as u32, self.rng.fork());
+            self.world.at_site(site, |site, shared| {
+                site.users.spawn(user.clone(), script(stage, user));
+                site.serve_users(shared);
+            });
+        }
+    }
+
+    /// Waits for every site's users, and takes their records.
+    fn finish_stage(&mut self) -> Result<(), Halted> {
+        let busy = |run: &mut Self| {
+            let site = run.world.sites.iter_mut().position(|site| !site.users.is_done())?;
+            Some(format!("the users at site-{site} have not finished"))
+        };
+        if let Some(obstacle) = self.wait(STAGE_LIMIT, busy)? {
+            return self.wreck(obstacle);
+        }
+        for site in &mut self.world.sites {
+            match std::mem::take(&mut site.users.traffic) {
+                Traffic::None => {}
+                Traffic::Errands(errands) => self.evidence.findings.push(errands.into_findings()),
+                Traffic::Load(load) => self.evidence.records.push(load.into_record()),
+            }
+        }
+        Ok(())
+    }
+}
+
+fn waits_for(status: &selvedge_peer::Status, name: &str) -> bool {
+    let for_slots = status.waiting.iter().flat_map(|slot| &slot.waits_for);
+    status.view_waits_for.iter().chain(for_slots).any(|peer| peer == name)
+}

@@ -1,0 +1,104 @@
+//! The simulator for one program's roles and workloads.
+
+use crate::sweep::{self, Courier, Couriers, Sweep};
+use crate::trace::Comparison;
+use crate::users::{Scripts, scripts};
+use crate::{Error, Header, Options, Run, Workload, run};
+use selvedge_role::{Registry, Role};
+use selvedge_scenario::{Promise, Report, Scenario, Violation};
+use selvedge_types::SmolStr;
+use std::{io::BufRead, ops::Range};
+
+/// Runs scenarios and sweeps. It is cheap to clone.
+#[derive(Clone)]
+pub struct Simulator {
+    pub(crate) registry: Registry,
+    pub(crate) declared: Vec<(SmolStr, u32)>,
+    pub(crate) workloads: Vec<Scripts>,
+    pub(crate) bug: Option<&'static str>,
+}
+
+impl Simulator {
+    /// Simulates peers that run the roles in `registry`.
+    pub fn new(registry: Registry) -> Simulator {
+        Simulator { registry, declared: Vec::new(), workloads: Vec::new(), bug: None }
+    }
+
+    /// Gives its peers these roles instead.
+    #[must_use]
+    pub fn with_registry(self, registry: Registry) -> Simulator {
+        Simulator { registry, ..self }
+    }
+
+    /// Keeps `kind/0` up to `kind/(count - 1)` always on, besides the scenario's lists.
+    #[must_use]
+    pub fn declare(mut self, kind: &str, count: u32) -> Simulator {
+        self.declared.push((kind.into(), count));
+        self
+    }
+
+    /// Runs `workload` in every simulation, besides the scenario's own load.
+    #[must_use]
+    pub fn workload(mut self, workload: impl Workload) -> Simulator {
+        self.workloads.push(scripts(workload));
+        self
+    }
+
+    /// Switches on one of the [`planted`](crate::planted) bugs.
+    pub fn with_bug(self, name: &str) -> Result<Simulator, Error> {
+        let bug = crate::planted()?.into_iter().find(|bug| *bug == name);
+        Ok(Simulator { bug: Some(bug.ok_or_else(|| Error::NoSuchBug(name.into()))?), ..self })
+    }
+
+    pub(crate) fn with_couriers(&self, count: u32) -> Simulator {
+        if count == 0 {
+            return self.clone();
+        }
+        let registry = self.registry.clone().with_role::<Courier>();
+        self.clone().with_registry(registry).declare(Courier::KIND, count).workload(Couriers(count))
+    }
+
+    /// Runs `scenario` on the caller's thread. The same build, scenario and seed give the same run.
+    pub fn run(&self, scenario: &Scenario, seed: u64) -> Result<Run, Error> {
+        self.run_with(scenario, seed, Options::default())
+    }
+
+    /// As [`Simulator::run`], with threads, a trace or a log.
+    pub fn run_with(&self, scenario: &Scenario, seed: u64, options: Options) -> Result<Run, Error> {
+        run::run(self, scenario, seed, options)
+    }
+
+    /// Runs `scenario` beside the trace of another run of it, from another process. If they differ,
+    /// the run ends there, and its violation names the place. That is a step, with its peer and
+    /// handler, if the trace has [steps](Options::steps).
+    pub fn run_against(
+        &self,
+        scenario: &Scenario,
+        seed: u64,
+        options: Options,
+        trace: &mut dyn BufRead,
+    ) -> Result<Run, Error> {
+        let steps = Header::read(trace)?.steps;
+        let mut comparison = Comparison::new(trace);
+        let run =
+            self.run_with(scenario, seed, Options { steps, ..options }.tracing(&mut comparison));
+        let Some(divergence) = comparison.finish(run.is_ok())? else { return run };
+        let mut report = Report { scenario: scenario.name.clone(), seed, ..Report::default() };
+        report.add_violation(Violation {
+            promise: Promise::Determinism,
+            detail: divergence.to_string(),
+        });
+        Ok(Run { report, ..Run::default() })
+    }
+
+    /// Runs the scenario that each seed [draws](crate::draw), on all cores, and shrinks the first
+    /// that fails.
+    pub fn sweep(&self, seeds: Range<u64>) -> Result<Sweep, Error> {
+        let mut sweep = sweep::sweep(self, seeds, usize::MAX, &|_| {})?;
+        if let Some(failure) = sweep.failures.first_mut() {
+            failure.shrunk =
+                Some(sweep::shrink(self, &sweep::draw(failure.seed), failure.seed)?.to_toml());
+        }
+        Ok(sweep)
+    }
+}

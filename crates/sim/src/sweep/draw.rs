@@ -1,0 +1,106 @@
+//! The scenario of a seed.
+//!
+//! Most fabrics are small and have few slots, so that faults often meet on one slot and a seed
+//! stays cheap. Each choice is often at an extreme, since a middling mix starves and fills nothing.
+
+use super::mischief;
+use crate::Settings;
+use selvedge_scenario::{Fabric, Load, Mix, Scenario, Size, Span};
+use selvedge_types::{Duration, Rng};
+
+pub(super) fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// From `low` to `high`, both included.
+pub(super) fn within(rng: &mut Rng, low: usize, high: usize) -> usize {
+    low + rng.below((high - low + 1) as u64) as usize
+}
+
+/// The scenario that a sweep runs for `seed`.
+pub fn draw(seed: u64) -> Scenario {
+    // Another stream than the run's own, which starts from the same seed.
+    let rng = &mut Rng::new(!seed);
+    let fabric = fabric(rng);
+    let mut settings = settings(rng, seed);
+    let mut scenario = Scenario {
+        name: format!("seed-{seed}"),
+        duration: ms(rng.pick(&[4000, 8000, 12_000, 20_000])),
+        load: Some(load(rng)),
+        fabric,
+        ..Scenario::default()
+    };
+    mischief::add(rng, &mut scenario, &mut settings);
+    settings.store_in(&mut scenario);
+    scenario
+}
+
+fn fabric(rng: &mut Rng) -> Fabric {
+    let peers = match rng.below(1000) {
+        0..40 => within(rng, 1, 2),
+        40..260 => 3,
+        260..640 => within(rng, 4, 5),
+        640..900 => within(rng, 6, 9),
+        900..985 => within(rng, 10, 20),
+        985..998 => within(rng, 21, 60),
+        _ => within(rng, 61, 300),
+    };
+    let sites = rng.pick(&[1, 2, 3, 3, 5, peers.isqrt(), peers.min(24)]).min(peers);
+    let lopsided = sites > 1 && rng.one_in(4);
+    let (low, high) = rng.pick(&[(0, 0), (2, 10), (10, 40), (10, 120), (10, 120), (80, 200)]);
+    Fabric {
+        peers,
+        sites,
+        largest_site: lopsided.then(|| within(rng, peers.div_ceil(sites), peers - (sites - 1))),
+        roles: within(rng, 1, 4 + peers / 2) as u32,
+        wan_rtt: (high > 0).then_some(Span { low: ms(low), high: ms(high) }),
+        grace: rng.one_in(2).then(|| ms(rng.pick(&[500, 2000, 6000]))),
+        slots: Some(rng.pick(&[1, 2, 4, 8, 16, 2 * peers as u32]).max(peers as u32 / 4)),
+    }
+}
+
+fn load(rng: &mut Rng) -> Load {
+    let mut weight = || rng.pick(&[0.0f64, 1.0, 1.0, 4.0]);
+    let (chunk_get, chunk_put, role_read) = (weight(), weight(), weight());
+    let mix = Mix { chunk_get, chunk_put, role_read, role_write: weight().max(0.25) };
+    let sizes = &[32, 600, 4096, 20_000][..within(rng, 1, 4)];
+    Load {
+        rate: rng.pick(&[5.0, 20.0, 40.0, 100.0]),
+        preload_chunks: rng.pick(&[0, 8, 40]),
+        mix,
+        chunk_sizes: sizes.iter().map(|&size| (Size(size), 1.0)).collect(),
+        chunk_skew: rng.pick(&[0.0, 1.0, 3.0]),
+        role_skew: rng.pick(&[0.0, 1.0, 3.0]),
+        read_recent: rng.pick(&[0.0, 0.3, 0.9]),
+    }
+}
+
+fn settings(rng: &mut Rng, seed: u64) -> Settings {
+    let mut mostly = |but_one_in| (!rng.one_in(but_one_in)).then(|| rng.u64() as u32);
+    Settings {
+        seed: seed.cast_signed(),
+        tuning: mostly(4),
+        rare: mostly(3),
+        cpu_cost_percent: rng.pick(&[100, 100, 100, 1000, 5000]),
+        sync_us: rng.pick(&[100, 1000, 1000, 8000, 30_000]),
+        jitter_percent: rng.pick(&[0, 4, 4, 30, 100]),
+        drift_ppm: rng.pick(&[0, 100, 10_000]),
+        reordered_writes: rng.one_in(4),
+        couriers: rng.pick(&[0, 2, 3]),
+        ..Settings::default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_drawn_scenario_is_valid_and_survives_a_file() {
+        for seed in (0..2000).chain([u64::MAX]) {
+            let scenario = draw(seed);
+            assert_eq!(Scenario::parse(&scenario.to_toml()).unwrap(), scenario, "seed {seed}");
+            assert_eq!(Settings::of(&scenario).unwrap().seed(), seed);
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! The faults of a seed.
+//!
+//! Each seed uses only some kinds. Any number of faults that lose nothing may overlap, but what
+//! is lost for good stays within the promises: one peer's disk, or the reach of a minority.
+
+use super::MARKS;
+use super::draw::{ms, within};
+use crate::Settings;
+use crate::world::MOMENTS;
+use selvedge_scenario::FaultKind::{self, *};
+use selvedge_scenario::{Amount, Fault, Scenario, Span, Who};
+use selvedge_types::{Duration, Rng};
+
+/// The kinds that lose nothing that was synced, with how likely each is to be in a seed's mix.
+const PASSING: [(FaultKind, usize); 10] = [
+    (Kill, 2),
+    (PowerLoss, 2),
+    (Stop, 1),
+    (Pause, 2),
+    (Partition, 3),
+    (Lossy, 1),
+    (SlowDisk, 1),
+    (FullDisk, 1),
+    (FailingSync, 1),
+    (ClockJump, 1),
+];
+
+struct Plan<'a> {
+    rng: &'a mut Rng,
+    scenario: &'a mut Scenario,
+}
+
+pub fn add(rng: &mut Rng, scenario: &mut Scenario, settings: &mut Settings) {
+    let peers = scenario.fabric.peers;
+    let mut plan = Plan { rng, scenario };
+    let victim = within(plan.rng, 0, peers - 1);
+    let mut fewest = 1;
+    match plan.rng.below(12) {
+        _ if peers < 3 => {}
+        0..3 => (settings.operator, fewest) = (plan.damage(victim), 3),
+        3 => (settings.operator, fewest) = (plan.lose(Who::Peer(victim)), 3),
+        4 => {
+            let minority = within(plan.rng, 1, (peers - 1) / 2);
+            (settings.operator, fewest) = (plan.lose(Who::Peers(minority)), peers);
+        }
+        _ => {}
+    }
+    if plan.rng.one_in(3) {
+        plan.change_roster(victim, fewest);
+    }
+    let all: Vec<_> = PASSING.iter().flat_map(|&(kind, weight)| vec![kind; weight]).collect();
+    let kinds: Vec<_> = (0..within(plan.rng, 1, 5)).map(|_| plan.rng.pick(&all)).collect();
+    for _ in 0..plan.rng.pick(&[1, 2, 3, 4, 6, 9]) {
+        let kind = plan.rng.pick(&kinds);
+        plan.passing(kind);
+    }
+    plan.scenario.faults.sort_by_key(|fault| fault.at);
+}
+
+impl Plan<'_> {
+    /// Often just after another fault begins or ends, when the fabric is busy with that one.
+    fn time(&mut self) -> Duration {
+        let Scenario { duration, faults, .. } = &*self.scenario;
+        let any = ms(self.rng.below(duration.as_millis() as u64 * 4 / 5));
+        if faults.is_empty() || self.rng.one_in(2) {
+            return any;
+        }
+        let other = self.rng.pick(faults);
+        let lasts = other.lasts.filter(|_| self.rng.one_in(2)).unwrap_or_default().low;
+        let most = self.rng.pick(&[1, 50, 400, 2000, 6000]);
+        Some(other.at + lasts + ms(self.rng.below(most))).filter(|at| at < duration).unwrap_or(any)
+    }
+
+    /// Around each threshold: a round trip, a proof's age, the longest pause, a link's timeout.
+    fn span(&mut self) -> Span {
+        let (low, high) =
+            self.rng.pick(&[(1, 60), (60, 800), (800, 4000), (4000, 8000), (5000, 13_000)]);
+        let low = low + self.rng.below(high - low);
+        Span { low: ms(low), high: ms(if self.rng.one_in(3) { high } else { low }) }
+    }
+
+    fn who(&mut self) -> Who {
+        let fabric = &self.scenario.fabric;
+        match self.rng.below(16) {
+            0..3 => Who::Peers(1),
+            3 | 4 => Who::Peers(within(self.rng, 1, fabric.peers.div_ceil(2))),
+            5 => Who::Share(self.rng.pick(&[600_000, 1_000_000])),
+            6 | 7 => Who::Site(within(self.rng, 0, fabric.sites - 1)),
+            8 => Who::Sites(within(self.rng, 1, fabric.sites.div_ceil(2))),
+            9..12 => Who::HottestOwner,
+            12 | 13 => Who::Holders(within(self.rng, 2, 3)),
+            _ => Who::Proposer,
+        }
+    }
+
+    /// Mostly something that every run does, and otherwise one of the rare paths.
+    fn moment(&mut self) -> Option<String> {
+        let moments = if MARKS.is_empty() || !self.rng.one_in(4) { &MOMENTS[..] } else { MARKS };
+        Some(self.rng.pick(moments).into())
+    }
+
+    fn push(&mut self, kind: FaultKind, who: Who, adjust: impl FnOnce(&mut Self, &mut Fault)) {
+        let mut fault = Fault::new(self.time(), kind, who);
+        adjust(self, &mut fault);
+        self.scenario.faults.push(fault);
+    }
+
+    fn passing(&mut self, kind: FaultKind) {
+        let who = self.who();
+        self.push(kind, who, |plan, fault| {
+            fault.lasts = Some(plan.span());
+            fault.amount = match kind {
+                Lossy => Some(Amount::Share(plan.rng.pick(&[10_000, 100_000, 400_000]))),
+                FailingSync => Some(Amount::Share(plan.rng.pick(&[50_000, 500_000, 1_000_000]))),
+                SlowDisk => Some(Amount::Micros(plan.rng.pick(&[20_000, 300_000, 4_000_000]))),
+                ClockJump => {
+                    Some(Amount::Micros(plan.rng.pick(&[-3600, -40, -2, 2, 40, 3600]) * 1_000_000))
+                }
+                _ => None,
+            };
+            if kind == Partition {
+                fault.one_way = plan.rng.one_in(4);
+                fault.from = plan.rng.one_in(4).then(|| plan.who());
+            }
+            if plan.rng.one_in(5) {
+                fault.every = Some(ms(plan.rng.pick(&[700, 2000, 5000])));
+            }
+            if plan.rng.one_in(3) {
+                fault.on_mark = plan.moment();
+                fault.who = if plan.rng.one_in(4) { who } else { Who::Marked };
+            }
+        });
+    }
+
+    /// Damages one peer's disk, perhaps more than once. Returns whether there is an operator.
+    fn damage(&mut self, victim: usize) -> bool {
+        for _ in 0..within(self.rng, 1, 2) {
+            let kind = self.rng.pick(&[Wipe, OldDisk, OldDisk, Corrupt]);
+            self.push(kind, Who::Peer(victim), |plan, fault| {
+                if kind == Corrupt {
+                    fault.amount = Some(plan.rng.pick(&[Amount::Count(1), Amount::Share(300_000)]));
+                } else {
+                    fault.lasts = Some(plan.span());
+                }
+                fault.on_mark = plan.moment().filter(|_| plan.rng.one_in(4));
+            });
+            // Most rot is met only when a restart reads it.
+            if kind == Corrupt && !self.rng.one_in(3) {
+                self.push(Kill, Who::Peer(victim), |plan, fault| fault.lasts = Some(plan.span()));
+            }
+        }
+        true
+    }
+
+    /// Takes `who` away for good, so that only the rest heal. Returns whether there is an operator.
+    fn lose(&mut self, who: Who) -> bool {
+        let kind = self.rng.pick(&[Kill, PowerLoss, Partition]);
+        self.push(kind, who, |_, _| {});
+        !self.rng.one_in(4)
+    }
+
+    fn change_roster(&mut self, spared: usize, fewest: usize) {
+        let peers = self.scenario.fabric.peers;
+        let mut leavers: Vec<_> = (0..peers).filter(|&peer| peer != spared).collect();
+        self.rng.shuffle(&mut leavers);
+        leavers.truncate(peers - fewest);
+        for _ in 0..within(self.rng, 1, 3) {
+            match leavers.pop().filter(|_| self.rng.one_in(2)) {
+                Some(peer) => self.push(Leave, Who::Peer(peer), |_, _| {}),
+                None => {
+                    let count = within(self.rng, 1, 3);
+                    self.push(Join, Who::Peers(count), |_, _| {});
+                }
+            }
+        }
+    }
+}

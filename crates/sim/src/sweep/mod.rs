@@ -1,0 +1,102 @@
+//! Many small runs, each with a fabric, a load and faults drawn from its seed.
+
+mod courier;
+mod draw;
+mod mischief;
+mod shrink;
+
+pub(crate) use courier::{Courier, Couriers};
+pub use draw::draw;
+pub use shrink::shrink;
+
+use crate::{Error, Run, Simulator, Violation};
+use rayon::iter::{ParallelBridge, ParallelIterator};
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::ops::Range;
+use std::sync::{Mutex, PoisonError};
+
+/// Every coverage mark in the core's source.
+pub const MARKS: &[&str] = include!(concat!(env!("OUT_DIR"), "/marks.rs"));
+
+/// A seed that broke a promise.
+#[derive(Clone, Debug, Serialize)]
+pub struct Failure {
+    /// The seed.
+    pub seed: u64,
+    /// The first thing that broke.
+    pub violation: Violation,
+    /// The text of a smaller scenario that breaks the same promise, if one was looked for.
+    pub shrunk: Option<String>,
+}
+
+/// What a sweep showed.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Sweep {
+    /// How many seeds were run.
+    pub runs: u64,
+    /// In order of seed.
+    pub failures: Vec<Failure>,
+    /// Frames delivered in all.
+    pub messages: u64,
+    /// For each coverage mark, in how many runs it was reached.
+    pub marks: BTreeMap<&'static str, u64>,
+}
+
+impl Sweep {
+    /// The marks that no run reached.
+    pub fn unreached(&self) -> Vec<&'static str> {
+        MARKS.iter().copied().filter(|mark| !self.marks.contains_key(mark)).collect()
+    }
+
+    /// For a test.
+    ///
+    /// # Panics
+    /// If any seed failed, with the seeds and the shrunk scenario.
+    #[track_caller]
+    pub fn assert_ok(&self) {
+        let mut text = format!("{} of {} seeds failed", self.failures.len(), self.runs);
+        for Failure { seed, violation, shrunk } in self.failures.iter().take(5) {
+            let _ = write!(text, "\n\nseed {seed}: {violation}");
+            let _ = write!(text, "\nreplay it with `simulator.run(&draw({seed}), {seed})`");
+            if let Some(scenario) = shrunk {
+                let _ = write!(text, ", or run this smaller scenario with its seed:\n\n{scenario}");
+            }
+        }
+        assert!(self.failures.is_empty(), "{text}");
+    }
+
+    fn add(&mut self, run: &Run) {
+        self.runs += 1;
+        self.messages += run.report.messages.unwrap_or(0);
+        run.marks.keys().for_each(|mark| *self.marks.entry(mark).or_default() += 1);
+        if let Some(violation) = run.report.violations.first().cloned() {
+            self.failures.push(Failure { seed: run.report.seed, violation, shrunk: None });
+        }
+    }
+}
+
+/// Runs `seeds` on the current thread pool, and shows each run to `watch` as it ends.
+///
+/// Seeds begin in order, and none begins once `most_failures` have failed. So the lowest failing
+/// seed is found whatever the threads do.
+pub fn sweep(
+    simulator: &Simulator,
+    seeds: Range<u64>,
+    most_failures: usize,
+    watch: &(dyn Fn(&Run) + Sync),
+) -> Result<Sweep, Error> {
+    let total = Mutex::new(Sweep::default());
+    let lock = || total.lock().unwrap_or_else(PoisonError::into_inner);
+    let seeds = seeds.take_while(|_| lock().failures.len() < most_failures);
+    seeds.par_bridge().try_for_each(|seed| {
+        let run = simulator.run(&draw(seed), seed)?;
+        watch(&run);
+        lock().add(&run);
+        Ok::<(), Error>(())
+    })?;
+    let mut total = std::mem::take(&mut *lock());
+    total.failures.sort_by_key(|failure| failure.seed);
+    Ok(total)
+}

@@ -1,0 +1,178 @@
+//! The users at one site: the scenario's load and the workloads' tasks, on one native client.
+
+mod user;
+mod workload;
+
+pub use user::{RequestError, User};
+pub(crate) use workload::{Script, Scripts, Stage, scripts};
+pub use workload::{Verdict, Workload};
+
+use crate::check::Promise;
+use crate::world::{Happening, Local, NEVER, Nanos, Node, Seen, Shared, panics};
+use selvedge_peer::Input;
+use selvedge_scenario::{Errands, SiteLoad, Source};
+use selvedge_types::operation::{Done, Operation, Outcome};
+use selvedge_types::{Bytes, Generation, OpId, RoleId, Table, Time, ViewVersion};
+use std::task::{Context, Poll, Waker};
+use workload::Task;
+
+/// Operations from here up are the tasks', with the task's number above `TASK_SHIFT`.
+const FIRST_TASK_OP: u64 = 1 << 62;
+const TASK_SHIFT: u32 = 40;
+
+/// The scenario's requests in the present stage.
+#[derive(Default)]
+pub(crate) enum Traffic {
+    #[default]
+    None,
+    Errands(Box<Errands>),
+    Load(Box<SiteLoad>),
+}
+
+impl Traffic {
+    fn source(&mut self) -> Option<&mut dyn Source> {
+        match self {
+            Traffic::None => None,
+            Traffic::Errands(errands) => Some(&mut **errands),
+            Traffic::Load(load) => Some(&mut **load),
+        }
+    }
+}
+
+/// What the checkers need to remember of an operation until it ends.
+enum Asked {
+    Put {
+        body: Bytes,
+        since: ViewVersion,
+    },
+    /// This generation had been activated before the request was made.
+    Role(RoleId, Generation),
+}
+
+#[derive(Default)]
+pub(crate) struct Users {
+    pub traffic: Traffic,
+    /// A finished task stays, so that the numbers of the others don't change.
+    tasks: Vec<(User, Option<Task>)>,
+    asked: Table<OpId, Asked>,
+    /// The earliest `Load` on its way.
+    timer_at: Option<Nanos>,
+}
+
+impl Users {
+    pub fn spawn(&mut self, user: User, task: Task) {
+        self.tasks.push((user, Some(task)));
+    }
+
+    /// Tells the tasks that the scenario's duration has passed.
+    pub fn end_load(&mut self) {
+        self.tasks.iter().for_each(|(user, _)| user.desk().over = true);
+    }
+
+    pub fn is_done(&mut self) -> bool {
+        self.traffic.source().is_none_or(|source| source.is_done())
+            && self.tasks.iter().all(|(_, task)| task.is_none())
+    }
+
+    pub fn act(&mut self, client: &mut Node, local: &mut Local, shared: &Shared) {
+        loop {
+            let mut outcomes = std::mem::take(&mut local.outcomes);
+            for (op, outcome) in outcomes.drain(..) {
+                self.finish(client, local, op, outcome);
+            }
+            local.outcomes = outcomes;
+            let now = Time(local.now);
+            while let Some((op, operation)) = self.traffic.source().and_then(|load| load.poll(now))
+            {
+                self.submit(client, shared, op, operation);
+            }
+            let due = self.poll_tasks(client, local, shared);
+            let due = due.min(self.traffic.source().map_or(NEVER, |load| load.deadline().0));
+            self.timer_at.take_if(|at| *at <= local.now);
+            if due < self.timer_at.unwrap_or(NEVER) {
+                let at = *self.timer_at.insert(due.max(local.now + 1));
+                local.post.send(&shared.net, at, client.id, client.boot, Happening::Load);
+            }
+            client.schedule(local, shared);
+            if local.outcomes.is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// Returns when the first sleep ends.
+    fn poll_tasks(&mut self, client: &mut Node, local: &mut Local, shared: &Shared) -> Nanos {
+        let mut due = NEVER;
+        for number in 0..self.tasks.len() {
+            let (user, slot @ Some(_)) = &mut self.tasks[number] else { continue };
+            {
+                let mut desk = user.desk();
+                if desk.wake_at > local.now && !desk.has_news {
+                    due = due.min(desk.wake_at);
+                    continue;
+                }
+                (desk.now, desk.wake_at, desk.has_news) = (local.now, NEVER, false);
+            }
+            let context = &mut Context::from_waker(Waker::noop());
+            let polled = panics::catch(|| slot.as_mut().map(|task| task.as_mut().poll(context)));
+            match polled {
+                Ok(Some(Poll::Pending)) => {}
+                Ok(Some(Poll::Ready(Err(detail)))) | Err(detail) => {
+                    local.see(client.id, Seen::Broken(Promise::Expectation, detail));
+                    *slot = None;
+                }
+                Ok(_) => *slot = None,
+            }
+            due = due.min(user.desk().wake_at);
+            let requests = std::mem::take(&mut user.desk().requests);
+            for (count, operation) in requests {
+                let op = OpId(FIRST_TASK_OP | (number as u64) << TASK_SHIFT | count);
+                self.submit(client, shared, op, operation);
+            }
+        }
+        due
+    }
+
+    fn submit(&mut self, client: &mut Node, shared: &Shared, op: OpId, operation: Operation) {
+        let Some(process) = &mut client.process else { return };
+        let asked = match &operation {
+            Operation::Put { bytes, .. } => {
+                let since = process.machine.view().map(|view| view.version()).unwrap_or_default();
+                Some(Asked::Put { body: bytes.clone(), since })
+            }
+            // A call with a key may rightly get the reply of a run long ago.
+            Operation::Query(invocation) | Operation::Call { invocation, key: None } => {
+                let known = shared.generations.get(&invocation.role);
+                known.map(|&generation| Asked::Role(invocation.role.clone(), generation))
+            }
+            _ => None,
+        };
+        self.asked.extend(asked.map(|asked| (op, asked)));
+        process.inbox.push_back(Input::Submit { op, operation });
+    }
+
+    fn finish(&mut self, client: &Node, local: &mut Local, op: OpId, outcome: Outcome) {
+        match (self.asked.remove(&op), &outcome) {
+            (Some(Asked::Put { body, since }), &Ok(Done::Stored(hash))) => {
+                local.see(client.id, Seen::Stored { hash, body, since });
+            }
+            (Some(Asked::Role(role, known)), &Ok(Done::Reply { generation, .. }))
+                if generation < known =>
+            {
+                let detail = format!(
+                    "generation {generation} of {role} answered a request that was made after \
+                     generation {known} had been activated"
+                );
+                local.see(client.id, Seen::Broken(Promise::Fencing, detail));
+            }
+            _ => {}
+        }
+        if let Some(ours) = op.0.checked_sub(FIRST_TASK_OP) {
+            let mut desk = self.tasks[(ours >> TASK_SHIFT) as usize].0.desk();
+            desk.outcomes.insert(ours % (1 << TASK_SHIFT), outcome);
+            desk.has_news = true;
+        } else if let Some(source) = self.traffic.source() {
+            source.finish(Time(local.now), op, outcome);
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! A workload's handle on the simulated fabric.
+
+use crate::world::{NEVER, Nanos, nanos};
+use selvedge_role::Call;
+use selvedge_types::operation::{Done, Failure, Operation, Outcome, RoleError};
+use selvedge_types::{Bytes, Duration, Hash, Rng, Table};
+use serde::de::DeserializeOwned;
+use std::future::poll_fn;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::Poll;
+
+/// What passes between a task and its site.
+pub struct Desk {
+    pub site: u32,
+    pub now: Nanos,
+    pub over: bool,
+    pub rng: Rng,
+    pub submitted: u64,
+    pub requests: Vec<(u64, Operation)>,
+    pub outcomes: Table<u64, Outcome>,
+    /// The task must be polled, since it is new or an outcome has come.
+    pub has_news: bool,
+    /// The end of the earliest sleep.
+    pub wake_at: Nanos,
+}
+
+/// A user of the fabric at one site. Each request is retried for up to ten seconds.
+#[derive(Clone)]
+pub struct User(Arc<Mutex<Desk>>);
+
+/// Why a request gave no reply.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RequestError {
+    /// The fabric did not do it, or can't say whether it did.
+    #[error(transparent)]
+    Fabric(#[from] Failure),
+    /// The role ran and gave an error.
+    #[error(transparent)]
+    Role(#[from] RoleError),
+    /// The role's name, the argument or the reply does not have the expected form.
+    #[error("{0}")]
+    Malformed(String),
+}
+
+impl RequestError {
+    /// Whether the request may have taken effect all the same.
+    pub fn may_have_run(&self) -> bool {
+        matches!(self, RequestError::Fabric(Failure::Unknown(_)))
+    }
+}
+
+impl From<RequestError> for String {
+    fn from(error: RequestError) -> String {
+        error.to_string()
+    }
+}
+
+fn malformed(error: impl ToString) -> RequestError {
+    RequestError::Malformed(error.to_string())
+}
+
+impl User {
+    pub(crate) fn new(site: u32, rng: Rng) -> User {
+        let (requests, outcomes) = Default::default();
+        let desk = Desk {
+            site,
+            now: 0,
+            over: false,
+            rng,
+            submitted: 0,
+            requests,
+            outcomes,
+            has_news: true,
+            wake_at: NEVER,
+        };
+        User(Arc::new(Mutex::new(desk)))
+    }
+
+    pub(crate) fn desk(&self) -> MutexGuard<'_, Desk> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The number of its site.
+    pub fn site(&self) -> u32 {
+        self.desk().site
+    }
+
+    /// True time since the run began.
+    pub fn now(&self) -> Duration {
+        Duration::from_nanos(self.desk().now)
+    }
+
+    /// Whether the scenario's duration has passed.
+    pub fn is_over(&self) -> bool {
+        self.desk().over
+    }
+
+    /// A seeded number below `bound`.
+    pub fn random(&self, bound: u64) -> u64 {
+        self.desk().rng.below(bound)
+    }
+
+    /// Lets simulated time pass.
+    pub async fn sleep(&self, span: Duration) {
+        let end = self.desk().now.saturating_add(nanos(span).max(1));
+        let poll = |_: &mut std::task::Context| {
+            let mut desk = self.desk();
+            if desk.now >= end {
+                return Poll::Ready(());
+            }
+            desk.wake_at = desk.wake_at.min(end);
+            Poll::Pending
+        };
+        poll_fn(poll).await;
+    }
+
+    /// Submits any operation at once, so several can be under way before the first is awaited.
+    pub fn execute(&self, operation: Operation) -> impl Future<Output = Outcome> + Send + use<> {
+        let (user, mut desk) = (self.clone(), self.desk());
+        desk.submitted += 1;
+        let number = desk.submitted;
+        desk.requests.push((number, operation));
+        poll_fn(move |_| user.desk().outcomes.remove(&number).map_or(Poll::Pending, Poll::Ready))
+    }
+
+    /// Runs a role's method once. The call is sent at once, as by [`User::execute`].
+    pub fn call<T: DeserializeOwned>(
+        &self,
+        call: Call<T>,
+    ) -> impl Future<Output = Result<T, RequestError>> + Send + use<T> {
+        let outcome = call.into_operation().map(|operation| self.execute(operation));
+        let outcome = outcome.map_err(malformed);
+        async move {
+            match outcome?.await? {
+                Done::Reply { result, .. } => Call::<T>::decode_reply(&result?).map_err(malformed),
+                other => Err(malformed(format!("a role's reply was expected, not {other:?}"))),
+            }
+        }
+    }
+
+    /// Stores a chunk.
+    pub async fn put(&self, bytes: Bytes) -> Result<Hash, RequestError> {
+        match self.execute(Operation::Put { bytes, fence: None }).await? {
+            Done::Stored(hash) => Ok(hash),
+            other => Err(malformed(format!("a chunk's hash was expected, not {other:?}"))),
+        }
+    }
+
+    /// Reads a chunk. `None` means that it is certainly absent.
+    pub async fn get(&self, hash: Hash) -> Result<Option<Bytes>, RequestError> {
+        match self.execute(Operation::Get(hash)).await? {
+            Done::Chunk(bytes) => Ok(Some(bytes)),
+            Done::Absent => Ok(None),
+            other => Err(malformed(format!("a chunk was expected, not {other:?}"))),
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Virtual time, and each machine's imperfect view of it.
+
+use selvedge_types::{Duration, Now, Rng, Time};
+
+/// True time since the run began, in nanoseconds. No simulated process can read it.
+pub type Nanos = u64;
+
+pub const MICROSECOND: Nanos = 1_000;
+pub const MILLISECOND: Nanos = 1_000_000;
+pub const SECOND: Nanos = 1_000_000_000;
+pub const NEVER: Nanos = Nanos::MAX;
+
+/// The true wall clock when a run begins: the start of 2030.
+const FIRST_WALL_MS: i64 = 1_893_456_000_000;
+
+/// Saturates, so that an absurd span means "never".
+pub fn nanos(span: Duration) -> Nanos {
+    u64::try_from(span.as_nanos()).unwrap_or(NEVER)
+}
+
+/// One machine's monotonic and wall clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    /// The monotonic reading when the run began.
+    origin: Nanos,
+    /// Ticks for every million true ones.
+    rate: u64,
+    /// How far the wall clock is ahead as a rule, and by a fault.
+    skew_ms: i64,
+    pub jump_ms: i64,
+}
+
+impl Clock {
+    /// A clock that runs up to `drift_ppm` fast or slow, and whose wall time is a little off.
+    pub fn draw(rng: &mut Rng, drift_ppm: u32) -> Clock {
+        let drift = u64::from(drift_ppm);
+        Clock {
+            origin: rng.below(1000 * SECOND),
+            rate: 1_000_000 - drift + rng.below(2 * drift + 1),
+            skew_ms: rng.below(41) as i64 - 20,
+            jump_ms: 0,
+        }
+    }
+
+    /// What the clocks show at `at`.
+    pub fn read(&self, at: Nanos) -> Now {
+        let elapsed = at / 1_000_000 * self.rate + at % 1_000_000 * self.rate / 1_000_000;
+        let wall_ms = (FIRST_WALL_MS + (elapsed / MILLISECOND) as i64 + self.skew_ms)
+            .saturating_add(self.jump_ms);
+        Now { time: Time(self.origin + elapsed), wall_ms: wall_ms.max(0) as u64 }
+    }
+
+    /// The first moment at which the monotonic clock shows `time`.
+    pub fn when(&self, time: Time) -> Nanos {
+        let elapsed = time.0.saturating_sub(self.origin);
+        if elapsed > NEVER / 2 {
+            return NEVER;
+        }
+        elapsed / self.rate * 1_000_000 + (elapsed % self.rate * 1_000_000).div_ceil(self.rate)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_deadline_is_reached_exactly_when_the_clock_says() {
+        let mut rng = Rng::new(1);
+        for _ in 0..10_000 {
+            let clock = Clock::draw(&mut rng, 50_000);
+            let deadline = clock.read(SECOND + rng.below(100_000 * SECOND)).time;
+            let at = clock.when(deadline);
+            assert!(clock.read(at).time >= deadline && clock.read(at - 1).time < deadline);
+            assert_eq!(clock.when(Time::NEVER), NEVER);
+        }
+    }
+}

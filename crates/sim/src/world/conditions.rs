@@ -1,0 +1,122 @@
+//! What every site may know about the whole network. It changes only between windows.
+
+use super::clock::Nanos;
+use selvedge_types::net::{Endpoint, SocketAddr};
+use selvedge_types::{ClientId, Rng};
+use std::net::Ipv4Addr;
+
+/// A peer's or a client's machine. Peers come first, under their numbers in the scenario.
+pub type NodeId = u32;
+
+const FIRST_ADDRESS: u32 = Ipv4Addr::new(10, 0, 0, 0).to_bits();
+const PORT: u16 = 7400;
+
+/// The simulated address of a peer. No socket is ever opened to it.
+pub fn address(node: NodeId) -> SocketAddr {
+    (Ipv4Addr::from_bits(FIRST_ADDRESS + node), PORT).into()
+}
+
+/// The peer with this address.
+pub fn node_at(address: SocketAddr) -> Option<NodeId> {
+    match address {
+        SocketAddr::V4(address) => address.ip().to_bits().checked_sub(FIRST_ADDRESS),
+        SocketAddr::V6(_) => None,
+    }
+}
+
+/// How a machine answers a packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Life {
+    /// The process is there, though it may be paused.
+    Running,
+    /// The machine is on, and its port refuses connections.
+    Exited,
+    /// The machine is off.
+    Dark,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Host {
+    pub site: u32,
+    /// Its place among its site's nodes.
+    pub place: u32,
+    pub life: Life,
+    /// Counts the starts of its process.
+    pub boot: u32,
+    /// Packets lost, in a million.
+    pub loss: u64,
+}
+
+/// One partition, in a form that is quick to look up.
+pub struct Cut {
+    pub id: u32,
+    /// By node: who is cut off.
+    pub inside: Vec<bool>,
+    /// By node: from whom.
+    pub outside: Vec<bool>,
+    /// Only what the inside sends is lost.
+    pub one_way: bool,
+}
+
+impl Cut {
+    fn blocks(&self, from: NodeId, to: NodeId) -> bool {
+        let leaves =
+            |from: NodeId, to: NodeId| self.inside[from as usize] && self.outside[to as usize];
+        leaves(from, to) || !self.one_way && leaves(to, from)
+    }
+}
+
+pub struct Conditions {
+    pub hosts: Vec<Host>,
+    /// Nodes below this are peers, those that join later included.
+    pub peers: u32,
+    pub cuts: Vec<Cut>,
+    pub sites: u32,
+    /// One way, by pair of sites.
+    pub latencies: Vec<Nanos>,
+}
+
+impl Conditions {
+    pub fn host(&self, node: NodeId) -> &Host {
+        &self.hosts[node as usize]
+    }
+
+    pub fn endpoint(&self, node: NodeId) -> Endpoint {
+        if node < self.peers {
+            Endpoint::Peer(address(node))
+        } else {
+            Endpoint::Client(ClientId(node.into()))
+        }
+    }
+
+    pub fn node(&self, endpoint: Endpoint) -> Option<NodeId> {
+        match endpoint {
+            Endpoint::Peer(address) => node_at(address).filter(|&node| node < self.peers),
+            Endpoint::Client(id) => (id.0 < self.hosts.len() as u64).then_some(id.0 as NodeId),
+        }
+    }
+
+    /// The least time that a packet takes.
+    pub fn latency(&self, from: NodeId, to: NodeId) -> Nanos {
+        self.latencies[(self.host(from).site * self.sites + self.host(to).site) as usize]
+    }
+
+    /// The least time in which one site can affect another.
+    pub fn lookahead(&self) -> Option<Nanos> {
+        let sites = self.sites as usize;
+        let between = self.latencies.iter().enumerate().filter(|(at, _)| at / sites != at % sites);
+        between.map(|(_, &latency)| latency).min()
+    }
+
+    pub fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
+        self.cuts.iter().any(|cut| cut.blocks(from, to))
+    }
+
+    /// Whether a packet sent now would reach the other machine.
+    pub fn passes(&self, from: NodeId, to: NodeId, rng: &mut Rng) -> bool {
+        let loss = self.host(from).loss + self.host(to).loss;
+        self.host(to).life != Life::Dark
+            && !self.is_cut(from, to)
+            && (loss == 0 || rng.below(1_000_000) >= loss)
+    }
+}

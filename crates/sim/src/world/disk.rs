@@ -1,0 +1,153 @@
+//! One machine's disk: how long operations take, and how they fail.
+
+use super::clock::{MICROSECOND, Nanos};
+use super::files::Files;
+use crate::Settings;
+use selvedge_scenario::nominal_len;
+use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskReply, DiskRequest};
+use selvedge_types::{Rng, SmolStr};
+
+/// 1 GB/s.
+const NANOS_PER_BYTE: u64 = 1;
+const ACCESS: Nanos = 60 * MICROSECOND;
+
+struct Pending {
+    id: u64,
+    done: Nanos,
+    request: DiskRequest,
+}
+
+/// An operation takes effect when it completes, or in part when its process dies.
+#[derive(Default)]
+pub struct Disk {
+    pub files: Files,
+    /// Added to every operation.
+    pub slowness: Nanos,
+    pub full: bool,
+    /// Syncs that fail, in a million.
+    pub failing: u64,
+    /// Some of it has rotted, so what it holds is no longer what its peer wrote.
+    pub rotten: bool,
+    pending: Vec<Pending>,
+    started: u64,
+    /// When the bytes queued so far will have been moved.
+    free_at: Nanos,
+}
+
+fn changed_files(op: &DiskOp) -> [Option<&SmolStr>; 2] {
+    match op {
+        DiskOp::List { .. } | DiskOp::Read { .. } => [None, None],
+        DiskOp::Append { file, .. } | DiskOp::Remove { file } => [Some(file), None],
+        DiskOp::Rename { file, to } => [Some(file), Some(to)],
+    }
+}
+
+fn must_follow(op: &DiskOp, earlier: &DiskOp) -> bool {
+    let earlier = changed_files(earlier);
+    changed_files(op).iter().any(|file| file.is_some() && earlier.contains(file))
+}
+
+impl Disk {
+    /// Returns when the operation will complete, and the id to complete it with.
+    pub fn start(
+        &mut self,
+        now: Nanos,
+        request: DiskRequest,
+        settings: &Settings,
+        rng: &mut Rng,
+    ) -> (Nanos, u64) {
+        let (bytes, syncs) = match &request.op {
+            DiskOp::Append { parts, sync, .. } => {
+                (parts.iter().map(|part| nominal_len(part)).sum(), *sync)
+            }
+            DiskOp::Read { file, offset, len } => {
+                let range = *offset..offset.saturating_add(u64::from(*len));
+                let parts = self.files.0.get(file).map(|file| file.parts_in(range));
+                let unseen = |part: &[u8]| nominal_len(part).saturating_sub(part.len());
+                let parts = parts.into_iter().flatten();
+                (*len as usize + parts.map(|part| unseen(part)).sum::<usize>(), false)
+            }
+            DiskOp::List { .. } => (0, false),
+            DiskOp::Rename { .. } | DiskOp::Remove { .. } => (0, true),
+        };
+        self.free_at = self.free_at.max(now) + bytes as u64 * NANOS_PER_BYTE;
+        let usual = if syncs { u64::from(settings.sync_us) * MICROSECOND } else { ACCESS };
+        let earlier =
+            self.pending.iter().filter(|other| must_follow(&request.op, &other.request.op));
+        let begin = earlier.map(|other| other.done).fold(self.free_at, Nanos::max);
+        let done = begin + usual / 2 + rng.below(usual) + self.slowness;
+        self.started += 1;
+        self.pending.push(Pending { id: self.started, done, request });
+        (done, self.started)
+    }
+
+    /// `None` if the process that started the operation has died.
+    pub fn complete(&mut self, id: u64, rng: &mut Rng) -> Option<DiskDone> {
+        let place = self.pending.iter().position(|pending| pending.id == id)?;
+        let DiskRequest { tag, op } = self.pending.remove(place).request;
+        Some(DiskDone { tag, result: self.apply(op, tag.area, false, rng) })
+    }
+
+    /// The process died. Of the changes to each file that it had started, some first ones were
+    /// made, the last of them perhaps in part.
+    pub fn abandon(&mut self, rng: &mut Rng) {
+        let mut unfinished: Vec<DiskOp> = Vec::new();
+        for Pending { request: DiskRequest { tag, op }, .. } in std::mem::take(&mut self.pending) {
+            let begun = !unfinished.iter().any(|other| must_follow(&op, other)) && !rng.one_in(4);
+            if !begun || self.apply(op.clone(), tag.area, true, rng).is_err() {
+                unfinished.push(op);
+            }
+        }
+    }
+
+    fn apply(
+        &mut self,
+        op: DiskOp,
+        area: Area,
+        dying: bool,
+        rng: &mut Rng,
+    ) -> Result<DiskReply, DiskError> {
+        let files = &mut self.files.0;
+        match op {
+            DiskOp::List { prefix } => {
+                let named = files.iter().filter(|(name, _)| name.starts_with(prefix.as_str()));
+                return Ok(DiskReply::Files(
+                    named.map(|(name, file)| (name.clone(), file.len())).collect(),
+                ));
+            }
+            DiskOp::Read { file, offset, len } => {
+                let file = files.get(&file).ok_or(DiskError::NotFound)?;
+                return Ok(DiskReply::Data(file.read(offset..offset.saturating_add(len.into()))));
+            }
+            DiskOp::Append { file, parts, sync } => {
+                let file = files.entry(file).or_default();
+                let before = file.len();
+                for part in parts {
+                    file.append(part, area == Area::Chunks);
+                }
+                let added = file.len() - before;
+                if added > 0 && (self.full || dying && rng.one_in(3)) {
+                    file.truncate(before + if rng.one_in(2) { 0 } else { rng.below(added) });
+                    return Err(DiskError::Full);
+                }
+                if sync && self.failing > 0 && rng.below(1_000_000) < self.failing {
+                    file.fail_sync();
+                    return Err(DiskError::Failed("the sync failed: input/output error".into()));
+                }
+                if sync && dying {
+                    return Err(DiskError::Failed("the process died before the sync".into()));
+                }
+                if sync {
+                    file.sync();
+                }
+            }
+            DiskOp::Rename { file, to } => {
+                let mut file = files.remove(&file).ok_or(DiskError::NotFound)?;
+                file.keep_name();
+                files.insert(to, file);
+            }
+            DiskOp::Remove { file } => drop(files.remove(&file)),
+        }
+        Ok(DiskReply::Done)
+    }
+}

@@ -1,0 +1,261 @@
+//! The contents of one data folder, and what a power cut or rot does to them.
+//!
+//! A file is the list of buffers that were appended to it, so three holders of a chunk share one
+//! copy in memory, and a copy of a whole folder is cheap.
+
+use selvedge_types::{Bytes, Rng, SmolStr, Table};
+use std::{collections::BTreeMap, ops::Range};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const SECTOR: u64 = 512;
+const BLOCK: u64 = 4096;
+
+#[derive(Clone, Default)]
+pub struct File {
+    /// Each buffer, after its offset.
+    parts: Vec<(u64, Bytes)>,
+    len: u64,
+    /// `None` until the first sync, which also makes the name durable.
+    synced: Option<u64>,
+    /// What a failed sync left only in the page cache. A later sync reports success without
+    /// writing it, as Linux does.
+    unwritten: Vec<Range<u64>>,
+    /// Where to look first for a chunk's body: the offsets of parts, by fingerprint.
+    bodies: Table<u64, u64>,
+}
+
+/// A folder.
+#[derive(Clone, Default)]
+pub struct Files(pub BTreeMap<SmolStr, File>);
+
+fn fingerprint(bytes: &[u8]) -> u64 {
+    xxh3_64_with_seed(&bytes[..bytes.len().min(64)], bytes.len() as u64)
+}
+
+impl File {
+    pub fn len(&self) -> u64 {
+        self.len
+    }
+
+    pub fn append(&mut self, part: Bytes, may_be_body: bool) {
+        if may_be_body {
+            self.bodies.insert(fingerprint(&part), self.len);
+        }
+        if !part.is_empty() {
+            let offset = self.len;
+            self.len += part.len() as u64;
+            self.parts.push((offset, part));
+        }
+    }
+
+    pub fn sync(&mut self) {
+        self.synced = Some(self.len);
+    }
+
+    /// Makes the name durable, but none of the contents.
+    pub fn keep_name(&mut self) {
+        self.synced.get_or_insert(0);
+    }
+
+    pub fn fail_sync(&mut self) {
+        self.unwritten.push(self.synced.unwrap_or(0)..self.len);
+    }
+
+    /// The places in `parts` of those that overlap `range`.
+    fn overlapping(&self, range: &Range<u64>) -> Range<usize> {
+        let first = self.parts.partition_point(|(at, part)| at + part.len() as u64 <= range.start);
+        first..first + self.parts[first..].iter().take_while(|(at, _)| *at < range.end).count()
+    }
+
+    /// The whole parts that a read of `range` touches.
+    pub fn parts_in(&self, range: Range<u64>) -> impl Iterator<Item = &Bytes> {
+        self.parts[self.overlapping(&range)].iter().map(|(_, part)| part)
+    }
+
+    pub fn read(&self, range: Range<u64>) -> Bytes {
+        let within = |at: u64, part: &Bytes| {
+            range.start.saturating_sub(at) as usize..part.len().min((range.end - at) as usize)
+        };
+        match &self.parts[self.overlapping(&range)] {
+            [] => Bytes::new(),
+            [(at, part)] => part.slice(within(*at, part)),
+            parts => {
+                let mut bytes =
+                    Vec::with_capacity((range.end.min(self.len) - range.start) as usize);
+                for (at, part) in parts {
+                    bytes.extend_from_slice(&part[within(*at, part)]);
+                }
+                bytes.into()
+            }
+        }
+    }
+
+    pub fn truncate(&mut self, len: u64) {
+        self.parts.truncate(self.parts.partition_point(|(at, _)| *at < len));
+        if let Some((at, last)) = self.parts.last_mut() {
+            last.truncate((len - *at) as usize);
+        }
+        self.len = self.len.min(len);
+    }
+
+    /// Changes private copies of the bytes in `range`.
+    fn overwrite(&mut self, range: Range<u64>, mut change: impl FnMut(&mut [u8])) {
+        for place in self.overlapping(&range) {
+            let (at, part) = &mut self.parts[place];
+            let mut copy = part.to_vec();
+            let end = copy.len().min((range.end - *at) as usize);
+            change(&mut copy[range.start.saturating_sub(*at) as usize..end]);
+            *part = copy.into();
+        }
+    }
+
+    /// Returns whether the file still exists.
+    fn lose_power(&mut self, rng: &mut Rng, reordered: bool) -> bool {
+        if self.synced.is_none() && rng.one_in(2) {
+            return false;
+        }
+        for range in std::mem::take(&mut self.unwritten) {
+            self.overwrite(range, |bytes| bytes.fill(0));
+        }
+        let safe = self.synced.unwrap_or(0);
+        let unsynced = self.len - safe;
+        let some = safe + rng.below(unsynced + 1);
+        match rng.below(6) {
+            _ if unsynced == 0 => {}
+            0 | 1 => self.truncate(safe),
+            2 => self.truncate(some),
+            // The new length reached the disk before the data did.
+            3 => self.overwrite(some..self.len, |bytes| bytes.fill(0)),
+            4 => self.overwrite(some..self.len, |bytes| rng.fill(bytes)),
+            _ if reordered => {
+                let sector = some / SECTOR * SECTOR;
+                self.overwrite(sector.max(safe)..sector + SECTOR, |bytes| bytes.fill(0));
+            }
+            _ => {}
+        }
+        self.sync();
+        true
+    }
+
+    fn is_durable(&self, range: &Range<u64>) -> bool {
+        self.synced.is_some_and(|synced| range.end <= synced)
+            && !self.unwritten.iter().any(|lost| lost.start < range.end && range.start < lost.end)
+    }
+
+    fn has_durably_at(&self, at: u64, body: &[u8]) -> bool {
+        let range = at..at + body.len() as u64;
+        self.is_durable(&range) && self.read(range) == body
+    }
+}
+
+/// Synced files, from their names and parts.
+impl FromIterator<(SmolStr, Vec<Bytes>)> for Files {
+    fn from_iter<I: IntoIterator<Item = (SmolStr, Vec<Bytes>)>>(files: I) -> Files {
+        let file = |(name, parts): (SmolStr, Vec<Bytes>)| {
+            let mut file = File::default();
+            parts.into_iter().for_each(|part| file.append(part, false));
+            file.sync();
+            (name, file)
+        };
+        Files(files.into_iter().map(file).collect())
+    }
+}
+
+impl Files {
+    /// Unsynced bytes are lost, torn or kept. With `reordered`, a later sector may survive an
+    /// earlier one.
+    pub fn lose_power(&mut self, rng: &mut Rng, reordered: bool) {
+        self.0.retain(|_, file| file.lose_power(rng, reordered));
+    }
+
+    /// Flips a bit in as many blocks as `count` asks for, given how many there are.
+    pub fn rot(&mut self, rng: &mut Rng, count: impl FnOnce(u64) -> u64) {
+        let mut blocks = self.0.values().map(|file| file.len.div_ceil(BLOCK)).sum();
+        let mut wanted = count(blocks);
+        for file in self.0.values_mut() {
+            for block in (0..file.len).step_by(BLOCK as usize) {
+                if rng.below(blocks) < wanted {
+                    let at = block + rng.below(BLOCK.min(file.len - block));
+                    file.overwrite(at..at + 1, |bytes| bytes[0] ^= 1 << rng.below(8));
+                    wanted -= 1;
+                }
+                blocks -= 1;
+            }
+        }
+    }
+
+    /// Whether `body` was appended as one part and would survive a power cut.
+    pub fn has_durable_part(&self, body: &[u8]) -> bool {
+        let fingerprint = fingerprint(body);
+        let found = |file: &File| Some(file.has_durably_at(*file.bodies.get(&fingerprint)?, body));
+        self.0.values().any(|file| found(file) == Some(true))
+    }
+
+    /// Whether `body` is anywhere in bytes that would survive a power cut. This knows nothing of
+    /// the storage format, so it can't share the format's mistakes.
+    pub fn has_durably(&self, body: &[u8]) -> bool {
+        let search = |file: &File| {
+            let finder = memchr::memmem::Finder::new(body);
+            file.parts.iter().rev().any(|(at, part)| {
+                finder.find_iter(part).any(|found| file.has_durably_at(at + found as u64, body))
+            })
+        };
+        self.has_durable_part(body) || self.0.values().any(search)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn folder() -> Files {
+        let mut file = File::default();
+        file.append(Bytes::from_static(b"head:"), true);
+        file.append(Bytes::from_static(b"synced body"), true);
+        file.sync();
+        file.append(Bytes::from_static(b"unsynced body"), true);
+        Files([("a".into(), file)].into())
+    }
+
+    #[test]
+    fn a_read_spans_parts_and_stops_at_the_end() {
+        let files = folder();
+        assert_eq!(files.0["a"].read(3..11), "d:synced");
+        assert_eq!(files.0["a"].read(25..99), "body");
+        assert_eq!(files.0["a"].read(99..100), "");
+    }
+
+    #[test]
+    fn a_power_cut_keeps_what_was_synced_and_may_do_anything_to_the_rest() {
+        let mut tails = std::collections::BTreeSet::new();
+        for seed in 0..200 {
+            let mut files = folder();
+            assert!(files.has_durably(b"ced bod") && !files.has_durably(b"unsynced body"));
+            files.lose_power(&mut Rng::new(seed), true);
+            assert_eq!(files.0["a"].read(0..16), "head:synced body");
+            tails.insert(files.0["a"].read(16..99));
+        }
+        assert!(tails.contains(&b""[..]) && tails.contains(&b"unsynced body"[..]));
+        assert!(tails.len() > 20);
+    }
+
+    #[test]
+    fn a_sync_after_a_failed_one_saves_nothing() {
+        let mut files = folder();
+        let file = files.0.get_mut("a").unwrap();
+        file.fail_sync();
+        file.sync();
+        assert!(!files.has_durably(b"unsynced body"));
+        files.lose_power(&mut Rng::new(1), false);
+        assert_eq!(files.0["a"].read(16..99), [0; 13][..]);
+    }
+
+    #[test]
+    fn rot_touches_one_copy_of_a_shared_buffer() {
+        let whole = folder();
+        let mut rotten = whole.clone();
+        rotten.rot(&mut Rng::new(1), |_| 1);
+        assert_ne!(rotten.0["a"].read(0..99), whole.0["a"].read(0..99));
+        assert_eq!(whole.0["a"].read(0..99), "head:synced bodyunsynced body");
+    }
+}

@@ -1,0 +1,228 @@
+//! One process's links, modelled as TCP with TLS at the sending end.
+//!
+//! A frame that can't get through is held and sent again with backoff, and everything behind it
+//! waits. So loss and short cuts show as stalls, and long ones as broken links.
+
+use super::clock::{MILLISECOND, Nanos, SECOND};
+use super::conditions::{Conditions, Life, NodeId};
+use super::post::{Happening, Post};
+use selvedge_scenario::nominal_len;
+use selvedge_types::net::{Frame, Lane, LinkEvent};
+use selvedge_types::{Rng, Table};
+
+/// TCP's handshake and TLS 1.3's.
+const HANDSHAKE_ROUND_TRIPS: u64 = 2;
+const FIRST_RETRANSMISSION: Nanos = 200 * MILLISECOND;
+const FIRST_REDIAL: Nanos = SECOND;
+const DIAL_TIMEOUT: Nanos = 3 * SECOND;
+const STALL_TIMEOUT: Nanos = 10 * SECOND;
+/// A link whose queue would take this long to send has overflowed.
+const LONGEST_BACKLOG: Nanos = 4 * SECOND;
+/// What TCP, TLS and the link's own framing add to a frame.
+const FRAMING_BYTES: u64 = 70;
+/// 1 Gbit/s for one link between sites.
+const WIDE_AREA_NANOS_PER_KB: u64 = 8_000;
+/// 10 Gbit/s for all of a peer's links together.
+const INTERFACE_NANOS_PER_KB: u64 = 800;
+
+/// The bytes that a frame stands for.
+pub fn wire_size(frame: &Frame) -> u64 {
+    (frame.head.len() + nominal_len(&frame.body)) as u64 + FRAMING_BYTES
+}
+
+struct Stall {
+    since: Nanos,
+    retry_at: Nanos,
+    held: Vec<(Lane, Frame)>,
+    /// What the sender is about to learn.
+    verdict: Option<LinkEvent>,
+}
+
+#[derive(Default)]
+struct Link {
+    /// Which start of the other process it leads to; 0 while it is being dialled.
+    boot: u32,
+    /// When each lane is free to send.
+    free_at: [Nanos; 3],
+    /// When each lane's last frame arrives.
+    arrives_at: [Nanos; 3],
+    stall: Option<Box<Stall>>,
+}
+
+#[derive(Default)]
+pub struct Links {
+    open: Table<NodeId, Link>,
+    /// When the network interface is free for each lane.
+    free_at: [Nanos; 3],
+}
+
+/// What a link needs of the world.
+pub struct Wire<'a> {
+    pub me: NodeId,
+    pub boot: u32,
+    pub now: Nanos,
+    pub net: &'a Conditions,
+    pub rng: &'a mut Rng,
+    pub post: &'a mut Post,
+}
+
+impl Wire<'_> {
+    fn retry(&mut self, to: NodeId, at: Nanos) {
+        self.post.send(self.net, at, self.me, self.boot, Happening::Retransmit { to });
+    }
+
+    /// Tells the other end that the link is gone, after whatever is on its way there.
+    fn reset(&mut self, to: NodeId, link: &Link) {
+        if link.boot != 0 && self.net.passes(self.me, to, self.rng) {
+            let earliest = self.now + self.net.latency(self.me, to);
+            let at = link.arrives_at.into_iter().fold(earliest, Nanos::max);
+            let reset = Happening::Reset { from: self.me, boot: self.boot };
+            self.post.send(self.net, at, to, link.boot, reset);
+        }
+    }
+}
+
+impl Links {
+    pub fn send(&mut self, wire: &mut Wire, to: NodeId, lane: Lane, frame: Frame) {
+        if to >= wire.net.peers && !self.open.contains_key(&to) {
+            return;
+        }
+        let link = self.open.entry(to).or_default();
+        if let Some(stall) = &mut link.stall {
+            return stall.held.push((lane, frame));
+        }
+        match link.try_path(wire, to) {
+            Ok(()) => link.transmit(wire, to, lane, frame, &mut self.free_at),
+            Err(verdict) => link.stall(wire, to, wire.now, vec![(lane, frame)], verdict),
+        }
+    }
+
+    /// A stalled link's timer fired. Returns what the process learns, if the link has ended.
+    pub fn retransmit(&mut self, wire: &mut Wire, to: NodeId) -> Option<LinkEvent> {
+        let link = self.open.get_mut(&to)?;
+        let stall = link.stall.take_if(|stall| stall.retry_at <= wire.now)?;
+        if stall.verdict.is_some() {
+            wire.reset(to, &self.open.remove(&to)?);
+            return stall.verdict;
+        }
+        match link.try_path(wire, to) {
+            Ok(()) => {
+                for (lane, frame) in stall.held {
+                    link.transmit(wire, to, lane, frame, &mut self.free_at);
+                }
+            }
+            Err(verdict) => link.stall(wire, to, stall.since, stall.held, verdict),
+        }
+        None
+    }
+
+    /// A frame came from this start of `from`. Returns whether that replaced a link to an
+    /// earlier start, whose frames are lost.
+    pub fn accept(&mut self, from: NodeId, boot: u32) -> bool {
+        let link = self.open.entry(from).or_insert_with(|| Link { boot, ..Link::default() });
+        let replaced = link.boot < boot && link.boot != 0;
+        if replaced {
+            *link = Link { boot, ..Link::default() };
+        }
+        replaced
+    }
+
+    /// The other end closed the link. Returns whether there was one.
+    pub fn on_reset(&mut self, from: NodeId, boot: u32) -> bool {
+        self.open.get(&from).is_some_and(|link| link.boot == boot)
+            && self.open.remove(&from).is_some()
+    }
+
+    /// The process exited, and its kernel closes every link.
+    pub fn close(self, wire: &mut Wire) {
+        let mut links: Vec<_> = self.open.into_iter().collect();
+        links.sort_unstable_by_key(|(to, _)| *to);
+        for (to, link) in links {
+            wire.reset(to, &link);
+        }
+    }
+}
+
+impl Link {
+    /// Dials if need be. An error is the answer that comes back, or `None` for silence.
+    fn try_path(&mut self, wire: &mut Wire, to: NodeId) -> Result<(), Option<LinkEvent>> {
+        let (net, me) = (wire.net, wire.me);
+        let host = net.host(to);
+        if !net.passes(me, to, wire.rng) {
+            return Err(None);
+        }
+        if self.boot == host.boot && host.life == Life::Running {
+            let backlog = self.free_at[Lane::Bulk as usize].saturating_sub(wire.now);
+            let lossy = host.loss + net.host(me).loss > 0;
+            let breaks = backlog > LONGEST_BACKLOG || lossy && wire.rng.one_in(200);
+            return if breaks { Err(Some(LinkEvent::Broken)) } else { Ok(()) };
+        }
+        match (self.boot, host.life) {
+            _ if net.is_cut(to, me) => Err(None),
+            (0, Life::Running) => {
+                self.boot = host.boot;
+                self.free_at = [wire.now + HANDSHAKE_ROUND_TRIPS * 2 * net.latency(me, to); 3];
+                Ok(())
+            }
+            (0, _) => Err(Some(LinkEvent::Refused)),
+            _ => Err(Some(LinkEvent::Broken)),
+        }
+    }
+
+    fn stall(
+        &mut self,
+        wire: &mut Wire,
+        to: NodeId,
+        since: Nanos,
+        held: Vec<(Lane, Frame)>,
+        verdict: Option<LinkEvent>,
+    ) {
+        let round_trip = 2 * wire.net.latency(wire.me, to);
+        let (first, timeout) = match self.boot {
+            0 => (FIRST_REDIAL, DIAL_TIMEOUT),
+            _ => (FIRST_RETRANSMISSION + round_trip, STALL_TIMEOUT),
+        };
+        // Waiting as long again as so far, and the first wait, doubles each wait.
+        let next = wire.now + (wire.now - since) + first;
+        let (retry_at, verdict) = match verdict {
+            Some(_) => (wire.now + round_trip, verdict),
+            None if next >= since + timeout => (since + timeout, Some(LinkEvent::Broken)),
+            None => (next, None),
+        };
+        self.stall = Some(Box::new(Stall { since, retry_at, held, verdict }));
+        wire.retry(to, retry_at);
+    }
+
+    fn transmit(
+        &mut self,
+        wire: &mut Wire,
+        to: NodeId,
+        lane: Lane,
+        frame: Frame,
+        interface: &mut [Nanos; 3],
+    ) {
+        let (net, me, lane) = (wire.net, wire.me, lane as usize);
+        let size = wire_size(&frame);
+        let mut sent = wire.now.max(self.free_at[lane]);
+        if net.host(me).site != net.host(to).site {
+            sent += size * WIDE_AREA_NANOS_PER_KB / 1000;
+            wire.post.wan_bytes += size;
+        }
+        // A client stands for all of a site's users, so it has no one interface to fill.
+        if me < net.peers {
+            interface[lane] = interface[lane].max(wire.now) + size * INTERFACE_NANOS_PER_KB / 1000;
+            sent = sent.max(interface[lane]);
+        }
+        self.free_at[lane] = sent;
+        let latency = net.latency(me, to);
+        let at = (sent + latency + wire.post.jitter(latency, wire.rng)).max(self.arrives_at[lane]);
+        self.arrives_at[lane] = at;
+        wire.post.send(
+            net,
+            at,
+            to,
+            self.boot,
+            Happening::Frame { from: me, boot: wire.boot, frame },
+        );
+    }
+}

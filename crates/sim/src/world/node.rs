@@ -1,0 +1,250 @@
+//! One machine, and the simulated adapter that feeds its process.
+
+use super::clock::{Clock, MICROSECOND, NEVER, Nanos};
+use super::conditions::NodeId;
+use super::disk::Disk;
+use super::links::{Wire, wire_size};
+use super::post::Happening;
+use super::process::{Machine, Process};
+use super::site::{Local, Seen};
+use super::{Shared, panics};
+use crate::check::Promise;
+use selvedge_peer::{Input, Peer};
+use selvedge_types::net::{Access, LinkEvent};
+use selvedge_types::{Event, Now, Outputs};
+
+/// The most inputs between two flushes.
+const BATCH: usize = 128;
+const MOST_SPINS: u32 = 10_000;
+
+// What a peer's CPU spends: on waking, on each input and output, and on moving and encrypting.
+const WAKE_COST: Nanos = 4 * MICROSECOND;
+const INPUT_COST: Nanos = 3 * MICROSECOND;
+const OUTPUT_COST: Nanos = 3 * MICROSECOND;
+const COST_PER_KB: Nanos = 500;
+
+pub struct Node {
+    pub id: NodeId,
+    /// Counts the starts of its process.
+    pub boot: u32,
+    pub clock: Clock,
+    pub disk: Disk,
+    pub process: Option<Process>,
+    /// The process and its disk stand still until then, while a fault is aimed at them.
+    frozen_until: Nanos,
+}
+
+impl Local {
+    fn wire<'a>(&'a mut self, shared: &'a Shared, me: NodeId, boot: u32, now: Nanos) -> Wire<'a> {
+        Wire { me, boot, now, net: &shared.net, rng: &mut self.rng, post: &mut self.post }
+    }
+}
+
+impl Node {
+    pub fn new(id: NodeId, clock: Clock) -> Node {
+        Node { id, boot: 0, clock, disk: Disk::default(), process: None, frozen_until: 0 }
+    }
+
+    pub fn peer(&self) -> Option<&Peer> {
+        match &self.process.as_ref()?.machine {
+            Machine::Peer(peer) => Some(peer),
+            Machine::Client(_) => None,
+        }
+    }
+
+    fn later(&self, local: &mut Local, shared: &Shared, at: Nanos, happening: Happening) {
+        local.post.send(&shared.net, at, self.id, self.boot, happening);
+    }
+
+    /// Starts a process.
+    pub fn start(
+        &mut self,
+        local: &mut Local,
+        shared: &Shared,
+        boot: impl FnOnce(Now, &mut Outputs) -> Machine,
+    ) {
+        self.boot += 1;
+        match panics::catch(|| boot(self.clock.read(local.now), &mut local.out)) {
+            Ok(machine) => self.process = Some(Process::new(machine)),
+            Err(panic) => return self.crash(local, shared, Promise::NoCrash, panic),
+        }
+        self.run(local, shared);
+    }
+
+    /// Ends the process. Without power, its links are not closed and its page cache is lost.
+    pub fn halt(&mut self, local: &mut Local, shared: &Shared, has_power: bool) {
+        self.disk.abandon(&mut local.rng);
+        let process = self.process.take();
+        if !has_power {
+            self.disk.files.lose_power(&mut local.rng, shared.settings.reordered_writes);
+        } else if let Some(process) = process {
+            process.links.close(&mut local.wire(shared, self.id, self.boot, local.now));
+        }
+    }
+
+    fn crash(&mut self, local: &mut Local, shared: &Shared, promise: Promise, detail: String) {
+        local.out = Outputs::default();
+        local.see(self.id, Seen::Broken(promise, detail));
+        local.see(self.id, Seen::Exited);
+        self.halt(local, shared, true);
+    }
+
+    pub fn happen(&mut self, local: &mut Local, shared: &Shared, happening: Happening) {
+        let (now, net) = (local.now, &shared.net);
+        let Some(process) = &mut self.process else { return };
+        let link = |to, event| Input::Link { to: net.endpoint(to), event };
+        match happening {
+            Happening::Frame { from, boot, frame } => {
+                local.messages += 1;
+                if process.links.accept(from, boot) {
+                    process.inbox.push_back(link(from, LinkEvent::Broken));
+                }
+                let access = if from < net.peers { Access::Peer } else { Access::Admin };
+                process.inbox.push_back(Input::Frame { from: net.endpoint(from), access, frame });
+            }
+            Happening::Reset { from, boot } => {
+                let broke = process.links.on_reset(from, boot);
+                process.inbox.extend(broke.then(|| link(from, LinkEvent::Broken)));
+            }
+            Happening::Retransmit { to } => {
+                let mut wire = local.wire(shared, self.id, self.boot, now);
+                let end = process.links.retransmit(&mut wire, to);
+                process.inbox.extend(end.map(|event| link(to, event)));
+            }
+            Happening::Disk(_) if now < self.frozen_until => {
+                // It waits for the next window, where completions keep their order.
+                return local.deferred.push((self.id, self.boot, happening));
+            }
+            Happening::Disk(id) => {
+                process.inbox.extend(self.disk.complete(id, &mut local.rng).map(Input::Disk));
+            }
+            Happening::Timer if now == process.timer_at => {
+                process.timer_at = NEVER;
+                if process.deadline <= now {
+                    process.inbox.push_back(Input::Tick);
+                } else {
+                    self.set_timer(local, shared);
+                }
+            }
+            Happening::Timer | Happening::Load => {}
+            Happening::Wake => process.waking = false,
+            Happening::Input(input) => process.inbox.push_back(*input),
+        }
+        self.schedule(local, shared);
+    }
+
+    /// Runs the process now if it has work and its CPU, or as soon as it can.
+    pub fn schedule(&mut self, local: &mut Local, shared: &Shared) {
+        while let Some(process) = &mut self.process
+            && !(process.inbox.is_empty() || process.waking || process.paused)
+        {
+            let free_at = process.busy_until.max(self.frozen_until);
+            if free_at <= local.now {
+                self.run(local, shared);
+            } else {
+                process.waking = true;
+                self.later(local, shared, free_at, Happening::Wake);
+            }
+        }
+    }
+
+    fn set_timer(&mut self, local: &mut Local, shared: &Shared) {
+        let Some(process) = &mut self.process else { return };
+        let at = process.deadline.max(process.busy_until).max(local.now + 1);
+        if at < process.timer_at {
+            process.timer_at = at;
+            self.later(local, shared, at, Happening::Timer);
+        }
+    }
+
+    /// One batch of inputs, a flush, and everything that they ask for.
+    fn run(&mut self, local: &mut Local, shared: &Shared) {
+        let Some(process) = &mut self.process else { return };
+        let (id, now) = (self.id, self.clock.read(local.now));
+        let count = process.inbox.len().min(BATCH);
+        let mut cost = WAKE_COST + count as u64 * INPUT_COST;
+        local.recorder.begin(&shared.names, local.now, id);
+        let handled = panics::catch(|| {
+            for input in process.inbox.drain(..count) {
+                if let Input::Frame { from, frame, .. } = &input {
+                    cost += wire_size(frame) * COST_PER_KB / 1000;
+                    process.vouching.asked(*from, frame);
+                }
+                local.recorder.input(&shared.names, &input);
+                process.machine.handle(now, input, &mut local.out);
+                local.collect_events(id, &process.machine);
+            }
+            let deadline = process.machine.flush(now, &mut local.out);
+            local.collect_events(id, &process.machine);
+            deadline
+        });
+        let deadline = match handled {
+            Ok(deadline) => deadline,
+            Err(panic) => return self.crash(local, shared, Promise::NoCrash, panic),
+        };
+        local.recorder.outputs(&shared.names, &local.out, deadline);
+
+        let out = &local.out;
+        let outputs = out.sends.len() + out.disk.len();
+        let bytes: u64 = out.sends.iter().map(|send| wire_size(&send.frame)).sum();
+        cost += outputs as u64 * OUTPUT_COST + bytes * COST_PER_KB / 1000;
+        // A client stands for all of a site's users, who bring their own CPUs.
+        let percent = if id < shared.net.peers { shared.settings.cpu_cost_percent } else { 0 };
+        process.busy_until = local.now + cost * u64::from(percent) / 100;
+        process.deadline = self.clock.when(deadline);
+        let idle = outputs == 0 && deadline <= now.time;
+        process.spins = if idle { process.spins + 1 } else { 0 };
+        if process.spins > MOST_SPINS {
+            let detail = format!("its deadline stayed in the past for {MOST_SPINS} idle ticks");
+            return self.crash(local, shared, Promise::Liveness, detail);
+        }
+        self.carry_out(local, shared);
+        self.set_timer(local, shared);
+    }
+
+    fn carry_out(&mut self, local: &mut Local, shared: &Shared) {
+        let Some(process) = &mut self.process else { return };
+        let (id, at) = (self.id, process.busy_until);
+        let mut out = std::mem::take(&mut local.out);
+        let mut marks = std::mem::take(&mut local.marks_hit);
+        if !shared.armed.is_empty() && id < shared.net.peers {
+            marks.extend(super::moments(&out));
+            for mark in marks.iter().filter(|mark| shared.armed.iter().any(|aim| aim == **mark)) {
+                local.see(id, Seen::Tripped(mark));
+                self.frozen_until = local.window_end;
+            }
+        }
+        marks.clear();
+        local.marks_hit = marks;
+
+        for send in out.sends.drain(..) {
+            if let Err(detail) = process.vouching.answered(&send, &self.disk) {
+                local.see(id, Seen::Broken(Promise::Durability, detail));
+            }
+            if let Some(to) = shared.net.node(send.to) {
+                let mut wire = local.wire(shared, id, self.boot, at);
+                process.links.send(&mut wire, to, send.lane, send.frame);
+            }
+        }
+        for request in out.disk.drain(..) {
+            let (done, op) = self.disk.start(at, request, &shared.settings, &mut local.rng);
+            self.later(local, shared, done, Happening::Disk(op));
+        }
+        for (op, effect) in out.outside.drain(..) {
+            local.see(id, Seen::Outside(op, Box::new(effect)));
+        }
+        // Only the operator submits to a peer, and watches the views instead of the outcome.
+        local.outcomes.extend(out.outcomes.drain(..).filter(|_| id >= shared.net.peers));
+        local.out = out;
+
+        match local.exit.take() {
+            Some(Event::Fatal(reason)) => {
+                local.see(id, Seen::Fatal(reason));
+            }
+            Some(_) => {}
+            None => return,
+        }
+        local.see(id, Seen::Exited);
+        self.halt(local, shared, true);
+    }
+}

@@ -1,0 +1,80 @@
+//! A running peer or client: the real state machine, and its place in the CPU's queue.
+
+use super::clock::{NEVER, Nanos};
+use super::links::Links;
+use crate::check::Vouching;
+use selvedge_peer::{Input, Peer};
+use selvedge_router::{Client, ClientInput};
+use selvedge_types::{Now, Outputs, Time};
+use selvedge_view::View;
+use std::{collections::VecDeque, sync::Arc};
+
+pub enum Machine {
+    Peer(Box<Peer>),
+    Client(Box<Client>),
+}
+
+impl Machine {
+    pub fn handle(&mut self, now: Now, input: Input, out: &mut Outputs) {
+        let client = match self {
+            Machine::Peer(peer) => return peer.handle(now, input, out),
+            Machine::Client(client) => client,
+        };
+        let input = match input {
+            Input::Frame { from, frame, .. } => ClientInput::Frame { from, frame },
+            Input::Link { to, event } => ClientInput::Link { to, event },
+            Input::Submit { op, operation } => ClientInput::Submit { op, operation },
+            _ => ClientInput::Tick,
+        };
+        client.handle(now, input, out);
+    }
+
+    pub fn flush(&mut self, now: Now, out: &mut Outputs) -> Time {
+        match self {
+            Machine::Peer(peer) => peer.flush(now, out),
+            Machine::Client(client) => client.flush(now, out),
+        }
+    }
+
+    pub fn view(&self) -> Option<&Arc<View>> {
+        match self {
+            Machine::Peer(peer) => peer.view(),
+            Machine::Client(client) => client.view(),
+        }
+    }
+}
+
+pub struct Process {
+    pub machine: Machine,
+    pub links: Links,
+    /// What has arrived while it was busy or paused.
+    pub inbox: VecDeque<Input>,
+    pub busy_until: Nanos,
+    pub paused: bool,
+    /// Whether a `Wake` is on its way.
+    pub waking: bool,
+    /// When it wants its next tick.
+    pub deadline: Nanos,
+    /// The earliest `Timer` on its way. A later deadline reuses it, to keep the queue short.
+    pub timer_at: Nanos,
+    /// Ticks in a row that did nothing and left the deadline in the past.
+    pub spins: u32,
+    pub vouching: Vouching,
+}
+
+impl Process {
+    pub fn new(machine: Machine) -> Process {
+        Process {
+            machine,
+            links: Links::default(),
+            inbox: VecDeque::new(),
+            busy_until: 0,
+            paused: false,
+            waking: false,
+            deadline: NEVER,
+            timer_at: NEVER,
+            spins: 0,
+            vouching: Vouching::default(),
+        }
+    }
+}
