@@ -1,0 +1,39 @@
+# How a role's state is replicated
+
+## The problem
+
+Three things move a role's log between holders: the owner's appends, a new owner adopting the newest
+sealed log, and levelling. Each must handle a fork, a replica far behind, and state too large to
+send whole. Three mechanisms would be three places to lose data.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Replicate commands, and run them on each replica | Small records | Role code must be deterministic across builds, which a weekly rolling upgrade breaks |
+| Replicate the whole state each turn | Simplest | A list of a million entries is 100 MB a write |
+| Replicate writes; replicas apply them at a commit index, as in Raft | Familiar | The owner needs a second, speculative copy; the commit index must be sent and kept |
+| Replicate writes; everyone applies at once and keeps undo records | One structure for owner and replica, and no commit index at replicas | Undo costs memory; a fork older than the tail needs an image |
+
+We chose the last. These were weighed on paper, and only the last was built.
+
+There is one rule for taking a log: it must join mine and end at a greater (generation, index). That
+is safe from any source at any time, because a log that ends at or after a committed record contains
+it. So the owner only pushes new records, and whoever finds a gap pulls. Adoption and levelling are
+the same pull.
+
+The tail is kept to half the state's size, within 16 KiB and 32 MiB. Past that an image is about as
+cheap as the records.
+
+## What we got wrong on the way
+
+- **Undo does not survive a checkpoint.** The first sketch journalled "truncate to index i". After a
+  checkpoint has replaced the records by an image, recovery has nothing to undo with, and would have
+  skipped every later record. A truncation is now journalled as the writes that perform it.
+- **Sessions need no table.** The design keeps (session, sequence) per caller. Telling an evicted
+  session from a new one needs an order, so ids carry the caller's clock as a stamp and are forgotten
+  in stamp order. A caller whose clock is an hour slow would then be refused for ever, so a call that
+  provably never ran may take a later stamp. No answer depends on the clock.
+- **The next message must wait for a commit.** A receiver remembers only its last reply to each role.
+  If message n+1 left before the result of n had committed, a new owner would ask for n again and find
+  its reply gone.

@@ -1,0 +1,58 @@
+# What a restarted holder must do before it is believed
+
+## The problem
+
+No peer can tell that its disk was rolled back, so each restart puts its slots in doubt. The
+starting design ends the doubt when the silent holders, plus one doubted holder, could not have
+formed a quorum, and adds that a down holder stops counting once the other two have levelled. It
+does not say who remembers that they levelled, or whether a holder with 60 GB to copy must copy it
+before it may seal a role.
+
+## Options
+
+**Who remembers that a down holder no longer counts.**
+
+| Option | Cost | Why not |
+|---|---|---|
+| The view | About 21% of 65,536 slots report to the proposer when a site of 300 dies | Puts housekeeping views in the middle of the storm |
+| Memory only | None | Two holders that both restart wait for the third, even if it died minutes before |
+| Memory, and one journal record per slot | About 10 bytes a slot, only while a holder is down | Chosen |
+
+The first draft was memory only. Working through "C is dead, then a full power cut" showed that it
+needed an operator for something the design promises to recover by itself. The record is enough even
+though the disk that carries it may be the rolled-back one. If it is, it still has everything from
+before the record, and the other holder was in every quorum after it. So one record on either disk
+will do, which we had not expected.
+
+Memory still matters. A level holder that every quorum needed stays level in the next epoch with no
+message at all. That lets A bring a returning C up to date when B dies at the same moment.
+
+**Names or bodies.** Waiting for bodies makes a role's failover depend on repair bandwidth. A holder
+is level once it has role logs, fences and chunk *names*. It answers "unavailable" for a name
+whose body it lacks. Only the end of a move and the journal record wait for bodies.
+
+**Levelling on every epoch change.** At founding, each admission view changes most epochs, and each
+of 4,000 peers has about 98 fellow holders. A trusted holder among three that are up gains nothing
+from being level, so it only notes the slot for an audit. Audits are driven by writes, and an idle
+fabric sends none.
+
+**Blank must outlast a restart.** A wiped peer that crashes before it has caught up would look merely
+doubted the second time. Its journal says "blank unless levelled since", and the view records the
+version of the last blank admission, which closes the gap before that record is durable.
+
+## How it is checked
+
+`crates/core/peer/src/model` drives the real data planes and routers: one slot, four peers and two
+clients. We wanted stateright, as for view agreement, but it needs states that can be cloned and
+hashed, and a holder contains a journal, segments and role code. So the check is stateless. It plays
+a script again for every way of stalling up to *k* deliveries (frames, views or disk operations)
+for 1 step, 3 steps or to the end.
+
+| Bound | Schedules | Result |
+|---|---|---|
+| Up to 2 stalls, 7 scripts | 518,473, in 167 s of CPU | No violation, and the slot always recovers |
+| 2 to 8 stalls, sampled | 3,000 in each test run | The same |
+
+It finds the five planted bugs that it is tried on. At first it missed one, an acknowledgement before
+fsync: with three holders up, losing a record takes two stalled disks and a rollback. A script with
+one holder down finds it.
