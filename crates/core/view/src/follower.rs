@@ -200,7 +200,6 @@ impl Follower {
                 _ if from_peer => self.notices.push_back(Followed::Foreign { from, fabric }),
                 _ => {}
             }
-            self.fetch.take_if(|fetch| fetch.source == from);
             return Ok(());
         }
         match say {

@@ -2,4 +2,5 @@
 
 mod caller;
 mod chunks;
+mod client;
 mod roles;
