@@ -68,7 +68,12 @@ pub(crate) struct Lead {
 }
 
 impl Lead {
-    pub fn on_tally(&mut self, topic: Topic, votes: &Votes) {
+    pub fn on_tally(&mut self, now: Time, relay: Option<PeerId>, topic: Topic, votes: &Votes) {
+        if let Some((fanout, relay)) = self.fanout.as_mut().zip(relay)
+            && matches!(fanout.news, News::Call { topic: out, .. } if out == topic)
+        {
+            fanout.on_answer(now, relay);
+        }
         if let Some(proposer) = &mut self.proposer {
             proposer.count(topic.ballot, topic.phase, votes);
         }

@@ -49,7 +49,7 @@ impl Default for Tuning {
         Tuning {
             patience: ms(450),
             relay_patience: ms(300),
-            relays: 1,
+            relays: 2,
             gather_votes: ms(4),
             direct_roster: 32,
             batch_lull: ms(25),

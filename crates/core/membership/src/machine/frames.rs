@@ -105,14 +105,14 @@ impl Membership {
             Message::Tally { topic, votes } => {
                 sender.peer.into_iter().for_each(|relay| self.proven.insert(relay));
                 if topic.version == self.next_version() {
-                    self.lead.on_tally(topic, &votes);
+                    self.lead.on_tally(cx.now, sender.peer, topic, &votes);
                 }
             }
             Message::Decided { version, hop } => self.on_decided(cx, from, version, hop, body),
             Message::Spread { version } => {
                 let spread = self.spreads.iter_mut().find(|it| it.news == News::Decided(version));
                 if let Some((spread, relay)) = spread.zip(sender.peer) {
-                    spread.on_spread(relay);
+                    spread.on_answer(cx.now, relay);
                     self.proven.insert(relay);
                 }
             }

@@ -6,11 +6,18 @@ use crate::paxos::PeerSet;
 use crate::wire::{Hop, MembershipMessage, Topic};
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_types::net::SocketAddr;
-use selvedge_types::{Bytes, Cx, PeerId, Time, ViewVersion};
+use selvedge_types::{Bytes, Cx, Duration, PeerId, Time, ViewVersion};
 use selvedge_view::View;
 
 /// A decision is sent this often at most. Heartbeats carry it to whoever is still behind.
-const DECISION_ROUNDS: u32 = 4;
+const DECISION_ROUNDS: u32 = 6;
+
+/// The first rounds follow each other at the pace of the groups that answer, plus this margin.
+const QUICK_ROUNDS: u32 = 3;
+const QUICK_MARGIN: Duration = Duration::from_millis(20);
+
+/// A larger change is not worth sending twice before anything has failed.
+const HEDGED_BYTES: usize = 16 << 10;
 
 /// What goes down the tree.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,6 +47,7 @@ struct Branch {
     /// How many more may be tried in this round because a port refused.
     spare: usize,
     relay: Option<SocketAddr>,
+    has_answered: bool,
     is_done: bool,
 }
 
@@ -51,6 +59,10 @@ pub(crate) struct Fanout {
     branches: Vec<Branch>,
     is_direct: bool,
     rounds: u32,
+    began: Time,
+    answers: usize,
+    /// Twice what it took half of the groups to answer.
+    pace: Option<Duration>,
     pub retry_at: Time,
 }
 
@@ -64,15 +76,32 @@ impl Fanout {
             members.sort_by_cached_key(|&peer| {
                 ((on.is_suspect)(peer), !view.is_up(peer), !on.proven.contains(peer))
             });
-            Branch { is_done: members.is_empty(), members, tried: 0, spare: 0, relay: None }
+            Branch {
+                is_done: members.is_empty(),
+                members,
+                tried: 0,
+                spare: 0,
+                relay: None,
+                has_answered: false,
+            }
         };
         let branches = if is_direct {
             view.members().map(|(peer, _)| branch(&[peer])).collect()
         } else {
             view.groups().iter().map(|group| branch(group)).collect()
         };
-        let mut fanout =
-            Fanout { view, news, body, branches, is_direct, rounds: 0, retry_at: cx.now };
+        let mut fanout = Fanout {
+            view,
+            news,
+            body,
+            branches,
+            is_direct,
+            rounds: 0,
+            began: cx.now,
+            answers: 0,
+            pace: None,
+            retry_at: cx.now,
+        };
         fanout.retry(cx, on, |_| false);
         fanout
     }
@@ -92,13 +121,18 @@ impl Fanout {
             }
             // A call needs only a majority, but a decision is awaited by every group.
             let is_unproven = is_decision && !on.proven.contains(branch.members[0]);
-            let width = if self.rounds > 1 || is_unproven { 2 } else { on.tuning.relays };
+            let width = match self.rounds {
+                1 if self.body.len() > HEDGED_BYTES || (is_decision && !is_unproven) => 1,
+                1 => on.tuning.relays + usize::from(is_decision),
+                _ => 2,
+            };
             let width = width.min(branch.members.len());
             branch.spare = branch.members.len() - width;
             (0..width).for_each(|_| self.send(cx, at));
         }
         let is_last = is_decision && self.rounds >= DECISION_ROUNDS;
-        let pause = on.tuning.relay_patience * (1 + self.rounds / 3).min(3);
+        let pause = on.tuning.relay_patience * (1 + self.rounds / 4).min(3);
+        let pause = self.pace.filter(|_| self.rounds <= QUICK_ROUNDS).unwrap_or(pause).min(pause);
         self.retry_at = if is_last { Time::NEVER } else { cx.now + pause };
     }
 
@@ -131,15 +165,19 @@ impl Fanout {
         }
     }
 
-    /// Notes that `relay` has passed the decision on.
-    pub fn on_spread(&mut self, relay: PeerId) {
+    /// Notes that `relay` has sent votes, or has passed the decision on.
+    pub fn on_answer(&mut self, now: Time, relay: PeerId) {
         let at = if self.is_direct {
             self.branches.iter().position(|branch| branch.members.contains(&relay))
         } else {
             self.view.group_of(relay).map(|(group, _)| group)
         };
-        if let Some(branch) = at.and_then(|at| self.branches.get_mut(at)) {
-            branch.is_done = true;
+        let Some(branch) = at.and_then(|at| self.branches.get_mut(at)) else { return };
+        branch.is_done |= matches!(self.news, News::Decided(_));
+        self.answers += usize::from(!core::mem::replace(&mut branch.has_answered, true));
+        if self.answers * 2 >= self.branches.len() && self.rounds == 1 && !self.is_direct {
+            let pace = *self.pace.get_or_insert((now - self.began) * 2 + QUICK_MARGIN);
+            self.retry_at = self.retry_at.min(self.began + pace);
         }
     }
 
