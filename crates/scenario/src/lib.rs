@@ -26,8 +26,8 @@ pub use file::{
     Span, Who,
 };
 pub use load::{
-    Bodies, End, Errands, Findings, Kind, Mark, PATIENCE, Reply, Request, SiteLoad, SiteRecord,
-    Source, Value, Workload, nominal_len,
+    Bodies, End, Errands, Findings, Kind, Mark, PATIENCE, Part, Reply, Request, SiteLoad,
+    SiteRecord, Source, Value, Workload, nominal_len,
 };
 pub use placement::{Placement, PlacementLog};
 pub use report::{KindReport, Report};

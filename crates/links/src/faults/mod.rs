@@ -36,6 +36,8 @@ pub struct Cut {
     pub client_sites: BTreeSet<SmolStr>,
     /// Only what the group sends is lost.
     pub one_way: bool,
+    /// The group is cut from the peers and clients of this one alone, and not from all the rest.
+    pub from: Option<Box<Cut>>,
 }
 
 /// What is wrong with one peer.

@@ -61,7 +61,10 @@ impl Shaper {
         };
         let cuts = |cut: &Cut| {
             let sender = inside(cut, from, site);
-            sender != inside(cut, self.me, self.site.as_ref()) && (sender || !cut.one_way)
+            let (other, at) = if sender { (self.me, self.site.as_ref()) } else { (from, site) };
+            sender != inside(cut, self.me, self.site.as_ref())
+                && (sender || !cut.one_way)
+                && cut.from.as_ref().is_none_or(|from| inside(from, other, at))
         };
         let loss = |who| match who {
             Endpoint::Peer(address) => faults.of(address).loss_ppm,

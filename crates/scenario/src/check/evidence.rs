@@ -4,6 +4,7 @@ use crate::faults::{Conditions, Process};
 use crate::{Action, Findings, PlacementLog, SiteRecord, Timeline, Workload};
 use selvedge_types::{Duration, Event, Fence, Generation, Hash, RoleId, SlotId, Time, ViewVersion};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// The events that the checkers use. [`Event`] describes each.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,7 +77,7 @@ pub struct Evidence {
     pub sightings: Vec<Sighting>,
     /// Who held each slot.
     pub placements: PlacementLog,
-    /// One for each site, in any order.
+    /// One for each client, in any order. That of a host that died may be missing.
     pub records: Vec<SiteRecord>,
     /// From the preload and from the read-back.
     pub findings: Vec<Findings>,
@@ -92,8 +93,8 @@ pub(super) struct Case<'a> {
     pub evidence: &'a Evidence,
     /// In order of time.
     pub sightings: Vec<&'a Sighting>,
-    /// By site.
-    pub records: Vec<Option<&'a SiteRecord>>,
+    /// By client.
+    pub records: BTreeMap<usize, &'a SiteRecord>,
     /// As the last action left them.
     pub conditions: Conditions,
     /// For each peer, when it was started again.
@@ -113,10 +114,7 @@ impl<'a> Case<'a> {
         let is_known = |sighting: &&Sighting| sighting.peer < conditions.peers.len();
         let mut sightings: Vec<_> = evidence.sightings.iter().filter(is_known).collect();
         sightings.sort_by_key(|sighting| sighting.at);
-        let mut records = vec![None; workload.topology().sites()];
-        for record in &evidence.records {
-            records[record.site] = Some(record);
-        }
+        let records = evidence.records.iter().map(|record| (record.client(), record)).collect();
         Case { workload, evidence, sightings, records, conditions, restarts }
     }
 

@@ -107,8 +107,13 @@ impl<'a> List<'a> {
             if value == Value::FOREIGN && appends.is_empty() {
                 continue;
             }
-            let (site, number) = value.origin();
-            let record = self.case.records.get(site).copied().flatten();
+            let (client, number) = value.origin();
+            let record = self.case.records.get(&client);
+            // Nothing is known of the appends of a client whose record was lost with its host.
+            if record.is_none() && value != Value::FOREIGN && !indexes.contains_key(&value) {
+                indexes.insert(value, index);
+                continue;
+            }
             let request = record.and_then(|record| record.requests.get(number));
             let request = request.filter(|op| op.kind == Kind::RoleWrite && op.key == self.role);
             let fault = match (request, indexes.insert(value, index)) {

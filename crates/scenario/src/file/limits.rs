@@ -7,7 +7,7 @@ use selvedge_view::{MAX_DECLARED, MAX_SLOTS};
 use std::{fmt::Debug, ops::RangeInclusive};
 
 const MOST_PEERS: usize = 20_000;
-const MOST_SITES: usize = 1_000;
+pub(crate) const MOST_SITES: usize = 1_000;
 const MOST_KEYS: u32 = 10_000_000;
 const MOST_REQUESTS: f64 = 200e6;
 const MOST_FIRINGS: usize = 100_000;

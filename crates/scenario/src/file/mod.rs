@@ -3,6 +3,7 @@
 mod limits;
 mod values;
 
+pub(crate) use limits::MOST_SITES;
 pub use values::{Amount, Size, Span, Who};
 
 use selvedge_types::Duration;
@@ -74,7 +75,11 @@ pub struct Fabric {
     pub slots: Option<u32>,
 }
 
+/// "4KiB" and "4096B" are one key, and the second must not silently replace the first.
+type Weights = serde_with::MapPreventDuplicates<serde_with::Same, serde_with::Same>;
+
 /// The `[load]` table.
+#[serde_with::serde_as]
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Load {
@@ -85,6 +90,7 @@ pub struct Load {
     /// The weight of each kind of request.
     pub mix: Mix,
     /// The weight of each size of chunk.
+    #[serde_as(as = "Weights")]
     pub chunk_sizes: BTreeMap<Size, f64>,
     /// The Zipf exponent of chunk reads.
     pub chunk_skew: f64,
@@ -136,6 +142,7 @@ pub struct Phase {
     pub at: Duration,
     pub rate: Option<f64>,
     pub mix: Option<Mix>,
+    #[serde_as(as = "Option<Weights>")]
     pub chunk_sizes: Option<BTreeMap<Size, f64>>,
     pub chunk_skew: Option<f64>,
     pub role_skew: Option<f64>,

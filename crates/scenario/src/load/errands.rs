@@ -3,7 +3,7 @@
 use super::bodies::Chunk;
 use super::list::{self, Page};
 use super::site::put_chunk;
-use super::{Findings, Mark, PATIENCE, SiteRecord, Source, Value, Workload};
+use super::{Findings, Mark, PATIENCE, Part, SiteRecord, Source, Value, Workload};
 use selvedge_types::operation::{Done, Operation, Outcome};
 use selvedge_types::{Duration, Hash, OpId, Time};
 use std::collections::{BTreeMap, VecDeque};
@@ -43,8 +43,13 @@ pub struct Errands {
 impl Errands {
     /// Stores this site's share of the preloaded chunks.
     pub fn preload(workload: &Arc<Workload>, site: usize) -> Errands {
+        Errands::preload_part(workload, site, Part::default())
+    }
+
+    /// Stores one part of this site's share.
+    pub fn preload_part(workload: &Arc<Workload>, site: usize, part: Part) -> Errands {
         let mut errands = Errands::new(workload, FIRST_PRELOAD_OP);
-        let chunks = preloaded_by(workload, site);
+        let chunks = preloaded_by(workload, site, part);
         errands.waiting.extend(chunks.map(|(hash, chunk)| Errand::Store(hash, chunk)));
         errands
     }
@@ -57,11 +62,12 @@ impl Errands {
         ways: usize,
     ) -> Vec<Errands> {
         let errands = records.iter().flat_map(|record| {
-            let roles = (record.site..workload.roles.len()).step_by(workload.topology().sites());
+            let roles =
+                record.part.deal(record.site, workload.topology().sites(), workload.roles.len());
             let puts = record.stored.iter().map(|&(put, hash)| {
-                (hash, put_chunk(record.site, put, record.requests[put as usize].key))
+                (hash, put_chunk(record.client(), put, record.requests[put as usize].key))
             });
-            let chunks = puts.chain(preloaded_by(workload, record.site));
+            let chunks = puts.chain(preloaded_by(workload, record.site, record.part));
             let lists = roles.map(|role| Errand::List(role as u32, Vec::new()));
             lists.chain(chunks.map(|(hash, chunk)| Errand::Fetch(hash, chunk)))
         });
@@ -141,8 +147,12 @@ impl Errands {
     }
 }
 
-fn preloaded_by(workload: &Workload, site: usize) -> impl Iterator<Item = (Hash, Chunk)> + '_ {
-    let indexes = (site..workload.catalogue.len()).step_by(workload.topology().sites());
+fn preloaded_by(
+    workload: &Workload,
+    site: usize,
+    part: Part,
+) -> impl Iterator<Item = (Hash, Chunk)> + '_ {
+    let indexes = part.deal(site, workload.topology().sites(), workload.catalogue.len());
     indexes.map(|index| workload.preloaded(index))
 }
 

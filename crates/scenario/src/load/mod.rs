@@ -10,7 +10,7 @@ mod workload;
 pub(crate) use bodies::SMALLEST_CHUNK_BYTES;
 pub use bodies::{Bodies, nominal_len};
 pub use errands::Errands;
-pub use record::{End, Findings, Kind, Mark, Reply, Request, SiteRecord, Value};
+pub use record::{End, Findings, Kind, Mark, Part, Reply, Request, SiteRecord, Value};
 pub use site::SiteLoad;
 pub use workload::Workload;
 

@@ -1,5 +1,6 @@
 //! What clients sent and got. Records from several processes or hosts merge by concatenation.
 
+use crate::file::MOST_SITES;
 use selvedge_types::{Duration, Generation, Hash, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -69,6 +70,33 @@ impl Request {
     }
 }
 
+/// Which of a site's clients made a record. A site has one, unless several hosts share its load.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// From 0.
+    pub index: u16,
+    /// How many other parts the site has.
+    pub others: u16,
+}
+
+impl Part {
+    /// A number that no other client of the run has.
+    pub(crate) fn client(self, site: usize) -> usize {
+        usize::from(self.index) * MOST_SITES + site
+    }
+
+    /// This client's share of the numbers below `count`.
+    pub(crate) fn deal(
+        self,
+        site: usize,
+        sites: usize,
+        count: usize,
+    ) -> impl Iterator<Item = usize> {
+        let first = site + sites * usize::from(self.index);
+        (first..count).step_by(sites * (usize::from(self.others) + 1))
+    }
+}
+
 /// A value in a list, known by the request that appended it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Value(pub u64);
@@ -77,12 +105,12 @@ impl Value {
     /// A value that this run did not write.
     pub const FOREIGN: Value = Value(u64::MAX);
 
-    /// The value of a site's request number `request`.
-    pub fn new(site: usize, request: u32) -> Value {
-        Value((site as u64) << 32 | u64::from(request))
+    /// The value of a client's request number `request`.
+    pub fn new(client: usize, request: u32) -> Value {
+        Value((client as u64) << 32 | u64::from(request))
     }
 
-    /// The site and the number of the request.
+    /// The client and the number of the request.
     pub fn origin(self) -> (usize, usize) {
         ((self.0 >> 32) as usize, self.0 as u32 as usize)
     }
@@ -118,6 +146,8 @@ pub enum Mark {
 pub struct SiteRecord {
     /// The site.
     pub site: usize,
+    /// Which of its clients.
+    pub part: Part,
     /// In the order in which they were due.
     pub requests: Vec<Request>,
     /// One for each role request that ended well.
@@ -128,6 +158,12 @@ pub struct SiteRecord {
     pub marks: Vec<Mark>,
     /// How many requests failed for each cause.
     pub causes: BTreeMap<String, u64>,
+}
+
+impl SiteRecord {
+    pub(crate) fn client(&self) -> usize {
+        self.part.client(self.site)
+    }
 }
 
 /// What one share of the preload or the read-back found.

@@ -2,7 +2,7 @@
 
 use super::bodies::Chunk;
 use super::list::{self, Page};
-use super::{End, Kind, Mark, PATIENCE, Reply, Request, SiteRecord, Source, Value, Workload};
+use super::{End, Kind, Mark, PATIENCE, Part, Reply, Request, SiteRecord, Source, Value, Workload};
 use crate::stream;
 use selvedge_types::operation::{Done, Failure, Operation, Outcome};
 use selvedge_types::{Duration, Hash, OpId, Rng, Table, Time};
@@ -16,9 +16,9 @@ const OVERDUE: Duration = Duration::from_secs(5);
 const MOST_MARKS: usize = 100;
 const MOST_CAUSES: usize = 32;
 
-/// The chunk that a site's request number `request` put. Preloaded chunks have lower numbers.
-pub(super) fn put_chunk(site: usize, request: u32, size: u32) -> Chunk {
-    Chunk { number: Value::new(site + 1, request).0, size }
+/// The chunk that a client's request number `request` put. Preloaded chunks have lower numbers.
+pub(super) fn put_chunk(client: usize, request: u32, size: u32) -> Chunk {
+    Chunk { number: Value::new(client + 1, request).0, size }
 }
 
 /// Sends a site's share of the requests when they are due, whatever became of earlier ones.
@@ -46,15 +46,21 @@ pub struct SiteLoad {
 impl SiteLoad {
     /// The load of `site`, beginning at `start`.
     pub fn new(workload: &Arc<Workload>, site: usize, start: Time) -> SiteLoad {
+        SiteLoad::of_part(workload, site, Part::default(), start)
+    }
+
+    /// One part of the load of `site`.
+    pub fn of_part(workload: &Arc<Workload>, site: usize, part: Part, start: Time) -> SiteLoad {
         let topology = workload.topology();
         let share = topology.members(site).len() as f64 / topology.founders() as f64;
+        let share = share / (f64::from(part.others) + 1.0);
         let expected = (workload.scenario().total(|_| share) as usize) + workload.stretches.len();
         let mut load = SiteLoad {
             workload: workload.clone(),
             start,
             share,
-            schedule: stream(workload.seed(), "schedule", site as u64),
-            choices: stream(workload.seed(), "choices", site as u64),
+            schedule: stream(workload.seed(), "schedule", part.client(site) as u64),
+            choices: stream(workload.seed(), "choices", part.client(site) as u64),
             stretch: 0,
             scheduled: 0,
             next_due: start,
@@ -64,6 +70,7 @@ impl SiteLoad {
             give_up: start + workload.scenario().duration,
             record: SiteRecord {
                 site,
+                part,
                 requests: Vec::with_capacity(expected),
                 ..Default::default()
             },
@@ -113,7 +120,7 @@ impl SiteLoad {
             return (Hash::of(&self.choices.u64().to_le_bytes()), None);
         }
         let (put, hash) = self.choices.pick(own);
-        (hash, Some(put_chunk(record.site, put, record.requests[put as usize].key)))
+        (hash, Some(put_chunk(record.client(), put, record.requests[put as usize].key)))
     }
 
     fn judge(&mut self, at: Time, request: u32, done: Done) -> Result<(), Mark> {
@@ -136,7 +143,7 @@ impl SiteLoad {
             (Kind::RoleWrite, &Done::Reply { generation, result: Ok(ref json) }) => {
                 let length = list::appended(json).and_then(|index| index.checked_add(1));
                 let length = length.ok_or_else(|| nonsense(&done))?;
-                let last = Value::new(self.record.site, request);
+                let last = Value::new(self.record.client(), request);
                 self.record.replies.push(Reply { request, length, last, generation });
             }
             (Kind::RoleRead, &Done::Reply { generation, result: Ok(ref json) }) => {
@@ -174,7 +181,7 @@ impl Source for SiteLoad {
             }
             return None;
         }
-        let (site, request) = (self.record.site, self.record.requests.len() as u32);
+        let (client, request) = (self.record.client(), self.record.requests.len() as u32);
         let (workload, rng) = (&self.workload, &mut self.schedule);
         let stretch = &workload.stretches[self.stretch];
         let kind = Kind::ALL[stretch.mix.draw(rng)];
@@ -186,7 +193,7 @@ impl Source for SiteLoad {
             }
             Kind::ChunkPut => {
                 let size = stretch.draw_size(rng);
-                let bytes = workload.mint.body(put_chunk(site, request, size));
+                let bytes = workload.mint.body(put_chunk(client, request, size));
                 (size, Operation::Put { bytes, fence: None })
             }
             Kind::RoleRead => {
@@ -194,7 +201,7 @@ impl Source for SiteLoad {
                 (role as u32, list::read(workload.roles[role].clone(), None))
             }
             Kind::RoleWrite => {
-                let (role, value) = (stretch.roles.draw(rng), Value::new(site, request));
+                let (role, value) = (stretch.roles.draw(rng), Value::new(client, request));
                 (role as u32, list::append(workload.roles[role].clone(), workload.salt, value.0))
             }
         };

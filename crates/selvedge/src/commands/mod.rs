@@ -16,6 +16,12 @@ mod sim;
 mod status;
 mod sweep;
 mod trace;
+mod load;
+mod load_worker;
+mod report;
+mod run;
+mod scenario_file;
+mod up;
 
 use crate::Program;
 use orders::{declare, declare_lost, drain, remove};
@@ -49,6 +55,8 @@ macro_rules! commands {
 
 // A command's help is the comment on its `Args`.
 commands! {
+    Up => up,
+    Run => run,
     Init => init,
     Issue => issue,
     Host => host,
@@ -67,5 +75,8 @@ commands! {
     Sim => sim,
     Sweep => sweep,
     Trace => trace,
+    Load => load,
+    Report => report,
+    LoadWorker => load_worker,
     Completions => completions,
 }

@@ -1,0 +1,187 @@
+//! The folder of a fabric whose peers all run on this machine.
+
+use super::ports::Ports;
+use anyhow::{Context, Result, bail, ensure};
+use selvedge_live::{Authority, found_folder};
+use selvedge_scenario::{Fabric, Scenario, Topology, peer_name, site_name};
+use selvedge_types::net::{Access, SocketAddr};
+use selvedge_types::{Duration, Rng, SmolStr};
+use selvedge_view::View;
+use serde::{Deserialize, Serialize};
+use std::ffi::OsString;
+use std::fs::{self, File, TryLockError};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+const FORMAT: u32 = 1;
+
+/// Everything but `fabric.json` lies in here, so that founding ends with one rename.
+const CONTENT: &str = "fabric";
+const LAYOUT: &str = "layout.toml";
+const AUTHORITY: &str = "authority.toml";
+
+/// How many other peers each is told of, for when its disk is empty.
+const SEEDS: usize = 7;
+
+/// Founding waits mostly for fsyncs, so it uses more threads than cores.
+const FOUNDING_THREADS: usize = 32;
+
+/// Processes that were killed a moment ago may still hold their locks and ports.
+const RELEASE: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+struct Layout {
+    format: u32,
+    port_blocks: Vec<u16>,
+    fabric: Fabric,
+}
+
+/// A founded fabric's folder, locked for this process, with its ports claimed.
+pub struct Folder {
+    content: PathBuf,
+    program: PathBuf,
+    pub fabric: Fabric,
+    pub topology: Topology,
+    pub authority: Authority,
+    pub ports: Ports,
+    _lock: File,
+}
+
+fn once_released<T>(mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+    let began = Instant::now();
+    loop {
+        match attempt() {
+            Err(_) if began.elapsed() < RELEASE => std::thread::sleep(Duration::from_millis(50)),
+            result => return result,
+        }
+    }
+}
+
+impl Folder {
+    /// Opens the fabric in `path`. `plan` is given the fabric that is there, if there is one, and
+    /// returns the scenario to found one from if there is not.
+    pub fn open(
+        path: &Path,
+        kinds: &[SmolStr],
+        plan: impl FnOnce(Option<&Fabric>) -> Result<Scenario>,
+    ) -> Result<Folder> {
+        let open = || {
+            fs::create_dir_all(path)?;
+            let (lock, content) = (File::open(path)?, path.canonicalize()?.join(CONTENT));
+            once_released(|| match lock.try_lock() {
+                Err(TryLockError::WouldBlock) => bail!("another process is using it"),
+                result => Ok(result?),
+            })?;
+            let (scenario, ports) = if content.exists() {
+                let layout = read_layout(&content.join(LAYOUT))?;
+                let scenario = plan(Some(&layout.fabric))?;
+                let reclaim = || Ports::reclaim(&layout.port_blocks, layout.fabric.peers);
+                let cause = "can't have its ports back; is one of its peers still running?";
+                (scenario, once_released(reclaim).context(cause)?)
+            } else {
+                let scenario = plan(None)?;
+                let ports = found(&content, &scenario, kinds)?;
+                (scenario, ports)
+            };
+            anyhow::Ok(Folder {
+                program: std::env::current_exe()?,
+                authority: Authority::load(content.join(AUTHORITY))?,
+                topology: Topology::new(&scenario, 0),
+                fabric: scenario.fabric,
+                content,
+                ports,
+                _lock: lock,
+            })
+        };
+        open().with_context(|| format!("can't use the folder {}", path.display()))
+    }
+
+    /// A file that belongs to the whole fabric.
+    pub fn file(&self, name: &str) -> PathBuf {
+        self.content.join(name)
+    }
+
+    /// A file or folder that belongs to one peer.
+    pub fn of_peer(&self, peer: usize, name: &str) -> PathBuf {
+        self.content.join(peer_name(peer).as_str()).join(name)
+    }
+
+    /// The peer's data folder.
+    pub fn data(&self, peer: usize) -> PathBuf {
+        self.of_peer(peer, "data")
+    }
+
+    /// Founders other than `peer`, spread over the sites.
+    pub fn seeds(&self, peer: usize) -> Vec<SocketAddr> {
+        let founders = self.fabric.peers;
+        let count = founders.min(SEEDS + 1);
+        let spread = (0..count).map(|step| (peer + step * founders / count) % founders);
+        spread.filter(|&seed| seed != peer).map(|seed| self.ports.links(seed)).collect()
+    }
+
+    /// The command that starts `peer`, from any working folder.
+    pub fn command(&self, peer: usize) -> Vec<OsString> {
+        let mut command = vec![self.program.clone().into(), "peer".into()];
+        let mut flag = |name: &str, value: OsString| command.extend([name.into(), value]);
+        flag("--credentials", self.of_peer(peer, "credentials.toml").into());
+        flag("--dir", self.data(peer).into());
+        flag("--site", site_name(self.topology.site_of(peer)).as_str().into());
+        flag("--listen", self.ports.links(peer).to_string().into());
+        flag("--http", self.ports.http(peer).to_string().into());
+        self.seeds(peer).iter().for_each(|seed| flag("--seed", seed.to_string().into()));
+        command
+    }
+}
+
+fn read_layout(path: &Path) -> Result<Layout> {
+    let read = || {
+        let layout: Layout = toml::from_str(&fs::read_to_string(path)?)?;
+        ensure!(layout.format == FORMAT, "it has format {}, not {FORMAT}", layout.format);
+        Ok(layout)
+    };
+    read().with_context(|| format!("can't read {}", path.display()))
+}
+
+/// Makes the credentials of everyone who will ever run, and the founders' first data.
+fn found(content: &Path, scenario: &Scenario, kinds: &[SmolStr]) -> Result<Ports> {
+    let parent = content.parent().context("it has no parent")?;
+    let draft = tempfile::Builder::new().prefix("founding-").tempdir_in(parent)?;
+    let (authority, peers) = (Authority::generate()?, scenario.most_peers());
+    let ports = Ports::choose(peers, &mut Rng::new(authority.fabric().0))?;
+    let view = View::found(scenario.founding(authority.fabric(), kinds, |peer| ports.links(peer)))?;
+
+    let make = |peer: usize| -> Result<()> {
+        let name = peer_name(peer);
+        let home = draft.path().join(name.as_str());
+        fs::create_dir(&home)?;
+        authority.issue(&name)?.save(home.join("credentials.toml"))?;
+        if peer < scenario.fabric.peers {
+            found_folder(&home.join("data"), &view, &name)?;
+        }
+        Ok(())
+    };
+    std::thread::scope(|threads| {
+        let share = |first| {
+            threads.spawn(move || (first..peers).step_by(FOUNDING_THREADS).try_for_each(make))
+        };
+        let shares: Vec<_> = (0..FOUNDING_THREADS.min(peers)).map(share).collect();
+        shares.into_iter().try_for_each(|share| share.join().expect("founding does not panic"))
+    })?;
+
+    authority.save(draft.path().join(AUTHORITY))?;
+    for (name, access) in
+        [("read", Access::Read), ("write", Access::Write), ("admin", Access::Admin)]
+    {
+        authority.client(access).save(draft.path().join(format!("{name}.toml")))?;
+    }
+    let layout =
+        Layout { format: FORMAT, port_blocks: ports.blocks(), fabric: scenario.fabric.clone() };
+    let mut file = File::create(draft.path().join(LAYOUT))?;
+    file.write_all(toml::to_string(&layout)?.as_bytes())?;
+    file.sync_all()?;
+    File::open(draft.path())?.sync_all()?;
+    fs::rename(draft.keep(), content)?;
+    File::open(parent)?.sync_all()?;
+    Ok(ports)
+}

@@ -1,0 +1,79 @@
+//! Loopback ports that stay a fabric's own while its peers come and go.
+
+use anyhow::{Context, Result, ensure};
+use selvedge_types::Rng;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::ops::Range;
+
+/// Below Linux's ephemeral range, so that no outgoing connection takes a dead peer's port.
+const RANGE: Range<u16> = 10_240..32_768;
+const BLOCK: u16 = 32;
+
+/// Each peer has a port for links and one for HTTP.
+const PEERS_PER_BLOCK: usize = BLOCK as usize / 2;
+
+/// Blocks of ports. A UDP socket on the first port of each keeps other fabrics from choosing it,
+/// and the kernel releases that however this process ends.
+pub struct Ports(Vec<(u16, UdpSocket)>);
+
+fn loopback(port: u16) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, port).into()
+}
+
+fn claim(first: u16) -> Result<(u16, UdpSocket)> {
+    let taken = |port| move || format!("port {port} is in use");
+    ensure!(RANGE.contains(&first), "port {first} is not from {} to {}", RANGE.start, RANGE.end);
+    let marker = UdpSocket::bind(loopback(first)).with_context(taken(first))?;
+    for port in first..first + BLOCK {
+        TcpListener::bind(loopback(port)).with_context(taken(port))?;
+    }
+    Ok((first, marker))
+}
+
+impl Ports {
+    /// Claims free ports for `peers` peers. They are drawn at random, which makes it unlikely
+    /// that they are those of a fabric that is stopped just now.
+    pub fn choose(peers: usize, rng: &mut Rng) -> Result<Ports> {
+        let mut firsts: Vec<_> = RANGE.step_by(BLOCK.into()).collect();
+        rng.shuffle(&mut firsts);
+        let wanted = peers.div_ceil(PEERS_PER_BLOCK);
+        let free = firsts.into_iter().filter_map(|first| claim(first).ok());
+        let blocks: Vec<_> = free.take(wanted).collect();
+        let room = blocks.len() * PEERS_PER_BLOCK;
+        ensure!(room >= peers, "this machine has free ports for {room} peers, not {peers}");
+        Ok(Ports(blocks))
+    }
+
+    /// Claims the blocks that [`Ports::blocks`] gave before.
+    pub fn reclaim(blocks: &[u16], peers: usize) -> Result<Ports> {
+        ensure!(blocks.len() * PEERS_PER_BLOCK >= peers, "there are too few for {peers} peers");
+        Ok(Ports(blocks.iter().map(|&first| claim(first)).collect::<Result<_>>()?))
+    }
+
+    /// The first port of each block.
+    pub fn blocks(&self) -> Vec<u16> {
+        self.0.iter().map(|(first, _)| *first).collect()
+    }
+
+    pub fn links(&self, peer: usize) -> SocketAddr {
+        loopback(self.0[peer / PEERS_PER_BLOCK].0 + (peer % PEERS_PER_BLOCK * 2) as u16)
+    }
+
+    pub fn http(&self, peer: usize) -> SocketAddr {
+        loopback(self.links(peer).port() + 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_fabrics_with_the_same_draw_get_different_ports() {
+        let first = Ports::choose(40, &mut Rng::new(1)).unwrap();
+        let second = Ports::choose(40, &mut Rng::new(1)).unwrap();
+        assert!(first.blocks().iter().all(|block| !second.blocks().contains(block)));
+        let error = Ports::reclaim(&first.blocks(), 40).err().unwrap();
+        assert!(error.to_string().contains("is in use"), "{error}");
+    }
+}

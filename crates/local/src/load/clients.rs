@@ -1,0 +1,107 @@
+//! Native clients that carry a scenario's requests.
+
+use crate::now;
+use anyhow::Result;
+use selvedge_client::{Client, ClientCredentials, Faults, Options};
+use selvedge_scenario::{
+    Errands, Findings, Part, SiteLoad, SiteRecord, Source, Workload, site_name,
+};
+use selvedge_types::net::SocketAddr;
+use selvedge_types::{Duration, Time};
+use std::sync::Arc;
+use tokio::sync::mpsc;
+
+/// Keeps the sleep of a source that has no deadline within what timers take.
+const LONGEST_SLEEP: Duration = Duration::from_secs(1);
+
+/// How to reach the fabric, and what to ask of it.
+#[derive(Clone)]
+pub struct Target {
+    pub workload: Arc<Workload>,
+    pub credentials: ClientCredentials,
+    pub seeds: Vec<SocketAddr>,
+}
+
+/// One client at each of some sites.
+#[derive(Clone)]
+pub struct Clients {
+    workload: Arc<Workload>,
+    pub at: Vec<(usize, Client)>,
+}
+
+impl Clients {
+    pub async fn connect(
+        target: &Target,
+        sites: &[usize],
+        faults: Option<Arc<Faults>>,
+    ) -> Result<Clients> {
+        let mut at = Vec::new();
+        for &site in sites {
+            let options = Options {
+                site: Some(site_name(site)),
+                // A link to every peer, so that no request waits for a handshake twice.
+                max_links: target.workload.scenario().most_peers() + 1,
+                faults: faults.clone(),
+                ..Options::new(target.credentials.clone(), target.seeds.clone())
+            };
+            at.push((site, Client::start(options)?));
+        }
+        Ok(Clients { workload: target.workload.clone(), at })
+    }
+
+    pub async fn preload(&self, part: Part) -> Result<Vec<Findings>> {
+        let errands =
+            self.at.iter().map(|(site, _)| Errands::preload_part(&self.workload, *site, part));
+        Ok(self.drive(errands).await?.into_iter().map(Errands::into_findings).collect())
+    }
+
+    pub async fn load(&self, part: Part, start: Time) -> Result<Vec<SiteRecord>> {
+        let loads =
+            self.at.iter().map(|(site, _)| SiteLoad::of_part(&self.workload, *site, part, start));
+        Ok(self.drive(loads).await?.into_iter().map(SiteLoad::into_record).collect())
+    }
+
+    pub async fn read_back(&self, records: &[SiteRecord]) -> Result<Vec<Findings>> {
+        let errands = Errands::read_back(&self.workload, records, self.at.len());
+        Ok(self.drive(errands.into_iter()).await?.into_iter().map(Errands::into_findings).collect())
+    }
+
+    /// The bytes that these clients have received from other sites.
+    pub async fn wan_bytes(&self) -> u64 {
+        let mut bytes = 0;
+        for (_, client) in &self.at {
+            bytes += client.traffic().await.wan_bytes;
+        }
+        bytes
+    }
+
+    /// Runs one source on each client, all at once, until they are done.
+    async fn drive<S: Source + 'static>(&self, sources: impl Iterator<Item = S>) -> Result<Vec<S>> {
+        let spawn = |(source, (_, client)): (S, &(usize, Client))| {
+            tokio::spawn(drive(client.clone(), source))
+        };
+        let mut sources_done = Vec::new();
+        for task in sources.zip(&self.at).map(spawn).collect::<Vec<_>>() {
+            sources_done.push(task.await?);
+        }
+        Ok(sources_done)
+    }
+}
+
+async fn drive<S: Source>(client: Client, mut source: S) -> S {
+    // It holds one entry at most for each open request, and those end within their patience.
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    let mut outcomes = Vec::new();
+    loop {
+        while let Some((op, operation)) = source.poll(now()) {
+            let sender = sender.clone();
+            client.submit_with(operation, move |outcome| drop(sender.send((now(), op, outcome))));
+        }
+        if source.is_done() {
+            return source;
+        }
+        let patience = (source.deadline() - now()).min(LONGEST_SLEEP);
+        drop(tokio::time::timeout(patience, receiver.recv_many(&mut outcomes, 1024)).await);
+        outcomes.drain(..).for_each(|(at, op, outcome)| source.finish(at, op, outcome));
+    }
+}

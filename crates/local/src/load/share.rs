@@ -1,0 +1,54 @@
+//! The file in which one process leaves its share of a run's evidence.
+
+use anyhow::{Context, Result, bail};
+use selvedge_scenario::{Evidence, Findings, PlacementLog, SiteRecord};
+use selvedge_types::{Hash, Time};
+use serde::{Deserialize, Serialize};
+use std::io::Write;
+use std::path::Path;
+
+const HEADER: &[u8] = b"selvedge load record 1\n";
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Share {
+    pub seed: u64,
+    pub start: Time,
+    pub end: Time,
+    pub records: Vec<SiteRecord>,
+    pub findings: Vec<Findings>,
+    pub wan_bytes: u64,
+    /// One copy is enough, so only some shares have it.
+    pub placements: Option<PlacementLog>,
+}
+
+impl Share {
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let save = || {
+            let body = postcard::to_stdvec(self)?;
+            let mut file = std::fs::File::create(path)?;
+            [HEADER, &Hash::of(&body).0, &body].iter().try_for_each(|part| file.write_all(part))?;
+            anyhow::Ok(())
+        };
+        save().with_context(|| format!("can't write {}", path.display()))
+    }
+
+    pub fn load(path: &Path) -> Result<Share> {
+        let load = || match std::fs::read(path)?.strip_prefix(HEADER).map(<[u8]>::split_first_chunk)
+        {
+            Some(Some((hash, body))) if Hash::of(body).0 == *hash => {
+                Ok(postcard::from_bytes(body)?)
+            }
+            Some(_) => bail!("it is cut short or damaged"),
+            None => bail!("it is not a record that this release's `selvedge load` wrote"),
+        };
+        load().with_context(|| format!("can't read {}", path.display()))
+    }
+
+    pub fn add_to(self, evidence: &mut Evidence) {
+        evidence.records.extend(self.records);
+        evidence.findings.extend(self.findings);
+        if let Some(placements) = self.placements {
+            evidence.placements = placements;
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! A process that carries some sites' load for a live run, and takes its cues on standard input.
+
+use super::{Clients, Share, Target, runtime};
+use anyhow::{Context, Result, bail};
+use selvedge_client::{ClientCredentials, Faults};
+use selvedge_scenario::{Bodies, Part, Scenario, Workload};
+use selvedge_types::Time;
+use selvedge_types::net::SocketAddr;
+use serde::{Deserialize, Serialize};
+use std::{path::PathBuf, sync::Arc};
+
+/// One line of JSON. The worker prints an empty line when it has finished each stage.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Cue {
+    Preload(Box<Setup>),
+    Load {
+        start: Time,
+    },
+    ReadBack {
+        sites: Vec<usize>,
+        share: PathBuf,
+    },
+    /// The fault file has changed. This may come at any time.
+    Faults,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Setup {
+    pub scenario: String,
+    pub seed: u64,
+    pub sites: Vec<usize>,
+    pub seeds: Vec<SocketAddr>,
+    pub credentials: PathBuf,
+    pub faults: PathBuf,
+}
+
+/// Does what the `run` that started this process tells it to.
+pub fn work() -> Result<()> {
+    let mut lines = std::io::stdin().lines();
+    let mut next =
+        || -> Result<Cue> { Ok(serde_json::from_str(&lines.next().context("no cue")??)?) };
+    let Cue::Preload(setup) = next()? else { bail!("the first cue must be to preload") };
+    let target = Target {
+        workload: Workload::new(&Scenario::parse(&setup.scenario)?, setup.seed, Bodies::Real, 0),
+        credentials: ClientCredentials::load(&setup.credentials)?,
+        seeds: setup.seeds,
+    };
+    let faults = || Faults::load(&setup.faults).map(Arc::new);
+    let runtime = runtime(setup.sites.len())?;
+    let clients = runtime.block_on(Clients::connect(&target, &setup.sites, Some(faults()?)))?;
+    let findings = runtime.block_on(clients.preload(Part::default()))?;
+    println!();
+
+    let mut load = None;
+    let (sites, path) = loop {
+        match next()? {
+            Cue::Load { start } => {
+                let clients = clients.clone();
+                load = Some(runtime.spawn(async move {
+                    let before = clients.wan_bytes().await;
+                    let records = clients.load(Part::default(), start).await;
+                    let wan_bytes = clients.wan_bytes().await - before;
+                    println!();
+                    records.map(|records| Share { records, wan_bytes, ..Share::default() })
+                }));
+            }
+            Cue::Faults => {
+                let faults = faults()?;
+                for (_, client) in &clients.at {
+                    runtime.block_on(client.set_faults(faults.clone()));
+                }
+            }
+            Cue::ReadBack { sites, share } => break (sites, share),
+            Cue::Preload(_) => bail!("the preload is over"),
+        }
+    };
+    drop(clients);
+    runtime.block_on(async {
+        let mut share = Share { findings, ..load.context("there was no load")?.await?? };
+        let readers = Clients::connect(&target, &sites, Some(faults()?)).await?;
+        share.findings.extend(readers.read_back(&share.records).await?);
+        share.save(&path)
+    })?;
+    println!();
+    Ok(())
+}

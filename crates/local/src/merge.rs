@@ -1,0 +1,188 @@
+//! Checking the records of a run that was spread over hosts.
+
+use crate::load::Share;
+use anyhow::{Context, Result, bail, ensure};
+use selvedge_live::{Happened, Record, read_records};
+use selvedge_scenario::{
+    Action, Bodies, Director, Disk, Evidence, Placement, Report, Scenario, Seen, Sighting, Who,
+    Workload, peer_index,
+};
+use selvedge_types::{Duration, RoleId, SlotId, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+/// What to check.
+#[derive(Clone, Debug)]
+pub struct MergeOptions {
+    /// The load's scenario, with the faults as they were in fact made.
+    pub scenario: Scenario,
+    /// What [`crate::load`] wrote on each host.
+    pub records: Vec<PathBuf>,
+    /// Each peer's record file, with `peer-N` as its name or its folder's.
+    pub events: Vec<PathBuf>,
+    /// The most by which two hosts' clocks differed.
+    pub clock_error: Duration,
+    /// The most by which a fault came into force later than the scenario says.
+    pub fault_lag: Duration,
+}
+
+/// Turns peers' records into sightings, and adds up their traffic.
+#[derive(Default)]
+pub(crate) struct Chronicle {
+    pub sightings: Vec<Sighting>,
+    /// The total of each peer's present start, when it last said.
+    counters: BTreeMap<usize, u64>,
+    /// When each report came, and by how much it raised the total.
+    traffic: Vec<(Time, u64)>,
+}
+
+impl Chronicle {
+    pub fn add(&mut self, peer: usize, record: &Record) -> Time {
+        let at = Time(record.at_us.saturating_mul(1000));
+        match record.what {
+            Happened::Started => drop(self.counters.remove(&peer)),
+            Happened::WanBytes(total) => {
+                let before = self.counters.insert(peer, total).unwrap_or(0);
+                self.traffic.push((at, total.saturating_sub(before)));
+            }
+            _ => {}
+        }
+        let seen = record.what.event().as_ref().and_then(Seen::of);
+        self.sightings.extend(seen.map(|seen| Sighting { at, peer, seen }));
+        at
+    }
+
+    /// The bytes that peers reported from other sites during a load, and the second after it.
+    pub fn wan_bytes(&self, start: Time, duration: Duration) -> u64 {
+        let during = start..start + duration + Duration::from_secs(1);
+        self.traffic.iter().filter(|(at, _)| during.contains(at)).map(|(_, bytes)| bytes).sum()
+    }
+}
+
+/// After the fact, a fault must name its peers without a view.
+struct NoView;
+
+impl Placement for NoView {
+    fn slots(&self) -> u32 {
+        1
+    }
+    fn holders(&self, _: SlotId) -> [Option<usize>; 3] {
+        [None; 3]
+    }
+    fn owner_of(&self, _: &RoleId) -> Option<usize> {
+        None
+    }
+    fn next_proposer(&self) -> Option<usize> {
+        None
+    }
+}
+
+/// Merges the hosts' records, and checks them as a run on one machine would.
+pub fn merge(options: &MergeOptions) -> Result<Report> {
+    let MergeOptions { ref scenario, clock_error, fault_lag, .. } = *options;
+    for who in scenario.faults.iter().flat_map(|fault| [Some(fault.who), fault.from]).flatten() {
+        if matches!(who, Who::HottestOwner | Who::Holders(_) | Who::Proposer | Who::Marked) {
+            bail!("a fault falls on \"{who}\"; write the peer that it struck, as \"peer:N\"");
+        }
+    }
+    let mut evidence = Evidence { clock_error, fault_lag, ..Evidence::default() };
+    let (seed, mut wan_bytes) = read_shares(options, &mut evidence)?;
+    let (start, end) = (evidence.start, evidence.end);
+
+    let (mut chronicle, mut starts) = (Chronicle::default(), Vec::new());
+    let mut unheard: BTreeSet<_> = (0..scenario.most_peers()).collect();
+    for path in &options.events {
+        let peer = peer_of(path).filter(|peer| unheard.remove(peer));
+        let peer = peer.with_context(|| {
+            format!("{} must be named for a peer-N of the scenario, and only it", path.display())
+        })?;
+        ensure!(path.is_file(), "{} is not a file", path.display());
+        for record in read_records(path, &mut 0)? {
+            let at = chronicle.add(peer, &record);
+            if record.what == Happened::Started && (start..end).contains(&at) {
+                starts.push((at, peer));
+            }
+        }
+    }
+    if let Some(first) = unheard.first() {
+        let count = unheard.len();
+        bail!(
+            "{count} peers have no event file, peer-{first} among them; give an empty one for a peer that was destroyed"
+        );
+    }
+    wan_bytes += chronicle.wan_bytes(start, scenario.duration);
+    evidence.sightings = chronicle.sightings;
+    evidence.sightings.retain(|sighting| sighting.at < end);
+
+    // Only the load's shape matters here, so the chunks need not be made again.
+    let workload = Workload::new(scenario, seed, Bodies::StandIn, start.0);
+    let mut director = Director::new(&workload, start);
+    while director.deadline() < end {
+        director.poll(director.deadline(), &NoView);
+    }
+    evidence.timeline = director.into_timeline();
+    use_real_starts(&mut evidence, starts);
+    let wall_s = (end - start).as_secs_f64();
+    Ok(Report { wan_bytes, wall_s, stand_in_bodies: false, ..Report::new(&workload, &evidence) })
+}
+
+/// Returns the seed, and the bytes that clients got from other sites.
+fn read_shares(options: &MergeOptions, evidence: &mut Evidence) -> Result<(u64, u64)> {
+    let (mut run, mut wan_bytes, mut clients) = (None, 0, BTreeSet::new());
+    let mut parts = vec![None; options.scenario.fabric.sites];
+    for path in &options.records {
+        let (share, name) = (Share::load(path)?, path.display());
+        let this = (share.seed, share.start);
+        ensure!(*run.get_or_insert(this) == this, "{name} has another seed or start time");
+        for record in &share.records {
+            let (site, part) = (record.site, record.part);
+            let others =
+                parts.get_mut(site).with_context(|| format!("{name} is of another scenario"))?;
+            ensure!(
+                *others.get_or_insert(part.others) == part.others,
+                "{name} parts site {site} another way"
+            );
+            ensure!(clients.insert((site, part.index)), "{name} repeats a part of site {site}");
+        }
+        (evidence.start, evidence.end) = (share.start, evidence.end.max(share.end));
+        wan_bytes += share.wan_bytes;
+        share.add_to(evidence);
+    }
+    ensure!(clients.iter().any(|(_, index)| *index == 0), "give the record of a site's first part");
+    let expected: usize = parts.iter().map(|others| usize::from(others.unwrap_or(0)) + 1).sum();
+    if clients.len() < expected {
+        let missing = expected - clients.len();
+        eprintln!(
+            "warning: {missing} of {expected} clients left no record, so their requests and their share of the read-back are unchecked"
+        );
+    }
+    Ok((run.map_or(0, |(seed, _)| seed), wan_bytes))
+}
+
+fn peer_of(path: &Path) -> Option<usize> {
+    path.ancestors().take(2).find_map(|path| peer_index(path.file_stem()?.to_str()?))
+}
+
+/// Peers say when they started again, which is better than the scenario's draw.
+fn use_real_starts(evidence: &mut Evidence, starts: Vec<(Time, usize)>) {
+    let (mut disks, mut joined) = (BTreeMap::new(), BTreeMap::new());
+    evidence.timeline.retain(|(at, action)| match *action {
+        Action::Start { peer, disk } => {
+            disks
+                .entry(peer)
+                .and_modify(|worst: &mut Disk| *worst = disk.max(*worst))
+                .or_insert(disk);
+            false
+        }
+        Action::Join { peer, .. } => joined.insert(peer, *at).is_none(),
+        _ => true,
+    });
+    for (at, peer) in starts {
+        // A joiner's first start is its join.
+        if joined.remove(&peer).is_none() {
+            let disk = disks.get(&peer).copied().unwrap_or_default();
+            evidence.timeline.push((at, Action::Start { peer, disk }));
+        }
+    }
+    evidence.timeline.sort_by_key(|(at, _)| *at);
+}

@@ -1,0 +1,35 @@
+//! `selvedge report`.
+
+use super::scenario_file;
+use crate::Program;
+use selvedge_local::MergeOptions;
+use std::{path::PathBuf, process::ExitCode, time::Duration};
+
+/// Merge the records that `load` wrote with the peers' events, and check every promise
+#[derive(clap::Args)]
+pub struct Args {
+    /// The load's scenario file, with the faults as they were in fact made
+    scenario: PathBuf,
+    /// The files that `load` wrote
+    #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
+    records: Vec<PathBuf>,
+    /// Each peer's --record file, with peer-N as its name or its folder's
+    #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
+    events: Vec<PathBuf>,
+    /// The most by which two hosts' clocks differed
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "0s")]
+    clock_error: Duration,
+    /// The most by which a fault came into force later than the scenario says
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "0s")]
+    fault_lag: Duration,
+    /// Print the report as one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args, _: &Program) -> anyhow::Result<ExitCode> {
+    let Args { scenario, records, events, clock_error, fault_lag, json } = args;
+    let scenario = scenario_file::read(&scenario)?;
+    let options = MergeOptions { scenario, records, events, clock_error, fault_lag };
+    scenario_file::print(&selvedge_local::merge(&options)?, json)
+}

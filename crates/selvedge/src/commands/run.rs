@@ -1,0 +1,32 @@
+//! `selvedge run`.
+
+use super::scenario_file;
+use crate::Program;
+use selvedge_local::RunOptions;
+use std::{path::PathBuf, process::ExitCode};
+
+/// Put live peers on this machine through a scenario, and check every answer
+///
+/// The peers' data goes in the temporary folder, which TMPDIR can change.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The scenario file
+    scenario: PathBuf,
+    /// Decides the round trips, the load and the faults' draws
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    seed: u64,
+    /// Print the report as one JSON object
+    #[arg(long)]
+    json: bool,
+    /// Run in this new folder, and leave the peers' logs and data there
+    #[arg(long, value_name = "DIR")]
+    keep: Option<PathBuf>,
+}
+
+pub fn run(
+    Args { scenario, seed, json, keep }: Args,
+    program: &Program,
+) -> anyhow::Result<ExitCode> {
+    let (scenario, kinds) = (scenario_file::read(&scenario)?, program.registry().kinds());
+    scenario_file::print(&selvedge_local::run(&RunOptions { scenario, seed, keep, kinds })?, json)
+}

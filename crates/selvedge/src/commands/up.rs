@@ -1,0 +1,30 @@
+//! `selvedge up`.
+
+use crate::Program;
+use selvedge_local::{DEFAULT_DIR, UpOptions};
+use std::{path::PathBuf, process::ExitCode};
+
+/// Start a fabric on this machine, one process per peer, and stay in the foreground
+///
+/// Once the fabric serves, DIR/fabric.json lists its peers and its token. Run again on the same
+/// folder, it brings back the same fabric. A peer that dies is not restarted.
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many peers a new fabric has [default: 5]
+    #[arg(long, value_name = "N")]
+    peers: Option<usize>,
+    /// How many sites they are spread over [default: 3, or one for each peer if that is fewer]
+    #[arg(long, value_name = "S")]
+    sites: Option<usize>,
+    /// Declare the roles list/0 up to list/R-1 [default: 16]
+    #[arg(long, value_name = "R")]
+    roles: Option<u32>,
+    /// The fabric's folder
+    #[arg(long, env = "SELVEDGE_DIR", default_value = DEFAULT_DIR)]
+    dir: PathBuf,
+}
+
+pub fn run(Args { peers, sites, roles, dir }: Args, program: &Program) -> anyhow::Result<ExitCode> {
+    selvedge_local::up(&UpOptions { dir, peers, sites, roles, kinds: program.registry().kinds() })?;
+    Ok(ExitCode::SUCCESS)
+}

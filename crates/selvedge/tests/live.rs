@@ -1,0 +1,122 @@
+//! `up`, `run`, `load` and `report`, with real processes.
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::{Child, Command, Output};
+use std::time::{Duration, Instant, SystemTime};
+
+fn selvedge(folder: &Path, words: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_selvedge"));
+    command.args(words.split(' ')).current_dir(folder).env("TMPDIR", folder);
+    command
+}
+
+fn eventually<T>(what: &str, mut test: impl FnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        match test() {
+            Some(found) => return found,
+            None => assert!(began.elapsed() < Duration::from_secs(60), "never: {what}"),
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn report(output: Output) -> Value {
+    let [text, log] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(output.status.success(), "{text}\n{log}");
+    serde_json::from_str(&text).unwrap()
+}
+
+#[track_caller]
+fn refused(mut command: Command, words: &str) {
+    let output = command.output().unwrap();
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(2) && log.contains(words), "{}: {log}", output.status);
+}
+
+/// A running `up`, with its `fabric.json`.
+struct Up(Child, Value);
+
+impl Up {
+    fn start(folder: &Path, flags: &str) -> Up {
+        let mut up = Up(selvedge(folder, &format!("up --dir . {flags}")).spawn().unwrap(), Value::Null);
+        let text = eventually("it serves", || std::fs::read(folder.join("fabric.json")).ok());
+        up.1 = serde_json::from_slice(&text).unwrap();
+        up
+    }
+
+    fn peers(&self, key: &str) -> Vec<String> {
+        self.1["peers"].as_array().unwrap().iter().map(|peer| peer[key].as_str().unwrap().into()).collect()
+    }
+}
+
+impl Drop for Up {
+    fn drop(&mut self) {
+        drop(self.0.kill().and_then(|()| self.0.wait()));
+    }
+}
+
+#[test]
+fn up_brings_back_the_same_fabric_and_leaves_no_orphan() {
+    let scratch = tempfile::tempdir().unwrap();
+    let folder = scratch.path();
+    let mut first = Up::start(folder, "--peers 3");
+    refused(selvedge(folder, "up --dir ."), "another process is using it");
+    kill_process(Pid::from_child(&first.0), Signal::TERM).unwrap();
+    assert!(first.0.wait().unwrap().success());
+    refused(selvedge(folder, "up --dir . --peers 4"), "founded with --peers 3");
+
+    let second = Up::start(folder, "--roles 16");
+    assert_eq!((&first.1["token"], first.peers("http")), (&second.1["token"], second.peers("http")));
+    assert!(first.peers("http").iter().all(|address| TcpStream::connect(address).is_ok()));
+    drop(second);
+    for address in first.peers("http") {
+        eventually("the peer ends with `up`", || TcpStream::connect(&address).err());
+    }
+}
+
+#[test]
+fn every_promise_holds_under_every_kind_of_fault() {
+    let scratch = tempfile::tempdir().unwrap();
+    let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/every-fault.toml");
+    let report = report(selvedge(scratch.path(), "run --json").arg(scenario).output().unwrap());
+    assert_eq!(report["acknowledged_lost"], 0);
+    assert!(report["acknowledged"].as_u64() > Some(500) && report["generation_changes"].as_u64() > Some(0));
+    assert_eq!(std::fs::read_dir(scratch.path()).unwrap().count(), 0, "it cleans up");
+}
+
+#[test]
+fn a_scenario_too_large_for_the_machine_is_refused() {
+    let scratch = tempfile::tempdir().unwrap();
+    let text = "name = 'x'\nduration = '1h'\nfabric = { peers = 3, sites = 1, roles = 0 }\n\
+        load = { rate = 50000, mix = { chunk_put = 1 }, chunk_sizes = { 4MiB = 1 } }";
+    std::fs::write(scratch.path().join("x.toml"), text).unwrap();
+    refused(selvedge(scratch.path(), "run x.toml"), "PB of disk");
+}
+
+#[test]
+fn shares_of_a_load_merge_into_one_report() {
+    let scratch = tempfile::tempdir().unwrap();
+    let folder = scratch.path();
+    let text = "name = 'x'\nduration = '2s'\nfabric = { peers = 3, sites = 3, roles = 16 }\n\
+        load = { rate = 300, preload_chunks = 30 }";
+    std::fs::write(folder.join("x.toml"), text).unwrap();
+    let up = Up::start(folder, "--peers 3");
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 10;
+    let peer = &up.peers("address")[0];
+    let load = format!("load x.toml --credentials fabric/write.toml --peer {peer} --start {start}");
+    let shares = ["a --sites 0,1", "b --sites 2 --part 0/2", "c --sites 2 --part 1/2"];
+    let spawn = |share| selvedge(folder, &format!("{load} --settle 11s --out {share}")).spawn().unwrap();
+    assert!(shares.map(spawn).iter_mut().all(|load| load.wait().unwrap().success()));
+
+    let events = "--events fabric/peer-0/events fabric/peer-1/events fabric/peer-2/events";
+    let merge = |records| selvedge(folder, &format!("report x.toml --json {events} --records {records}"));
+    let report = report(merge("a b c").output().unwrap());
+    let kinds = report["requests"].as_object().unwrap().values();
+    assert_eq!(kinds.map(|kind| kind["sent"].as_u64().unwrap()).sum::<u64>(), 600);
+    refused(merge("a b b"), "repeats a part of site 2");
+    refused(merge("a x.toml"), "not a record");
+}
