@@ -6,7 +6,8 @@ use selvedge_view::View;
 
 /// The actions of `faults` on 6 peers at 3 sites, each with its second.
 fn actions(faults: &[&str]) -> Vec<(u64, Action)> {
-    let base = "name = 'x'\nduration = '60s'\nfabric = { peers = 6, sites = 3, roles = 1, slots = 4 }";
+    let base =
+        "name = 'x'\nduration = '60s'\nfabric = { peers = 6, sites = 3, roles = 1, slots = 4 }";
     let text = format!("{base}\nfault = [{{ {} }}]", faults.join(" }, { "));
     let scenario = Scenario::parse(&text).unwrap();
     let address = |peer| ([127, 0, 0, 1], 1 + peer as u16).into();
@@ -17,7 +18,11 @@ fn actions(faults: &[&str]) -> Vec<(u64, Action)> {
         now = now.max(director.deadline());
         director.poll(now, &view);
     }
-    director.into_timeline().into_iter().map(|(at, action)| (at.0 / 1_000_000_000, action)).collect()
+    director
+        .into_timeline()
+        .into_iter()
+        .map(|(at, action)| (at.0 / 1_000_000_000, action))
+        .collect()
 }
 
 #[test]
@@ -28,12 +33,17 @@ fn overlapping_faults_release_a_peer_when_the_last_ends() {
         "at = '4s', kind = 'old_disk', who = 'peer:2', lasts = '5s'",
     ]);
     let start = Action::Start { peer: 2, disk: Disk::Old };
-    assert_eq!(found, [(1, Action::Pause(2)), (2, Action::CopyDisks), (2, Action::Kill(2)), (9, start)]);
+    assert_eq!(
+        found,
+        [(1, Action::Pause(2)), (2, Action::CopyDisks), (2, Action::Kill(2)), (9, start)]
+    );
 }
 
 #[test]
 fn a_rolling_restart_takes_each_peer_in_turn() {
-    let found = actions(&["at = '1s', kind = 'stop', who = 'next:1', lasts = '1s', every = '2s', until = '11s'"]);
+    let found = actions(&[
+        "at = '1s', kind = 'stop', who = 'next:1', lasts = '1s', every = '2s', until = '11s'",
+    ]);
     let stops: Vec<_> = found.into_iter().step_by(2).collect();
     assert_eq!(stops, Vec::from_iter((0..6).map(|peer| (1 + 2 * peer as u64, Action::Stop(peer)))));
 }

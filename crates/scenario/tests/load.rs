@@ -30,7 +30,9 @@ struct Model {
 impl Model {
     fn answer(&mut self, operation: Operation) -> Done {
         let reply = match operation {
-            Operation::Get(hash) => return self.chunks.get(&hash).cloned().map_or(Done::Absent, Done::Chunk),
+            Operation::Get(hash) => {
+                return self.chunks.get(&hash).cloned().map_or(Done::Absent, Done::Chunk);
+            }
             Operation::Put { bytes, .. } => {
                 let hash = Hash::of(&bytes);
                 self.chunks.insert(hash, bytes);
@@ -45,7 +47,9 @@ impl Model {
                     list.push(args["value"].clone());
                     json!({ "index": list.len() - 1 })
                 } else {
-                    let from = args["from"].as_u64().map_or(list.len().saturating_sub(1), |from| from as usize);
+                    let from = args["from"]
+                        .as_u64()
+                        .map_or(list.len().saturating_sub(1), |from| from as usize);
                     json!({ "length": list.len(), "values": list[from..list.len().min(from + 7)] })
                 }
             }
@@ -55,7 +59,9 @@ impl Model {
     }
 
     fn drive<S: Source>(&mut self, mut sources: Vec<S>) -> Vec<S> {
-        while let Some(source) = sources.iter_mut().filter(|it| !it.is_done()).min_by_key(|it| it.deadline()) {
+        while let Some(source) =
+            sources.iter_mut().filter(|it| !it.is_done()).min_by_key(|it| it.deadline())
+        {
             self.now = self.now.max(source.deadline());
             while let Some((op, operation)) = source.poll(self.now) {
                 source.finish(self.now, op, Ok(self.answer(operation)));
@@ -68,19 +74,26 @@ impl Model {
 /// Site 0's load comes in two parts. `damage` is done before the read-back.
 fn run(bodies: Bodies, damage: impl FnOnce(&mut Model)) -> (Evidence, Report) {
     let workload = Workload::new(&Scenario::parse(SCENARIO).unwrap(), 7, bodies, 0);
-    let clients = [(0, 0, 1), (0, 1, 1), (1, 0, 0)].map(|(site, index, others)| (site, Part { index, others }));
+    let clients = [(0, 0, 1), (0, 1, 1), (1, 0, 0)]
+        .map(|(site, index, others)| (site, Part { index, others }));
     let mut model = Model::default();
-    let preloads = model.drive(clients.map(|(site, part)| Errands::preload_part(&workload, site, part)).into());
-    let loads = model.drive(clients.map(|(site, part)| SiteLoad::of_part(&workload, site, part, Time(0))).into());
+    let preloads = model
+        .drive(clients.map(|(site, part)| Errands::preload_part(&workload, site, part)).into());
+    let loads = model.drive(
+        clients.map(|(site, part)| SiteLoad::of_part(&workload, site, part, Time(0))).into(),
+    );
     let records: Vec<_> = loads.into_iter().map(SiteLoad::into_record).collect();
     assert_eq!(model.puts, model.chunks.len(), "every chunk is unique");
     assert!(model.chunks.values().all(|body| [16, 3072].contains(&nominal_len(body))));
     damage(&mut model);
-    let errands = preloads.into_iter().chain(model.drive(Errands::read_back(&workload, &records, 2)));
+    let errands =
+        preloads.into_iter().chain(model.drive(Errands::read_back(&workload, &records, 2)));
     let seen = Seen::of(&Event::ViewAdopted { version: ViewVersion(1), digest: Hash::default() });
     let evidence = Evidence {
         end: model.now,
-        sightings: (0..4).map(|peer| Sighting { at: Time(0), peer, seen: seen.clone().unwrap() }).collect(),
+        sightings: (0..4)
+            .map(|peer| Sighting { at: Time(0), peer, seen: seen.clone().unwrap() })
+            .collect(),
         findings: errands.map(Errands::into_findings).collect(),
         records,
         ..Evidence::default()
@@ -128,7 +141,11 @@ fn the_read_back_finds_each_kind_of_loss() {
         report.violations[0].promise
     };
     assert_eq!(broken(|model| drop(model.chunks.pop_last())), Promise::Durability);
-    assert_eq!(broken(|model| model.chunks.last_entry().unwrap().get_mut().truncate(15)), Promise::RightAnswers);
-    let (_, report) = run(Bodies::Real, |model| drop(model.lists.get_mut(&role_id(0)).unwrap().pop()));
+    assert_eq!(
+        broken(|model| model.chunks.last_entry().unwrap().get_mut().truncate(15)),
+        Promise::RightAnswers
+    );
+    let (_, report) =
+        run(Bodies::Real, |model| drop(model.lists.get_mut(&role_id(0)).unwrap().pop()));
     assert_eq!((report.ok, report.acknowledged_lost), (false, 1));
 }

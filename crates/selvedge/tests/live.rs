@@ -42,14 +42,20 @@ struct Up(Child, Value);
 
 impl Up {
     fn start(folder: &Path, flags: &str) -> Up {
-        let mut up = Up(selvedge(folder, &format!("up --dir . {flags}")).spawn().unwrap(), Value::Null);
+        let mut up =
+            Up(selvedge(folder, &format!("up --dir . {flags}")).spawn().unwrap(), Value::Null);
         let text = eventually("it serves", || std::fs::read(folder.join("fabric.json")).ok());
         up.1 = serde_json::from_slice(&text).unwrap();
         up
     }
 
     fn peers(&self, key: &str) -> Vec<String> {
-        self.1["peers"].as_array().unwrap().iter().map(|peer| peer[key].as_str().unwrap().into()).collect()
+        self.1["peers"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|peer| peer[key].as_str().unwrap().into())
+            .collect()
     }
 }
 
@@ -70,7 +76,10 @@ fn up_brings_back_the_same_fabric_and_leaves_no_orphan() {
     refused(selvedge(folder, "up --dir . --peers 4"), "founded with --peers 3");
 
     let second = Up::start(folder, "--roles 16");
-    assert_eq!((&first.1["token"], first.peers("http")), (&second.1["token"], second.peers("http")));
+    assert_eq!(
+        (&first.1["token"], first.peers("http")),
+        (&second.1["token"], second.peers("http"))
+    );
     assert!(first.peers("http").iter().all(|address| TcpStream::connect(address).is_ok()));
     drop(second);
     for address in first.peers("http") {
@@ -84,7 +93,10 @@ fn every_promise_holds_under_every_kind_of_fault() {
     let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/every-fault.toml");
     let report = report(selvedge(scratch.path(), "run --json").arg(scenario).output().unwrap());
     assert_eq!(report["acknowledged_lost"], 0);
-    assert!(report["acknowledged"].as_u64() > Some(500) && report["generation_changes"].as_u64() > Some(0));
+    assert!(
+        report["acknowledged"].as_u64() > Some(500)
+            && report["generation_changes"].as_u64() > Some(0)
+    );
     assert_eq!(std::fs::read_dir(scratch.path()).unwrap().count(), 0, "it cleans up");
 }
 
@@ -109,11 +121,13 @@ fn shares_of_a_load_merge_into_one_report() {
     let peer = &up.peers("address")[0];
     let load = format!("load x.toml --credentials fabric/write.toml --peer {peer} --start {start}");
     let shares = ["a --sites 0,1", "b --sites 2 --part 0/2", "c --sites 2 --part 1/2"];
-    let spawn = |share| selvedge(folder, &format!("{load} --settle 11s --out {share}")).spawn().unwrap();
+    let spawn =
+        |share| selvedge(folder, &format!("{load} --settle 11s --out {share}")).spawn().unwrap();
     assert!(shares.map(spawn).iter_mut().all(|load| load.wait().unwrap().success()));
 
     let events = "--events fabric/peer-0/events fabric/peer-1/events fabric/peer-2/events";
-    let merge = |records| selvedge(folder, &format!("report x.toml --json {events} --records {records}"));
+    let merge =
+        |records| selvedge(folder, &format!("report x.toml --json {events} --records {records}"));
     let report = report(merge("a b c").output().unwrap());
     let kinds = report["requests"].as_object().unwrap().values();
     assert_eq!(kinds.map(|kind| kind["sent"].as_u64().unwrap()).sum::<u64>(), 600);
