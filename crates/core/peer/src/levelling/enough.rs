@@ -60,7 +60,12 @@ pub fn is_enough(
     // An operator's word covers the faults that had happened when it was given, and no later one.
     let known =
         |&peer: &PeerId| view.member(peer).is_none_or(|member| member.since <= config.floor);
-    let ordered = heard_all && config.floor > ViewVersion(0) && config.holders.iter().all(known);
+    let covered = heard_all && config.floor > ViewVersion(0) && config.holders.iter().all(known);
+    // It also stands for as long as the peer that it named stays down, once all others have spoken.
+    let lost = |peer| !view.is_up(peer) && view.member(peer).is_some_and(|member| member.lost);
+    let or_lost = |peer| answer(peer).or(lost(peer).then_some(Standing::Trusted));
+    let rest = config.holders.iter().all(|&peer| or_lost(peer).is_some());
+    let ordered = covered || rest && config.is_enough(or_lost);
     if ordered {
         cx.mark("level-by-order");
     }

@@ -26,7 +26,7 @@ impl Slot {
         // A level holder that every quorum needed has missed nothing since, so it stays level.
         let whole = self.is_level() && !self.config.is_quorum(|peer| peer != me);
         let complete = config.missing.is_empty() && self.config.missing.is_empty();
-        if whole && complete && !skipped && config.floor == self.config.floor {
+        if whole && complete && !skipped {
             self.level = config.epoch;
         }
         if !config.holders.contains(&me) && config.placed != self.config.placed {
