@@ -11,6 +11,8 @@ use selvedge_view::View;
 pub struct Outlook {
     /// Those that run unhindered on the majority's side.
     pub connected: Vec<NodeId>,
+    /// Those that were told to leave, and vote until they have.
+    pub leaving: Vec<NodeId>,
     /// Those whose disks the fabric may rightly doubt, because they have restarted.
     pub restarted: Vec<NodeId>,
     /// Those that are out of reach for good, or whose disks have lost data.
@@ -34,8 +36,11 @@ impl Outlook {
     /// of the restarted as agreement may have to doubt.
     pub fn can_agree(&self, view: &View) -> bool {
         let nodes = view.members().map(|(peer, _)| node_of(view, peer));
-        let voters: Vec<_> =
-            nodes.filter(|&node| self.is_connected(node) && !self.is_lost(node)).collect();
+        let voters: Vec<_> = nodes
+            .filter(|&node| {
+                (self.is_connected(node) || self.leaving.contains(&node)) && !self.is_lost(node)
+            })
+            .collect();
         let (roster, majority) = (view.roster_len(), view.roster_len() / 2 + 1);
         let restarted = voters.iter().filter(|node| self.restarted.binary_search(node).is_ok());
         let doubted = restarted.count().min((roster / 10).max(1)).min(roster - majority);
@@ -66,8 +71,17 @@ impl Outlook {
 pub fn unrecovered(world: &World, checkers: &Checkers, outlook: &Outlook) -> Option<String> {
     let view = checkers.chain.newest();
     let version = view.version();
+    if !outlook.has_views {
+        let mut held = outlook.connected.iter().map(|&node| checkers.chain.held_by(node));
+        return held.any(|held| held != version).then(|| "peers hold different views".into());
+    }
     for &node in &outlook.connected {
         let name = world.shared.names.of(node);
+        // A view admits only as many joiners as leave the members that are up a majority.
+        let roster = view.roster_len();
+        if view.find(name).is_none() && roster > 1 && view.up_count() * 2 <= roster + 1 {
+            continue;
+        }
         let held = checkers.chain.held_by(node);
         if held != version {
             return Some(format!("{name} holds view {held}, and the newest is {version}"));
@@ -91,5 +105,9 @@ pub fn unrecovered(world: &World, checkers: &Checkers, outlook: &Outlook) -> Opt
             ));
         }
     }
-    None
+    outlook.connected.iter().find_map(|&node| {
+        let mut waiting = world.status(node)?.waiting.into_iter();
+        let stuck = waiting.find(|waiting| outlook.must_work(view, &view.slot(waiting.slot)))?;
+        Some(format!("peer-{node} has not caught up: {stuck:?}, {:?}", view.slot(stuck.slot)))
+    })
 }

@@ -3,9 +3,8 @@
 use super::Runner;
 use crate::world::{Cut, Files, Happening, Life, NodeId, nanos};
 use selvedge_peer::Input;
-use selvedge_scenario::{Action, Amount, Disk, Impairment, Place, peer_name};
-use selvedge_types::operation::{Operation, Order};
-use selvedge_types::{OpId, Table};
+use selvedge_scenario::{Action, Amount, Disk, Impairment, Place};
+use selvedge_types::Table;
 use std::collections::BTreeSet;
 
 /// What faults have left to be done later.
@@ -19,7 +18,7 @@ pub struct Aftermath {
     pub exited: Vec<NodeId>,
     pub restarted: BTreeSet<NodeId>,
     pub leaving: BTreeSet<NodeId>,
-    orders: u64,
+    pub orders: u64,
 }
 
 impl Runner<'_> {
@@ -144,16 +143,5 @@ impl Runner<'_> {
                 Amount::Micros(_) => 0,
             });
         });
-    }
-
-    /// The operator tells the first few peers that run, as a fabric without views passes on little.
-    pub(super) fn declare_lost(&mut self, lost: NodeId) {
-        let runs = |&peer: &NodeId| peer != lost && self.world.node(peer).process.is_some();
-        let peers: Vec<_> = (0..self.world.shared.net.peers).filter(runs).take(3).collect();
-        for peer in peers {
-            self.aftermath.orders += 1;
-            let operation = Operation::Order(Order::DeclareLost(peer_name(lost as usize)));
-            self.give(peer, 0, Input::Submit { op: OpId(self.aftermath.orders), operation });
-        }
     }
 }

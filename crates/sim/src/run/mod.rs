@@ -2,6 +2,7 @@
 
 mod faults;
 mod fleet;
+mod operator;
 mod stages;
 
 use crate::check::{Balance, Checked, Checkers, Promise};
@@ -72,6 +73,7 @@ struct Runner<'a> {
     fleet: Fleet,
     scripts: Vec<Script>,
     director: Option<Director>,
+    operator: Option<operator::Operator>,
     aftermath: Aftermath,
     checkers: Checkers,
     evidence: Evidence,
@@ -121,6 +123,7 @@ pub fn run(
         workload,
         fleet,
         director: None,
+        operator: None,
         aftermath: Aftermath::default(),
         checkers: Checkers::default(),
         evidence: Evidence::default(),

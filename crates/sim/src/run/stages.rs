@@ -1,5 +1,6 @@
 //! The stages of a run, from founding to the last audit.
 
+use super::operator::Operator;
 use super::{Halted, Runner};
 use crate::check::{Outlook, Promise, unplaced, unrecovered};
 use crate::trace::seconds;
@@ -16,14 +17,11 @@ const FOUNDING_LIMIT: Nanos = 120 * SECOND;
 /// From the end of the last fault until every role that can have an owner has one.
 const RECOVERY_LIMIT: Nanos = 60 * SECOND;
 
-/// How long the operator watches a stuck fabric before giving an order, and between orders.
-const OPERATOR_PATIENCE: Nanos = 15 * SECOND;
-
 /// How long repair may go on without a new view or a mended chunk.
 const REPAIR_LIMIT: Nanos = 180 * SECOND;
 
 /// For clients and workloads to finish a stage, and for repair as a whole.
-const STAGE_LIMIT: Nanos = 3600 * SECOND;
+const STAGE_LIMIT: Nanos = 1800 * SECOND;
 
 impl Runner<'_> {
     pub(super) fn play(&mut self) -> Result<(), Halted> {
@@ -51,6 +49,7 @@ impl Runner<'_> {
             if obstacle.is_none() || waited >= limit {
                 return Ok(obstacle);
             }
+            self.operate();
             self.run_until(self.world.now + GLANCE.max(waited / 16).min(SECOND))?;
         }
     }
@@ -111,33 +110,13 @@ impl Runner<'_> {
     fn recover(&mut self) -> Result<Outlook, Halted> {
         self.begin("recovery");
         let outlook = self.outlook();
-        let obstacle = |run: &mut Self| {
-            unrecovered(&run.world, &run.checkers, &outlook).filter(|_| outlook.has_views)
-        };
-        if outlook.has_operator {
-            for _ in 0..2 {
-                if self.wait(OPERATOR_PATIENCE, obstacle)?.is_some()
-                    && self.is_awaited(outlook.lost[0])
-                {
-                    self.begin("the operator declares the lost peer lost");
-                    self.declare_lost(outlook.lost[0]);
-                }
-            }
-        }
-        if let Some(obstacle) = self.wait(RECOVERY_LIMIT, obstacle)? {
+        self.operator = outlook.has_operator.then(|| Operator::new(outlook.lost[0]));
+        let obstacle = |run: &mut Self| unrecovered(&run.world, &run.checkers, &outlook);
+        let limit = RECOVERY_LIMIT + if outlook.has_operator { RECOVERY_LIMIT } else { 0 };
+        if let Some(obstacle) = self.wait(limit, obstacle)?.filter(|_| outlook.has_views) {
             self.wreck(format!("the faults have ended, but {obstacle}"))?;
         }
         Ok(outlook)
-    }
-
-    /// Whether any peer's status says that a slot or the view waits for `node`.
-    fn is_awaited(&self, node: NodeId) -> bool {
-        let name = self.world.shared.names.of(node);
-        let mut nodes = (0..self.world.shared.net.peers).map(|peer| self.world.node(peer));
-        nodes.any(|node| {
-            let status = node.peer().map(|peer| peer.status(node.clock.read(self.world.now)));
-            status.is_some_and(|status| waits_for(&status, name))
-        })
     }
 
     fn outlook(&self) -> Outlook {
@@ -153,7 +132,9 @@ impl Runner<'_> {
         let lost: Vec<NodeId> = (0..self.world.shared.net.peers).filter(is_lost).collect();
         let restarted: Vec<NodeId> = self.aftermath.restarted.iter().copied().collect();
         let has_operator = self.world.shared.settings.operator && lost.len() == 1;
-        let mut outlook = Outlook { connected, restarted, lost, has_operator, has_views: false };
+        let leaving = self.aftermath.leaving.iter().copied().collect();
+        let mut outlook =
+            Outlook { connected, leaving, restarted, lost, has_operator, has_views: false };
         outlook.has_views = outlook.can_agree(self.checkers.chain.newest());
         outlook
     }
@@ -230,9 +211,4 @@ impl Runner<'_> {
         }
         Ok(())
     }
-}
-
-fn waits_for(status: &selvedge_peer::Status, name: &str) -> bool {
-    let for_slots = status.waiting.iter().flat_map(|slot| &slot.waits_for);
-    status.view_waits_for.iter().chain(for_slots).any(|peer| peer == name)
 }

@@ -31,6 +31,7 @@ pub use views::SharedViews;
 use crate::Settings;
 use crate::trace::Names;
 use rayon::prelude::*;
+use selvedge_peer::Status;
 use selvedge_types::disk::{Area, DiskOp};
 use selvedge_types::net::Protocol;
 use selvedge_types::{Generation, Outputs, RoleId, Table};
@@ -91,6 +92,12 @@ impl World {
     pub fn node(&self, node: NodeId) -> &Node {
         let host = self.shared.net.host(node);
         &self.sites[host.site as usize].nodes[host.place as usize]
+    }
+
+    /// What a running peer would tell an operator.
+    pub fn status(&self, node: NodeId) -> Option<Status> {
+        let node = self.node(node);
+        Some(node.peer()?.status(node.clock.read(self.now)))
     }
 
     /// Acts on a node between windows.

@@ -1,0 +1,62 @@
+//! The operator, who reads `status` after the faults and gives the one order that it calls for.
+
+use super::Runner;
+use crate::world::{Nanos, NodeId, SECOND};
+use selvedge_peer::{Input, Status};
+use selvedge_scenario::peer_name;
+use selvedge_types::OpId;
+use selvedge_types::operation::{Operation, Order};
+
+/// Between two looks. The order is given when two in a row show the fabric waiting.
+const PATIENCE: Nanos = 5 * SECOND;
+
+/// How many peers are told, since a fabric that can't agree on views passes little on.
+const PEERS_TOLD: usize = 3;
+
+pub struct Operator {
+    /// The one peer that is really gone or damaged, so that no data is at risk.
+    lost: NodeId,
+    next_look: Nanos,
+    was_waiting: bool,
+}
+
+impl Operator {
+    pub fn new(lost: NodeId) -> Operator {
+        Operator { lost, next_look: 0, was_waiting: false }
+    }
+}
+
+fn waits_for(status: &Status, name: &str) -> bool {
+    let for_slots = status.waiting.iter().flat_map(|slot| &slot.waits_for);
+    status.view_waits_for.iter().chain(for_slots).any(|peer| peer == name)
+}
+
+impl Runner<'_> {
+    pub(super) fn operate(&mut self) {
+        let world = &self.world;
+        let Some(operator) = self.operator.as_mut().filter(|it| it.next_look <= world.now) else {
+            return;
+        };
+        let (lost, name) = (operator.lost, world.shared.names.of(operator.lost));
+        let mut statuses = (0..world.shared.net.peers).filter_map(|peer| world.status(peer));
+        let is_waiting = statuses.any(|status| waits_for(&status, name));
+        let is_stuck = is_waiting && operator.was_waiting;
+        (operator.next_look, operator.was_waiting) =
+            (world.now + PATIENCE, is_waiting && !is_stuck);
+        if is_stuck {
+            self.trace.announce(world.now, format!("the operator declares {name} lost"));
+            self.declare_lost(lost);
+        }
+    }
+
+    pub(super) fn declare_lost(&mut self, lost: NodeId) {
+        let runs = |&peer: &NodeId| peer != lost && self.world.node(peer).process.is_some();
+        let peers: Vec<_> =
+            (0..self.world.shared.net.peers).filter(runs).take(PEERS_TOLD).collect();
+        for peer in peers {
+            self.aftermath.orders += 1;
+            let operation = Operation::Order(Order::DeclareLost(peer_name(lost as usize)));
+            self.give(peer, 0, Input::Submit { op: OpId(self.aftermath.orders), operation });
+        }
+    }
+}
