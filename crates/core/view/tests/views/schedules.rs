@@ -74,15 +74,17 @@ fn moves_to_a_dead_peer_are_cancelled() {
 
 #[test]
 fn moves_that_cannot_finish_starve_no_repair() {
-    let mut fabric = Fabric::new(9, 10, 1024);
-    fabric.slow = vec![PeerId(9)];
-    fabric.grow_to(10);
-    fabric.run(5);
-    fabric.kill([0]);
-    fabric.run(900);
-    for ((slot, config), goal) in fabric.slots().zip(fabric.view.target()) {
-        let needs_the_slow_peer = goal.contains(&PeerId(9));
-        assert!(needs_the_slow_peer || config.up.len() == 3, "slot {slot}");
+    for joiners in [1, 5] {
+        let mut fabric = Fabric::new(9, 14, 1024);
+        fabric.slow = (9..9 + joiners).map(PeerId).collect();
+        fabric.grow_to(9 + joiners);
+        fabric.run(5);
+        fabric.kill([0]);
+        fabric.run(900);
+        let starved = |((_, config), goal): &((SlotId, SlotConfig), Holders)| {
+            config.up.len() < 3 && !goal.iter().any(|peer| fabric.slow.contains(peer))
+        };
+        assert_eq!(fabric.slots().zip(fabric.view.target()).filter(starved).count(), 0);
     }
 }
 
