@@ -15,3 +15,7 @@ pub use selvedge_links::{
     Authority, ClientCredentials, Credentials, Cut, Faults, Limits, PeerFaults, TokenDigests,
     Traffic, listen,
 };
+
+/// What a launcher of many peers adds to their environment. A peer turns huge pages off by
+/// itself, but by then the stock program's allocator has already taken a few.
+pub const PEER_ENVIRONMENT: [(&str, &str); 1] = [("MIMALLOC_ALLOW_THP", "0")];

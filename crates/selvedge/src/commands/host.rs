@@ -110,6 +110,7 @@ fn start(args: &Args) -> Result<Peers> {
     for (number, name) in names {
         let address = |first| Bundle::peer_address(first, number).map(|own| own.to_string());
         let mut command = Command::new(std::env::current_exe()?);
+        command.envs(selvedge_live::PEER_ENVIRONMENT);
         command.arg("peer").arg("--credentials").arg(bundle.credentials(&name));
         command.arg("--dir").arg(bundle.data(&name));
         command.args([format!("--site={}", args.site), format!("--seed={}", args.seeds.join(","))]);

@@ -47,6 +47,8 @@ pub fn run(mut args: Args, program: &Program) -> Result<ExitCode> {
         args.options = args.options.or_file(path)?;
     }
     start_logging(&args.options)?;
+    // Huge pages would multiply the memory of an idle peer, and a machine may run thousands.
+    rustix::thread::disable_transparent_huge_pages(true)?;
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
     let runtime = tokio::runtime::Builder::new_current_thread()
@@ -68,7 +70,7 @@ fn start_logging(options: &Options) -> Result<()> {
         .with_writer(std::io::stderr);
     // A program that has set up its own logging keeps it.
     let _ = match options.log_json {
-        Some(true) => logs.json().flatten_event(true).try_init(),
+        Some(true) => logs.json().flatten_event(true).with_span_list(false).try_init(),
         _ => logs.with_ansi(std::io::stderr().is_terminal()).try_init(),
     };
     Ok(())
@@ -115,10 +117,12 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
          or --allow-plain-http"
     );
     let Settings { credentials, site, advertise, .. } = settings.clone();
+    // The peers of one host share a log, so every line names its own.
+    let _named = tracing::error_span!("peer", name = %credentials.name).entered();
     let Running { handle, mut task } = selvedge_live::start(settings)?;
     let gateway = Gateway::new(handle.clone(), credentials.tokens, program.registry().clone());
     let server = Server::start(gateway, selvedge_live::listen(http)?, tls);
-    tracing::info!(name = %credentials.name, %site, %advertise, %http, "started");
+    tracing::info!(%site, %advertise, %http, "started");
 
     let stop = async {
         tokio::select! {

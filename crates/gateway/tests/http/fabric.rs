@@ -1,0 +1,154 @@
+//! Three real peers in the test's process, and HTTP to them.
+
+use http_body_util::{BodyExt, Full};
+use hyper::header::HeaderMap;
+use hyper::{Request, client::conn::http1};
+use hyper_util::rt::TokioIo;
+use selvedge_gateway::{Gateway, Server};
+use selvedge_live::{Authority, Limits, Running, Settings, found_folder, listen, start};
+use selvedge_role::Registry;
+use selvedge_types::net::{Access, SocketAddr};
+use selvedge_types::{Bytes, Duration, Hash};
+use selvedge_view::{Applicant, Founding, Grace, View};
+use serde_json::Value;
+use std::sync::Arc;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpSocket, TcpStream};
+
+pub struct Fabric {
+    pub authority: Authority,
+    pub settings: Vec<Settings>,
+    pub peers: Vec<Running>,
+    pub http: SocketAddr,
+    pub dir: tempfile::TempDir,
+    servers: Vec<Server>,
+    /// Bound but not listening, so that no other test is given the peers' ports.
+    _ports: Vec<TcpSocket>,
+}
+
+pub fn any_port() -> SocketAddr {
+    ([127, 0, 0, 1], 0).into()
+}
+
+impl Fabric {
+    pub async fn start() -> Fabric {
+        let (authority, dir) = (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
+        let (registry, mut ports, mut members) = (Registry::stock(), Vec::new(), Vec::new());
+        for name in ["a", "b", "c"] {
+            let port = TcpSocket::new_v4().unwrap();
+            port.set_reuseaddr(true).unwrap();
+            port.bind(any_port()).unwrap();
+            let (address, kinds) = (port.local_addr().unwrap(), registry.kinds());
+            members.push(Applicant {
+                name: name.into(),
+                site: name.into(),
+                address,
+                weight: 1,
+                kinds,
+            });
+            ports.push(port);
+        }
+        let settings = Vec::from_iter(members.iter().map(|member| Settings {
+            credentials: authority.issue(&member.name).unwrap(),
+            dir: dir.path().join(member.name.as_str()),
+            site: member.site.clone(),
+            listen: member.address,
+            advertise: member.address,
+            seeds: members.iter().map(|member| member.address).collect(),
+            weight: 1,
+            registry: registry.clone(),
+            limits: Limits::default(),
+            record: None,
+            fault_switch: None,
+        }));
+        let (declared, grace) = (vec![("list".into(), 4)], Grace::default());
+        let founding = Founding { fabric: authority.fabric(), slots: 64, members, declared, grace };
+        let view = View::found(founding).unwrap();
+        let peers = Vec::from_iter(settings.iter().map(|peer| {
+            found_folder(&peer.dir, &view, &peer.credentials.name).unwrap();
+            start(peer.clone()).unwrap()
+        }));
+        let (http, servers) = (any_port(), Vec::new());
+        let mut fabric = Fabric { authority, settings, peers, http, dir, servers, _ports: ports };
+        fabric.http = fabric.serve(None);
+        fabric.until("GET /readyz", |answer| answer.status == 200).await;
+        fabric.until("GET /v1/status", |answer| answer.json()["peers_up"] == 3).await;
+        fabric
+    }
+
+    /// Opens another gateway on the first peer.
+    pub fn serve(&mut self, tls: Option<Arc<rustls::ServerConfig>>) -> SocketAddr {
+        let tokens = self.settings[0].credentials.tokens.clone();
+        let gateway = Gateway::new(self.peers[0].handle.clone(), tokens, Registry::stock());
+        let listener = listen(any_port()).unwrap();
+        let address = listener.local_addr().unwrap();
+        self.servers.push(Server::start(gateway, listener, tls));
+        address
+    }
+
+    pub fn bearer(&self, access: Access) -> String {
+        format!("authorization: Bearer {}", self.authority.token(access))
+    }
+
+    /// Sends exactly these headers.
+    pub async fn send(&self, line: &str, headers: &[&str], body: impl Into<Bytes>) -> Answer {
+        exchange(TcpStream::connect(self.http).await.unwrap(), line, headers, body.into()).await
+    }
+
+    /// Sends the admin's token.
+    pub async fn ask(&self, line: &str, body: impl Into<Bytes>) -> Answer {
+        self.send(line, &[&self.bearer(Access::Admin)], body).await
+    }
+
+    pub async fn put(&self, bytes: impl Into<Bytes>) -> Hash {
+        self.ask("POST /v1/chunks", bytes).await.json()["hash"].as_str().unwrap().parse().unwrap()
+    }
+
+    pub async fn until(&self, line: &str, done: impl Fn(&Answer) -> bool) {
+        for _ in 0..3000 {
+            if done(&self.ask(line, "").await) {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        panic!("{line} never gave the awaited answer");
+    }
+}
+
+#[derive(Debug)]
+pub struct Answer {
+    pub status: u16,
+    pub headers: HeaderMap,
+    pub body: Bytes,
+}
+
+impl Answer {
+    pub fn json(&self) -> Value {
+        serde_json::from_slice(&self.body).unwrap()
+    }
+
+    #[track_caller]
+    pub fn assert_error(&self, status: u16, cause: &str) {
+        assert_eq!(self.status, status, "{self:?}");
+        assert!(self.json()["cause"].as_str().unwrap().contains(cause), "{self:?}");
+    }
+}
+
+pub async fn exchange(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    line: &str,
+    headers: &[&str],
+    body: Bytes,
+) -> Answer {
+    let (method, path) = line.split_once(' ').unwrap();
+    let mut request = Request::builder().method(method).uri(path);
+    for (name, value) in headers.iter().filter_map(|header| header.split_once(": ")) {
+        request = request.header(name, value);
+    }
+    let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await.unwrap();
+    tokio::spawn(connection);
+    let response = sender.send_request(request.body(Full::new(body)).unwrap()).await.unwrap();
+    let (head, body) = response.into_parts();
+    let body = body.collect().await.unwrap().to_bytes();
+    Answer { status: head.status.as_u16(), headers: head.headers, body }
+}
