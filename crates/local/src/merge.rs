@@ -7,7 +7,7 @@ use selvedge_scenario::{
     Action, Bodies, Director, Disk, Evidence, Placement, Report, Scenario, Seen, Sighting, Who,
     Workload, peer_index,
 };
-use selvedge_types::{Duration, RoleId, SlotId, Time};
+use selvedge_types::{Duration, RoleId, SlotId, Time, ViewVersion};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
@@ -74,6 +74,9 @@ impl Placement for NoView {
     }
     fn next_proposer(&self) -> Option<usize> {
         None
+    }
+    fn roster(&self) -> Vec<(usize, ViewVersion)> {
+        Vec::new()
     }
 }
 

@@ -1,8 +1,8 @@
 //! What faults and checkers need to know of a view.
 
 use crate::peer_index;
-use selvedge_types::{PeerId, RoleId, SlotId, Time};
-use selvedge_view::View;
+use selvedge_types::{PeerId, RoleId, SlotId, Time, ViewVersion};
+use selvedge_view::{Member, View};
 use serde::{Deserialize, Serialize};
 
 /// A view, in terms of a scenario's peer numbers.
@@ -15,6 +15,8 @@ pub trait Placement {
     fn owner_of(&self, role: &RoleId) -> Option<usize>;
     /// Who proposes the next view.
     fn next_proposer(&self) -> Option<usize>;
+    /// The roster, each member with the version that last admitted it.
+    fn roster(&self) -> Vec<(usize, ViewVersion)>;
 }
 
 impl Placement for View {
@@ -34,6 +36,11 @@ impl Placement for View {
     fn next_proposer(&self) -> Option<usize> {
         number(self, self.proposer()?)
     }
+
+    fn roster(&self) -> Vec<(usize, ViewVersion)> {
+        let entry = |(_, member): (_, &Member)| Some((peer_index(&member.name)?, member.admitted));
+        self.members().filter_map(entry).collect()
+    }
 }
 
 /// Joiners get their ids in the order of their admission, so only the name tells the number.
@@ -47,11 +54,14 @@ type Holders = [Option<u16>; 3];
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PlacementLog {
     slots: Vec<Vec<(Time, Holders)>>,
+    /// That of the newest view.
+    pub(crate) roster: Vec<(usize, ViewVersion)>,
 }
 
 impl PlacementLog {
     /// Notes the holders in a view that was first seen `at`. Views must come in order.
     pub fn record(&mut self, at: Time, view: &dyn Placement) {
+        self.roster = view.roster();
         self.slots.resize(view.slots() as usize, Vec::new());
         for (slot, changes) in (0..).zip(&mut self.slots) {
             let mut holders = view.holders(SlotId(slot)).map(|peer| peer?.try_into().ok());

@@ -21,14 +21,14 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
         verdict.broke(promise, format_args!("at {}, {what}", case.clock(*at)));
     }
 
-    let (connected, slots) = (case.conditions.connected(), evidence.placements.slot_count());
+    let slots = evidence.placements.slot_count();
     for findings in &evidence.findings {
         for (hash, cause) in &findings.unstored {
             verdict.broke(Promise::Liveness, format_args!("could not preload {hash}: {cause}"));
         }
         for (hash, cause) in &findings.unread_chunks {
             verdict.acknowledged_lost += 1;
-            if case.is_beyond_promise(hash.slot(slots), &connected) {
+            if case.is_beyond_promise(hash.slot(slots)) {
                 verdict.lost_beyond_promise += 1;
             } else {
                 let detail = format_args!("could not read back the chunk {hash}: {cause}");

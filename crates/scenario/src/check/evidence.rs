@@ -1,6 +1,6 @@
 //! What the checkers are given.
 
-use crate::faults::{Conditions, Process};
+use crate::faults::{Conditions, Machine, Process};
 use crate::{Action, Findings, PlacementLog, SiteRecord, Timeline, Workload};
 use selvedge_types::{Duration, Event, Fence, Generation, Hash, RoleId, SlotId, Time, ViewVersion};
 use serde::{Deserialize, Serialize};
@@ -97,6 +97,8 @@ pub(super) struct Case<'a> {
     pub records: BTreeMap<usize, &'a SiteRecord>,
     /// As the last action left them.
     pub conditions: Conditions,
+    /// For each peer, whether the run ends with it among a majority that can decide views.
+    pub connected: Vec<bool>,
     /// For each peer, when it was started again.
     pub restarts: Vec<Vec<Time>>,
 }
@@ -115,7 +117,46 @@ impl<'a> Case<'a> {
         let mut sightings: Vec<_> = evidence.sightings.iter().filter(is_known).collect();
         sightings.sort_by_key(|sighting| sighting.at);
         let records = evidence.records.iter().map(|record| (record.client(), record)).collect();
-        Case { workload, evidence, sightings, records, conditions, restarts }
+        let connected = conditions.connected();
+        let mut case =
+            Case { workload, evidence, sightings, records, conditions, connected, restarts };
+        case.apply_roster_rules();
+        case
+    }
+
+    /// The faults alone don't tell who is in the roster, since joins and leaves take views.
+    fn apply_roster_rules(&mut self) {
+        let roster: BTreeMap<_, _> = self.evidence.placements.roster.iter().copied().collect();
+        if roster.is_empty() {
+            return;
+        }
+        let mut decided = BTreeMap::new();
+        for sighting in &self.sightings {
+            if let Seen::ViewAdopted { version, .. } = sighting.seen {
+                decided.entry(version).or_insert(sighting.at);
+            }
+        }
+        let peers = &self.conditions.peers;
+        let side =
+            self.connected.iter().position(|&connected| connected).map(|peer| peers[peer].side);
+        let votes = |peer: usize| {
+            let is_leaving = |it: &Machine| it.process == Process::Leaving && Some(it.side) == side;
+            peers.get(peer).is_some_and(|machine| self.connected[peer] || is_leaving(machine))
+        };
+        let voters: Vec<_> = roster.iter().filter(|(peer, _)| votes(**peer)).collect();
+        // A quorum must hold without some of the votes of processes that no view has admitted.
+        let is_doubted = |(peer, admitted): &&(&usize, &ViewVersion)| {
+            self.restarts[**peer].last() > decided.get(admitted)
+        };
+        let (size, majority) = (roster.len(), roster.len() / 2 + 1);
+        let discarded = voters.iter().filter(is_doubted).count().min((size / 10).max(1));
+        let can_decide =
+            voters.len() - discarded.min(size - majority).min(voters.len()) >= majority;
+        // A view admits a joiner only if those who are up stay a majority.
+        let can_admit = voters.len() * 2 > size + 1;
+        for (peer, connected) in self.connected.iter_mut().enumerate() {
+            *connected &= can_decide && (can_admit || roster.contains_key(&peer));
+        }
     }
 
     /// Seconds from the start of the load, for messages.
@@ -125,7 +166,8 @@ impl<'a> Case<'a> {
 
     /// Whether the run ends with more taken from `slot` than the promises allow for, so that it
     /// may rightly be unavailable: the fabric's majority, or a quorum of the slot's holders.
-    pub fn is_beyond_promise(&self, slot: SlotId, connected: &[bool]) -> bool {
+    pub fn is_beyond_promise(&self, slot: SlotId) -> bool {
+        let connected = &self.connected;
         let history: Vec<_> = self.evidence.placements.history(slot).collect();
         let fewest = history.iter().map(|(.., holders)| holders.len()).min().unwrap_or(3);
         let mut lost: Vec<_> = history.into_iter().flat_map(|(.., holders)| holders).collect();

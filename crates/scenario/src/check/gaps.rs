@@ -28,7 +28,8 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
     });
     // The rules for doubted disks, and bad links and disks, can rightly make a role wait.
     let sound = track(|conditions| {
-        let is_clear = conditions.cuts.iter().all(|cut| cut.from.is_none())
+        let has_leavers = conditions.peers.iter().any(|peer| peer.process == Process::Leaving);
+        let is_clear = conditions.cuts.iter().all(|cut| cut.from.is_none() && !has_leavers)
             && !conditions.peers.iter().any(|peer| peer.impairment.hinders());
         conditions.serving(|peer| is_clear && !peer.doubted)
     });

@@ -24,12 +24,12 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
     }
 
     let findings = &case.evidence.findings;
-    let (connected, slots) = (case.conditions.connected(), case.evidence.placements.slot_count());
+    let slots = case.evidence.placements.slot_count();
     for (role, cause) in findings.iter().flat_map(|findings| &findings.unread_lists) {
         let history = histories.get(role).into_iter().flatten();
         let acknowledged = history.filter(|op| op.request.kind == Kind::RoleWrite).count() as u64;
         verdict.acknowledged_lost += acknowledged;
-        if case.is_beyond_promise(role_id(*role).slot(slots), &connected) {
+        if case.is_beyond_promise(role_id(*role).slot(slots)) {
             verdict.lost_beyond_promise += acknowledged;
         } else {
             verdict

@@ -21,6 +21,9 @@ impl Placement for OneSlot {
     fn next_proposer(&self) -> Option<usize> {
         Some(4)
     }
+    fn roster(&self) -> Vec<(usize, ViewVersion)> {
+        (0..5).map(|peer| (peer, ViewVersion(1))).collect()
+    }
 }
 
 fn ms(millis: u64) -> Time {
@@ -262,6 +265,17 @@ fn a_restarted_peer_holds_no_view_until_it_says_so() {
     run.passes();
     run.act(3000, Action::Start { peer: 4, disk: Disk::Kept });
     run.breaks(Promise::Convergence, "peer-4");
+}
+
+#[test]
+fn a_bare_majority_with_a_restarted_peer_may_wait() {
+    let mut run = Run::new();
+    run.act(2000, Action::Kill(3));
+    run.act(2000, Action::Kill(2));
+    run.act(3000, Action::Start { peer: 2, disk: Disk::Kept });
+    run.breaks(Promise::Convergence, "peer-2");
+    run.act(4000, Action::Kill(4));
+    run.passes();
 }
 
 #[test]

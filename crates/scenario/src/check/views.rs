@@ -9,10 +9,10 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
     let evidence = case.evidence;
     let faults = evidence.timeline.iter().filter(|(_, action)| *action != Action::CopyDisks);
     let last_fault = faults.map(|(at, _)| *at).next_back().unwrap_or(evidence.start);
-    let connected = case.conditions.connected();
+    let connected = &case.connected;
 
     let mut firsts: BTreeMap<ViewVersion, (Time, usize, Hash)> = BTreeMap::new();
-    let mut held = Held::new(&connected);
+    let mut held = Held::new(connected);
     let mut converged = None;
     for sighting in &case.sightings {
         let Seen::ViewAdopted { version, digest } = sighting.seen else { continue };

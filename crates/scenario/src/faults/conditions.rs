@@ -21,7 +21,7 @@ pub(crate) struct Machine {
     pub site: usize,
     pub process: Process,
     pub impairment: Impairment,
-    /// It has restarted or been damaged, so the fabric may rightly doubt its disk.
+    /// It has joined, restarted or been damaged, so the fabric may rightly not count on it.
     pub doubted: bool,
     /// Its disk has lost something that it had synced.
     pub damaged: bool,
@@ -60,7 +60,7 @@ impl Conditions {
                 machine.damaged |= disk != Disk::Kept;
             }
             Action::Join { site, .. } => {
-                self.peers.push(Machine { site, ..Machine::default() });
+                self.peers.push(Machine { site, doubted: true, ..Machine::default() });
                 self.find_sides();
             }
             Action::Cut(ref cut) => {
