@@ -134,7 +134,11 @@ impl Lead {
             Some(Progress::Chosen(change)) => return Some(change),
             _ if self.fanout.is_none() && is_due => self.bid(cx, office, quorum),
             _ if self.fanout.is_none() => {}
-            Some(Progress::Prepared(None)) if !is_due && self.awaits_room(office) => {}
+            Some(Progress::Prepared(None)) if self.awaits_room(cx.now, office) => {
+                if is_due {
+                    self.retry(cx, office);
+                }
+            }
             Some(Progress::Prepared(found)) => self.on_prepared(cx, office, found),
             Some(Progress::Outbid(ballot)) => self.give_way(cx, office, ballot),
             _ if is_due => self.retry(cx, office),
@@ -193,10 +197,14 @@ impl Lead {
     }
 
     /// Whether the votes still to come would let more of the joiners in.
-    fn awaits_room(&self, office: &Office) -> bool {
+    fn awaits_room(&self, now: Time, office: &Office) -> bool {
         let alive = self.votes().map_or(0, Votes::count);
+        let room = room_for_joiners(office.view, alive);
+        let limit =
+            if room == 0 { office.tuning.stuck_after } else { office.tuning.relay_patience };
         alive < office.view.up_count()
-            && room_for_joiners(office.view, alive) < self.joiners
+            && room < self.joiners
+            && now - self.called_at < limit
             && office.desk.arrivals.is_none_or(|arrivals| !arrivals.is_urgent)
     }
 
