@@ -72,6 +72,7 @@ impl Fleet {
         if let Some(path) = &self.fault_switch {
             command.arg("--fault-switch").arg(path);
         }
+        command.envs(selvedge_live::PEER_ENVIRONMENT);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let child = command.process_group(self.group()).spawn();
         let child = child.with_context(|| format!("can't start {}", peer_name(peer)))?;
