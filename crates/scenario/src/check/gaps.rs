@@ -3,7 +3,7 @@
 use super::{Promise, Seen, Spans, Verdict, evidence::Case};
 use crate::faults::{Conditions, Process};
 use crate::{Action, SETTLE, role_id, role_index};
-use selvedge_types::{Generation, SlotId, Time};
+use selvedge_types::{Generation, Time};
 
 /// One activation, from its commit until its owner said that it had ended.
 #[derive(Clone)]
@@ -44,12 +44,18 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
             continue;
         }
         let slot = role_id(role).slot(evidence.placements.slot_count());
-        let longest = |holders: &[Spans]| {
-            ownerless.and(&quorum(case, slot, holders)).max_by_key(|&(from, to)| to - from)
+        let longest = |unable: &mut dyn Iterator<Item = (Time, Time)>| {
+            ownerless.and(&unable.collect::<Spans>().not()).max_by_key(|&(from, to)| to - from)
         };
-        let gap = longest(&live).map(|(from, to)| to - from).unwrap_or_default();
+        let history = || evidence.placements.history(slot);
+        let mut now =
+            history().flat_map(|(from, to, holders)| no_quorum(&holders, &live, from, to));
+        // A slot that lost a quorum of its earlier holders is incomplete, whoever holds it now.
+        let mut ever =
+            history().flat_map(|(from, _, holders)| no_quorum(&holders, &sound, from, Time::NEVER));
+        let gap = longest(&mut now).map(|(from, to)| to - from).unwrap_or_default();
         verdict.longest_role_gap = verdict.longest_role_gap.max(gap);
-        if let Some((from, to)) = longest(&sound).filter(|&(from, to)| to - from > SETTLE) {
+        if let Some((from, to)) = longest(&mut ever).filter(|&(from, to)| to - from > SETTLE) {
             let (from, to) = (case.clock(from), case.clock(to));
             let detail =
                 format_args!("list/{role} had a live quorum and no owner from {from} to {to}");
@@ -58,18 +64,15 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
     }
 }
 
-/// When a majority of the slot's holders were within their `spans`.
-fn quorum(case: &Case<'_>, slot: SlotId, spans: &[Spans]) -> Spans {
-    let mut found = Vec::new();
-    for (from, to, holders) in case.evidence.placements.history(slot) {
-        let of = |peer: &usize| spans.get(*peer).map(|spans| spans.within(from, to).collect());
-        let each: Vec<Spans> = holders.iter().map(|peer| of(peer).unwrap_or_default()).collect();
-        for (index, one) in each.iter().enumerate() {
-            let others = if each.len() == 1 { &each[..] } else { &each[..index] };
-            found.extend(others.iter().flat_map(|other| one.and(other)));
-        }
-    }
-    found.into_iter().collect()
+/// When, from `from` up to `to`, no majority of `holders` were within their `spans`.
+fn no_quorum(holders: &[usize], spans: &[Spans], from: Time, to: Time) -> Vec<(Time, Time)> {
+    let nobody = Spans::default();
+    let each: Vec<_> = holders.iter().map(|&peer| spans.get(peer).unwrap_or(&nobody)).collect();
+    let pairs = each.iter().enumerate().flat_map(|(index, one)| {
+        let others = if each.len() == 1 { &each[..] } else { &each[..index] };
+        others.iter().flat_map(|other| one.and(other))
+    });
+    pairs.collect::<Spans>().not().within(from, to).collect()
 }
 
 /// Each role's tenures. One ends with its process, or when a higher generation commits.

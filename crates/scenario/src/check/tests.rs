@@ -319,6 +319,16 @@ fn a_gap_counts_only_while_a_quorum_lives() {
 }
 
 #[test]
+fn a_slot_refilled_after_two_losses_may_stay_without_an_owner() {
+    let mut run = Run::new();
+    run.act(2000, Action::Kill(0));
+    run.evidence.placements.record(ms(9000), &OneSlot([2, 3, 4]));
+    run.breaks(Promise::Liveness, "no owner");
+    run.act(2000, Action::Kill(1));
+    run.passes();
+}
+
+#[test]
 fn a_paused_owner_does_not_act() {
     let mut run = Run::new();
     run.act(2000, Action::Pause(0));
