@@ -5,7 +5,7 @@ use crate::asks::{Ask, Courier, Desk, RollCalls};
 use crate::compose::{compose, joiners, room_for_joiners};
 use crate::paxos::{Ballot, Call, PeerSet, Phase, Progress, Proposer, Quorum, Votes};
 use crate::tree::{Fanout, News, Terrain};
-use crate::wire::{Topic, encode};
+use crate::wire::Topic;
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_types::{Bytes, Cx, Duration, Incarnation, PeerId, Time, ViewVersion};
 use selvedge_view::{Edit, View};
@@ -287,6 +287,6 @@ impl Lead {
             return None;
         };
         self.has_verdicts = change.edits.iter().any(|edit| matches!(edit, Edit::Down { .. }));
-        Some(encode(&[], &change))
+        Some(change.encode())
     }
 }

@@ -3,7 +3,7 @@
 use crate::{Applicant, Cause};
 use alloc::{boxed::Box, vec::Vec};
 use selvedge_types::operation::Order;
-use selvedge_types::{Hash, Holders, Incarnation, PeerId, SlotId, Standing, ViewVersion};
+use selvedge_types::{Bytes, Hash, Holders, Incarnation, PeerId, SlotId, Standing, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// One step of a change. Each is checked against the view as the edits before it left it.
@@ -61,6 +61,13 @@ pub struct Change {
     pub edits: Vec<Edit>,
     /// The digest of the view that it makes.
     pub digest: Hash,
+}
+
+impl Change {
+    /// The change as it is voted on, stored and passed on.
+    pub fn encode(&self) -> Bytes {
+        postcard::to_allocvec(self).expect("changes have only encodable fields").into()
+    }
 }
 
 /// What a member asks of the proposer, until [`crate::View::reflects`] it.

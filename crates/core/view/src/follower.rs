@@ -1,8 +1,8 @@
 //! Passing decided views between processes: changes in order, or a snapshot for those far behind.
 
-use crate::{ApplyError, Change, DecodeError, Tuning, View};
+use crate::{DecodeError, Tuning, View, Views};
 use alloc::collections::{BTreeSet, VecDeque};
-use alloc::{format, string::String, sync::Arc, vec::Vec};
+use alloc::{format, string::String, sync::Arc};
 use selvedge_types::net::{Endpoint, Envelope, Lane, Message, Protocol, Sender, WireError};
 use selvedge_types::{Bytes, Cx, FabricId, Time, ViewVersion};
 use serde::{Deserialize, Serialize};
@@ -13,34 +13,9 @@ const MAX_SUBSCRIBERS: usize = 4096;
 /// How often a source is asked in vain before it is forgotten, until someone shows a newer view.
 const MAX_ATTEMPTS: u32 = 6;
 
-/// Changes with more edits than this don't go on the control lane.
-const CONTROL_EDITS: usize = 2048;
-
-/// Makes views. A simulator shares the results between its peers.
-pub trait Views: Send + Sync {
-    /// As [`View::apply`].
-    fn apply(&self, base: &Arc<View>, change: &Change) -> Result<Arc<View>, ApplyError>;
-    /// As [`View::decode`].
-    fn decode(&self, snapshot: Bytes) -> Result<Arc<View>, DecodeError>;
-    /// Reads an encoded [`Change`].
-    fn change(&self, encoded: Bytes) -> Option<Arc<Change>> {
-        postcard::from_bytes(&encoded).ok()
-    }
-}
-
-/// Computes every view itself.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Unshared;
-
-impl Views for Unshared {
-    fn apply(&self, base: &Arc<View>, change: &Change) -> Result<Arc<View>, ApplyError> {
-        base.apply(change).map(Arc::new)
-    }
-
-    fn decode(&self, snapshot: Bytes) -> Result<Arc<View>, DecodeError> {
-        View::decode(snapshot).map(Arc::new)
-    }
-}
+/// More bytes of changes than this are sent only to one who has asked for so many, and not on the
+/// control lane.
+const LARGE_BYTES: usize = 32 << 10;
 
 /// A message of [`Protocol::Follow`].
 #[derive(Debug, Serialize, Deserialize)]
@@ -52,17 +27,26 @@ pub struct FollowMessage {
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Say {
-    /// Asks for the changes after this version: now, or as soon as there is one.
-    After(ViewVersion),
-    /// Asks for a snapshot newer than this version.
-    Whole(ViewVersion),
-    Changes(Vec<Arc<Change>>),
+    /// Asks for what is newer than this version: now, or as soon as there is any.
+    Ask(ViewVersion, Size),
+    /// The body is the change that makes this version.
+    Change(ViewVersion),
+    /// The changes asked for are large.
+    Large,
     /// The changes asked for are no longer kept.
     Forgotten,
     /// The body is a snapshot of this version.
     Snapshot(ViewVersion),
     /// The asker belongs to another fabric.
     Stranger,
+}
+
+/// How much is asked for. A quick retry suits small changes, and would send large ones twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Size {
+    Small,
+    Large,
+    Snapshot,
 }
 
 impl Message for FollowMessage {
@@ -73,8 +57,8 @@ impl Message for FollowMessage {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub enum Followed {
-    /// A newer view, with the change that made it from the last one, unless it is a snapshot.
-    View { view: Arc<View>, change: Option<Arc<Change>> },
+    /// A newer view, with the encoded change that made it from the last one, unless it is a snapshot.
+    View { view: Arc<View>, change: Option<Bytes> },
     /// This build does not compute what the fabric agreed, so it must stop serving.
     Diverged(String),
     /// The process at this endpoint belongs to another fabric.
@@ -86,7 +70,7 @@ struct Fetch {
     /// The last to show a newer version.
     source: Endpoint,
     wanted: ViewVersion,
-    whole: bool,
+    size: Size,
     attempts: u32,
     retry: Time,
 }
@@ -99,8 +83,8 @@ pub struct Follower {
     tuning: Tuning,
     view: Option<Arc<View>>,
     /// The changes that led to `view`, oldest first.
-    history: VecDeque<Arc<Change>>,
-    history_edits: usize,
+    history: VecDeque<Bytes>,
+    history_bytes: usize,
     fetch: Option<Fetch>,
     subscribers: BTreeSet<Endpoint>,
     notices: VecDeque<Followed>,
@@ -115,7 +99,7 @@ impl Follower {
             tuning,
             view: None,
             history: VecDeque::new(),
-            history_edits: 0,
+            history_bytes: 0,
             fetch: None,
             subscribers: BTreeSet::new(),
             notices: VecDeque::new(),
@@ -128,7 +112,7 @@ impl Follower {
             self.fabric = Some(view.fabric());
             self.view = Some(view);
             self.history.clear();
-            self.history_edits = 0;
+            self.history_bytes = 0;
         }
     }
 
@@ -142,12 +126,6 @@ impl Follower {
         self.view.as_ref().map_or(ViewVersion(0), |view| view.version())
     }
 
-    /// The change that made `version`, if it is still kept.
-    pub fn change(&self, version: ViewVersion) -> Option<&Arc<Change>> {
-        let index = version.0.checked_sub(self.history.front()?.version.0)?;
-        self.history.get(usize::try_from(index).ok()?)
-    }
-
     /// Notes the envelope of any frame, and fetches the sender's view if it is newer.
     #[inline]
     pub fn heard(&mut self, cx: &mut Cx, from: Endpoint, sender: Sender) {
@@ -159,29 +137,34 @@ impl Follower {
 
     /// Asks `peer` once for anything newer, which it sends now or as soon as it has any.
     pub fn ask(&mut self, cx: &mut Cx, peer: Endpoint) {
-        let have = self.version();
-        self.send(cx, peer, if self.view.is_some() { Say::After(have) } else { Say::Whole(have) });
+        let size = if self.view.is_some() { Size::Small } else { Size::Snapshot };
+        self.send(cx, peer, Say::Ask(self.version(), size));
     }
 
-    /// Takes a decided change. One that is not the next is ignored.
-    pub fn adopt(&mut self, cx: &mut Cx, change: Arc<Change>) {
+    /// Takes a decided change, as [`crate::Change::encode`] gives it. One that is not the next is ignored.
+    pub fn adopt(&mut self, cx: &mut Cx, encoded: Bytes) {
         let Some(base) = self.view.as_ref() else { return };
-        if change.version.0 != base.version().0 + 1 {
-            return;
-        }
-        let view = match self.views.apply(base, &change) {
-            Ok(view) => view,
-            Err(error) => return self.notices.push_back(Followed::Diverged(format!("{error}"))),
+        let next = ViewVersion(base.version().0 + 1);
+        let applied = match self.views.change(encoded.clone()) {
+            Some(change) if change.version != next => return,
+            Some(change) => self.views.apply(base, &change).map_err(|error| format!("{error}")),
+            None => Err(format!("this build can't read view {next}")),
         };
-        self.history_edits += change.edits.len();
-        self.history.push_back(change.clone());
+        let view = match applied {
+            Ok(view) => view,
+            Err(why) => return self.notices.push_back(Followed::Diverged(why)),
+        };
+        // A small change must not keep alive the large buffer that it arrived in.
+        let kept = if encoded.len() < 1024 { Bytes::copy_from_slice(&encoded) } else { encoded };
+        self.history_bytes += kept.len();
+        self.history.push_back(kept.clone());
         while self.history.len() > self.tuning.history.max(1)
-            || (self.history_edits > self.tuning.history_edits && self.history.len() > 1)
+            || (self.history_bytes > self.tuning.history_bytes && self.history.len() > 1)
         {
-            self.history_edits -= self.history.pop_front().map_or(0, |old| old.edits.len());
+            self.history_bytes -= self.history.pop_front().map_or(0, |old| old.len());
         }
         self.view = Some(view.clone());
-        self.announce(cx, view, Some(change));
+        self.announce(cx, view, Some(kept));
     }
 
     /// Takes a frame of [`Protocol::Follow`].
@@ -196,31 +179,20 @@ impl Follower {
         let from_peer = matches!(from, Endpoint::Peer(_));
         if let Some(fabric) = fabric.filter(|&theirs| self.fabric.is_some_and(|f| f != theirs)) {
             match say {
-                Say::After(_) | Say::Whole(_) => self.send(cx, from, Say::Stranger),
+                Say::Ask(..) => self.send(cx, from, Say::Stranger),
                 _ if from_peer => self.notices.push_back(Followed::Foreign { from, fabric }),
                 _ => {}
             }
             return Ok(());
         }
         match say {
-            Say::After(have) => self.serve(cx, from, have),
-            Say::Whole(have) => {
-                if let Some(view) = self.view.as_ref().filter(|view| view.version() > have) {
-                    let message =
-                        FollowMessage { fabric: self.fabric, say: Say::Snapshot(view.version()) };
-                    cx.send_with(from, Lane::Bulk, &message, view.snapshot());
-                }
+            Say::Ask(have, size) => self.serve(cx, from, have, size),
+            Say::Change(version) if from_peer && version.0 == self.version().0 + 1 => {
+                self.adopt(cx, body);
             }
-            Say::Changes(changes) if from_peer => {
-                changes.into_iter().for_each(|change| self.adopt(cx, change));
-            }
-            Say::Forgotten
-                if from_peer
-                    && envelope.sender.view > self.version()
-                    && self.fetch.is_none_or(|fetch| !fetch.whole) =>
-            {
-                cx.mark("follow-snapshot");
-                self.begin_fetch(cx, from, envelope.sender.view, true);
+            Say::Large if from_peer => self.enlarge(cx, from, envelope.sender.view, Size::Large),
+            Say::Forgotten if from_peer => {
+                self.enlarge(cx, from, envelope.sender.view, Size::Snapshot);
             }
             Say::Snapshot(version) if from_peer && version > self.version() => {
                 self.take_snapshot(cx, from, body);
@@ -252,35 +224,64 @@ impl Follower {
     fn want(&mut self, cx: &mut Cx, source: Endpoint, wanted: ViewVersion) {
         match &mut self.fetch {
             Some(fetch) => (fetch.source, fetch.wanted) = (source, wanted.max(fetch.wanted)),
-            None => self.begin_fetch(cx, source, wanted, self.view.is_none()),
+            None => {
+                let size = if self.view.is_some() { Size::Small } else { Size::Snapshot };
+                self.send_fetch(cx, Fetch { source, wanted, size, attempts: 0, retry: cx.now });
+            }
         }
     }
 
-    fn begin_fetch(&mut self, cx: &mut Cx, source: Endpoint, wanted: ViewVersion, whole: bool) {
-        self.send_fetch(cx, Fetch { source, wanted, whole, attempts: 0, retry: cx.now });
+    /// Asks `source` for more than was asked so far.
+    fn enlarge(&mut self, cx: &mut Cx, source: Endpoint, wanted: ViewVersion, size: Size) {
+        if wanted <= self.version() || self.fetch.is_some_and(|fetch| fetch.size >= size) {
+            return;
+        }
+        cx.mark(if size == Size::Large { "follow-large" } else { "follow-snapshot" });
+        let fetch = Fetch { source, wanted, size, attempts: 0, retry: cx.now };
+        if size == Size::Large && cx.sender.peer.is_some() {
+            // A member is most likely being sent the change by its relay already.
+            self.fetch = Some(Fetch { retry: cx.now + self.tuning.snapshot_retry / 4, ..fetch });
+        } else {
+            self.send_fetch(cx, fetch);
+        }
     }
 
     fn send_fetch(&mut self, cx: &mut Cx, mut fetch: Fetch) {
-        let (say, wait) = match fetch.whole {
-            true => (Say::Whole(self.version()), self.tuning.snapshot_retry),
-            false => (Say::After(self.version()), self.tuning.fetch_retry),
-        };
-        self.send(cx, fetch.source, say);
+        let Tuning { fetch_retry, snapshot_retry, .. } = self.tuning;
+        let wait = if fetch.size == Size::Small { fetch_retry } else { snapshot_retry };
+        self.send(cx, fetch.source, Say::Ask(self.version(), fetch.size));
         fetch.retry = cx.now + wait * (1 << fetch.attempts.min(2));
         fetch.attempts += 1;
         self.fetch = Some(fetch);
     }
 
-    fn serve(&mut self, cx: &mut Cx, to: Endpoint, have: ViewVersion) {
-        if have >= self.version() {
+    fn serve(&mut self, cx: &mut Cx, to: Endpoint, have: ViewVersion, size: Size) {
+        let Some(view) = self.view.as_ref().filter(|view| view.version() > have) else {
             if self.subscribers.len() < MAX_SUBSCRIBERS {
                 self.subscribers.insert(to);
             }
-        } else if self.change(ViewVersion(have.0 + 1)).is_some() {
-            let newer = self.history.iter().filter(|change| change.version > have);
-            self.send(cx, to, Say::Changes(newer.cloned().collect()));
-        } else {
-            self.send(cx, to, Say::Forgotten);
+            return;
+        };
+        if size == Size::Snapshot {
+            return self.send_with(
+                cx,
+                to,
+                Lane::Bulk,
+                Say::Snapshot(view.version()),
+                view.snapshot(),
+            );
+        }
+        let Some(first) = (self.history.len() as u64).checked_sub(view.version().0 - have.0) else {
+            return self.send(cx, to, Say::Forgotten);
+        };
+        let newer = self.history.range(first as usize..);
+        let is_large = newer.clone().map(Bytes::len).sum::<usize>() > LARGE_BYTES;
+        if is_large && size == Size::Small {
+            return self.send(cx, to, Say::Large);
+        }
+        let lane = if is_large { Lane::Bulk } else { Lane::Control };
+        for (version, change) in (have.0 + 1..).zip(newer) {
+            self.send_with(cx, to, lane, Say::Change(ViewVersion(version)), change.clone());
         }
     }
 
@@ -299,28 +300,26 @@ impl Follower {
         }
     }
 
-    fn announce(&mut self, cx: &mut Cx, view: Arc<View>, change: Option<Arc<Change>>) {
+    fn announce(&mut self, cx: &mut Cx, view: Arc<View>, change: Option<Bytes>) {
         self.fetch.take_if(|fetch| fetch.wanted <= view.version());
         if let Some(fetch) = &mut self.fetch {
-            fetch.whole = false;
-            fetch.retry = fetch.retry.min(cx.now + self.tuning.fetch_retry);
+            (fetch.size, fetch.retry) = (Size::Small, cx.now + self.tuning.fetch_retry);
         }
         for subscriber in core::mem::take(&mut self.subscribers) {
-            self.send(cx, subscriber, Say::Changes(change.iter().cloned().collect()));
+            self.serve(cx, subscriber, ViewVersion(view.version().0 - 1), Size::Small);
         }
         self.notices.push_back(Followed::View { view, change });
     }
 
     fn send(&self, cx: &mut Cx, to: Endpoint, say: Say) {
-        let edits = match &say {
-            Say::Changes(changes) => changes.iter().map(|change| change.edits.len()).sum(),
-            _ => 0,
-        };
-        let lane = if edits > CONTROL_EDITS { Lane::Data } else { Lane::Control };
+        self.send_with(cx, to, Lane::Control, say, Bytes::new());
+    }
+
+    fn send_with(&self, cx: &mut Cx, to: Endpoint, lane: Lane, say: Say, body: Bytes) {
         // The parent updates `cx.sender` only once it has polled the view.
         let sender = cx.sender;
         cx.sender.view = self.version();
-        cx.send(to, lane, &FollowMessage { fabric: self.fabric, say });
+        cx.send_with(to, lane, &FollowMessage { fabric: self.fabric, say }, body);
         cx.sender = sender;
     }
 }

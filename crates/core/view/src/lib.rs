@@ -15,14 +15,16 @@ mod planner;
 mod target;
 mod tuning;
 mod view;
+mod views;
 
 pub use edit::{ApplyError, Change, Edit, Wish};
-pub use follower::{FollowMessage, Followed, Follower, Unshared, Views};
+pub use follower::{FollowMessage, Followed, Follower};
 pub use member::{Applicant, Cause, Member, State};
 pub use planner::Planner;
 pub use target::{Candidate, target};
 pub use tuning::Tuning;
 pub use view::{DecodeError, Founding, FoundingError, Grace, View};
+pub use views::{Unshared, Views};
 
 /// The newest rules for applying changes and placing slots that this build knows.
 pub const RULES: u16 = 1;

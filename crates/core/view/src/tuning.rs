@@ -7,8 +7,8 @@ use selvedge_types::{Duration, Rng};
 pub struct Tuning {
     /// How many changes are kept for those who are behind.
     pub history: usize,
-    /// How many edits those changes may hold together.
-    pub history_edits: usize,
+    /// How many bytes those changes may hold together.
+    pub history_bytes: usize,
     /// The first wait for changes before asking again.
     pub fetch_retry: Duration,
     /// The first wait for a snapshot before asking again.
@@ -37,7 +37,7 @@ impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
             history: 256,
-            history_edits: 1 << 15,
+            history_bytes: 1 << 20,
             fetch_retry: Duration::from_millis(60),
             snapshot_retry: Duration::from_secs(1),
             round_min: Duration::from_millis(250),
@@ -59,7 +59,7 @@ impl Tuning {
         let ms = Duration::from_millis;
         Tuning {
             history: rng.pick(&[1, 3, 16, 256]),
-            history_edits: rng.pick(&[16, 1 << 15]),
+            history_bytes: rng.pick(&[256, 1 << 20]),
             fetch_retry: rng.between(ms(20), ms(300)),
             snapshot_retry: rng.between(ms(200), ms(1500)),
             round_min: rng.between(ms(20), ms(500)),

@@ -8,7 +8,7 @@ use crate::lead::Lead;
 use crate::presence::Ending;
 use crate::tree::Relay;
 use crate::voter::Voter;
-use crate::wire::{MembershipMessage as Message, encode};
+use crate::wire::MembershipMessage as Message;
 use alloc::{format, string::String, sync::Arc};
 use selvedge_types::net::Sender;
 use selvedge_types::{Bytes, Cx, Duration, Event, Time};
@@ -43,7 +43,7 @@ impl Membership {
     /// Takes the notices of the follower and the failure detector.
     #[inline]
     pub(super) fn drain(&mut self, cx: &mut Cx) {
-        self.follow(cx, None);
+        self.follow(cx);
         while let Some(notice) = self.watch.poll().filter(|_| !self.is_halted) {
             match notice {
                 selvedge_watch::Notice::Proof => self.notices.push_back(Notice::Proof),
@@ -56,15 +56,14 @@ impl Membership {
         }
     }
 
-    /// Adopts the follower's new views. `encoded` is the first one's change, if it is at hand.
-    fn follow(&mut self, cx: &mut Cx, mut encoded: Option<Bytes>) {
+    /// Adopts the follower's new views.
+    fn follow(&mut self, cx: &mut Cx) {
         while let Some(followed) = self.follower.poll().filter(|_| !self.is_halted) {
             match followed {
                 Followed::View { view, change } => {
                     let skipped = change.is_none();
                     if !matches!(self.presence.ending, Ending::Closing(_) | Ending::Closed) {
-                        let bytes = encoded.take().or_else(|| change.map(|it| encode(&[], &it)));
-                        self.folder.record_view(cx, &view, bytes);
+                        self.folder.record_view(cx, &view, change);
                     }
                     self.adopt(cx, view, skipped);
                 }
@@ -82,11 +81,8 @@ impl Membership {
 
     /// Adopts the encoded change that was chosen for the next version.
     pub(super) fn learn(&mut self, cx: &mut Cx, encoded: Bytes) {
-        let Some(change) = self.views.change(encoded.clone()) else {
-            return self.diverge(cx, format!("it can't read view {}", self.next_version()));
-        };
-        self.follower.adopt(cx, change);
-        self.follow(cx, Some(encoded));
+        self.follower.adopt(cx, encoded);
+        self.follow(cx);
     }
 
     fn adopt(&mut self, cx: &mut Cx, view: Arc<View>, skipped: bool) {

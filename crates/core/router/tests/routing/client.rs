@@ -94,7 +94,7 @@ fn a_waiting_call_is_redirected_as_soon_as_the_clients_site_has_the_view() {
     let (peer, incarnation) = (view.owner(&role).unwrap(), Incarnation(1));
     let (change, next) = view.prepare(vec![Edit::Down { peer, incarnation, cause: Cause::Silent }]);
     bench.out.sends.clear();
-    bench.peer(nearby, |peer, cx| peer.adopt(cx, Arc::new(change)));
+    bench.peer(nearby, |peer, cx| peer.adopt(cx, change.encode()));
     let heir = next.endpoint(next.owner(&role).unwrap());
     assert!(bench.sent(Protocol::Request).iter().any(|sent| Some(sent.to) == heir));
 }

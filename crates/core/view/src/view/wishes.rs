@@ -45,6 +45,18 @@ impl View {
 }
 
 impl Body {
+    /// Whether a slot of a lost peer has all its other members up, and one of them only since the
+    /// loss was accepted. Such a slot may wait again, and repeating the order then frees it.
+    fn has_stale_floor(&self, peer: PeerId) -> bool {
+        self.slots_of(peer).iter().filter_map(|slot| self.rows.get(slot.0)).any(|row| {
+            let floor = row.rare.as_ref().map(|rare| rare.floor).unwrap_or_default();
+            let members = || row.members().filter_map(|peer| self.members.get(peer.0));
+            row.members().any(|member| member == peer)
+                && members().all(|member| member.is_up() || member.lost)
+                && members().any(|member| member.is_up() && member.since > floor)
+        })
+    }
+
     pub(super) fn has_order(&self, order: &Order) -> Result<bool, String> {
         let member = |name: &SmolStr| {
             let found = self.find(name).ok().and_then(|peer| self.members.get(peer.0));
@@ -69,7 +81,10 @@ impl Body {
             }
             Order::Drain(name) | Order::Remove(name) => needs_heir(name),
             Order::Undrain(name) => Ok(!member(name)?.draining),
-            Order::DeclareLost(name) => Ok(member(name)?.lost),
+            Order::DeclareLost(name) => {
+                Ok(member(name)?.lost
+                    && self.find(name).is_ok_and(|peer| !self.has_stale_floor(peer)))
+            }
             Order::DeclareRoles { kind, count } => {
                 Ok(self.declared.with(kind, *count)?.kinds == self.declared.kinds)
             }

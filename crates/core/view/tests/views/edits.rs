@@ -132,3 +132,17 @@ fn successors_are_in_other_sites_and_groups_cover_the_roster() {
         assert!(fabric.view.groups()[group].len() <= 40);
     }
 }
+
+#[test]
+fn a_loss_can_be_declared_again_once_a_fellow_holder_has_restarted() {
+    let mut fabric = Fabric::new(3, 3, 1);
+    let order = Order::DeclareLost("p0".into());
+    fabric.kill([0]);
+    fabric.order(Order::DeclareLost, 0);
+    fabric.kill([1]);
+    assert_eq!(fabric.view.has_order(&order), Ok(true));
+    fabric.start([1]);
+    fabric.order(Order::DeclareLost, 0);
+    assert_eq!(fabric.view.slot(SlotId(0)).floor, fabric.view.version());
+    assert_eq!(fabric.view.has_order(&order), Ok(true));
+}

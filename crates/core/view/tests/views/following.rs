@@ -1,5 +1,6 @@
 use crate::fabric::{applicant, founded, with_cx};
 use selvedge_types::net::Endpoint;
+use selvedge_types::operation::Order;
 use selvedge_types::*;
 use selvedge_view::*;
 use std::sync::Arc;
@@ -9,6 +10,8 @@ struct Pair {
     ends: [Follower; 2],
     now: Time,
     out: Outputs,
+    /// The bytes of all bodies delivered.
+    carried: usize,
 }
 
 fn endpoint(index: usize) -> Endpoint {
@@ -21,7 +24,7 @@ impl Pair {
         let mut ends =
             [None, fabric].map(|fabric| Follower::new(Arc::new(Unshared), fabric, tuning));
         ends[0].start_from(Arc::new(founded(3, 3, 8)));
-        let mut pair = Pair { ends, now: Time(0), out: Outputs::default() };
+        let mut pair = Pair { ends, now: Time(0), out: Outputs::default(), carried: 0 };
         pair.act(1, |follower, cx| follower.ask(cx, endpoint(0)));
         pair
     }
@@ -32,7 +35,7 @@ impl Pair {
 
     fn decide(&mut self, count: usize) {
         for _ in 0..count {
-            let change = Arc::new(self.ends[0].view().unwrap().prepare(Vec::new()).0);
+            let change = self.ends[0].view().unwrap().prepare(Vec::new()).0.encode();
             self.act(0, |follower, cx| follower.adopt(cx, change));
         }
     }
@@ -44,7 +47,9 @@ impl Pair {
 
     /// Delivers everything, and returns the versions that follower 1 took, and whether by a change.
     fn deliver(&mut self) -> Vec<(u64, bool)> {
-        while let Some(sent) = self.out.sends.pop() {
+        while !self.out.sends.is_empty() {
+            let sent = self.out.sends.remove(0);
+            self.carried += sent.frame.body.len();
             let to = usize::from(sent.to == endpoint(1));
             let (envelope, body) = (sent.frame.open().unwrap(), sent.frame.body.clone());
             self.act(to, |follower, cx| {
@@ -99,4 +104,21 @@ fn another_fabric_is_not_followed() {
     let mut pair = Pair::new(Some(FabricId(8)));
     assert_eq!(pair.deliver(), []);
     assert!(pair.ends[1].view().is_none());
+}
+
+#[test]
+fn a_large_change_is_sent_once_however_often_it_is_asked_for() {
+    let mut pair = Pair::new(None);
+    pair.deliver();
+    let orders = (0..8000).map(|count| Order::DeclareRoles { kind: "list".into(), count });
+    let change = pair.ends[0].view().unwrap().prepare(orders.map(Edit::Order).collect()).0.encode();
+    pair.act(0, |follower, cx| follower.adopt(cx, change.clone()));
+    pair.show();
+    for _ in 0..3 {
+        pair.now = pair.ends[1].deadline();
+        pair.act(1, Follower::tick);
+    }
+    pair.carried = 0;
+    assert_eq!(pair.deliver(), [(2, true)]);
+    assert_eq!(pair.carried, change.len());
 }
