@@ -29,8 +29,8 @@ pub(crate) struct Office<'a> {
     pub called_at: Option<Time>,
     /// Whether this peer proposes only because an earlier rank asked for help.
     pub is_helper: bool,
-    /// When this peer adopted the view.
-    pub adopted_at: Time,
+    /// When this peer adopted the view, unless it came from its disk.
+    pub adopted_at: Option<Time>,
     pub desk: &'a mut Desk,
     pub courier: &'a Courier,
     pub roll_calls: &'a mut RollCalls,
@@ -100,7 +100,8 @@ impl Lead {
             Some(arrivals) if arrivals.is_urgent => Time(0),
             Some(arrivals) => {
                 let members = u32::try_from(view.roster_len()).unwrap_or(u32::MAX);
-                let spaced = office.adopted_at + tuning.spacing_per_member * members;
+                let spacing = tuning.spacing_per_member * members;
+                let spaced = office.adopted_at.map_or(Time(0), |at| at + spacing);
                 (arrivals.last + tuning.batch_lull)
                     .max(spaced)
                     .min(arrivals.first + tuning.batch_limit)

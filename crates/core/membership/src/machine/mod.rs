@@ -28,7 +28,8 @@ pub struct Membership {
     follower: Follower,
     watch: Watch,
     view: Option<Arc<View>>,
-    adopted_at: Time,
+    /// `None` for the view on disk, which may be long out of date.
+    adopted_at: Option<Time>,
     /// The newest version that a frame of this batch showed, and who showed it. The fetch waits
     /// for the end of the batch, since the frame often brings the change itself.
     ahead: Option<(Endpoint, Sender)>,
@@ -80,7 +81,7 @@ impl Membership {
             views,
             presence,
             view: None,
-            adopted_at: cx.now,
+            adopted_at: None,
             ahead: None,
             voter: Voter::default(),
             early_call: None,

@@ -44,7 +44,7 @@ impl Membership {
         due = due.min(self.lead.deadline(&office));
         if let Some(since) = self.lead.unanswered_since().filter(|_| is_first) {
             if cx.now - since.max(self.escalated_at) >= self.tuning.stuck_after {
-                if self.escalated_at <= self.adopted_at {
+                if self.escalated_at <= self.adopted_at.unwrap_or_default() {
                     self.warn_of_wait(cx, view);
                 }
                 self.escalated_at = cx.now;

@@ -35,6 +35,7 @@ impl Membership {
         };
         self.follower.start_from(view.clone());
         self.adopt(cx, view, true);
+        self.adopted_at = None;
         if let Some((_, acceptor)) = recovered.vote.filter(|vote| vote.0 == self.next_version()) {
             self.voter = Voter::resume(acceptor);
         }
@@ -92,7 +93,7 @@ impl Membership {
         let me = self.me();
         cx.sender = Sender { peer: me, view: view.version() };
         cx.emit(Event::ViewAdopted { version: view.version(), digest: view.digest() });
-        (self.view, self.adopted_at, self.work_at) = (Some(view.clone()), cx.now, Time(0));
+        (self.view, self.adopted_at, self.work_at) = (Some(view.clone()), Some(cx.now), Time(0));
         (self.voter, self.relay, self.lead) = (Voter::default(), Relay::default(), Lead::default());
         self.help_until = Time(0);
         self.desk.on_view(cx.now, &view);
