@@ -1,5 +1,6 @@
 //! `selvedge sim`: one scenario in the simulator.
 
+use super::scenario_file::read;
 use super::trace::LogArgs;
 use crate::Program;
 use anyhow::{Context, Result};
@@ -95,11 +96,6 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
         shrink(&simulator, &scenario, seed, &path)?;
     }
     Ok(verdict(run.report.ok))
-}
-
-fn read(path: &Path) -> Result<Scenario> {
-    let context = || format!("can't use the scenario {}", path.display());
-    Scenario::parse(&std::fs::read_to_string(path).with_context(context)?).with_context(context)
 }
 
 fn peak_rss_mb() -> Result<f64> {

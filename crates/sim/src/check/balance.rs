@@ -70,11 +70,11 @@ pub fn unplaced(view: &View, must_work: impl Fn(SlotId) -> bool) -> Option<Strin
     {
         return Some(format!("slot {slot} is still moving: {:?}", view.slot(slot)));
     }
-    let slots = (0..).map(SlotId).zip(view.target());
-    slots.into_iter().find_map(|(slot, target)| {
+    let mut slots = (0..).map(SlotId).zip(view.target());
+    slots.find_map(|(slot, target)| {
         let holders = view.slot(slot).holders;
-        let placed =
-            target.len() == holders.len() && target.iter().all(|peer| holders.contains(peer));
+        // With too few peers for three copies, a holder that is out stays on, as it may return.
+        let placed = target.iter().all(|peer| holders.contains(peer));
         let can_move = must_work(slot) && target.iter().all(|&peer| view.is_up(peer));
         (!placed && can_move)
             .then(|| format!("slot {slot} is on {holders:?}, and belongs on {target:?}"))

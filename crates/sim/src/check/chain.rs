@@ -25,9 +25,14 @@ impl Chain {
         self.views.values().next_back().expect("the founding view is recorded first")
     }
 
-    pub fn holders(&self, slot: SlotId) -> Vec<NodeId> {
+    /// Whether `nodes` are a majority of the slot's holders and, in a move, of the next ones too.
+    pub fn is_quorum(&self, slot: SlotId, nodes: &[NodeId]) -> bool {
         let view = self.newest();
-        view.slot(slot).holders.iter().map(|&peer| node_of(view, peer)).collect()
+        let config = view.slot(slot);
+        [&config.holders].into_iter().chain(&config.next).all(|holders| {
+            let among = holders.iter().filter(|&&peer| nodes.contains(&node_of(view, peer)));
+            among.count() * 2 > holders.len()
+        })
     }
 
     pub fn held_by(&self, node: NodeId) -> ViewVersion {

@@ -47,11 +47,7 @@ impl Checkers {
                 Ok(())
             }
             Event::FencedPut { slot, hash, fence } => {
-                let holders = self.chain.holders(*slot);
-                let is_quorum = |nodes: &[NodeId]| {
-                    holders.iter().filter(|holder| nodes.contains(holder)).count() * 2
-                        > holders.len()
-                };
+                let is_quorum = |nodes: &[NodeId]| self.chain.is_quorum(*slot, nodes);
                 let vouched = self.fences.vouched(node, (*slot, *hash, fence), is_quorum);
                 vouched.map_err(|detail| (Promise::Fencing, detail))
             }

@@ -1,0 +1,109 @@
+//! Sweeps pass on the real core, keep old failures fixed, and find what is wrong in a user's role.
+
+use selvedge_role::{Context, Registry, Result, role};
+use selvedge_sim::{Scenario, Settings, Simulator, User, Verdict, Workload};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+fn stock() -> Simulator {
+    Simulator::new(Registry::stock())
+}
+
+#[test]
+fn the_first_seeds_pass() {
+    let sweep = stock().sweep(0..200).unwrap();
+    sweep.assert_ok();
+    assert_eq!(sweep.runs, 200);
+}
+
+#[test]
+fn every_regression_passes() {
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/regressions");
+    let paths: Vec<_> =
+        std::fs::read_dir(folder).unwrap().map(|file| file.unwrap().path()).collect();
+    assert!(!paths.is_empty());
+    for path in paths {
+        let scenario = Scenario::parse(&std::fs::read_to_string(&path).unwrap()).unwrap();
+        // Any change to the core shifts a seed's schedule, so its neighbours are run too.
+        for seed in (Settings::of(&scenario).unwrap().seed()..).take(8) {
+            let violations = stock().run(&scenario, seed).unwrap().report.violations;
+            assert!(violations.is_empty(), "{}, seed {seed}: {violations:?}", path.display());
+        }
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Till {
+    total: u64,
+}
+
+#[role(kind = "till", crate = selvedge_role)]
+impl Till {
+    pub fn add(&mut self, _cx: &mut Context) -> Result {
+        self.total += 1;
+        Ok(())
+    }
+
+    pub fn total(&self, _cx: &Context) -> Result<u64> {
+        Ok(self.total)
+    }
+}
+
+/// Wrongly takes a call whose outcome is unknown for one that was not made.
+struct Careless;
+
+impl Workload for Careless {
+    type Record = u64;
+
+    async fn run(&self, user: User) -> Result<u64, String> {
+        let mut added = 0;
+        while !user.is_over() {
+            added += u64::from(user.call(Till::at(0).add()).await.is_ok());
+            user.sleep(Duration::from_millis(20)).await;
+        }
+        Ok(added)
+    }
+
+    async fn check(&self, user: User, records: Vec<u64>) -> Verdict {
+        let (total, added) = (user.call(Till::at(0).total()).await?, records.iter().sum::<u64>());
+        if total == added { Ok(()) } else { Err(format!("the till has {total}, not {added}")) }
+    }
+}
+
+#[test]
+fn a_users_bug_is_found_shrunk_and_replayed() {
+    let registry = Registry::stock().with_role::<Till>();
+    let simulator = Simulator::new(registry).declare("till", 1).workload(Careless);
+    let sweep = simulator.sweep(0..100).unwrap();
+    let failure = &sweep.failures[0];
+    assert!(failure.violation.detail.contains("the till has"), "{}", failure.violation);
+
+    let small = Scenario::parse(failure.shrunk.as_ref().unwrap()).unwrap();
+    assert!((1..=3).contains(&small.faults.len()), "{small:?}");
+    let replay = simulator.run(&small, Settings::of(&small).unwrap().seed()).unwrap();
+    assert!(replay.report.violations[0].detail.contains("the till has"));
+}
+
+#[test]
+fn handlers_that_cost_more_than_a_cpu_has_overload_it() {
+    let p99 = |percent: u32| {
+        let text = format!(
+            "name = 'load'\nduration = '2s'\nfabric = {{ peers = 3, sites = 1, roles = 3, slots = 4 }}\n\
+             load = {{ rate = 1500 }}\nsim = {{ cpu_cost_percent = {percent} }}"
+        );
+        let report = stock().run(&Scenario::parse(&text).unwrap(), 1).unwrap().report;
+        report.calm_p99_ms.unwrap()
+    };
+    assert!(p99(100) < 10.0 && p99(30_000) > 500.0);
+}
+
+#[test]
+fn a_wrong_key_in_the_sim_table_is_named() {
+    for (table, cause) in [("syncs = 1", "syncs"), ("drift_ppm = 2000000", "drift_ppm")] {
+        let text = format!(
+            "name = 'x'\nduration = '1s'\nfabric = {{ peers = 1, sites = 1, roles = 1 }}\n[sim]\n{table}"
+        );
+        let error = stock().run(&Scenario::parse(&text).unwrap(), 1).unwrap_err();
+        assert!(error.to_string().contains(cause), "{error}");
+    }
+}
