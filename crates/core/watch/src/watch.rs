@@ -212,7 +212,10 @@ impl Listed {
         for (site, panel) in duties.sites {
             let mut sentry = match former.iter().position(|sentry| sentry.site == site) {
                 Some(at) => former.swap_remove(at),
-                None => Sentry::new(site, cx.now, !self.unheard.remove(&site)),
+                None => {
+                    let unsure = self.unheard.remove(&site) || self.parole.is_on_probation(cx.now);
+                    Sentry::new(site, cx.now, !unsure)
+                }
             };
             sentry.set_panel(cx, post, &panel);
             self.sentries.push(sentry);

@@ -28,7 +28,7 @@ impl Parole {
         let newly_down = self.down_since.is_none();
         if newly_down {
             self.down_since = Some(cx.now);
-            self.relapsed = self.returned.is_some_and(|returned| cx.now - returned < PROBATION);
+            self.relapsed = self.is_on_probation(cx.now);
             holder.want(post, cx.now);
         }
         if self.relapsed && (newly_down || lost_neighbour) {
@@ -36,6 +36,11 @@ impl Parole {
             // Two neighbours that can't reach each other must not return in the same view.
             self.not_before = cx.now + cx.rng.between(post.tuning.beat, post.tuning.beat * 6);
         }
+    }
+
+    /// Whether it came back lately, so that some of its links may not work yet.
+    pub fn is_on_probation(&self, now: Time) -> bool {
+        self.returned.is_some_and(|returned| now - returned < PROBATION)
     }
 
     /// Whether it has reached a majority since the verdict, and too few neighbours miss it for
