@@ -10,6 +10,10 @@ use selvedge_types::{Bytes, Duration, FabricId, Hash, Incarnation, PeerId, Rng, 
 use selvedge_view::{Applicant, Edit, Founding, Grace, RULES, View};
 use std::{fs, path::PathBuf, sync::Arc, time::Instant};
 
+/// The allocator that peers use, since its size classes decide what the index really costs.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 struct Args {
     task: Task,

@@ -16,7 +16,7 @@ pub(super) const OVERHEAD: u64 = HEADER as u64 + 40;
 
 /// Where a body lies in its segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Extent {
+pub(crate) struct Extent {
     pub offset: u32,
     pub len: u32,
 }
@@ -29,7 +29,7 @@ impl Extent {
 
 /// The segment that records a name, and the name's body unless it is only wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Place {
+pub(crate) struct Place {
     pub segment: u32,
     pub body: Option<Extent>,
 }

@@ -81,8 +81,7 @@ pub(super) struct Holdings {
 }
 
 impl Holdings {
-    pub fn new(slots: u32, entries: Vec<Entry>, segments: BTreeMap<u32, Segment>) -> Holdings {
-        let index = Index::build(entries);
+    pub fn new(slots: u32, index: Index, segments: BTreeMap<u32, Segment>) -> Holdings {
         let mut counts = Counts { slots, segments, ..Counts::default() };
         index.after(None).for_each(|entry| counts.add(&entry.name, entry.place()));
         Holdings { index, counts, salvage: BTreeSet::new() }

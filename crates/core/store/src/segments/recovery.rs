@@ -2,7 +2,7 @@
 
 use super::format::{self, Batch, File, Listed, Place};
 use super::holdings::{Holdings, Seal, Segment};
-use super::index::Entry;
+use super::index::{Builder, Entry};
 use super::{Job, Jobs};
 use crate::block::{HEADER, Header};
 use alloc::{collections::BTreeMap, format, vec::Vec};
@@ -38,7 +38,7 @@ pub(super) struct Recovery {
     scan_bytes: u32,
     waiting: BTreeMap<u32, Scan>,
     running: usize,
-    entries: Vec<Entry>,
+    entries: Builder,
     unproven: Vec<(Hash, Place)>,
     segments: BTreeMap<u32, Segment>,
     pub highest: u32,
@@ -71,7 +71,7 @@ impl Recovery {
     }
 
     pub fn finish(self, slots: u32) -> Holdings {
-        let mut holdings = Holdings::new(slots, self.entries, self.segments);
+        let mut holdings = Holdings::new(slots, self.entries.finish(), self.segments);
         for (name, place) in self.unproven {
             let known = holdings.index().get(&name).is_some();
             if !known {
@@ -147,7 +147,9 @@ impl Recovery {
     fn keep<T>(&mut self, cx: &mut Cx, jobs: &mut Jobs<T>, scan: Scan, seal: Seal) {
         let Scan { segment, data_size, proven, last, gap, .. } = scan;
         let place = |body: Option<_>| Place { segment, body: body.filter(|_| data_size.is_some()) };
-        self.entries.extend(proven.into_iter().map(|(name, body)| Entry::new(name, place(body))));
+        for (name, body) in proven {
+            self.entries.push(Entry::new(name, place(body)));
+        }
         self.unproven.extend(last.into_iter().map(|(name, body)| (name, place(body))));
         if gap {
             cx.mark("segment-torn-tail");

@@ -2,56 +2,33 @@
 //!
 //! A slot is a range of names, so one sorted list serves lookups, slots and range digests alike,
 //! and an empty slot costs nothing. The list is cut into pages that carry their own digests.
+//! Pages have one size and are kept nearly full, so no allocator can waste much on them.
 
-use super::format::{Extent, Place};
+mod build;
+mod entry;
+
+pub(super) use build::Builder;
+pub(super) use entry::Entry;
+
+use super::format::Place;
 use super::span::{Span, Summary, word};
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::Hash;
 
-/// A page splits past this many entries.
-const PAGE: usize = 256;
+/// How many entries a page has room for.
+const PAGE: usize = 8192 / size_of::<Entry>();
 
-/// A page grows by this many entries at a time, which bounds its slack.
-const GROWTH: usize = 8;
+/// How many it is given at most, so that the next few inserts find room.
+const FILL: usize = PAGE - 5;
+
+/// A full page shares its entries evenly among this many neighbours, and one more if need be.
+const NEIGHBOURS: usize = 24;
 
 /// A name as numbers, which compare faster than bytes.
 type Key = [u64; 4];
 
 fn key(name: &Hash) -> Key {
     [0, 1, 2, 3].map(|at| word(name, at))
-}
-
-/// A name and its place, in 42 bytes.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Entry {
-    pub name: Hash,
-    /// 28 bits of segment, 29 of offset and 23 of length.
-    packed: [u8; 10],
-}
-
-/// The length of a body that is not here.
-const NO_BODY: u32 = (1 << 23) - 1;
-
-impl Entry {
-    pub fn new(name: Hash, place: Place) -> Entry {
-        let Extent { offset, len } = place.body.unwrap_or(Extent { offset: 0, len: NO_BODY });
-        let bits = u128::from(place.segment) << 52 | u128::from(offset) << 23 | u128::from(len);
-        let [packed @ .., _, _, _, _, _, _] = bits.to_le_bytes();
-        Entry { name, packed }
-    }
-
-    pub fn place(&self) -> Place {
-        let mut bits = [0; 16];
-        bits[..10].copy_from_slice(&self.packed);
-        let bits = u128::from_le_bytes(bits);
-        let body =
-            Extent { offset: (bits >> 23) as u32 & ((1 << 29) - 1), len: bits as u32 & NO_BODY };
-        Place { segment: (bits >> 52) as u32, body: (body.len != NO_BODY).then_some(body) }
-    }
-
-    fn is_wanted(&self) -> bool {
-        self.place().body.is_none()
-    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -78,6 +55,12 @@ impl Page {
     }
 }
 
+fn page_of(entries: &[Entry]) -> Vec<Entry> {
+    let mut page = Vec::with_capacity(PAGE);
+    page.extend_from_slice(entries);
+    page
+}
+
 fn summarise(entries: &[Entry]) -> Summary {
     let mut summary = Summary::default();
     entries.iter().for_each(|entry| summary += Summary::of(&entry.name));
@@ -86,32 +69,11 @@ fn summarise(entries: &[Entry]) -> Summary {
 
 /// Pages by the lowest name that each may hold.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Index {
+pub(crate) struct Index {
     pages: BTreeMap<Key, Page>,
 }
 
 impl Index {
-    /// Of several entries for one name, keeps the newest that has a body.
-    pub fn build(mut entries: Vec<Entry>) -> Index {
-        let rank = |entry: &Entry| (!entry.is_wanted(), entry.place());
-        entries.sort_unstable_by(|a, b| {
-            let rest = || a.name.cmp(&b.name).then_with(|| rank(b).cmp(&rank(a)));
-            word(&a.name, 0).cmp(&word(&b.name, 0)).then_with(rest)
-        });
-        entries.dedup_by_key(|entry| entry.name);
-        let mut pages = Vec::new();
-        while !entries.is_empty() {
-            let start = entries.len().saturating_sub(PAGE * 3 / 4);
-            pages.push((key(&entries[start].name), Page::of(entries[start..].to_vec())));
-            entries.truncate(start);
-            // The list shrinks as the pages grow, so that a start never needs twice the memory.
-            if entries.capacity() - start > 1 << 16 {
-                entries.shrink_to_fit();
-            }
-        }
-        Index { pages: pages.into_iter().rev().collect() }
-    }
-
     pub fn get(&self, name: &Hash) -> Option<Place> {
         let (_, page) = self.pages.range(..=key(name)).next_back()?;
         Some(page.entries[page.find(name).ok()?].place())
@@ -120,7 +82,7 @@ impl Index {
     /// Gives the name's place before.
     pub fn insert(&mut self, entry: Entry) -> Option<Place> {
         let Some((_, page)) = self.pages.range_mut(..=key(&entry.name)).next_back() else {
-            self.pages.insert(Key::default(), Page::of([entry].into()));
+            self.pages.insert(Key::default(), Page::of(page_of(&[entry])));
             return None;
         };
         page.wanted += usize::from(entry.is_wanted());
@@ -132,19 +94,26 @@ impl Index {
             }
             Err(at) => at,
         };
-        if page.entries.len() == page.entries.capacity() {
-            page.entries.reserve_exact(GROWTH);
-        }
         page.entries.insert(at, entry);
         page.summary += Summary::of(&entry.name);
-        if page.entries.len() >= PAGE {
-            let upper = Page::of(page.entries.split_off(PAGE / 2));
-            page.entries.shrink_to_fit();
-            page.summary -= upper.summary;
-            page.wanted -= upper.wanted;
-            self.pages.insert(key(&upper.entries[0].name), upper);
+        if page.entries.len() == PAGE {
+            self.spread(key(&entry.name));
         }
         None
+    }
+
+    fn spread(&mut self, around: Key) {
+        let before = self.pages.range(..=around).rev().take(NEIGHBOURS / 2).last();
+        let first = before.map_or(around, |(key, _)| *key);
+        let mut entries = Vec::with_capacity(NEIGHBOURS * PAGE);
+        for (_, page) in self.pages.extract_if(first.., |_, _| true).take(NEIGHBOURS) {
+            entries.extend_from_slice(&page.entries);
+        }
+        let pages = entries.len().div_ceil(FILL);
+        for (at, part) in entries.chunks(entries.len().div_ceil(pages)).enumerate() {
+            let lowest = if at == 0 { first } else { key(&part[0].name) };
+            self.pages.insert(lowest, Page::of(page_of(part)));
+        }
     }
 
     /// Removes the names in `span` for which `take` says so.
@@ -153,7 +122,6 @@ impl Index {
         for key in keys {
             let Some(Page { mut entries, .. }) = self.pages.remove(&key) else { continue };
             entries.retain(|entry| !(span.contains(&entry.name) && take(entry)));
-            entries.shrink_to_fit();
             if !entries.is_empty() {
                 self.pages.insert(key, Page::of(entries));
             }
