@@ -27,7 +27,11 @@ impl Runner<'_> {
         match action {
             Action::Kill(peer) => self.halt(peer as NodeId, true),
             Action::PowerLoss(peer) => self.halt(peer as NodeId, false),
-            Action::Stop(peer) => self.give(peer as NodeId, 0, Input::Stop),
+            Action::Stop(peer) => {
+                // It may still be stopping from the time before, and is now to stay down longer.
+                self.aftermath.restarts.remove(&(peer as NodeId));
+                self.give(peer as NodeId, 0, Input::Stop);
+            }
             Action::Leave(peer) => {
                 self.aftermath.leaving.insert(peer as NodeId);
                 self.give(peer as NodeId, 0, Input::Leave);
@@ -92,6 +96,9 @@ impl Runner<'_> {
         }
         self.aftermath.restarted.insert(id);
         self.start(id);
+        if self.aftermath.leaving.contains(&id) {
+            self.give(id, 0, Input::Leave);
+        }
     }
 
     fn pause(&mut self, id: NodeId, paused: bool) {

@@ -301,8 +301,8 @@ impl Runner<'_> {
         report.violations.splice(0..0, self.violations);
         report.ok = report.violations.is_empty();
 
-        let World { now, mut sites, shared, .. } = self.world;
-        report.trace_hash = Some(self.trace.finish(now, &mut sites, &shared.names)?);
+        let World { now, ref mut sites, ref shared, .. } = self.world;
+        report.trace_hash = Some(self.trace.finish(now, sites, &shared.names)?);
         report.simulated_s = Some(now as f64 / 1e9);
         report.messages = Some(sites.iter().map(|site| site.local.messages).sum());
         report.wan_bytes = sites.iter().map(|site| site.local.post.wan_bytes).sum();

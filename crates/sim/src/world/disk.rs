@@ -5,7 +5,7 @@ use super::files::Files;
 use crate::Settings;
 use selvedge_scenario::nominal_len;
 use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskReply, DiskRequest};
-use selvedge_types::{Rng, SmolStr};
+use selvedge_types::{Bytes, Rng, SmolStr};
 
 /// 1 GB/s.
 const NANOS_PER_BYTE: u64 = 1;
@@ -15,9 +15,11 @@ struct Pending {
     id: u64,
     done: Nanos,
     request: DiskRequest,
+    /// A read takes its bytes as it starts, since its size decides how long it takes.
+    read: Option<Bytes>,
 }
 
-/// An operation takes effect when it completes, or in part when its process dies.
+/// A change takes effect when it completes, or in part when its process dies.
 #[derive(Default)]
 pub struct Disk {
     pub files: Files,
@@ -56,16 +58,16 @@ impl Disk {
         settings: &Settings,
         rng: &mut Rng,
     ) -> (Nanos, u64) {
+        let mut read = None;
         let (bytes, syncs) = match &request.op {
             DiskOp::Append { parts, sync, .. } => {
                 (parts.iter().map(|part| nominal_len(part)).sum(), *sync)
             }
             DiskOp::Read { file, offset, len } => {
                 let range = *offset..offset.saturating_add(u64::from(*len));
-                let parts = self.files.0.get(file).map(|file| file.parts_in(range));
-                let unseen = |part: &[u8]| nominal_len(part).saturating_sub(part.len());
-                let parts = parts.into_iter().flatten();
-                (*len as usize + parts.map(|part| unseen(part)).sum::<usize>(), false)
+                let size;
+                (read, size) = self.files.0.get(file).map(|file| file.read_sized(range)).unzip();
+                (size.unwrap_or(0), false)
             }
             DiskOp::List { .. } => (0, false),
             DiskOp::Rename { .. } | DiskOp::Remove { .. } => (0, true),
@@ -77,15 +79,19 @@ impl Disk {
         let begin = earlier.map(|other| other.done).fold(self.free_at, Nanos::max);
         let done = begin + usual / 2 + rng.below(usual) + self.slowness;
         self.started += 1;
-        self.pending.push(Pending { id: self.started, done, request });
+        self.pending.push(Pending { id: self.started, done, request, read });
         (done, self.started)
     }
 
     /// `None` if the process that started the operation has died.
     pub fn complete(&mut self, id: u64, rng: &mut Rng) -> Option<DiskDone> {
         let place = self.pending.iter().position(|pending| pending.id == id)?;
-        let DiskRequest { tag, op } = self.pending.remove(place).request;
-        Some(DiskDone { tag, result: self.apply(op, tag.area, false, rng) })
+        let Pending { request: DiskRequest { tag, op }, read, .. } = self.pending.remove(place);
+        let result = match read {
+            Some(bytes) => Ok(DiskReply::Data(bytes)),
+            None => self.apply(op, tag.area, false, rng),
+        };
+        Some(DiskDone { tag, result })
     }
 
     /// The process died. Of the changes to each file that it had started, some first ones were
@@ -115,10 +121,7 @@ impl Disk {
                     named.map(|(name, file)| (name.clone(), file.len())).collect(),
                 ));
             }
-            DiskOp::Read { file, offset, len } => {
-                let file = files.get(&file).ok_or(DiskError::NotFound)?;
-                return Ok(DiskReply::Data(file.read(offset..offset.saturating_add(len.into()))));
-            }
+            DiskOp::Read { .. } => return Err(DiskError::NotFound),
             DiskOp::Append { file, parts, sync } => {
                 let file = files.entry(file).or_default();
                 let before = file.len();

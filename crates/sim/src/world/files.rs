@@ -3,17 +3,21 @@
 //! A file is the list of buffers that were appended to it, so three holders of a chunk share one
 //! copy in memory, and a copy of a whole folder is cheap.
 
+use selvedge_scenario::nominal_len;
 use selvedge_types::{Bytes, Rng, SmolStr, Table};
 use std::{collections::BTreeMap, ops::Range};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const SECTOR: u64 = 512;
 const BLOCK: u64 = 4096;
+const STRIDE: usize = 8;
 
 #[derive(Clone, Default)]
 pub struct File {
     /// Each buffer, after its offset.
     parts: Vec<(u64, Bytes)>,
+    /// The offset of every `STRIDE`th part. Searching these first saves most cache misses.
+    signposts: Vec<u64>,
     len: u64,
     /// `None` until the first sync, which also makes the name durable.
     synced: Option<u64>,
@@ -44,6 +48,7 @@ impl File {
         if !part.is_empty() {
             let offset = self.len;
             self.len += part.len() as u64;
+            self.signposts.extend(self.parts.len().is_multiple_of(STRIDE).then_some(offset));
             self.parts.push((offset, part));
         }
     }
@@ -63,35 +68,36 @@ impl File {
 
     /// The places in `parts` of those that overlap `range`.
     fn overlapping(&self, range: &Range<u64>) -> Range<usize> {
-        let first = self.parts.partition_point(|(at, part)| at + part.len() as u64 <= range.start);
+        let near =
+            self.signposts.partition_point(|&at| at <= range.start).saturating_sub(1) * STRIDE;
+        let is_before = |(at, part): &&(u64, Bytes)| at + part.len() as u64 <= range.start;
+        let first = near + self.parts[near..].iter().take_while(is_before).count();
         first..first + self.parts[first..].iter().take_while(|(at, _)| *at < range.end).count()
     }
 
-    /// The whole parts that a read of `range` touches.
-    pub fn parts_in(&self, range: Range<u64>) -> impl Iterator<Item = &Bytes> {
-        self.parts[self.overlapping(&range)].iter().map(|(_, part)| part)
-    }
-
-    pub fn read(&self, range: Range<u64>) -> Bytes {
+    /// The bytes in `range`, and the size that they stand for.
+    pub fn read_sized(&self, range: Range<u64>) -> (Bytes, usize) {
         let within = |at: u64, part: &Bytes| {
             range.start.saturating_sub(at) as usize..part.len().min((range.end - at) as usize)
         };
-        match &self.parts[self.overlapping(&range)] {
-            [] => Bytes::new(),
+        let parts = &self.parts[self.overlapping(&range)];
+        let size = parts.iter().map(|(at, part)| nominal_len(&part[within(*at, part)])).sum();
+        let bytes = match parts {
             [(at, part)] => part.slice(within(*at, part)),
-            parts => {
-                let mut bytes =
-                    Vec::with_capacity((range.end.min(self.len) - range.start) as usize);
-                for (at, part) in parts {
-                    bytes.extend_from_slice(&part[within(*at, part)]);
-                }
-                bytes.into()
-            }
-        }
+            _ => Vec::from_iter(parts.iter().map(|(at, part)| &part[within(*at, part)]))
+                .concat()
+                .into(),
+        };
+        (bytes, size)
+    }
+
+    fn read(&self, range: Range<u64>) -> Bytes {
+        self.read_sized(range).0
     }
 
     pub fn truncate(&mut self, len: u64) {
         self.parts.truncate(self.parts.partition_point(|(at, _)| *at < len));
+        self.signposts.truncate(self.parts.len().div_ceil(STRIDE));
         if let Some((at, last)) = self.parts.last_mut() {
             last.truncate((len - *at) as usize);
         }

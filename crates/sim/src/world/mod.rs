@@ -156,3 +156,12 @@ impl World {
         all.sort_by_key(|sighting| sighting.at);
     }
 }
+
+/// Freeing the millions of buffers of a large run takes long enough to be worth the threads.
+impl Drop for World {
+    fn drop(&mut self) {
+        if let Some(threads) = &self.threads {
+            threads.install(|| self.sites.par_drain(..).with_max_len(1).for_each(drop));
+        }
+    }
+}
