@@ -1,5 +1,6 @@
 //! Reads that the page cache can answer, made on the event loop without ever waiting for the disk.
 
+use super::buffers::Buffers;
 use lru::LruCache;
 use rustix::io::{ReadWriteFlags, preadv2};
 use selvedge_types::{Bytes, MAX_CHUNK_BYTES, SmolStr};
@@ -16,11 +17,16 @@ const LONGEST_BYTES: usize = MAX_CHUNK_BYTES + 4096;
 pub struct CachedReads {
     path: PathBuf,
     open: LruCache<SmolStr, File>,
+    pub buffers: Buffers,
 }
 
 impl CachedReads {
     pub fn new(path: &Path) -> CachedReads {
-        CachedReads { path: path.into(), open: LruCache::new(OPEN_FOR_READING) }
+        CachedReads {
+            path: path.into(),
+            open: LruCache::new(OPEN_FOR_READING),
+            buffers: Buffers::default(),
+        }
     }
 
     /// Gives all `len` bytes, or `None` if a disk thread must look.
@@ -31,10 +37,9 @@ impl CachedReads {
         }
         let open = || File::open(self.path.join(name.as_str()));
         let file = self.open.try_get_or_insert_ref(name, open).ok()?;
-        let mut bytes = vec![0; len];
-        let read =
-            preadv2(file, &mut [IoSliceMut::new(&mut bytes)], offset, ReadWriteFlags::NOWAIT);
-        (read == Ok(len)).then(|| bytes.into())
+        self.buffers.filled(len, |buffer| {
+            preadv2(file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) == Ok(len)
+        })
     }
 
     /// The name no longer means the file that it did.

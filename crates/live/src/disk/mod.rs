@@ -1,5 +1,6 @@
 //! The disk port on real files.
 
+mod buffers;
 mod cached;
 mod files;
 #[cfg(test)]
@@ -111,6 +112,7 @@ impl Disk {
             }
             self.delayed.push_back((Instant::now() + self.delay, done));
         }
+        self.cached.buffers.expire();
         self.delayed.pop_front_if(|(due, _)| *due <= Instant::now()).map(|(_, done)| done)
     }
 
