@@ -24,6 +24,9 @@ const STALE: Duration = Duration::from_secs(10);
 /// For how long one slow answer counts against a peer.
 const GRUDGE: Duration = Duration::from_secs(1);
 
+/// What a first request to a peer costs on top, for TCP's handshake and TLS's.
+const HANDSHAKE_ROUND_TRIPS: u32 = 2;
+
 #[derive(Clone, Debug)]
 struct Site {
     round_trip: Option<Duration>,
@@ -46,6 +49,8 @@ const NEW_SITE: Site = Site {
 struct Peer {
     /// The member's `since` when this record began. It says nothing of a later one.
     since: ViewVersion,
+    /// Whether it has answered, so that a link to it is probably open.
+    linked: bool,
     due: Time,
     next_ping: Time,
     /// How much longer than its site's round trip its answers have been taking.
@@ -78,8 +83,14 @@ impl Health {
 
     fn peer(&mut self, peer: PeerId, member: &Member) -> &mut Peer {
         let (since, never) = (member.since, Time::NEVER);
-        let fresh =
-            Peer { since, due: never, next_ping: Time(0), lag: Duration::ZERO, measured: Time(0) };
+        let fresh = Peer {
+            since,
+            linked: false,
+            due: never,
+            next_ping: Time(0),
+            lag: Duration::ZERO,
+            measured: Time(0),
+        };
         let record = self.peers.entry(peer).or_insert_with(|| fresh.clone());
         if record.since != since {
             *record = fresh;
@@ -111,13 +122,16 @@ impl Health {
         let record = self.peers.get(&peer).filter(|record| record.since == member.since);
         let silent = record.is_some_and(|record| record.due <= now);
         let lag = record.filter(|r| now - r.measured < GRUDGE).map_or(Duration::ZERO, |r| r.lag);
+        let linked = record.is_some_and(|record| record.linked);
         let pingable = member.is_up() && record.is_none_or(|record| record.next_ping <= now);
         let site = self.site(member.site);
         let site_silent = site.second_due <= now;
         let unsure = site_silent || site.round_trip.is_none() || now - site.measured > STALE;
         let guess = if at_home { Duration::ZERO } else { UNMEASURED };
-        let rank = (!member.is_up(), silent || site_silent, site.round_trip.unwrap_or(guess) + lag);
-        if pingable && if unsure { site.next_ping <= now } else { silent } {
+        let trips = if linked { 1 } else { 1 + HANDSHAKE_ROUND_TRIPS };
+        let time = site.round_trip.unwrap_or(guess) * trips + lag;
+        let rank = (!member.is_up(), silent || site_silent, time);
+        if pingable && if unsure { site.next_ping <= now } else { silent || !linked } {
             site.next_ping = now + PING_GAP / 4;
             self.peer(peer, member).next_ping = now + PING_GAP;
             let ping = Request { op: OpId(PING | now.0), epoch: ViewVersion(0), ask: Ask::Ping };
@@ -128,7 +142,9 @@ impl Health {
 
     /// Notes that `peer` owes an answer by `due`.
     pub fn expect(&mut self, peer: PeerId, member: &Member, due: Time) {
+        let handshake = self.round_trip(member.site).unwrap_or(UNMEASURED) * HANDSHAKE_ROUND_TRIPS;
         let record = self.peer(peer, member);
+        let due = if record.linked { due } else { due + handshake };
         record.due = record.due.min(due);
         let site = self.site(member.site);
         let (first, first_peer) = site.first_due;
@@ -155,7 +171,8 @@ impl Health {
         let limit = 4 * (self.lag + self.deviation) + Duration::from_millis(4);
         let record = self.peer(peer, member);
         record.due = Time::NEVER;
-        if let Some(lag) = lag.map(|lag| lag.min(limit)) {
+        let was_linked = core::mem::replace(&mut record.linked, true);
+        if let Some(lag) = lag.filter(|_| was_linked).map(|lag| lag.min(limit)) {
             (record.lag, record.measured) = ((3 * record.lag + lag) / 4, now);
             self.deviation = (31 * self.deviation + lag.abs_diff(self.lag)) / 32;
             self.lag = (31 * self.lag + lag) / 32;
