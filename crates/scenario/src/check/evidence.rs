@@ -4,7 +4,7 @@ use crate::faults::{Conditions, Machine, Process};
 use crate::{Action, Findings, PlacementLog, SiteRecord, Timeline, Workload};
 use selvedge_types::{Duration, Event, Fence, Generation, Hash, RoleId, SlotId, Time, ViewVersion};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The events that the checkers use. [`Event`] describes each.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,14 +103,33 @@ pub(super) struct Case<'a> {
     pub restarts: Vec<Vec<Time>>,
 }
 
+/// The first time after `at` that `peer` was killed.
+fn next_kill(evidence: &Evidence, peer: usize, at: Time) -> Time {
+    let later = &evidence.timeline[evidence.timeline.partition_point(|(then, _)| *then <= at)..];
+    let kills = [Action::Kill(peer), Action::PowerLoss(peer)];
+    later.iter().find(|(_, action)| kills.contains(action)).map_or(Time::NEVER, |(then, _)| *then)
+}
+
 impl<'a> Case<'a> {
     pub fn new(workload: &'a Workload, evidence: &'a Evidence) -> Case<'a> {
         let mut conditions = Conditions::new(workload.topology());
         let mut restarts = vec![Vec::new(); workload.scenario().most_peers()];
+        let stops = evidence.sightings.iter().filter(|sighting| sighting.seen == Seen::Stopped);
+        let stops: BTreeSet<_> = stops.map(|sighting| (sighting.peer, sighting.at)).collect();
+        let mut asked_to_stop = BTreeMap::new();
         for (at, action) in &evidence.timeline {
             conditions.apply(action);
-            if let Action::Start { peer, .. } = *action {
-                restarts[peer].push(*at);
+            match *action {
+                Action::Stop(peer) => drop(asked_to_stop.insert(peer, *at)),
+                Action::Kill(peer) | Action::PowerLoss(peer) => drop(asked_to_stop.remove(&peer)),
+                // A start waits for an orderly stop to finish, unless a kill ends that first.
+                Action::Start { peer, .. } => {
+                    let stopped = asked_to_stop.remove(&peer).and_then(|asked| {
+                        stops.range((peer, asked)..(peer, next_kill(evidence, peer, *at))).next()
+                    });
+                    restarts[peer].push(stopped.map_or(*at, |(_, stopped)| *stopped.max(at)));
+                }
+                _ => {}
             }
         }
         let is_known = |sighting: &&Sighting| sighting.peer < conditions.peers.len();

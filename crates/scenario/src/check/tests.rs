@@ -329,6 +329,17 @@ fn a_slot_refilled_after_two_losses_may_stay_without_an_owner() {
 }
 
 #[test]
+fn an_owner_acts_until_its_orderly_stop_is_over() {
+    let mut run = Run::new();
+    run.act(2000, Action::Stop(0));
+    run.act(2100, Action::Start { peer: 0, disk: Disk::Kept });
+    run.see(5000, 0, Seen::Stopped);
+    run.activate(5040, 1, 2);
+    run.adopt(5100, 0, 1);
+    assert_eq!(run.passes().longest_role_gap_ms, 40.0);
+}
+
+#[test]
 fn a_paused_owner_does_not_act() {
     let mut run = Run::new();
     run.act(2000, Action::Pause(0));
