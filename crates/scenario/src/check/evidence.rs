@@ -2,7 +2,7 @@
 
 use crate::faults::{Conditions, Machine, Process};
 use crate::{Action, Findings, PlacementLog, SiteRecord, Timeline, Workload};
-use selvedge_types::{Duration, Event, Fence, Generation, Hash, RoleId, SlotId, Time, ViewVersion};
+use selvedge_types::{Duration, Event, Generation, Hash, RoleId, SlotId, Time, ViewVersion};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,11 +22,6 @@ pub enum Seen {
         role: RoleId,
         generation: Generation,
     },
-    FencedPut {
-        slot: SlotId,
-        hash: Hash,
-        fence: Fence,
-    },
     Stopped,
     /// Also for a process that ended when nothing had told it to.
     Fatal(String),
@@ -42,9 +37,6 @@ impl Seen {
             }
             Event::Deactivated { ref role, generation } => {
                 Seen::Deactivated { role: role.clone(), generation }
-            }
-            Event::FencedPut { slot, hash, ref fence } => {
-                Seen::FencedPut { slot, hash, fence: fence.clone() }
             }
             Event::Stopped => Seen::Stopped,
             Event::Fatal(ref cause) => Seen::Fatal(cause.clone()),

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::*;
-use selvedge_types::{Fence, Generation, Hash, RoleId, SlotId, ViewVersion};
+use selvedge_types::{Generation, Hash, RoleId, SlotId, ViewVersion};
 use std::sync::Arc;
 
 /// Five peers at five sites. Peers 0, 1 and 2 hold the only slot.
@@ -224,19 +224,6 @@ fn a_generation_has_one_owner() {
     assert_eq!(run.passes().generation_changes, 1);
     run.activate(2500, 2, 2);
     run.breaks(Promise::OneOwner, "peer-1 activated");
-}
-
-#[test]
-fn a_quorum_may_not_take_a_stale_chunk() {
-    let mut run = Run::new();
-    let mut vouch = |at, peer, generation: u8| {
-        let fence = Fence { role: role_id(0), generation: Generation(generation.into()) };
-        run.see(at, peer, Seen::FencedPut { slot: SlotId(0), hash: Hash([generation; 32]), fence });
-        Report::new(&run.workload, &run.evidence).ok
-    };
-    assert!(vouch(2000, 0, 2) && vouch(2001, 1, 2) && vouch(2002, 2, 1));
-    assert!(!vouch(2003, 0, 1));
-    run.breaks(Promise::Fencing, "two holders");
 }
 
 #[test]
