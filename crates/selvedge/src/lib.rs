@@ -38,5 +38,6 @@ pub use selvedge_role::{
     List, ListRef, Map, Page, Pending, Registry, Resource, Result, Role, Value, ensure, limits,
     reject, role,
 };
+pub use selvedge_sim as sim;
 pub use selvedge_types::operation::{Done, Failure, Operation, Order, Outcome, OutsideEffect};
 pub use selvedge_types::{Bytes, Duration, Fence, Generation, Hash, Rng, RoleId, file};
