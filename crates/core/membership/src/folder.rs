@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 const PREFIX: &str = "views";
 
-/// Starts every record but a snapshot, which is stored as it is so that its bytes can be shared.
+/// Starts every [`Record`]. A change follows the record that announces it, and a snapshot stands
+/// alone. Both are stored as they are, so that their bytes are shared and not copied.
 const MAGIC: &[u8] = b"member";
 const FORMAT: u8 = 1;
 
@@ -24,9 +25,14 @@ pub(crate) type Token = [u8; 32];
 
 #[derive(Serialize, Deserialize)]
 enum Record {
-    Owner { fabric: FabricId, name: SmolStr },
+    Owner {
+        fabric: FabricId,
+        name: SmolStr,
+    },
     Started(Incarnation),
-    Changed(Bytes),
+    /// The change that makes the next view follows.
+    Changed,
+    /// The value that was accepted follows, if there is one.
     Voted(ViewVersion, Acceptor),
     Closed(Incarnation, Token),
 }
@@ -58,6 +64,8 @@ pub(crate) struct Folder {
     incarnation: Incarnation,
     /// Until the journal has been replayed.
     recovered: Option<Recovered>,
+    /// The record replayed last, if it announced a change.
+    announced: Option<Record>,
     starts: Vec<Incarnation>,
     closed: Option<(Incarnation, Token)>,
     /// Whether the folder was empty or damaged at the start.
@@ -81,6 +89,7 @@ impl Folder {
             name: me.name.clone(),
             incarnation,
             recovered: Some(Recovered::default()),
+            announced: None,
             starts: Vec::new(),
             closed: None,
             is_blank: false,
@@ -114,40 +123,60 @@ impl Folder {
 
     fn replay(&mut self, views: &dyn Views, bytes: Bytes) -> Result<(), String> {
         let Some(recovered) = &mut self.recovered else { return Ok(()) };
-        let record = match bytes.strip_prefix(MAGIC) {
+        // An announcement that is followed by another record was cut short by a crash.
+        let announced = self.announced.take();
+        let mut record = match bytes.strip_prefix(MAGIC) {
             Some([FORMAT, record @ ..]) => postcard::from_bytes(record)
                 .map_err(|error| format!("the data folder has an unreadable record: {error}"))?,
             Some(_) => return Err("the data folder was written by a later release".into()),
-            None => {
-                let view = views
-                    .decode(bytes)
-                    .map_err(|error| format!("the data folder's view can't be read: {error}"))?;
-                let fabric = view.fabric();
-                recovered.view = Some(view);
-                return self.check_fabric(fabric);
-            }
+            None => return self.replay_payload(views, announced, bytes),
         };
         match record {
-            Record::Owner { fabric, name } => {
+            Record::Owner { fabric, ref name } => {
                 self.check_fabric(fabric)?;
-                if name != self.name {
+                if *name != self.name {
                     let me = &self.name;
                     return Err(format!("the data folder belongs to peer {name:?}, not {me:?}"));
                 }
             }
             Record::Started(start) if self.starts.contains(&start) => {}
             Record::Started(start) => self.starts.push(start),
-            Record::Changed(change) => {
+            Record::Changed => self.announced = Some(record),
+            Record::Voted(version, ref mut acceptor) => match acceptor.value_mut() {
+                Some(_) => self.announced = Some(record),
+                None => recovered.vote = Some((version, acceptor.clone())),
+            },
+            Record::Closed(incarnation, token) => self.closed = Some((incarnation, token)),
+        }
+        Ok(())
+    }
+
+    fn replay_payload(
+        &mut self,
+        views: &dyn Views,
+        announced: Option<Record>,
+        bytes: Bytes,
+    ) -> Result<(), String> {
+        let Some(recovered) = &mut self.recovered else { return Ok(()) };
+        match announced {
+            Some(Record::Voted(version, mut acceptor)) => {
+                acceptor.value_mut().into_iter().for_each(|value| *value = bytes.clone());
+                recovered.vote = Some((version, acceptor));
+            }
+            Some(_) => {
                 // A change that does not apply is fetched again, and reported then if it must be.
-                let next = recovered
-                    .view
-                    .as_ref()
-                    .and_then(|base| views.apply(base, &*views.change(change)?).ok());
+                let base = recovered.view.as_ref();
+                let next = base.and_then(|base| views.apply(base, &*views.change(bytes)?).ok());
                 self.has_gap |= next.is_none();
                 recovered.view = next.or(recovered.view.take());
             }
-            Record::Voted(version, acceptor) => recovered.vote = Some((version, acceptor)),
-            Record::Closed(incarnation, token) => self.closed = Some((incarnation, token)),
+            None => {
+                let view = views
+                    .decode(bytes)
+                    .map_err(|error| format!("the data folder's view can't be read: {error}"))?;
+                let fabric = recovered.view.insert(view).fabric();
+                self.check_fabric(fabric)?;
+            }
         }
         Ok(())
     }
@@ -219,7 +248,8 @@ impl Folder {
     pub fn record_view(&mut self, cx: &mut Cx, view: &View, change: Option<Bytes>) {
         match change {
             Some(change) if self.has_room() => {
-                self.journal.append(Record::Changed(change).encode());
+                self.journal.append(Record::Changed.encode());
+                self.journal.append(change);
             }
             _ => self.has_gap = true,
         }
@@ -234,8 +264,14 @@ impl Folder {
 
     /// Records what the acceptor has said about `version`. `None` if the disk is too far behind.
     pub fn record_vote(&mut self, version: ViewVersion, acceptor: &Acceptor) -> Option<Lsn> {
-        self.has_room()
-            .then(|| self.journal.append(Record::Voted(version, acceptor.clone()).encode()))
+        self.has_room().then(|| self.append_vote(version, acceptor))
+    }
+
+    fn append_vote(&mut self, version: ViewVersion, acceptor: &Acceptor) -> Lsn {
+        let mut acceptor = acceptor.clone();
+        let value = acceptor.value_mut().map(core::mem::take);
+        let lsn = self.journal.append(Record::Voted(version, acceptor).encode());
+        value.map_or(lsn, |value| self.journal.append(value))
     }
 
     fn has_room(&self) -> bool {
@@ -253,12 +289,16 @@ impl Folder {
         let owner = Record::Owner { fabric: self.fabric, name: self.name.clone() };
         let starts = self.starts.iter().map(|&start| Record::Started(start));
         let closed = self.closed.map(|(by, token)| Record::Closed(by, token));
-        let vote = vote.map(|(version, acceptor)| Record::Voted(version, acceptor.clone()));
+
         let about = [owner].into_iter().chain(starts).chain(closed).map(|record| record.encode());
         self.journal.begin_checkpoint();
-        for record in about.chain(view.map(View::snapshot)).chain(vote.map(|vote| vote.encode())) {
-            self.checkpoint_end = self.journal.append(record);
+        for record in about.chain(view.map(View::snapshot)) {
+            self.journal.append(record);
         }
+        if let Some((version, acceptor)) = vote {
+            self.append_vote(version, acceptor);
+        }
+        self.checkpoint_end = self.journal.last();
         self.journal.end_checkpoint();
         self.has_gap = false;
     }

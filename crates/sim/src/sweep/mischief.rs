@@ -134,6 +134,10 @@ impl Plan<'_> {
 
     /// Damages one peer's disk, perhaps more than once. Returns whether there is an operator.
     fn damage(&mut self, victim: usize) -> bool {
+        if self.scenario.fabric.peers == 3 && self.rng.one_in(3) {
+            self.change_sides(victim);
+            return true;
+        }
         for _ in 0..within(self.rng, 1, 2) {
             let kind = self.rng.pick(&[Wipe, OldDisk, OldDisk, Corrupt]);
             self.push(kind, Who::Peer(victim), |plan, fault| {
@@ -150,6 +154,22 @@ impl Plan<'_> {
             }
         }
         true
+    }
+
+    /// One of three peers sides with each of the others in turn, and is rolled back in between.
+    fn change_sides(&mut self, victim: usize) {
+        let (first, second) = ((victim + 1) % 3, (victim + 2) % 3);
+        let (apart, moment) = (ms(6500), ms(10));
+        let turn = ms(self.rng.below(1000)) + apart;
+        self.scenario.duration = self.scenario.duration.max(turn + ms(2000));
+        for (at, kind, peer, lasts) in [
+            (turn - apart, Partition, first, apart),
+            (turn - moment, OldDisk, victim, moment),
+            (turn - moment, Partition, second, ms(4000)),
+        ] {
+            let lasts = Some(Span { low: lasts, high: lasts });
+            self.scenario.faults.push(Fault { lasts, ..Fault::new(at, kind, Who::Peer(peer)) });
+        }
     }
 
     /// Takes `who` away for good, so that only the rest heal. Returns whether there is an operator.

@@ -1,7 +1,7 @@
 //! One member's part in one decision.
 
 use super::{Ballot, Call, Phase, Proposal, Votes};
-use selvedge_types::{PeerId, Standing};
+use selvedge_types::{Bytes, PeerId, Standing};
 use serde::{Deserialize, Serialize};
 
 /// What a member has promised and accepted. It must be on disk before a vote leaves.
@@ -15,6 +15,11 @@ impl Acceptor {
     /// The highest ballot seen.
     pub fn promised(&self) -> Option<Ballot> {
         self.promised
+    }
+
+    /// The value accepted, for a journal that stores it apart from the rest.
+    pub(crate) fn value_mut(&mut self) -> Option<&mut Bytes> {
+        self.accepted.as_mut().map(|proposal| &mut proposal.value)
     }
 
     /// Takes `call` unless a higher ballot was promised. Returns whether there is news to save.

@@ -109,3 +109,19 @@ fn slow_or_full_disks_at_the_proposer_and_a_voter_block_nothing() {
     (0..5).filter(|&host| ![proposer, voter].contains(&host)).skip(1).for_each(|h| world.kill(h));
     world.converge(ms(1000));
 }
+
+#[test]
+fn a_value_accepted_before_a_power_cut_is_decided_after_it() {
+    let mut world = World::running(6, 3, 1);
+    let (proposer, before) = (world.proposer(0), world.newest());
+    world.cuts.extend((0..3).map(|voter| (voter, proposer)).filter(|(from, to)| from != to));
+    let order = Order::DeclareRoles { kind: "k".into(), count: 1 };
+    world.with(proposer, |machine, cx| machine.wish(cx, Wish::Order(order.clone())));
+    world.run(ms(100));
+    assert_eq!(world.newest(), before);
+    (0..3).for_each(|host| world.cut_power(host));
+    world.cuts.clear();
+    (0..3).for_each(|host| world.start(host));
+    world.converge(ms(2000));
+    assert_eq!(world.view(0).has_order(&order), Ok(true));
+}
