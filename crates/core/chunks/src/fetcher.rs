@@ -196,9 +196,7 @@ impl Fetcher {
                 self.paused_until = cx.now + holder.tuning.pause;
             }
         }
-        if !cx.bug("mending-takes-silence-for-absence") {
-            search.hopeless_in.take_if(|epoch| Some(*epoch) != lacks_in);
-        }
+        search.hopeless_in.take_if(|epoch| Some(*epoch) != lacks_in);
         self.ask(cx, holder, name, search);
     }
 

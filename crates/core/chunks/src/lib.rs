@@ -33,7 +33,7 @@ use selvedge_view::View;
 use server::Server;
 
 /// The bugs that can be planted in this crate.
-pub const PLANTED: &[&str] = &["mending-learns-nothing", "mending-takes-silence-for-absence"];
+pub const PLANTED: &[&str] = &["mending-learns-nothing"];
 
 /// What [`Chunks`] tells the peer. Poll after every call, `flush` included.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -25,7 +25,12 @@ use alloc::string::{String, ToString};
 use selvedge_types::disk::{DiskError, DiskReply};
 
 /// The bugs that can be planted in this crate.
-pub const PLANTED: &[&str] = &["journal-skips-sync", "segment-skips-sync", "segment-hides-damage"];
+pub const PLANTED: &[&str] = &[
+    "journal-skips-sync",
+    "segment-skips-sync",
+    "segment-ignores-failed-sync",
+    "segment-trusts-page-cache",
+];
 
 /// Why a file operation did not give what was asked for.
 fn cause(result: Result<DiskReply, DiskError>) -> String {

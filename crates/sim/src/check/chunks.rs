@@ -6,6 +6,9 @@ use crate::world::{Files, NodeId, World};
 use selvedge_types::{Bytes, Hash, ViewVersion};
 use selvedge_view::View;
 
+/// The scrubber checks a disk this small within a minute or two. A large one takes days.
+const SCRUBBED_SOON: u64 = 4 << 20;
+
 #[derive(Default)]
 pub struct Chunks {
     acknowledged: Vec<(Hash, Bytes)>,
@@ -47,9 +50,10 @@ impl Chunks {
             let config = view.slot(hash.slot(view.slot_count()));
             let mut nodes = config.holders.iter().map(|&peer| node_of(view, peer));
             let lacks = |node: &NodeId| {
-                // A scrubber takes days to come round, unless a read finds the rot first.
                 let disk = &world.node(*node).disk;
-                outlook.is_connected(*node) && !disk.rotten && !disk.files.has_durably(body)
+                let excused = disk.rotten
+                    && disk.files.0.values().map(|file| file.len()).sum::<u64>() > SCRUBBED_SOON;
+                outlook.is_connected(*node) && !excused && !disk.files.has_durably(body)
             };
             let node = nodes.find(lacks).filter(|_| outlook.must_work(view, &config))?;
             Some(format!("peer-{node} is a holder of chunk {hash:?}, and does not have it"))

@@ -363,7 +363,7 @@ impl<T> Segments<T> {
             cx.mark("segment-damaged");
             cx.warn("a damaged segment has lost the names of some chunks".into());
         }
-        self.opening = Some(recovery.damaged && !cx.bug("segment-hides-damage"));
+        self.opening = Some(recovery.damaged);
         (self.torn, self.keeps_evidence) = (recovery.torn, recovery.damaged);
         self.writer.segment = recovery.highest + 1;
         self.holdings = recovery.finish(self.slots);

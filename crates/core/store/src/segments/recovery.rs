@@ -117,6 +117,9 @@ impl Recovery {
                 Step::Foreign => return,
                 Step::Read => return scan.read(cx, jobs),
                 Step::End => {
+                    if cx.bug("segment-trusts-page-cache") {
+                        scan.proven.append(&mut scan.last);
+                    }
                     let names = scan.last.iter().map(|&(name, _)| (name, None));
                     Seal::Due(scan.proven.iter().copied().chain(names).collect())
                 }

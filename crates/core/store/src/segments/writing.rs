@@ -119,6 +119,8 @@ impl<T> Segments<T> {
     }
 
     pub(super) fn on_committed(&mut self, cx: &mut Cx, error: Option<DiskError>) {
+        let error = error
+            .filter(|error| *error == DiskError::Full || !cx.bug("segment-ignores-failed-sync"));
         let (number, ok) = (self.writer.segment, error.is_none());
         let listed = core::mem::take(&mut self.writer.listed);
         let segment = self.holdings.counts.segments.entry(number).or_default();
