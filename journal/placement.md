@@ -70,10 +70,11 @@ after a few rounds, and full ones a few at a time, with no size report in the pr
 
 Three first guesses were wrong:
 
-- **Repairs had their own window, so they could not starve.** They could. In a test with one joiner
-  that never finishes a move, repairs towards that joiner filled their sources' windows, and 138 of
-  1,024 slots still listed a dead peer five minutes after the grace time, with no move towards the
-  joiner running. A slow move now counts only against the peers that it is waiting for.
+- **Repairs have their own window, so they can't starve.** With five joiners that never finish a
+  move, repairs towards them filled their sources' windows, and 33 of 1,024 slots that needed none of
+  the five still lacked a copy five minutes after the grace time. A slow move now counts only against
+  the peers that it is waiting for, and none is left. The first test of this had one such joiner and
+  showed 138 slots waiting. That was the test's fault: the target needed that joiner for each of them.
 - **All moves wait for the roster to rest for 2 s**, so that a crowd of joiners moves each slot
   once. With a join every 2 s, a leaving peer was still there after 24 s. Now only rebalancing waits.
 - **A slot always follows its target.** With three peers and one out, the target has two holders.
@@ -83,3 +84,11 @@ Three first guesses were wrong:
 A holder that was replaced without handing over comes back by an ordinary move. Putting it straight
 back in place of a stand-in would be one view sooner, but two such swaps lose a chunk that only the
 two stand-ins had.
+
+## Large changes
+
+Growth from 3 to 4,000 peers makes views of over 100,000 edits. A peer that saw a newer version in any
+envelope asked for the change and asked again after 60 ms, while its relay was already sending it. In
+the simulator, over half of the profile was then decoding and dropping such copies, and the run had not
+ended after four minutes. Changes now travel encoded, are decoded only if they are the next one, and
+one over 32 KiB is sent only on a second request with a long timeout.
