@@ -37,7 +37,7 @@ pub use settings::Settings;
 pub use simulator::Simulator;
 pub use sweep::{Failure, MARKS, Sweep, draw, shrink, sweep};
 pub use trace::{Detail, Filter, Header, build};
-pub use users::{RequestError, User, Verdict, Workload};
+pub use users::{User, Verdict, Workload};
 
 /// Why a simulation could not be run. A broken promise is no error: the report has it.
 #[derive(Debug, thiserror::Error)]

@@ -26,7 +26,7 @@ const INSPECTION: Duration = Duration::from_secs(2);
 #[command(next_help_heading = "Fabric", about = None, long_about = None)]
 pub struct Fabric {
     /// The folder of a fabric that `up` started
-    #[arg(long, env = "SELVEDGE_DIR", default_value = "selvedge-data")]
+    #[arg(long, env = "SELVEDGE_DIR", default_value = selvedge_local::DEFAULT_DIR)]
     dir: PathBuf,
     /// A client's credentials, for any other fabric
     #[arg(long, env = "SELVEDGE_CLIENT", value_name = "FILE", requires = "seeds")]

@@ -31,7 +31,7 @@ impl PeerRow {
             (member.is_up() && !member.settled, "came back lately, and takes no roles back yet"),
             (member.stalled, "its disk has stalled"),
             (member.out, "away past the grace time, so its slots go to others"),
-            (member.draining && !member.leaving, "drained of its roles and slots"),
+            (member.draining && !member.leaving, "draining: it takes no roles or slots"),
             (member.leaving, "leaves once it holds nothing"),
             (member.lost, "declared lost"),
         ];

@@ -2,7 +2,7 @@
 
 use crate::cli::{Fabric, Session};
 use anyhow::{Result, anyhow};
-use selvedge_types::operation::{Operation, Order};
+use selvedge_types::operation::{Operation, Order, Topic};
 use selvedge_types::{Duration, PeerId};
 use selvedge_view::View;
 use serde_json::json;
@@ -16,15 +16,29 @@ async fn give(session: &Session, order: Order) -> Result<()> {
 }
 
 /// Shows the peer's slots going, until `is_done`.
-async fn watch(session: &Session, peer: &str, is_done: impl Fn(&View, PeerId) -> bool) {
-    let bar = indicatif::ProgressBar::new_spinner();
-    loop {
+async fn watch(
+    session: &Session,
+    peer: &str,
+    is_done: impl Fn(&View, PeerId) -> bool,
+) -> Result<()> {
+    let bar =
+        indicatif::ProgressBar::new_spinner().with_finish(indicatif::ProgressFinish::AndClear);
+    let mut was_draining = false;
+    for round in 0.. {
         let view = session.view();
         let Some(id) = view.find(peer).filter(|&id| !is_done(&view, id)) else { break };
+        let is_draining = view.member(id).is_some_and(|member| member.draining || member.leaving);
+        // This client's view may not have the order yet, so only its withdrawal ends the wait.
+        if std::mem::replace(&mut was_draining, is_draining) && !is_draining {
+            return Err(Session::failed(format!("{peer} is no longer being drained")));
+        }
         bar.set_message(format!("{} slots left", view.slots_of(id).len()));
+        // An idle client does not follow the view, but any peer's answer brings it up to date.
+        let informant = view.succession()[round % view.up_count().max(1)];
+        session.inspect(informant, Topic::Roles(Vec::new())).await;
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
-    bar.finish_and_clear();
+    Ok(())
 }
 
 fn report(session: &Session, peer: &str, state: &str) -> Result<()> {
@@ -54,7 +68,7 @@ pub(super) mod drain {
             let order = if undo { Order::Undrain } else { Order::Drain };
             give(session, order(peer.as_str().into())).await?;
             if wait {
-                watch(session, &peer, |view, id| view.slots_of(id).len() == 0).await;
+                watch(session, &peer, |view, id| view.slots_of(id).len() == 0).await?;
                 return report(session, &peer, "drained");
             }
             report(session, &peer, if undo { "takes slots again" } else { "draining" })
@@ -81,7 +95,7 @@ pub(super) mod remove {
         fabric.run(async |session| {
             give(session, Order::Remove(peer.as_str().into())).await?;
             if wait {
-                watch(session, &peer, |view, _| view.was_removed(&peer)).await;
+                watch(session, &peer, |view, _| view.was_removed(&peer)).await?;
             }
             let is_removed = session.view().was_removed(&peer);
             report(session, &peer, if is_removed { "removed" } else { "leaving" })

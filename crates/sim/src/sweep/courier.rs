@@ -1,7 +1,8 @@
 //! A role and its workload that use what lists don't: messages between roles, timers, fenced
 //! chunk writes and an outside resource.
 
-use crate::{RequestError, User, Verdict, Workload};
+use crate::{User, Verdict, Workload};
+use selvedge_role::CallError;
 use selvedge_role::{Context, Flow, Result, role};
 use selvedge_types::{Duration, Hash};
 use serde::{Deserialize, Serialize};
@@ -123,7 +124,7 @@ impl Workload for Couriers {
             match result {
                 Ok(()) => receipts.done += 1,
                 Err(error) if error.may_have_run() => receipts.unknown += 1,
-                Err(RequestError::Fabric(_)) => {}
+                Err(CallError::Fabric(_)) => {}
                 Err(error) => return Err(format!("a courier failed: {error}")),
             }
             user.sleep(Duration::from_millis(user.random(400))).await;

@@ -3,7 +3,7 @@
 mod user;
 mod workload;
 
-pub use user::{RequestError, User};
+pub use user::User;
 pub(crate) use workload::{Script, Scripts, Stage, scripts};
 pub use workload::{Verdict, Workload};
 

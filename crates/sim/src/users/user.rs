@@ -1,8 +1,8 @@
 //! A workload's handle on the simulated fabric.
 
 use crate::world::{NEVER, Nanos, nanos};
-use selvedge_role::Call;
-use selvedge_types::operation::{Done, Failure, Operation, Outcome, RoleError};
+use selvedge_role::{Call, CallError};
+use selvedge_types::operation::{Done, Failure, Operation, Outcome};
 use selvedge_types::{Bytes, Duration, Hash, Rng, Table};
 use serde::de::DeserializeOwned;
 use std::future::poll_fn;
@@ -28,35 +28,8 @@ pub struct Desk {
 #[derive(Clone)]
 pub struct User(Arc<Mutex<Desk>>);
 
-/// Why a request gave no reply.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum RequestError {
-    /// The fabric did not do it, or can't say whether it did.
-    #[error(transparent)]
-    Fabric(#[from] Failure),
-    /// The role ran and gave an error.
-    #[error(transparent)]
-    Role(#[from] RoleError),
-    /// The role's name, the argument or the reply does not have the expected form.
-    #[error("{0}")]
-    Malformed(String),
-}
-
-impl RequestError {
-    /// Whether the request may have taken effect all the same.
-    pub fn may_have_run(&self) -> bool {
-        matches!(self, RequestError::Fabric(Failure::Unknown(_)))
-    }
-}
-
-impl From<RequestError> for String {
-    fn from(error: RequestError) -> String {
-        error.to_string()
-    }
-}
-
-fn malformed(error: impl ToString) -> RequestError {
-    RequestError::Malformed(error.to_string())
+fn unexpected(done: Done) -> CallError {
+    Failure::Invalid(format!("the operation ended as {done:?}")).into()
 }
 
 impl User {
@@ -127,31 +100,25 @@ impl User {
     pub fn call<T: DeserializeOwned>(
         &self,
         call: Call<T>,
-    ) -> impl Future<Output = Result<T, RequestError>> + Send + use<T> {
+    ) -> impl Future<Output = Result<T, CallError>> + Send + use<T> {
         let outcome = call.into_operation().map(|operation| self.execute(operation));
-        let outcome = outcome.map_err(malformed);
-        async move {
-            match outcome?.await? {
-                Done::Reply { result, .. } => Call::<T>::decode_reply(&result?).map_err(malformed),
-                other => Err(malformed(format!("a role's reply was expected, not {other:?}"))),
-            }
-        }
+        async move { Call::decode_outcome(outcome?.await) }
     }
 
     /// Stores a chunk.
-    pub async fn put(&self, bytes: Bytes) -> Result<Hash, RequestError> {
+    pub async fn put(&self, bytes: Bytes) -> Result<Hash, CallError> {
         match self.execute(Operation::Put { bytes, fence: None }).await? {
             Done::Stored(hash) => Ok(hash),
-            other => Err(malformed(format!("a chunk's hash was expected, not {other:?}"))),
+            other => Err(unexpected(other)),
         }
     }
 
     /// Reads a chunk. `None` means that it is certainly absent.
-    pub async fn get(&self, hash: Hash) -> Result<Option<Bytes>, RequestError> {
+    pub async fn get(&self, hash: Hash) -> Result<Option<Bytes>, CallError> {
         match self.execute(Operation::Get(hash)).await? {
             Done::Chunk(bytes) => Ok(Some(bytes)),
             Done::Absent => Ok(None),
-            other => Err(malformed(format!("a chunk was expected, not {other:?}"))),
+            other => Err(unexpected(other)),
         }
     }
 }

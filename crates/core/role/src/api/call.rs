@@ -2,7 +2,7 @@
 
 use super::json;
 use crate::{Error, Result};
-use alloc::string::ToString;
+use alloc::string::{String, ToString};
 use core::{fmt::Display, marker::PhantomData};
 use selvedge_types::operation::{Done, Failure, Invocation, Operation, Outcome};
 use selvedge_types::{RoleId, SmolStr};
@@ -66,9 +66,16 @@ pub enum CallError {
     Fabric(#[from] Failure),
 }
 
+/// A simulated workload's verdict is text, so this lets it use `?`.
+impl From<CallError> for String {
+    fn from(error: CallError) -> String {
+        error.to_string()
+    }
+}
+
 impl CallError {
     /// Whether the call may take effect all the same.
-    pub fn is_unknown(&self) -> bool {
+    pub fn may_have_run(&self) -> bool {
         matches!(self, CallError::Fabric(Failure::Unknown(_)))
     }
 }

@@ -1,0 +1,94 @@
+//! The commands for people, against real peers.
+
+mod support;
+
+use serde_json::json;
+use std::fs;
+use support::{Fabric, eventually, noise};
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_selvedge");
+
+#[track_caller]
+fn fails(fabric: &Fabric, arguments: &[&str], code: i32, cause: &str) {
+    let output = fabric.run(arguments);
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.code() == Some(code) && error.contains(cause),
+        "{}: {error}",
+        output.status
+    );
+}
+
+#[test]
+fn files_and_roles_outlast_a_killed_owner() {
+    let fabric = Fabric::up(PROGRAM, &[]);
+    let files = [0, 1, 1 << 20, (20 << 20) + 1].map(|bytes| {
+        fs::write(fabric.path("in"), noise(bytes)).unwrap();
+        (fabric.json(&["put", "in"])["hash"].as_str().unwrap().to_owned(), bytes)
+    });
+    let append = ["call", "list/0", "append", r#"{"value": "a"}"#, "--key", "once"];
+    let first = fabric.json(&append);
+    let explained = fabric.json(&["explain", "list/0"]);
+    assert_eq!(explained["generation"], first["generation"]);
+    assert_eq!(
+        fabric.json(&["roles", "--limit", "1"])["roles"][0]["generation"],
+        first["generation"]
+    );
+
+    fabric.signal(fabric.find(&explained["owner"]), "KILL");
+    assert_eq!(fabric.json(&append), first);
+    let read = fabric.json(&["call", "list/0", "read"]);
+    assert_eq!(read["result"], json!({ "length": 1, "values": ["a"] }));
+    assert!(read["generation"].as_u64() > first["generation"].as_u64());
+    for (hash, bytes) in &files {
+        assert!(fabric.run(&["get", hash]).stdout == noise(*bytes));
+        fabric.json(&["get", hash, "--output", "out"]);
+        assert!(fs::read(fabric.path("out")).unwrap() == noise(*bytes));
+    }
+    let down = &fabric.json(&["peers", "--down"])["peers"][0];
+    assert_eq!(
+        (&down["id"], &down["notes"][0]),
+        (&explained["owner"], &json!("its port refused connections"))
+    );
+    let status = fabric.json(&["status"]);
+    assert_eq!((&status["peers_up"], &status["slots"]["without_quorum"]), (&json!(4), &json!(0)));
+}
+
+#[test]
+fn mistakes_exit_with_2_and_refusals_with_1() {
+    let fabric = Fabric::up(PROGRAM, &["--peers", "1"]);
+    let absent = "0".repeat(64);
+    fs::write(fabric.path("precious"), "kept").unwrap();
+    fails(&fabric, &["get", &absent, "--output", "precious"], 1, "has no");
+    assert_eq!(fs::read(fabric.path("precious")).unwrap(), b"kept");
+    fails(&fabric, &["get", "xyz"], 2, "64 hexadecimal digits");
+    fails(&fabric, &["put", "nothing"], 2, "can't read nothing");
+    fails(&fabric, &["put", "."], 2, "folder");
+    fails(&fabric, &["call", "list/0", "append", "{"], 2, "not JSON");
+    fails(&fabric, &["call", "list/0", "append"], 2, "missing field `value`");
+    fails(&fabric, &["call", "list/0", "pop"], 2, "append, read");
+    fails(&fabric, &["call", "tree/0", "grow"], 2, "no peer runs");
+    fails(&fabric, &["declare", "tree", "3"], 2, "no peer runs");
+    fails(&fabric, &["drain", "nobody"], 2, "nobody");
+    fails(&fabric, &["declare-lost", "nobody"], 2, "--accept-data-loss");
+    fails(&fabric, &["status", "--dir", "elsewhere"], 2, "elsewhere/fabric.json");
+    let address = fabric.peer(0)["address"].as_str().unwrap();
+    let reader = ["--client", "fabric/fabric/read.toml", "--seed", address];
+    fails(&fabric, &[&["put", "precious"], &reader[..]].concat(), 2, "token");
+    assert_eq!(fabric.json(&[&["status"], &reader[..]].concat())["redundant"], false);
+    assert!(
+        String::from_utf8(fabric.run(&["completions", "bash"]).stdout).unwrap().contains("explain")
+    );
+}
+
+#[test]
+fn a_removed_peer_hands_everything_over() {
+    let fabric = Fabric::up(PROGRAM, &["--peers", "4", "--sites", "4"]);
+    fabric.json(&["declare", "list", "20"]);
+    eventually("the new roles", || fabric.json(&["roles"])["roles"][19]["generation"].is_u64());
+    fabric.json(&["call", "list/19", "append", r#"{"value": 1}"#]);
+    let owner = fabric.json(&["explain", "list/19"])["owner"].as_str().unwrap().to_owned();
+    assert_eq!(fabric.json(&["drain", &owner, "--wait"])["state"], "drained");
+    assert_eq!(fabric.json(&["remove", &owner, "--wait"])["state"], "removed");
+    assert_eq!(fabric.json(&["call", "list/19", "read"])["result"]["length"], 1);
+}

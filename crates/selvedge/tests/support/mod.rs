@@ -1,0 +1,121 @@
+//! A fabric started with `up` in a temporary folder, driven as a user drives it.
+#![allow(dead_code)]
+
+use serde_json::Value;
+use std::path::PathBuf;
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+pub struct Fabric {
+    program: &'static str,
+    manifest: Value,
+    /// `up`, and then any peers that were started again.
+    children: Vec<Child>,
+    home: tempfile::TempDir,
+}
+
+/// Waits until `condition` holds. The limit only keeps a broken test from hanging.
+#[track_caller]
+pub fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < Duration::from_secs(120), "{what} never came");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// Bytes that depend only on their number.
+pub fn noise(bytes: usize) -> Vec<u8> {
+    let mut noise = vec![0; bytes];
+    selvedge::Rng::new(bytes as u64).fill(&mut noise);
+    noise
+}
+
+impl Fabric {
+    pub fn up(program: &'static str, flags: &[&str]) -> Fabric {
+        Fabric::up_with(program, flags, &[])
+    }
+
+    pub fn up_with(program: &'static str, flags: &[&str], environment: &[(&str, &str)]) -> Fabric {
+        let home = tempfile::tempdir().unwrap();
+        let mut fabric = Fabric { program, manifest: Value::Null, children: Vec::new(), home };
+        let up = fabric.command(&["up"]).args(flags).envs(environment.iter().copied()).spawn();
+        fabric.children.push(up.unwrap());
+        let manifest = fabric.path("fabric/fabric.json");
+        eventually("fabric.json", || {
+            assert!(fabric.children[0].try_wait().unwrap().is_none(), "`up` has ended");
+            manifest.exists()
+        });
+        fabric.manifest = serde_json::from_slice(&std::fs::read(manifest).unwrap()).unwrap();
+        fabric
+    }
+
+    /// A path in the folder that commands run in.
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.home.path().join(name)
+    }
+
+    pub fn command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(self.program);
+        command.args(arguments).current_dir(&self.home).env_clear().env("SELVEDGE_DIR", "fabric");
+        command
+    }
+
+    pub fn run(&self, arguments: &[&str]) -> Output {
+        self.command(arguments).output().unwrap()
+    }
+
+    /// Runs a command that must succeed, with `--json`.
+    #[track_caller]
+    pub fn json(&self, arguments: &[&str]) -> Value {
+        let output = self.command(arguments).arg("--json").output().unwrap();
+        assert!(
+            output.status.success(),
+            "{arguments:?}: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    /// A peer's entry in `fabric.json`.
+    pub fn peer(&self, peer: usize) -> &Value {
+        &self.manifest["peers"][peer]
+    }
+
+    pub fn find(&self, id: &Value) -> usize {
+        self.manifest["peers"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .position(|peer| peer["id"] == *id)
+            .unwrap()
+    }
+
+    pub fn log(&self, peer: usize) -> String {
+        let data = PathBuf::from(self.peer(peer)["dir"].as_str().unwrap());
+        std::fs::read_to_string(data.with_file_name("log")).unwrap()
+    }
+
+    pub fn signal(&self, peer: usize, name: &str) {
+        signal(self.peer(peer)["pid"].as_u64().unwrap(), name);
+    }
+
+    pub fn restart(&mut self, peer: usize) {
+        let words = self.peer(peer)["command"].as_array().unwrap();
+        let words: Vec<_> = words.iter().map(|word| word.as_str().unwrap()).collect();
+        let child = self.command(&words[1..]).stderr(Stdio::null()).spawn().unwrap();
+        self.manifest["peers"][peer]["pid"] = child.id().into();
+        self.children.push(child);
+    }
+}
+
+impl Drop for Fabric {
+    fn drop(&mut self) {
+        self.children.iter().for_each(|child| signal(child.id().into(), "TERM"));
+        self.children.iter_mut().for_each(|child| drop(child.wait()));
+    }
+}
+
+fn signal(pid: u64, name: &str) {
+    Command::new("sh").args(["-c", &format!("kill -{name} {pid}")]).status().unwrap();
+}

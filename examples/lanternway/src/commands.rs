@@ -1,0 +1,132 @@
+//! Lanternway's own commands, beside Selvedge's.
+
+use crate::folder;
+use crate::roles::{KINDS, Mesh};
+use anyhow::{Context, Result, ensure};
+use selvedge::cli::{Fabric, Session};
+use serde_json::json;
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+/// How long a relay has for one transfer.
+const LEASE_SECONDS: u64 = 3600;
+
+/// A community mesh that publishes, relays and audits public datasets
+#[derive(clap::Subcommand)]
+#[allow(missing_docs)]
+pub enum Command {
+    /// Declare a new mesh's roles
+    Setup {
+        /// How many roles of each of the three kinds
+        shards: NonZeroU32,
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+    /// Publish a folder as a dataset's next release
+    Publish {
+        dataset: String,
+        folder: PathBuf,
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+    /// Fetch a dataset's newest release into a new folder
+    Fetch {
+        dataset: String,
+        folder: PathBuf,
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+    /// Ask for a dataset to be relayed to a site
+    Request {
+        dataset: String,
+        site: String,
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+    /// Carry out a site's queued transfers, each into FOLDER/DATASET/VERSION
+    Relay {
+        site: String,
+        folder: PathBuf,
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+    /// Show what the audits of a dataset have found
+    Audit {
+        dataset: String,
+        #[command(flatten)]
+        fabric: Fabric,
+    },
+}
+
+impl Command {
+    /// Connects to the fabric and carries out the command.
+    pub fn run(self) -> Result<ExitCode> {
+        match self {
+            Command::Setup { shards, fabric } => fabric.run(async |it| setup(it, shards).await),
+            Command::Publish { dataset, folder, fabric } => fabric.run(async |it| {
+                let release = folder::publish(&it.client, mesh(it)?, &dataset, &folder).await?;
+                it.output.print(&release, || format!("published version {}", release.version))
+            }),
+            Command::Fetch { dataset, folder, fabric } => fabric.run(async |it| {
+                let release = it.client.invoke(mesh(it)?.indexer(&dataset).latest(dataset.clone()));
+                let release = release.await?.with_context(|| format!("there is no {dataset:?}"))?;
+                folder::fetch(&it.client, mesh(it)?, &dataset, &release, &folder).await?;
+                it.output.print(&release, || format!("fetched version {}", release.version))
+            }),
+            Command::Request { dataset, site, fabric } => fabric.run(async |it| {
+                let mesh = mesh(it)?;
+                let transfer =
+                    it.client.invoke(mesh.coordinator(&site).request(mesh, site, dataset)).await?;
+                it.output.print(&json!({ "transfer": transfer }), || format!("transfer {transfer}"))
+            }),
+            Command::Relay { site, folder, fabric } => {
+                fabric.run(async |it| relay(it, site, &folder).await)
+            }
+            Command::Audit { dataset, fabric } => fabric.run(async |it| {
+                let audit = it.client.invoke(mesh(it)?.scheduler(&dataset).report(dataset)).await?;
+                it.output.print(&audit, || {
+                    let (checked, version) = (audit.checked, audit.audited);
+                    format!(
+                        "{checked} files checked, up to version {version}; damaged: {:?}",
+                        audit.damaged
+                    )
+                })
+            }),
+        }
+    }
+}
+
+fn mesh(session: &Session) -> Result<Mesh> {
+    let view = session.view();
+    let declared = view.declared().iter().find(|(kind, _)| kind == KINDS[0]);
+    let shards = declared.and_then(|(_, count)| NonZeroU32::new(*count));
+    shards.map(Mesh).context("the mesh has no roles yet: run `lanternway setup`")
+}
+
+async fn setup(session: &Session, shards: NonZeroU32) -> Result<()> {
+    if let Ok(Mesh(declared)) = mesh(session) {
+        ensure!(
+            declared == shards,
+            "the mesh has {declared} shards, and its datasets depend on that"
+        );
+    }
+    for declaration in Mesh(shards).declarations() {
+        session.client.execute(declaration).await?;
+    }
+    session.output.print(&json!({ "shards": shards }), || format!("{shards} roles of each kind"))
+}
+
+async fn relay(session: &Session, site: String, folder: &Path) -> Result<()> {
+    let (client, mesh, mut done) = (&session.client, mesh(session)?, Vec::new());
+    let coordinator = mesh.coordinator(&site);
+    while let Some(work) = client.invoke(coordinator.claim(site.clone(), LEASE_SECONDS)).await? {
+        let target = folder.join(&work.dataset).join(work.release.version.to_string());
+        if !target.exists() {
+            folder::fetch(client, mesh, &work.dataset, &work.release, &target).await?;
+        }
+        client.invoke(coordinator.complete(work.lease)).await?;
+        done.push(work.transfer);
+    }
+    session.output.print(&json!({ "completed": done }), || format!("{} transfers done", done.len()))
+}

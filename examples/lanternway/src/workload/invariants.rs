@@ -1,0 +1,110 @@
+//! What must hold once the faults are over.
+
+use super::{Record, Setback, Tries, files, require};
+use crate::roles::{Mesh, Release};
+use selvedge::Duration;
+use selvedge::sim::{User, Verdict};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// How long messages and audits that are still under way get to end.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+pub(super) async fn check(user: &User, mesh: Mesh, records: Vec<Record>) -> Verdict {
+    let mut all = Record::default();
+    for record in records {
+        merge(&mut all.published, record.published);
+        merge(&mut all.requested, record.requested);
+        merge(&mut all.completed, record.completed);
+    }
+    let deadline = user.now() + PATIENCE;
+    let datasets = all.published.iter().map(|(dataset, published)| {
+        by(user, deadline, move || check_dataset(user, mesh, dataset, published))
+    });
+    futures_util::future::try_join_all(datasets).await?;
+    let none = Tries::default();
+    for (site, requested) in &all.requested {
+        let completed = all.completed.get(site).unwrap_or(&none);
+        by(user, deadline, || check_site(user, mesh, site, requested, completed)).await?;
+    }
+    Ok(())
+}
+
+fn merge<T>(all: &mut BTreeMap<String, Tries<T>>, more: BTreeMap<String, Tries<T>>) {
+    for (name, tries) in more {
+        let all = all.entry(name).or_default();
+        all.done.extend(tries.done);
+        all.unknown += tries.unknown;
+    }
+}
+
+async fn by<F: Future<Output = Result<(), Setback>>>(
+    user: &User,
+    deadline: Duration,
+    check: impl Fn() -> F,
+) -> Verdict {
+    loop {
+        match check().await {
+            Ok(()) => return Ok(()),
+            Err(_) if user.now() < deadline => user.sleep(Duration::from_secs(1)).await,
+            Err(Setback::Broken(why)) => return Err(why),
+            Err(Setback::Unavailable(error)) => return Err(format!("after recovery: {error}")),
+        }
+    }
+}
+
+impl<T> Tries<T> {
+    /// Each acknowledged call took effect once, each unknown one at most once, and no other.
+    fn explains(&self, count: u64) -> bool {
+        count.checked_sub(self.done.len() as u64).is_some_and(|more| more <= self.unknown)
+    }
+}
+
+async fn check_dataset(
+    user: &User,
+    mesh: Mesh,
+    dataset: &str,
+    published: &Tries<Release>,
+) -> Result<(), Setback> {
+    let indexer = mesh.indexer(dataset);
+    let latest = user.call(indexer.latest(dataset.into())).await?;
+    let version = latest.map_or(0, |release| release.version);
+    let told = published.done.len();
+    require!(
+        published.explains(version),
+        "{dataset} has {version} releases after {told} publications"
+    );
+    for release in &published.done {
+        let kept = user.call(indexer.release(dataset.into(), release.version)).await?;
+        require!(kept.as_ref() == Some(release), "{dataset} has {kept:?} in place of {release:?}");
+        files::verify(user, mesh, dataset, release).await?;
+    }
+    let audit = user.call(mesh.scheduler(dataset).report(dataset.into())).await?;
+    require!(
+        (audit.releases, audit.audited, audit.damaged.len()) == (version, version, 0),
+        "{dataset} is at version {version}, and its scheduler has {audit:?}"
+    );
+    Ok(())
+}
+
+async fn check_site(
+    user: &User,
+    mesh: Mesh,
+    site: &str,
+    requested: &Tries<u64>,
+    completed: &Tries<u64>,
+) -> Result<(), Setback> {
+    for (what, transfers) in [("numbered", requested), ("completed", completed)] {
+        let distinct = transfers.done.iter().collect::<BTreeSet<_>>().len();
+        require!(distinct == transfers.done.len(), "a transfer to {site} was {what} twice");
+    }
+    let tally = user.call(mesh.coordinator(site).tally(site.into())).await?;
+    let open = user.call(mesh.coordinator(site).open(site.into())).await?;
+    require!(
+        requested.explains(tally.requested) && completed.explains(tally.completed),
+        "{site} has {tally:?} after {} requests and {} completions",
+        requested.done.len(),
+        completed.done.len()
+    );
+    require!(tally.requested == tally.completed + open, "{site} has {tally:?} and {open} open");
+    Ok(())
+}
