@@ -1,0 +1,105 @@
+//! `init`, `issue`, `host` and `peer`, as an operator uses them.
+
+use rustix::process::{Pid, Signal, kill_process};
+use selvedge_live::{Happened, read_records};
+use std::net::{SocketAddr, TcpListener};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+fn selvedge(dir: &Path, line: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_selvedge"));
+    command.current_dir(dir).args(line.split(' ')).stdout(Stdio::null());
+    command
+}
+
+fn succeed(dir: &Path, line: &str) {
+    assert!(selvedge(dir, line).status().unwrap().success(), "{line}");
+}
+
+#[track_caller]
+fn assert_refused(command: &mut Command, cause: &str) {
+    let output = command.output().unwrap();
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(2) && error.contains(cause), "{command:?}: {error}");
+}
+
+/// A port on a loopback address that no other test binds or dials from.
+fn free_address(host: u8) -> SocketAddr {
+    TcpListener::bind(SocketAddr::from(([127, 77, 0, host], 0))).unwrap().local_addr().unwrap()
+}
+
+struct Host(Child);
+
+impl Host {
+    fn stop(&mut self) -> bool {
+        if self.0.try_wait().unwrap().is_none() {
+            kill_process(Pid::from_child(&self.0), Signal::TERM).unwrap();
+        }
+        self.0.wait().unwrap().success()
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+#[test]
+fn a_second_host_joins_a_founded_fabric_and_both_stop_in_order() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, seed) = (folder.path(), free_address(1));
+    succeed(dir, &format!("init --dir f --slots 64 --roles 4 --host a,one,{seed}"));
+    succeed(dir, "issue --dir f --host b");
+    for secret in ["f/authority.toml", "f/admin.toml", "f/hosts/b/credentials/b-0.toml"] {
+        assert_eq!(dir.join(secret).metadata().unwrap().permissions().mode() & 0o077, 0);
+    }
+    let hosts = [("a", seed, free_address(2)), ("b", free_address(3), free_address(4))];
+    let hosts = hosts.map(|(name, address, http)| {
+        let place = format!("--site {name} --advertise {address} --http {http} --seed {seed}");
+        let line = format!("host --dir f/hosts/{name} {place} --records r -- --log warn");
+        (name, Host(selvedge(dir, &line).spawn().unwrap()))
+    });
+    let has = |name: &str, what: Happened| {
+        let records = read_records(dir.join(format!("r/{name}-0.jsonl")), &mut 0).unwrap();
+        records.iter().any(|record| record.what == what)
+    };
+    let began = Instant::now();
+    while !has("b", Happened::Ready) {
+        assert!(began.elapsed() < Duration::from_secs(60), "the second host never became ready");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    for (name, mut host) in hosts.into_iter().rev() {
+        assert!(host.stop() && has(name, Happened::Stopped), "{name}");
+    }
+}
+
+#[test]
+fn bad_options_are_refused_with_their_cause() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    succeed(dir, "init --dir f --slots 64 --host a,one,127.0.0.1:1");
+    let config = "credentials = 'hosts/a/credentials/a-0.toml'\ndir = 'd'\nsite = 's'\n";
+    std::fs::write(dir.join("f/peer.toml"), format!("{config}weight = 1")).unwrap();
+    std::fs::write(dir.join("f/typo.toml"), format!("{config}sight = 1")).unwrap();
+    for (line, cause) in [
+        ("init --dir f --host a,one,127.0.0.1:1", "founded only once"),
+        ("init --dir g --host ../a,one,127.0.0.1:1", "not a peer's name"),
+        ("init --dir g --host a,one,127.0.0.1:65535,2", "too few ports"),
+        ("init --dir g --host a,one,127.0.0.1:1 --roles ghost=1", "ghost"),
+        ("init --dir g --host a,one,127.0.0.1:1 --host a,two,127.0.0.1:2", "can't found"),
+        ("peer --dir d --site s --listen 0.0.0.0:0", "without credentials"),
+        ("peer --config f/typo.toml", "sight"),
+        ("peer --config f/peer.toml --credentials f/read.toml", "a client's credentials"),
+        ("peer --config f/peer.toml --listen 0.0.0.0:1", "advertise"),
+        ("peer --config f/peer.toml --http 0.0.0.0:0", "would expose tokens"),
+        ("peer --config f/peer.toml --seed 127.0.0.1", "HOST:PORT"),
+    ] {
+        assert_refused(&mut selvedge(dir, line), cause);
+    }
+    let mut overridden = selvedge(dir, "peer --config f/peer.toml");
+    assert_refused(overridden.env("SELVEDGE_PEER_WEIGHT", "0"), "weight is at least 1");
+    assert!(!dir.join("g").exists() && !dir.join("f/d").exists());
+}
