@@ -8,7 +8,7 @@ use crate::tree::{Fanout, News, Terrain};
 use crate::wire::Topic;
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_types::{Bytes, Cx, Duration, Incarnation, PeerId, Time, ViewVersion};
-use selvedge_view::{Edit, View};
+use selvedge_view::{Cause, Edit, View};
 
 /// The wait after being outbid doubles this often at most.
 const MOST_DOUBLINGS: u32 = 2;
@@ -55,6 +55,10 @@ pub(crate) struct Lead {
     has_verdicts: bool,
     /// Whether any call has gone without a quorum for a while.
     has_retried: bool,
+    /// Whether an operator's order lets a plain majority decide.
+    is_waived: bool,
+    /// How many members are down and declared lost, once counted.
+    lost: Option<usize>,
     /// How many were asking to join when the bid began.
     joiners: usize,
     withdrawals: u32,
@@ -148,11 +152,12 @@ impl Lead {
         None
     }
 
-    fn quorum(&self, cx: &mut Cx, office: &Office) -> Quorum {
+    fn quorum(&mut self, cx: &mut Cx, office: &Office) -> Quorum {
         let roster = office.view.roster_len();
         let is_stuck =
             self.waiting_since.is_some_and(|since| cx.now - since >= office.tuning.stuck_after);
-        if is_stuck && office.desk.has_declared_loss() {
+        self.is_waived = is_stuck && office.desk.declared_losses().next().is_some();
+        if self.is_waived {
             cx.mark("member-doubt-waived");
             Quorum::without_doubt(roster)
         } else if cx.bug("member-trusts-doubted-votes") {
@@ -160,7 +165,8 @@ impl Lead {
         } else if cx.bug("member-minority-decides") {
             Quorum::of(roster / 2)
         } else {
-            Quorum::of(roster)
+            let lost = || office.view.members().filter(|(_, m)| m.lost && !m.is_up()).count();
+            Quorum::of(roster).with_lost(*self.lost.get_or_insert_with(lost))
         }
     }
 
@@ -171,7 +177,8 @@ impl Lead {
         self.joiners = if change.is_some() { 0 } else { joiners(office) };
         change = change.or_else(|| self.compose(cx, office, self.joiners));
         let Some(change) = change else { return self.stand_down() };
-        let may_skip = self.joiners == 0 && !cx.rare("member-prepares");
+        let has_loss = office.desk.declared_losses().next().is_some();
+        let may_skip = self.joiners == 0 && !has_loss && !cx.rare("member-prepares");
         self.waiting_since.get_or_insert(cx.now);
         let round = self.next_round(office);
         let proposer = match &mut self.proposer {
@@ -225,6 +232,15 @@ impl Lead {
             Ask::Down { peer, .. } => was_cut_off || votes.is_some_and(|v| v.has_listed(peer)),
             _ => false,
         });
+        // A lost peer that stayed up would hold up the next view too, and with so few processes
+        // listed its observers may never reach a verdict.
+        for name in office.desk.declared_losses().filter(|_| self.is_waived) {
+            let silent = office.view.find(name).filter(|&peer| votes.is_some_and(|v| !v.has(peer)));
+            self.planned.extend(silent.and_then(|peer| {
+                let incarnation = office.view.member(peer)?.incarnation?;
+                Some(Edit::Down { peer, incarnation, cause: Cause::Silent })
+            }));
+        }
         if found.is_some() {
             cx.mark("member-value-inherited");
         }
@@ -287,7 +303,8 @@ impl Lead {
             self.planned.clear();
             return None;
         };
-        self.has_verdicts = change.edits.iter().any(|edit| matches!(edit, Edit::Down { .. }));
+        self.has_verdicts =
+            !self.is_waived && change.edits.iter().any(|edit| matches!(edit, Edit::Down { .. }));
         Some(change.encode())
     }
 }

@@ -179,11 +179,12 @@ impl Desk {
         self.entries.contains_key(&Key::Down(peer))
     }
 
-    /// Whether an operator has given up on a peer, and no view says so yet.
-    pub fn has_declared_loss(&self) -> bool {
+    /// The peers that an operator has given up on, where no view says so yet.
+    pub fn declared_losses(&self) -> impl Iterator<Item = &SmolStr> {
         let orders = self.entries.range(Key::Order(Bytes::new())..Key::FirstAdmit("".into()));
-        orders.into_iter().any(|(_, entry)| {
-            matches!(entry.dated.ask, Ask::Wish { wish: Wish::Order(Order::DeclareLost(_)), .. })
+        orders.filter_map(|(_, entry)| match &entry.dated.ask {
+            Ask::Wish { wish: Wish::Order(Order::DeclareLost(name)), .. } => Some(name),
+            _ => None,
         })
     }
 

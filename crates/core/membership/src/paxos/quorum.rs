@@ -12,17 +12,24 @@ use super::Votes;
 pub struct Quorum {
     roster: usize,
     forgetful: usize,
+    lost: usize,
 }
 
 impl Quorum {
     /// Allows for a tenth of the roster, and at least one member, having been rolled back unseen.
     pub fn of(roster: usize) -> Quorum {
-        Quorum { roster, forgetful: (roster / 10).max(1) }
+        Quorum { roster, forgetful: (roster / 10).max(1), lost: 0 }
     }
 
     /// A plain majority, for when an operator has accepted the risk of unseen rollbacks.
     pub fn without_doubt(roster: usize) -> Quorum {
-        Quorum { roster, forgetful: 0 }
+        Quorum { roster, forgetful: 0, lost: 0 }
+    }
+
+    /// Takes an operator's word that `lost` members will never vote again. Every quorum then
+    /// lies among the others, so all of those together are enough if they are a majority.
+    pub fn with_lost(self, lost: usize) -> Quorum {
+        Quorum { lost, ..self }
     }
 
     /// More than half of the roster.
@@ -36,7 +43,8 @@ impl Quorum {
         // Disks known to be empty or old are discarded even beyond the allowance. The whole
         // roster is always enough, or a full power cut would be the end of the fabric.
         let suspect = if self.forgetful == 0 { 0 } else { self.forgetful.max(blank) };
-        let discarded = suspect.min(doubted).min(self.roster.saturating_sub(self.majority()));
+        let spare = self.roster.saturating_sub(self.majority() + self.lost);
+        let discarded = suspect.min(doubted).min(spare);
         all - discarded >= self.majority()
     }
 }

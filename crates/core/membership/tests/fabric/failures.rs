@@ -113,5 +113,10 @@ fn only_an_operator_unsticks_a_view_that_waits_on_doubted_votes() {
     let waits = |host: usize| world.hosts[host].machine.as_ref().unwrap().waiting_for(world.now);
     assert_eq!([waits(1), waits(2)], [[PeerId(0)]; 2]);
     world.with(2, |machine, cx| machine.wish(cx, Wish::Order(Order::DeclareLost("p0".into()))));
-    world.converge(ms(12_000));
+    world.converge(ms(4000));
+
+    // The two that are left need no second order.
+    world.kill(1);
+    world.start(1);
+    world.converge(ms(2000));
 }
