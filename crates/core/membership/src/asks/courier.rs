@@ -137,7 +137,12 @@ impl Courier {
         }
         if self.repeat_at <= cx.now {
             self.repeats = self.repeats.wrapping_add(1);
-            desk.refresh_own(self.repeats.is_multiple_of(PLANNER_SLOWDOWN));
+            let with_planners = self.repeats.is_multiple_of(PLANNER_SLOWDOWN);
+            desk.refresh_own(with_planners);
+            // Only the named proposer plans, so these asks bring no view that would clear its name.
+            if with_planners && desk.for_views().next().is_none() {
+                self.forgive();
+            }
             desk.reconsider(cx.now);
             (self.repeat_at, self.is_stale) = (Time::NEVER, true);
         }
