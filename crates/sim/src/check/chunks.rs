@@ -3,15 +3,17 @@
 use super::chain::node_of;
 use super::{Chain, Checked, Outlook, Promise};
 use crate::world::{Files, NodeId, World};
-use selvedge_types::{Bytes, Hash, ViewVersion};
+use selvedge_types::{Bytes, Hash, PeerId, SlotId, ViewVersion};
 use selvedge_view::View;
+use std::collections::BTreeMap;
 
 /// The scrubber checks a disk this small within a minute or two. A large one takes days.
 const SCRUBBED_SOON: u64 = 4 << 20;
 
 #[derive(Default)]
 pub struct Chunks {
-    acknowledged: Vec<(Hash, Bytes)>,
+    /// By slot, each with the newest view at its acknowledgement.
+    acknowledged: BTreeMap<SlotId, Vec<(Hash, Bytes, ViewVersion)>>,
     /// The peers whose disks have lost what they had synced.
     pub damaged: Vec<NodeId>,
 }
@@ -37,16 +39,43 @@ impl Chunks {
         let views = || chain.views.range(since..).rev().map(|(_, view)| view);
         let stored = views().any(|view| has_quorum(view, Files::has_durable_part))
             || views().any(|view| has_quorum(view, Files::has_durably));
-        self.acknowledged.push((hash, body));
+        let view = chain.newest();
+        let slot = self.acknowledged.entry(hash.slot(view.slot_count())).or_default();
+        slot.push((hash, body, view.version()));
         stored.then_some(()).ok_or_else(|| {
             let detail = "was acknowledged before a majority of its holders had it in synced bytes";
             (Promise::Durability, format!("chunk {hash:?} {detail}"))
         })
     }
 
+    /// A move may end only when the next holders have every chunk acknowledged before it began.
+    pub fn moved(&self, world: &World, before: &View, after: &View) -> Checked {
+        for slot in before.unusual_slots() {
+            let (old, new) = (before.slot(slot), after.slot(slot));
+            if old.next.as_ref() != Some(&new.holders) || new.placed == old.placed {
+                continue;
+            }
+            let has = |peer: &PeerId, body: &[u8]| {
+                let node = node_of(before, *peer);
+                (!self.damaged.contains(&node)).then(|| world.node(node).disk.files.has_durably(body))
+            };
+            let chunks = self.acknowledged.get(&slot).into_iter().flatten();
+            for (hash, body, _) in chunks.filter(|(.., version)| *version < old.placed) {
+                if let Some(peer) = new.holders.iter().find(|peer| has(peer, body) == Some(false))
+                    && old.up.iter().any(|peer| has(peer, body) == Some(true))
+                {
+                    let (version, node) = (after.version(), node_of(before, *peer));
+                    let detail = format!("view {version} moved slot {slot} before peer-{node} had chunk {hash:?}");
+                    return Err((Promise::Durability, detail));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Names a chunk that one of its holders still lacks. The search goes on from there next time.
     pub fn unrepaired(&mut self, world: &World, view: &View, outlook: &Outlook) -> Option<String> {
-        let lacking = |(hash, body): &(Hash, Bytes)| {
+        let lacking = |(hash, body, _): &(Hash, Bytes, ViewVersion)| {
             let config = view.slot(hash.slot(view.slot_count()));
             let mut nodes = config.holders.iter().map(|&peer| node_of(view, peer));
             let lacks = |node: &NodeId| {
@@ -58,11 +87,14 @@ impl Chunks {
             let node = nodes.find(lacks).filter(|_| outlook.must_work(view, &config))?;
             Some(format!("peer-{node} is a holder of chunk {hash:?}, and does not have it"))
         };
-        while let Some(chunk) = self.acknowledged.last() {
-            if let Some(detail) = lacking(chunk) {
-                return Some(detail);
+        while let Some(mut slot) = self.acknowledged.first_entry() {
+            while let Some(chunk) = slot.get().last() {
+                if let Some(detail) = lacking(chunk) {
+                    return Some(detail);
+                }
+                slot.get_mut().pop();
             }
-            self.acknowledged.pop();
+            slot.remove();
         }
         None
     }

@@ -28,6 +28,10 @@ impl Outlook {
         self.connected.binary_search(&node).is_ok()
     }
 
+    fn takes_part(&self, node: NodeId) -> bool {
+        self.is_connected(node) || self.leaving.contains(&node)
+    }
+
     fn is_lost(&self, node: NodeId) -> bool {
         self.lost.binary_search(&node).is_ok()
     }
@@ -38,7 +42,7 @@ impl Outlook {
         let nodes = view.members().map(|(peer, _)| node_of(view, peer));
         let voters: Vec<_> = nodes
             .filter(|&node| {
-                (self.is_connected(node) || self.leaving.contains(&node)) && !self.is_lost(node)
+                self.takes_part(node) && !self.is_lost(node)
             })
             .collect();
         let (roster, majority) = (view.roster_len(), view.roster_len() / 2 + 1);
@@ -93,7 +97,7 @@ pub fn unrecovered(world: &World, checkers: &Checkers, outlook: &Outlook) -> Opt
     let slots = (0..view.slot_count()).map(SlotId);
     for (slot, role) in slots.flat_map(|slot| view.declared_in(slot).map(move |role| (slot, role)))
     {
-        let acting = checkers.owners.acting(&role).filter(|&node| outlook.is_connected(node));
+        let acting = checkers.owners.acting(&role).filter(|&node| outlook.takes_part(node));
         let named = view.owner(&role).map(|owner| node_of(view, owner));
         if (acting.is_none() || acting != named) && outlook.must_work(view, &view.slot(slot)) {
             let explain = |node| Some(world.node(node).peer()?.explain_role(&role));

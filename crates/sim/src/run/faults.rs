@@ -132,8 +132,10 @@ impl Runner<'_> {
 
     fn impair(&mut self, id: NodeId, impairment: Impairment) {
         self.world.shared.net.hosts[id as usize].loss = impairment.loss_ppm.into();
-        self.world.with(id, |node, _, _| {
-            node.disk.slowness = nanos(impairment.disk_delay);
+        self.world.with(id, |node, local, shared| {
+            for (done, op) in node.disk.set_slowness(local.now, nanos(impairment.disk_delay)) {
+                local.post.send(&shared.net, done, id, node.boot, Happening::Disk(op));
+            }
             node.disk.full = impairment.disk_full;
             node.disk.failing = impairment.failing_sync_ppm.into();
             node.clock.jump_ms = impairment.clock_offset_ms;

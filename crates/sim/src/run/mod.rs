@@ -255,8 +255,9 @@ impl Runner<'_> {
     }
 
     fn record_view(&mut self, at: Nanos, view: &Arc<View>) -> Checked {
-        let newest = self.checkers.chain.views.keys().next_back();
-        if newest.is_none_or(|&newest| view.version() > newest) {
+        let newest = self.checkers.chain.views.values().next_back().cloned();
+        self.checkers.chain.holds(view)?;
+        if newest.as_ref().is_none_or(|newest| view.version() > newest.version()) {
             self.evidence.placements.record(Time(at), &**view);
             let (up, roster, unusual) =
                 (view.up_count(), view.roster_len(), view.unusual_slots().len());
@@ -264,8 +265,11 @@ impl Runner<'_> {
             let text =
                 format!("view {version} {digest:?}: {up} of {roster} up, {unusual} slots in flux");
             self.trace.announce(at, text);
+            if let Some(before) = newest.filter(|before| before.version().0 + 1 == version.0) {
+                return self.checkers.chunks.moved(&self.world, &before, view);
+            }
         }
-        self.checkers.chain.holds(view)
+        Ok(())
     }
 
     fn violate(&mut self, promise: Promise, detail: String) {

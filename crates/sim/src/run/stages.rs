@@ -66,7 +66,7 @@ impl Runner<'_> {
             self.run_until(at)?;
             self.start(founder);
         }
-        let outlook = Outlook { connected: founders, ..Outlook::default() };
+        let outlook = Outlook { connected: founders, has_views: true, ..Outlook::default() };
         let unready = |run: &mut Self| unrecovered(&run.world, &run.checkers, &outlook);
         if let Some(obstacle) = self.wait(FOUNDING_LIMIT, unready)? {
             return self.wreck(format!("the fabric has not come up: {obstacle}"));

@@ -66,7 +66,7 @@ fn load(rng: &mut Rng) -> Load {
     let sizes = &[32, 600, 4096, 20_000][..within(rng, 1, 4)];
     Load {
         rate: rng.pick(&[5.0, 20.0, 40.0, 100.0]),
-        preload_chunks: rng.pick(&[0, 8, 40]),
+        preload_chunks: rng.pick(&[0, 8, 8, 40, 120]),
         mix,
         chunk_sizes: sizes.iter().map(|&size| (Size(size), 1.0)).collect(),
         chunk_skew: rng.pick(&[0.0, 1.0, 3.0]),

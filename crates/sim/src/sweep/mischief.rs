@@ -37,6 +37,7 @@ pub fn add(rng: &mut Rng, scenario: &mut Scenario, settings: &mut Settings) {
     let mut fewest = 1;
     match plan.rng.below(12) {
         _ if peers < 3 => {}
+        5 | 6 if peers <= 5 => (settings.operator, fewest) = (plan.break_quorum(victim), 3),
         0..3 => (settings.operator, fewest) = (plan.damage(victim), 3),
         3 => (settings.operator, fewest) = (plan.lose(Who::Peer(victim)), 3),
         4 => {
@@ -170,6 +171,23 @@ impl Plan<'_> {
             let lasts = Some(Span { low: lasts, high: lasts });
             self.scenario.faults.push(Fault { lasts, ..Fault::new(at, kind, Who::Peer(peer)) });
         }
+    }
+
+    /// One holder misses some writes, and of the two that have them, one is then away and the
+    /// other restarts with less than it had. Returns whether there is an operator.
+    fn break_quorum(&mut self, victim: usize) -> bool {
+        let mut others: Vec<_> = (0..self.scenario.fabric.peers).filter(|&peer| peer != victim).collect();
+        self.rng.shuffle(&mut others);
+        let half = self.scenario.duration.as_millis() as u64 / 2;
+        let (from, lag) = (ms(self.rng.below(half)), ms(200 + self.rng.below(half - 200)));
+        let mut strike = |kinds: &[FaultKind], peer, at: Duration, lasts: Duration| {
+            let fault = Fault::new(at, self.rng.pick(kinds), Who::Peer(peer));
+            self.scenario.faults.push(Fault { lasts: Some(lasts.into()), ..fault });
+        };
+        strike(&[Partition, Kill, Pause, FullDisk], others[0], from, lag);
+        strike(&[Partition, Kill, Pause, PowerLoss], others[1], from + lag, ms(7000));
+        strike(&[OldDisk, OldDisk, Wipe, PowerLoss], victim, from + lag, ms(20));
+        true
     }
 
     /// Takes `who` away for good, so that only the rest heal. Returns whether there is an operator.

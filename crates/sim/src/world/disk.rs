@@ -24,7 +24,7 @@ struct Pending {
 pub struct Disk {
     pub files: Files,
     /// Added to every operation.
-    pub slowness: Nanos,
+    slowness: Nanos,
     pub full: bool,
     /// Syncs that fail, in a million.
     pub failing: u64,
@@ -83,7 +83,28 @@ impl Disk {
         (done, self.started)
     }
 
-    /// `None` if the process that started the operation has died.
+    /// Returns the operations that now complete sooner, as [`Disk::start`] does.
+    pub fn set_slowness(&mut self, now: Nanos, slowness: Nanos) -> Vec<(Nanos, u64)> {
+        let recovers = slowness < std::mem::replace(&mut self.slowness, slowness);
+        let latest = self.free_at.max(now) + ACCESS + slowness;
+        let late = self.pending.iter_mut().filter(|pending| recovers && pending.done > latest);
+        let hasten = |pending: &mut Pending| {
+            pending.done = latest;
+            (latest, pending.id)
+        };
+        late.map(hasten).collect()
+    }
+
+    /// Whether `bytes` are on their way to the disk, and nowhere on it yet.
+    pub fn is_still_writing(&self, bytes: &[u8]) -> bool {
+        let mut parts = self.pending.iter().flat_map(|pending| match &pending.request.op {
+            DiskOp::Append { parts, .. } if pending.request.tag.area == Area::Roles => &parts[..],
+            _ => &[],
+        });
+        parts.any(|part| memchr::memmem::find(part, bytes).is_some()) && !self.files.has_durably(bytes)
+    }
+
+    /// `None` if the operation has completed, or the process that started it has died.
     pub fn complete(&mut self, id: u64, rng: &mut Rng) -> Option<DiskDone> {
         let place = self.pending.iter().position(|pending| pending.id == id)?;
         let Pending { request: DiskRequest { tag, op }, read, .. } = self.pending.remove(place);

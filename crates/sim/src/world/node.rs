@@ -15,6 +15,10 @@ use selvedge_types::{Event, Now, Outputs};
 
 /// The most inputs between two flushes.
 const BATCH: usize = 128;
+
+/// Decoding every request a second time is costly, so only this many peers have theirs decoded.
+const WATCHED_REPLICAS: NodeId = 300;
+
 const MOST_SPINS: u32 = 10_000;
 
 // What a peer's CPU spends: on waking, on each input and output, and on moving and encrypting.
@@ -65,7 +69,7 @@ impl Node {
     ) {
         self.boot += 1;
         match panics::catch(|| boot(self.clock.read(local.now), &mut local.out)) {
-            Ok(machine) => self.process = Some(Process::new(machine)),
+            Ok(machine) => self.process = Some(Process::new(machine, self.id < shared.net.peers.min(WATCHED_REPLICAS))),
             Err(panic) => return self.crash(local, shared, Promise::NoCrash, panic),
         }
         self.run(local, shared);
@@ -217,18 +221,18 @@ impl Node {
         marks.clear();
         local.marks_hit = marks;
 
+        for request in out.disk.drain(..) {
+            let (done, op) = self.disk.start(at, request, &shared.settings, &mut local.rng);
+            local.post.send(&shared.net, done, id, self.boot, Happening::Disk(op));
+        }
         for send in out.sends.drain(..) {
-            if let Err(detail) = process.vouching.answered(&send, &self.disk) {
-                local.see(id, Seen::Broken(Promise::Durability, detail));
+            if let Err((promise, detail)) = process.vouching.answered(&send, &self.disk) {
+                local.see(id, Seen::Broken(promise, detail));
             }
             if let Some(to) = shared.net.node(send.to) {
                 let mut wire = local.wire(shared, id, self.boot, at);
                 process.links.send(&mut wire, to, send.lane, send.frame);
             }
-        }
-        for request in out.disk.drain(..) {
-            let (done, op) = self.disk.start(at, request, &shared.settings, &mut local.rng);
-            self.later(local, shared, done, Happening::Disk(op));
         }
         for (op, effect) in out.outside.drain(..) {
             local.see(id, Seen::Outside(op, Box::new(effect)));

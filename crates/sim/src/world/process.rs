@@ -63,7 +63,7 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn new(machine: Machine) -> Process {
+    pub fn new(machine: Machine, watch_replica: bool) -> Process {
         Process {
             machine,
             links: Links::default(),
@@ -74,7 +74,7 @@ impl Process {
             deadline: NEVER,
             timer_at: NEVER,
             spins: 0,
-            vouching: Vouching::default(),
+            vouching: Vouching::new(watch_replica),
         }
     }
 }
