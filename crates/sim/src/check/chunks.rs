@@ -57,7 +57,8 @@ impl Chunks {
             }
             let has = |peer: &PeerId, body: &[u8]| {
                 let node = node_of(before, *peer);
-                (!self.damaged.contains(&node)).then(|| world.node(node).disk.files.has_durably(body))
+                (!self.damaged.contains(&node))
+                    .then(|| world.node(node).disk.files.has_durably(body))
             };
             let chunks = self.acknowledged.get(&slot).into_iter().flatten();
             for (hash, body, _) in chunks.filter(|(.., version)| *version < old.placed) {
@@ -65,7 +66,9 @@ impl Chunks {
                     && old.up.iter().any(|peer| has(peer, body) == Some(true))
                 {
                     let (version, node) = (after.version(), node_of(before, *peer));
-                    let detail = format!("view {version} moved slot {slot} before peer-{node} had chunk {hash:?}");
+                    let detail = format!(
+                        "view {version} moved slot {slot} before peer-{node} had chunk {hash:?}"
+                    );
                     return Err((Promise::Durability, detail));
                 }
             }

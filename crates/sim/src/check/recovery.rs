@@ -40,11 +40,8 @@ impl Outlook {
     /// of the restarted as agreement may have to doubt.
     pub fn can_agree(&self, view: &View) -> bool {
         let nodes = view.members().map(|(peer, _)| node_of(view, peer));
-        let voters: Vec<_> = nodes
-            .filter(|&node| {
-                self.takes_part(node) && !self.is_lost(node)
-            })
-            .collect();
+        let voters: Vec<_> =
+            nodes.filter(|&node| self.takes_part(node) && !self.is_lost(node)).collect();
         let (roster, majority) = (view.roster_len(), view.roster_len() / 2 + 1);
         let restarted = voters.iter().filter(|node| self.restarted.binary_search(node).is_ok());
         let doubted = restarted.count().min((roster / 10).max(1)).min(roster - majority);

@@ -37,7 +37,9 @@ impl Vouching {
 
     pub fn asked(&mut self, from: Endpoint, frame: &Frame) {
         let has_body = !frame.body.is_empty();
-        let Some(Ok(envelope)) = (has_body || self.watches_roles).then(|| frame.open()) else { return };
+        let Some(Ok(envelope)) = (has_body || self.watches_roles).then(|| frame.open()) else {
+            return;
+        };
         if envelope.protocol == Protocol::Request
             && let Ok(Request { op, ask, .. }) = envelope.message()
         {
@@ -48,12 +50,16 @@ impl Vouching {
             };
             self.open.insert((from, op), question);
         } else if envelope.protocol == Protocol::Replication
-            && let Ok(ReplicationMessage { role, step: Step::Append { mut records, .. }, .. }) = envelope.message()
+            && let Ok(ReplicationMessage { role, step: Step::Append { mut records, .. }, .. }) =
+                envelope.message()
             && let Some(last) = records.pop()
         {
             let values = last.writes.iter().filter_map(|(_, value)| value.as_ref());
-            let value = values.max_by_key(|value| value.len()).filter(|value| value.len() >= SHORTEST_VALUE);
-            self.replicas.entry(role).or_default().record = value.map(|value| (last.pos, value.clone()));
+            let value = values
+                .max_by_key(|value| value.len())
+                .filter(|value| value.len() >= SHORTEST_VALUE);
+            self.replicas.entry(role).or_default().record =
+                value.map(|value| (last.pos, value.clone()));
         }
     }
 
@@ -68,21 +74,27 @@ impl Vouching {
             && let Ok(Answer { op, epoch, say }) = envelope.message()
         {
             match (self.open.remove(&(send.to, op)), say) {
-                (Some(Question::Put(hash, body)), Say::Stored) if !disk.files.has_durably(&body) => {
+                (Some(Question::Put(hash, body)), Say::Stored)
+                    if !disk.files.has_durably(&body) =>
+                {
                     return unsynced(format!("chunk {hash:?}"));
                 }
                 (Some(Question::Witness(role)), Say::Sealed(seal)) => {
                     // Within an epoch the slot stays where it is, so nothing excuses forgetting.
-                    let (then, before) = self.replicas.get(&role).map(|it| it.sealed).unwrap_or_default();
+                    let (then, before) =
+                        self.replicas.get(&role).map(|it| it.sealed).unwrap_or_default();
                     if then == epoch && seal < before {
-                        let detail = format!("it told a reader that it has sealed generation {seal} of {role}, after it had sealed {before}");
+                        let detail = format!(
+                            "it told a reader that it has sealed generation {seal} of {role}, after it had sealed {before}"
+                        );
                         return Err((Promise::Fencing, detail));
                     }
                 }
                 _ => {}
             }
         } else if envelope.protocol == Protocol::Replication
-            && let Ok(ReplicationMessage { role, epoch, step: Step::State { seal, last } }) = envelope.message()
+            && let Ok(ReplicationMessage { role, epoch, step: Step::State { seal, last } }) =
+                envelope.message()
             && let Some(replica) = self.replicas.get_mut(&role)
         {
             replica.sealed = replica.sealed.max((epoch, seal));

@@ -176,7 +176,8 @@ impl Plan<'_> {
     /// One holder misses some writes, and of the two that have them, one is then away and the
     /// other restarts with less than it had. Returns whether there is an operator.
     fn break_quorum(&mut self, victim: usize) -> bool {
-        let mut others: Vec<_> = (0..self.scenario.fabric.peers).filter(|&peer| peer != victim).collect();
+        let mut others: Vec<_> =
+            (0..self.scenario.fabric.peers).filter(|&peer| peer != victim).collect();
         self.rng.shuffle(&mut others);
         let half = self.scenario.duration.as_millis() as u64 / 2;
         let (from, lag) = (ms(self.rng.below(half)), ms(200 + self.rng.below(half - 200)));

@@ -101,7 +101,8 @@ impl Disk {
             DiskOp::Append { parts, .. } if pending.request.tag.area == Area::Roles => &parts[..],
             _ => &[],
         });
-        parts.any(|part| memchr::memmem::find(part, bytes).is_some()) && !self.files.has_durably(bytes)
+        parts.any(|part| memchr::memmem::find(part, bytes).is_some())
+            && !self.files.has_durably(bytes)
     }
 
     /// `None` if the operation has completed, or the process that started it has died.

@@ -69,7 +69,10 @@ impl Node {
     ) {
         self.boot += 1;
         match panics::catch(|| boot(self.clock.read(local.now), &mut local.out)) {
-            Ok(machine) => self.process = Some(Process::new(machine, self.id < shared.net.peers.min(WATCHED_REPLICAS))),
+            Ok(machine) => {
+                self.process =
+                    Some(Process::new(machine, self.id < shared.net.peers.min(WATCHED_REPLICAS)))
+            }
             Err(panic) => return self.crash(local, shared, Promise::NoCrash, panic),
         }
         self.run(local, shared);
