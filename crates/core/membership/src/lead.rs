@@ -139,12 +139,11 @@ impl Lead {
             Some(Progress::Chosen(change)) => return Some(change),
             _ if self.fanout.is_none() && is_due => self.bid(cx, office, quorum),
             _ if self.fanout.is_none() => {}
-            Some(Progress::Prepared(None)) if self.awaits_room(cx.now, office) => {
-                if is_due {
-                    self.retry(cx, office);
-                }
+            Some(Progress::Prepared(found))
+                if found.is_some() || !self.awaits_room(cx.now, office) =>
+            {
+                self.on_prepared(cx, office, found)
             }
-            Some(Progress::Prepared(found)) => self.on_prepared(cx, office, found),
             Some(Progress::Outbid(ballot)) => self.give_way(cx, office, ballot),
             _ if is_due => self.retry(cx, office),
             _ => {}

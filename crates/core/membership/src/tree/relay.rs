@@ -9,7 +9,8 @@ use selvedge_types::net::SocketAddr;
 use selvedge_types::{Bytes, Cx, Duration, PeerId, Time, ViewVersion};
 use selvedge_view::View;
 
-/// Calls of rival ballots that are relayed at once. The lowest gives way.
+/// Calls of rival ballots that are relayed at once. The oldest gives way, and not the lowest,
+/// whose proposer must hear that it was outbid.
 const DUTIES: usize = 4;
 
 /// One call that was passed on, and the votes that have come back.
@@ -33,7 +34,7 @@ impl Relay {
     pub fn take(&mut self, cx: &mut Cx, view: &View, me: PeerId, summons: &Summons) {
         let Summons { from: proposer, topic, hop, .. } = *summons;
         let earlier = self.duties.iter().position(|duty| duty.topic == topic);
-        let votes = earlier.map(|at| self.duties.swap_remove(at).votes).unwrap_or_default();
+        let votes = earlier.map(|at| self.duties.remove(at).votes).unwrap_or_default();
         let call = MembershipMessage::Call { topic, hop: Hop::Relayed };
         let mut expected = votes.count();
         for &peer in group(view, me) {
@@ -47,8 +48,7 @@ impl Relay {
         }
         // A repeated call may mean that the last tally was lost.
         let due = if votes == Votes::default() { Time::NEVER } else { cx.now };
-        self.duties.push(Duty { topic, proposer, votes, expected, due });
-        self.duties.sort_by_key(|duty| core::cmp::Reverse(duty.topic));
+        self.duties.insert(0, Duty { topic, proposer, votes, expected, due });
         self.duties.truncate(DUTIES);
     }
 

@@ -104,7 +104,14 @@ fn a_second_copy_does_not_displace_a_running_peer() {
 
 #[test]
 fn only_an_operator_unsticks_a_view_that_waits_on_doubted_votes() {
+    for direct_roster in [0, 32] {
+        wait_for_operator(direct_roster);
+    }
+}
+
+fn wait_for_operator(direct_roster: usize) {
     let mut world = World::running(7, 3, 1);
+    world.tuning.direct_roster = direct_roster;
     (0..3).for_each(|host| world.cut_power(host));
     let before = world.newest();
     (1..3).for_each(|host| world.start(host));
