@@ -20,7 +20,7 @@ pub use tuning::Tuning;
 /// The bugs that can be planted in this crate.
 pub const PLANTED: &[&str] = &[
     "router-quorum-of-one",
-    "router-mixes-epochs",
+    "router-absent-from-one",
     "router-skips-witnesses",
     "router-new-id-on-retry",
 ];

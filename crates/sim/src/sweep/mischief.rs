@@ -8,7 +8,7 @@ use super::draw::{ms, within};
 use crate::Settings;
 use crate::world::MOMENTS;
 use selvedge_scenario::FaultKind::{self, *};
-use selvedge_scenario::{Amount, Fault, Scenario, Span, Who};
+use selvedge_scenario::{Amount, Fault, Mix, Phase, Scenario, Span, Who};
 use selvedge_types::{Duration, Rng};
 
 /// The kinds that lose nothing that was synced, with how likely each is to be in a seed's mix.
@@ -54,6 +54,9 @@ pub fn add(rng: &mut Rng, scenario: &mut Scenario, settings: &mut Settings) {
     for _ in 0..plan.rng.pick(&[1, 2, 3, 4, 6, 9]) {
         let kind = plan.rng.pick(&kinds);
         plan.passing(kind);
+    }
+    if plan.scenario.fabric.sites >= 3 && plan.rng.one_in(16) {
+        plan.strand_readers();
     }
     plan.scenario.faults.sort_by_key(|fault| fault.at);
 }
@@ -189,6 +192,20 @@ impl Plan<'_> {
         strike(&[Partition, Kill, Pause, PowerLoss], others[1], from + lag, ms(7000));
         strike(&[OldDisk, OldDisk, Wipe, PowerLoss], victim, from + lag, ms(20));
         true
+    }
+
+    /// A site is cut off with its owners and clients. Writes rest until its roles have new owners,
+    /// because a write that can't commit would hold back the old owners' reads.
+    fn strand_readers(&mut self) {
+        let (cut, lasts) = (ms(1000), ms(10_000));
+        let site = Who::Site(within(self.rng, 0, self.scenario.fabric.sites - 1));
+        let span = Some(Span { low: lasts, high: lasts });
+        self.scenario.duration = self.scenario.duration.max(cut + lasts);
+        self.scenario.faults.push(Fault { lasts: span, ..Fault::new(cut, Partition, site) });
+        for (at, role_write) in [(ms(500), 0.0), (ms(8000), 0.25)] {
+            let mix = Some(Mix { role_read: 1.0, role_write, ..Mix::default() });
+            self.scenario.phases.push(Phase { at, mix, rate: Some(100.0), ..Phase::default() });
+        }
     }
 
     /// Takes `who` away for good, so that only the rest heal. Returns whether there is an operator.

@@ -35,7 +35,10 @@ impl Get {
                 return None;
             }
         } else {
-            if config.is_quorum(|peer| run.vouched(peer, config.epoch).is_some()) {
+            let lacks = |peer| run.vouched(peer, config.epoch).is_some();
+            if config.is_quorum(lacks)
+                || (run.cx.bug("router-absent-from-one") && config.members().any(lacks))
+            {
                 if config.missing.is_empty() {
                     return Some(Ok(Done::Absent));
                 }
