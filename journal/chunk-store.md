@@ -76,7 +76,7 @@ the index reuses each page as the merge empties it.
 | Stored, then aborted | Serves after | With a cold page cache | Resident bytes a chunk | CPU a read |
 |---|---|---|---|---|
 | 1,000,000 × 4 KiB (4.0 GB) | 0.31, 0.33 and 0.98 s | 0.68 s | 47.5 | 4.4 to 5.2 µs |
-| 10,000,000 × 256 B (3.1 GB) | 4.3 to 5.2 s | over 6 s, stopped; 5.2 s for the first version | 45.0 | 5.1 to 5.8 µs |
+| 10,000,000 × 256 B (3.1 GB) | 4.3 to 5.2 s | stopped at 6 s; 9.8 s in a second run with 16 B bodies | 45.0 | 5.1 to 5.8 µs |
 
 These are the store's times, without a peer's admission. 60 GB was not stored. A start reads 38 bytes of
 index file a chunk and scans at most a segment or two, so larger bodies should add only files to open: about

@@ -63,7 +63,8 @@ The check for three copies at first excused any disk that had rotted. It now dem
 mended too. Under that check, 6,000 sweep seeds and 600 runs with heavy disk faults (up to every block of one disk
 rotten, with failing syncs, full disks and power cuts) lost no chunk. Repair did stall in two ways, both above this layer:
 
-- Moves of slots that rightly waited for an operator timed out, restarted at once, and kept the planner's
-  window from healthy slots. A move that has once run out of time now counts against no limit.
+- Moves of slots that rightly waited for an operator kept the planner's window from healthy slots.
+  Excusing moves that had once timed out passed those seeds, but the default limit is six hours. Now a slow
+  move for which no holder at all is ready counts against no limit.
 - A peer that had once missed an answer from the proposer passed over it until the next view. When only
   "ready to move" was left to say, no next view came.

@@ -4,11 +4,7 @@ use super::steps::{has_urgent_moves, is_gone, is_repair, refill, stays, step};
 use super::{Roster, Round};
 use crate::view::Row;
 use crate::{Edit, Tuning, View};
-use alloc::{
-    collections::{BTreeMap, BTreeSet},
-    vec,
-    vec::Vec,
-};
+use alloc::{collections::BTreeMap, vec, vec::Vec};
 use selvedge_types::{Cx, Holders, PeerId, SlotId, Time, ViewVersion};
 
 /// However busy the roster is, rebalancing waits for at most this many quiet times.
@@ -24,9 +20,6 @@ pub(super) struct Moves {
     /// Whether every slot was at its target when they were last compared.
     balanced: bool,
     running: BTreeMap<SlotId, Running>,
-    /// Slots whose last move ran out of time. They may be waiting for an operator, so their moves
-    /// count against no limit, or they could starve every other.
-    overdue: BTreeSet<SlotId>,
     yielded: BTreeMap<SlotId, Time>,
     /// How many moves a peer may take part in. The planner does not know the sizes of slots, so
     /// this grows while moves end within a round and shrinks while they don't.
@@ -60,7 +53,6 @@ impl Moves {
             unrest: None,
             balanced: true,
             running: BTreeMap::new(),
-            overdue: BTreeSet::new(),
             yielded: BTreeMap::new(),
             window: tuning.moves_per_peer.max(1),
             limited: false,
@@ -108,21 +100,21 @@ impl Moves {
             }
             self.balanced &= row.next().is_none() && row.missing().is_empty();
             let Some(next) = row.next() else { continue };
-            let is_overdue = self.overdue.contains(&slot);
             let running = self.running(round.now, slot, row);
             if running.is_ready(view, next) || cx.bug("planner-finishes-move-early") {
                 round.edits.push(Edit::FinishMove { slot, placed: row.placed });
                 finished.insert(slot, next);
-                self.overdue.remove(&slot);
             } else if is_stuck(round, roster, row, running.started) || cx.rare("planner-cancel") {
                 cx.mark("planner-cancel-move");
                 round.edits.push(Edit::CancelMove(slot));
-                if running.started + round.tuning.move_timeout <= round.now {
-                    self.overdue.insert(slot);
-                }
-            } else if !is_overdue {
+            } else {
                 // A slow move keeps repairs away only from the peers that it is waiting for.
                 let is_slow = running.started + round.interval() * 4 <= round.now;
+                // Holders that stay are soon ready, however large the slot. If none is, it is
+                // waiting for a lost holder or an operator, and must not starve other moves.
+                if is_slow && running.ready.is_empty() {
+                    continue;
+                }
                 slow += usize::from(is_slow);
                 let repair = is_repair(view, &row.holders);
                 for peer in row.members() {
@@ -198,9 +190,7 @@ impl Moves {
             if room > 0
                 && load.allows(members.clone().filter(|&p| view.is_up(p)), repair, self.window)
             {
-                if !self.overdue.contains(&slot) {
-                    members.for_each(|peer| load.add(peer, repair));
-                }
+                members.for_each(|peer| load.add(peer, repair));
                 round.edits.push(Edit::StartMove { slot, next });
                 room -= 1;
             } else {
@@ -209,7 +199,6 @@ impl Moves {
         }
         if balanced {
             (self.balanced, self.target) = (true, None);
-            self.overdue.clear();
             self.window = round.tuning.moves_per_peer.max(1);
         }
     }
