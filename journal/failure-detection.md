@@ -83,3 +83,18 @@ peers, the first version still made 31 views in the 30 s after it should have se
 
 A beat means "I have lately heard you", and a peer that has not sends a ping, which is no sign of life.
 That is all that catches a peer which is heard but does not hear.
+
+## In the whole system
+
+Simulated at commit `d14f698`, seeds 1 to 5, with no violation in any run:
+
+| Scenario | Longest time that a role had no owner | Other |
+|---|---|---|
+| `lanternway.toml` at a tenth of its request rate and preload | 644 to 786 ms | At most 2 generation changes a role, no slot moved |
+| `crashes.toml` | 334 to 393 ms | No failed request |
+| `pause-storm.toml` | The pauses themselves | No view, generation change or failed request |
+| `minority.toml` | 3.1 to 3.2 s | One view within 0.6 s of the heal |
+
+A few commits earlier, roles were back 5.35 to 5.50 s after the silent loss of one of 200 peers (five
+seeds). One live pause storm, with 200 peer processes on 32 cores that other work kept at a load
+average of 85 to 160, made no view either.
