@@ -72,7 +72,7 @@ pub fn up(options: &UpOptions) -> Result<()> {
     let (peers, manifest) = (folder.fabric.peers, options.dir.join("fabric.json"));
     remove(&manifest)?;
     let mut fleet = Fleet::new(folder, peers, None)?;
-    (0..peers).try_for_each(|peer| fleet.start(peer))?;
+    fleet.start_founders()?;
     let pids: Vec<_> = (0..peers).map(|peer| fleet.pid(peer)).collect();
 
     let (mut serves, mut reminded) = (false, Instant::now());

@@ -17,6 +17,10 @@ pub trait Placement {
     fn next_proposer(&self) -> Option<usize>;
     /// The roster, each member with the version that last admitted it.
     fn roster(&self) -> Vec<(usize, ViewVersion)>;
+    /// The slots that were refilled while two holders were away, ascending.
+    fn incomplete(&self) -> Vec<SlotId> {
+        Vec::new()
+    }
 }
 
 impl Placement for View {
@@ -41,6 +45,10 @@ impl Placement for View {
         let entry = |(_, member): (_, &Member)| Some((peer_index(&member.name)?, member.admitted));
         self.members().filter_map(entry).collect()
     }
+
+    fn incomplete(&self) -> Vec<SlotId> {
+        self.unusual_slots().filter(|&slot| !self.slot(slot).missing.is_empty()).collect()
+    }
 }
 
 /// Joiners get their ids in the order of their admission, so only the name tells the number.
@@ -56,12 +64,14 @@ pub struct PlacementLog {
     slots: Vec<Vec<(Time, Holders)>>,
     /// That of the newest view.
     pub(crate) roster: Vec<(usize, ViewVersion)>,
+    /// Those of the newest view.
+    pub(crate) incomplete: Vec<SlotId>,
 }
 
 impl PlacementLog {
     /// Notes the holders in a view that was first seen `at`. Views must come in order.
     pub fn record(&mut self, at: Time, view: &dyn Placement) {
-        self.roster = view.roster();
+        (self.roster, self.incomplete) = (view.roster(), view.incomplete());
         self.slots.resize(view.slots() as usize, Vec::new());
         for (slot, changes) in (0..).zip(&mut self.slots) {
             let mut holders = view.holders(SlotId(slot)).map(|peer| peer?.try_into().ok());

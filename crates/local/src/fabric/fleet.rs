@@ -61,6 +61,18 @@ impl Fleet {
         self.guard.group()
     }
 
+    /// Starts every founder. Each is held until all exist, since peers that seek a majority in
+    /// vain would take the CPU from starting the rest of it.
+    pub fn start_founders(&mut self) -> Result<()> {
+        let founders = 0..self.folder.fabric.peers;
+        for peer in founders.clone() {
+            self.start(peer)?;
+            self.signal(peer, Signal::STOP);
+        }
+        founders.for_each(|peer| self.signal(peer, Signal::CONT));
+        Ok(())
+    }
+
     pub fn start(&mut self, peer: usize) -> Result<()> {
         let (words, records) = (self.folder.command(peer), self.folder.of_peer(peer, "events"));
         if self.peers[peer].offset == 0 {

@@ -157,7 +157,7 @@ fn found(content: &Path, scenario: &Scenario, kinds: &[SmolStr]) -> Result<Ports
         fs::create_dir(&home)?;
         authority.issue(&name)?.save(home.join("credentials.toml"))?;
         if peer < scenario.fabric.peers {
-            found_folder(&home.join("data"), &view, &name)?;
+            found_folder(home.join("data"), &view, &name)?;
         }
         Ok(())
     };

@@ -56,7 +56,7 @@ impl Stage {
         };
         faults.save(&switch)?;
         let mut fleet = Fleet::new(folder, peers, Some(switch.clone()))?;
-        (0..topology.founders()).try_for_each(|peer| fleet.start(peer))?;
+        fleet.start_founders()?;
         Ok(Stage {
             fleet,
             chronicle: Chronicle::default(),

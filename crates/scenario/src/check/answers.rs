@@ -2,12 +2,21 @@
 
 use super::{Promise, Seen, Verdict, evidence::Case};
 use crate::{Mark, peer_name};
+use std::collections::BTreeSet;
 
 pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
     let evidence = case.evidence;
+    // The load reads these too, but nobody acknowledged them.
+    let mut unstored = BTreeSet::new();
+    for (hash, cause) in evidence.findings.iter().flat_map(|findings| &findings.unstored) {
+        verdict.broke(Promise::Liveness, format_args!("could not preload {hash}: {cause}"));
+        unstored.insert(hash);
+    }
+
     let during = evidence.records.iter().flat_map(|record| &record.marks);
     for mark in during.chain(evidence.findings.iter().flat_map(|findings| &findings.marks)) {
         let (promise, at, what) = match mark {
+            Mark::Absent { hash, .. } if unstored.contains(hash) => continue,
             Mark::Absent { hash, at } => (
                 Promise::Durability,
                 at,
@@ -23,10 +32,9 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
 
     let slots = evidence.placements.slot_count();
     for findings in &evidence.findings {
-        for (hash, cause) in &findings.unstored {
-            verdict.broke(Promise::Liveness, format_args!("could not preload {hash}: {cause}"));
-        }
-        for (hash, cause) in &findings.unread_chunks {
+        for (hash, cause) in
+            findings.unread_chunks.iter().filter(|(hash, _)| !unstored.contains(hash))
+        {
             verdict.acknowledged_lost += 1;
             if case.is_beyond_promise(hash.slot(slots)) {
                 verdict.lost_beyond_promise += 1;

@@ -195,7 +195,9 @@ impl<'a> Case<'a> {
             self.evidence.placements.history(slot).flat_map(|(.., holders)| holders).any(|peer| {
                 !lost.contains(&peer) && self.restarts.get(peer).is_some_and(|at| !at.is_empty())
             });
-        let losses = lost.len() + usize::from(doubted && !lost.is_empty());
+        // So is one loss, if another holder was once away past the grace time with it.
+        let is_incomplete = self.evidence.placements.incomplete.binary_search(&slot).is_ok();
+        let losses = lost.len() + usize::from((doubted || is_incomplete) && !lost.is_empty());
         !connected.contains(&true) || losses * 2 >= fewest
     }
 }

@@ -349,6 +349,17 @@ fn an_unreadable_chunk_is_excused_only_when_two_holders_are_gone() {
 }
 
 #[test]
+fn a_chunk_that_was_never_preloaded_is_not_called_lost() {
+    let mut run = Run::new();
+    let chunks = vec![(Hash::default(), "refused".to_owned())];
+    let marks = vec![Mark::Absent { hash: Hash::default(), at: ms(3000) }];
+    let (unstored, unread_chunks) = (chunks.clone(), chunks);
+    run.evidence.findings.push(Findings { unstored, unread_chunks, marks, ..Findings::default() });
+    let report = run.breaks(Promise::Liveness, "could not preload");
+    assert_eq!((report.violations.len(), report.acknowledged_lost), (1, 0));
+}
+
+#[test]
 fn a_peer_may_not_end_by_itself() {
     let mut run = Run::new();
     run.see(2000, 3, Seen::Fatal("out of cheese".into()));
