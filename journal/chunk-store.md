@@ -9,7 +9,7 @@ read, sync, rename and remove.
 
 All figures are from `cargo run --release -p selvedge-chunks --example measure`, which drives the real
 state machine on real files, with no network. The machine was a 32-core Xeon VM with ext4 on a virtual
-disk, **shared with builds and simulations** (load average 10 to 150). Counts of bytes are exact. Times
+disk, **shared with builds and simulations** (load average 10 to 150, and in the thousands during the runs at ten million). Counts of bytes are exact. Times
 are single runs unless a range is given, so trust the large ratios only.
 
 ## Own segments, or an embedded engine

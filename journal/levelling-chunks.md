@@ -40,7 +40,7 @@ bodies. CPU is both ends together, fetching and syncing included.
 | 100 | 4 | 118 kB | 19 ms | 5 | 150 kB | 45 ms |
 | 1,000 | 4 | 873 kB | 91 ms | 5 | 1.2 MB | 245 ms |
 | 10,000 | 7 | 5.8 MB | 344 ms | 11 | 8.7 MB | 1.1 s |
-| 100,000 | 51 | 32 MB | 1.7 s | 50 | 57 MB | 5.9 s (with the index's first layout) |
+| 100,000 | 51 | 32 MB | 1.7 s | 50 | 57 MB | 4.6 s (a second run; the first was stopped, at a load average of 3,600) |
 
 Ten times the data costs about a third more bytes, and each missed chunk about a kilobyte. With a tenth
 missing, the cost has reached that of listing every name, as it should. The 50 round trips there come from
