@@ -6,7 +6,7 @@ use crate::Tuning;
 use crate::wire::MembershipMessage;
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
-use selvedge_types::net::SocketAddr;
+use selvedge_types::net::{LinkEvent, SocketAddr};
 use selvedge_types::{Cx, PeerId, Time};
 use selvedge_view::View;
 
@@ -14,6 +14,11 @@ const ASKS_PER_PETITION: usize = 4096;
 
 /// After each silence twice as many ranks are tried at once, up to two to the power of this.
 const MOST_DOUBLINGS: u32 = 6;
+
+/// In a larger roster, silence more likely means overload than a long run of dead ranks, and
+/// every rank tried costs a handshake. So few are tried at once, and the patience doubles too.
+const LARGE_ROSTER: usize = 128;
+const MOST_DOUBLINGS_IF_LARGE: u32 = 3;
 
 /// How many peers a proposer that gets no quorum asks to try as well.
 const HELPERS: usize = 2;
@@ -25,6 +30,9 @@ struct Errand {
     /// Later ranks that were greeted at the same time, and have not answered.
     greeted: Vec<SocketAddr>,
     deadline: Time,
+    /// Whether it may wait out its deadline even if the link breaks.
+    is_patient: bool,
+    is_refused: bool,
 }
 
 /// Delivers asks, and knows whether this peer must propose them itself.
@@ -108,10 +116,12 @@ impl Courier {
         }
     }
 
-    pub fn on_unreachable(&mut self, now: Time, address: SocketAddr) {
-        if let Some(errand) = self.errand.as_mut().filter(|errand| errand.to == address) {
+    pub fn on_unreachable(&mut self, now: Time, address: SocketAddr, event: LinkEvent) {
+        if let Some(errand) = self.errand.as_mut().filter(|errand| errand.to == address)
+            && (event == LinkEvent::Refused || !errand.is_patient)
+        {
             errand.greeted.clear();
-            errand.deadline = now;
+            (errand.deadline, errand.is_refused) = (now, event == LinkEvent::Refused);
         }
     }
 
@@ -132,7 +142,7 @@ impl Courier {
         if let Some(errand) = self.errand.take_if(|errand| errand.deadline <= cx.now) {
             cx.mark("member-petition-unanswered");
             self.silent.extend(errand.greeted.into_iter().chain([errand.to]));
-            self.silences += 1;
+            self.silences += u32::from(!errand.is_refused);
             desk.refresh_all();
         }
         if self.repeat_at <= cx.now {
@@ -175,6 +185,14 @@ impl Courier {
             .then(|| me.map_or(cx.rng.u64() as usize, |me| me.0 as usize) % ranks.len().isqrt())
             .filter(|&rank| !ranks[..=rank].iter().any(|&peer| Some(peer) == me))
             .filter(|&rank| will_do(ranks[rank]) && desk.is_leisurely());
+        // A verdict must not wait behind a petition that is in no hurry.
+        if self.errand.as_ref().is_some_and(|errand| errand.is_patient)
+            && desk.arrivals.is_some_and(|arrivals| arrivals.is_urgent)
+            && desk.for_views().any(|dated| dated.ask.is_urgent())
+        {
+            self.errand = None;
+            desk.refresh_all();
+        }
         if self.leader.replace(ranks[first]).is_some_and(|before| before != ranks[first]) {
             desk.refresh_all();
             self.errand = None;
@@ -186,18 +204,23 @@ impl Courier {
             return;
         }
         let rank = detour.filter(|_| desk.is_leisurely()).unwrap_or(first);
+        let is_large = ranks.len() > LARGE_ROSTER;
+        let most = if is_large { MOST_DOUBLINGS_IF_LARGE } else { MOST_DOUBLINGS };
+        let width = 1 << self.silences.min(most);
+        let is_patient = is_large && !desk.for_views().any(|dated| dated.ask.is_urgent());
+        let deadline = cx.now + tuning.patience * if is_patient { width } else { 1 };
         let later = ranks[rank..].iter().take_while(|&&peer| Some(peer) != me);
         let mut addresses = later
             .filter(|&&peer| !self.is_suspect(view, desk, peer))
             .filter_map(|&peer| Some(view.member(peer)?.address))
-            .take(1 << self.silences.min(MOST_DOUBLINGS));
+            .take(width as usize);
         let Some(to) = addresses.next() else { return };
         let greeted: Vec<_> = addresses.collect();
         greeted.iter().for_each(|&address| MembershipMessage::Hello.send(cx, address));
         self.petitions += 1;
         let (id, asks) = (self.petitions, desk.take_fresh(ASKS_PER_PETITION));
         MembershipMessage::Petition { id, help: false, asks }.send(cx, to);
-        self.errand = Some(Errand { id, to, greeted, deadline: cx.now + tuning.patience });
+        self.errand = Some(Errand { id, to, greeted, deadline, is_patient, is_refused: false });
     }
 
     /// Asks some of the next ranks after `me` to propose, since they may reach more of the roster.

@@ -1,6 +1,6 @@
 //! Founding, joining, stopping and leaving.
 
-use crate::world::{World, ms};
+use crate::world::{Host, World, ms};
 use selvedge_membership::{Membership, Wish};
 use selvedge_types::{PeerId, Standing};
 
@@ -114,4 +114,16 @@ fn a_peer_leaves_for_good() {
     world.start(4);
     world.until(ms(1000), |world| world.hosts[4].fatal.is_some());
     assert!(world.hosts[4].fatal.as_ref().unwrap().contains("removed"));
+}
+
+#[test]
+fn founders_that_hear_nothing_for_a_while_do_not_all_step_in() {
+    let mut world = World::founded(9, 300, 10);
+    (0..300).for_each(|host| world.partition(&[host]));
+    (0..300).for_each(|host| world.start(host));
+    world.run(ms(10_000));
+    let proposes = |host: &&Host| !host.machine.as_ref().unwrap().waiting_for(world.now).is_empty();
+    assert!(world.hosts.iter().filter(proposes).count() < 20);
+    world.cuts.clear();
+    world.converge(ms(10_000));
 }
