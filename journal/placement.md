@@ -92,3 +92,22 @@ envelope asked for the change and asked again after 60 ms, while its relay was a
 the simulator, over half of the profile was then decoding and dropping such copies, and the run had not
 ended after four minutes. Changes now travel encoded, are decoded only if they are the next one, and
 one over 32 KiB is sent only on a second request with a long timeout.
+
+## In the simulator
+
+`selvedge sim scenarios/growth.toml` and `scenarios/site-lost.toml`, seeds 1 to 5. No run lost a write
+or failed a request. Seed 1 of each ran on an earlier build, and passed the same limits on balance and
+movement; the last two rows are from seeds 2 to 5. Growth's seed 5 was run twice: its first process
+ended with no output while the machine was overloaded by other work, for a cause that was not recorded.
+
+| | Growth, 3 to 4,000 peers | 300 of 4,000 lost for good |
+|---|---|---|
+| Views | 21 | 7 |
+| Longest role gap | 436 to 518 ms | 666 to 791 ms |
+| Copies moved, and the minimum | 196,468 and 196,468 | 14,473 and 13,924 |
+| Fullest peer, against its share rounded up | 1.08x | 1.07x |
+
+In growth's seed 1 the roster doubled in each of 11 views and was complete 4.3 s after the joiners
+started. The slots then took 90 s, of which 60 s went on opening the window from 16 moves, at one view in
+10 s. All joiners come at once there, and they are in the founders' three sites. A fabric that grows in
+waves moves a slot again in each wave, so it moves more than the difference between its first and last state.
