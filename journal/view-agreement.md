@@ -92,6 +92,11 @@ In `selvedge sim` with 4,000 peers in 60 sites and a light load, seed 1:
 - **A declared loss was spent on the wrong view,** one that admitted nobody and left the lost peer
   up, so the next view stuck again. That view now also marks the peer down, and from then on all the
   others together are a quorum.
+- **Late promises revived a beaten ballot.** Its proposer offered a value that was bound to be
+  refused, and backed off a second time: 1 of 3,000 random runs took over 5 s to recover.
+- **Nearly everyone stepped in.** In a live founding of 4,000 processes on an overloaded machine, 3,867
+  of them gave up on every earlier rank, trying up to 64 new ones each 450 ms, and each try was a
+  handshake. In a large roster the patience now doubles up to 3.6 s, with at most 8 ranks at once.
 - **Each voter copied the change into its journal record, twice.** Storing it by reference was the
   main change between two runs of 4,000 peers that peaked at 3,894 MB and 758 MB.
 

@@ -182,7 +182,11 @@ impl Lead {
         let round = self.next_round(office);
         let proposer = match &mut self.proposer {
             Some(proposer) => {
-                if !may_skip || !matches!(proposer.progress(quorum), Progress::Prepared(_)) {
+                // Promises that came late are worthless if a higher ballot has been promised since.
+                let is_outbid =
+                    proposer.votes().outbid.max(office.promised) > Some(proposer.call().ballot);
+                let is_prepared = matches!(proposer.progress(quorum), Progress::Prepared(_));
+                if !may_skip || is_outbid || !is_prepared {
                     proposer.restart(round);
                 }
                 proposer
