@@ -60,10 +60,17 @@ impl Chunks {
                 (!self.damaged.contains(&node))
                     .then(|| world.node(node).disk.files.has_durably(body))
             };
+            // An incomplete slot rightly lacks chunks, whose bytes may linger on a disk from a
+            // copy that was dropped earlier.
+            let is_source = |peer: &PeerId, hash: &Hash, body: &[u8]| {
+                let holds =
+                    || world.node(node_of(before, *peer)).peer().is_some_and(|it| it.holds(hash));
+                has(peer, body) == Some(true) && (old.missing.is_empty() || holds())
+            };
             let chunks = self.acknowledged.get(&slot).into_iter().flatten();
             for (hash, body, _) in chunks.filter(|(.., version)| *version < old.placed) {
                 if let Some(peer) = new.holders.iter().find(|peer| has(peer, body) == Some(false))
-                    && old.up.iter().any(|peer| has(peer, body) == Some(true))
+                    && old.up.iter().any(|peer| is_source(peer, hash, body))
                 {
                     let (version, node) = (after.version(), node_of(before, *peer));
                     let detail = format!(

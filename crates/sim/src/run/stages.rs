@@ -82,7 +82,12 @@ impl Runner<'_> {
             self.put_to_work(site, Traffic::Errands(Errands::preload(&self.workload, site).into()));
         }
         self.spawn(0, Stage::Prepare);
-        self.finish_stage()
+        self.finish_stage()?;
+        // Going on would bury the cause under reads of chunks that were never stored.
+        match self.evidence.findings.iter().find_map(|findings| findings.unstored.first()) {
+            Some((hash, cause)) => self.wreck(format!("could not preload {hash:?}: {cause}")),
+            None => Ok(()),
+        }
     }
 
     fn load(&mut self) -> Result<(), Halted> {
