@@ -55,13 +55,13 @@ The first sweep checked replicas only by what clients saw. Planted bugs showed h
 | The same, and the lost peer stays up in the view. | The order was spent on a view that admitted nobody. |
 | A joiner is never admitted. | The proposer gathered promises again and again, and proposed nothing. |
 | A move never ends. | A peer that had missed one answer from the proposer never tried it again. |
-| Healthy slots never reach their targets. | Moves that could not end filled the planner's window. |
+| Healthy slots never reach their targets. | Moves that could not end filled the planner's window. A first fix cured some seeds and not others. |
 
 The first 300 seeds found the first of these, and it shrank to three peers and two faults. `scenarios/regressions/` keeps such cases.
 
 ## Wrong guesses
 
-Most early failures were the checkers' own: about 150 of the first 5,000 seeds failed, and 15 did once the checkers and the first bugs were mended.
+Many early failures were the checkers' own: about 150 of the first 5,000 seeds failed, and 15 did once the checkers and the first bugs were mended.
 
 - The simulated operator acted only until the declared roles had owners. Slots without a role wait for an order too.
 - A joiner that stays out is not stuck. Two of three peers up may not admit a fourth.
