@@ -43,4 +43,4 @@ A paused owner counts as not acting. That puts a 4 s pause into `longest_role_ga
 
 The first live run of `lanternway-small.toml` shared its machine with builds and sweeps, at a load average of 250 on 32 cores. 12% of requests timed out, and the p99 was 26 s. None of 70,962 acknowledged writes was lost and no checker fired, but the report alone could not say whether the fabric or the machine was slow. `longest_send_lag_ms`, 6,365 there, is the sign to look for. Two more runs of the same seed, as the other work eased, failed 0.5% of requests and then none. The last, with the CPUs still 99% busy, had a calm p99 of 999 ms, a storm p99 of 847 ms and a longest role gap of 2.3 s. None of the three measures the fabric's own speed.
 
-The first `up` of 4,000 peers did not serve within 200 s. Its last peer started two minutes after its first, because the early ones used all the CPU looking for a majority, and 3,867 of them tried to propose view 2. `up` and `run` now hold each process until all exist. That is not enough: with it, on the busy machine, 484 of 500 peers served after 30 s. From reading the code, a peer that meets silence greets up to 64 further ranks every 450 ms, each with a TLS handshake, so overload feeds itself. That has not been profiled.
+The first `up` of 4,000 peers did not serve within 200 s. Its last peer started two minutes after its first, because the early ones used all the CPU looking for a majority, and 3,867 of them tried to propose view 2. `up` and `run` now hold each process until all exist. That is not enough: with it, on the busy machine, 484 of 500 peers served after 30 s. From reading the code, a peer that meets silence greets up to 64 further ranks every 450 ms, each with a TLS handshake, so overload feeds itself. That has not been profiled. Once that search backed off, 500 peers served after 12.4 s, on a machine that was still busy.

@@ -55,6 +55,10 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
             history().flat_map(|(from, _, holders)| no_quorum(&holders, &sound, from, Time::NEVER));
         let gap = longest(&mut now).map(|(from, to)| to - from).unwrap_or_default();
         verdict.longest_role_gap = verdict.longest_role_gap.max(gap);
+        // An incomplete slot waits for its lost holder, even when the other has come back.
+        if evidence.placements.incomplete.contains(&slot) && case.is_beyond_promise(slot) {
+            continue;
+        }
         if let Some((from, to)) = longest(&mut ever).filter(|&(from, to)| to - from > SETTLE) {
             let (from, to) = (case.clock(from), case.clock(to));
             let detail =
