@@ -16,9 +16,12 @@ const ASKS_PER_PETITION: usize = 4096;
 const MOST_DOUBLINGS: u32 = 6;
 
 /// In a larger roster, silence more likely means overload than a long run of dead ranks, and
-/// every rank tried costs a handshake. So few are tried at once, and the patience doubles too.
-const LARGE_ROSTER: usize = 128;
-const MOST_DOUBLINGS_IF_LARGE: u32 = 3;
+/// every rank tried costs a handshake. So the patience doubles first, and then few are tried at once.
+pub(crate) const LARGE_ROSTER: usize = 128;
+const PATIENT_DOUBLINGS: u32 = 3;
+
+/// This many unreachable ranks suggest that the view's addresses are out of date.
+const MANY_SILENT: usize = 32;
 
 /// How many peers a proposer that gets no quorum asks to try as well.
 const HELPERS: usize = 2;
@@ -42,6 +45,8 @@ pub(crate) struct Courier {
     silences: u32,
     errand: Option<Errand>,
     petitions: u64,
+    /// Picks the gatherer of a peer that has no id yet.
+    draw: usize,
     /// Who had the first rank among those not suspected, when that was last worked out.
     leader: Option<PeerId>,
     /// Whether that must be worked out again.
@@ -55,8 +60,9 @@ pub(crate) struct Courier {
 }
 
 impl Courier {
-    pub fn new() -> Courier {
+    pub fn new(draw: usize) -> Courier {
         Courier {
+            draw,
             silent: BTreeSet::new(),
             silences: 0,
             errand: None,
@@ -81,7 +87,9 @@ impl Courier {
 
     /// Whether nobody has answered for a while.
     pub fn is_lost(&self) -> bool {
-        self.silences > 1 || self.silent.len() > 2
+        self.silences > PATIENT_DOUBLINGS
+            || self.silent.len() > MANY_SILENT
+            || (self.leads && !self.silent.is_empty())
     }
 
     pub fn is_suspect(&self, view: &View, desk: &Desk, peer: PeerId) -> bool {
@@ -111,6 +119,8 @@ impl Courier {
     }
 
     pub fn on_taken(&mut self, id: u64, missing: Vec<PeerId>) {
+        // Even a late answer shows that ranks are slow and not dead, so no more are tried at once.
+        self.silences = self.silences.min(PATIENT_DOUBLINGS);
         if self.errand.take_if(|errand| errand.id == id).is_some() {
             (self.silences, self.leads, self.missing) = (0, false, missing);
         }
@@ -135,7 +145,7 @@ impl Courier {
     ) {
         if desk.is_empty() {
             if self.repeat_at != Time::NEVER {
-                *self = Courier { petitions: self.petitions, ..Courier::new() };
+                *self = Courier { petitions: self.petitions, ..Courier::new(self.draw) };
             }
             return;
         }
@@ -177,14 +187,9 @@ impl Courier {
         let Some(first) = ranks.iter().position(|&peer| will_do(peer)) else {
             // A newcomer has tried everyone, and starts again at the next repeat.
             desk.take_fresh(usize::MAX);
+            self.silences += 1;
             return self.silent.clear();
         };
-        // Asks that many peers make at once go by way of one of the first few ranks, which
-        // gathers them. The proposer is spared a link, and a view to send, for each.
-        let detour = (ranks.len() > tuning.direct_roster && self.silent.is_empty())
-            .then(|| me.map_or(cx.rng.u64() as usize, |me| me.0 as usize) % ranks.len().isqrt())
-            .filter(|&rank| !ranks[..=rank].iter().any(|&peer| Some(peer) == me))
-            .filter(|&rank| will_do(ranks[rank]) && desk.is_leisurely());
         // A verdict must not wait behind a petition that is in no hurry.
         if self.errand.as_ref().is_some_and(|errand| errand.is_patient)
             && desk.arrivals.is_some_and(|arrivals| arrivals.is_urgent)
@@ -203,17 +208,35 @@ impl Courier {
         if self.leader == me || self.errand.is_some() || !desk.has_fresh() {
             return;
         }
-        let rank = detour.filter(|_| desk.is_leisurely()).unwrap_or(first);
+        // Asks that many peers make at once go by way of one of the first few ranks, which
+        // gathers them, and by way of the next if that one is silent. The proposer could not
+        // open a link to each, or send each a view.
+        let earlier = |upto: usize| ranks[..upto].iter().take_while(|&&peer| Some(peer) != me);
+        let gatherers = ranks.len().isqrt();
+        let has_detour = ranks.len() > tuning.direct_roster
+            && earlier(gatherers).count() == gatherers
+            && desk.is_leisurely();
+        let draw = me.map_or(self.draw, |me| me.0 as usize);
+        let start = if has_detour { draw % gatherers } else { 0 };
+        let turn = ranks[start..gatherers].iter().chain(&ranks[..start]).chain(&ranks[gatherers..]);
+
         let is_large = ranks.len() > LARGE_ROSTER;
-        let most = if is_large { MOST_DOUBLINGS_IF_LARGE } else { MOST_DOUBLINGS };
-        let width = 1 << self.silences.min(most);
         let is_patient = is_large && !desk.for_views().any(|dated| dated.ask.is_urgent());
-        let deadline = cx.now + tuning.patience * if is_patient { width } else { 1 };
-        let later = ranks[rank..].iter().take_while(|&&peer| Some(peer) != me);
-        let mut addresses = later
+        let (width, waits) = match is_patient {
+            true => (
+                self.silences.saturating_sub(PATIENT_DOUBLINGS).min(PATIENT_DOUBLINGS),
+                (self.silences + 1).min(PATIENT_DOUBLINGS),
+            ),
+            false => {
+                (self.silences.min(if is_large { PATIENT_DOUBLINGS } else { MOST_DOUBLINGS }), 0)
+            }
+        };
+        let deadline = cx.now + tuning.patience * (1 << waits);
+        let mut addresses = turn
+            .take_while(|&&peer| Some(peer) != me)
             .filter(|&&peer| !self.is_suspect(view, desk, peer))
             .filter_map(|&peer| Some(view.member(peer)?.address))
-            .take(width as usize);
+            .take(1 << width);
         let Some(to) = addresses.next() else { return };
         let greeted: Vec<_> = addresses.collect();
         greeted.iter().for_each(|&address| MembershipMessage::Hello.send(cx, address));

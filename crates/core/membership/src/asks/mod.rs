@@ -7,7 +7,7 @@ mod courier;
 mod desk;
 mod roll_call;
 
-pub(crate) use courier::Courier;
+pub(crate) use courier::{Courier, LARGE_ROSTER};
 pub(crate) use desk::{Desk, Origin};
 pub(crate) use roll_call::RollCalls;
 

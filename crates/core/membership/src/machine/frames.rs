@@ -103,9 +103,12 @@ impl Membership {
                 self.relay.on_vote(cx.now, topic, &votes, self.tuning.gather_votes);
             }
             Message::Tally { topic, votes } => {
-                sender.peer.into_iter().for_each(|relay| self.proven.insert(relay));
+                // A relay that is not admitted yet has no id in its envelope.
+                let relay =
+                    sender.peer.or_else(|| self.view.as_ref()?.peer_at(Endpoint::Peer(from)));
+                relay.into_iter().for_each(|relay| self.proven.insert(relay));
                 if topic.version == self.next_version() {
-                    self.lead.on_tally(cx.now, sender.peer, topic, &votes);
+                    self.lead.on_tally(cx.now, relay, topic, &votes);
                 }
             }
             Message::Decided { version, hop } => self.on_decided(cx, from, version, hop, body),

@@ -87,7 +87,7 @@ impl Membership {
             early_call: None,
             relay: Relay::default(),
             desk: Desk::new(),
-            courier: Courier::new(),
+            courier: Courier::new(cx.rng.below(1 << 31) as usize),
             roll_calls: RollCalls::default(),
             lead: Lead::default(),
             planner: None,

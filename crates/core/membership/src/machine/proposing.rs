@@ -1,7 +1,7 @@
 //! What a peer does while it is the one to propose.
 
 use super::Membership;
-use crate::asks::Ask;
+use crate::asks::{Ask, LARGE_ROSTER};
 use crate::lead::Office;
 use crate::presence::Ending;
 use crate::tree::{Fanout, News, Terrain};
@@ -43,7 +43,11 @@ impl Membership {
         }
         due = due.min(self.lead.deadline(&office));
         if let Some(since) = self.lead.unanswered_since().filter(|_| is_first) {
-            if cx.now - since.max(self.escalated_at) >= self.tuning.stuck_after {
+            // A large roster that is slow to vote is not helped by more proposers.
+            let is_slow = view.roster_len() > LARGE_ROSTER
+                && !self.desk.for_views().any(|dated| dated.ask.is_urgent());
+            let wait = self.tuning.stuck_after * if is_slow { 5 } else { 1 };
+            if cx.now - since.max(self.escalated_at) >= wait {
                 if self.escalated_at <= self.adopted_at.unwrap_or_default() {
                     self.warn_of_wait(cx, view);
                 }
@@ -52,7 +56,7 @@ impl Membership {
                 self.courier.forgive();
                 return cx.now;
             }
-            due = due.min(since.max(self.escalated_at) + self.tuning.stuck_after);
+            due = due.min(since.max(self.escalated_at) + wait);
         }
         due
     }

@@ -2,6 +2,7 @@
 
 use super::is_audience;
 use crate::Tuning;
+use crate::asks::LARGE_ROSTER;
 use crate::paxos::PeerSet;
 use crate::wire::{Hop, MembershipMessage, Topic};
 use alloc::{sync::Arc, vec::Vec};
@@ -48,6 +49,8 @@ struct Branch {
     spare: usize,
     relay: Option<SocketAddr>,
     has_answered: bool,
+    /// The place in `members` of a relay that has answered since the last round.
+    answering: Option<usize>,
     is_done: bool,
 }
 
@@ -83,6 +86,7 @@ impl Fanout {
                 spare: 0,
                 relay: None,
                 has_answered: false,
+                answering: None,
             }
         };
         let branches = if is_direct {
@@ -113,10 +117,21 @@ impl Fanout {
             cx.mark("member-relay-retried");
         }
         let is_decision = matches!(self.news, News::Decided(_));
+        let is_large = self.view.roster_len() > LARGE_ROSTER;
         for at in 0..self.branches.len() {
             let branch = &mut self.branches[at];
             branch.is_done |= branch.members.iter().all(|&peer| accounted(peer));
             if branch.is_done {
+                continue;
+            }
+            // Each new relay opens a link to all of its group. Where that is costly, one that
+            // answers is kept, but for now and then in case its own links are at fault.
+            if let Some(relay) =
+                branch.answering.filter(|_| is_large && !self.rounds.is_multiple_of(8))
+            {
+                (branch.tried, branch.spare) = (relay, 0);
+                branch.answering = None;
+                self.send(cx, at);
                 continue;
             }
             // A call needs only a majority, but a decision is awaited by every group.
@@ -131,7 +146,12 @@ impl Fanout {
             (0..width).for_each(|_| self.send(cx, at));
         }
         let is_last = is_decision && self.rounds >= DECISION_ROUNDS;
-        let pause = on.tuning.relay_patience * (1 + self.rounds / 4).min(3);
+        let slowdown = if is_large {
+            self.rounds.saturating_sub(2).clamp(1, 10)
+        } else {
+            (1 + self.rounds / 4).min(3)
+        };
+        let pause = on.tuning.relay_patience * slowdown;
         let pause = self.pace.filter(|_| self.rounds <= QUICK_ROUNDS).unwrap_or(pause).min(pause);
         self.retry_at = if is_last { Time::NEVER } else { cx.now + pause };
     }
@@ -174,6 +194,7 @@ impl Fanout {
         };
         let Some(branch) = at.and_then(|at| self.branches.get_mut(at)) else { return };
         branch.is_done |= matches!(self.news, News::Decided(_));
+        branch.answering = branch.members.iter().position(|&member| member == relay);
         self.answers += usize::from(!core::mem::replace(&mut branch.has_answered, true));
         if self.answers * 2 >= self.branches.len() && self.rounds == 1 && !self.is_direct {
             let pace = *self.pace.get_or_insert((now - self.began) * 2 + QUICK_MARGIN);
