@@ -1,0 +1,121 @@
+"""An HTTP client that writes down everything it sends and gets."""
+
+import hashlib
+import json
+import time
+from http.client import HTTPConnection, HTTPException
+from typing import Any
+
+from .blake3 import blake3
+from .history import BROKEN, HUNG, UNSENT, History, Request, Sighting
+from .network import Host
+
+# A gateway gives up after 10 s, and no peer is paused for longer than that.
+PATIENT_S = 30.0
+_LARGEST_HASHED = 2048
+
+
+class Client:
+    """For one thread. It keeps a connection to each peer that it has used, and never retries."""
+
+    def __init__(
+        self, hosts: list[Host], token: str, history: History, patience: float = PATIENT_S
+    ) -> None:
+        self._links = [HTTPConnection(h.address, h.http, timeout=patience) for h in hosts]
+        self._token, self._history = token, history
+        self._silence = HUNG if patience >= PATIENT_S else BROKEN
+
+    def close(self) -> None:
+        """Closes the connections. The next request opens a new one."""
+        for link in self._links:
+            link.close()
+
+    def put(self, peer: int, data: bytes, owed: str = "") -> Request:
+        """Stores a chunk."""
+        name = blake3(data) if len(data) <= _LARGEST_HASHED else ""
+        request = Request("put", peer, 0, target=name, value=_digest(data), owed=owed)
+        self._record(request, "POST", "/v1/chunks", data)
+        request.target = name or request.answer.get("hash", "")
+        return request
+
+    def get(self, peer: int, name: str, owed: str = "") -> Request:
+        """Reads a chunk."""
+        request = Request("get", peer, 0, target=name, owed=owed)
+        self._record(request, "GET", f"/v1/chunks/{name}", None)
+        return request
+
+    def append(
+        self, peer: int, role: str, value: str, *, keyed: bool, retry: bool = False, owed: str = ""
+    ) -> Request:
+        """Appends a value, which is also the key if there is one."""
+        request = Request("append", peer, 0, target=role, value=value, owed=owed)
+        request.keyed, request.retry = keyed, retry
+        body = json.dumps({"value": value}).encode()
+        self._record(request, "POST", f"/v1/roles/{role}/append", body)
+        return request
+
+    def read(self, peer: int, role: str, first: int | None, owed: str = "") -> Request:
+        """Reads a list from `first` on, or its last value."""
+        request = Request("read", peer, 0, target=role, first=first, owed=owed)
+        body = json.dumps({} if first is None else {"from": first}).encode()
+        self._record(request, "POST", f"/v1/roles/{role}/read", body)
+        return request
+
+    def look(self, peer: int, subject: str) -> dict[str, Any]:
+        """Returns the peer's "status", or a placement such as "roles/list/0". Empty if it fails."""
+        start = time.monotonic()
+        path = "/v1/status" if subject == "status" else f"/v1/placement/{subject}"
+        status, _, body = self._exchange(peer, "GET", path, None, {})
+        if status != 200:
+            return {}
+        answer = _object(body)
+        self._history.sightings.append(Sighting(peer, start, time.monotonic(), subject, answer))
+        return answer
+
+    def order(self, peer: int, name: str, order: str) -> int:
+        """Gives an operator's order about the peer called `name`, and returns the status."""
+        return self._exchange(peer, "POST", f"/v1/peers/{name}/{order}", b"", {})[0]
+
+    def _record(self, request: Request, method: str, path: str, body: bytes | None) -> None:
+        headers = {"Idempotency-Key": request.value} if request.keyed else {}
+        request.start = time.monotonic()
+        request.status, generation, answer = self._exchange(
+            request.peer, method, path, body, headers
+        )
+        request.end = time.monotonic()
+        request.generation = int(generation) if generation.isdecimal() else None
+        if request.kind == "get" and request.ok:
+            request.value = _digest(answer)
+        else:
+            request.answer = _object(answer)
+        self._history.requests.append(request)
+
+    def _exchange(
+        self, peer: int, method: str, path: str, body: bytes | None, headers: dict[str, str]
+    ) -> tuple[int, str, bytes]:
+        link = self._links[peer]
+        try:
+            if link.sock is None:
+                link.connect()
+        except OSError:
+            link.close()
+            return UNSENT, "", b""
+        try:
+            link.request(method, path, body, {"Authorization": f"Bearer {self._token}", **headers})
+            response = link.getresponse()
+            return response.status, response.getheader("Selvedge-Generation", ""), response.read()
+        except (OSError, HTTPException) as error:
+            link.close()
+            return self._silence if isinstance(error, TimeoutError) else BROKEN, "", b""
+
+
+def _digest(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()
+
+
+def _object(body: bytes) -> dict[str, Any]:
+    try:
+        value = json.loads(body)
+    except ValueError:
+        return {}
+    return value if isinstance(value, dict) else {}

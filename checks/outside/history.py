@@ -1,0 +1,108 @@
+"""The record of a run: what clients sent and got, and what was done to the peers.
+
+All times are seconds on one monotonic clock, since every client is a thread of one process.
+"""
+
+import json
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import Any
+
+FORMAT = 1
+
+# What a request can end with, other than an HTTP status.
+UNSENT = 0  # No connection was made, so the peer never saw the request.
+BROKEN = -1  # The connection broke, or the client gave up early on purpose.
+HUNG = -2  # A patient client got no answer.
+
+
+@dataclass
+class Request:
+    """One HTTP request and its answer. A retry is another request with the same `value`."""
+
+    kind: str  # "put", "get", "append" or "read".
+    peer: int
+    start: float
+    end: float = 0.0
+    status: int = UNSENT
+    target: str = ""  # A role, or a chunk's hash where the client knows it.
+    value: str = ""  # The appended value, or a SHA-256 of the chunk's bytes, sent or received.
+    keyed: bool = False  # The append had an Idempotency-Key.
+    retry: bool = False
+    first: int | None = None  # The `from` of a read.
+    answer: dict[str, Any] = field(default_factory=dict)
+    generation: int | None = None
+    owed: str = ""  # The promise by which this request has to succeed, if any.
+
+    @property
+    def ok(self) -> bool:
+        """Whether the fabric acknowledged it."""
+        return self.status in (200, 201)
+
+    @property
+    def refused(self) -> bool:
+        """Whether it certainly took no effect."""
+        return self.status in (UNSENT, 503)
+
+
+@dataclass
+class Sighting:
+    """What one peer said about its status, or about where a role or chunk is placed."""
+
+    peer: int
+    start: float
+    end: float
+    subject: str  # "status", or a path under /v1/placement/.
+    answer: dict[str, Any]
+
+
+@dataclass
+class Cut:
+    """A time during which no packet passed, at least one way, between a minority and the rest."""
+
+    minority: list[int]
+    start: float
+    end: float
+
+
+@dataclass
+class Survey:
+    """Every peer's view, asked for when no fault had been in force since `calm_since`."""
+
+    calm_since: float
+    end: float
+    views: list[int | None]
+    unwell: list[str]  # Why the fabric has not recovered yet.
+
+
+@dataclass
+class History:
+    """Everything that the judges see. Threads only ever append to its lists."""
+
+    requests: list[Request] = field(default_factory=list)
+    sightings: list[Sighting] = field(default_factory=list)
+    cuts: list[Cut] = field(default_factory=list)
+    surveys: list[Survey] = field(default_factory=list)
+    crashes: list[str] = field(default_factory=list)
+    log: list[str] = field(default_factory=list)
+    # The lists, as read in full after all writing had ended.
+    final: dict[str, list[str]] = field(default_factory=dict)
+
+    def of(self, *kinds: str) -> list[Request]:
+        """Returns the requests of these kinds."""
+        return [request for request in self.requests if request.kind in kinds]
+
+    def save(self, path: Path) -> None:
+        """Writes the record as JSON."""
+        path.write_text(json.dumps({"format": FORMAT, **asdict(self)}))
+
+    @staticmethod
+    def load(path: Path) -> "History":
+        """Reads what `save` wrote."""
+        data = json.loads(path.read_text())
+        if not isinstance(data, dict) or data.pop("format", None) != FORMAT:
+            raise ValueError(f"{path} is not a history of format {FORMAT}")
+        kinds = {"requests": Request, "sightings": Sighting, "cuts": Cut, "surveys": Survey}
+        for name, kind in kinds.items():
+            data[name] = [kind(**item) for item in data[name]]
+        return History(**data)

@@ -1,0 +1,28 @@
+"""Pure checks of a history against the promises."""
+
+from ..history import History
+from . import chunks, lists, minority, service, views
+
+CHECKS = {
+    "linearizable": lists.linearizable,
+    "at-most-once": lists.at_most_once,
+    "appends-kept": lists.appends_kept,
+    "refused-appends": lists.refused_appends,
+    "generations": lists.generations,
+    "chunk-bytes": chunks.chunk_bytes,
+    "chunks-kept": chunks.chunks_kept,
+    "refused-chunks": chunks.refused_chunks,
+    "one-placement": views.one_placement,
+    "one-view": views.one_view,
+    "recovery": views.recovery,
+    "minority-writes": minority.writes,
+    "minority-knows": minority.knows,
+    "owed": service.owed,
+    "answers": service.answers,
+    "crashes": service.crashes,
+}
+
+
+def judge(history: History) -> dict[str, list[str]]:
+    """Returns the violations that each failing check found."""
+    return {name: found for name, check in CHECKS.items() if (found := list(check(history)))}

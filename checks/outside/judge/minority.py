@@ -1,0 +1,33 @@
+"""Checks of what a minority does while it is cut off."""
+
+from collections.abc import Iterator
+
+from ..history import Cut, History, Request, Sighting
+
+WINDOW_S = 3
+
+
+def writes(history: History) -> Iterator[str]:
+    """It acknowledges no write that was issued over 3 s after the cut."""
+    for cut in history.cuts:
+        for request in history.of("put", "append"):
+            if request.ok and _inside(cut, request):
+                yield f"acknowledged {request.start - cut.start:.2f} s into {cut}: {request}"
+
+
+def knows(history: History) -> Iterator[str]:
+    """After those 3 s it claims no majority, and none of its roles gets a new generation."""
+    for cut in history.cuts:
+        for sighting in history.sightings:
+            if sighting.answer.get("majority") and _inside(cut, sighting):
+                yield f"it claims a majority during {cut}: {sighting}"
+        generations: dict[str, int | None] = {}
+        for read in history.of("read"):
+            if read.ok and _inside(cut, read):
+                first = generations.setdefault(read.target, read.generation)
+                if first != read.generation:
+                    yield f"it also answered with generation {first} during {cut}: {read}"
+
+
+def _inside(cut: Cut, asked: Request | Sighting) -> bool:
+    return asked.peer in cut.minority and cut.start + WINDOW_S < asked.start and asked.end < cut.end

@@ -1,0 +1,32 @@
+"""Checks that the fabric answers, and in the documented way."""
+
+from collections.abc import Iterator
+
+from ..history import BROKEN, HUNG, UNSENT, History
+
+
+def owed(history: History) -> Iterator[str]:
+    """Each request succeeds that was made when some promise says that it must."""
+    for request in history.requests:
+        if request.owed and not request.ok:
+            yield f"{request.owed}: {request}"
+
+
+def answers(history: History) -> Iterator[str]:
+    """No request hangs, errors are as documented, and calls have a generation."""
+    for request in history.requests:
+        errors = (404, 503, 504) if request.kind == "get" else (503, 504)
+        if request.status == HUNG:
+            yield f"no answer: {request}"
+        elif request.ok:
+            if request.kind in ("append", "read") and request.generation is None:
+                yield f"no generation: {request}"
+        elif request.status not in (UNSENT, BROKEN):
+            documented = request.status in errors and request.answer.get("cause")
+            if not documented:
+                yield f"not a documented answer: {request}"
+
+
+def crashes(history: History) -> Iterator[str]:
+    """No peer ends by itself, and an orderly stop ends with code 0."""
+    return iter(history.crashes)

@@ -1,0 +1,56 @@
+"""Checks of views, placement and recovery."""
+
+import itertools
+from collections.abc import Iterator
+
+from ..history import History, Survey
+
+ONE_VIEW_S = 30
+RECOVERY_S = 60
+
+
+def one_placement(history: History) -> Iterator[str]:
+    """One view version has one placement, with three distinct holders that include the owner."""
+    known: dict[tuple[str, int], list[object]] = {}
+    for sighting in history.sightings:
+        answer = sighting.answer
+        # A peer that has no view yet reports version 0.
+        if not answer["view"]:
+            continue
+        placement = [answer.get(key) for key in ("placement_digest", "owner", "holders")]
+        first = known.setdefault((sighting.subject, answer["view"]), placement)
+        if first != placement:
+            yield f"another answer for this view was {first}: {sighting}"
+        if sighting.subject != "status":
+            holders = answer["holders"]
+            if len(set(holders)) != 3 or answer.get("owner") not in (None, *holders):
+                yield f"these are not three holders, the owner among them: {sighting}"
+
+
+def one_view(history: History) -> Iterator[str]:
+    """All peers agree within 30 s of the last fault, and none falls behind after that."""
+    for surveys in _calms(history):
+        agreed, newest = False, 0
+        for survey in surveys:
+            late = survey.end - survey.calm_since > ONE_VIEW_S
+            # A survey is not one instant, so a view may be decided in the middle of it. Views are
+            # therefore compared with the newest of the survey before.
+            behind = any(view is None or view < newest for view in survey.views)
+            if late and (behind or not agreed):
+                yield f"views differ {survey.end - survey.calm_since:.1f} s into the calm: {survey}"
+                break
+            agreed |= None not in survey.views and len(set(survey.views)) == 1
+            newest = max(view or 0 for view in survey.views)
+
+
+def recovery(history: History) -> Iterator[str]:
+    """Within 60 s of the last fault every peer is up, ready and has all that it should hold."""
+    for surveys in _calms(history):
+        last = surveys[-1]
+        if last.unwell and last.end - last.calm_since > RECOVERY_S:
+            yield f"not recovered after {RECOVERY_S} s: {'; '.join(last.unwell)}"
+
+
+def _calms(history: History) -> Iterator[list[Survey]]:
+    for _, surveys in itertools.groupby(history.surveys, lambda survey: survey.calm_since):
+        yield list(surveys)

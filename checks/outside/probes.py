@@ -1,0 +1,118 @@
+"""Waits for recovery, and makes the requests that some promise says must succeed."""
+
+import random
+import time
+from collections.abc import Iterable
+from typing import Any
+
+from .client import Client
+from .fabric import Fabric
+from .history import History, Survey
+from .judge.views import RECOVERY_S
+
+_SEEDED_CHUNKS = 40
+
+
+class StuckError(Exception):
+    """The fabric did not recover, so that more faults would leave the promises' limits."""
+
+
+class Probes:
+    """Runs on the main thread, between and during faults."""
+
+    def __init__(self, fabric: Fabric, history: History, seed: int) -> None:
+        self.client = Client(fabric.hosts, fabric.token, history)
+        self._fabric, self._history = fabric, history
+        self._rng = random.Random(f"{seed}/probes")
+        self._seeded: list[str] = []
+
+    def recover(self, at_least_s: float = 0) -> None:
+        """Waits until all peers are whole and agree, and then writes to every list."""
+        since = time.monotonic()
+        while True:
+            self.client.close()
+            statuses = [self.client.look(peer, "status") for peer in self._fabric.peers]
+            unwell = [
+                f"peer {peer}: {ailment}"
+                for peer, status in enumerate(statuses)
+                if (ailment := _ailment(status))
+            ]
+            views = [status.get("view") for status in statuses]
+            now = time.monotonic()
+            self._history.surveys.append(Survey(since, now, views, unwell))
+            well = not unwell and len(set(views)) == 1
+            if well and now - since >= at_least_s:
+                break
+            if self._fabric.exited() or (not well and now - since > RECOVERY_S):
+                raise StuckError
+            time.sleep(0.25)
+        self._fabric.note(f"recovered after {now - since:.1f} s, in view {views[0]}")
+        self._write(self._fabric.peers, self._fabric.roles, "recovery")
+
+    def seed_chunks(self) -> None:
+        """Stores chunks while all is well, so that each of their holders has them."""
+        for _ in range(_SEEDED_CHUNKS):
+            peer = self._rng.choice(self._fabric.peers)
+            request = self.client.put(peer, self._rng.randbytes(100), "recovery")
+            if request.ok:
+                self._seeded.append(request.target)
+
+    def holders(self, peer: int, subject: str) -> list[int]:
+        """Asks a peer who holds a role or chunk. A role's owner comes first."""
+        answer = self.client.look(peer, subject)
+        names = sorted(answer.get("holders", []), key=lambda name: name != answer.get("owner"))
+        return [self._fabric.number(name) for name in names]
+
+    def minority_serves(self, minority: list[int]) -> None:
+        """Reads, through the minority, chunks that some peer of it holds."""
+        for name in self._rng.sample(self._seeded, min(10, len(self._seeded))):
+            peer = self._rng.choice(minority)
+            if set(self.holders(peer, f"chunks/{name}")) & set(minority):
+                self.client.get(peer, name, "minority-serves")
+
+    def majority_goes_on(self, majority: list[int]) -> None:
+        """Writes to each list that has two holders among the majority."""
+        roles = [
+            role
+            for role in self._fabric.roles
+            if len(set(self.holders(majority[0], f"roles/{role}")) & set(majority)) >= 2
+        ]
+        self._write(majority, roles, "majority-goes-on")
+
+    def read_back(self, peers: list[int], promise: str) -> None:
+        """Reads every list in full, every acknowledged chunk, and every refused one."""
+        self.client.close()
+        for role in self._fabric.roles:
+            values: list[str] = []
+            while (
+                read := self.client.read(self._rng.choice(peers), role, len(values), promise)
+            ).ok:
+                values += read.answer["values"]
+                if len(values) >= read.answer["length"] or not read.answer["values"]:
+                    self._history.final[role] = values
+                    break
+        failures = 0
+        for put in self._history.of("put"):
+            # Each failure may take 10 s, and a few are proof enough.
+            if put.target and (put.ok or put.refused) and failures < 5:
+                get = self.client.get(self._rng.choice(peers), put.target, promise * put.ok)
+                failures += get.status not in (200, 404)
+
+    def _write(self, peers: list[int], roles: Iterable[str], promise: str) -> None:
+        for role in roles:
+            peer, value = self._rng.choice(peers), self._rng.randbytes(12).hex()
+            if not self.client.append(peer, role, value, keyed=False, owed=promise).ok:
+                return
+
+
+def _ailment(status: dict[str, Any]) -> str:
+    if not status:
+        return "no answer"
+    behind = {kind: n for kind, n in status["slots"].items() if n and kind != "trusted"}
+    whole = status["peers_up"] == status["peers"] and not behind and not status["chunks"]["wanted"]
+    if status["ready"] and status["majority"] and whole:
+        return ""
+    shown = ("ready", "majority", "peers_up", "view_waits_for", "waiting")
+    return str(
+        {key: status[key] for key in shown} | behind | {"wanted": status["chunks"]["wanted"]}
+    )
