@@ -2,13 +2,16 @@
 //!
 //! [`up`] keeps a fabric running, and [`run`] puts a new one through a scenario. On a fabric that
 //! spans hosts, each host runs a share of the [`load`], and [`merge`] checks the shares together.
+//! [`bench`](bench()) measures what a few peers can serve.
 
+mod bench;
 mod fabric;
 mod load;
 mod merge;
 mod run;
 mod up;
 
+pub use bench::{BenchOptions, Case, Cores, Figures, Rate, Resumption, bench};
 pub use load::{LoadOptions, load, work};
 pub use merge::{MergeOptions, merge};
 pub use run::{RunOptions, run};

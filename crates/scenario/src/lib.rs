@@ -27,7 +27,7 @@ pub use file::{
 };
 pub use load::{
     Bodies, End, Errands, Findings, Kind, Mark, PATIENCE, Part, Reply, Request, SiteLoad,
-    SiteRecord, Source, Value, Workload, nominal_len,
+    SiteRecord, Source, Value, Weighted, Workload, nominal_len,
 };
 pub use placement::{Placement, PlacementLog};
 pub use report::{KindReport, Report};

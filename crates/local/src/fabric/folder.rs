@@ -40,7 +40,8 @@ struct Layout {
 /// A founded fabric's folder, locked for this process, with its ports claimed.
 pub struct Folder {
     content: PathBuf,
-    program: PathBuf,
+    /// What the peers run.
+    pub program: PathBuf,
     pub fabric: Fabric,
     pub topology: Topology,
     pub authority: Authority,

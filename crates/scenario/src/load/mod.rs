@@ -12,7 +12,7 @@ pub use bodies::{Bodies, nominal_len};
 pub use errands::Errands;
 pub use record::{End, Findings, Kind, Mark, Part, Reply, Request, SiteRecord, Value};
 pub use site::SiteLoad;
-pub use workload::Workload;
+pub use workload::{Weighted, Workload};
 
 use selvedge_types::operation::{Operation, Outcome};
 use selvedge_types::{Duration, OpId, Time};

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 const BYTES_PER_THREAD: f64 = 64e6;
 
 /// Draws an index in proportion to its weight.
-pub(super) struct Weighted(Vec<u64>);
+pub struct Weighted(Vec<u64>);
 
 impl Weighted {
     fn new(weights: impl Iterator<Item = f64> + Clone) -> Weighted {
@@ -22,10 +22,11 @@ impl Weighted {
     }
 
     /// `libm` gives the same bits on every machine, which the platform's own `pow` need not.
-    fn zipf(keys: u32, skew: f64) -> Weighted {
+    pub fn zipf(keys: u32, skew: f64) -> Weighted {
         Weighted::new((1..=keys).map(|rank| libm::pow(rank.into(), -skew)))
     }
 
+    /// An index, as likely as its weight.
     pub fn draw(&self, rng: &mut Rng) -> usize {
         let point = rng.below(self.0.last().copied().unwrap_or(0));
         self.0.partition_point(|&sum| sum <= point)

@@ -1,5 +1,6 @@
 //! The command line. Each command has a file with its `Args` and its `run`.
 
+mod bench;
 mod call;
 mod completions;
 mod explain;
@@ -75,6 +76,7 @@ commands! {
     Sim => sim,
     Sweep => sweep,
     Trace => trace,
+    Bench => bench,
     Load => load,
     Report => report,
     LoadWorker => load_worker,
