@@ -1,0 +1,1 @@
+"""Checks that drive the built program from outside."""

@@ -1,0 +1,1 @@
+"""Tests of the checker itself: `python3 -m unittest discover -s checks/outside -t .`."""

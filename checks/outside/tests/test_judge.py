@@ -1,0 +1,220 @@
+"""Each check is given a history that breaks it, and the nearest one that does not."""
+
+import tempfile
+import unittest
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+from ..history import BROKEN, HUNG, UNSENT, Cut, History, Request, Sighting, Survey
+from ..judge import judge
+
+ROLE = "list/0"
+CUT = Cut([0], 10, 20)
+
+
+def append(start: float, value: str, index: int, **changes: Any) -> Request:  # noqa: ANN401
+    """Returns an acknowledged append that took one second."""
+    request = Request("append", 0, start, start + 1, 200, ROLE, value, answer={"index": index})
+    return replace(request, **{"generation": 1, **changes})
+
+
+def read(start: float, values: str, generation: int = 1) -> Request:
+    """Returns a read of a whole list, whose values are single letters."""
+    answer = {"length": len(values), "values": list(values)}
+    return Request(
+        "read", 0, start, start + 1, 200, ROLE, first=0, answer=answer, generation=generation
+    )
+
+
+def put(start: float) -> Request:
+    """Returns an acknowledged write of the one chunk that these tests use."""
+    return Request("put", 0, start, start + 1, 201, "hash", "bytes", answer={"hash": "hash"})
+
+
+def get(start: float, value: str = "bytes") -> Request:
+    """Returns a read of that chunk."""
+    return Request("get", 0, start, start + 1, 200, "hash", value)
+
+
+def failed(request: Request, status: int) -> Request:
+    """Returns the request as it would be recorded had it failed."""
+    return replace(request, status=status, answer={"cause": "because"}, generation=None)
+
+
+def history(*requests: Request, final: str | None = None) -> History:
+    """Returns a history in which peer 0 is cut off from second 10 to second 20."""
+    lists = {} if final is None else {ROLE: list(final)}
+    return History(list(requests), cuts=[CUT], final=lists)
+
+
+def seen(subject: str, *answers: dict[str, Any], at: float = 0) -> History:
+    """Returns a history in which peer 0, then peer 1 and so on gave these answers."""
+    sightings = [Sighting(n, at, at + 1, subject, answer) for n, answer in enumerate(answers)]
+    return History(sightings=sightings, cuts=[CUT])
+
+
+def surveyed(views: dict[float, list[int | None]]) -> History:
+    """Returns a history of the peers' views at these times since the last fault."""
+    return History(surveys=[Survey(0, time, each, []) for time, each in views.items()])
+
+
+class Case(unittest.TestCase):
+    """Names the exact set of checks that must fail."""
+
+    def expect(self, record: History, *broken: str) -> None:
+        self.assertEqual(set(judge(record)), set(broken))
+
+
+class Lists(Case):
+    def test_a_stale_read(self) -> None:
+        self.expect(history(append(0, "a", 0), read(2, "")), "linearizable")
+        self.expect(history(append(0, "a", 0), read(0.5, "")))
+
+    def test_a_read_that_goes_back(self) -> None:
+        unknown = failed(append(0, "a", 0), 504)
+        self.expect(history(unknown, read(2, "a"), read(4, "")), "linearizable")
+        self.expect(history(unknown, read(2, ""), read(4, "a")))
+
+    def test_a_read_from_the_future(self) -> None:
+        self.expect(history(read(0, "a"), append(2, "a", 0)), "linearizable")
+        self.expect(history(read(0, "a"), append(0.5, "a", 0)))
+
+    def test_appends_out_of_order(self) -> None:
+        self.expect(history(append(0, "a", 1), append(2, "b", 0)), "linearizable")
+        self.expect(history(append(0, "a", 1), append(0.5, "b", 0)))
+
+    def test_an_unknown_append_before_an_older_one(self) -> None:
+        late = failed(append(2, "b", 0), 504)
+        self.expect(history(append(0, "a", 1), late, final="ba"), "linearizable")
+        self.expect(history(append(0, "a", 0), late, final="ab"))
+
+    def test_two_owners_give_one_index(self) -> None:
+        self.expect(history(append(0, "a", 0), append(0, "b", 0)), "linearizable")
+
+    def test_a_value_from_nowhere(self) -> None:
+        self.expect(history(read(0, "a")), "linearizable")
+
+    def test_a_read_that_withholds_its_values(self) -> None:
+        empty = replace(read(2, "a"), answer={"length": 1, "values": []})
+        self.expect(history(append(0, "a", 0), empty), "linearizable")
+        self.expect(history(append(0, "a", 0), replace(empty, first=1)))
+
+    def test_a_wrong_last_value(self) -> None:
+        appends = append(0, "a", 0), append(2, "b", 1)
+        last = replace(read(4, ""), first=None, answer={"length": 2, "values": ["b"]})
+        wrong = replace(last, answer={"length": 2, "values": ["a"]})
+        self.expect(history(*appends, wrong), "linearizable", "at-most-once")
+        self.expect(history(*appends, last))
+
+    def test_a_retry_that_runs_again(self) -> None:
+        first = failed(append(0, "a", 0, keyed=True), BROKEN)
+        again = append(2, "a", 1, keyed=True, retry=True)
+        self.expect(history(first, again, final="aa"), "at-most-once")
+        self.expect(history(first, replace(again, answer={"index": 0}), final="a"))
+
+    def test_a_lost_append(self) -> None:
+        self.expect(history(append(0, "a", 0), final=""), "appends-kept")
+        self.expect(history(failed(append(0, "a", 0), 504), final=""))
+
+    def test_a_refused_append_that_was_done(self) -> None:
+        refused = failed(append(0, "a", 0), 503)
+        self.expect(history(refused, final="a"), "refused-appends")
+        self.expect(history(refused, append(2, "a", 0, retry=True), final="a"))
+
+    def test_a_generation_that_falls(self) -> None:
+        self.expect(history(read(0, "", 2), read(2, "", 1)), "generations")
+        self.expect(history(read(0, "", 2), read(0.5, "", 1)))
+
+    def test_a_stale_owner_appends(self) -> None:
+        self.expect(history(read(0, "", 2), append(0, "a", 0)), "generations")
+        self.expect(history(read(0, "a", 2), append(0, "a", 0)))
+
+
+class Chunks(Case):
+    def test_wrong_bytes(self) -> None:
+        self.expect(history(put(0), get(2, "others")), "chunk-bytes")
+        self.expect(history(put(0), get(2)))
+
+    def test_a_wrong_hash(self) -> None:
+        self.expect(history(replace(put(0), answer={"hash": "other"})), "chunk-bytes")
+
+    def test_a_lost_chunk(self) -> None:
+        self.expect(history(put(0), failed(get(2), 404)), "chunks-kept")
+        self.expect(history(put(0), failed(get(0.5), 404), failed(get(2), 503)))
+        self.expect(history(failed(put(0), 504), failed(get(2), 404)))
+
+    def test_a_refused_chunk_that_was_stored(self) -> None:
+        self.expect(history(failed(put(0), 503), get(2)), "refused-chunks")
+        self.expect(history(failed(put(0), 504), get(2)))
+
+
+class Views(Case):
+    def test_two_digests(self) -> None:
+        first = {"view": 1, "placement_digest": "x"}
+        self.expect(seen("status", first, first | {"placement_digest": "y"}), "one-placement")
+        self.expect(seen("status", first, {"view": 2, "placement_digest": "y"}))
+
+    def test_wrong_placements(self) -> None:
+        first = {"view": 1, "owner": "a", "holders": ["a", "b", "c"]}
+        self.expect(seen(ROLE, first, first | {"owner": "b"}), "one-placement")
+        self.expect(seen(ROLE, first | {"owner": "d"}), "one-placement")
+        self.expect(seen(ROLE, first | {"holders": ["a", "a", "b"]}), "one-placement")
+        self.expect(seen(ROLE, first, first))
+
+    def test_views_that_never_agree(self) -> None:
+        self.expect(surveyed({1: [1, 2], 31: [2, 2]}), "one-view")
+        self.expect(surveyed({1: [1, 2], 29: [2, 2], 31: [2, 2]}))
+
+    def test_a_peer_that_stays_behind(self) -> None:
+        self.expect(surveyed({1: [1, 1], 31: [1, 2], 32: [1, 2]}), "one-view")
+        self.expect(surveyed({1: [1, 1], 31: [1, None]}), "one-view")
+        self.expect(surveyed({1: [1, 1], 31: [1, 2], 32: [2, 2]}))
+
+    def test_no_recovery(self) -> None:
+        early = Survey(0, 29, [1], ["not ready"])
+        self.expect(History(surveys=[early, replace(early, end=61)]), "recovery")
+        self.expect(History(surveys=[early, Survey(0, 59, [1], [])]))
+
+
+class Minorities(Case):
+    def test_late_writes(self) -> None:
+        self.expect(history(put(13.1)), "minority-writes")
+        self.expect(history(append(13.1, "a", 0)), "minority-writes")
+
+    def test_writes_in_the_window_on_the_other_side_or_answered_after_the_cut(self) -> None:
+        self.expect(history(put(12.9), replace(put(15), peer=1), put(19.5)))
+
+    def test_a_claim_of_majority(self) -> None:
+        self.expect(seen("status", {"view": 1, "majority": True}, at=14), "minority-knows")
+        self.expect(seen("status", {"view": 1, "majority": True}, at=12))
+
+    def test_an_activation(self) -> None:
+        self.expect(history(read(14, "", 1), read(16, "", 2)), "minority-knows")
+        self.expect(history(read(14, "", 1), read(21, "", 2)))
+
+    def test_a_held_chunk_is_not_served(self) -> None:
+        owed = replace(get(14), owed="minority-serves")
+        self.expect(history(put(0), failed(owed, 503)), "owed")
+        self.expect(history(put(0), owed))
+
+
+class Service(Case):
+    def test_hangs_and_undocumented_answers(self) -> None:
+        for status in (HUNG, 404, 500):
+            self.expect(history(failed(put(0), status)), "answers")
+        for status in (UNSENT, BROKEN, 503, 504):
+            self.expect(history(failed(put(0), status)))
+
+    def test_missing_parts_of_an_answer(self) -> None:
+        self.expect(history(replace(put(0), status=503, answer={})), "answers")
+        self.expect(history(append(0, "a", 0, generation=None)), "answers")
+
+    def test_a_crash(self) -> None:
+        self.expect(History(crashes=["peer 0 exited with 101"]), "crashes")
+
+    def test_a_saved_history_comes_back_the_same(self) -> None:
+        record = history(put(0), read(0, ""), final="")
+        with tempfile.TemporaryDirectory() as folder:
+            record.save(Path(folder, "history.json"))
+            self.assertEqual(History.load(Path(folder, "history.json")), record)
