@@ -142,8 +142,12 @@ impl Workload {
 
     /// The most popular role, `elapsed` after the load began.
     pub fn hottest_role(&self, elapsed: Duration) -> RoleId {
+        role_id(self.hottest_number(elapsed))
+    }
+
+    pub(crate) fn hottest_number(&self, elapsed: Duration) -> u32 {
         let stretch = self.stretches.partition_point(|stretch| stretch.from <= elapsed) - 1;
-        role_id(self.stretches[stretch].roles.hottest as u32)
+        self.stretches[stretch].roles.hottest as u32
     }
 
     pub(super) fn preloaded(&self, index: usize) -> (Hash, Chunk) {

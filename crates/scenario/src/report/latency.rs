@@ -29,6 +29,11 @@ impl Sample {
         self.ok += u64::from(is_ok);
     }
 
+    /// Counts a request at the time that it took, however it ended.
+    pub fn add_actual(&mut self, request: &Request) {
+        self.micros.push(request.latency_us);
+    }
+
     /// The least latency that `per_mille` of the requests kept within, if there were any.
     pub fn percentile_ms(&mut self, per_mille: usize) -> Option<f64> {
         let rank = (self.micros.len() * per_mille).div_ceil(1000).checked_sub(1)?;

@@ -34,6 +34,8 @@ pub struct Node {
     pub clock: Clock,
     pub disk: Disk,
     pub process: Option<Process>,
+    /// What all its processes have been charged.
+    pub cpu: Nanos,
     /// The process and its disk stand still until then, while a fault is aimed at them.
     frozen_until: Nanos,
 }
@@ -46,7 +48,7 @@ impl Local {
 
 impl Node {
     pub fn new(id: NodeId, clock: Clock) -> Node {
-        Node { id, boot: 0, clock, disk: Disk::default(), process: None, frozen_until: 0 }
+        Node { id, boot: 0, clock, disk: Disk::default(), process: None, cpu: 0, frozen_until: 0 }
     }
 
     pub fn peer(&self) -> Option<&Peer> {
@@ -198,6 +200,7 @@ impl Node {
         // A client stands for all of a site's users, who bring their own CPUs.
         let percent = if id < shared.net.peers { shared.settings.cpu_cost_percent } else { 0 };
         process.busy_until = local.now + cost * u64::from(percent) / 100;
+        self.cpu += process.busy_until - local.now;
         process.deadline = self.clock.when(deadline);
         let idle = outputs == 0 && deadline <= now.time;
         process.spins = if idle { process.spins + 1 } else { 0 };
