@@ -18,6 +18,9 @@ from .probes import Probes
 EPISODES = ("kill", "pause", "stop", "wipe", "rollback", "kill-all", "drain", "storm")
 EPISODES_WITH_CUTS = ("minority", "one-way", "partial", "stale-quorum")
 
+# A gateway retries for 10 s, so only a longer fault makes it choose between 503 and 504.
+_PAST_GIVING_UP_S = (10.5, 13)
+
 
 class Faults:
     """Draws victims and times from the seed."""
@@ -44,7 +47,7 @@ class Faults:
     def _kill(self) -> None:
         victims = self._some(len(self._peers) - 1)
         self._fabric.kill(*victims)
-        self._sleep(0, 3)
+        self._sleep(*self._rng.choice([(0, 3), (0, 3), _PAST_GIVING_UP_S]))
         self._fabric.start(*victims)
 
     def _pause(self) -> None:
@@ -148,7 +151,7 @@ class Faults:
         with self._cut_off(minority, one_way=one_way):
             self._sleep(3.2, 4)
             self._probes.minority_serves(minority)
-            self._sleep(3, 4)
+            self._sleep(*self._rng.choice([(3, 4), _PAST_GIVING_UP_S]))
             self._probes.majority_goes_on([peer for peer in self._peers if peer not in minority])
             self._probes.minority_serves(minority)
 
