@@ -12,6 +12,8 @@ from .network import Host
 from .processes import TIED, command
 
 STOP_LIMIT_S = 30
+# Short enough for one episode to outlast, and longer than the others' faults.
+GRACE_S = 25
 
 
 class Fabric:
@@ -31,7 +33,8 @@ class Fabric:
             f"--host=p{n},site{n % self.sites},{host.address}:{host.port}"
             for n, host in enumerate(hosts)
         ]
-        command(str(binary), "init", f"--dir={folder / 'fabric'}", f"--roles={lists}", *founders)
+        options = [f"--dir={folder / 'fabric'}", f"--roles={lists}", f"--grace={GRACE_S}s"]
+        command(str(binary), "init", *options, *founders)
         self.token: str = tomllib.loads((folder / "fabric/admin.toml").read_text())["token"]
 
     @staticmethod

@@ -10,16 +10,18 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from .fabric import Fabric
+from .fabric import GRACE_S, Fabric
 from .history import Cut, History
 from .network import Router
 from .probes import Probes
 
-EPISODES = ("kill", "pause", "stop", "wipe", "rollback", "kill-all", "drain", "storm")
+EPISODES = ("kill", "pause", "stop", "wipe", "rollback", "kill-all", "drain", "absence", "storm")
 EPISODES_WITH_CUTS = ("minority", "one-way", "partial", "stale-quorum")
 
 # A gateway retries for 10 s, so only a longer fault makes it choose between 503 and 504.
 _PAST_GIVING_UP_S = (10.5, 13)
+# Slots start to move once the roster has rested for 2 s.
+_UNTIL_MOVES_S = 4
 
 
 class Faults:
@@ -98,8 +100,17 @@ class Faults:
             victim = self._rng.choice(self._peers)
             self._fabric.kill(victim)
             self._fabric.start(victim)
-            # Slots start to move once the roster has rested for 2 s.
-            self._probes.recover(at_least_s=4)
+            self._probes.recover(at_least_s=_UNTIL_MOVES_S)
+
+    def _absence(self) -> None:
+        """Keeps a peer away until its slots are being copied elsewhere, or have been."""
+        [victim] = self._some(1)
+        self._fabric.kill(victim)
+        self._sleep(GRACE_S, GRACE_S + 6)
+        if self._rng.random() < 0.5:
+            self._fabric.wipe(victim)
+        self._fabric.start(victim)
+        self._probes.recover(at_least_s=_UNTIL_MOVES_S)
 
     def _storm(self) -> None:
         """Overlaps kills, pauses and cuts, with no time to recover between them."""

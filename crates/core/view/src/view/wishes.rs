@@ -62,11 +62,8 @@ impl Body {
             let found = self.find(name).ok().and_then(|peer| self.members.get(peer.0));
             found.ok_or_else(|| format!("the fabric has no peer named {name:?}"))
         };
-        let needs_heir = |name: &SmolStr| {
-            if self.roster().any(|(_, other)| other.takes_slots() && other.name != *name) {
-                return Ok(false);
-            }
-            Err(format!("no other peer could take the slots of {name:?}"))
+        let heirs = |name: &SmolStr| {
+            self.roster().filter(|(_, other)| other.takes_slots() && other.name != *name).count()
         };
         match order {
             Order::Drain(name) if member(name)?.draining => Ok(true),
@@ -79,7 +76,15 @@ impl Body {
             {
                 Ok(true)
             }
-            Order::Drain(name) | Order::Remove(name) => needs_heir(name),
+            // A drain prepares for maintenance, so it must not cost a copy. A removal may, since
+            // that is how a fabric shrinks below three peers.
+            Order::Drain(name) if heirs(name) < 3 => Err(format!(
+                "draining {name:?} would leave fewer than three copies; add a peer first, or stop it in order"
+            )),
+            Order::Remove(name) if heirs(name) == 0 => {
+                Err(format!("no other peer could take the slots of {name:?}"))
+            }
+            Order::Drain(_) | Order::Remove(_) => Ok(false),
             Order::Undrain(name) => Ok(!member(name)?.draining),
             Order::DeclareLost(name) => {
                 Ok(member(name)?.lost

@@ -89,6 +89,17 @@ fn peers_leave_until_one_is_left() {
 }
 
 #[test]
+fn a_drain_never_costs_a_copy() {
+    let mut fabric = Fabric::new(4, 4, 64);
+    fabric.order(Order::Drain, 0);
+    let second = Order::Drain("p1".into());
+    assert!(fabric.view.has_order(&second).unwrap_err().contains("three copies"));
+    assert_eq!(fabric.decide(vec![Edit::Order(second)]), 0);
+    fabric.run(30);
+    assert!(fabric.slots().all(|(_, config)| config.up.len() == 3));
+}
+
+#[test]
 fn a_move_waits_for_every_next_holder() {
     let mut fabric = Fabric::new(3, 4, 16);
     fabric.slow = vec![PeerId(3)];
