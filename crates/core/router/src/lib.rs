@@ -21,6 +21,7 @@ pub use tuning::Tuning;
 pub const PLANTED: &[&str] = &[
     "router-quorum-of-one",
     "router-absent-from-one",
+    "router-mixes-epochs",
     "router-skips-witnesses",
     "router-new-id-on-retry",
 ];

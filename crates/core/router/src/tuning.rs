@@ -44,6 +44,7 @@ impl Tuning {
     pub fn draw(rng: &mut Rng) -> Tuning {
         let ms = Duration::from_millis;
         Tuning {
+            max_operations: rng.pick(&[64, 1 << 17]),
             hedge_slack: rng.pick(&[ms(0), ms(8), ms(200)]),
             resend: rng.pick(&[ms(100), ms(400), ms(1000)]),
             backoff: rng.between(ms(2), ms(10)),

@@ -91,6 +91,7 @@ impl Stage {
                 *wanted = disk.max(*wanted);
             }
             Action::Join { peer, .. } => self.fleet.start(peer)?,
+            Action::Repaired(_) => {}
             Action::CopyDisks => {
                 let folder = &self.fleet.folder;
                 for (peer, machine) in self.machines.iter_mut().enumerate() {

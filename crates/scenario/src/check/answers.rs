@@ -36,7 +36,7 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
             findings.unread_chunks.iter().filter(|(hash, _)| !unstored.contains(hash))
         {
             verdict.acknowledged_lost += 1;
-            if case.is_beyond_promise(hash.slot(slots)) {
+            if case.has_lost_quorum(hash.slot(slots)) {
                 verdict.lost_beyond_promise += 1;
             } else {
                 let detail = format_args!("could not read back the chunk {hash}: {cause}");

@@ -175,10 +175,9 @@ impl<'a> Case<'a> {
         format!("{:.3} s", (at.0 as i128 - self.evidence.start.0 as i128) as f64 / 1e9)
     }
 
-    /// Whether the run ends with more taken from `slot` than the promises allow for, so that it
-    /// may rightly be unavailable: the fabric's majority, or a quorum of the slot's holders.
-    pub fn is_beyond_promise(&self, slot: SlotId) -> bool {
-        let connected = &self.connected;
+    /// Those that ever held `slot` and end the run damaged or not `connected`, and the fewest
+    /// holders that it had.
+    fn losses(&self, slot: SlotId, connected: &[bool]) -> (Vec<usize>, usize) {
         let history: Vec<_> = self.evidence.placements.history(slot).collect();
         let fewest = history.iter().map(|(.., holders)| holders.len()).min().unwrap_or(3);
         let mut lost: Vec<_> = history.into_iter().flat_map(|(.., holders)| holders).collect();
@@ -189,6 +188,21 @@ impl<'a> Case<'a> {
                 machine.damaged || !(connected[peer] || machine.process == Process::Leaving)
             })
         });
+        (lost, fewest)
+    }
+
+    /// Whether a write quorum of `slot` is gone. Nothing less excuses an unreadable chunk, since
+    /// serving one takes neither a new view nor a trusted disk.
+    pub fn has_lost_quorum(&self, slot: SlotId) -> bool {
+        let (lost, fewest) = self.losses(slot, &self.conditions.connected());
+        lost.len() * 2 > fewest
+    }
+
+    /// Whether the run ends with more taken from `slot` than the promises allow for, so that its
+    /// roles may rightly be unavailable: the fabric's majority, or a quorum of the slot's holders.
+    pub fn is_beyond_promise(&self, slot: SlotId) -> bool {
+        let connected = &self.connected;
+        let (lost, fewest) = self.losses(slot, connected);
         // A restarted holder is in doubt until it has heard from the others, so one loss is
         // enough to hold up a slot whose other holder restarted before they could level.
         let doubted =

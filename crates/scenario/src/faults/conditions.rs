@@ -76,6 +76,7 @@ impl Conditions {
                 self.peers[peer].doubted = true;
                 self.peers[peer].damaged = true;
             }
+            Action::Repaired(peer) => self.peers[peer].damaged = false,
             Action::CopyDisks | Action::DeclareLost(_) => {}
         }
     }

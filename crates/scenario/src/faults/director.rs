@@ -119,6 +119,11 @@ impl Director {
         }
     }
 
+    /// Says that `peer` no longer counts as a loss, so that the promises hold through another.
+    pub fn repaired(&mut self, peer: usize) {
+        self.order(Action::Repaired(peer));
+    }
+
     /// The peers that run unhindered on the majority's side, and so must come to hold one view.
     pub fn connected_peers(&self) -> Vec<usize> {
         let peers = self.conditions.connected().into_iter().enumerate();

@@ -55,6 +55,8 @@ pub enum Action {
     },
     /// Gives the operator's order that declares the peer lost.
     DeclareLost(usize),
+    /// Notes that the peer's damaged disk has everything again. There is nothing to do.
+    Repaired(usize),
 }
 
 /// The disk on which a peer starts again.

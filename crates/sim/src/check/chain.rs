@@ -1,6 +1,6 @@
 //! Views form one chain, and every peer that holds a version computes the same placement.
 
-use super::{Checked, Promise};
+use super::{Checked, Promise, Receipt};
 use crate::world::{NodeId, node_at};
 use selvedge_types::{Hash, PeerId, SlotId, Table, ViewVersion};
 use selvedge_view::View;
@@ -9,6 +9,12 @@ use std::{collections::BTreeMap, sync::Arc};
 /// The machine of a member.
 pub fn node_of(view: &View, peer: PeerId) -> NodeId {
     view.member(peer).and_then(|member| node_at(member.address)).unwrap_or(NodeId::MAX)
+}
+
+fn is_joint_majority(view: &View, slot: SlotId, counts: impl Fn(PeerId) -> bool) -> bool {
+    let config = view.slot(slot);
+    let mut sets = [&config.holders].into_iter().chain(&config.next);
+    sets.all(|holders| holders.iter().filter(|&&peer| counts(peer)).count() * 2 > holders.len())
 }
 
 /// Every view that any peer has held.
@@ -28,10 +34,22 @@ impl Chain {
     /// Whether `nodes` are a majority of the slot's holders and, in a move, of the next ones too.
     pub fn is_quorum(&self, slot: SlotId, nodes: &[NodeId]) -> bool {
         let view = self.newest();
-        let config = view.slot(slot);
-        [&config.holders].into_iter().chain(&config.next).all(|holders| {
-            let among = holders.iter().filter(|&&peer| nodes.contains(&node_of(view, peer)));
-            among.count() * 2 > holders.len()
+        is_joint_majority(view, slot, |peer| nodes.contains(&node_of(view, peer)))
+    }
+
+    /// An acknowledged chunk needs receipts of one epoch, from a quorum of that epoch's holders.
+    /// Those of two epochs may stand for one copy, if a holder was written off in between.
+    pub fn has_one_epoch(&self, hash: Hash, receipts: &[Receipt]) -> Checked {
+        let is_enough = |&(_, epoch): &Receipt| {
+            self.views.get(&epoch).is_none_or(|view| {
+                let gave =
+                    |peer| view.endpoint(peer).is_some_and(|it| receipts.contains(&(it, epoch)));
+                is_joint_majority(view, hash.slot(view.slot_count()), gave)
+            })
+        };
+        receipts.iter().any(is_enough).then_some(()).ok_or_else(|| {
+            let detail = "was acknowledged without a quorum in one epoch";
+            (Promise::Durability, format!("chunk {hash:?} {detail}: {receipts:?}"))
         })
     }
 

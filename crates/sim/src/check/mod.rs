@@ -7,13 +7,16 @@ mod balance;
 mod chain;
 mod chunks;
 mod fences;
+mod letters;
 mod owners;
+mod receipts;
 mod recovery;
 mod vouching;
 
 pub use balance::Balance;
 pub(crate) use balance::unplaced;
 pub use chain::Chain;
+pub use receipts::Receipt;
 pub use recovery::{Outlook, unrecovered};
 pub use vouching::Vouching;
 
@@ -40,7 +43,9 @@ impl Checkers {
             Event::Activated { role, generation } => {
                 let known = world.shared.generations.entry(role.clone()).or_default();
                 *known = (*known).max(*generation);
-                self.owners.activated(node, role, *generation, &self.chain)
+                let process = world.node(node).process.as_ref();
+                let base = process.and_then(|it| it.vouching.base_of(role, *generation));
+                self.owners.activated(node, role, (*generation, base), &self.chain)
             }
             Event::Deactivated { role, generation } => {
                 self.owners.deactivated(node, role, *generation);

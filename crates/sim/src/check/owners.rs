@@ -1,4 +1,4 @@
-//! Each generation has one owner, the one that its view names.
+//! Each generation has one owner, the one that its view names, and builds on the last one's log.
 
 use super::chain::node_of;
 use super::{Chain, Checked, Promise};
@@ -17,15 +17,17 @@ impl Owners {
         self.highest.get(role)?.0
     }
 
+    /// `base` is the generation of the last record that the new owner kept, if that was seen.
     pub fn activated(
         &mut self,
         node: NodeId,
         role: &RoleId,
-        generation: Generation,
+        (generation, base): (Generation, Option<Generation>),
         chain: &Chain,
     ) -> Checked {
         let highest = self.highest.entry(role.clone()).or_default();
-        if generation > highest.1 {
+        let before = highest.1;
+        if generation > before {
             *highest = (Some(node), generation);
         }
         let what = format!("it activated generation {generation} of {role}");
@@ -37,6 +39,11 @@ impl Owners {
         {
             let detail = format!("{what}, though view {} names another owner", view.version());
             return Err((Promise::OneOwner, detail));
+        }
+        // To be activated is to have committed a record, so every later log must reach that one.
+        if let Some(base) = base.filter(|&base| base < before && before < generation) {
+            let detail = format!("{what} on a log of {base}, without what {before} had committed");
+            return Err((Promise::Durability, detail));
         }
         Ok(())
     }

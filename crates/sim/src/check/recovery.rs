@@ -62,8 +62,9 @@ impl Outlook {
         let lost = holders().filter(|&node| self.is_lost(node)).count();
         let doubted =
             |&node: &NodeId| !self.is_lost(node) && self.restarted.binary_search(&node).is_ok();
-        let intact =
-            config.missing.is_empty() && (lost == 0 || holders().filter(doubted).count() == 0);
+        // That the view calls a slot incomplete is no excuse once all that it misses are back.
+        let is_incomplete = config.missing.iter().any(|&peer| self.is_lost(node_of(view, peer)));
+        let intact = !is_incomplete && (lost == 0 || holders().filter(doubted).count() == 0);
         lost * 2 < config.holders.len() && (intact || self.has_operator)
     }
 }
@@ -80,7 +81,8 @@ pub fn unrecovered(world: &World, checkers: &Checkers, outlook: &Outlook) -> Opt
         let name = world.shared.names.of(node);
         // A view admits only as many joiners as leave the members that are up a majority.
         let roster = view.roster_len();
-        if view.find(name).is_none() && roster > 1 && view.up_count() * 2 <= roster + 1 {
+        let is_joiner = view.find(name).is_none() && !view.was_removed(name);
+        if is_joiner && roster > 1 && view.up_count() * 2 <= roster + 1 {
             continue;
         }
         let held = checkers.chain.held_by(node);

@@ -1,10 +1,12 @@
 //! A holder vouches only for what would survive a power cut, and never takes back a seal.
 
+use super::letters::{Letter, Letters};
+use super::receipts::Receipts;
 use super::{Checked, Promise};
 use crate::world::Disk;
 use selvedge_peer::{Pos, ReplicationMessage, Step};
 use selvedge_types::net::{Endpoint, Frame, Outgoing, Protocol};
-use selvedge_types::request::{Answer, Ask, Request, Say};
+use selvedge_types::request::{Answer, Ask, CallId, Request, Say};
 use selvedge_types::{Bytes, Generation, Hash, OpId, RoleId, Table, ViewVersion};
 
 /// A shorter value could be found on a disk by chance.
@@ -13,6 +15,7 @@ const SHORTEST_VALUE: usize = 32;
 enum Question {
     Put(Hash, Bytes),
     Witness(RoleId),
+    Letter(Letter),
 }
 
 #[derive(Default)]
@@ -24,28 +27,46 @@ struct Replica {
 }
 
 /// Watches the frames of one process.
+#[derive(Default)]
 pub struct Vouching {
     watches_roles: bool,
     open: Table<(Endpoint, OpId), Question>,
     replicas: Table<RoleId, Replica>,
+    letters: Letters,
+    /// For each role that it has owned: its generation, and that of the log that it began on.
+    bases: Table<RoleId, (Generation, Generation)>,
+    /// Only a client has any.
+    pub receipts: Receipts,
 }
 
 impl Vouching {
     pub fn new(watches_roles: bool) -> Vouching {
-        Vouching { watches_roles, open: Table::default(), replicas: Table::default() }
+        Vouching { watches_roles, ..Vouching::default() }
+    }
+
+    /// The generation of the record after which this process began `generation` of `role`.
+    pub fn base_of(&self, role: &RoleId, generation: Generation) -> Option<Generation> {
+        self.bases.get(role).filter(|(own, _)| *own == generation).map(|(_, base)| *base)
     }
 
     pub fn asked(&mut self, from: Endpoint, frame: &Frame) {
         let has_body = !frame.body.is_empty();
-        let Some(Ok(envelope)) = (has_body || self.watches_roles).then(|| frame.open()) else {
-            return;
-        };
-        if envelope.protocol == Protocol::Request
+        let is_storing = !self.receipts.is_empty();
+        let is_watching = has_body || self.watches_roles || is_storing;
+        let Some(Ok(envelope)) = is_watching.then(|| frame.open()) else { return };
+        if is_storing && envelope.protocol == Protocol::Answer {
+            if let Ok(Answer { op, epoch, say: Say::Stored }) = envelope.message() {
+                self.receipts.stored(op, (from, epoch));
+            }
+        } else if envelope.protocol == Protocol::Request
             && let Ok(Request { op, ask, .. }) = envelope.message()
         {
             let question = match ask {
                 Ask::Put { hash, .. } if has_body => Question::Put(hash, frame.body.clone()),
                 Ask::Witness(role) => Question::Witness(role),
+                Ask::Call { invocation, id: CallId::Letter { from, .. }, .. } => {
+                    Question::Letter(self.letters.arrived(invocation.role, from))
+                }
                 _ => return,
             };
             self.open.insert((from, op), question);
@@ -64,13 +85,18 @@ impl Vouching {
     }
 
     pub fn answered(&mut self, send: &Outgoing, disk: &Disk) -> Checked {
-        let is_watching = !(self.open.is_empty() && self.replicas.is_empty());
+        let is_storing = !self.receipts.is_empty();
+        let is_watching = self.watches_roles || is_storing || !self.open.is_empty();
         let Some(Ok(envelope)) = is_watching.then(|| send.frame.open()) else { return Ok(()) };
         let unsynced = |what: String| {
             let detail = format!("it vouched for {what}, which is not in its synced bytes");
             if disk.rotten { Ok(()) } else { Err((Promise::Durability, detail)) }
         };
-        if envelope.protocol == Protocol::Answer
+        if is_storing && envelope.protocol == Protocol::Request {
+            if let Ok(Request { op, ask: Ask::Put { hash, .. }, .. }) = envelope.message() {
+                self.receipts.requested(op, hash);
+            }
+        } else if envelope.protocol == Protocol::Answer
             && let Ok(Answer { op, epoch, say }) = envelope.message()
         {
             match (self.open.remove(&(send.to, op)), say) {
@@ -78,6 +104,9 @@ impl Vouching {
                     if !disk.files.has_durably(&body) =>
                 {
                     return unsynced(format!("chunk {hash:?}"));
+                }
+                (Some(Question::Letter(letter)), Say::Reply { .. }) => {
+                    return self.letters.answered(letter).map_err(|why| (Promise::Fencing, why));
                 }
                 (Some(Question::Witness(role)), Say::Sealed(seal)) => {
                     // Within an epoch the slot stays where it is, so nothing excuses forgetting.
@@ -93,15 +122,21 @@ impl Vouching {
                 _ => {}
             }
         } else if envelope.protocol == Protocol::Replication
-            && let Ok(ReplicationMessage { role, epoch, step: Step::State { seal, last } }) =
-                envelope.message()
-            && let Some(replica) = self.replicas.get_mut(&role)
+            && let Ok(ReplicationMessage { role, epoch, step }) = envelope.message()
         {
-            replica.sealed = replica.sealed.max((epoch, seal));
-            if let Some((_, value)) = replica.record.take_if(|(pos, _)| *pos == last)
-                && disk.is_still_writing(&value)
-            {
-                return unsynced(format!("record {} of {role}", last.index));
+            match (step, self.replicas.get_mut(&role)) {
+                (Step::State { seal, last }, Some(replica)) => {
+                    replica.sealed = replica.sealed.max((epoch, seal));
+                    if let Some((_, value)) = replica.record.take_if(|(pos, _)| *pos == last)
+                        && disk.is_still_writing(&value)
+                    {
+                        return unsynced(format!("record {} of {role}", last.index));
+                    }
+                }
+                (Step::Append { generation, after, .. }, _) if after.generation < generation => {
+                    self.bases.insert(role, (generation, after.generation));
+                }
+                _ => {}
             }
         }
         Ok(())

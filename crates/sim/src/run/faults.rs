@@ -51,6 +51,9 @@ impl Runner<'_> {
             }
             Action::Impair { peer, impairment } => self.impair(peer as NodeId, impairment),
             Action::Corrupt { peer, amount } => self.corrupt(peer as NodeId, amount),
+            Action::Repaired(peer) => {
+                self.checkers.chunks.damaged.retain(|&node| node != peer as NodeId);
+            }
             Action::DeclareLost(peer) => self.declare_lost(peer as NodeId),
         }
     }

@@ -3,7 +3,10 @@
 mod faults;
 mod fleet;
 mod operator;
+mod repairs;
 mod stages;
+
+pub(crate) use repairs::REPAIRED;
 
 use crate::check::{Balance, Checked, Checkers, Promise};
 use crate::trace::{Header, Log, Recorder, Trace, build, seconds};
@@ -214,8 +217,9 @@ impl Runner<'_> {
                 return self.checkers.on_event(&mut self.world, node, &event);
             }
             Seen::View(view) => return self.record_view(at, &view),
-            Seen::Stored { hash, body, since } => {
+            Seen::Stored { hash, body, since, receipts } => {
                 let Checkers { chunks, chain, .. } = &mut self.checkers;
+                chain.has_one_epoch(hash, &receipts)?;
                 return chunks.acknowledged(&self.world, chain, (hash, body), since);
             }
             Seen::Outside(op, effect) => {

@@ -102,7 +102,7 @@ impl Runner<'_> {
             );
             self.spawn(site, Stage::Run);
         }
-        self.run_until(start.0 + nanos(self.workload.scenario().duration))?;
+        self.run_watching_repairs(start.0 + nanos(self.workload.scenario().duration))?;
         self.world.sites.iter_mut().for_each(|site| site.users.end_load());
         while let Some(next) = self.director.as_ref().map(Director::deadline)
             && next != Time::NEVER

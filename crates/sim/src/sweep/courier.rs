@@ -3,7 +3,7 @@
 
 use crate::{User, Verdict, Workload};
 use selvedge_role::CallError;
-use selvedge_role::{Context, Flow, Result, role};
+use selvedge_role::{Context, Error, Flow, Result, role};
 use selvedge_types::{Duration, Hash};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -56,13 +56,19 @@ impl Courier {
         Ok(())
     }
 
-    /// The timer of `remind`.
+    /// The timer of `remind`. It sometimes fails, and must then be undone and fire again.
     pub fn ring(&mut self, cx: &mut Context, reminder: u64, to: String) -> Result {
-        if self.reminders.remove(&reminder).is_none() {
+        let due = self.reminders.remove(&reminder);
+        if due.is_none() {
             self.complaint = Some(format!("had timer {reminder} fire when it was not set"));
         }
         send(self, cx, to);
-        Ok(())
+        let is_first_try = due.is_some_and(|due| cx.now_ms() < due + 500);
+        if is_first_try && reminder.is_multiple_of(8) {
+            Err(Error::Rejected("not now".into()))
+        } else {
+            Ok(())
+        }
     }
 
     /// Stores a chunk under its fence.

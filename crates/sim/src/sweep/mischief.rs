@@ -1,14 +1,14 @@
 //! The faults of a seed.
 //!
 //! Each seed uses only some kinds. Any number of faults that lose nothing may overlap, but what
-//! is lost for good stays within the promises: one peer's disk, or the reach of a minority.
+//! is lost for good stays within the promises: one disk at a time, or the reach of a minority.
 
 use super::MARKS;
 use super::draw::{ms, within};
 use crate::Settings;
 use crate::world::MOMENTS;
 use selvedge_scenario::FaultKind::{self, *};
-use selvedge_scenario::{Amount, Fault, Mix, Phase, Scenario, Span, Who};
+use selvedge_scenario::{Amount, Fault, Scenario, Span, Who};
 use selvedge_types::{Duration, Rng};
 
 /// The kinds that lose nothing that was synced, with how likely each is to be in a seed's mix.
@@ -25,9 +25,9 @@ const PASSING: [(FaultKind, usize); 10] = [
     (ClockJump, 1),
 ];
 
-struct Plan<'a> {
-    rng: &'a mut Rng,
-    scenario: &'a mut Scenario,
+pub struct Plan<'a> {
+    pub rng: &'a mut Rng,
+    pub scenario: &'a mut Scenario,
 }
 
 pub fn add(rng: &mut Rng, scenario: &mut Scenario, settings: &mut Settings) {
@@ -35,10 +35,17 @@ pub fn add(rng: &mut Rng, scenario: &mut Scenario, settings: &mut Settings) {
     let mut plan = Plan { rng, scenario };
     let victim = within(plan.rng, 0, peers - 1);
     let mut fewest = 1;
+    // These two change the sites, which the other faults go on to name.
+    match plan.rng.below(24) {
+        0 if (3..=5).contains(&peers) => plan.strand_writers(),
+        1 | 2 if (7..=20).contains(&peers) => plan.test_the_window(),
+        _ => {}
+    }
     match plan.rng.below(12) {
         _ if peers < 3 => {}
         5 | 6 if peers <= 5 => (settings.operator, fewest) = (plan.break_quorum(victim), 3),
         0..3 => (settings.operator, fewest) = (plan.damage(victim), 3),
+        7 => (settings.operator, fewest) = (plan.damage_in_turn(victim), 3),
         3 => (settings.operator, fewest) = (plan.lose(Who::Peer(victim)), 3),
         4 => {
             let minority = within(plan.rng, 1, (peers - 1) / 2);
@@ -158,54 +165,6 @@ impl Plan<'_> {
             }
         }
         true
-    }
-
-    /// One of three peers sides with each of the others in turn, and is rolled back in between.
-    fn change_sides(&mut self, victim: usize) {
-        let (first, second) = ((victim + 1) % 3, (victim + 2) % 3);
-        let (apart, moment) = (ms(6500), ms(10));
-        let turn = ms(self.rng.below(1000)) + apart;
-        self.scenario.duration = self.scenario.duration.max(turn + ms(2000));
-        for (at, kind, peer, lasts) in [
-            (turn - apart, Partition, first, apart),
-            (turn - moment, OldDisk, victim, moment),
-            (turn - moment, Partition, second, ms(4000)),
-        ] {
-            let lasts = Some(Span { low: lasts, high: lasts });
-            self.scenario.faults.push(Fault { lasts, ..Fault::new(at, kind, Who::Peer(peer)) });
-        }
-    }
-
-    /// One holder misses some writes, and of the two that have them, one is then away and the
-    /// other restarts with less than it had. Returns whether there is an operator.
-    fn break_quorum(&mut self, victim: usize) -> bool {
-        let mut others: Vec<_> =
-            (0..self.scenario.fabric.peers).filter(|&peer| peer != victim).collect();
-        self.rng.shuffle(&mut others);
-        let half = self.scenario.duration.as_millis() as u64 / 2;
-        let (from, lag) = (ms(self.rng.below(half)), ms(200 + self.rng.below(half - 200)));
-        let mut strike = |kinds: &[FaultKind], peer, at: Duration, lasts: Duration| {
-            let fault = Fault::new(at, self.rng.pick(kinds), Who::Peer(peer));
-            self.scenario.faults.push(Fault { lasts: Some(lasts.into()), ..fault });
-        };
-        strike(&[Partition, Kill, Pause, FullDisk], others[0], from, lag);
-        strike(&[Partition, Kill, Pause, PowerLoss], others[1], from + lag, ms(7000));
-        strike(&[OldDisk, OldDisk, Wipe, PowerLoss], victim, from + lag, ms(20));
-        true
-    }
-
-    /// A site is cut off with its owners and clients. Writes rest until its roles have new owners,
-    /// because a write that can't commit would hold back the old owners' reads.
-    fn strand_readers(&mut self) {
-        let (cut, lasts) = (ms(1000), ms(10_000));
-        let site = Who::Site(within(self.rng, 0, self.scenario.fabric.sites - 1));
-        let span = Some(Span { low: lasts, high: lasts });
-        self.scenario.duration = self.scenario.duration.max(cut + lasts);
-        self.scenario.faults.push(Fault { lasts: span, ..Fault::new(cut, Partition, site) });
-        for (at, role_write) in [(ms(500), 0.0), (ms(8000), 0.25)] {
-            let mix = Some(Mix { role_read: 1.0, role_write, ..Mix::default() });
-            self.scenario.phases.push(Phase { at, mix, rate: Some(100.0), ..Phase::default() });
-        }
     }
 
     /// Takes `who` away for good, so that only the rest heal. Returns whether there is an operator.

@@ -3,6 +3,7 @@
 mod courier;
 mod draw;
 mod mischief;
+mod set_pieces;
 mod shrink;
 
 pub(crate) use courier::{Courier, Couriers};

@@ -12,7 +12,7 @@ use crate::world::{Happening, Local, NEVER, Nanos, Node, Seen, Shared, panics};
 use selvedge_peer::Input;
 use selvedge_scenario::{Errands, SiteLoad, Source};
 use selvedge_types::operation::{Done, Operation, Outcome};
-use selvedge_types::{Bytes, Generation, OpId, RoleId, Table, Time, ViewVersion};
+use selvedge_types::{Bytes, Generation, Hash, OpId, RoleId, Table, Time, ViewVersion};
 use std::task::{Context, Poll, Waker};
 use workload::Task;
 
@@ -42,6 +42,7 @@ impl Traffic {
 /// What the checkers need to remember of an operation until it ends.
 enum Asked {
     Put {
+        hash: Hash,
         body: Bytes,
         since: ViewVersion,
     },
@@ -138,7 +139,9 @@ impl Users {
         let asked = match &operation {
             Operation::Put { bytes, .. } => {
                 let since = process.machine.view().map(|view| view.version()).unwrap_or_default();
-                Some(Asked::Put { body: bytes.clone(), since })
+                let hash = Hash::of(bytes);
+                process.vouching.receipts.begin(hash);
+                Some(Asked::Put { hash, body: bytes.clone(), since })
             }
             // A call with a key may rightly get the reply of a run long ago.
             Operation::Query(invocation) | Operation::Call { invocation, key: None } => {
@@ -151,10 +154,13 @@ impl Users {
         process.inbox.push_back(Input::Submit { op, operation });
     }
 
-    fn finish(&mut self, client: &Node, local: &mut Local, op: OpId, outcome: Outcome) {
+    fn finish(&mut self, client: &mut Node, local: &mut Local, op: OpId, outcome: Outcome) {
         match (self.asked.remove(&op), &outcome) {
-            (Some(Asked::Put { body, since }), &Ok(Done::Stored(hash))) => {
-                local.see(client.id, Seen::Stored { hash, body, since });
+            (Some(Asked::Put { hash, body, since }), _) => {
+                let receipts = client.process.as_mut().map(|it| it.vouching.receipts.end(hash));
+                if let Some(receipts) = receipts.filter(|_| outcome.is_ok()) {
+                    local.see(client.id, Seen::Stored { hash, body, since, receipts });
+                }
             }
             (Some(Asked::Role(role, known)), &Ok(Done::Reply { generation, .. }))
                 if generation < known =>

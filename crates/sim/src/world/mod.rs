@@ -43,7 +43,7 @@ const LONGEST_WINDOW: Nanos = 5 * MILLISECOND;
 const EVENTS_WORTH_THREADS: u64 = 100;
 
 const ADOPTING: &str = "adopting-view";
-const ACTIVATING: &str = "activating";
+pub const ACTIVATING: &str = "activating";
 
 /// What the simulator sees a peer doing, from outside. Faults can be aimed at these as at marks.
 pub const MOMENTS: [&str; 7] =

@@ -8,7 +8,7 @@ use super::conditions::NodeId;
 use super::node::Node;
 use super::post::{Happening, Packet, Post};
 use super::process::Machine;
-use crate::check::Promise;
+use crate::check::{Promise, Receipt};
 use crate::trace::Recorder;
 use crate::users::Users;
 use selvedge_types::operation::{Outcome, OutsideEffect};
@@ -26,6 +26,7 @@ pub enum Seen {
         hash: Hash,
         body: Bytes,
         since: ViewVersion,
+        receipts: Vec<Receipt>,
     },
     Outside(OpId, Box<OutsideEffect>),
     /// The process reached a moment at which a fault is aimed.

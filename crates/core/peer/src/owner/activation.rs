@@ -153,10 +153,15 @@ impl Activation {
                     return;
                 }
                 let own = shelf.replicas.last_of(role);
-                let longest = cx.bug("longest-log-wins");
-                let newer =
-                    |(_, pos): &(_, Pos)| if longest { pos.index > own.index } else { *pos > own };
-                if let Some((source, goal)) = self.gate.newest().filter(newer) {
+                let best = match cx.bug("longest-log-wins") {
+                    true => self.gate.longest().filter(|(_, pos)| pos.index > own.index),
+                    false => self.gate.newest().filter(|(_, pos)| *pos > own),
+                };
+                if let Some((source, goal)) = best {
+                    // Only the planted bug picks an older log, which a pull would not take.
+                    if goal < own {
+                        shelf.replicas.forget_log(role);
+                    }
                     cx.mark("owner-adopts-newer-log");
                     around.pulls.start(cx, shelf, role, source, goal);
                 } else if around.contact.majority && around.contact.proven_since >= Some(called) {

@@ -53,6 +53,11 @@ impl Gate {
         self.members.iter().copied().max_by_key(|(_, pos)| *pos)
     }
 
+    /// What the planted bug takes for the newest.
+    pub fn longest(&self) -> Option<(PeerId, Pos)> {
+        self.members.iter().copied().max_by_key(|(_, pos)| pos.index)
+    }
+
     pub fn time(&mut self, now: Time, sent: Pos) {
         let answered =
             |pos| self.members.len() > 1 && self.members.iter().all(|(_, has)| *has >= pos);

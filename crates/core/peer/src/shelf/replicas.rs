@@ -160,6 +160,11 @@ impl Replicas {
         }
     }
 
+    /// For the planted bug that adopts an older log.
+    pub fn forget_log(&mut self, role: &RoleId) {
+        self.edit(role, self.journal.last(), |log| *log = Log::default());
+    }
+
     pub(super) fn write_image(&mut self, role: &RoleId, pos: Pos, mut pairs: &[Pair]) -> Lsn {
         let mut first = true;
         loop {

@@ -168,7 +168,9 @@ impl Run<'_, '_> {
     /// The generation that `peer` has sealed at most, if it has vouched in `epoch`.
     pub fn vouched(&self, peer: PeerId, epoch: ViewVersion) -> Option<Generation> {
         match self.contacts.heard(peer)? {
-            Heard::Vouched { epoch: theirs, sealed } => (theirs == epoch).then_some(sealed),
+            Heard::Vouched { epoch: theirs, sealed } => {
+                (theirs == epoch || self.cx.bug("router-mixes-epochs")).then_some(sealed)
+            }
             _ => None,
         }
     }

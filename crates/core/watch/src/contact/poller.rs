@@ -63,7 +63,9 @@ impl Poller {
                     poll.askers.push(question);
                 }
             }
-            None if self.waiting.len() < MAX_WAITING => self.waiting.push(question),
+            None if self.waiting.len() < MAX_WAITING && !cx.rare("watch-poller-full") => {
+                self.waiting.push(question)
+            }
             None => cx.mark("watch-too-many-counts"),
         }
     }

@@ -59,7 +59,7 @@ impl Prover {
         if let Some(since) = self.proven.filter(|&since| since > floor) {
             return answer(cx, post, &question, since);
         }
-        if self.waiting.len() == MAX_WAITING {
+        if self.waiting.len() == MAX_WAITING || cx.rare("watch-prover-full") {
             return cx.mark("watch-too-many-proofs");
         }
         self.waiting.push(question);

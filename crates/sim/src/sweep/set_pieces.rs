@@ -1,0 +1,118 @@
+//! Faults that come in a set order, for states that independent draws seldom reach.
+//!
+//! A seed's other faults still fall on top of them.
+
+use super::draw::{ms, within};
+use super::mischief::Plan;
+use crate::run::REPAIRED;
+use crate::world::ACTIVATING;
+use selvedge_scenario::FaultKind::{self, *};
+use selvedge_scenario::{Amount, Fault, Mix, Phase, Span, Who};
+use selvedge_types::Duration;
+
+impl Plan<'_> {
+    /// One of three peers sides with each of the others in turn, and is rolled back in between.
+    pub fn change_sides(&mut self, victim: usize) {
+        let (first, second) = ((victim + 1) % 3, (victim + 2) % 3);
+        let (apart, moment) = (ms(6500), ms(10));
+        let turn = ms(self.rng.below(1000)) + apart;
+        self.scenario.duration = self.scenario.duration.max(turn + ms(2000));
+        for (at, kind, peer, lasts) in [
+            (turn - apart, Partition, first, apart),
+            (turn - moment, OldDisk, victim, moment),
+            (turn - moment, Partition, second, ms(4000)),
+        ] {
+            let lasts = Some(Span { low: lasts, high: lasts });
+            self.scenario.faults.push(Fault { lasts, ..Fault::new(at, kind, Who::Peer(peer)) });
+        }
+    }
+
+    /// One holder misses some writes, and of the two that have them, one is then away and the
+    /// other restarts with less than it had. Returns whether there is an operator.
+    pub fn break_quorum(&mut self, victim: usize) -> bool {
+        let mut others: Vec<_> =
+            (0..self.scenario.fabric.peers).filter(|&peer| peer != victim).collect();
+        self.rng.shuffle(&mut others);
+        let half = self.scenario.duration.as_millis() as u64 / 2;
+        let (from, lag) = (ms(self.rng.below(half)), ms(200 + self.rng.below(half - 200)));
+        let mut strike = |kinds: &[FaultKind], peer, at: Duration, lasts: Duration| {
+            let fault = Fault::new(at, self.rng.pick(kinds), Who::Peer(peer));
+            self.scenario.faults.push(Fault { lasts: Some(lasts.into()), ..fault });
+        };
+        strike(&[Partition, Kill, Pause, FullDisk], others[0], from, lag);
+        strike(&[Partition, Kill, Pause, PowerLoss], others[1], from + lag, ms(7000));
+        strike(&[OldDisk, OldDisk, Wipe, PowerLoss], victim, from + lag, ms(20));
+        true
+    }
+
+    /// A site is cut off with its owners and clients. Writes rest until its roles have new owners,
+    /// because a write that can't commit would hold back the old owners' reads.
+    pub fn strand_readers(&mut self) {
+        let (cut, lasts) = (ms(1000), ms(10_000));
+        let site = Who::Site(within(self.rng, 0, self.scenario.fabric.sites - 1));
+        let span = Some(Span { low: lasts, high: lasts });
+        self.scenario.duration = self.scenario.duration.max(cut + lasts);
+        self.scenario.faults.push(Fault { lasts: span, ..Fault::new(cut, Partition, site) });
+        for (at, role_write) in [(ms(500), 0.0), (ms(8000), 0.25)] {
+            let mix = Some(Mix { role_read: 1.0, role_write, ..Mix::default() });
+            self.scenario.phases.push(Phase { at, mix, rate: Some(100.0), ..Phase::default() });
+        }
+    }
+
+    /// An owner is cut off with its clients, and logs turns that can't commit. Its successor dies
+    /// as it takes over, so the third holder must choose between a longer log and a newer one.
+    pub fn strand_writers(&mut self) {
+        let (cut, lasts) = (ms(1000), ms(self.rng.pick(&[7000, 9000])));
+        self.scenario.fabric.sites = self.scenario.fabric.peers;
+        self.scenario.fabric.largest_site = None;
+        self.focus(cut + lasts, Mix { role_write: 1.0, ..Mix::default() });
+        let fault =
+            |at, kind, who| Fault { lasts: Some(lasts.into()), ..Fault::new(at, kind, who) };
+        let successor = fault(cut + ms(1000), Kill, Who::Marked);
+        self.scenario.faults.push(fault(cut, Partition, Who::HottestOwner));
+        self.scenario.faults.push(Fault { on_mark: Some(ACTIVATING.into()), ..successor });
+    }
+
+    /// A minority that holds whole quorums is cut off again and again, for a little longer than it
+    /// may go on writing. Long round trips make its last proofs old by the time they arrive.
+    pub fn test_the_window(&mut self) {
+        let fabric = &mut self.scenario.fabric;
+        (fabric.sites, fabric.largest_site) = (2, Some(fabric.peers / 2 + 1));
+        fabric.wan_rtt = Some(Span { low: ms(120), high: ms(240) });
+        fabric.slots = fabric.slots.max(Some(16));
+        self.focus(ms(20_000), Mix { chunk_put: 1.0, ..Mix::default() });
+        let cut = Fault::new(ms(self.rng.below(2000)), Partition, Who::Site(1));
+        let every = Some(ms(8000 + self.rng.below(1000)));
+        self.scenario.faults.push(Fault { lasts: Some(ms(3600).into()), every, ..cut });
+    }
+
+    /// Two or three disks are damaged, each as soon as the one before is repaired. Returns whether
+    /// there is an operator.
+    pub fn damage_in_turn(&mut self, victim: usize) -> bool {
+        self.scenario.duration = self.scenario.duration.max(ms(12_000));
+        let at = ms(500 + self.rng.below(4000));
+        let (peers, turns) = (self.scenario.fabric.peers, within(self.rng, 2, 3));
+        let mut peer = victim;
+        for turn in 1..=turns {
+            // Nothing shows when all of a disk's rot has been found, so it comes last.
+            let kind = self.rng.pick(&[Wipe, OldDisk, Corrupt][..2 + usize::from(turn == turns)]);
+            let mut fault = Fault::new(at, kind, Who::Peer(peer));
+            fault.on_mark = (turn > 1).then(|| REPAIRED.into());
+            match kind {
+                Corrupt => fault.amount = Some(Amount::Share(300_000)),
+                _ => fault.lasts = Some(ms(self.rng.pick(&[10, 300, 2000])).into()),
+            }
+            self.scenario.faults.push(fault);
+            peer = (peer + within(self.rng, 1, peers - 1)) % peers;
+        }
+        true
+    }
+
+    /// Makes the load busy, of one mix, and at least this long.
+    fn focus(&mut self, duration: Duration, mix: Mix) {
+        self.scenario.duration = self.scenario.duration.max(duration);
+        if let Some(load) = &mut self.scenario.load {
+            (load.mix, load.rate) = (mix, 60.0);
+        }
+    }
+}
