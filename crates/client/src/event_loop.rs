@@ -5,7 +5,7 @@ use anyhow::Result;
 use selvedge_links::{
     Arrival, Clock, Command, Handle, Limits, Links, Mailbox, Next, drive, random,
 };
-use selvedge_router::{Client as Core, ClientConfig, ClientInput};
+use selvedge_router::{Client as Core, ClientConfig, ClientInput, Tuning};
 use selvedge_types::net::SocketAddr;
 use selvedge_types::{Event, Outputs, Probe, Time};
 use selvedge_view::View;
@@ -36,13 +36,13 @@ pub struct State {
 }
 
 pub fn spawn(options: Options) -> Result<(Handle<State>, watch::Receiver<Contact>)> {
-    let Options { credentials, seeds, site, views, max_links, .. } = options;
+    let Options { credentials, seeds, site, views, max_links, keep_links, .. } = options;
     let limits = Limits { links: max_links, ..Limits::default() };
     let mut links = Links::of_client(&credentials, site.clone(), limits)?;
     if let Some(faults) = options.faults {
         links.set_faults(faults);
     }
-    let (probe, tuning) = (Probe::default(), Default::default());
+    let (probe, tuning) = (Probe::default(), Tuning { keep_links, ..Tuning::default() });
     let config = ClientConfig { seeds, site, seed: random(), views, probe, tuning };
     let (clock, mut out) = (Clock::default(), Outputs::default());
     let core = Core::new(clock.now(), config, &mut out);

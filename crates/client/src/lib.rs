@@ -40,6 +40,9 @@ pub struct Options {
     pub site: Option<SmolStr>,
     /// Beyond this many links, the quietest are closed.
     pub max_links: usize,
+    /// Opens a link to every peer in the background, within this time, and keeps it open with a
+    /// ping as often. It spares first requests a handshake. `max_links` must cover the roster.
+    pub keep_links: Option<Duration>,
     /// How long [`Client::connect`] waits for a view.
     pub connect_timeout: Duration,
     /// Lets many clients in one process share their views.
@@ -56,6 +59,7 @@ impl Options {
             seeds,
             site: None,
             max_links: Limits::default().links,
+            keep_links: None,
             connect_timeout: Duration::from_secs(10),
             views: Arc::new(Unshared),
             faults: None,

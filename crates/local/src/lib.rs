@@ -13,7 +13,7 @@ mod up;
 
 pub use bench::{BenchOptions, Case, Cores, Figures, Rate, Resumption, bench};
 pub use load::{LoadOptions, load, work};
-pub use merge::{MergeOptions, merge};
+pub use merge::{MergeOptions, merge, planned_faults};
 pub use run::{RunOptions, run};
 pub use up::{DEFAULT_DIR, UpOptions, up};
 

@@ -80,17 +80,31 @@ impl Placement for NoView {
     }
 }
 
-/// Merges the hosts' records, and checks them as a run on one machine would.
-pub fn merge(options: &MergeOptions) -> Result<Report> {
-    let MergeOptions { ref scenario, clock_error, fault_lag, .. } = *options;
+/// The faults that [`merge`] takes to have been made, each with its time from the start.
+pub fn planned_faults(scenario: &Scenario, seed: u64) -> Result<Vec<(Duration, Action)>> {
     for who in scenario.faults.iter().flat_map(|fault| [Some(fault.who), fault.from]).flatten() {
         if matches!(who, Who::HottestOwner | Who::Holders(_) | Who::Proposer | Who::Marked) {
             bail!("a fault falls on \"{who}\"; write the peer that it struck, as \"peer:N\"");
         }
     }
+    let mut director = Director::new(&Workload::new(scenario, seed, Bodies::StandIn, 0), Time(0));
+    let mut now = Time(0);
+    while director.deadline() < Time::NEVER {
+        // The deadline lies in the past while more actions of one fault are waiting.
+        now = now.max(director.deadline());
+        director.poll(now, &NoView);
+    }
+    Ok(director.into_timeline().into_iter().map(|(at, action)| (at - Time(0), action)).collect())
+}
+
+/// Merges the hosts' records, and checks them as a run on one machine would.
+pub fn merge(options: &MergeOptions) -> Result<Report> {
+    let MergeOptions { ref scenario, clock_error, fault_lag, .. } = *options;
     let mut evidence = Evidence { clock_error, fault_lag, ..Evidence::default() };
     let (seed, mut wan_bytes) = read_shares(options, &mut evidence)?;
     let (start, end) = (evidence.start, evidence.end);
+    let faults = planned_faults(scenario, seed)?.into_iter().map(|(at, what)| (start + at, what));
+    evidence.timeline = faults.filter(|(at, _)| *at < end).collect();
 
     let (mut chronicle, mut starts) = (Chronicle::default(), Vec::new());
     let mut unheard: BTreeSet<_> = (0..scenario.most_peers()).collect();
@@ -119,11 +133,6 @@ pub fn merge(options: &MergeOptions) -> Result<Report> {
 
     // Only the load's shape matters here, so the chunks need not be made again.
     let workload = Workload::new(scenario, seed, Bodies::StandIn, start.0);
-    let mut director = Director::new(&workload, start);
-    while director.deadline() < end {
-        director.poll(director.deadline(), &NoView);
-    }
-    evidence.timeline = director.into_timeline();
     use_real_starts(&mut evidence, starts);
     let wall_s = (end - start).as_secs_f64();
     Ok(Report { wan_bytes, wall_s, stand_in_bodies: false, ..Report::new(&workload, &evidence) })

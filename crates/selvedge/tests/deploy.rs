@@ -77,6 +77,28 @@ fn a_second_host_joins_a_founded_fabric_and_both_stop_in_order() {
 }
 
 #[test]
+fn a_scenario_is_founded_on_hosts_that_fit_it_and_lists_its_faults() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    let scenario = "name = 'x'\nduration = '9s'
+        fabric = { peers = 4, sites = 2, roles = 1, slots = 64 }
+        fault = [{ at = '2s', kind = 'pause', who = 'site:1', lasts = '1s' }]";
+    std::fs::write(dir.join("x.toml"), scenario).unwrap();
+    let init = "init --dir f --scenario x.toml --host a,site-0,127.0.0.1:1,2";
+    assert_refused(&mut selvedge(dir, init), "the hosts have 2 peers");
+    let misplaced = format!("{init} --host b,site-0,127.0.0.2:1,2");
+    assert_refused(&mut selvedge(dir, &misplaced), "peer-2 at site-1");
+    succeed(dir, &format!("{init} --host b,site-1,127.0.0.2:1,2"));
+    assert!(dir.join("f/hosts/b/credentials/peer-3.toml").is_file());
+
+    let listed = selvedge(dir, "faults x.toml").stdout(Stdio::piped()).output().unwrap().stdout;
+    let listed = serde_json::Deserializer::from_slice(&listed).into_iter::<serde_json::Value>();
+    let expected = [(2.0, "Pause", 2), (2.0, "Pause", 3), (3.0, "Resume", 2), (3.0, "Resume", 3)]
+        .map(|(at, action, peer)| serde_json::json!({ "at_s": at, "action": { action: peer } }));
+    assert_eq!(listed.map(Result::unwrap).collect::<Vec<_>>(), expected);
+}
+
+#[test]
 fn bad_options_are_refused_with_their_cause() {
     let folder = tempfile::tempdir().unwrap();
     let dir = folder.path();

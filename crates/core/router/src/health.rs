@@ -51,6 +51,7 @@ struct Peer {
     since: ViewVersion,
     /// Whether it has answered, so that a link to it is probably open.
     linked: bool,
+    heard: Time,
     due: Time,
     next_ping: Time,
     /// How much longer than its site's round trip its answers have been taking.
@@ -86,6 +87,7 @@ impl Health {
         let fresh = Peer {
             since,
             linked: false,
+            heard: Time(0),
             due: never,
             next_ping: Time(0),
             lag: Duration::ZERO,
@@ -133,11 +135,24 @@ impl Health {
         let rank = (!member.is_up(), silent || site_silent, time);
         if pingable && if unsure { site.next_ping <= now } else { silent || !linked } {
             site.next_ping = now + PING_GAP / 4;
-            self.peer(peer, member).next_ping = now + PING_GAP;
-            let ping = Request { op: OpId(PING | now.0), epoch: ViewVersion(0), ask: Ask::Ping };
-            cx.send(selvedge_types::net::Endpoint::Peer(member.address), Lane::Data, &ping);
+            self.ping(cx, peer, member);
         }
         rank
+    }
+
+    /// Pings `peer` if it is up and has not answered anything for `quiet`.
+    pub fn ping_if_quiet(&mut self, cx: &mut Cx, view: &View, peer: PeerId, quiet: Duration) {
+        let Some(member) = view.member(peer).filter(|member| member.is_up()) else { return };
+        let record = self.peer(peer, member);
+        if !record.linked || cx.now - record.heard >= quiet {
+            self.ping(cx, peer, member);
+        }
+    }
+
+    fn ping(&mut self, cx: &mut Cx, peer: PeerId, member: &Member) {
+        self.peer(peer, member).next_ping = cx.now + PING_GAP;
+        let ping = Request { op: OpId(PING | cx.now.0), epoch: ViewVersion(0), ask: Ask::Ping };
+        cx.send(selvedge_types::net::Endpoint::Peer(member.address), Lane::Data, &ping);
     }
 
     /// Notes that `peer` owes an answer by `due`.
@@ -170,7 +185,7 @@ impl Health {
         });
         let limit = 4 * (self.lag + self.deviation) + Duration::from_millis(4);
         let record = self.peer(peer, member);
-        record.due = Time::NEVER;
+        (record.due, record.heard) = (Time::NEVER, now);
         let was_linked = core::mem::replace(&mut record.linked, true);
         if let Some(lag) = lag.filter(|_| was_linked).map(|lag| lag.min(limit)) {
             (record.lag, record.measured) = ((3 * record.lag + lag) / 4, now);

@@ -9,6 +9,7 @@ extern crate alloc;
 mod client;
 mod health;
 mod heat;
+mod keeper;
 mod op;
 mod router;
 mod tuning;

@@ -3,6 +3,7 @@
 use crate::Tuning;
 use crate::health::{Health, PING};
 use crate::heat::Heat;
+use crate::keeper::Keeper;
 use crate::op::{ATTEMPT_BITS, Contacts, Op, Run, Task, weigh};
 use alloc::collections::{BinaryHeap, VecDeque};
 use alloc::{boxed::Box, sync::Arc, vec::Vec};
@@ -34,7 +35,8 @@ pub struct Counters {
     pub rotten: u64,
 }
 
-/// Carries operations through to their outcomes. While it has none it sends nothing.
+/// Carries operations through to their outcomes. While it has none it sends nothing, unless it
+/// [keeps links](Tuning::keep_links).
 #[derive(Clone, Debug)]
 pub struct Router {
     tuning: Tuning,
@@ -53,6 +55,7 @@ pub struct Router {
     majority: bool,
     health: Health,
     heat: Heat,
+    keeper: Option<Keeper>,
     counters: Counters,
     outcomes: VecDeque<(OpId, Outcome)>,
 }
@@ -75,6 +78,7 @@ impl Router {
             majority: true,
             health: Health::default(),
             heat: Heat::default(),
+            keeper: tuning.keep_links.map(|period| Keeper::new(period, rng.u64() as u32)),
             counters: Counters::default(),
             outcomes: VecDeque::new(),
         }
@@ -168,6 +172,9 @@ impl Router {
 
     /// Hedges, resends and gives up where it is time to.
     pub fn tick(&mut self, cx: &mut Cx) {
+        if let Some((keeper, view)) = self.keeper.as_mut().zip(self.view.as_ref()) {
+            keeper.tick(cx, view, &mut self.health);
+        }
         if !self.broken.is_empty() && self.next_sweep <= cx.now {
             let (broken, now, tuning) = (core::mem::take(&mut self.broken), cx.now, self.tuning);
             self.next_sweep = now + SWEEP_GAP;
@@ -191,7 +198,9 @@ impl Router {
     /// When [`Router::tick`] is due.
     pub fn deadline(&self) -> Time {
         let sweep = if self.broken.is_empty() { Time::NEVER } else { self.next_sweep };
-        self.timers.peek().map_or(sweep, |top| sweep.min(top.0.0))
+        let keeper = self.keeper.as_ref().filter(|_| self.view.is_some());
+        let upkeep = keeper.map_or(sweep, |keeper| sweep.min(keeper.deadline()));
+        self.timers.peek().map_or(upkeep, |top| upkeep.min(top.0.0))
     }
 
     /// The next operation that has ended.

@@ -20,6 +20,8 @@ pub struct Tuning {
     /// A chunk is read through caches once it has this many of the last 1,000 to 2,000 reads,
     /// within a second or two.
     pub hot_reads: u16,
+    /// Keeps a link to every peer, by pinging the quiet ones once in this time.
+    pub keep_links: Option<Duration>,
     /// How a client follows views.
     pub follow: selvedge_view::Tuning,
 }
@@ -34,6 +36,7 @@ impl Default for Tuning {
             resend: Duration::from_secs(1),
             backoff: Duration::from_millis(5),
             hot_reads: 24,
+            keep_links: None,
             follow: selvedge_view::Tuning::default(),
         }
     }

@@ -20,6 +20,7 @@ pub struct Target {
     pub workload: Arc<Workload>,
     pub credentials: ClientCredentials,
     pub seeds: Vec<SocketAddr>,
+    pub keep_links: Option<Duration>,
 }
 
 /// One client at each of some sites.
@@ -41,6 +42,7 @@ impl Clients {
                 site: Some(site_name(site)),
                 // A link to every peer, so that no request waits for a handshake twice.
                 max_links: target.workload.scenario().most_peers() + 1,
+                keep_links: target.keep_links,
                 faults: faults.clone(),
                 ..Options::new(target.credentials.clone(), target.seeds.clone())
             };

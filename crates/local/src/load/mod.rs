@@ -21,6 +21,10 @@ use std::path::PathBuf;
 /// How often the holders of the slots are noted.
 const VIEW_POLL: Duration = Duration::from_millis(100);
 
+/// Clients open their links within this time, so that the load does not begin with a handshake
+/// between every client and every peer at once.
+const KEEP_LINKS: Duration = Duration::from_secs(15);
+
 /// One host's share of a load.
 #[derive(Clone)]
 pub struct LoadOptions {
@@ -74,7 +78,7 @@ pub fn load(options: LoadOptions) -> Result<()> {
     std::fs::File::create_new(&out).with_context(|| format!("can't create {}", out.display()))?;
 
     let workload = Workload::new(&scenario, seed, Bodies::Real, start.0);
-    let target = Target { workload, credentials, seeds: peers };
+    let target = Target { workload, credentials, seeds: peers, keep_links: Some(KEEP_LINKS) };
     let share = runtime(sites.len())?.block_on(async {
         // This fails at once, with the cause, when the addresses or the credentials are wrong.
         Client::connect(Options::new(target.credentials.clone(), target.seeds.clone())).await?;

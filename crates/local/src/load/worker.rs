@@ -44,6 +44,7 @@ pub fn work() -> Result<()> {
         workload: Workload::new(&Scenario::parse(&setup.scenario)?, setup.seed, Bodies::Real, 0),
         credentials: ClientCredentials::load(&setup.credentials)?,
         seeds: setup.seeds,
+        keep_links: None,
     };
     let faults = || Faults::load(&setup.faults).map(Arc::new);
     let runtime = runtime(setup.sites.len())?;

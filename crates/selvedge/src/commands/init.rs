@@ -2,9 +2,11 @@
 
 use super::issue::Bundle;
 use super::peer::resolve;
+use super::scenario_file;
 use crate::Program;
 use anyhow::{Context, Result, bail, ensure};
 use selvedge_live::{Authority, found_folder};
+use selvedge_scenario::{Scenario, peer_name};
 use selvedge_types::{Duration, SmolStr, net::Access};
 use selvedge_view::{Applicant, DEFAULT_SLOTS, Founding, Grace, View};
 use std::net::SocketAddr;
@@ -33,6 +35,10 @@ pub struct Args {
     /// [default: 10m, and 1h when most of its site is down]
     #[arg(long, value_parser = humantime::parse_duration)]
     grace: Option<Duration>,
+    /// Founds this scenario's fabric, for `load` and `report`. Give the hosts site by site.
+    /// Their peers are named peer-0, peer-1 and so on, and peer-N takes PORT + N.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["roles", "slots", "grace"], help_heading = "Testing")]
+    scenario: Option<PathBuf>,
 }
 
 #[derive(Clone)]
@@ -58,6 +64,17 @@ fn parse_roles(text: &str) -> Result<(SmolStr, u32)> {
     Ok((kind.into(), count.parse()?))
 }
 
+/// The scenario's founding at the addresses of `given`, whose peers must be at the same sites.
+fn fit(given: Founding, scenario: &Scenario, kinds: &[SmolStr]) -> Result<Founding> {
+    let (has, wants) = (given.members.len(), scenario.fabric.peers);
+    ensure!(has == wants, "the hosts have {has} peers, and the scenario has {wants}");
+    let wanted = scenario.founding(given.fabric, kinds, |peer| given.members[peer].address);
+    for (Applicant { name, site, .. }, has) in wanted.members.iter().zip(&given.members) {
+        ensure!(*site == has.site, "the scenario has {name} at {site}, not at {}", has.site);
+    }
+    Ok(wanted)
+}
+
 pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
     let (dir, kinds) = (&args.dir, program.registry().kinds());
     let is_new = dir.read_dir().map_or(true, |mut entries| entries.next().is_none());
@@ -67,11 +84,18 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
     }
 
     // Everything is checked before anything is written.
+    let scenario = args.scenario.as_deref().map(scenario_file::read).transpose()?;
     let authority = Authority::generate()?;
-    let (mut members, mut founders) = (Vec::new(), Vec::new());
+    let (mut members, mut founders, mut firsts) = (Vec::new(), Vec::new(), Vec::new());
     for host in &args.hosts {
-        for number in 0..host.peers {
-            let credentials = authority.issue(&Bundle::peer_name(&host.name, number))?;
+        let first = members.len();
+        for mut number in 0..host.peers {
+            // The host's name becomes a folder's, and this checks it.
+            let mut credentials = authority.issue(&Bundle::peer_name(&host.name, number))?;
+            if scenario.is_some() {
+                number = members.len().try_into()?;
+                credentials = authority.issue(&peer_name(members.len()))?;
+            }
             members.push(Applicant {
                 name: credentials.name.clone(),
                 site: host.site.clone(),
@@ -81,9 +105,14 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
             });
             founders.push((Bundle::of_host(dir, &host.name), credentials));
         }
+        firsts.push(members[first].address);
     }
     let (fabric, grace) = (authority.fabric(), args.grace.map_or_else(Grace::default, Grace::of));
     let founding = Founding { fabric, slots: args.slots, members, declared: args.roles, grace };
+    let founding = match &scenario {
+        Some(scenario) => fit(founding, scenario, &kinds)?,
+        None => founding,
+    };
     let view = View::found(founding).context("can't found the fabric")?;
 
     authority.save(dir.join(AUTHORITY))?;
@@ -100,7 +129,7 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
     println!("Founded fabric {fabric} with {} peers in {}.", founders.len(), dir.display());
     println!("Keep {AUTHORITY} secret. Clients use read.toml, write.toml or admin.toml.");
     println!("Move each folder under hosts/ to its host, and start it there:");
-    let seeds: Vec<_> = args.hosts.iter().take(5).map(|host| host.address.to_string()).collect();
+    let seeds: Vec<_> = firsts.iter().take(5).map(SocketAddr::to_string).collect();
     for FoundingHost { name, site, address, .. } in &args.hosts {
         let (site, seeds) = (shlex::try_quote(site)?, seeds.join(","));
         println!("  selvedge host --dir {name} --site {site} --advertise {address} --seed {seeds}");

@@ -4,6 +4,7 @@ mod bench;
 mod call;
 mod completions;
 mod explain;
+mod faults;
 mod get;
 mod host;
 mod init;
@@ -78,6 +79,7 @@ commands! {
     Trace => trace,
     Bench => bench,
     Load => load,
+    Faults => faults,
     Report => report,
     LoadWorker => load_worker,
     Completions => completions,

@@ -20,7 +20,11 @@ fn address(number: u32) -> SocketAddr {
 
 impl Bench {
     fn new(seeds: &[u32]) -> Bench {
-        let (views, tuning, mut out) = (Arc::new(Unshared), Tuning::default(), Outputs::default());
+        Bench::tuned(seeds, Tuning::default())
+    }
+
+    fn tuned(seeds: &[u32], tuning: Tuning) -> Bench {
+        let (views, mut out) = (Arc::new(Unshared), Outputs::default());
         let mut fabric = Follower::new(views.clone(), None, tuning.follow);
         fabric.start_from(Caller::new(12, 4, 16).view);
         let (seeds, site) = (seeds.iter().copied().map(address).collect(), Some("s1".into()));
@@ -79,6 +83,22 @@ fn a_client_passes_over_a_dead_seed_and_then_rests() {
     assert_eq!(bench.serve(), Endpoint::Peer(address(3)));
     assert!(bench.client.view().is_some());
     assert_eq!((bench.input(ClientInput::Tick), bench.out.sends.len()), (Time::NEVER, 0));
+}
+
+#[test]
+fn a_client_that_keeps_links_pings_each_peer_once_a_period_and_not_all_at_once() {
+    let period = Duration::from_secs(6);
+    let mut bench = Bench::tuned(&[0], Tuning { keep_links: Some(period), ..Tuning::default() });
+    bench.serve();
+    let (end, mut pinged) = (bench.now.time + period, Vec::new());
+    while bench.now.time < end {
+        bench.now.time = bench.input(ClientInput::Tick);
+        let sent = bench.sent(Protocol::Request);
+        assert_eq!(sent.len(), 1);
+        pinged.push(sent[0].to);
+    }
+    pinged.sort_unstable();
+    assert_eq!(pinged, (0..12).map(|peer| Endpoint::Peer(address(peer))).collect::<Vec<_>>());
 }
 
 #[test]
