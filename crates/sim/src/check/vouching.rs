@@ -75,7 +75,7 @@ impl Vouching {
                 envelope.message()
             && let Some(last) = records.pop()
         {
-            let values = last.writes.iter().filter_map(|(_, value)| value.as_ref());
+            let values = last.writes().filter_map(|(_, value)| value);
             let value = values
                 .max_by_key(|value| value.len())
                 .filter(|value| value.len() >= SHORTEST_VALUE);

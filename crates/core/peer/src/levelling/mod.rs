@@ -24,6 +24,10 @@ use selvedge_types::{Cx, Duration, PeerId, RoleId, SlotId, Standing, Time, ViewV
 use selvedge_view::Wish;
 
 const QUESTIONS_PER_MESSAGE: usize = 2048;
+/// Rounds that no request waits for begin this many at a time. In a small fabric one view changes
+/// every slot, and levelling them all at once would hold up the roles that must fail over.
+const ROUNDS_PER_STEP: usize = 512;
+const STEP: Duration = Duration::from_millis(2);
 
 /// How far the peer has got with one other member.
 enum Progress {
@@ -46,6 +50,9 @@ struct Round {
 pub struct Levelling {
     rounds: BTreeMap<SlotId, Round>,
     retry_at: Time,
+    /// Slots whose rounds are yet to begin, and when the next of them may.
+    unbegun: BTreeSet<SlotId>,
+    begin_at: Time,
     /// Questions wait for the end of the batch, so that each pair of peers shares a message.
     questions: BTreeMap<PeerId, Vec<Question>>,
     /// Slots whose copies may differ, and when to compare them.
@@ -59,16 +66,28 @@ pub struct Levelling {
 
 impl Levelling {
     pub fn new() -> Levelling {
-        let (rounds, questions, unaudited, ready, trusted) = Default::default();
-        let (retry_at, audit_at) = (Time::NEVER, Time::NEVER);
-        Levelling { rounds, retry_at, questions, unaudited, audit_at, ready, trusted, tickets: 0 }
+        Levelling {
+            rounds: BTreeMap::new(),
+            retry_at: Time::NEVER,
+            unbegun: BTreeSet::new(),
+            begin_at: Time::NEVER,
+            questions: BTreeMap::new(),
+            unaudited: BTreeSet::new(),
+            audit_at: Time::NEVER,
+            ready: VecDeque::new(),
+            trusted: Vec::new(),
+            tickets: 0,
+        }
     }
 
     /// The slot has entered a new epoch, in which earlier answers count for nothing.
     pub fn on_epoch(&mut self, cx: &mut Cx, shelf: &mut Shelf, slot: SlotId) {
         self.rounds.remove(&slot);
-        if must_level(shelf, slot) {
+        if must_level(shelf, slot) && shelf.vouching(slot).is_none() {
             self.begin(cx, shelf, slot);
+        } else if must_level(shelf, slot) {
+            self.unbegun.insert(slot);
+            self.begin_at = self.begin_at.min(cx.now);
         } else {
             self.audit_later(cx, shelf, slot);
             self.settle(cx, shelf, slot);
@@ -281,13 +300,20 @@ impl Levelling {
         }
         if cx.now >= self.audit_at {
             self.audit_at = Time::NEVER;
-            for slot in core::mem::take(&mut self.unaudited) {
-                if self.rounds.contains_key(&slot) {
-                    self.audit_later(cx, shelf, slot);
-                } else {
-                    self.begin(cx, shelf, slot);
+            self.unbegun.append(&mut self.unaudited);
+            self.begin_at = cx.now;
+        }
+        if cx.now >= self.begin_at {
+            for _ in 0..ROUNDS_PER_STEP {
+                match self.unbegun.pop_first() {
+                    Some(slot) if self.rounds.contains_key(&slot) => {
+                        self.audit_later(cx, shelf, slot)
+                    }
+                    Some(slot) => self.begin(cx, shelf, slot),
+                    None => break,
                 }
             }
+            self.begin_at = if self.unbegun.is_empty() { Time::NEVER } else { cx.now + STEP };
         }
     }
 
@@ -327,7 +353,7 @@ impl Levelling {
     }
 
     pub fn deadline(&self) -> Time {
-        self.retry_at.min(self.audit_at)
+        self.retry_at.min(self.audit_at).min(self.begin_at)
     }
 }
 

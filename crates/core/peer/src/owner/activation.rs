@@ -12,9 +12,12 @@ use alloc::vec::Vec;
 use selvedge_types::net::{Frame, Lane, Outgoing};
 use selvedge_types::request::{CallId, Refusal, Say};
 use selvedge_types::{
-    Bytes, Cx, Event, Generation, PeerId, RoleId, SlotConfig, SlotId, Table, Time, ViewVersion,
+    Bytes, Cx, Duration, Event, Generation, PeerId, RoleId, SlotConfig, SlotId, Table, Time,
+    ViewVersion,
 };
 use selvedge_view::Wish;
+
+const ROUND_TRIP_MEMORY: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Phase {
@@ -215,9 +218,11 @@ impl Activation {
             return;
         }
         if let Some(sample) = self.gate.round_trip(cx.now, from, last) {
-            // It falls at once and rises slowly, so that a pause doesn't pass for distance.
-            let known = shared.round_trips.entry(from).or_insert(sample);
-            *known = sample.min(*known + *known / 8);
+            // A minimum, so that neither a pause nor a queue passes for distance.
+            let known = shared.round_trips.entry(from).or_insert((sample, cx.now));
+            if sample <= known.0 || cx.now - known.1 > ROUND_TRIP_MEMORY {
+                *known = (sample, cx.now);
+            }
         }
         self.gate.note(from, last);
         self.commit(cx, around, shared);

@@ -40,7 +40,8 @@ struct Shared {
     syncing: VecDeque<(Lsn, RoleId, Generation, Pos)>,
     /// Roles that wait only for a proof of majority contact.
     unproven: BTreeSet<RoleId>,
-    round_trips: Table<PeerId, Duration>,
+    /// The shortest recent round trip to each fellow holder, and when it was measured.
+    round_trips: Table<PeerId, (Duration, Time)>,
     effects: Table<OpId, (RoleId, Generation, Target)>,
 }
 
@@ -109,8 +110,16 @@ impl Owners {
             }
             self.with(cx, around, &role, Activation::advance);
         }
-        for slot in around.shelf.slots.iter().map(|(slot, _)| slot).collect::<Vec<_>>() {
-            self.consider_slot(cx, around, slot);
+        let (shelf, view) = (&*around.shelf, &around.shelf.view);
+        let declared = shelf
+            .me
+            .into_iter()
+            .flat_map(|me| view.slots_of(me))
+            .flat_map(|slot| view.declared_in(slot));
+        let unknown = declared.filter(|role| shelf.replicas.get(role).is_none());
+        let roles = shelf.replicas.roles().cloned().chain(unknown);
+        for role in roles.filter(|role| !self.active.contains_key(role)).collect::<Vec<_>>() {
+            self.consider(cx, around, &role);
         }
     }
 

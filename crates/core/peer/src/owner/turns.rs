@@ -142,7 +142,7 @@ impl Activation {
                 shared.unsent.push(self.role.clone());
             }
             let pos = Pos { generation: self.generation, index: last.index + 1 };
-            let record = Record { pos, writes: turn.writes };
+            let record = Record::new(pos, &turn.writes);
             self.gate.add_record(pos.index, record.size());
             let keep_after = self.gate.commit.min(self.gate.sent);
             shelf.replicas.patch(&self.role, last, vec![record], keep_after);
@@ -205,12 +205,14 @@ impl Activation {
         let replicas = || {
             let enough = |&&peer: &&_| peer != me && config.is_quorum(|it| it == peer || it == me);
             let members = config.up.iter().filter(enough);
-            members.filter_map(|&peer| Some((peer, *shared.round_trips.get(&peer)?)))
+            members.filter_map(|&peer| Some((peer, shared.round_trips.get(&peer)?.0)))
         };
         let Some(nearest) = replicas().map(|(_, round_trip)| round_trip).min() else { return pos };
         for (replica, round_trip) in replicas() {
-            let sooner =
-                |last: Duration| round_trip / 2 + last + WORTH_A_MESSAGE < nearest + direct;
+            let sooner = |last: Duration| {
+                nearest > WORTH_A_MESSAGE
+                    && round_trip / 2 + last + WORTH_A_MESSAGE < nearest + direct
+            };
             if to_caller(replica).is_some_and(sooner) || cx.rare("owner-hands-over") {
                 let (Caller { to, op }, generation) = (caller, *generation);
                 self.gate

@@ -1,6 +1,7 @@
 //! The records of the role journal.
 
-use super::log::{Pair, Pos, Record, Rewind};
+use super::log::{Pair, Rewind};
+use super::record::{Pos, Record};
 use alloc::{borrow::Cow, format, string::String, vec::Vec};
 use selvedge_types::{Bytes, Fence, Generation, RoleId, SlotId, ViewVersion};
 use serde::{Deserialize, Serialize};

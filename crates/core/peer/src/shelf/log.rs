@@ -3,46 +3,18 @@
 //! A record is applied as soon as it is accepted, committed or not, and can be undone while it is
 //! in the tail. So owners and replicas keep the same thing, and a replica needs no commit index.
 
+use super::record::{Pos, Record};
 use alloc::{collections::VecDeque, vec::Vec};
 use selvedge_role::{State, Write};
-use selvedge_types::{Bytes, Generation};
+use selvedge_types::Bytes;
 use serde::{Deserialize, Serialize};
 
-/// What a record, a write or an entry costs in memory beyond its own bytes, roughly.
+/// What an entry costs in memory beyond its own bytes, roughly.
 const OVERHEAD: u64 = 64;
 const MAX_TAIL_BYTES: u64 = 32 << 20;
 
-/// A record's place. Logs that share a place share everything before it, and of two logs the one
-/// that ends at the greater place is the newer.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct Pos {
-    /// The activation that wrote the record.
-    pub generation: Generation,
-    /// Counts the role's records from 1.
-    pub index: u64,
-}
-
-/// One turn's changes to a role's state.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Record {
-    /// Its place.
-    pub pos: Pos,
-    /// Keys with their new values, or `None` to remove them.
-    pub writes: Vec<Write>,
-}
-
 /// A key and its value.
 pub type Pair = (Bytes, Bytes);
-
-impl Record {
-    /// Roughly the memory that it takes.
-    pub(crate) fn size(&self) -> u64 {
-        let write = |(key, value): &Write| entry_size(key, value.as_ref().map_or(0, Bytes::len));
-        OVERHEAD + self.writes.iter().map(write).sum::<u64>()
-    }
-}
 
 fn entry_size(key: &Bytes, value_len: usize) -> u64 {
     (key.len() + value_len) as u64 + OVERHEAD
@@ -61,8 +33,8 @@ pub fn page_len(pairs: &[Pair], bytes: u64) -> usize {
 
 struct Applied {
     record: Record,
-    /// The value that each write replaced.
-    undo: Vec<Option<Bytes>>,
+    /// The values that writes replaced, each with its write's number.
+    replaced: Vec<(usize, Bytes)>,
     size: u64,
 }
 
@@ -129,10 +101,11 @@ impl Log {
 
     /// Applies the record that follows the last.
     pub fn push(&mut self, record: Record) {
-        let undo: Vec<_> = record.writes.iter().map(|write| self.write(write.clone())).collect();
-        let size = record.size() + undo.iter().flatten().map(|old| old.len() as u64).sum::<u64>();
+        let apply = |(number, write)| Some((number, self.write(write)?));
+        let replaced: Vec<_> = record.writes().enumerate().filter_map(apply).collect();
+        let size = record.size() + replaced.iter().map(|(_, old)| entry_size(old, 0)).sum::<u64>();
         self.tail_bytes += size;
-        self.tail.push_back(Applied { record, undo, size });
+        self.tail.push_back(Applied { record, replaced, size });
     }
 
     fn write(&mut self, (key, value): Write) -> Option<Bytes> {
@@ -180,8 +153,12 @@ impl Log {
         let mut writes = Vec::new();
         while let Some(applied) = self.tail.pop_back_if(|applied| applied.record.pos > to) {
             self.tail_bytes -= applied.size;
-            let keys = applied.record.writes.into_iter().map(|(key, _)| key);
-            writes.extend(keys.zip(applied.undo).rev());
+            let mut undo: Vec<Write> =
+                applied.record.writes().map(|(key, _)| (key, None)).collect();
+            for (number, old) in applied.replaced {
+                undo[number].1 = Some(old);
+            }
+            writes.extend(undo.into_iter().rev());
         }
         for write in &writes {
             self.write(write.clone());
@@ -236,14 +213,14 @@ impl Log {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use selvedge_types::Rng;
+    use selvedge_types::{Generation, Rng};
 
     fn grow(log: &mut Log, rng: &mut Rng, generation: u64, count: u64) {
         for _ in 0..count {
             let pos = Pos { generation: Generation(generation), index: log.last().index + 1 };
             let byte = |rng: &mut Rng| Bytes::from(alloc::vec![rng.below(6) as u8]);
             let write = |_| (byte(rng), (!rng.one_in(3)).then(|| byte(rng)));
-            log.push(Record { pos, writes: (0..3).map(write).collect() });
+            log.push(Record::new(pos, &[0; 3].map(write)));
         }
     }
 

@@ -3,6 +3,7 @@
 mod checkpoint;
 mod entry;
 mod log;
+mod record;
 mod recovery;
 mod replicas;
 mod slots;
@@ -12,7 +13,8 @@ use alloc::collections::VecDeque;
 use alloc::{sync::Arc, vec::Vec};
 use checkpoint::Checkpoint;
 use entry::Entry;
-pub use log::{Outline, Pair, Pos, Record, page_len};
+pub use log::{Outline, Pair, page_len};
+pub use record::{Pos, Record};
 use recovery::Recovery;
 pub use replicas::Replicas;
 use selvedge_chunks::{Chunks, Presence};

@@ -3,7 +3,8 @@
 //! A change shows in memory at once. Whoever vouches for it first waits for its [`Lsn`].
 
 use super::entry::Entry;
-use super::log::{Log, Pair, Pos, Record, page_len};
+use super::log::{Log, Pair, page_len};
+use super::record::{Pos, Record};
 use crate::HoldingTuning;
 use alloc::borrow::Cow;
 use alloc::collections::BTreeMap;
@@ -73,6 +74,10 @@ impl Replicas {
 
     pub fn last_of(&self, role: &RoleId) -> Pos {
         self.get(role).map_or(Pos::default(), |replica| replica.log.last())
+    }
+
+    pub fn roles(&self) -> impl Iterator<Item = &RoleId> {
+        self.roles.keys()
     }
 
     pub fn count(&self) -> usize {

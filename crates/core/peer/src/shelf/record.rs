@@ -1,0 +1,62 @@
+//! One turn's changes, and their place in a role's log.
+
+use alloc::vec::Vec;
+use selvedge_role::Write;
+use selvedge_types::{Bytes, Generation};
+use serde::{Deserialize, Serialize};
+
+/// The keys and values of a record up to this size share its allocation. Those of a larger one are
+/// copied, or one small entry could keep megabytes of replaced values alive.
+const SHARED_BYTES: usize = 512;
+
+/// A record's place. Logs that share a place share everything before it, and of two logs the one
+/// that ends at the greater place is the newer.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Pos {
+    /// The activation that wrote the record.
+    pub generation: Generation,
+    /// Counts the role's records from 1.
+    pub index: u64,
+}
+
+/// One turn's changes to a role's state. They are encoded once, by the owner, and the same bytes
+/// go on the wire, into each journal and into memory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// Its place.
+    pub pos: Pos,
+    writes: Bytes,
+}
+
+impl Record {
+    pub(crate) fn new(pos: Pos, writes: &[Write]) -> Record {
+        let size = |write| postcard::experimental::serialized_size(write).unwrap_or_default();
+        let mut bytes = Vec::with_capacity(writes.iter().map(size).sum());
+        for write in writes {
+            bytes = postcard::to_extend(write, bytes).expect("a write is only bytes");
+        }
+        Record { pos, writes: bytes.into() }
+    }
+
+    /// Keys with their new values, or `None` to remove them.
+    pub fn writes(&self) -> impl Iterator<Item = Write> + '_ {
+        let keep = |part: &[u8]| match self.writes.len() {
+            ..=SHARED_BYTES => self.writes.slice_ref(part),
+            _ => Bytes::copy_from_slice(part),
+        };
+        let mut rest = &self.writes[..];
+        core::iter::from_fn(move || {
+            let ((key, value), after) =
+                postcard::take_from_bytes::<(&[u8], Option<&[u8]>)>(rest).ok()?;
+            rest = after;
+            Some((keep(key), value.map(keep)))
+        })
+    }
+
+    /// Roughly the memory that it takes in a log.
+    pub(crate) fn size(&self) -> u64 {
+        self.writes.len() as u64 + 128
+    }
+}
