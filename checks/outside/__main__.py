@@ -65,6 +65,8 @@ def _report(history: History) -> bool:
     for kind in ("put", "get", "append", "read"):
         statuses = Counter(request.status for request in history.of(kind))
         print(f"{kind} by status:", dict(statuses.most_common()))
+    if stalls := [line for line in history.log if "machine stalled" in line]:
+        print(f"The machine's CPU or disk stalled for over a second {len(stalls)} times.")
     violations = judge(history)
     for name, found in violations.items():
         print(f"BROKEN {name}, {len(found)} times:", *found[:_SHOWN], sep="\n  ")

@@ -10,6 +10,7 @@ from .fabric import Fabric
 from .faults import Faults
 from .history import History
 from .load import Load
+from .machine import noting_stalls
 from .network import Router, loopback
 from .probes import Probes, StuckError
 
@@ -39,6 +40,7 @@ def run(plan: Plan, folder: Path, history: History) -> None:
         load = Load(fabric, history, plan.seed, plan.rate)
         probes = Probes(fabric, history, plan.seed)
         faults = Faults(fabric, router, probes, history, plan.seed)
+        cleanup.enter_context(noting_stalls(folder, fabric.note))
         # These run last to first: once the peers are dead, no client waits for an answer.
         for step in (probes.client.close, load.finish, fabric.close, load.stop):
             cleanup.callback(step)
