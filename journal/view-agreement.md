@@ -97,6 +97,10 @@ In `selvedge sim` with 4,000 peers in 60 sites and a light load, seed 1:
 - **Nearly everyone stepped in.** In a live founding of 4,000 processes on an overloaded machine, 3,867
   of them gave up on every earlier rank, trying up to 64 new ones each 450 ms, and each try was a
   handshake. In a large roster the patience now doubles up to 3.6 s, with at most 8 ranks at once.
+  That left 4 proposers, and still no view in 135 s: 638 warnings showed starts that took over 15 s to
+  reach the shared disk, far longer than a proposer gave its rival. A test with 300 peers on disks
+  of 8 to 15 s an operation failed too. It passes now that a large roster gives each phase as long as
+  the contest has lasted, calls helpers only after 60 s, and keeps relays that answer.
 - **Each voter copied the change into its journal record, twice.** Storing it by reference was the
   main change between two runs of 4,000 peers that peaked at 3,894 MB and 758 MB.
 

@@ -13,6 +13,9 @@ use selvedge_view::{Cause, Edit, View};
 /// The wait after being outbid doubles this often at most.
 const MOST_DOUBLINGS: u32 = 2;
 
+/// The longest that a large roster is given for one phase before another proposer tries.
+pub(crate) const LONGEST_GRACE: Duration = Duration::from_secs(60);
+
 /// No real contest gets this far, and a garbled round must not make this peer's own overflow.
 const HIGHEST_ROUND_HEARD: u32 = u32::MAX / 2;
 
@@ -29,6 +32,8 @@ pub(crate) struct Office<'a> {
     pub called_at: Option<Time>,
     /// Whether this peer proposes only because an earlier rank asked for help.
     pub is_helper: bool,
+    /// How long the ballots that the acceptor has heard have been going on.
+    pub contested_for: Duration,
     /// When this peer adopted the view, unless it came from its disk.
     pub adopted_at: Option<Time>,
     pub desk: &'a mut Desk,
@@ -122,7 +127,13 @@ impl Lead {
     /// How long one phase of a rival's ballot may take.
     fn grace(&self, office: &Office) -> Duration {
         let Tuning { patience, relay_patience, .. } = *office.tuning;
-        (patience + relay_patience) * (1 << (self.losses / 2).min(MOST_DOUBLINGS))
+        let usual = (patience + relay_patience) * (1 << (self.losses / 2).min(MOST_DOUBLINGS));
+        // Thousands of overloaded voters may need any time, so it grows with the contest.
+        if office.contested_for > usual && office.desk.is_patient(office.view) {
+            office.contested_for.min(LONGEST_GRACE)
+        } else {
+            usual
+        }
     }
 
     /// Since when the call that is out has had no quorum.

@@ -6,7 +6,7 @@ use crate::wire::{Hop, MembershipMessage, Topic};
 use alloc::collections::VecDeque;
 use selvedge_store::Lsn;
 use selvedge_types::net::SocketAddr;
-use selvedge_types::{Bytes, Cx, PeerId, Standing, Time};
+use selvedge_types::{Bytes, Cx, Duration, PeerId, Standing, Time};
 
 /// Older answers are dropped beyond this. Proposers ask again.
 const ANSWERS_HELD: usize = 16;
@@ -26,6 +26,8 @@ pub(crate) struct Voter {
     pub acceptor: Acceptor,
     /// When it last heard a new ballot or phase.
     pub called_at: Option<Time>,
+    /// How long that was after the first.
+    pub contested_for: Duration,
     /// Where the acceptor's present state is in the journal.
     saved_at: Lsn,
     answers: VecDeque<(Lsn, SocketAddr, MembershipMessage)>,
@@ -48,7 +50,8 @@ impl Voter {
         let call = Call { ballot: topic.ballot, phase: topic.phase, value };
         let mut next = self.acceptor.clone();
         if next.hear(&call) {
-            self.called_at = Some(cx.now);
+            let before = self.called_at.replace(cx.now);
+            self.contested_for += cx.now - before.unwrap_or(cx.now);
             let Some(lsn) = folder.record_vote(topic.version, &next) else {
                 return cx.mark("member-vote-withheld");
             };

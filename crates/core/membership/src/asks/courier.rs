@@ -221,7 +221,7 @@ impl Courier {
         let turn = ranks[start..gatherers].iter().chain(&ranks[..start]).chain(&ranks[gatherers..]);
 
         let is_large = ranks.len() > LARGE_ROSTER;
-        let is_patient = is_large && !desk.for_views().any(|dated| dated.ask.is_urgent());
+        let is_patient = desk.is_patient(view);
         let (width, waits) = match is_patient {
             true => (
                 self.silences.saturating_sub(PATIENT_DOUBLINGS).min(PATIENT_DOUBLINGS),

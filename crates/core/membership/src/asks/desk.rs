@@ -175,6 +175,12 @@ impl Desk {
         entries.map(|(_, entry)| &entry.dated)
     }
 
+    /// Whether the roster is large and nothing is urgent, so that slowness is best waited out.
+    pub fn is_patient(&self, view: &View) -> bool {
+        view.roster_len() > super::LARGE_ROSTER
+            && !self.for_views().any(|dated| dated.ask.is_urgent())
+    }
+
     pub fn has_verdict_on(&self, peer: PeerId) -> bool {
         self.entries.contains_key(&Key::Down(peer))
     }

@@ -1,8 +1,8 @@
 //! What a peer does while it is the one to propose.
 
 use super::Membership;
-use crate::asks::{Ask, LARGE_ROSTER};
-use crate::lead::Office;
+use crate::asks::Ask;
+use crate::lead::{LONGEST_GRACE, Office};
 use crate::presence::Ending;
 use crate::tree::{Fanout, News, Terrain};
 use crate::wire::{Hop, MembershipMessage as Message};
@@ -31,6 +31,7 @@ impl Membership {
             promised: self.voter.acceptor.promised(),
             called_at: self.voter.called_at,
             is_helper: !is_first,
+            contested_for: self.voter.contested_for,
             adopted_at: self.adopted_at,
             desk: &mut self.desk,
             courier: &self.courier,
@@ -44,15 +45,16 @@ impl Membership {
         due = due.min(self.lead.deadline(&office));
         if let Some(since) = self.lead.unanswered_since().filter(|_| is_first) {
             // A large roster that is slow to vote is not helped by more proposers.
-            let is_slow = view.roster_len() > LARGE_ROSTER
-                && !self.desk.for_views().any(|dated| dated.ask.is_urgent());
+            let is_slow = self.desk.is_patient(view);
             let wait = self.tuning.stuck_after * if is_slow { 5 } else { 1 };
             if cx.now - since.max(self.escalated_at) >= wait {
                 if self.escalated_at <= self.adopted_at.unwrap_or_default() {
                     self.warn_of_wait(cx, view);
                 }
                 self.escalated_at = cx.now;
-                self.courier.call_helpers(cx, view, id, &self.desk);
+                if !is_slow || cx.now - since >= LONGEST_GRACE {
+                    self.courier.call_helpers(cx, view, id, &self.desk);
+                }
                 self.courier.forgive();
                 return cx.now;
             }

@@ -46,8 +46,9 @@ impl Relay {
                 expected += 1;
             }
         }
-        // A repeated call may mean that the last tally was lost.
-        let due = if votes == Votes::default() { Time::NEVER } else { cx.now };
+        // A repeated call may mean that the last tally was lost. Even an empty tally keeps the
+        // proposer from trying other relays when it is the voters that are slow.
+        let due = if hop == Hop::ToUp && votes == Votes::default() { Time::NEVER } else { cx.now };
         self.duties.insert(0, Duty { topic, proposer, votes, expected, due });
         self.duties.truncate(DUTIES);
     }

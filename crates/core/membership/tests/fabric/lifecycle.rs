@@ -127,3 +127,14 @@ fn founders_that_hear_nothing_for_a_while_do_not_all_step_in() {
     world.cuts.clear();
     world.converge(ms(10_000));
 }
+
+#[test]
+fn a_large_roster_founds_itself_on_very_slow_disks() {
+    let mut world = World::founded(10, 300, 10);
+    for host in 0..300 {
+        world.hosts[host].disk_delay = world.rng.between(ms(8000), ms(15_000));
+        world.start(host);
+    }
+    // A start takes five file operations, and each of at most three views two more.
+    world.converge(ms(15_000 * 11));
+}
