@@ -1,9 +1,10 @@
 //! What every part of the watch needs in order to act: its place in the view, and a way to send.
 
+use crate::strain::Strain;
 use crate::{Stamp, Tuning, WatchMessage};
 use alloc::{collections::VecDeque, sync::Arc};
 use selvedge_types::net::{Endpoint, Lane};
-use selvedge_types::{Cx, PeerId, Time};
+use selvedge_types::{Cx, Duration, PeerId, Time};
 use selvedge_view::View;
 
 /// This process's place in its view.
@@ -12,6 +13,7 @@ pub(crate) struct Post {
     pub view: Arc<View>,
     pub me: PeerId,
     pub tuning: Tuning,
+    pub strain: Strain,
     /// Messages to itself, so that a peer can be its own relay or judge with no special case.
     pub loopback: VecDeque<WatchMessage>,
     /// Hides the clock in stamps, so that an answer to an earlier process proves nothing.
@@ -20,7 +22,28 @@ pub(crate) struct Post {
 
 impl Post {
     pub fn new(cx: &mut Cx, view: Arc<View>, me: PeerId, tuning: Tuning) -> Post {
-        Post { view, me, tuning, loopback: VecDeque::new(), salt: cx.rng.u64() }
+        let (strain, loopback) = Default::default();
+        Post { view, me, tuning, strain, loopback, salt: cx.rng.u64() }
+    }
+
+    /// What overload may add to an exchange, which takes up to eight hops with its handshakes.
+    pub fn allowance(&self) -> Duration {
+        self.strain.lag() * 8
+    }
+
+    /// Whether silence more likely means overload than a failure.
+    pub fn is_strained(&self) -> bool {
+        self.allowance() > self.tuning.hedge
+    }
+
+    /// How long a relay may take before another is asked too.
+    pub fn hedge(&self) -> Duration {
+        self.tuning.hedge + self.allowance()
+    }
+
+    /// The least time between a relay's polls, or its rounds.
+    pub fn spacing(&self) -> Duration {
+        self.tuning.spacing + self.strain.lag()
     }
 
     pub fn stamp(&self, time: Time) -> Stamp {

@@ -53,6 +53,8 @@ struct Listed {
     /// The judges that it keeps links to, and when it next uses those links.
     warm: (Vec<PeerId>, Time),
     deadline: Time,
+    /// Whether the deadline was still to come when it was set.
+    is_waiting: bool,
     new_proof: bool,
 }
 
@@ -169,6 +171,7 @@ impl Listed {
             minds_group: false,
             warm: (Vec::new(), Time::NEVER),
             deadline: now,
+            is_waiting: false,
             new_proof: false,
         }
     }
@@ -176,6 +179,9 @@ impl Listed {
     /// Runs `input`, and then whatever it sent to this same peer.
     fn step(&mut self, cx: &mut Cx, input: impl FnOnce(&mut Listed, &mut Cx)) {
         let late = cx.now - self.deadline;
+        if self.is_waiting && self.deadline <= cx.now {
+            self.post.strain.on_timer(cx.now, late);
+        }
         if late > STALL {
             // What arrived during the stall may still be queued, so it gets time to be read.
             cx.mark("watch-own-stall");
@@ -193,6 +199,7 @@ impl Listed {
         let others = proofs.min(self.observer.deadline()).min(self.warm.1);
         self.deadline =
             self.sentries.iter().map(Sentry::deadline).fold(others, Time::min).max(cx.now);
+        self.is_waiting = self.deadline > cx.now;
     }
 
     fn on_view(&mut self, cx: &mut Cx, view: Arc<View>) {
@@ -271,7 +278,10 @@ impl Listed {
                     self.on_proof(cx, had_majority);
                 }
             }
-            WatchMessage::Unproven => self.silent.heard(peer),
+            WatchMessage::Unproven => {
+                self.silent.heard(peer);
+                self.holder.on_unproven(now);
+            }
             WatchMessage::Count { stamp, max_lead } => {
                 self.poller.on_count(cx, post, question(stamp, max_lead));
             }

@@ -3,11 +3,16 @@
 use super::{PROOF_LIFE, Silent, before};
 use crate::post::{Post, group, relays};
 use crate::{Roster, WatchMessage};
-use alloc::vec;
-use selvedge_types::{Cx, Duration, Time};
+use alloc::{vec, vec::Vec};
+use selvedge_types::{Cx, Duration, PeerId, Time};
 
 /// After this many tries the peer is probably cut off, and asks less often.
 const QUICK_TRIES: u32 = 6;
+
+/// A peer that becomes a relay opens links to every group. With more groups than this, it first
+/// tries the relays of a few other groups, since all the peers that are overloaded do the same.
+const FEW_GROUPS: usize = 12;
+const OTHER_GROUPS: usize = 4;
 
 #[derive(Clone, Default)]
 pub(crate) struct Holder {
@@ -18,6 +23,8 @@ pub(crate) struct Holder {
     next_ask: Time,
     last_ask: Option<Time>,
     tries: u32,
+    /// When a relay last said that it has no proof, or else when one was first asked for this one.
+    answered: Option<Time>,
     /// The planted bug by which a proof holds for ever.
     never_lapses: bool,
 }
@@ -38,7 +45,7 @@ impl Holder {
     pub fn want(&mut self, post: &Post, now: Time) {
         self.wanted = Some(now);
         if self.tries <= QUICK_TRIES {
-            let paced = self.last_ask.map_or(now, |last| last + post.tuning.spacing / 2);
+            let paced = self.last_ask.map_or(now, |last| last + post.spacing() / 2);
             self.next_ask = self.next_ask.min(paced);
         }
     }
@@ -46,7 +53,7 @@ impl Holder {
     /// A new view may be all that an unproven peer was waiting for.
     pub fn on_view(&mut self, post: &Post, now: Time) {
         if !self.has_majority(now) {
-            let paced = self.last_ask.map_or(now, |last| last + post.tuning.hedge / 2);
+            let paced = self.last_ask.map_or(now, |last| last + post.hedge() / 2);
             self.next_ask = self.next_ask.min(paced);
         }
     }
@@ -61,13 +68,21 @@ impl Holder {
             || (self.wanted.is_some() && view.roster_len() <= tuning.direct_fresh_roster);
         let group = group(view, *me);
         let waited = self.last_ask.is_some_and(|last| cx.now - last >= tuning.hedge);
+        let answered = *self.answered.get_or_insert(cx.now);
         self.tries = if waited { self.tries.saturating_add(1) } else { self.tries.max(1) };
         let mut chosen =
             if direct { vec![*me] } else { silent.choose(post, group, cx.now, self.tries > 1) };
+        if chosen.is_empty()
+            && view.groups().len() > FEW_GROUPS
+            && cx.now - answered < tuning.keep_warm + post.allowance() * 8
+        {
+            cx.mark("watch-relay-of-other-group");
+            chosen = self.other_relays(post, silent, cx.now);
+        }
         if chosen.is_empty() || cx.rare("watch-own-relay") {
             cx.mark("watch-no-relay");
             chosen = vec![*me];
-        } else if !direct && self.tries > 2 {
+        } else if !direct && self.tries > 2 && !post.is_strained() {
             // A relay that answers but proves nothing may be the only one that is cut off.
             let other = relays(view, group).nth(self.tries as usize % 3);
             chosen.extend(other.filter(|other| !chosen.contains(other)));
@@ -76,12 +91,30 @@ impl Holder {
         let max_lead = (cx.now - self.wanted.unwrap_or_default()).min(tuning.proof_reuse);
         // Just long enough for a relay that is itself hedging to say so.
         let patience = tuning.hedge * if self.tries <= QUICK_TRIES { 9 } else { 24 } / 8;
+        let patience = patience + post.allowance();
         self.last_ask = Some(cx.now);
         self.next_ask = cx.now + patience;
         for relay in chosen {
             silent.asked(post, relay, cx.now);
             post.send(cx, relay, WatchMessage::Prove { stamp: post.stamp(cx.now), max_lead });
         }
+    }
+
+    /// One relay each of two groups, out of the same few for all peers of this group.
+    fn other_relays(&self, post: &Post, silent: &Silent, now: Time) -> Vec<PeerId> {
+        let groups = post.view.groups();
+        let home = post.view.group_of(post.me).map_or(0, |(home, _)| home);
+        let relay = |turn: usize| {
+            let step = (1 + turn % OTHER_GROUPS) * groups.len() / (OTHER_GROUPS + 1);
+            let group = &groups[(home + step) % groups.len()];
+            silent.choose(post, group, now, false).pop().or(group.first().copied())
+        };
+        (0..2).filter_map(|each| relay(self.tries as usize % OTHER_GROUPS * 2 + each)).collect()
+    }
+
+    /// A relay runs, but has no proof yet.
+    pub fn on_unproven(&mut self, now: Time) {
+        self.answered = Some(now);
     }
 
     /// Takes a relay's answer to the question put at `asked`. True if the proof is the newest.
@@ -104,9 +137,9 @@ impl Holder {
         }
         self.proven = Some(since);
         self.wanted = self.wanted.filter(|&wanted| wanted > since);
-        self.tries = 0;
+        (self.tries, self.answered) = (0, None);
         if self.wanted.is_none() {
-            self.next_ask = (since + post.tuning.renew).max(cx.now + post.tuning.spacing);
+            self.next_ask = (since + post.tuning.renew).max(cx.now + post.spacing());
         }
         true
     }

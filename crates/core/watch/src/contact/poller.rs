@@ -104,7 +104,7 @@ impl Poller {
     }
 
     fn begin(&mut self, cx: &mut Cx, post: &mut Post) {
-        self.pace.started(cx.now, post.tuning.spacing);
+        self.pace.started(cx.now, post.spacing());
         let view = post.view.clone();
         let group = group(&view, post.me);
         if self.polls.len() == MAX_POLLS {
@@ -117,7 +117,7 @@ impl Poller {
             up: group.iter().filter(|&&peer| view.is_up(peer)).count(),
             size: group.len(),
             askers: core::mem::take(&mut self.waiting),
-            next_report: cx.now + FIRST_REPORT,
+            next_report: cx.now + FIRST_REPORT + post.strain.lag(),
         });
         // Members that are down count too, as they do when views are agreed.
         post.ping(cx, group.iter().copied());

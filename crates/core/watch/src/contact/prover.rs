@@ -160,9 +160,14 @@ impl Prover {
         self.needs_round = false;
         let Some(floor) = self.waiting.iter().map(Question::floor).max() else { return };
         let Post { view, tuning, .. } = &*post;
-        self.pace.started(cx.now, tuning.spacing);
+        self.pace.started(cx.now, post.spacing());
         let fresh = self.waiting.iter().any(|question| question.max_lead < tuning.hedge);
-        let max_lead = if fresh || self.failures > 0 { Duration::ZERO } else { tuning.poll_reuse };
+        // Relays that keep failing share their polls again, or each would have everyone pinged.
+        let max_lead = if fresh || (1..=RETRIES).contains(&self.failures) {
+            Duration::ZERO
+        } else {
+            tuning.poll_reuse
+        };
         if self.rounds.len() == MAX_ROUNDS {
             self.rounds.pop_front();
         }
@@ -184,7 +189,8 @@ impl Prover {
     fn ask(&mut self, cx: &mut Cx, post: &mut Post, silent: &mut Silent) {
         let Some(round) = self.rounds.back() else { return };
         let cut_off = self.failures > RETRIES;
-        self.retry_at = Some(cx.now + post.tuning.hedge * if cut_off { 3 } else { 1 });
+        self.retry_at =
+            Some(cx.now + post.tuning.hedge * if cut_off { 3 } else { 1 } + post.allowance());
         let (view, stamp) = (post.view.clone(), post.stamp(round.began));
         if round.direct {
             for (peer, _) in view.members() {
@@ -197,7 +203,9 @@ impl Prover {
         {
             let mut chosen = silent.choose(post, group, cx.now, round.retries > 0);
             if chosen.is_empty() && !group.is_empty() {
-                chosen.push(cx.rng.pick(group));
+                // Any other member would have to open links to all of its group.
+                let choice = if post.is_strained() { &group[..1] } else { &group[..] };
+                chosen.push(cx.rng.pick(choice));
             }
             // Dialling a dead site is wasted, unless a majority can't be had without it.
             for relay in chosen.into_iter().filter(|&relay| self.failures > 0 || view.is_up(relay))

@@ -28,7 +28,7 @@ impl Silent {
     /// The first relay of `group` that is not overdue. A retry gets up to three, one more for each
     /// that is passed over. In time a relay gets another chance, so that askers converge on one.
     pub fn choose(&self, post: &Post, group: &[PeerId], now: Time, retry: bool) -> Vec<PeerId> {
-        let overdue = post.tuning.hedge..post.tuning.keep_warm;
+        let overdue = post.hedge()..post.tuning.keep_warm;
         let (mut chosen, mut width) = (Vec::new(), 1);
         for relay in relays(&post.view, group).take(CANDIDATES) {
             if self.0.get(&relay).is_some_and(|&asked| overdue.contains(&(now - asked))) {

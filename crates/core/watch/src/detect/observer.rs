@@ -51,6 +51,7 @@ impl Subject {
 
     fn due(&self, post: &Post) -> Time {
         let limit = self.silent_from + post.tuning.beat + post.tuning.longest_pause;
+        let limit = limit + post.allowance();
         if self.refused { self.next_accusation } else { limit.max(self.next_accusation) }
     }
 }

@@ -184,7 +184,7 @@ impl Sentry {
                 // A jittery path earns more patience.
                 let jitter = self.round_trip.map_or(Duration::ZERO, |(_, spread)| spread * 8);
                 self.phase = Phase::Proving { at };
-                self.phase_ends = cx.now + post.tuning.site_patience + jitter;
+                self.phase_ends = cx.now + post.tuning.site_patience + jitter + post.allowance();
             }
             Phase::Proving { at } | Phase::Unproven { at } if holder.proven_since() < Some(at) => {
                 (self.phase, self.phase_ends) = (Phase::Unproven { at }, Time::NEVER);
