@@ -130,7 +130,9 @@ impl Fetcher {
                     let mut sources: Vec<_> = others.filter_map(|&p| holder.endpoint(p)).collect();
                     cx.rng.shuffle(&mut sources);
                     sources.sort_by_key(|&source| Some(source) != self.silent);
-                    let hopeless_in = all_can_answer(&config).then_some(config.epoch);
+                    let is_final =
+                        all_can_answer(&config) && holder.awaited(slot, &config).is_empty();
+                    let hopeless_in = is_final.then_some(config.epoch);
                     self.ask(
                         cx,
                         holder,

@@ -1,7 +1,8 @@
 //! What learning, fetching and serving share.
 
 use crate::{Notice, Tuning};
-use alloc::{collections::VecDeque, sync::Arc};
+use alloc::collections::{BTreeSet, VecDeque};
+use alloc::{sync::Arc, vec::Vec};
 use selvedge_store::{Pace, Segments};
 use selvedge_types::net::Endpoint;
 use selvedge_types::{Duration, Hash, PeerId, SlotConfig, SlotId, Time};
@@ -26,6 +27,8 @@ pub(crate) struct Holder {
     pub store: Segments<Ticket>,
     /// While the view lists this very process.
     pub seat: Option<(Arc<View>, PeerId)>,
+    /// The slots of which this process is known to have every body that the peer vouched for.
+    pub intact: BTreeSet<SlotId>,
     /// Repair goes slowly until then.
     busy_until: Time,
     pub notices: VecDeque<Notice>,
@@ -33,13 +36,28 @@ pub(crate) struct Holder {
 
 impl Holder {
     pub fn new(store: Segments<Ticket>, slots: u32, tuning: Tuning) -> Holder {
-        Holder { tuning, slots, store, seat: None, busy_until: Time(0), notices: VecDeque::new() }
+        let (intact, notices) = Default::default();
+        Holder { tuning, slots, store, seat: None, intact, busy_until: Time(0), notices }
     }
 
     /// The slot's config, once this process may speak for what its disk has.
     pub fn config(&self, slot: SlotId) -> Option<SlotConfig> {
         let (view, _) = self.seat.as_ref().filter(|_| self.store.is_open())?;
         (slot.0 < view.slot_count()).then(|| view.slot(slot))
+    }
+
+    /// The holders that are down and may have the only copy of an acknowledged chunk, because the
+    /// other copy may have been here. While there are any, no wanted name may be given up.
+    pub fn awaited(&self, slot: SlotId, config: &SlotConfig) -> Vec<PeerId> {
+        let Some((view, me)) = &self.seat else { return Vec::new() };
+        // An incomplete slot calls nothing absent, and gets its missing holders back by itself.
+        if self.intact.contains(&slot) || !config.holders.contains(me) || !config.missing.is_empty()
+        {
+            return Vec::new();
+        }
+        let may_return =
+            |&peer: &PeerId| view.member(peer).is_some_and(|it| !it.is_up() && !it.lost);
+        config.holders.iter().copied().filter(may_return).collect()
     }
 
     pub fn endpoint(&self, peer: PeerId) -> Option<Endpoint> {

@@ -20,7 +20,7 @@ pub use message::{MendingMessage, Probe, Verdict};
 pub use selvedge_store::{Presence, Span, Stats, Summary};
 pub use tuning::Tuning;
 
-use alloc::sync::Arc;
+use alloc::{sync::Arc, vec::Vec};
 use fetcher::Fetcher;
 use holder::{Holder, Ticket};
 use learner::Learner;
@@ -171,9 +171,21 @@ impl Chunks {
         self.holder.store.next_unfilled(slot) != Some(slot)
     }
 
+    /// Says that the slot is filled and trusted, so that whatever it comes to want was never here.
+    pub fn mark_intact(&mut self, slot: SlotId) {
+        self.holder.intact.insert(slot);
+    }
+
+    /// The holders that are down, without whom the slot can't be filled.
+    pub fn waits_for(&self, slot: SlotId) -> Vec<PeerId> {
+        let config = (!self.is_filled(slot)).then(|| self.holder.config(slot)).flatten();
+        config.map(|config| self.holder.awaited(slot, &config)).unwrap_or_default()
+    }
+
     /// Forgets a slot's chunks. Puts in flight still land, and a restart may bring chunks back.
     pub fn drop_slot(&mut self, cx: &mut Cx, slot: SlotId) {
         self.learner.drop_slot(&mut self.holder, slot);
+        self.holder.intact.remove(&slot);
         self.holder.store.drop_slot(cx, slot);
     }
 
@@ -270,7 +282,10 @@ impl Chunks {
             SegmentNotice::Read { ticket: Ticket::Serve(to, name), bytes } => {
                 self.server.on_read(cx, to, name, bytes);
             }
-            SegmentNotice::Rotten => self.fetcher.wake(cx.now, &self.holder),
+            SegmentNotice::Rotten(name) => {
+                self.holder.intact.remove(&name.slot(self.holder.slots));
+                self.fetcher.wake(cx.now, &self.holder);
+            }
             _ => {}
         }
     }

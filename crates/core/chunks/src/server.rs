@@ -67,7 +67,9 @@ impl Server {
                     holder.store.read(cx, name, Ticket::Serve(to, name));
                 }
                 None if !holder.store.is_writing(&name) => {
-                    let config = holder.config(name.slot(holder.slots));
+                    let slot = name.slot(holder.slots);
+                    let config =
+                        holder.config(slot).filter(|it| holder.awaited(slot, it).is_empty());
                     unserved.push((name, config.map(|config| config.epoch)));
                 }
                 _ => unserved.push((name, None)),

@@ -67,7 +67,7 @@ pub struct SlotCounts {
     pub incomplete: usize,
 }
 
-/// A slot that the peer can't vouch for, or that is incomplete.
+/// A slot that the peer can't vouch for or can't fill, or that is incomplete.
 #[derive(Clone, Debug, Serialize)]
 pub struct WaitingSlot {
     /// The slot.
@@ -195,7 +195,9 @@ impl Parts {
             counts.filling += usize::from(!shelf.chunks.is_filled(id));
             counts.moving += usize::from(slot.config.next.is_some());
             counts.incomplete += usize::from(!slot.config.missing.is_empty());
-            if slot.standing != Standing::Trusted || !slot.config.missing.is_empty() {
+            let lacks_holders =
+                !slot.config.missing.is_empty() || !shelf.chunks.waits_for(id).is_empty();
+            if slot.standing != Standing::Trusted || lacks_holders {
                 waiting.push(id);
             }
         }
@@ -233,6 +235,8 @@ fn waits_for(holding: &Holding, slot: SlotId) -> Vec<SmolStr> {
     let mut peers = shelf.view.slot(slot).missing.to_vec();
     if shelf.vouching(slot).is_none() {
         peers.extend(holding.levelling.waiting_for(shelf, slot));
+    } else {
+        peers.extend(shelf.chunks.waits_for(slot));
     }
     names(&shelf.view, peers)
 }

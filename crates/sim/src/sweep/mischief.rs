@@ -38,6 +38,7 @@ pub fn add(rng: &mut Rng, scenario: &mut Scenario, settings: &mut Settings) {
     // These two change the sites, which the other faults go on to name.
     match plan.rng.below(24) {
         0 if (3..=5).contains(&peers) => plan.strand_writers(),
+        3 if peers == 3 => plan.strand_writers(),
         1 | 2 if (7..=20).contains(&peers) => plan.test_the_window(),
         _ => {}
     }
@@ -45,6 +46,9 @@ pub fn add(rng: &mut Rng, scenario: &mut Scenario, settings: &mut Settings) {
         _ if peers < 3 => {}
         5 | 6 if peers <= 5 => (settings.operator, fewest) = (plan.break_quorum(victim), 3),
         0..3 => (settings.operator, fewest) = (plan.damage(victim), 3),
+        8 if (4..=5).contains(&peers) => {
+            (settings.operator, fewest) = (plan.interrupt_mending(victim), 3)
+        }
         7 => (settings.operator, fewest) = (plan.damage_in_turn(victim), 3),
         3 => (settings.operator, fewest) = (plan.lose(Who::Peer(victim)), 3),
         4 => {

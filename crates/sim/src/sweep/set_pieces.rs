@@ -74,16 +74,35 @@ impl Plan<'_> {
     }
 
     /// A minority that holds whole quorums is cut off again and again, for a little longer than it
-    /// may go on writing. Long round trips make its last proofs old by the time they arrive.
+    /// may go on writing. Its last proofs come from its relays' caches, and are old on arrival.
     pub fn test_the_window(&mut self) {
         let fabric = &mut self.scenario.fabric;
         (fabric.sites, fabric.largest_site) = (2, Some(fabric.peers / 2 + 1));
-        fabric.wan_rtt = Some(Span { low: ms(120), high: ms(240) });
+        fabric.wan_rtt = Some(ms(self.rng.pick(&[2, 20])).into());
         fabric.slots = fabric.slots.max(Some(16));
         self.focus(ms(20_000), Mix { chunk_put: 1.0, ..Mix::default() });
         let cut = Fault::new(ms(self.rng.below(2000)), Partition, Who::Site(1));
         let every = Some(ms(8000 + self.rng.below(1000)));
         self.scenario.faults.push(Fault { lasts: Some(ms(3600).into()), every, ..cut });
+    }
+
+    /// A write reaches two holders. One of them comes back without it, and the other goes away
+    /// while the first is fetching it, in a fabric that is quick to replace those who are away.
+    /// Returns whether there is an operator.
+    pub fn interrupt_mending(&mut self, victim: usize) -> bool {
+        let peers = self.scenario.fabric.peers;
+        let (first, second) = ((victim + 1) % peers, (victim + 2) % peers);
+        self.scenario.fabric.grace = Some(ms(500));
+        self.focus(ms(8000), Mix { chunk_put: 1.0, role_write: 0.25, ..Mix::default() });
+        let mut strike = |at, kind, peer, lasts, on_mark: Option<&str>| {
+            let (lasts, on_mark) = (Some(ms(lasts).into()), on_mark.map(Into::into));
+            let fault = Fault::new(ms(at), kind, Who::Peer(peer));
+            self.scenario.faults.push(Fault { lasts, on_mark, ..fault });
+        };
+        strike(0, FullDisk, first, 5000, None);
+        strike(2000, self.rng.pick(&[OldDisk, Wipe]), victim, 20, None);
+        strike(2010, self.rng.pick(&[Kill, Partition]), second, 12_000, Some("mending-fetched"));
+        true
     }
 
     /// Two or three disks are damaged, each as soon as the one before is repaired. Returns whether
@@ -112,7 +131,7 @@ impl Plan<'_> {
     fn focus(&mut self, duration: Duration, mix: Mix) {
         self.scenario.duration = self.scenario.duration.max(duration);
         if let Some(load) = &mut self.scenario.load {
-            (load.mix, load.rate) = (mix, 60.0);
+            (load.mix, load.rate) = (mix, 100.0);
         }
     }
 }

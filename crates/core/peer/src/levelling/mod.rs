@@ -234,8 +234,11 @@ impl Levelling {
     /// Acts on a slot that is level and has every chunk's bytes.
     pub fn settle(&mut self, cx: &mut Cx, shelf: &mut Shelf, slot: SlotId) {
         let (Some(me), Some(held)) = (shelf.me, shelf.slots.get(slot)) else { return };
-        if !(held.is_level() && (shelf.chunks.is_filled(slot) || cx.bug("move-ready-before-copy")))
-        {
+        let is_filled = shelf.chunks.is_filled(slot);
+        if is_filled && held.standing == Standing::Trusted {
+            shelf.chunks.mark_intact(slot);
+        }
+        if !(held.is_level() && (is_filled || cx.bug("move-ready-before-copy"))) {
             return;
         }
         let (config, recorded) = (&held.config, shelf.replicas.levelled(slot));

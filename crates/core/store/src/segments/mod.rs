@@ -54,7 +54,7 @@ pub enum SegmentNotice<T> {
     /// The end of a read. The bytes are unchecked.
     Read { ticket: T, bytes: Option<Bytes> },
     /// A held chunk turned out bad, and is now wanted.
-    Rotten,
+    Rotten(Hash),
     /// Nothing is wanted in the slot any more.
     Filled(SlotId),
 }

@@ -98,7 +98,7 @@ impl<T> Segments<T> {
                 cx.warn(format!("chunk {name} in {file} is bad ({count} so far): {why}"));
             }
             self.upkeep.found_rot(cx.now, self.holdings.counts.names);
-            self.notices.push_back(SegmentNotice::Rotten);
+            self.notices.push_back(SegmentNotice::Rotten(name));
         }
     }
 
