@@ -245,3 +245,29 @@ async fn the_fault_switch_delays_cuts_one_way_and_heals() {
     until(&mut a, &mut b, |_, b| b.numbers().len() == 2).await;
     assert_eq!(b.numbers(), [0, 3]);
 }
+
+#[tokio::test]
+async fn the_fault_switch_delays_a_clients_frames_and_keeps_their_order() {
+    let (authority, _, mut b) = pair();
+    let (credentials, site) = (authority.client(Access::Write), Some("a".into()));
+    let links = Links::of_client(&credentials, site, Limits::default()).unwrap();
+    let mut client = End { links, address: any_port(), arrivals: Vec::new() };
+    let set = |ends: [&mut End; 2], us: u32| {
+        let (sites, round_trip_us) = (vec!["a".into(), "b".into()], vec![vec![0, us], vec![us, 0]]);
+        let faults = Arc::new(Faults { sites, round_trip_us, ..Faults::default() });
+        ends.into_iter().for_each(|end| end.links.set_faults(faults.clone()));
+    };
+    set([&mut client, &mut b], 40_000);
+    let began = Instant::now();
+    client.send(b.address, 0, 0);
+    until(&mut client, &mut b, |_, b| b.numbers() == [0]).await;
+    assert!(began.elapsed() >= Duration::from_millis(100), "two round trips to dial, then one way");
+
+    let began = Instant::now();
+    client.send(b.address, 1, 0);
+    set([&mut client, &mut b], 0);
+    client.send(b.address, 2, 0);
+    until(&mut client, &mut b, |_, b| b.numbers().len() > 1).await;
+    assert!(began.elapsed() >= Duration::from_millis(20));
+    until(&mut client, &mut b, |_, b| b.numbers() == [0, 1, 2]).await;
+}

@@ -1,8 +1,11 @@
 //! Delays and drops what arrives, as a wide-area network with faults would.
+//!
+//! Holding a frame back wakes its receiver twice, where a real network would wake it once. So a
+//! client holds its frames before it sends them, and peers are not charged for that.
 
 use super::{Cut, Faults};
 use crate::pool::Arrival;
-use selvedge_types::net::Endpoint;
+use selvedge_types::net::{Endpoint, Outgoing};
 use selvedge_types::{Duration, Rng, SmolStr};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -36,13 +39,15 @@ pub struct Shaper {
     site: Option<SmolStr>,
     rng: Rng,
     delayed: BTreeMap<(Instant, u64), Arrival>,
+    unsent: BTreeMap<(Instant, u64), Outgoing>,
     count: u64,
 }
 
 impl Shaper {
     pub fn new(me: Endpoint, site: Option<SmolStr>) -> Shaper {
         let rng = Rng::new(crate::random());
-        Shaper { faults: Arc::default(), me, site, rng, delayed: BTreeMap::new(), count: 0 }
+        let (delayed, unsent) = (BTreeMap::new(), BTreeMap::new());
+        Shaper { faults: Arc::default(), me, site, rng, delayed, unsent, count: 0 }
     }
 
     pub fn set(&mut self, faults: Arc<Faults>) {
@@ -79,12 +84,13 @@ impl Shaper {
 
     /// A lost packet in the middle of a frame costs a round trip, as later packets reveal it. A
     /// lost last packet waits for a timeout, which doubles with each further loss.
-    pub fn fate(&mut self, path: Path, bytes: usize) -> Fate {
+    pub fn fate(&mut self, from: Endpoint, path: Path, bytes: usize) -> Fate {
         if path.cut {
             return Fate::Lost;
         }
         let mut lost = || self.rng.below(1_000_000) < path.loss_ppm.into();
-        let mut delay = path.one_way;
+        let mut delay =
+            if matches!(from, Endpoint::Client(_)) { Duration::ZERO } else { path.one_way };
         if path.loss_ppm > 0 && (0..bytes / PACKET_BYTES).any(|_| lost()) {
             delay += 2 * path.one_way;
         }
@@ -103,6 +109,17 @@ impl Shaper {
         self.delayed.insert((due, self.count), arrival);
     }
 
+    /// Holds a client's frame until it would have reached the peer.
+    pub fn hold_unsent(&mut self, due: Instant, outgoing: Outgoing) {
+        self.count += 1;
+        self.unsent.insert((due, self.count), outgoing);
+    }
+
+    /// The next frame that it is time to send.
+    pub fn release_unsent(&mut self, now: Instant) -> Option<Outgoing> {
+        Some(self.unsent.first_entry().filter(|first| first.key().0 <= now)?.remove())
+    }
+
     /// Hands over what is due.
     pub fn release(&mut self, now: Instant, arrivals: &mut Vec<Arrival>) {
         while let Some(first) = self.delayed.first_entry().filter(|first| first.key().0 <= now) {
@@ -111,6 +128,6 @@ impl Shaper {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.delayed.first_key_value().map(|((due, _), _)| *due)
+        self.delayed.keys().take(1).chain(self.unsent.keys().take(1)).map(|&(due, _)| due).min()
     }
 }

@@ -70,6 +70,8 @@ pub struct Emulated {
     pub path: Path,
     /// No frame may overtake one that is due then.
     pub last_due: Instant,
+    /// The same, for the frames that a client sends.
+    pub last_sent: Instant,
     /// A cut has swallowed a frame, so the link must break when the cut heals.
     pub severed: bool,
 }
@@ -98,7 +100,12 @@ impl Link {
             used: now,
             dirty: false,
             throttled: false,
-            emulated: Emulated { path: Path::default(), last_due: now, severed: false },
+            emulated: Emulated {
+                path: Path::default(),
+                last_due: now,
+                last_sent: now,
+                severed: false,
+            },
         }
     }
 

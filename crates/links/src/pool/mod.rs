@@ -123,6 +123,8 @@ pub struct Links {
     woken: ReadyList,
     /// Links to poll in the next round, whether or not they are woken.
     ready: Vec<Key>,
+    /// A round starts after this link, so that each has its turn.
+    last_served: Key,
     dirty: Vec<Key>,
     arrivals: Vec<Arrival>,
     /// Orders openings and hellos.
@@ -192,6 +194,7 @@ impl Links {
             next_sweep: now,
             woken: ReadyList::default(),
             ready: Vec::new(),
+            last_served: Key::default(),
             dirty: Vec::new(),
             arrivals: Vec::new(),
             happenings: 0,
@@ -211,8 +214,16 @@ impl Links {
         self.woken.take(cx, &mut ready);
         ready.sort_unstable();
         ready.dedup();
+        let served = ready.partition_point(|&key| key <= self.last_served);
+        ready.rotate_left(served);
+        let enough = self.traffic.bytes_received + transfer::ROUND_BYTES;
         for key in ready.drain(..) {
-            self.serve(key);
+            if self.traffic.bytes_received < enough {
+                self.last_served = key;
+                self.serve(key);
+            } else {
+                self.ready.push(key);
+            }
         }
         if self.ready.is_empty() {
             self.ready = ready;
@@ -225,7 +236,20 @@ impl Links {
     }
 
     /// Queues a frame, and opens a link for it if need be.
-    pub fn send(&mut self, Outgoing { to, lane, frame }: Outgoing) {
+    pub fn send(&mut self, outgoing: Outgoing) {
+        // Before the peer's hello the way is unknown, and the peer charges for the whole dial.
+        if let (Some(shaper), None) = (&mut self.shaper, &self.door)
+            && let Some(link) = self.routes.get(&outgoing.to).map(|&key| &mut self.links[key])
+            && link.remote.is_some()
+        {
+            let emulated = &mut link.emulated;
+            emulated.last_sent = emulated.last_sent.max(Instant::now() + emulated.path.one_way);
+            return shaper.hold_unsent(emulated.last_sent, outgoing);
+        }
+        self.enqueue(outgoing);
+    }
+
+    fn enqueue(&mut self, Outgoing { to, lane, frame }: Outgoing) {
         let Some(key) = self.routes.get(&to).copied().or_else(|| self.dial(to)) else { return };
         let link = &mut self.links[key];
         let crowded = lane != Lane::Control && self.traffic.queued_bytes > self.limits.queued_bytes;
@@ -250,6 +274,9 @@ impl Links {
 
     /// Writes to each link that has something to send.
     pub fn flush(&mut self) {
+        while let Some(due) = self.shaper.as_mut().and_then(|s| s.release_unsent(Instant::now())) {
+            self.enqueue(due);
+        }
         let mut dirty = std::mem::take(&mut self.dirty);
         for key in dirty.drain(..) {
             self.write(key);

@@ -1,11 +1,12 @@
 //! The file operations themselves, as a disk thread runs them.
 
+use super::append::Appender;
 use lru::LruCache;
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
 use selvedge_types::{Bytes, SmolStr};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, IoSlice, Write};
+use std::io::{self, ErrorKind};
 use std::num::NonZero;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -23,8 +24,7 @@ pub struct Switch {
 }
 
 struct Appending {
-    file: File,
-    length: u64,
+    appender: Appender,
     /// Whether the folder has been synced since the file was opened.
     named: bool,
 }
@@ -112,25 +112,12 @@ impl Files {
     }
 
     fn append(&mut self, name: &SmolStr, parts: &[Bytes], sync: bool) -> io::Result<()> {
-        let parts = parts.iter().filter(|part| !part.is_empty());
-        let mut slices: Vec<_> = parts.map(|part| IoSlice::new(part)).collect();
-        if !slices.is_empty() && self.switch.full.load(SeqCst) {
+        if self.switch.full.load(SeqCst) && parts.iter().any(|part| !part.is_empty()) {
             return Err(ErrorKind::StorageFull.into());
         }
-        let open = appending(&mut self.open, &self.path, name)?;
-        self.unsynced.entry(name.clone()).or_insert(open.length);
-        let mut slices = &mut slices[..];
-        while !slices.is_empty() {
-            match open.file.write_vectored(slices) {
-                Ok(0) => return Err(ErrorKind::WriteZero.into()),
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                result => {
-                    let written = result?;
-                    open.length += written as u64;
-                    IoSlice::advance_slices(&mut slices, written);
-                }
-            }
-        }
+        let appender = &mut appending(&mut self.open, &self.path, name)?.appender;
+        self.unsynced.entry(name.clone()).or_insert(appender.length);
+        appender.append(parts, sync)?;
         if sync { self.sync(name) } else { Ok(()) }
     }
 
@@ -143,7 +130,7 @@ impl Files {
         if self.switch.failing_sync.load(SeqCst) {
             return Err(rustix::io::Errno::IO.into());
         }
-        open.file.sync_data()?;
+        open.appender.file.sync_data()?;
         if !open.named {
             self.folder.sync_all()?;
             open.named = true;
@@ -186,6 +173,6 @@ fn appending<'a>(
 ) -> io::Result<&'a mut Appending> {
     open.try_get_or_insert_mut_ref(name, || {
         let file = File::options().create(true).append(true).open(folder.join(name.as_str()))?;
-        Ok(Appending { length: file.metadata()?.len(), file, named: false })
+        Ok(Appending { appender: Appender { length: file.metadata()?.len(), file }, named: false })
     })
 }

@@ -1,5 +1,6 @@
 //! The disk port on real files.
 
+mod append;
 mod buffers;
 mod cached;
 mod files;

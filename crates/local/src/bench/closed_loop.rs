@@ -62,6 +62,7 @@ pub fn measure(rig: &Rig, kind: Kind, via: Via, options: &BenchOptions) -> Resul
     let (folder, main) = (&rig.fleet.folder, runtime()?);
     let fill = async { Workload::fill(kind, &door::client(folder).await?).await };
     let (workload, progress) = (main.block_on(fill)?, Arc::new(Progress::default()));
+    rig.warm_page_cache()?;
     let in_flight = options.in_flight.unwrap_or(kind.in_flight());
     let threads = options.cores.each().min(in_flight);
     let most_chunks = match kind {

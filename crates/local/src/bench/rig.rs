@@ -6,6 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use selvedge_scenario::{Fabric, Scenario, peer_name};
 use selvedge_types::Duration;
+use std::fs::{self, File};
+use std::io;
 use std::time::Instant;
 
 const FOUNDING: Duration = Duration::from_secs(60);
@@ -75,6 +77,19 @@ impl Rig {
             }
         }
         Ok(Rig { fleet, _remover: remover })
+    }
+
+    /// Reads every peer's files, since the rivals' chunks were all in the page cache.
+    pub fn warm_page_cache(&self) -> Result<()> {
+        for peer in self.fleet.running() {
+            for entry in fs::read_dir(self.fleet.folder.data(peer))? {
+                // A peer may rename or remove a file meanwhile.
+                if let Ok(mut file) = File::open(entry?.path()) {
+                    io::copy(&mut file, &mut io::sink())?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The user and system time of all the peers, and that of this process, in seconds.

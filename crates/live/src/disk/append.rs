@@ -1,0 +1,109 @@
+//! Adding bytes to the end of a file, through the page cache or past it.
+
+use rustix::fs::{OFlags, fcntl_setfl};
+use selvedge_types::Bytes;
+use std::fs::File;
+use std::io::{self, ErrorKind, IoSlice, Write};
+
+/// From this size up, a synced append goes straight to the disk. Filling new pages of the cache
+/// would be its largest cost, and would push out chunks that are being read.
+const DIRECT_BYTES: usize = 512 << 10;
+/// The most that one direct write takes.
+const STAGE_BYTES: usize = 2 << 20;
+/// A direct write's address, offset and length are multiples of this.
+const ALIGNMENT: usize = 4096;
+
+/// A file that is open for appending.
+pub struct Appender {
+    pub file: File,
+    pub length: u64,
+}
+
+impl Appender {
+    /// Appends `parts`. `will_sync` says that the caller waits for the disk anyway.
+    pub fn append(&mut self, parts: &[Bytes], will_sync: bool) -> io::Result<()> {
+        let parts = parts.iter().filter(|part| !part.is_empty());
+        let mut slices: Vec<_> = parts.map(|part| IoSlice::new(part)).collect();
+        let mut left: usize = slices.iter().map(|part| part.len()).sum();
+        let mut rest = &mut slices[..];
+        if will_sync && left >= DIRECT_BYTES {
+            let mut stage = Vec::with_capacity(left.min(STAGE_BYTES) + ALIGNMENT);
+            let head = (self.length.next_multiple_of(ALIGNMENT as u64) - self.length) as usize;
+            self.write(&mut [IoSlice::new(gather(&mut rest, head, &mut stage))])?;
+            left -= head;
+            while left >= ALIGNMENT {
+                let pages = left.min(STAGE_BYTES) / ALIGNMENT * ALIGNMENT;
+                self.write_direct(gather(&mut rest, pages, &mut stage))?;
+                left -= pages;
+            }
+        }
+        self.write(rest)
+    }
+
+    /// What the file system won't take directly goes through the cache.
+    fn write_direct(&mut self, mut pages: &[u8]) -> io::Result<()> {
+        if fcntl_setfl(&self.file, OFlags::APPEND | OFlags::DIRECT).is_ok() {
+            let before = self.length;
+            let result = self.write(&mut [IoSlice::new(pages)]);
+            fcntl_setfl(&self.file, OFlags::APPEND)?;
+            match result {
+                Err(error) if error.kind() == ErrorKind::InvalidInput => {}
+                result => return result,
+            }
+            pages = &pages[(self.length - before) as usize..];
+        }
+        self.write(&mut [IoSlice::new(pages)])
+    }
+
+    fn write(&mut self, mut slices: &mut [IoSlice]) -> io::Result<()> {
+        IoSlice::advance_slices(&mut slices, 0);
+        while !slices.is_empty() {
+            match self.file.write_vectored(slices) {
+                Ok(0) => return Err(ErrorKind::WriteZero.into()),
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                result => {
+                    let written = result?;
+                    self.length += written as u64;
+                    IoSlice::advance_slices(&mut slices, written);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Moves the first `count` bytes of `slices` to an aligned address in `stage`, which has room.
+fn gather<'a>(slices: &mut &mut [IoSlice], count: usize, stage: &'a mut Vec<u8>) -> &'a [u8] {
+    let start = stage.as_ptr().addr().wrapping_neg() % ALIGNMENT;
+    stage.resize(start, 0);
+    while stage.len() < start + count {
+        let taken = slices[0].len().min(start + count - stage.len());
+        stage.extend_from_slice(&slices[0][..taken]);
+        IoSlice::advance_slices(slices, taken);
+    }
+    &stage[start..]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use selvedge_types::Rng;
+
+    #[test]
+    fn direct_and_cached_appends_of_any_shape_read_back_in_order() {
+        let (mut rng, named) = (Rng::new(1), tempfile::NamedTempFile::new().unwrap());
+        let file = File::options().append(true).open(&named).unwrap();
+        let (mut appender, mut expected) = (Appender { file, length: 0 }, Vec::new());
+        let sizes = [0, 1, 40, ALIGNMENT - 1, ALIGNMENT, DIRECT_BYTES, STAGE_BYTES + 7];
+        let mut shapes = vec![vec![DIRECT_BYTES], vec![STAGE_BYTES, ALIGNMENT]];
+        shapes.extend((0..24).map(|count| (0..count % 5).map(|_| rng.pick(&sizes)).collect()));
+        for shape in shapes {
+            let mut parts: Vec<_> = shape.into_iter().map(|size| vec![0; size]).collect();
+            parts.iter_mut().for_each(|part| rng.fill(part));
+            expected.extend(parts.concat());
+            appender.append(&Vec::from_iter(parts.into_iter().map(Bytes::from)), true).unwrap();
+            assert_eq!(appender.length, expected.len() as u64);
+            assert!(std::fs::read(&named).unwrap() == expected);
+        }
+    }
+}
