@@ -99,7 +99,7 @@ impl State {
         for arrival in arrivals.drain(..) {
             match arrival {
                 Arrival::Frame { from, frame, .. } => {
-                    self.handle(ClientInput::Frame { from, frame })
+                    self.handle(ClientInput::Frame { from, frame, unsent: self.links.unsent(from) })
                 }
                 Arrival::Link { to, event } => self.handle(ClientInput::Link { to, event }),
                 Arrival::Rejected { to, cause } => {

@@ -10,11 +10,13 @@
 //! | `levelling` | Catching up with the other holders of a slot |
 //! | `replication` | A replica's side of seals and role logs |
 //! | `owner` | Activating roles, running their turns and gating their outputs |
+//! | `admission` | How much of the offered load the peer takes |
 //! | `serving` | A holder's side of chunk requests |
 #![no_std]
 
 extern crate alloc;
 
+mod admission;
 mod describe;
 mod holding;
 mod levelling;
@@ -30,6 +32,7 @@ mod shelf;
 mod status;
 mod tuning;
 
+pub use admission::{AdmissionTuning, Pressure};
 use alloc::vec::Vec;
 pub use describe::describe;
 pub use levelling::LevellingMessage;

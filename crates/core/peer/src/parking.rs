@@ -14,6 +14,8 @@ pub struct Arrival {
     pub access: Access,
     pub frame: Frame,
     pub until: Time,
+    /// The bytes that were waiting to be sent on its link.
+    pub unsent: usize,
 }
 
 #[derive(Default)]

@@ -1,5 +1,6 @@
 //! The peer: membership, the data plane and a router for its own requests, behind one entry point.
 
+use crate::admission::{Admission, Pressure};
 use crate::holding::{Caller, Contact, FIRST_OWN_OP, Holding};
 use crate::orders::Orders;
 use crate::parking::{Arrival, Parking};
@@ -47,7 +48,7 @@ pub struct Config {
 #[allow(missing_docs)]
 pub enum Input {
     /// A frame arrived on a link whose other end proved `access`.
-    Frame { from: Endpoint, access: Access, frame: Frame },
+    Frame { from: Endpoint, access: Access, frame: Frame, pressure: Pressure },
     /// A link failed.
     Link { to: Endpoint, event: LinkEvent },
     /// A file operation finished.
@@ -92,6 +93,7 @@ pub(crate) struct Parts {
     pub holding: Option<Holding>,
     /// How this process was admitted, until the disk is open and the data plane can be told.
     admitted: Option<(Standing, bool)>,
+    pub admission: Admission,
     parking: Parking,
     orders: Orders,
     stage: Stage,
@@ -114,6 +116,7 @@ impl Peer {
         let parts = Parts {
             identity,
             registry: registry.with_tuning(tuning.roles),
+            admission: Admission::new(now.time, tuning.admission),
             tuning,
             membership,
             router,
@@ -180,10 +183,12 @@ impl Parts {
 
     fn handle(&mut self, cx: &mut Cx, input: Input) {
         match input {
-            Input::Frame { from, access, frame } => {
+            Input::Frame { from, access, frame, pressure: Pressure { arrived, unsent } } => {
+                self.admission.on_frame(cx.now, arrived);
+                cx.sender.bar = self.admission.bar();
                 self.counters.frames += 1;
                 let until = cx.now + self.tuning.holding.patience;
-                self.on_arrival(cx, Arrival { from, access, frame, until });
+                self.on_arrival(cx, Arrival { from, access, frame, until, unsent });
             }
             Input::Link { to, event } => {
                 self.membership.on_link(cx, to, event);
@@ -265,7 +270,7 @@ impl Parts {
             Protocol::Request => {
                 return Ok(self.on_request(cx, arrival, envelope.message()?, may_wait));
             }
-            Protocol::Answer => self.router.on_answer(cx, from, sender, envelope.message()?, body),
+            Protocol::Answer => self.router.on_answer(cx, (from, arrival.unsent), sender, envelope.message()?, body),
             Protocol::Follow | Protocol::Membership | Protocol::Watch => {
                 self.membership.on_frame(cx, from, envelope, body)?;
             }
@@ -299,11 +304,17 @@ impl Parts {
         request: Request,
         may_wait: bool,
     ) -> Taken {
-        let Request { op, epoch, ask } = request;
+        let Request { op, epoch, priority, ask } = request;
         let (caller, needed) = (Caller { to: arrival.from, op }, access_needed(&ask));
         let holding = self.holding.as_mut().filter(|holding| holding.shelf.is_open());
         let refusal = match (ask, holding) {
             _ if arrival.access < needed => Refusal::Forbidden,
+            (ask, _) if !self.admission.admits(&ask, priority, arrival.unsent) => {
+                cx.mark("admission-refuses");
+                self.counters.shed += 1;
+                caller.refuse(cx, ViewVersion(0), Refusal::Busy { retry_after_ms: 20 });
+                return Taken::Yes;
+            }
             (Ask::Ping, _) => {
                 caller.answer(cx, ViewVersion(0), Say::Pong);
                 return Taken::Yes;
@@ -378,7 +389,7 @@ impl Parts {
                 let until = cx.now + self.tuning.holding.patience;
                 self.on_arrival(
                     cx,
-                    Arrival { from: own, access: Access::Peer, frame: send.frame, until },
+                    Arrival { from: own, access: Access::Peer, frame: send.frame, until, unsent: 0 },
                 );
             }
             if !busy {

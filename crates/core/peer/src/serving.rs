@@ -1,5 +1,6 @@
 //! A holder's side of chunk requests.
 
+use crate::admission::{Place, ReadQueue};
 use crate::holding::{Asks, Caller, Contact};
 use crate::shelf::Shelf;
 use alloc::{format, vec::Vec};
@@ -21,11 +22,14 @@ struct Ticket {
     caller: Caller,
     hash: Hash,
     fence: Option<Fence>,
+    /// A read's place in the disk's queue.
+    place: Option<Place>,
 }
 
 pub struct Serving {
     tickets: Table<u64, Ticket>,
     issued: u64,
+    reads: ReadQueue,
     cache: Cache,
     /// The hot chunks being fetched from their holders, and who waits for each.
     fetches: Table<OpId, Hash>,
@@ -39,6 +43,7 @@ impl Serving {
         Serving {
             tickets,
             issued: 0,
+            reads: ReadQueue::default(),
             cache: Cache::new(cache_bytes),
             fetches,
             readers,
@@ -64,8 +69,10 @@ impl Serving {
         (caller, hash): (Caller, Hash),
     ) -> Result<(), Refusal> {
         match shelf.chunks.lookup(&hash) {
+            Presence::Held if self.reads.is_full() || self.tickets.len() >= MAX_WAITING => Err(BUSY),
             Presence::Held => {
-                let ticket = self.ticket(Ticket { caller, hash, fence: None })?;
+                let place = Some(self.reads.join(cx.now));
+                let ticket = self.ticket(Ticket { caller, hash, fence: None, place })?;
                 shelf.chunks.read(cx, hash, ticket);
                 Ok(())
             }
@@ -88,7 +95,8 @@ impl Serving {
     }
 
     pub fn on_read(&mut self, cx: &mut Cx, shelf: &Shelf, ticket: u64, bytes: Option<Bytes>) {
-        let Some(Ticket { caller, hash, .. }) = self.tickets.remove(&ticket) else { return };
+        let Some(Ticket { caller, hash, place, .. }) = self.tickets.remove(&ticket) else { return };
+        place.into_iter().for_each(|place| self.reads.leave(cx.now, place));
         match bytes {
             Some(bytes) => send_chunk(cx, caller, bytes),
             None => caller.refuse(cx, epoch_of(shelf, &hash), Refusal::Disk),
@@ -165,7 +173,7 @@ impl Serving {
             _ => {}
         }
         fence.iter().for_each(|fence| shelf.replicas.raise_fence(slot, fence));
-        let ticket = self.ticket(Ticket { caller, hash, fence })?;
+        let ticket = self.ticket(Ticket { caller, hash, fence, place: None })?;
         match body {
             Some(body) => shelf
                 .chunks
@@ -186,7 +194,7 @@ impl Serving {
         ticket: u64,
         ok: bool,
     ) -> Option<SlotId> {
-        let Ticket { caller, hash, fence } = self.tickets.remove(&ticket)?;
+        let Ticket { caller, hash, fence, .. } = self.tickets.remove(&ticket)?;
         let (slot, epoch) = (slot_of(shelf, &hash), epoch_of(shelf, &hash));
         match (may_vouch(cx, shelf, slot, fence.as_ref()), fence) {
             (Err(fenced @ Refusal::Fenced(_)), _) => caller.refuse(cx, epoch, fenced),

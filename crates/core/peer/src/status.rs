@@ -36,6 +36,8 @@ pub struct Counters {
     pub role_queries: u64,
     /// Requests refused for want of a view, majority contact or access.
     pub turned_away: u64,
+    /// Requests refused because the peer, or its link to the caller, was overloaded.
+    pub shed: u64,
 }
 
 impl Counters {
@@ -93,6 +95,8 @@ pub struct Status {
     pub ready: bool,
     /// Whether the fabric has enough peers to keep three copies.
     pub redundant: bool,
+    /// The share of requests that it turns away for overload.
+    pub shedding_percent: u32,
     /// The members of the roster.
     pub peers: usize,
     /// Those of them that are up.
@@ -174,6 +178,7 @@ impl Parts {
             id: identity.name.clone(),
             site: identity.site.clone(),
             majority: membership.has_majority(now),
+            shedding_percent: (u32::from(self.admission.bar()) * 100).div_ceil(1 << 16),
             counters: self.counters,
             ..Status::default()
         };

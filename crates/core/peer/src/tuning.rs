@@ -1,5 +1,6 @@
 //! Timeouts and limits. No promise depends on any of them.
 
+use crate::AdmissionTuning;
 use selvedge_types::{Duration, Rng};
 
 /// Those of every machine in a peer.
@@ -17,6 +18,8 @@ pub struct Tuning {
     pub roles: selvedge_role::Tuning,
     /// Roles and slots.
     pub holding: HoldingTuning,
+    /// When the peer counts as overloaded.
+    pub admission: AdmissionTuning,
 }
 
 impl Tuning {
@@ -29,6 +32,11 @@ impl Tuning {
             router: selvedge_router::Tuning::draw(rng),
             roles: selvedge_role::Tuning::draw(rng),
             holding: HoldingTuning::draw(rng),
+            admission: AdmissionTuning {
+                longest_wait: Duration::from_micros(rng.pick(&[0, 100_000])),
+                link_bytes: rng.pick(&[64 << 10, 24 << 20]),
+                ..AdmissionTuning::default()
+            },
         }
     }
 }

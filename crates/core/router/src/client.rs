@@ -37,8 +37,8 @@ pub struct ClientConfig {
 #[derive(Clone, Debug)]
 #[allow(missing_docs)]
 pub enum ClientInput {
-    /// A frame has arrived.
-    Frame { from: Endpoint, frame: Frame },
+    /// A frame has arrived, by a link on which `unsent` bytes wait to be sent.
+    Frame { from: Endpoint, frame: Frame, unsent: usize },
     /// A link has failed.
     Link { to: Endpoint, event: LinkEvent },
     /// The time that the last flush returned has come.
@@ -107,7 +107,7 @@ impl Client {
     }
 
     fn split<'a>(&'a mut self, now: Now, out: &'a mut Outputs) -> (Cx<'a>, &'a mut Core) {
-        let sender = Sender { peer: None, view: self.core.follower.version() };
+        let sender = Sender { peer: None, view: self.core.follower.version(), bar: 0 };
         let (rng, probe) = (&mut self.rng, &self.probe);
         (Cx { now: now.time, wall_ms: now.wall_ms, sender, rng, probe, out }, &mut self.core)
     }
@@ -116,8 +116,8 @@ impl Client {
 impl Core {
     fn handle(&mut self, cx: &mut Cx, input: ClientInput) {
         match input {
-            ClientInput::Frame { from, frame } => {
-                if let Err(error) = self.on_frame(cx, from, &frame) {
+            ClientInput::Frame { from, frame, unsent } => {
+                if let Err(error) = self.on_frame(cx, (from, unsent), &frame) {
                     cx.warn(format!("from {from:?}, {error}"));
                 }
             }
@@ -138,11 +138,11 @@ impl Core {
         }
     }
 
-    fn on_frame(&mut self, cx: &mut Cx, from: Endpoint, frame: &Frame) -> Result<(), WireError> {
+    fn on_frame(&mut self, cx: &mut Cx, (from, unsent): (Endpoint, usize), frame: &Frame) -> Result<(), WireError> {
         let (envelope, body) = (frame.open()?, frame.body.clone());
         match envelope.protocol {
             Protocol::Answer => {
-                self.router.on_answer(cx, from, envelope.sender, envelope.message()?, body);
+                self.router.on_answer(cx, (from, unsent), envelope.sender, envelope.message()?, body);
             }
             Protocol::Follow => self.follower.on_frame(cx, from, envelope, body)?,
             _ => return Ok(()),

@@ -24,6 +24,13 @@ const STALE: Duration = Duration::from_secs(10);
 /// For how long one slow answer counts against a peer.
 const GRUDGE: Duration = Duration::from_secs(1);
 
+/// For how long a peer's bar is believed. After that a request is sent, if only to be refused.
+const BAR_LIFE: Duration = Duration::from_millis(500);
+
+/// A queue is hedged against for at most one read in so many, after a burst of `HEDGE_BURST`.
+const READS_PER_HEDGE: u32 = 32;
+const HEDGE_BURST: u32 = 16;
+
 /// What a first request to a peer costs on top, for TCP's handshake and TLS's.
 const HANDSHAKE_ROUND_TRIPS: u32 = 2;
 
@@ -57,6 +64,10 @@ struct Peer {
     /// How much longer than its site's round trip its answers have been taking.
     lag: Duration,
     measured: Time,
+    /// The bar on its last answer, and until when that counts.
+    bar: (u16, Time),
+    /// Until when the link to it counts as full.
+    clogged_until: Time,
 }
 
 /// Lower is better: down, then silent, then the expected time to an answer.
@@ -71,6 +82,10 @@ pub(crate) struct Health {
     /// don't add to it.
     lag: Duration,
     deviation: Duration,
+    /// No peer's bar counts after this.
+    bars_until: Time,
+    /// Hedges against queues that reads have not yet paid for, in reads.
+    hedge_debt: u32,
 }
 
 impl Health {
@@ -92,6 +107,8 @@ impl Health {
             next_ping: Time(0),
             lag: Duration::ZERO,
             measured: Time(0),
+            bar: (0, Time(0)),
+            clogged_until: Time(0),
         };
         let record = self.peers.entry(peer).or_insert_with(|| fresh.clone());
         if record.since != since {
@@ -151,7 +168,7 @@ impl Health {
 
     fn ping(&mut self, cx: &mut Cx, peer: PeerId, member: &Member) {
         self.peer(peer, member).next_ping = cx.now + PING_GAP;
-        let ping = Request { op: OpId(PING | cx.now.0), epoch: ViewVersion(0), ask: Ask::Ping };
+        let ping = Request { op: OpId(PING | cx.now.0), epoch: ViewVersion(0), priority: 0, ask: Ask::Ping };
         cx.send(selvedge_types::net::Endpoint::Peer(member.address), Lane::Data, &ping);
     }
 
@@ -192,6 +209,50 @@ impl Health {
             self.deviation = (31 * self.deviation + lag.abs_diff(self.lag)) / 32;
             self.lag = (31 * self.lag + lag) / 32;
         }
+    }
+
+    /// Notes the bar on an answer from `peer`, and whether the link to it is full.
+    pub fn set_bar(&mut self, now: Time, peer: PeerId, bar: u16, clogged: bool) {
+        if bar > 0 || clogged {
+            self.bars_until = now + BAR_LIFE;
+        }
+        if self.knows_of_bars(now)
+            && let Some(record) = self.peers.get_mut(&peer)
+        {
+            record.bar = (bar, now + BAR_LIFE);
+            record.clogged_until = if clogged { now + BAR_LIFE } else { now };
+        }
+    }
+
+    /// Whether a request sent to `peer` at `sent` is probably in a queue, rather than lost.
+    pub fn is_queueing(&self, now: Time, (peer, site): (PeerId, SiteId), sent: Time) -> bool {
+        let expected = sent + self.round_trip(site).unwrap_or(UNMEASURED) * 9 / 8;
+        self.knows_of_bars(now) || self.peers.get(&peer).is_some_and(|it| it.heard > expected)
+    }
+
+    pub fn count_read(&mut self) {
+        self.hedge_debt = self.hedge_debt.saturating_sub(1);
+    }
+
+    /// Takes one hedge from the allowance, if there is one.
+    pub fn spend_hedge(&mut self) -> bool {
+        let allowed = self.hedge_debt < HEDGE_BURST * READS_PER_HEDGE;
+        self.hedge_debt += u32::from(allowed) * READS_PER_HEDGE;
+        allowed
+    }
+
+    pub fn is_clogged(&self, now: Time, peer: PeerId) -> bool {
+        self.peers.get(&peer).is_some_and(|it| now < it.clogged_until)
+    }
+
+    pub fn knows_of_bars(&self, now: Time) -> bool {
+        now < self.bars_until
+    }
+
+    /// Whether `peer` has lately said that it refuses requests of this priority.
+    pub fn bars(&self, now: Time, peer: PeerId, priority: u16) -> bool {
+        self.knows_of_bars(now)
+            && self.peers.get(&peer).is_some_and(|it| priority < it.bar.0 && now < it.bar.1)
     }
 
     /// Notes that the link to `peer` failed. Returns whether this router has ever used it.

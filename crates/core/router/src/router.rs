@@ -33,6 +33,8 @@ pub struct Counters {
     pub cached_reads: u64,
     /// Chunks that did not match their hash.
     pub rotten: u64,
+    /// Operations refused because the peers that they need are overloaded.
+    pub shed: u64,
 }
 
 /// Carries operations through to their outcomes. While it has none it sends nothing, unless it
@@ -47,6 +49,8 @@ pub struct Router {
     next_id: u64,
     ops: Table<u64, Box<Op>>,
     bytes: usize,
+    /// How many of the operations have had to wait for an overloaded peer.
+    kept_back: usize,
     /// An entry is live if it equals its operation's `wake`. The first always is.
     timers: BinaryHeap<Reverse<(Time, u64)>>,
     broken: Vec<PeerId>,
@@ -71,6 +75,7 @@ impl Router {
             next_id: rng.u64() >> (ATTEMPT_BITS + 2),
             ops: Table::default(),
             bytes: 0,
+            kept_back: 0,
             timers: BinaryHeap::new(),
             broken: Vec::new(),
             next_sweep: Time(0),
@@ -120,7 +125,7 @@ impl Router {
         self.bytes += bytes;
         let session = CallId::Session { stamp: cx.wall_ms, session: self.session, seq: id };
         let task = Task::new(operation, session, |hash| self.heat.touch(cx.now, hash));
-        let (expires, contacts) = (cx.now + self.tuning.budget, Contacts::default());
+        let (expires, contacts) = (cx.now + self.tuning.budget, Contacts::new(id));
         self.ops.insert(
             id,
             Box::new(Op { caller: op, expires, wake: Time::NEVER, bytes, task, contacts }),
@@ -128,11 +133,11 @@ impl Router {
         self.step(cx, id, Task::drive);
     }
 
-    /// Takes an answer.
+    /// Takes an answer, which came by a link on which `unsent` bytes wait to be sent.
     pub fn on_answer(
         &mut self,
         cx: &mut Cx,
-        from: Endpoint,
+        (from, unsent): (Endpoint, usize),
         sender: Sender,
         answer: Answer,
         body: Bytes,
@@ -151,6 +156,7 @@ impl Router {
         };
         if let Some(member) = view.member(peer) {
             self.health.heard(cx.now, peer, member, sent.map(|sent| cx.now - sent));
+            self.health.set_bar(cx.now, peer, sender.bar, unsent > self.tuning.link_bytes);
         }
         self.step(cx, id, |task, run| task.hear(run, (peer, sender.peer.is_some()), answer, body));
         self.drop_dead_timers();
@@ -261,6 +267,7 @@ impl Router {
                 health: &mut self.health,
                 counters: &mut self.counters,
                 contacts: &mut op.contacts,
+                kept_back: &mut self.kept_back,
                 id,
                 wake,
                 worried: false,
@@ -285,6 +292,7 @@ impl Router {
     fn finish(&mut self, id: u64, outcome: Outcome) {
         if let Some(op) = self.ops.remove(&id) {
             self.bytes -= op.bytes;
+            self.kept_back -= usize::from(op.contacts.claim.waits > 0);
             self.outcomes.push_back((op.caller, outcome));
         }
     }

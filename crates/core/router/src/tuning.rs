@@ -11,6 +11,10 @@ pub struct Tuning {
     pub max_operations: usize,
     /// How many bytes of chunks and arguments they may hold.
     pub max_bytes: usize,
+    /// How many operations may wait for overloaded peers. More are refused at once.
+    pub max_kept_back: usize,
+    /// No write of a chunk begins while this much waits to be sent to one of its holders.
+    pub link_bytes: usize,
     /// The least that an answer may be later than the round trip before another peer is asked.
     pub hedge_slack: Duration,
     /// The wait for an answer before a request is sent again. It doubles once.
@@ -32,6 +36,8 @@ impl Default for Tuning {
             budget: Duration::from_secs(10),
             max_operations: 1 << 17,
             max_bytes: 1 << 30,
+            max_kept_back: 128,
+            link_bytes: 24 << 20,
             hedge_slack: Duration::from_millis(8),
             resend: Duration::from_secs(1),
             backoff: Duration::from_millis(5),

@@ -112,6 +112,8 @@ pub struct Sender {
     pub peer: Option<PeerId>,
     /// The newest view that the sender has adopted, or 0.
     pub view: ViewVersion,
+    /// The least priority of a request that the sender serves. It is 0 unless it is overloaded.
+    pub bar: u16,
 }
 
 /// Why a frame can't be read.

@@ -37,6 +37,8 @@ pub struct Request {
     pub op: OpId,
     /// The slot's epoch in the caller's view; for a request to an owner, that view's version.
     pub epoch: ViewVersion,
+    /// An overloaded peer refuses the request if this is below its bar.
+    pub priority: u16,
     /// What is asked.
     pub ask: Ask,
 }

@@ -286,6 +286,12 @@ impl Links {
         }
     }
 
+    /// The bytes that wait to be sent to `to`.
+    pub fn unsent(&self, to: Endpoint) -> usize {
+        let link = self.routes.get(&to).and_then(|&key| self.links.get(key));
+        link.map_or(0, |link| link.outbox.bytes())
+    }
+
     /// Whether work is left for another round at once.
     pub fn is_busy(&self) -> bool {
         !(self.ready.is_empty() && self.dirty.is_empty() && self.arrivals.is_empty())

@@ -3,11 +3,11 @@
 use super::{Host, PeerHandle};
 use anyhow::{Result, anyhow};
 use selvedge_links::{Arrival, Command, Mailbox, Next};
-use selvedge_peer::Input;
+use selvedge_peer::{Input, Pressure};
 use selvedge_role::Registry;
 use selvedge_types::disk::{DiskOp, DiskRequest};
 use selvedge_types::operation::OutsideEffect;
-use selvedge_types::{Event, OpId, Time};
+use selvedge_types::{Duration, Event, OpId, Time};
 use std::collections::VecDeque;
 use std::task::Context;
 
@@ -27,6 +27,9 @@ pub struct EventLoop {
     /// Reads that the core has asked for, and that the page cache may answer.
     reads: VecDeque<DiskRequest>,
     next_tick: Time,
+    /// How long the last round took. No socket was read meanwhile, so that is how long the oldest
+    /// of the next round's frames may have waited in the kernel.
+    last_round: Duration,
     ending: Option<Result<()>>,
 }
 
@@ -41,12 +44,15 @@ impl EventLoop {
             arrivals,
             reads,
             next_tick: Time::NEVER,
+            last_round: Duration::ZERO,
             ending: None,
         }
     }
 
     pub fn round(&mut self, cx: &mut Context) -> Next<Result<()>> {
-        let commands_left = self.take_inputs(cx);
+        let began = self.host.clock.now().time;
+        let arrived = Time(began.0.saturating_sub(self.last_round.as_nanos() as u64));
+        let commands_left = self.take_inputs(cx, arrived);
         self.dispatch();
         self.read();
         let host = &mut self.host;
@@ -58,6 +64,7 @@ impl EventLoop {
         // A checker must find an activation on record before it can see any of its effects.
         logbook.flush();
         links.flush();
+        self.last_round = clock.now().time - began;
         if let Some(ending) = self.ending.take() {
             return Next::Exit(ending);
         }
@@ -69,13 +76,14 @@ impl EventLoop {
     }
 
     /// Says whether commands may be left.
-    fn take_inputs(&mut self, cx: &mut Context) -> bool {
+    fn take_inputs(&mut self, cx: &mut Context, arrived: Time) -> bool {
         let host = &mut self.host;
         host.links.poll(cx, &mut self.arrivals);
         for arrival in self.arrivals.drain(..) {
             match arrival {
                 Arrival::Frame { from, access, frame } => {
-                    host.handle(Input::Frame { from, access, frame })
+                    let pressure = Pressure { arrived, unsent: host.links.unsent(from) };
+                    host.handle(Input::Frame { from, access, frame, pressure })
                 }
                 Arrival::Link { to, event } => host.handle(Input::Link { to, event }),
                 Arrival::Rejected { to, cause } => tracing::warn!(%to, cause, "a link was refused"),

@@ -127,6 +127,12 @@ impl Links {
         replaced
     }
 
+    /// About how many bytes wait to be sent to `to`.
+    pub fn unsent(&self, to: NodeId, now: Nanos) -> usize {
+        let free_at = self.open.get(&to).into_iter().flat_map(|link| link.free_at).fold(now, Nanos::max);
+        ((free_at - now) * 1000 / WIDE_AREA_NANOS_PER_KB) as usize
+    }
+
     /// The other end closed the link. Returns whether there was one.
     pub fn on_reset(&mut self, from: NodeId, boot: u32) -> bool {
         self.open.get(&from).is_some_and(|link| link.boot == boot)

@@ -9,7 +9,7 @@ use super::process::{Machine, Process};
 use super::site::{Local, Seen};
 use super::{Shared, panics};
 use crate::check::Promise;
-use selvedge_peer::{Input, Peer};
+use selvedge_peer::{Input, Peer, Pressure};
 use selvedge_types::net::{Access, LinkEvent};
 use selvedge_types::{Event, Now, Outputs};
 
@@ -109,7 +109,9 @@ impl Node {
                     process.inbox.push_back(link(from, LinkEvent::Broken));
                 }
                 let access = if from < net.peers { Access::Peer } else { Access::Admin };
-                process.inbox.push_back(Input::Frame { from: net.endpoint(from), access, frame });
+                let (arrived, unsent) = (self.clock.read(now).time, process.links.unsent(from, now));
+                let (from, pressure) = (net.endpoint(from), Pressure { arrived, unsent });
+                process.inbox.push_back(Input::Frame { from, access, frame, pressure });
             }
             Happening::Reset { from, boot } => {
                 let broke = process.links.on_reset(from, boot);

@@ -91,7 +91,7 @@ impl Membership {
             return self.halt(cx, cause);
         }
         let me = self.me();
-        cx.sender = Sender { peer: me, view: view.version() };
+        cx.sender = Sender { peer: me, view: view.version(), ..cx.sender };
         cx.emit(Event::ViewAdopted { version: view.version(), digest: view.digest() });
         (self.view, self.adopted_at, self.work_at) = (Some(view.clone()), Some(cx.now), Time(0));
         (self.voter, self.relay, self.lead) = (Voter::default(), Relay::default(), Lead::default());

@@ -304,7 +304,7 @@ impl World {
     /// Gives a node an input, flushes it, and routes its outputs.
     fn run(&mut self, node: usize, input: impl FnOnce(&mut Node, &mut Cx)) {
         let (it, mut out, mut wishes) = (&mut self.nodes[node], Outputs::default(), Vec::new());
-        let sender = Sender { peer: self.ids.get(node).copied(), view: it.view.version() };
+        let sender = Sender { peer: self.ids.get(node).copied(), view: it.view.version(), bar: 0 };
         let (now, wall_ms) = (self.now, 1_000_000 + self.now.0 / 1_000_000);
         let cx =
             &mut Cx { now, wall_ms, sender, rng: &mut self.rng, probe: &self.probe, out: &mut out };
@@ -376,7 +376,7 @@ fn receive(node: &mut Node, cx: &mut Cx, from: Endpoint, frame: &Frame) -> bool 
         Machine::Peer(holding, None) => holding,
         Machine::Peer(..) => return false,
         Machine::Client(router) if envelope.protocol == Protocol::Answer => {
-            router.on_answer(cx, from, sender, envelope.message().unwrap(), body);
+            router.on_answer(cx, (from, 0), sender, envelope.message().unwrap(), body);
             return true;
         }
         _ => return true,

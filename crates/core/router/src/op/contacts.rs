@@ -1,5 +1,6 @@
 //! What one operation has asked of whom, and what came back.
 
+use super::overload::Claim;
 use crate::health::{Health, Rank};
 use crate::{Counters, Tuning};
 use arrayvec::ArrayVec;
@@ -21,6 +22,9 @@ const DATA_LANE_BYTES: usize = 16 << 10;
 
 /// What is allowed for the fsyncs and the replication behind a slow request.
 const WORK: Duration = Duration::from_millis(250);
+
+/// How much longer a read waits in a queue when no hedge can be spared for it.
+const QUEUE_PATIENCE: Duration = Duration::from_millis(750);
 
 /// Shorter round trips are not worth an owner's detour.
 const WIDE_AREA: Duration = Duration::from_millis(5);
@@ -44,12 +48,15 @@ struct Contact {
     view: ViewVersion,
     /// Whether it was last asked as the owner.
     as_owner: bool,
+    as_witness: bool,
     attempt: u8,
     tries: u8,
     sent: Time,
     overdue: Time,
     /// When it may be asked again.
     again: Time,
+    /// Whether it answered that it is busy, and the operation has not waited since.
+    busy: bool,
     heard: Heard,
 }
 
@@ -61,6 +68,7 @@ pub(crate) struct Contacts {
     may_have_run: u128,
     /// The last obstacle, to name if time runs out.
     pub refusal: Option<Refusal>,
+    pub claim: Claim,
 }
 
 fn attempt_of(op: OpId) -> u8 {
@@ -68,6 +76,25 @@ fn attempt_of(op: OpId) -> u8 {
 }
 
 impl Contacts {
+    pub fn new(id: u64) -> Contacts {
+        Contacts { claim: Claim::new(id), ..Contacts::default() }
+    }
+
+    /// Whether some peer has done its part, or may have.
+    pub fn is_under_way(&self) -> bool {
+        let vouched = |contact: &Contact| matches!(contact.heard, Heard::Vouched { .. }) && !contact.as_witness;
+        !self.nothing_can_have_run() || self.list.iter().any(vouched)
+    }
+
+    pub fn forget_busy(&mut self) {
+        self.list.iter_mut().for_each(|contact| contact.busy = false);
+    }
+
+    pub fn note_busy(&mut self, peer: PeerId) {
+        self.claim.met_busy = true;
+        self.of_mut(peer).into_iter().for_each(|contact| contact.busy = true);
+    }
+
     fn of(&self, peer: PeerId) -> Option<&Contact> {
         self.list.iter().find(|contact| contact.peer == peer)
     }
@@ -132,6 +159,8 @@ pub(crate) struct Run<'a, 'b> {
     pub health: &'a mut Health,
     pub counters: &'a mut Counters,
     pub contacts: &'a mut Contacts,
+    /// How many of the router's operations have had to wait for an overloaded peer.
+    pub kept_back: &'a mut usize,
     pub id: u64,
     /// When the operation wants its next pass.
     pub wake: Time,
@@ -142,7 +171,8 @@ pub(crate) struct Run<'a, 'b> {
 }
 
 impl Run<'_, '_> {
-    fn reached(&mut self, time: Time) -> bool {
+    /// Whether `time` has come. If not, the operation gets a pass then.
+    pub fn reached(&mut self, time: Time) -> bool {
         if time > self.cx.now {
             self.wake = self.wake.min(time);
         }
@@ -182,6 +212,33 @@ impl Run<'_, '_> {
         let late = self.reached(overdue);
         self.worried |= late;
         !late
+    }
+
+    /// Whether `peer` is too busy for this operation, which has no request waiting there.
+    pub fn would_refuse(&self, peer: PeerId) -> bool {
+        match self.contacts.of(peer) {
+            Some(contact) if contact.heard == Heard::Nothing => false,
+            Some(contact) if contact.busy => true,
+            _ => self.health.bars(self.cx.now, peer, self.contacts.claim.priority),
+        }
+    }
+
+    /// Whether `peer` is silent or has failed this operation, and has no request of it.
+    pub fn is_lost_on(&mut self, peer: PeerId) -> bool {
+        self.contacts.heard(peer).map_or_else(|| self.rank(peer).1, |heard| heard == Heard::Failure)
+    }
+
+    /// Whether to ask one more peer, now that every request on its way is overdue. A hedge gets
+    /// round a silent peer, but it lengthens a queue, so those against queues are rationed.
+    pub fn may_hedge(&mut self) -> bool {
+        let Some(last) = self.contacts.list.last().filter(|it| it.heard == Heard::Nothing) else {
+            return true;
+        };
+        let site = self.view.member(last.peer).map(|member| (last.peer, member.site));
+        let (sent, limit) = (last.sent, last.overdue + QUEUE_PATIENCE);
+        !site.is_some_and(|at| self.health.is_queueing(self.cx.now, at, sent))
+            || self.reached(limit)
+            || self.health.spend_hedge()
     }
 
     /// Whether to ask `peer` now about a slot that is in `epoch`.
@@ -229,6 +286,7 @@ impl Run<'_, '_> {
         self.contacts.attempts = LAST_ATTEMPT.min(attempt + 1);
         let writes = matches!(ask, Ask::Put { .. } | Ask::Call { .. } | Ask::Order(_));
         let as_owner = matches!(ask, Ask::Call { .. } | Ask::Query { .. });
+        let as_witness = matches!(ask, Ask::Witness(_));
         self.contacts.may_have_run |= u128::from(writes) << attempt;
 
         // A large body is given time as if the link carried 2 MB a second.
@@ -246,7 +304,7 @@ impl Run<'_, '_> {
         }
         let (view, heard) = (self.view.version(), Heard::Nothing);
         let contact =
-            Contact { peer, view, as_owner, attempt, tries, sent: now, overdue, again, heard };
+            Contact { peer, view, as_owner, as_witness, attempt, tries, sent: now, overdue, again, busy: false, heard };
         self.contacts.list.push(contact);
         self.wake = self.wake.min(overdue);
         self.counters.requests += 1;
@@ -254,7 +312,8 @@ impl Run<'_, '_> {
 
         let lane = if body.len() > DATA_LANE_BYTES { Lane::Bulk } else { Lane::Data };
         let op = OpId(self.id << ATTEMPT_BITS | u64::from(attempt));
-        self.cx.send_with(Endpoint::Peer(member.address), lane, &Request { op, epoch, ask }, body);
+        let request = Request { op, epoch, priority: self.contacts.claim.priority, ask };
+        self.cx.send_with(Endpoint::Peer(member.address), lane, &request, body);
     }
 
     /// Records an answer that counts towards a quorum.

@@ -25,6 +25,7 @@ impl Get {
         let config = run.view.slot(self.hash.slot(run.view.slot_count()));
         let first = run.contacts.is_untried();
         if first {
+            run.health.count_read();
             self.cache = self.choose_cache(run);
             if let Some(cache) = self.cache.take_if(|cache| config.has_member(*cache)) {
                 run.ask(cache, config.epoch, Ask::Get(self.hash), Bytes::new());
@@ -44,7 +45,7 @@ impl Get {
                 }
                 run.blocked(Refusal::Incomplete);
             }
-            if config.members().chain(self.cache).any(|peer| run.is_awaited(peer)) {
+            if config.members().chain(self.cache).any(|peer| run.is_awaited(peer)) || !run.may_hedge() {
                 return None;
             }
         }
@@ -53,7 +54,7 @@ impl Get {
         // One that has not been asked goes before one that has already failed.
         ranked.sort_by_key(|&(_, peer)| run.contacts.heard(peer).is_some());
         for ((down, silent, _), peer) in ranked {
-            if run.may_ask(peer, config.epoch) {
+            if run.may_ask(peer, config.epoch) && !run.would_refuse(peer) {
                 run.counters.hedges += u64::from(!first);
                 run.ask(peer, config.epoch, Ask::Get(self.hash), Bytes::new());
                 if !down && !silent && !run.cx.rare("router-hedge-at-once") {
@@ -76,7 +77,7 @@ impl Get {
         let place = start + run.cx.rng.below((warmth + 2).min(MAX_CACHES));
         let peer = peers[place.checked_rem(peers.len() as u64)? as usize];
         let (down, silent, _) = run.rank(peer);
-        (!down && !silent).then_some(peer)
+        (!down && !silent && !run.would_refuse(peer)).then_some(peer)
     }
 
     /// Tells `peer` that its bytes did not match, and leaves it time to mend them.
@@ -84,7 +85,7 @@ impl Get {
         run.cx.mark("router-rotten");
         run.counters.rotten += 1;
         if let Some(to) = run.view.endpoint(peer) {
-            let report = Request { op, epoch: ViewVersion(0), ask: Ask::Rotten(self.hash) };
+            let report = Request { op, epoch: ViewVersion(0), priority: 0, ask: Ask::Rotten(self.hash) };
             run.cx.send(to, Lane::Data, &report);
         }
         run.retry_later(peer, op, Duration::from_millis(250));

@@ -8,6 +8,7 @@ mod call;
 mod contacts;
 mod get;
 mod order;
+mod overload;
 mod put;
 mod query;
 
@@ -91,6 +92,11 @@ impl Task {
 
     /// Sends what is missing. Returns the outcome if there is one by now.
     pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
+        match overload::admit(self, run) {
+            Ok(true) => {}
+            Ok(false) => return None,
+            Err(failure) => return Some(Err(failure)),
+        }
         match self {
             Task::Get(get) => get.drive(run),
             Task::Put(put) => put.drive(run),
@@ -154,6 +160,7 @@ impl Task {
         let certain = run.contacts.nothing_can_have_run();
         let wait = match refusal {
             Refusal::Busy { retry_after_ms } => {
+                run.contacts.note_busy(peer);
                 Duration::from_millis(retry_after_ms.min(2000).into())
             }
             _ => Duration::ZERO,

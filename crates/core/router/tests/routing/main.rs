@@ -3,4 +3,5 @@
 mod caller;
 mod chunks;
 mod client;
+mod overload;
 mod roles;

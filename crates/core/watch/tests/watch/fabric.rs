@@ -340,7 +340,7 @@ impl Fabric {
 
         let (node, mut out) = (&mut self.nodes[peer], Outputs::default());
         let (me, now) = (Some(PeerId(peer as u32)), node.read(self.now));
-        let sender = Sender { peer: me, view: node.view.version() };
+        let sender = Sender { peer: me, view: node.view.version(), bar: 0 };
         let probe = &Probe::default();
         let cx = &mut Cx { now, wall_ms: 0, sender, rng: &mut node.rng, probe, out: &mut out };
         match input {

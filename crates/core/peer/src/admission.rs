@@ -1,0 +1,225 @@
+//! Decides how much of the offered load the peer takes, from how long its frames have waited.
+//!
+//! Refusing a small request costs about half as much as serving it, so at twice its capacity a
+//! peer that only refused would do nothing else. It therefore publishes a bar on every frame, and
+//! callers keep back the requests whose priority is below it.
+
+use selvedge_types::request::Ask;
+use selvedge_types::{Duration, Time};
+
+/// The bar is adjusted this often, by the shortest wait since the last time. A burst that is gone
+/// within the period therefore counts for nothing.
+const PERIOD: Duration = Duration::from_millis(40);
+/// Heartbeats come far more often, so the peer was paused or cut off.
+const SILENCE: Duration = Duration::from_secs(1);
+const LONGEST_EXCUSE: Duration = Duration::from_secs(10);
+/// How long a read may queue for the disk, and how many may do so on the slowest disk.
+const READ_WAIT: Duration = Duration::from_millis(200);
+const LEAST_READS: u32 = 64;
+/// The whole load, in the unit of priorities.
+const ALL: i64 = 1 << 16;
+const LEAST_SHARE: i64 = ALL / 256;
+
+/// What the adapter knows of the queues around a frame.
+#[derive(Clone, Copy, Debug)]
+pub struct Pressure {
+    /// When the frame reached this machine, as nearly as the adapter can tell.
+    pub arrived: Time,
+    /// The bytes that wait to be sent on the link that it came by.
+    pub unsent: usize,
+}
+
+/// When a peer counts as overloaded.
+#[derive(Clone, Copy, Debug)]
+pub struct AdmissionTuning {
+    /// The bar is raised once every frame waits this long, and the wait is not shrinking.
+    pub longest_wait: Duration,
+    /// The wait that the bar then steers for. It keeps the processor busy between bursts.
+    pub target_wait: Duration,
+    /// No chunk is read for a link on which this much waits to be sent.
+    pub link_bytes: usize,
+}
+
+impl Default for AdmissionTuning {
+    fn default() -> AdmissionTuning {
+        AdmissionTuning {
+            longest_wait: Duration::from_millis(100),
+            target_wait: Duration::from_millis(25),
+            link_bytes: 24 << 20,
+        }
+    }
+}
+
+pub struct Admission {
+    tuning: AdmissionTuning,
+    /// The part of `ALL` that is let in.
+    share: i64,
+    period_ends: Time,
+    /// The shortest waits of this period and of the last.
+    wait: Duration,
+    last_wait: Duration,
+    /// Periods in a row with a queue that is long and growing, and with next to none.
+    crowded: u8,
+    clear: u8,
+    last_frame: Time,
+    /// Until then a queue is put down to a pause, and is worked off without refusing anyone.
+    excused_until: Time,
+}
+
+impl Admission {
+    pub fn new(now: Time, tuning: AdmissionTuning) -> Admission {
+        Admission {
+            tuning,
+            share: ALL,
+            period_ends: now,
+            wait: Duration::ZERO,
+            last_wait: Duration::ZERO,
+            crowded: 0,
+            clear: 0,
+            last_frame: now,
+            excused_until: now,
+        }
+    }
+
+    /// The least priority that is served. It is 0 unless the peer is overloaded.
+    pub fn bar(&self) -> u16 {
+        (ALL - self.share) as u16
+    }
+
+    pub fn admits(&self, ask: &Ask, priority: u16, unsent: usize) -> bool {
+        match ask {
+            Ask::Get(_) | Ask::GetCached(_) if unsent > self.tuning.link_bytes => false,
+            Ask::Get(_)
+            | Ask::GetCached(_)
+            | Ask::Put { .. }
+            | Ask::Call { .. }
+            | Ask::Query { .. } => priority >= self.bar(),
+            // These cost no more than a refusal, or are how an operator deals with the overload.
+            Ask::Witness(_) | Ask::Rotten(_) | Ask::Ping | Ask::Order(_) | Ask::Inspect(_) => true,
+        }
+    }
+
+    pub fn on_frame(&mut self, now: Time, arrived: Time) {
+        let silence = now - core::mem::replace(&mut self.last_frame, now);
+        if silence >= SILENCE {
+            self.share = ALL;
+            self.excused_until = now + (2 * silence).min(LONGEST_EXCUSE);
+        }
+        self.wait = self.wait.min(now - arrived);
+        if now >= self.period_ends {
+            self.adjust(now);
+            self.last_wait = core::mem::replace(&mut self.wait, Duration::MAX);
+            self.period_ends = now + PERIOD;
+        }
+    }
+
+    fn adjust(&mut self, now: Time) {
+        let AdmissionTuning { longest_wait, target_wait, .. } = self.tuning;
+        let grows = self.wait > longest_wait && self.wait >= self.last_wait;
+        self.crowded = if grows { self.crowded.saturating_add(1) } else { 0 };
+        self.clear = if self.wait < target_wait / 4 { self.clear.saturating_add(1) } else { 0 };
+        let micros = |span: Duration| span.min(SILENCE * 60).as_micros() as i64;
+        let per_million = if self.share < ALL {
+            // Callers take a round trip to obey, and higher gains than these make the bar swing.
+            let growth = micros(self.wait) - micros(self.last_wait);
+            let excess = micros(self.wait) - micros(target_wait);
+            4_000 * i64::from(self.clear) - 2 * growth - excess / 10
+        } else if self.crowded >= 3 && now >= self.excused_until {
+            -300_000
+        } else {
+            return;
+        };
+        let step = self.share * per_million.clamp(-300_000, 80_000) / 1_000_000;
+        self.share = (self.share + step).clamp(LEAST_SHARE, ALL);
+    }
+}
+
+/// Keeps the queue of reads at the disk short, however fast the disk is.
+#[derive(Default)]
+pub struct ReadQueue {
+    waiting: u32,
+    /// How many reads the disk can finish in `READ_WAIT`, while they are taking about that long.
+    limit: Option<u32>,
+}
+
+/// When a read joined the queue, and how long the queue then was.
+#[derive(Clone, Copy)]
+pub struct Place(Time, u32);
+
+impl ReadQueue {
+    pub fn is_full(&self) -> bool {
+        self.limit.is_some_and(|limit| self.waiting >= limit)
+    }
+
+    pub fn join(&mut self, now: Time) -> Place {
+        self.waiting += 1;
+        Place(now, self.waiting)
+    }
+
+    pub fn leave(&mut self, now: Time, Place(joined, length): Place) {
+        self.waiting -= 1;
+        let took = now - joined;
+        let fits = || u128::from(length) * READ_WAIT.as_micros() / took.as_micros();
+        self.limit = (took > READ_WAIT / 2).then(|| (fits() as u32).max(LEAST_READS));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A queue in front of a processor, with callers who obey the bar 100 ms late.
+    struct Plant {
+        admission: Admission,
+        now_ms: u64,
+        queued_us: i64,
+        bars: [u16; 100],
+    }
+
+    impl Plant {
+        fn new() -> Plant {
+            let admission = Admission::new(Time(0), AdmissionTuning::default());
+            Plant { admission, now_ms: 0, queued_us: 0, bars: [0; 100] }
+        }
+
+        /// Offers `percent` of the capacity. Returns the idle milliseconds and the highest bar.
+        fn run(&mut self, ms: u64, percent: i64) -> (u64, u16) {
+            let (mut idle, mut highest) = (0, 0);
+            for _ in 0..ms {
+                self.now_ms += 1;
+                let bar = &mut self.bars[self.now_ms as usize % 100];
+                self.queued_us += 10 * percent * (ALL - i64::from(*bar)) / ALL - 1000;
+                idle += u64::from(self.queued_us < 0);
+                self.queued_us = self.queued_us.max(0);
+                let now = self.now_ms * 1_000_000;
+                let arrived = now.saturating_sub(self.queued_us as u64 * 1000);
+                self.admission.on_frame(Time(now), Time(arrived));
+                *bar = self.admission.bar();
+                highest = highest.max(*bar);
+            }
+            (idle, highest)
+        }
+    }
+
+    #[test]
+    fn overload_leaves_a_short_queue_and_a_busy_processor() {
+        for percent in [120, 200, 1000] {
+            let mut plant = Plant::new();
+            plant.run(20_000, percent);
+            let (idle, _) = plant.run(10_000, percent);
+            assert!(idle < 500 && plant.queued_us < 100_000, "{percent}: {idle} ms idle");
+            plant.run(4000, 50);
+            assert_eq!(plant.admission.bar(), 0);
+        }
+    }
+
+    #[test]
+    fn the_backlog_of_a_pause_raises_no_bar() {
+        let mut plant = Plant::new();
+        plant.run(1000, 80);
+        (plant.now_ms, plant.queued_us) = (5000, 3_200_000);
+        // Resent requests come on top at first.
+        assert_eq!(plant.run(3000, 130).1, 0);
+        assert_eq!(plant.run(30_000, 80).1, 0);
+    }
+}

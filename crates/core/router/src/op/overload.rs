@@ -1,0 +1,90 @@
+//! Keeps an operation back from peers that have said that they are overloaded.
+//!
+//! A few such operations wait, and gain priority as they do, so a caller that limits its own
+//! requests in flight is slowed down but never refused. Any beyond those are refused at once.
+
+use super::{Heard, Run, Task};
+use alloc::format;
+use selvedge_types::operation::Failure;
+use selvedge_types::request::Refusal;
+use selvedge_types::{Duration, Time};
+
+/// The first wait of an operation that is kept back. It doubles three times.
+const FIRST_WAIT: Duration = Duration::from_millis(40);
+
+/// One operation's place among those that compete for overloaded peers.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Claim {
+    /// The same at every peer, so that they all turn away the same operations.
+    pub priority: u16,
+    /// How often it has been kept back.
+    pub waits: u8,
+    pub held_until: Time,
+    /// Whether any peer has answered that it is busy.
+    pub met_busy: bool,
+}
+
+impl Claim {
+    /// Multiples of the golden ratio spread any run of ids evenly over the priorities.
+    pub fn new(id: u64) -> Claim {
+        Claim { priority: (id.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16, ..Claim::default() }
+    }
+}
+
+/// Whether the operation may go on now.
+pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
+    if run.contacts.is_under_way() {
+        // Giving up now would waste what has been done, and might leave the outcome unknown.
+        run.contacts.claim.priority = u16::MAX;
+        run.contacts.forget_busy();
+        return Ok(true);
+    }
+    if !run.reached(run.contacts.claim.held_until) {
+        return Ok(false);
+    }
+    let suspect = run.contacts.claim.met_busy || run.health.knows_of_bars(run.cx.now);
+    if !suspect || !is_shut_out(task, run) {
+        return Ok(true);
+    }
+    let refusal = Refusal::Busy { retry_after_ms: 0 };
+    let claim = &mut run.contacts.claim;
+    if claim.waits == 0 {
+        if *run.kept_back >= run.tuning.max_kept_back {
+            run.cx.mark("router-sheds");
+            run.counters.shed += 1;
+            let retry_after = run.cx.rng.between(FIRST_WAIT * 6, FIRST_WAIT * 24);
+            return Err(Failure::Refused { cause: format!("{refusal}"), retry_after });
+        }
+        *run.kept_back += 1;
+    }
+    let wait = FIRST_WAIT * (1 << claim.waits.min(3));
+    claim.held_until = run.cx.now + run.cx.rng.between(wait / 2, wait);
+    claim.waits = claim.waits.saturating_add(1);
+    claim.priority += (u16::MAX - claim.priority) / 2;
+    run.contacts.refusal = Some(refusal);
+    run.contacts.forget_busy();
+    run.reached(run.contacts.claim.held_until);
+    Ok(false)
+}
+
+/// Whether the operation can't succeed without a peer that would refuse it.
+fn is_shut_out(task: &Task, run: &mut Run) -> bool {
+    let view = run.view;
+    let role = match task {
+        Task::Get(get) => {
+            let up = view.slot(get.hash.slot(view.slot_count())).up;
+            return up.iter().any(|&peer| run.would_refuse(peer))
+                && get.cache.is_none_or(|cache| run.contacts.heard(cache) != Some(Heard::Nothing))
+                && up.iter().all(|&peer| run.would_refuse(peer) || run.is_lost_on(peer));
+        }
+        Task::Put(put) => {
+            let config = view.slot(put.hash.slot(view.slot_count()));
+            let clogged = config.up.iter().any(|&peer| run.health.is_clogged(run.cx.now, peer));
+            return config.is_quorum(|_| true) && (clogged || !config.is_quorum(|peer| !run.would_refuse(peer)));
+        }
+        Task::Call(call) => &call.invocation.role,
+        Task::Query(query) => &query.invocation.role,
+        Task::Order(_) | Task::Inspect(..) => return false,
+    };
+    view.owner(role).is_some_and(|owner| run.would_refuse(owner))
+}

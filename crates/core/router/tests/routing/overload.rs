@@ -1,0 +1,49 @@
+//! What a caller does about peers that are overloaded.
+
+use crate::caller::Caller;
+use selvedge_router::Tuning;
+use selvedge_types::operation::{Done, Failure, Operation};
+use selvedge_types::request::Say;
+use selvedge_types::{Bytes, Duration};
+
+fn put(number: usize) -> Operation {
+    Operation::Put { bytes: Bytes::copy_from_slice(&number.to_le_bytes()), fence: None }
+}
+
+/// Has all three peers answer once, with this bar and this much unsent on their links.
+fn told(bar: u16, unsent: usize) -> Caller {
+    let mut caller = Caller::warm(3, 3, 1);
+    (caller.bar, caller.unsent) = (bar, unsent);
+    caller.submit(put(0));
+    caller.sent::<3>().iter().for_each(|sent| caller.answer(sent, Say::Stored));
+    assert!(matches!(caller.outcome(), Some(Ok(Done::Stored(_)))));
+    caller
+}
+
+#[test]
+fn requests_below_the_bar_wait_while_few_do_and_are_otherwise_refused_unsent() {
+    let (mut caller, room) = (told(3 << 14, 0), Tuning::default().max_kept_back);
+    (1..=1000).for_each(|number| caller.submit(put(number)));
+    let sent = caller.drain();
+    assert!(sent.iter().all(|sent| sent.request.priority >= 3 << 14));
+    assert!((245..=255).contains(&(sent.len() / 3)));
+    let refusals: Vec<_> = std::iter::from_fn(|| caller.outcome()).collect();
+    assert_eq!(refusals.len(), 1000 - sent.len() / 3 - room);
+    for refusal in refusals {
+        let Err(Failure::Refused { retry_after, .. }) = refusal else { panic!("{refusal:?}") };
+        assert!(retry_after > Duration::ZERO);
+    }
+    caller.wait(200);
+    assert_eq!(caller.drain().len(), 3 * room);
+}
+
+#[test]
+fn a_full_link_holds_writes_back_until_it_is_forgotten() {
+    let mut caller = told(0, 100 << 20);
+    caller.submit(put(1));
+    caller.wait(300);
+    caller.sent::<0>();
+    caller.wait(600);
+    caller.sent::<3>();
+    assert!(caller.outcome().is_none());
+}
