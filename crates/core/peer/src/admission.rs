@@ -123,7 +123,7 @@ impl Admission {
             // Callers take a round trip to obey, and higher gains than these make the bar swing.
             let growth = micros(self.wait) - micros(self.last_wait);
             let excess = micros(self.wait) - micros(target_wait);
-            4_000 * i64::from(self.clear) - 2 * growth - excess / 10
+            1_200 * i64::from(self.clear) - 2 * growth - excess / 10
         } else if self.crowded >= 3 && now >= self.excused_until {
             -300_000
         } else {

@@ -270,7 +270,9 @@ impl Parts {
             Protocol::Request => {
                 return Ok(self.on_request(cx, arrival, envelope.message()?, may_wait));
             }
-            Protocol::Answer => self.router.on_answer(cx, (from, arrival.unsent), sender, envelope.message()?, body),
+            Protocol::Answer => {
+                self.router.on_answer(cx, (from, arrival.unsent), sender, envelope.message()?, body)
+            }
             Protocol::Follow | Protocol::Membership | Protocol::Watch => {
                 self.membership.on_frame(cx, from, envelope, body)?;
             }
@@ -389,7 +391,13 @@ impl Parts {
                 let until = cx.now + self.tuning.holding.patience;
                 self.on_arrival(
                     cx,
-                    Arrival { from: own, access: Access::Peer, frame: send.frame, until, unsent: 0 },
+                    Arrival {
+                        from: own,
+                        access: Access::Peer,
+                        frame: send.frame,
+                        until,
+                        unsent: 0,
+                    },
                 );
             }
             if !busy {

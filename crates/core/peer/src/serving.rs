@@ -69,7 +69,9 @@ impl Serving {
         (caller, hash): (Caller, Hash),
     ) -> Result<(), Refusal> {
         match shelf.chunks.lookup(&hash) {
-            Presence::Held if self.reads.is_full() || self.tickets.len() >= MAX_WAITING => Err(BUSY),
+            Presence::Held if self.reads.is_full() || self.tickets.len() >= MAX_WAITING => {
+                Err(BUSY)
+            }
             Presence::Held => {
                 let place = Some(self.reads.join(cx.now));
                 let ticket = self.ticket(Ticket { caller, hash, fence: None, place })?;

@@ -138,11 +138,22 @@ impl Core {
         }
     }
 
-    fn on_frame(&mut self, cx: &mut Cx, (from, unsent): (Endpoint, usize), frame: &Frame) -> Result<(), WireError> {
+    fn on_frame(
+        &mut self,
+        cx: &mut Cx,
+        (from, unsent): (Endpoint, usize),
+        frame: &Frame,
+    ) -> Result<(), WireError> {
         let (envelope, body) = (frame.open()?, frame.body.clone());
         match envelope.protocol {
             Protocol::Answer => {
-                self.router.on_answer(cx, (from, unsent), envelope.sender, envelope.message()?, body);
+                self.router.on_answer(
+                    cx,
+                    (from, unsent),
+                    envelope.sender,
+                    envelope.message()?,
+                    body,
+                );
             }
             Protocol::Follow => self.follower.on_frame(cx, from, envelope, body)?,
             _ => return Ok(()),

@@ -168,7 +168,12 @@ impl Health {
 
     fn ping(&mut self, cx: &mut Cx, peer: PeerId, member: &Member) {
         self.peer(peer, member).next_ping = cx.now + PING_GAP;
-        let ping = Request { op: OpId(PING | cx.now.0), epoch: ViewVersion(0), priority: 0, ask: Ask::Ping };
+        let ping = Request {
+            op: OpId(PING | cx.now.0),
+            epoch: ViewVersion(0),
+            priority: 0,
+            ask: Ask::Ping,
+        };
         cx.send(selvedge_types::net::Endpoint::Peer(member.address), Lane::Data, &ping);
     }
 

@@ -129,7 +129,8 @@ impl Links {
 
     /// About how many bytes wait to be sent to `to`.
     pub fn unsent(&self, to: NodeId, now: Nanos) -> usize {
-        let free_at = self.open.get(&to).into_iter().flat_map(|link| link.free_at).fold(now, Nanos::max);
+        let free_at =
+            self.open.get(&to).into_iter().flat_map(|link| link.free_at).fold(now, Nanos::max);
         ((free_at - now) * 1000 / WIDE_AREA_NANOS_PER_KB) as usize
     }
 

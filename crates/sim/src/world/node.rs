@@ -109,7 +109,8 @@ impl Node {
                     process.inbox.push_back(link(from, LinkEvent::Broken));
                 }
                 let access = if from < net.peers { Access::Peer } else { Access::Admin };
-                let (arrived, unsent) = (self.clock.read(now).time, process.links.unsent(from, now));
+                let (arrived, unsent) =
+                    (self.clock.read(now).time, process.links.unsent(from, now));
                 let (from, pressure) = (net.endpoint(from), Pressure { arrived, unsent });
                 process.inbox.push_back(Input::Frame { from, access, frame, pressure });
             }

@@ -21,7 +21,9 @@ impl Machine {
             Machine::Client(client) => client,
         };
         let input = match input {
-            Input::Frame { from, frame, pressure, .. } => ClientInput::Frame { from, frame, unsent: pressure.unsent },
+            Input::Frame { from, frame, pressure, .. } => {
+                ClientInput::Frame { from, frame, unsent: pressure.unsent }
+            }
             Input::Link { to, event } => ClientInput::Link { to, event },
             Input::Submit { op, operation } => ClientInput::Submit { op, operation },
             _ => ClientInput::Tick,

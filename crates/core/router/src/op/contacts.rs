@@ -82,7 +82,9 @@ impl Contacts {
 
     /// Whether some peer has done its part, or may have.
     pub fn is_under_way(&self) -> bool {
-        let vouched = |contact: &Contact| matches!(contact.heard, Heard::Vouched { .. }) && !contact.as_witness;
+        let vouched = |contact: &Contact| {
+            matches!(contact.heard, Heard::Vouched { .. }) && !contact.as_witness
+        };
         !self.nothing_can_have_run() || self.list.iter().any(vouched)
     }
 
@@ -303,8 +305,19 @@ impl Run<'_, '_> {
             self.contacts.list.remove(0);
         }
         let (view, heard) = (self.view.version(), Heard::Nothing);
-        let contact =
-            Contact { peer, view, as_owner, as_witness, attempt, tries, sent: now, overdue, again, busy: false, heard };
+        let contact = Contact {
+            peer,
+            view,
+            as_owner,
+            as_witness,
+            attempt,
+            tries,
+            sent: now,
+            overdue,
+            again,
+            busy: false,
+            heard,
+        };
         self.contacts.list.push(contact);
         self.wake = self.wake.min(overdue);
         self.counters.requests += 1;

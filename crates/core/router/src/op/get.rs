@@ -45,7 +45,9 @@ impl Get {
                 }
                 run.blocked(Refusal::Incomplete);
             }
-            if config.members().chain(self.cache).any(|peer| run.is_awaited(peer)) || !run.may_hedge() {
+            if config.members().chain(self.cache).any(|peer| run.is_awaited(peer))
+                || !run.may_hedge()
+            {
                 return None;
             }
         }
@@ -85,7 +87,8 @@ impl Get {
         run.cx.mark("router-rotten");
         run.counters.rotten += 1;
         if let Some(to) = run.view.endpoint(peer) {
-            let report = Request { op, epoch: ViewVersion(0), priority: 0, ask: Ask::Rotten(self.hash) };
+            let report =
+                Request { op, epoch: ViewVersion(0), priority: 0, ask: Ask::Rotten(self.hash) };
             run.cx.send(to, Lane::Data, &report);
         }
         run.retry_later(peer, op, Duration::from_millis(250));

@@ -27,7 +27,10 @@ pub(crate) struct Claim {
 impl Claim {
     /// Multiples of the golden ratio spread any run of ids evenly over the priorities.
     pub fn new(id: u64) -> Claim {
-        Claim { priority: (id.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16, ..Claim::default() }
+        Claim {
+            priority: (id.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16,
+            ..Claim::default()
+        }
     }
 }
 
@@ -80,7 +83,8 @@ fn is_shut_out(task: &Task, run: &mut Run) -> bool {
         Task::Put(put) => {
             let config = view.slot(put.hash.slot(view.slot_count()));
             let clogged = config.up.iter().any(|&peer| run.health.is_clogged(run.cx.now, peer));
-            return config.is_quorum(|_| true) && (clogged || !config.is_quorum(|peer| !run.would_refuse(peer)));
+            return config.is_quorum(|_| true)
+                && (clogged || !config.is_quorum(|peer| !run.would_refuse(peer)));
         }
         Task::Call(call) => &call.invocation.role,
         Task::Query(query) => &query.invocation.role,

@@ -51,7 +51,8 @@ impl Caller {
         let founding = Founding { fabric: FabricId(1), slots, members, declared: vec![], grace };
         let (view, mut rng) = (Arc::new(View::found(founding).unwrap()), Rng::new(1));
         let router = Router::new(&mut rng, Some("s0".into()), Tuning::default());
-        let mut caller = Caller { router, view, now: Time(1), bar: 0, unsent: 0, rng, out: Outputs::default() };
+        let mut caller =
+            Caller { router, view, now: Time(1), bar: 0, unsent: 0, rng, out: Outputs::default() };
         caller.edit((0..peers).map(admit).collect());
         caller
     }
