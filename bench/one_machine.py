@@ -63,7 +63,9 @@ def usage(peers: list[Peer], token: str, is_first: bool) -> list[Usage]:
 
     counts = frames() if is_first else []
     times = [(cpu_ms(peer["pid"]), time.monotonic()) for peer in peers]
-    return [Usage(cpu, count, at) for (cpu, at), count in zip(times, counts or frames())]
+    return [
+        Usage(cpu, count, at) for (cpu, at), count in zip(times, counts or frames(), strict=True)
+    ]
 
 
 def measure_idle(manifest: Any, seconds: float) -> None:
@@ -82,7 +84,7 @@ def measure_idle(manifest: Any, seconds: float) -> None:
             "private_mb": (kib["Private_Dirty"] + kib["Private_Clean"]) * 1024 / 1e6,
             "files": len(list(Path(f"/proc/{peer['pid']}/fd").iterdir())),
         }
-        for peer, a, b, kib in zip(peers, before, after, memory)
+        for peer, a, b, kib in zip(peers, before, after, memory, strict=True)
     ]
     # A group's relay is its first member, and the first peer of all proposes the first view.
     firsts = set({peer["site"]: n for n, peer in reversed(list(enumerate(peers)))}.values())

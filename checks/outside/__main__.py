@@ -27,7 +27,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--binary", type=Path, default=Path("target/release/selvedge"), help="the program")
     add("--peers", type=int, default=5, help="3 to 50")
     add("--seed", type=int, default=1, help="draws the faults and the load")
-    add("--seconds", type=float, default=120, help="no episode of faults begins after this")
+    add("--seconds", type=float, default=0, help="repeat the episodes until then")
     add("--rate", type=float, default=400, help="the most requests a second, before retries")
     add("--calm", type=float, default=35, help="seconds of load after the last fault")
     add("--faults", nargs="+", choices=EPISODES + EPISODES_WITH_CUTS, help="only these episodes")

@@ -50,10 +50,10 @@ def run(plan: Plan, folder: Path, history: History) -> None:
             probes.seed_chunks()
             load.start()
             end = time.monotonic() + plan.seconds
-            for episode in faults.schedule(plan.faults):
+            for done, episode in enumerate(faults.schedule(plan.faults), 1):
                 faults.run(episode)
                 probes.recover()
-                if time.monotonic() >= end:
+                if done >= len(plan.faults) and time.monotonic() >= end:
                     break
             probes.recover(at_least_s=plan.calm)
             load.finish()

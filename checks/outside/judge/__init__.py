@@ -17,6 +17,7 @@ CHECKS = {
     "recovery": views.recovery,
     "minority-writes": minority.writes,
     "minority-knows": minority.knows,
+    "minority-views": minority.views,
     "owed": service.owed,
     "answers": service.answers,
     "crashes": service.crashes,

@@ -29,5 +29,15 @@ def knows(history: History) -> Iterator[str]:
                     yield f"it also answered with generation {first} during {cut}: {read}"
 
 
+def views(history: History) -> Iterator[str]:
+    """After those 3 s it gets no view that none of its peers had by then."""
+    for cut in history.cuts:
+        inside = [s for s in history.sightings if _inside(cut, s)]
+        first = {s.peer: s.answer["view"] for s in sorted(inside, key=lambda s: -s.start)}
+        for sighting in inside:
+            if sighting.answer["view"] > max(first.values()):
+                yield f"a new view during {cut}: {sighting}"
+
+
 def _inside(cut: Cut, asked: Request | Sighting) -> bool:
     return asked.peer in cut.minority and cut.start + WINDOW_S < asked.start and asked.end < cut.end

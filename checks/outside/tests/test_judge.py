@@ -13,7 +13,7 @@ ROLE = "list/0"
 CUT = Cut([0], 10, 20)
 
 
-def append(start: float, value: str, index: int, **changes: Any) -> Request:  # noqa: ANN401
+def append(start: float, value: str, index: int, **changes: Any) -> Request:
     """Returns an acknowledged append that took one second."""
     request = Request("append", 0, start, start + 1, 200, ROLE, value, answer={"index": index})
     return replace(request, **{"generation": 1, **changes})
@@ -188,6 +188,12 @@ class Minorities(Case):
     def test_a_claim_of_majority(self) -> None:
         self.expect(seen("status", {"view": 1, "majority": True}, at=14), "minority-knows")
         self.expect(seen("status", {"view": 1, "majority": True}, at=12))
+
+    def test_a_new_view(self) -> None:
+        for at, broken in ((16, ["minority-views"]), (21, [])):
+            record = seen("status", {"view": 1}, at=14)
+            record.sightings += seen("status", {"view": 2}, at=at).sightings
+            self.expect(record, *broken)
 
     def test_an_activation(self) -> None:
         self.expect(history(read(14, "", 1), read(16, "", 2)), "minority-knows")
