@@ -74,8 +74,8 @@ impl Bench {
                 self.writes += 1;
                 self.written_bytes += key.len() + value.as_ref().map_or(0, |value| value.len());
                 match value {
-                    Some(value) => self.state.insert(key, value),
-                    None => self.state.remove(&key),
+                    Some(value) => self.state.insert(key[..].into(), value),
+                    None => self.state.remove(&key[..]),
                 };
             }
             if turn.next_timer.is_none() {

@@ -21,7 +21,7 @@ pub use api::map::{Entries, Map};
 pub use api::resource::{Admission, FenceRecord, Resource};
 pub use api::role::Role;
 pub use engine::outbox::outbox;
-pub use engine::port::{Effect, Env, Guard, Input, Reply, State, Turn, Write};
+pub use engine::port::{Effect, Env, Guard, Input, Reply, State, StateKey, Turn, Write};
 pub use engine::registry::Registry;
 pub use engine::tuning::Tuning;
 pub use list::{Appended, List, ListRef, Page};

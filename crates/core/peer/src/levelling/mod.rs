@@ -13,7 +13,7 @@ use crate::holding::Asks;
 use crate::replication::Pulls;
 use crate::shelf::{Pos, Shelf};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
-use alloc::vec::Vec;
+use alloc::{boxed::Box, vec::Vec};
 use arrayvec::ArrayVec;
 use enough::{Claim, is_enough};
 pub use report::LevellingMessage;
@@ -48,7 +48,7 @@ struct Round {
 }
 
 pub struct Levelling {
-    rounds: BTreeMap<SlotId, Round>,
+    rounds: BTreeMap<SlotId, Box<Round>>,
     retry_at: Time,
     /// Slots whose rounds are yet to begin, and when the next of them may.
     unbegun: BTreeSet<SlotId>,
@@ -83,9 +83,10 @@ impl Levelling {
     /// The slot has entered a new epoch, in which earlier answers count for nothing.
     pub fn on_epoch(&mut self, cx: &mut Cx, shelf: &mut Shelf, slot: SlotId) {
         self.rounds.remove(&slot);
-        if must_level(shelf, slot) && shelf.vouching(slot).is_none() {
+        let must = must_level(shelf, slot);
+        if must && shelf.vouching(slot).is_none() {
             self.begin(cx, shelf, slot);
-        } else if must_level(shelf, slot) {
+        } else if must {
             self.unbegun.insert(slot);
             self.begin_at = self.begin_at.min(cx.now);
         } else {
@@ -120,7 +121,7 @@ impl Levelling {
         }
         let retry_at = cx.now + 2 * shelf.tuning.resend;
         self.retry_at = self.retry_at.min(retry_at);
-        self.rounds.insert(slot, Round { sources, retry_at, retries: 0 });
+        self.rounds.insert(slot, Box::new(Round { sources, retry_at, retries: 0 }));
         self.review(cx, shelf, slot);
     }
 

@@ -5,7 +5,7 @@
 
 use super::record::{Pos, Record};
 use alloc::{collections::VecDeque, vec::Vec};
-use selvedge_role::{State, Write};
+use selvedge_role::{State, StateKey, Write};
 use selvedge_types::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,7 @@ const MAX_TAIL_BYTES: u64 = 32 << 20;
 /// A key and its value.
 pub type Pair = (Bytes, Bytes);
 
-fn entry_size(key: &Bytes, value_len: usize) -> u64 {
+fn entry_size(key: &[u8], value_len: usize) -> u64 {
     (key.len() + value_len) as u64 + OVERHEAD
 }
 
@@ -66,13 +66,14 @@ pub struct Log {
 
 impl Log {
     pub fn from_image(pos: Pos, pairs: Vec<Pair>) -> Log {
-        let state: State = pairs.into_iter().collect();
+        let state: State =
+            pairs.into_iter().map(|(key, value)| (StateKey::from_slice(&key), value)).collect();
         let state_bytes = state.iter().map(|(key, value)| entry_size(key, value.len())).sum();
         Log { state, state_bytes, base: pos, ..Log::default() }
     }
 
     pub fn image(&self) -> Vec<Pair> {
-        self.state.iter().map(|(key, value)| (key.clone(), value.clone())).collect()
+        self.state.iter().map(|(key, value)| (Bytes::copy_from_slice(key), value.clone())).collect()
     }
 
     pub fn state(&self) -> &State {
@@ -101,19 +102,19 @@ impl Log {
 
     /// Applies the record that follows the last.
     pub fn push(&mut self, record: Record) {
-        let apply = |(number, write)| Some((number, self.write(write)?));
+        let apply = |(number, (key, value))| Some((number, self.write(key, value)?));
         let replaced: Vec<_> = record.writes().enumerate().filter_map(apply).collect();
         let size = record.size() + replaced.iter().map(|(_, old)| entry_size(old, 0)).sum::<u64>();
         self.tail_bytes += size;
         self.tail.push_back(Applied { record, replaced, size });
     }
 
-    fn write(&mut self, (key, value): Write) -> Option<Bytes> {
-        let empty = entry_size(&key, 0);
+    fn write(&mut self, key: &[u8], value: Option<Bytes>) -> Option<Bytes> {
+        let empty = entry_size(key, 0);
         self.state_bytes += value.as_ref().map_or(0, |value| empty + value.len() as u64);
         let old = match value {
-            Some(value) => self.state.insert(key, value),
-            None => self.state.remove(&key),
+            Some(value) => self.state.insert(StateKey::from_slice(key), value),
+            None => self.state.remove(key),
         };
         self.state_bytes -= old.as_ref().map_or(0, |old| empty + old.len() as u64);
         old
@@ -153,23 +154,26 @@ impl Log {
         let mut writes = Vec::new();
         while let Some(applied) = self.tail.pop_back_if(|applied| applied.record.pos > to) {
             self.tail_bytes -= applied.size;
-            let mut undo: Vec<Write> =
-                applied.record.writes().map(|(key, _)| (key, None)).collect();
+            let mut undo: Vec<Write> = applied
+                .record
+                .writes()
+                .map(|(key, _)| (Bytes::copy_from_slice(key), None))
+                .collect();
             for (number, old) in applied.replaced {
                 undo[number].1 = Some(old);
             }
             writes.extend(undo.into_iter().rev());
         }
-        for write in &writes {
-            self.write(write.clone());
+        for (key, value) in &writes {
+            self.write(key, value.clone());
         }
         Rewind { to, writes }
     }
 
     /// Repeats a rewind on recovery, when the undone records may no longer be in the tail.
     pub fn replay_rewind(&mut self, rewind: Rewind) {
-        for write in rewind.writes {
-            self.write(write);
+        for (key, value) in rewind.writes {
+            self.write(&key, value);
         }
         self.tail.clear();
         (self.base, self.tail_bytes) = (rewind.to, 0);

@@ -5,7 +5,7 @@ use selvedge_role::Write;
 use selvedge_types::{Bytes, Generation};
 use serde::{Deserialize, Serialize};
 
-/// The keys and values of a record up to this size share its allocation. Those of a larger one are
+/// The values of a record up to this size share its allocation. Those of a larger one are
 /// copied, or one small entry could keep megabytes of replaced values alive.
 const SHARED_BYTES: usize = 512;
 
@@ -41,17 +41,17 @@ impl Record {
     }
 
     /// Keys with their new values, or `None` to remove them.
-    pub fn writes(&self) -> impl Iterator<Item = Write> + '_ {
-        let keep = |part: &[u8]| match self.writes.len() {
-            ..=SHARED_BYTES => self.writes.slice_ref(part),
-            _ => Bytes::copy_from_slice(part),
+    pub fn writes(&self) -> impl Iterator<Item = (&[u8], Option<Bytes>)> {
+        let keep = |value: &[u8]| match self.writes.len() {
+            ..=SHARED_BYTES => self.writes.slice_ref(value),
+            _ => Bytes::copy_from_slice(value),
         };
         let mut rest = &self.writes[..];
         core::iter::from_fn(move || {
             let ((key, value), after) =
                 postcard::take_from_bytes::<(&[u8], Option<&[u8]>)>(rest).ok()?;
             rest = after;
-            Some((keep(key), value.map(keep)))
+            Some((key, value.map(keep)))
         })
     }
 

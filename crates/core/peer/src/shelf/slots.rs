@@ -2,7 +2,7 @@
 
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
-use selvedge_types::{PeerId, SlotConfig, SlotId, Standing, Table, ViewVersion};
+use selvedge_types::{PeerId, SlotConfig, SlotId, Standing, ViewVersion};
 use selvedge_view::View;
 
 pub struct Slot {
@@ -14,7 +14,7 @@ pub struct Slot {
 
 impl Slot {
     pub fn is_level(&self) -> bool {
-        self.level == self.config.epoch
+        self.level == self.config.epoch && self.level > ViewVersion(0)
     }
 
     /// Whether the peer may seal, witness and accept fenced effects.
@@ -47,27 +47,50 @@ pub struct Changes {
 
 #[derive(Default)]
 pub struct Slots {
-    held: Table<SlotId, Slot>,
+    /// In order, so that a view's pass over all of a founder's 65,536 slots stays in the cache.
+    ids: Vec<SlotId>,
+    held: Vec<Slot>,
     /// Slots that the peer is no member of, but still has data of.
     leftover: BTreeSet<SlotId>,
 }
 
 impl Slots {
+    fn index(&self, slot: SlotId) -> Option<usize> {
+        // A peer that holds every slot needs no search.
+        let direct = Some(slot.0 as usize).filter(|&index| self.ids.get(index) == Some(&slot));
+        direct.or_else(|| self.ids.binary_search(&slot).ok())
+    }
+
     pub fn get(&self, slot: SlotId) -> Option<&Slot> {
-        self.held.get(&slot)
+        self.index(slot).map(|index| &self.held[index])
     }
 
     pub fn get_mut(&mut self, slot: SlotId) -> Option<&mut Slot> {
-        self.held.get_mut(&slot)
+        self.index(slot).map(|index| &mut self.held[index])
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (SlotId, &Slot)> {
-        self.held.iter().map(|(&id, slot)| (id, slot))
+        self.ids.iter().copied().zip(&self.held)
     }
 
     /// Notes slots found on disk, so that those which have moved away are dropped.
     pub fn found(&mut self, slots: impl Iterator<Item = SlotId>) {
         self.leftover.extend(slots);
+    }
+
+    /// Makes `ids` the peer's slots, keeping what it knows of those that it had.
+    fn replace(&mut self, ids: Vec<SlotId>, new: impl Fn(SlotId) -> Slot) {
+        let old = core::mem::replace(&mut self.ids, ids);
+        let held = core::mem::replace(&mut self.held, Vec::with_capacity(self.ids.len()));
+        let mut old = old.into_iter().zip(held).peekable();
+        for &id in &self.ids {
+            while let Some((gone, _)) = old.next_if(|(had, _)| *had < id) {
+                self.leftover.insert(gone);
+            }
+            self.held
+                .push(old.next_if(|(had, _)| *had == id).map_or_else(|| new(id), |(_, slot)| slot));
+        }
+        self.leftover.extend(old.map(|(gone, _)| gone));
     }
 
     /// Follows `view`. `standing` judges a slot that the peer turns out to be a holder of.
@@ -79,28 +102,23 @@ impl Slots {
         standing: impl Fn(SlotId) -> Standing,
     ) -> Changes {
         let mut changes = Changes::default();
-        let mut count = 0;
-        for id in view.slots_of(me) {
-            count += 1;
-            let config = view.slot(id);
-            match self.held.get_mut(&id) {
-                Some(slot) if slot.config.epoch == config.epoch => continue,
-                Some(slot) => slot.enter(config, me, skipped),
-                None => {
-                    let holder = config.holders.contains(&me);
-                    let standing = if holder { standing(id) } else { Standing::Blank };
-                    self.held.insert(id, Slot { config, standing, level: ViewVersion(0) });
-                }
-            }
-            changes.entered.push(id);
+        if !view.slots_of(me).eq(self.ids.iter().copied()) {
+            self.replace(view.slots_of(me).collect(), |id| {
+                let holder = view.slot(id).holders.contains(&me);
+                let standing = if holder { standing(id) } else { Standing::Blank };
+                Slot { config: SlotConfig::default(), standing, level: ViewVersion(0) }
+            });
         }
-        if count < self.held.len() {
-            let gone = self.held.extract_if(|&id, _| !view.slot(id).has_member(me));
-            self.leftover.extend(gone.map(|(id, _)| id));
+        for (&id, slot) in self.ids.iter().zip(&mut self.held) {
+            let config = view.slot(id);
+            if config.epoch != slot.config.epoch {
+                slot.enter(config, me, skipped);
+                changes.entered.push(id);
+            }
         }
         // A holder that was replaced without handing over keeps its data until it has.
         self.leftover.retain(|&id| {
-            if self.held.contains_key(&id) || id.0 >= view.slot_count() {
+            if self.ids.binary_search(&id).is_ok() || id.0 >= view.slot_count() {
                 return false;
             }
             let keep = view.slot(id).missing.contains(&me);

@@ -102,7 +102,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Map<K, V> {
         direction: Direction,
     ) -> impl Entries<K, V> + use<'c, K, V> {
         let (name, skip) = (self.name, self.prefix_len());
-        cx.store.scan(span, direction).map(move |(key, value): (&Bytes, &Bytes)| {
+        cx.store.scan(span, direction).map(move |(key, value): (&[u8], &Bytes)| {
             Ok((decode_key(name, &key[skip..])?, Self::decode(value)?))
         })
     }

@@ -143,7 +143,7 @@ impl Context<'_> {
             self.ledger.session_units =
                 self.ledger.session_units.saturating_sub(units(key, record));
             self.ledger.forgotten = self.ledger.forgotten.max(Some(stamp));
-            self.store.remove(key.clone());
+            self.store.remove(Bytes::copy_from_slice(key));
         }
     }
 
@@ -158,7 +158,8 @@ impl Context<'_> {
         let expired = scan(Direction::Up).take(2).map_while(|(order, arrival)| {
             let (came_ms, key) = layout::decode::<(u64, Bytes)>(arrival)?;
             let is_old = self.env.wall_ms.saturating_sub(came_ms) > self.tuning.key_memory_ms;
-            (is_old && count - number(order) >= self.tuning.keys_kept).then(|| [order.clone(), key])
+            (is_old && count - number(order) >= self.tuning.keys_kept)
+                .then(|| [Bytes::copy_from_slice(order), key])
         });
         for key in expired.flatten().collect::<Vec<_>>() {
             self.store.remove(key);

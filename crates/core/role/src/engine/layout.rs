@@ -89,7 +89,7 @@ pub(crate) struct Ledger {
 impl Ledger {
     pub(crate) fn of(state: &State) -> Ledger {
         match state.last_key_value() {
-            Some((key, ledger)) if key == Space::Ledger.prefix() => {
+            Some((key, ledger)) if &key[..] == Space::Ledger.prefix() => {
                 decode(ledger).unwrap_or(Ledger { format: u8::MAX, ..Ledger::default() })
             }
             _ => Ledger::default(),

@@ -13,9 +13,9 @@ use selvedge_types::operation::Invocation;
 
 /// The unfinished effects whose numbers are above `after`, in order. Numbers start at 1.
 pub fn outbox(state: &State, after: u64) -> impl Iterator<Item = (u64, Effect)> + '_ {
-    let start = Bound::Excluded(Space::Outbox.key(&[after], &[]));
+    let start = Space::Outbox.key(&[after], &[]);
     state
-        .range((start, Bound::Unbounded))
+        .range::<[u8], _>((Bound::Excluded(&start[..]), Bound::Unbounded))
         .map_while(|(key, effect)| Some((Space::Outbox.split(key)?.0, effect)))
         .filter_map(|(number, effect)| Some((number, layout::decode(effect)?)))
 }

@@ -44,7 +44,7 @@ impl Span {
     }
 
     /// The part that a scan still has before it once it has passed `key`.
-    fn beyond<'k>(&'k self, key: Option<&'k Bytes>, direction: Direction) -> Bounds<'k> {
+    fn beyond<'k>(&'k self, key: Option<&'k [u8]>, direction: Direction) -> Bounds<'k> {
         let (start, end) = (&self.start[..], &self.end[..]);
         match (key, direction) {
             (None, _) => (Bound::Included(start), Bound::Excluded(end.max(start))),
@@ -59,7 +59,7 @@ impl Direction {
         if self == Direction::Up { items.next() } else { items.next_back() }
     }
 
-    fn is_before(self, a: &Bytes, b: &Bytes) -> bool {
+    fn is_before(self, a: &[u8], b: &[u8]) -> bool {
         if self == Direction::Up { a < b } else { a > b }
     }
 }
@@ -96,8 +96,9 @@ impl<'a> Overlay<'a> {
         &self,
         span: Span,
         direction: Direction,
-    ) -> impl Iterator<Item = (&Bytes, &Bytes)> {
-        let mut stored = self.base.range::<[u8], _>(span.beyond(None, direction));
+    ) -> impl Iterator<Item = (&[u8], &Bytes)> {
+        let stored = self.base.range::<[u8], _>(span.beyond(None, direction));
+        let mut stored = stored.map(|(key, value)| (&key[..], value));
         let mut next_stored = direction.next(&mut stored);
         let mut next_written = self.first_write(span.beyond(None, direction), direction);
         core::iter::from_fn(move || {
@@ -113,7 +114,7 @@ impl<'a> Overlay<'a> {
                 }
                 next_written = self.first_write(span.beyond(Some(key), direction), direction);
                 if let Some(value) = value {
-                    return Some((key, value));
+                    return Some((&key[..], value));
                 }
             }
         })
@@ -139,7 +140,7 @@ impl<'a> Overlay<'a> {
         let last: BTreeMap<_, _> = self.writes.iter().map(|(key, value)| (key, value)).collect();
         let size = |key: &Bytes, value: Option<&Bytes>| value.map_or(0, |v| key.len() + v.len());
         let added: usize = last.iter().map(|(key, value)| size(key, value.as_ref())).sum();
-        let removed: usize = last.keys().map(|&key| size(key, self.base.get(key))).sum();
+        let removed: usize = last.keys().map(|&key| size(key, self.base.get(&key[..]))).sum();
         added.saturating_sub(removed) as u64
     }
 

@@ -7,7 +7,10 @@ use selvedge_types::{Bytes, Generation, Hash, Probe, RoleId, SmolStr};
 use serde::{Deserialize, Serialize};
 
 /// Everything that one role keeps. Only the engine knows what the keys mean.
-pub type State = BTreeMap<Bytes, Bytes>;
+pub type State = BTreeMap<StateKey, Bytes>;
+
+/// Short keys lie in the tree's own nodes, so that a search follows no pointer for each comparison.
+pub type StateKey = smallvec::SmallVec<[u8; 32]>;
 
 /// Sets a key, or removes it.
 pub type Write = (Bytes, Option<Bytes>);

@@ -80,7 +80,7 @@ impl Context<'_> {
         Space::Timers.split(self.earliest()?.0).map(|(due, _)| due)
     }
 
-    fn earliest(&self) -> Option<(&Bytes, &Bytes)> {
+    fn earliest(&self) -> Option<(&[u8], &Bytes)> {
         (self.ledger.timers > 0)
             .then(|| self.store.scan(Space::Timers.span(), Direction::Up).next())?
     }
@@ -90,7 +90,7 @@ impl Runner<'_> {
     /// Fires the earliest timer, if it is due.
     pub(crate) fn fire(&mut self) {
         let Some((key, timer)) = self.cx.earliest() else { return };
-        let (key, timer) = (key.clone(), layout::decode::<Timer>(timer));
+        let (key, timer) = (Bytes::copy_from_slice(key), layout::decode::<Timer>(timer));
         let Some((due, name)) = Space::Timers.split(&key) else { return };
         if due > self.cx.env.wall_ms {
             return;

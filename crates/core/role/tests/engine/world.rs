@@ -57,8 +57,8 @@ impl World {
         let turn = self.registry.turn(&owned.state, &env, input);
         for (key, value) in turn.writes.clone() {
             match value {
-                Some(value) => owned.state.insert(key, value),
-                None => owned.state.remove(&key),
+                Some(value) => owned.state.insert(key[..].into(), value),
+                None => owned.state.remove(&key[..]),
             };
         }
         owned.next_timer = turn.next_timer;
