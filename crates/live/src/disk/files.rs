@@ -1,6 +1,6 @@
 //! The file operations themselves, as a disk thread runs them.
 
-use super::append::Appender;
+use super::append::{Appender, Pace};
 use lru::LruCache;
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
 use selvedge_types::{Bytes, SmolStr};
@@ -12,6 +12,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Instant;
 
 const OPEN_FOR_APPEND: NonZero<usize> = NonZero::new(8).unwrap();
 
@@ -38,6 +39,7 @@ pub struct Files {
     unsynced: BTreeMap<SmolStr, u64>,
     /// After a failed sync the kernel may drop the pages and report success the next time.
     poisoned: BTreeSet<SmolStr>,
+    pace: Pace,
     switch: Arc<Switch>,
 }
 
@@ -49,6 +51,7 @@ impl Files {
             open: LruCache::new(OPEN_FOR_APPEND),
             unsynced: BTreeMap::new(),
             poisoned: BTreeSet::new(),
+            pace: Pace::new(Instant::now()),
             switch,
         })
     }
@@ -112,12 +115,13 @@ impl Files {
     }
 
     fn append(&mut self, name: &SmolStr, parts: &[Bytes], sync: bool) -> io::Result<()> {
-        if self.switch.full.load(SeqCst) && parts.iter().any(|part| !part.is_empty()) {
+        let bytes = parts.iter().map(Bytes::len).sum();
+        if bytes > 0 && self.switch.full.load(SeqCst) {
             return Err(ErrorKind::StorageFull.into());
         }
         let appender = &mut appending(&mut self.open, &self.path, name)?.appender;
         self.unsynced.entry(name.clone()).or_insert(appender.length);
-        appender.append(parts, sync)?;
+        appender.append(parts, self.pace.is_streaming(Instant::now(), bytes) && sync)?;
         if sync { self.sync(name) } else { Ok(()) }
     }
 
