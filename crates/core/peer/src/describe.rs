@@ -4,7 +4,7 @@ use crate::{LevellingMessage, ReplicationMessage};
 use alloc::{format, string::String};
 use core::fmt::Debug;
 use selvedge_types::net::{Envelope, Frame, Message, Protocol, WireError};
-use selvedge_types::request::{Answer, Request};
+use selvedge_types::request::{Answer, Hop, Request};
 
 /// The message in `frame`, or what is wrong with it.
 pub fn describe(frame: &Frame) -> Result<String, WireError> {
@@ -15,6 +15,7 @@ pub fn describe(frame: &Frame) -> Result<String, WireError> {
     match envelope.protocol {
         Protocol::Request => text::<Request>(envelope),
         Protocol::Answer => text::<Answer>(envelope),
+        Protocol::Hop => text::<Hop>(envelope),
         Protocol::Follow => text::<selvedge_view::FollowMessage>(envelope),
         Protocol::Membership => text::<selvedge_membership::MembershipMessage>(envelope),
         Protocol::Watch => text::<selvedge_watch::WatchMessage>(envelope),

@@ -11,6 +11,7 @@
 //! | `replication` | A replica's side of seals and role logs |
 //! | `owner` | Activating roles, running their turns and gating their outputs |
 //! | `admission` | How much of the offered load the peer takes |
+//! | `door` | Passing requests on within the site |
 //! | `serving` | A holder's side of chunk requests |
 #![no_std]
 
@@ -18,6 +19,7 @@ extern crate alloc;
 
 mod admission;
 mod describe;
+mod door;
 mod holding;
 mod levelling;
 #[cfg(test)]

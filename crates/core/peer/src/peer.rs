@@ -1,6 +1,7 @@
 //! The peer: membership, the data plane and a router for its own requests, behind one entry point.
 
 use crate::admission::{Admission, Pressure};
+use crate::door::Door;
 use crate::holding::{Caller, Contact, FIRST_OWN_OP, Holding};
 use crate::orders::Orders;
 use crate::parking::{Arrival, Parking};
@@ -15,7 +16,7 @@ use selvedge_types::net::{
     Access, Endpoint, Envelope, Frame, LinkEvent, Protocol, Sender, WireError,
 };
 use selvedge_types::operation::{Operation, Order};
-use selvedge_types::request::{Ask, CallId, Refusal, Request, Say};
+use selvedge_types::request::{Ask, CallId, Hop, Refusal, Request, Say};
 use selvedge_types::{
     Bytes, Cx, Duration, Event, Now, OpId, Outputs, Probe, Rng, Standing, Time, ViewVersion,
 };
@@ -94,6 +95,7 @@ pub(crate) struct Parts {
     /// How this process was admitted, until the disk is open and the data plane can be told.
     admitted: Option<(Standing, bool)>,
     pub admission: Admission,
+    door: Door,
     parking: Parking,
     orders: Orders,
     stage: Stage,
@@ -108,6 +110,7 @@ impl Peer {
         let Config { identity, registry, views, tuning, probe, seed } = config;
         let mut rng = Rng::new(seed);
         let router = Router::new(&mut rng, Some(identity.site.clone()), tuning.router);
+        let door = Door::new(&mut rng);
         let sender = Sender::default();
         let mut cx =
             Cx { now: now.time, wall_ms: now.wall_ms, sender, rng: &mut rng, probe: &probe, out };
@@ -122,6 +125,7 @@ impl Peer {
             router,
             holding: None,
             admitted: None,
+            door,
             parking: Parking::default(),
             orders: Orders::default(),
             stage: Stage::Running,
@@ -257,7 +261,8 @@ impl Parts {
         let (from, sender, body) = (arrival.from, envelope.sender, arrival.frame.body.clone());
         if arrival.access == Access::Peer {
             self.membership.heard(cx, from, sender);
-        } else if !matches!(envelope.protocol, Protocol::Request | Protocol::Follow) {
+        } else if !matches!(envelope.protocol, Protocol::Request | Protocol::Follow | Protocol::Hop)
+        {
             self.counters.bad_frames += 1;
             return Ok(Taken::Yes);
         }
@@ -270,9 +275,13 @@ impl Parts {
             Protocol::Request => {
                 return Ok(self.on_request(cx, arrival, envelope.message()?, may_wait));
             }
-            Protocol::Answer => {
-                self.router.on_answer(cx, (from, arrival.unsent), sender, envelope.message()?, body)
-            }
+            Protocol::Answer => match envelope.message()? {
+                answer if Door::is_for_door(&answer) => {
+                    self.door.on_answer(cx, (from, sender), answer, body)
+                }
+                answer => self.router.on_answer(cx, (from, arrival.unsent), sender, answer, body),
+            },
+            Protocol::Hop => self.on_hop(cx, arrival, sender, envelope.message()?),
             Protocol::Follow | Protocol::Membership | Protocol::Watch => {
                 self.membership.on_frame(cx, from, envelope, body)?;
             }
@@ -297,6 +306,34 @@ impl Parts {
             }
         }
         Ok(Taken::Yes)
+    }
+
+    fn on_hop(&mut self, cx: &mut Cx, arrival: &Arrival, sender: Sender, hop: Hop) {
+        let (from, body) = (arrival.from, arrival.frame.body.clone());
+        match hop {
+            // The target takes this peer's word, so the caller's access is checked here.
+            Hop::Out { request, .. } if arrival.access < access_needed(&request.ask) => {
+                Caller { to: from, op: request.op }.refuse(cx, ViewVersion(0), Refusal::Forbidden);
+            }
+            // A request that is dropped here is soon sent again directly.
+            Hop::Out { to, request } => {
+                let to = self.membership.view().and_then(|view| view.endpoint(to));
+                if let Some(to) =
+                    to.filter(|_| self.admission.admits(&request.ask, u16::MAX, arrival.unsent))
+                {
+                    self.door.pass(cx, (from, to), request, body);
+                }
+            }
+            Hop::Fan(requests) if cx.probe.tries("forward") => {
+                for (to, request) in requests {
+                    self.on_hop(cx, arrival, sender, Hop::Out { to, request });
+                }
+            }
+            Hop::Fan(_) => {}
+            back @ Hop::Back { .. } => {
+                self.router.on_hop(cx, (from, arrival.unsent), sender, back, body)
+            }
+        }
     }
 
     fn on_request(

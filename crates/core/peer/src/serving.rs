@@ -14,8 +14,6 @@ use selvedge_types::{
 
 /// The most disk operations, and the most readers of chunks being fetched, that may wait at once.
 const MAX_WAITING: usize = 8192;
-/// A smaller body is not worth putting behind large ones.
-const SMALL_BODY: usize = 16 << 10;
 const BUSY: Refusal = Refusal::Busy { retry_after_ms: 50 };
 
 struct Ticket {
@@ -250,7 +248,7 @@ fn epoch_of(shelf: &Shelf, hash: &Hash) -> ViewVersion {
 }
 
 fn send_chunk(cx: &mut Cx, caller: Caller, bytes: Bytes) {
-    let lane = if bytes.len() <= SMALL_BODY { Lane::Data } else { Lane::Bulk };
+    let lane = Lane::for_body(&bytes);
     let answer = Answer { op: caller.op, epoch: ViewVersion(0), say: Say::Chunk };
     cx.send_with(caller.to, lane, &answer, bytes);
 }

@@ -55,7 +55,7 @@ impl Bench {
             wall_ms: 1_800_000_000_000 + self.calls / 20,
             seed: self.calls,
             state_bytes: 0,
-            probe: &Probe { marks: false, rare: None, bug: None },
+            probe: &Probe::default(),
         }
     }
 

@@ -155,6 +155,9 @@ impl Core {
                     body,
                 );
             }
+            Protocol::Hop => {
+                self.router.on_hop(cx, (from, unsent), envelope.sender, envelope.message()?, body);
+            }
             Protocol::Follow => self.follower.on_frame(cx, from, envelope, body)?,
             _ => return Ok(()),
         }

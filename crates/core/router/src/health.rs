@@ -34,8 +34,19 @@ const HEDGE_BURST: u32 = 16;
 /// What a first request to a peer costs on top, for TCP's handshake and TLS's.
 const HANDSHAKE_ROUND_TRIPS: u32 = 2;
 
+/// A link that has brought nothing for this long may have been closed.
+const LINK_LIFE: Duration = Duration::from_secs(120);
+
+/// A peer that is asked this often within `STALE` gets a link of its own.
+const USES_WORTH_A_LINK: u8 = 3;
+
+/// Shorter round trips are not worth a detour.
+pub(crate) const WIDE_AREA: Duration = Duration::from_millis(5);
+
 #[derive(Clone, Debug)]
 struct Site {
+    /// The last two of its peers that answered on their own links.
+    doors: [Option<PeerId>; 2],
     round_trip: Option<Duration>,
     measured: Time,
     next_ping: Time,
@@ -45,6 +56,7 @@ struct Site {
 }
 
 const NEW_SITE: Site = Site {
+    doors: [None; 2],
     round_trip: None,
     measured: Time(0),
     next_ping: Time(0),
@@ -56,8 +68,10 @@ const NEW_SITE: Site = Site {
 struct Peer {
     /// The member's `since` when this record began. It says nothing of a later one.
     since: ViewVersion,
-    /// Whether it has answered, so that a link to it is probably open.
-    linked: bool,
+    /// Until when a link to it is probably open.
+    linked_until: Time,
+    /// How often it has been asked through a door, and since when.
+    hops: (u8, Time),
     heard: Time,
     due: Time,
     next_ping: Time,
@@ -101,7 +115,8 @@ impl Health {
         let (since, never) = (member.since, Time::NEVER);
         let fresh = Peer {
             since,
-            linked: false,
+            linked_until: Time(0),
+            hops: (0, Time(0)),
             heard: Time(0),
             due: never,
             next_ping: Time(0),
@@ -141,27 +156,76 @@ impl Health {
         let record = self.peers.get(&peer).filter(|record| record.since == member.since);
         let silent = record.is_some_and(|record| record.due <= now);
         let lag = record.filter(|r| now - r.measured < GRUDGE).map_or(Duration::ZERO, |r| r.lag);
-        let linked = record.is_some_and(|record| record.linked);
+        let linked = record.is_some_and(|record| now < record.linked_until);
+        let reached = linked || self.door(cx, view, member.site).is_some();
+        let dials = !reached || !linked && cx.probe.tries("hop-and-dial");
         let pingable = member.is_up() && record.is_none_or(|record| record.next_ping <= now);
         let site = self.site(member.site);
         let site_silent = site.second_due <= now;
         let unsure = site_silent || site.round_trip.is_none() || now - site.measured > STALE;
         let guess = if at_home { Duration::ZERO } else { UNMEASURED };
-        let trips = if linked { 1 } else { 1 + HANDSHAKE_ROUND_TRIPS };
+        let trips = if reached { 1 } else { 1 + HANDSHAKE_ROUND_TRIPS };
         let time = site.round_trip.unwrap_or(guess) * trips + lag;
         let rank = (!member.is_up(), silent || site_silent, time);
-        if pingable && if unsure { site.next_ping <= now } else { silent || !linked } {
+        if pingable && if unsure { site.next_ping <= now } else { silent || dials } {
             site.next_ping = now + PING_GAP / 4;
             self.ping(cx, peer, member);
         }
         rank
     }
 
+    /// A healthy peer of a distant site to which a link is open.
+    fn door(&self, cx: &Cx, view: &View, site: SiteId) -> Option<PeerId> {
+        if !cx.probe.experiment.starts_with("hop") {
+            return None;
+        }
+        let site =
+            self.sites.get(usize::from(site.0)).filter(|it| it.round_trip >= Some(WIDE_AREA))?;
+        let is_open =
+            |record: &Peer| cx.now < record.linked_until.min(record.due) && record.bar.0 == 0;
+        site.doors
+            .into_iter()
+            .flatten()
+            .find(|&door| view.is_up(door) && self.peers.get(&door).is_some_and(is_open))
+    }
+
+    /// The door through which to ask `peer`, unless a link to it is open. The door then owes an
+    /// answer by `due` too, so that one that has stopped is soon passed over.
+    pub fn route(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        (peer, member): (PeerId, &Member),
+        due: Time,
+    ) -> Option<PeerId> {
+        let now = cx.now;
+        if now < self.peer(peer, member).linked_until && !cx.rare("router-hops") {
+            return None;
+        }
+        let door = self.door(cx, view, member.site).filter(|&door| door != peer)?;
+        self.peers.get_mut(&door).into_iter().for_each(|door| door.due = door.due.min(due));
+        let hops = &mut self.peer(peer, member).hops;
+        *hops = if now - hops.1 > STALE { (1, now) } else { (hops.0.saturating_add(1), hops.1) };
+        if hops.0 == USES_WORTH_A_LINK && !cx.probe.tries("hop-only") {
+            self.ping(cx, peer, member);
+        }
+        Some(door)
+    }
+
+    /// Notes that a frame came on the link to `peer`.
+    pub fn linked(&mut self, now: Time, peer: PeerId, member: &Member) {
+        self.peer(peer, member).linked_until = now + LINK_LIFE;
+        let doors = &mut self.site(member.site).doors;
+        if doors[0] != Some(peer) {
+            *doors = [Some(peer), doors[0]];
+        }
+    }
+
     /// Pings `peer` if it is up and has not answered anything for `quiet`.
     pub fn ping_if_quiet(&mut self, cx: &mut Cx, view: &View, peer: PeerId, quiet: Duration) {
         let Some(member) = view.member(peer).filter(|member| member.is_up()) else { return };
         let record = self.peer(peer, member);
-        if !record.linked || cx.now - record.heard >= quiet {
+        if record.linked_until < cx.now + LINK_LIFE / 2 || cx.now - record.heard >= quiet {
             self.ping(cx, peer, member);
         }
     }
@@ -177,11 +241,11 @@ impl Health {
         cx.send(selvedge_types::net::Endpoint::Peer(member.address), Lane::Data, &ping);
     }
 
-    /// Notes that `peer` owes an answer by `due`.
-    pub fn expect(&mut self, peer: PeerId, member: &Member, due: Time) {
+    /// Notes that `peer` owes an answer by `due`, or later if a link must first be opened for it.
+    pub fn expect(&mut self, peer: PeerId, member: &Member, due: Time, hopped: bool) {
         let handshake = self.round_trip(member.site).unwrap_or(UNMEASURED) * HANDSHAKE_ROUND_TRIPS;
         let record = self.peer(peer, member);
-        let due = if record.linked { due } else { due + handshake };
+        let due = if hopped || due < record.linked_until { due } else { due + handshake };
         record.due = record.due.min(due);
         let site = self.site(member.site);
         let (first, first_peer) = site.first_due;
@@ -208,7 +272,7 @@ impl Health {
         let limit = 4 * (self.lag + self.deviation) + Duration::from_millis(4);
         let record = self.peer(peer, member);
         (record.due, record.heard) = (Time::NEVER, now);
-        let was_linked = core::mem::replace(&mut record.linked, true);
+        let was_linked = now < record.linked_until;
         if let Some(lag) = lag.filter(|_| was_linked).map(|lag| lag.min(limit)) {
             (record.lag, record.measured) = ((3 * record.lag + lag) / 4, now);
             self.deviation = (31 * self.deviation + lag.abs_diff(self.lag)) / 32;

@@ -10,7 +10,7 @@ use alloc::{boxed::Box, sync::Arc, vec::Vec};
 use core::cmp::Reverse;
 use selvedge_types::net::{Endpoint, LinkEvent, Sender};
 use selvedge_types::operation::{Failure, Operation, Outcome};
-use selvedge_types::request::{Answer, CallId, Say};
+use selvedge_types::request::{Answer, CallId, Hop, Say};
 use selvedge_types::{Bytes, Cx, Duration, OpId, PeerId, Rng, SmolStr, Table, Time};
 use selvedge_view::View;
 
@@ -72,7 +72,7 @@ impl Router {
             site,
             view: None,
             session: rng.u64(),
-            next_id: rng.u64() >> (ATTEMPT_BITS + 2),
+            next_id: rng.u64() >> (ATTEMPT_BITS + 3),
             ops: Table::default(),
             bytes: 0,
             kept_back: 0,
@@ -142,22 +142,65 @@ impl Router {
         answer: Answer,
         body: Bytes,
     ) {
-        let Some(view) = self.view.as_ref().filter(|_| matches!(from, Endpoint::Peer(_))) else {
-            return;
-        };
-        let Some(peer) = sender.peer.or_else(|| view.peer_at(from)) else { return };
+        if let Some(peer) = self.identify(from, sender) {
+            self.measure(cx.now, peer, &answer);
+            self.note_link(cx.now, peer, sender, unsent);
+            self.hear(cx, (peer, sender), answer, body);
+        }
+    }
+
+    /// Takes an answer that came through a door, as [`Router::on_answer`] does.
+    pub fn on_hop(
+        &mut self,
+        cx: &mut Cx,
+        (door, unsent): (Endpoint, usize),
+        envelope: Sender,
+        hop: Hop,
+        body: Bytes,
+    ) {
+        if let Hop::Back { from, sender, answer } = hop
+            && let Some(door) = self.identify(door, envelope)
+            && let Some(peer) = self.identify(from, sender)
+        {
+            self.measure(cx.now, peer, &answer);
+            self.note_link(cx.now, door, envelope, unsent);
+            self.health.set_bar(cx.now, peer, sender.bar, false);
+            if let Some(member) = self.view.as_ref().and_then(|view| view.member(door)) {
+                self.health.heard(cx.now, door, member, None);
+            }
+            self.hear(cx, (peer, sender), answer, body);
+        }
+    }
+
+    fn identify(&self, from: Endpoint, sender: Sender) -> Option<PeerId> {
+        let view = self.view.as_ref().filter(|_| matches!(from, Endpoint::Peer(_)))?;
+        sender.peer.or_else(|| view.peer_at(from))
+    }
+
+    fn note_link(&mut self, now: Time, peer: PeerId, sender: Sender, unsent: usize) {
+        if let Some(member) = self.view.as_ref().and_then(|view| view.member(peer)) {
+            self.health.linked(now, peer, member);
+            self.health.set_bar(now, peer, sender.bar, unsent > self.tuning.link_bytes);
+        }
+    }
+
+    fn measure(&mut self, now: Time, peer: PeerId, answer: &Answer) {
+        let Some(view) = &self.view else { return };
         let id = answer.op.0 >> ATTEMPT_BITS;
         let sent = match answer.say {
-            Say::Pong => Some(Time(answer.op.0 & !PING)).filter(|&sent| sent <= cx.now),
+            Say::Pong => Some(Time(answer.op.0 & !PING)).filter(|&sent| sent <= now),
             Say::Chunk | Say::Absent | Say::Sealed(_) => {
                 self.ops.get(&id).and_then(|op| op.contacts.sent(peer, answer.op))
             }
             _ => None,
         };
         if let Some(member) = view.member(peer) {
-            self.health.heard(cx.now, peer, member, sent.map(|sent| cx.now - sent));
-            self.health.set_bar(cx.now, peer, sender.bar, unsent > self.tuning.link_bytes);
+            self.health.heard(now, peer, member, sent.map(|sent| now - sent));
         }
+    }
+
+    fn hear(&mut self, cx: &mut Cx, (peer, sender): (PeerId, Sender), answer: Answer, body: Bytes) {
+        let id = answer.op.0 >> ATTEMPT_BITS;
         self.step(cx, id, |task, run| task.hear(run, (peer, sender.peer.is_some()), answer, body));
         self.drop_dead_timers();
     }
@@ -268,6 +311,7 @@ impl Router {
                 counters: &mut self.counters,
                 contacts: &mut op.contacts,
                 kept_back: &mut self.kept_back,
+                fan: None,
                 id,
                 wake,
                 worried: false,

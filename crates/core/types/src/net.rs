@@ -49,6 +49,14 @@ pub enum Lane {
     Bulk,
 }
 
+impl Lane {
+    /// The lane for a request or answer with this body. A small one is not worth putting behind
+    /// large ones.
+    pub fn for_body(body: &Bytes) -> Lane {
+        if body.len() > 16 << 10 { Lane::Bulk } else { Lane::Data }
+    }
+}
+
 /// What became of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum LinkEvent {
@@ -97,6 +105,8 @@ pub enum Protocol {
     Levelling,
     /// Comparing and fetching chunks.
     Mending,
+    /// Requests and answers that pass through another peer of the target's site.
+    Hop,
 }
 
 /// The messages of one protocol.

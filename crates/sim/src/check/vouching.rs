@@ -6,7 +6,7 @@ use super::{Checked, Promise};
 use crate::world::Disk;
 use selvedge_peer::{Pos, ReplicationMessage, Step};
 use selvedge_types::net::{Endpoint, Frame, Outgoing, Protocol};
-use selvedge_types::request::{Answer, Ask, CallId, Request, Say};
+use selvedge_types::request::{Answer, Ask, CallId, Hop, Request, Say};
 use selvedge_types::{Bytes, Generation, Hash, OpId, RoleId, Table, ViewVersion};
 
 /// A shorter value could be found on a disk by chance.
@@ -58,6 +58,12 @@ impl Vouching {
             if let Ok(Answer { op, epoch, say: Say::Stored }) = envelope.message() {
                 self.receipts.stored(op, (from, epoch));
             }
+        } else if is_storing && envelope.protocol == Protocol::Hop {
+            if let Ok(Hop::Back { from, answer: Answer { op, epoch, say: Say::Stored }, .. }) =
+                envelope.message()
+            {
+                self.receipts.stored(op, (from, epoch));
+            }
         } else if envelope.protocol == Protocol::Request
             && let Ok(Request { op, ask, .. }) = envelope.message()
         {
@@ -95,6 +101,20 @@ impl Vouching {
         if is_storing && envelope.protocol == Protocol::Request {
             if let Ok(Request { op, ask: Ask::Put { hash, .. }, .. }) = envelope.message() {
                 self.receipts.requested(op, hash);
+            }
+        } else if is_storing && envelope.protocol == Protocol::Hop {
+            if let Ok(Hop::Out {
+                request: Request { op, ask: Ask::Put { hash, .. }, .. }, ..
+            }) = envelope.message()
+            {
+                self.receipts.requested(op, hash);
+            }
+            if let Ok(Hop::Fan(requests)) = envelope.message() {
+                for (_, Request { op, ask, .. }) in requests {
+                    if let Ask::Put { hash, .. } = ask {
+                        self.receipts.requested(op, hash);
+                    }
+                }
             }
         } else if envelope.protocol == Protocol::Answer
             && let Ok(Answer { op, epoch, say }) = envelope.message()

@@ -90,7 +90,12 @@ impl Fleet {
             tuning = Tuning::draw(rng);
             registry = registry.with_tuning(selvedge_role::Tuning::draw(rng));
         }
-        let probe = Probe { marks: true, rare: settings.rare.map(u64::from), bug };
+        let probe = Probe {
+            marks: true,
+            rare: settings.rare.map(u64::from),
+            bug,
+            experiment: settings.experiment.clone().leak(),
+        };
         let id = FabricId(Rng::new(workload.seed()).u64());
         let mut founding =
             workload.scenario().founding(id, &registry.kinds(), |peer| address(peer as NodeId));

@@ -65,6 +65,8 @@ pub struct Run {
     pub balance: Balance,
     /// The CPU seconds that each peer was charged, from the start of the run.
     pub cpu_s_by_peer: Vec<f64>,
+    /// The links that clients opened.
+    pub client_dials: u64,
     /// How often each coverage mark was reached.
     pub marks: BTreeMap<&'static str, u64>,
 }
@@ -320,9 +322,10 @@ impl Runner<'_> {
         for (mark, count) in sites.iter().flat_map(|site| &site.local.marks) {
             *marks.entry(*mark).or_default() += count;
         }
+        let client_dials = sites.iter().map(|site| site.local.post.client_dials).sum();
         let cpu = |peer| self.world.node(peer).cpu as f64 / 1e9;
         let cpu_s_by_peer = (0..self.world.shared.net.peers).map(cpu).collect();
         let load_began_s = self.evidence.start.0 as f64 / 1e9;
-        Ok(Run { report, load_began_s, balance, cpu_s_by_peer, marks })
+        Ok(Run { report, load_began_s, balance, cpu_s_by_peer, client_dials, marks })
     }
 }

@@ -168,6 +168,7 @@ impl Link {
             _ if net.is_cut(to, me) => Err(None),
             (0, Life::Running) => {
                 self.boot = host.boot;
+                wire.post.client_dials += u64::from(me >= net.peers);
                 self.free_at = [wire.now + HANDSHAKE_ROUND_TRIPS * 2 * net.latency(me, to); 3];
                 Ok(())
             }

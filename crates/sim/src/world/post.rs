@@ -39,12 +39,20 @@ pub struct Post {
     /// For other sites, which get it when the window ends.
     pub outbox: Vec<(Nanos, Packet)>,
     pub wan_bytes: u64,
+    pub client_dials: u64,
     pub jitter_percent: u32,
 }
 
 impl Post {
     pub fn new(site: u32, jitter_percent: u32) -> Post {
-        Post { site, queue: Queue::default(), outbox: Vec::new(), wan_bytes: 0, jitter_percent }
+        Post {
+            site,
+            queue: Queue::default(),
+            outbox: Vec::new(),
+            wan_bytes: 0,
+            client_dials: 0,
+            jitter_percent,
+        }
     }
 
     pub fn send(

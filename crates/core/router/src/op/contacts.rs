@@ -1,11 +1,11 @@
 //! What one operation has asked of whom, and what came back.
 
 use super::overload::Claim;
-use crate::health::{Health, Rank};
+use crate::health::{Health, Rank, WIDE_AREA};
 use crate::{Counters, Tuning};
 use arrayvec::ArrayVec;
 use selvedge_types::net::{Endpoint, Lane};
-use selvedge_types::request::{Ask, Refusal, Request, RoundTrips};
+use selvedge_types::request::{Ask, Hop, Refusal, Request, RoundTrips};
 use selvedge_types::{
     Bytes, Cx, Duration, Generation, OpId, PeerId, SlotConfig, Time, ViewVersion,
 };
@@ -17,17 +17,11 @@ pub(crate) const ATTEMPT_BITS: u32 = 7;
 /// Every request from this one on shares its number, so none of them can be ruled out.
 const LAST_ATTEMPT: u8 = (1 << ATTEMPT_BITS) - 1;
 
-/// Larger bodies go on the bulk lane.
-const DATA_LANE_BYTES: usize = 16 << 10;
-
 /// What is allowed for the fsyncs and the replication behind a slow request.
 const WORK: Duration = Duration::from_millis(250);
 
 /// How much longer a read waits in a queue when no hedge can be spared for it.
 const QUEUE_PATIENCE: Duration = Duration::from_millis(750);
-
-/// Shorter round trips are not worth an owner's detour.
-const WIDE_AREA: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Heard {
@@ -44,6 +38,8 @@ pub(crate) enum Heard {
 #[derive(Clone, Debug)]
 struct Contact {
     peer: PeerId,
+    /// The peer whose link the request went by: this one, or a door.
+    link: PeerId,
     /// The view in which it was last asked.
     view: ViewVersion,
     /// Whether it was last asked as the owner.
@@ -137,7 +133,7 @@ impl Contacts {
     pub fn on_broken(&mut self, now: Time, broken: &[PeerId], tuning: &Tuning) -> bool {
         let mut any = false;
         for contact in self.list.iter_mut().filter(|contact| contact.heard == Heard::Nothing) {
-            if broken.binary_search(&contact.peer).is_ok() {
+            if broken.binary_search(&contact.link).is_ok() {
                 contact.fail(now, tuning, Duration::ZERO);
                 any = true;
             }
@@ -163,6 +159,8 @@ pub(crate) struct Run<'a, 'b> {
     pub contacts: &'a mut Contacts,
     /// How many of the router's operations have had to wait for an overloaded peer.
     pub kept_back: &'a mut usize,
+    /// An experiment: the holder that is to forward a chunk, and the requests for it to pass on.
+    pub fan: Option<(PeerId, alloc::vec::Vec<(PeerId, Request)>)>,
     pub id: u64,
     /// When the operation wants its next pass.
     pub wake: Time,
@@ -282,7 +280,7 @@ impl Run<'_, '_> {
         false
     }
 
-    pub fn ask(&mut self, peer: PeerId, epoch: ViewVersion, ask: Ask, body: Bytes) {
+    pub fn ask(&mut self, peer: PeerId, epoch: ViewVersion, mut ask: Ask, body: Bytes) {
         let Some(member) = self.view.member(peer) else { return };
         let (now, attempt) = (self.cx.now, self.contacts.attempts);
         self.contacts.attempts = LAST_ATTEMPT.min(attempt + 1);
@@ -295,11 +293,18 @@ impl Run<'_, '_> {
         let transfer = Duration::from_micros(body.len() as u64 / 2);
         let work = if writes || as_owner { WORK + transfer } else { Duration::ZERO };
         let overdue = now + (self.health.patience(member.site, self.tuning.hedge_slack) + work);
-        self.health.expect(peer, member, overdue);
 
         let tries = self.contacts.of(peer).map_or(1, |contact| contact.tries.saturating_add(1));
         let repeated = self.contacts.heard(peer) == Some(Heard::Nothing);
-        let again = overdue + self.tuning.resend * (1 + u32::from(repeated));
+        // Only a first request hops, so a door that has failed costs no more than a hedge's wait.
+        let door = (tries == 1)
+            .then(|| self.health.route(self.cx, self.view, (peer, member), overdue))
+            .flatten();
+        let fanned = self.fan.as_ref().map(|(holder, _)| *holder);
+        let door = fanned.or(door);
+        self.health.expect(peer, member, overdue, door.is_some());
+        let resend = if door.is_some() { Duration::ZERO } else { self.tuning.resend };
+        let again = overdue + resend * (1 + u32::from(repeated));
         self.contacts.forget(peer);
         if self.contacts.list.is_full() {
             self.contacts.list.remove(0);
@@ -307,6 +312,7 @@ impl Run<'_, '_> {
         let (view, heard) = (self.view.version(), Heard::Nothing);
         let contact = Contact {
             peer,
+            link: door.unwrap_or(peer),
             view,
             as_owner,
             as_witness,
@@ -323,10 +329,22 @@ impl Run<'_, '_> {
         self.counters.requests += 1;
         self.counters.retries += u64::from(tries > 1);
 
-        let lane = if body.len() > DATA_LANE_BYTES { Lane::Bulk } else { Lane::Data };
-        let op = OpId(self.id << ATTEMPT_BITS | u64::from(attempt));
+        if let (Some(_), Ask::Call { round_trips, .. } | Ask::Query { round_trips, .. }) =
+            (door, &mut ask)
+        {
+            // A replica would have to open a link to the door to hand the reply over.
+            round_trips.clear();
+        }
+        let (op, lane) =
+            (OpId(self.id << ATTEMPT_BITS | u64::from(attempt)), Lane::for_body(&body));
         let request = Request { op, epoch, priority: self.contacts.claim.priority, ask };
-        self.cx.send_with(Endpoint::Peer(member.address), lane, &request, body);
+        if let Some((_, requests)) = &mut self.fan {
+            return requests.push((peer, request));
+        }
+        match door.and_then(|door| self.view.endpoint(door)) {
+            Some(door) => self.cx.send_with(door, lane, &Hop::Out { to: peer, request }, body),
+            None => self.cx.send_with(Endpoint::Peer(member.address), lane, &request, body),
+        }
     }
 
     /// Records an answer that counts towards a quorum.
@@ -359,7 +377,7 @@ impl Run<'_, '_> {
     pub fn round_trips(&mut self, config: &SlotConfig) -> RoundTrips {
         let mut trips = RoundTrips::new();
         let mut far = false;
-        if self.view.site_count() > 1 {
+        if self.view.site_count() > 1 && !self.cx.probe.tries("no-handover") {
             for &peer in &config.up {
                 let (_, silent, _) = self.rank(peer);
                 let measured = self.view.member(peer).and_then(|m| self.health.round_trip(m.site));

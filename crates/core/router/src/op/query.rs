@@ -43,7 +43,9 @@ impl Query {
         } else {
             run.is_awaited(owner);
         }
-        self.call_witnesses(run, owner, &config);
+        if !["confirm", "lease", "free-lease"].contains(&run.cx.probe.experiment) {
+            self.call_witnesses(run, owner, &config);
+        }
         None
     }
 
