@@ -1,6 +1,7 @@
 //! Reads request bodies within bounds on size, time and total memory.
 
 use crate::error::Error;
+use futures_util::{Stream, stream};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::StatusCode;
 use hyper::body::{Body, Incoming};
@@ -32,16 +33,49 @@ impl Uploads {
         if size > limit as u64 {
             return Err(too_large());
         }
-        let permit = (self.0.try_acquire_many(size as u32))
-            .map_err(|_| Error::refused("too many uploads are under way", Duration::ZERO))?;
-        match tokio::time::timeout(PATIENCE, Limited::new(body, limit).collect()).await {
-            Ok(Ok(collected)) => Ok((collected.to_bytes(), permit)),
-            Ok(Err(error)) if error.is::<LengthLimitError>() => Err(too_large()),
-            Ok(Err(error)) => Err(Error::invalid(format!("can't read the body: {error}"))),
-            Err(_) => {
-                let cause = format!("the body took over {PATIENCE:?}");
-                Err(Error::new(StatusCode::REQUEST_TIMEOUT, "too_slow", cause))
-            }
+        let permit = self.reserve(size as usize)?;
+        match patiently(Limited::new(body, limit).collect()).await? {
+            Ok(collected) => Ok((collected.to_bytes(), permit)),
+            Err(error) if error.is::<LengthLimitError>() => Err(too_large()),
+            Err(error) => Err(unreadable(error)),
         }
     }
+
+    /// Counts `bytes` of memory until the permit is dropped.
+    pub fn reserve(&self, bytes: usize) -> Result<SemaphorePermit<'_>, Error> {
+        (self.0.try_acquire_many(bytes as u32))
+            .map_err(|_| Error::refused("too many uploads are under way", Duration::ZERO))
+    }
+}
+
+/// Cuts a body of any length into parts of `size`. The last may be shorter.
+pub fn parts(body: Incoming, size: usize) -> impl Stream<Item = Result<Bytes, Error>> {
+    stream::try_unfold((body, Bytes::new()), move |(mut body, mut rest)| async move {
+        let part = patiently(fill(&mut body, &mut rest, size)).await??;
+        Ok((!part.is_empty()).then_some((part, (body, rest))))
+    })
+}
+
+/// Takes `size` bytes from `rest` and then from `body`, and leaves any surplus in `rest`.
+async fn fill(body: &mut Incoming, rest: &mut Bytes, size: usize) -> Result<Bytes, Error> {
+    let mut part = Vec::with_capacity(size);
+    while part.len() < size {
+        if rest.is_empty() {
+            let Some(frame) = body.frame().await else { break };
+            *rest = frame.map_err(unreadable)?.into_data().unwrap_or_default();
+        }
+        part.extend_from_slice(&rest.split_to(rest.len().min(size - part.len())));
+    }
+    Ok(part.into())
+}
+
+async fn patiently<T>(reading: impl Future<Output = T>) -> Result<T, Error> {
+    tokio::time::timeout(PATIENCE, reading).await.map_err(|_| {
+        let cause = format!("the body took over {PATIENCE:?}");
+        Error::new(StatusCode::REQUEST_TIMEOUT, "too_slow", cause)
+    })
+}
+
+fn unreadable(error: impl std::fmt::Display) -> Error {
+    Error::invalid(format!("can't read the body: {error}"))
 }

@@ -44,6 +44,18 @@ impl Program {
         self
     }
 
+    /// Gives simulated runs a stand-in for the resource `name`, since they never touch the real
+    /// one. See [`Simulator::resource`].
+    #[must_use]
+    pub fn simulated_resource<R: Resource + 'static>(
+        mut self,
+        name: &str,
+        make: impl Fn() -> R + Send + Sync + 'static,
+    ) -> Program {
+        self.simulator = self.simulator.resource(name, make);
+        self
+    }
+
     /// Adds requests and invariants of the program's own to every simulated run.
     #[must_use]
     pub fn workload(mut self, workload: impl Workload) -> Program {

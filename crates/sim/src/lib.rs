@@ -18,7 +18,7 @@
 //! | `users` | The scenario's load and a program's own [`Workload`] |
 //! | `run` | The stages of a run, and its faults |
 //! | `check` | The checks that need every frame, disk and event |
-//! | `trace` | The canonical trace, the readable log, and comparing two runs |
+//! | `trace` | The canonical trace, the readable log, the timeline, and comparing two runs |
 //! | `sweep` | Drawing scenarios from seeds, and shrinking those that fail |
 
 mod check;
@@ -36,7 +36,7 @@ pub use selvedge_scenario::{Report, Scenario, Violation};
 pub use settings::Settings;
 pub use simulator::Simulator;
 pub use sweep::{Failure, MARKS, Sweep, draw, shrink, sweep};
-pub use trace::{Detail, Filter, Header, build};
+pub use trace::{Detail, Filter, Header, build, timeline};
 pub use users::{User, Verdict, Workload};
 
 /// Why a simulation could not be run. A broken promise is no error: the report has it.

@@ -4,15 +4,17 @@ use crate::sweep::{self, Courier, Couriers, Sweep};
 use crate::trace::Comparison;
 use crate::users::{Scripts, scripts};
 use crate::{Error, Header, Options, Run, Workload, run};
-use selvedge_role::{Registry, Role};
+use selvedge_role::{Registry, Resource, Role};
 use selvedge_scenario::{Promise, Report, Scenario, Violation};
 use selvedge_types::SmolStr;
-use std::{io::BufRead, ops::Range};
+use std::{io::BufRead, ops::Range, sync::Arc};
 
 /// Runs scenarios and sweeps. It is cheap to clone.
 #[derive(Clone)]
 pub struct Simulator {
     pub(crate) registry: Registry,
+    pub(crate) previous: Option<Registry>,
+    pub(crate) resources: Vec<(SmolStr, run::MakeResource)>,
     pub(crate) declared: Vec<(SmolStr, u32)>,
     pub(crate) workloads: Vec<Scripts>,
     pub(crate) bug: Option<&'static str>,
@@ -21,13 +23,33 @@ pub struct Simulator {
 impl Simulator {
     /// Simulates peers that run the roles in `registry`.
     pub fn new(registry: Registry) -> Simulator {
-        Simulator { registry, declared: Vec::new(), workloads: Vec::new(), bug: None }
+        let (previous, resources, declared, workloads, bug) = Default::default();
+        Simulator { registry, previous, resources, declared, workloads, bug }
     }
 
     /// Gives its peers these roles instead.
     #[must_use]
     pub fn with_registry(self, registry: Registry) -> Simulator {
         Simulator { registry, ..self }
+    }
+
+    /// Founds the fabric with the roles of an older build. Each peer gets this simulator's own
+    /// roles when it first restarts, so a rolling restart becomes a rolling upgrade.
+    #[must_use]
+    pub fn upgrading_from(self, previous: &Registry) -> Simulator {
+        Simulator { previous: Some(previous.clone()), ..self }
+    }
+
+    /// Stands in for the outside resource `name` with what `make` gives, afresh for each run. It
+    /// must be deterministic. If it panics, or accepts a deposed owner's effect, the run fails.
+    #[must_use]
+    pub fn resource<R: Resource + 'static>(
+        mut self,
+        name: &str,
+        make: impl Fn() -> R + Send + Sync + 'static,
+    ) -> Simulator {
+        self.resources.push((name.into(), Arc::new(move || Box::new(make()))));
+        self
     }
 
     /// Keeps `kind/0` up to `kind/(count - 1)` always on, besides the scenario's lists.
@@ -55,7 +77,10 @@ impl Simulator {
             return self.clone();
         }
         let registry = self.registry.clone().with_role::<Courier>();
-        self.clone().with_registry(registry).declare(Courier::KIND, count).workload(Couriers(count))
+        let previous = self.previous.clone().map(Registry::with_role::<Courier>);
+        Simulator { registry, previous, ..self.clone() }
+            .declare(Courier::KIND, count)
+            .workload(Couriers(count))
     }
 
     /// Runs `scenario` on the caller's thread. The same build, scenario and seed give the same run.

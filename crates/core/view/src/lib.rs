@@ -7,6 +7,7 @@
 
 extern crate alloc;
 
+mod describe;
 mod edit;
 mod follower;
 mod member;
@@ -17,6 +18,7 @@ mod tuning;
 mod view;
 mod views;
 
+pub use describe::Description;
 pub use edit::{ApplyError, Change, Edit, Wish};
 pub use follower::{FollowMessage, Followed, Follower};
 pub use member::{Applicant, Cause, Member, State};

@@ -19,14 +19,20 @@ pub const OCTETS: &str = "application/octet-stream";
 pub async fn put(gateway: &Gateway, granted: Granted, body: Incoming) -> Answer {
     granted.require(Access::Write)?;
     let (bytes, _counted) = gateway.uploads.read(body, "a chunk", MAX_CHUNK_BYTES).await?;
-    match gateway.peer.execute(Operation::Put { bytes, fence: None }).await? {
-        Done::Stored(hash) => {
-            let mut reply = reply::bytes(reply::JSON, format!("{{\"hash\":\"{hash}\"}}\n"));
-            *reply.status_mut() = StatusCode::CREATED;
-            Ok(reply)
-        }
+    Ok(created(store(&gateway.peer, bytes).await?))
+}
+
+pub async fn store(peer: &PeerHandle, bytes: Bytes) -> Result<Hash, Error> {
+    match peer.execute(Operation::Put { bytes, fence: None }).await? {
+        Done::Stored(hash) => Ok(hash),
         other => Err(Error::unexpected(&other)),
     }
+}
+
+pub fn created(hash: Hash) -> Reply {
+    let mut reply = reply::bytes(reply::JSON, format!("{{\"hash\":\"{hash}\"}}\n"));
+    *reply.status_mut() = StatusCode::CREATED;
+    reply
 }
 
 pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash) -> Answer {

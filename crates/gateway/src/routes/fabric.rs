@@ -9,36 +9,16 @@ use hyper::http::request::Parts;
 use selvedge_types::RoleId;
 use selvedge_types::net::Access;
 use selvedge_types::operation::{Operation, Order};
-use selvedge_view::{Member, State, View};
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::json;
 
 const MOST_ROLES: usize = 1000;
 
 pub async fn peers(gateway: &Gateway) -> Answer {
     let view = gateway.view().await?;
-    let peers: Vec<_> = view.members().map(|(_, member)| describe_peer(&view, member)).collect();
+    let peers: Vec<_> = view.describe_all().collect();
     let proposer = view.proposer().and_then(|peer| placement::name(&view, peer));
     Ok(reply::json(&json!({ "view": view.version(), "proposer": proposer, "peers": peers })))
-}
-
-pub fn describe_peer(view: &View, member: &Member) -> Value {
-    json!({
-        "id": member.name,
-        "site": view.site_name(member.site),
-        "address": member.address,
-        "weight": member.weight,
-        "kinds": member.kinds,
-        "up": member.is_up(),
-        "down_because": if let State::Down(cause) = member.state { Some(cause) } else { None },
-        "since_view": member.since,
-        "settled": member.settled,
-        "stalled": member.stalled,
-        "out": member.out,
-        "draining": member.draining,
-        "leaving": member.leaving,
-        "lost": member.lost,
-    })
 }
 
 #[derive(Deserialize)]

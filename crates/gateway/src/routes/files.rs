@@ -1,23 +1,50 @@
-//! Whole files, streamed from their chunk lists.
+//! Whole files, streamed to and from their chunk lists.
 
 use super::Answer;
-use super::chunks::{OCTETS, etag, fetch, immutable, unchanged};
+use super::chunks::{OCTETS, created, etag, fetch, immutable, store, unchanged};
+use crate::auth::Granted;
 use crate::error::Error;
-use crate::{Gateway, reply};
+use crate::{Gateway, reply, upload};
 use futures_util::{Stream, TryStreamExt, stream};
 use http_body_util::{BodyExt, Either, StreamBody};
 use http_range_header::{RangeUnsatisfiableError, parse_range_header};
 use hyper::StatusCode;
-use hyper::body::Frame;
+use hyper::body::{Frame, Incoming};
 use hyper::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, HeaderValue, IF_RANGE, RANGE};
 use hyper::http::request::Parts;
 use selvedge_live::PeerHandle;
-use selvedge_types::file::{ChunkList, Walk};
+use selvedge_types::file::{ChunkList, ListBuilder, PART_BYTES, Part, Walk};
+use selvedge_types::net::Access;
 use selvedge_types::{Bytes, Duration, Hash};
 use std::ops::Range;
 
 /// How many of a file's parts are fetched at once.
 const READ_AHEAD: usize = 4;
+
+/// How many are stored at once.
+const WRITE_AHEAD: usize = 4;
+
+pub async fn put(gateway: &Gateway, granted: Granted, body: Incoming) -> Answer {
+    granted.require(Access::Write)?;
+    let _counted = gateway.uploads.reserve((WRITE_AHEAD + 2) * PART_BYTES)?;
+    let (peer, mut lists) = (&gateway.peer, ListBuilder::default());
+    let store_part = |part: Bytes| async move {
+        let bytes = part.len() as u64;
+        Ok(Part { hash: store(peer, part).await?, bytes })
+    };
+    let parts = upload::parts(body, PART_BYTES).map_ok(store_part).try_buffered(WRITE_AHEAD);
+    let mut parts = std::pin::pin!(parts);
+    while let Some(part) = parts.try_next().await? {
+        for list in lists.push(part) {
+            store(peer, list).await?;
+        }
+    }
+    let (lists, root) = lists.finish();
+    for list in lists {
+        store(peer, list).await?;
+    }
+    Ok(created(store(peer, root).await?))
+}
 
 pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash) -> Answer {
     if let Some(reply) = unchanged(head, hash) {

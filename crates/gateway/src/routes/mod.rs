@@ -4,6 +4,7 @@ mod chunks;
 mod fabric;
 mod files;
 mod health;
+mod page;
 mod placement;
 mod roles;
 
@@ -49,6 +50,8 @@ async fn route(
         if asked == allowed { Ok(()) } else { Err(Error::wrong_method(allowed)) }
     };
     match segments[..count] {
+        [""] => return is("page", "GET").and(page::file("index.html")),
+        ["page", name] => return is("page", "GET").and(page::file(name)),
         ["healthz"] => return is("health", "GET").and(health::alive(gateway).await),
         ["readyz"] => return is("health", "GET").and(health::ready(gateway).await),
         ["v1", "openapi.json"] => {
@@ -66,6 +69,10 @@ async fn route(
         ["v1", "chunks", hash] => {
             is("chunk_get", "GET")?;
             chunks::get(gateway, head, parse_hash(hash)?).await
+        }
+        ["v1", "files"] => {
+            is("file_put", "POST")?;
+            files::put(gateway, granted, body).await
         }
         ["v1", "files", hash] | ["v1", "files", hash, _] => {
             is("file_get", "GET")?;
@@ -99,6 +106,10 @@ async fn route(
         ["v1", detail @ ("placement" | "explain"), "chunks", hash] => {
             is("placement", "GET")?;
             placement::of_chunk(gateway, parse_hash(hash)?, detail == "explain").await
+        }
+        ["v1", "overview"] => {
+            is("overview", "GET")?;
+            page::overview(gateway).await
         }
         ["v1", "status"] => {
             is("status", "GET")?;

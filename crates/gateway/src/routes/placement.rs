@@ -1,7 +1,6 @@
 //! Where a role or a chunk is, and why.
 
 use super::Answer;
-use super::fabric::describe_peer;
 use crate::{Gateway, reply};
 use selvedge_types::{Hash, PeerId, RoleId, SlotId};
 use selvedge_view::View;
@@ -41,14 +40,14 @@ pub fn describe_role(view: &View, role: &RoleId) -> Value {
 
 fn describe_slot(view: &View, slot: SlotId) -> Value {
     let config = view.slot(slot);
-    let members = config.members().filter_map(|peer| view.member(peer));
+    let members = config.members().filter_map(|peer| view.describe(peer));
     json!({
         "number": slot,
         "epoch": config.epoch,
         "has_quorum": config.is_quorum(|_| true),
         "moving_to": config.next.as_ref().map(|next| names(view, next)),
         "missing": names(view, &config.missing),
-        "members": members.map(|member| describe_peer(view, member)).collect::<Vec<_>>(),
+        "members": members.collect::<Vec<_>>(),
     })
 }
 

@@ -1,64 +1,7 @@
-//! Says in words what a view records about peers and slots.
+//! Says in words what a view records about slots and owners.
 
 use selvedge_types::{PeerId, RoleId, SlotConfig, SmolStr};
-use selvedge_view::{Cause, Member, State, View};
-use serde::Serialize;
-
-/// One peer, as `peers` and `explain` show it.
-#[derive(Serialize)]
-pub(crate) struct PeerRow {
-    pub id: SmolStr,
-    pub site: String,
-    pub address: String,
-    pub state: &'static str,
-    /// The view that last changed its state or its process.
-    pub since_view: u64,
-    pub slots: usize,
-    pub weight: u16,
-    pub kinds: Vec<SmolStr>,
-    /// Why it is down, and anything else that is unusual.
-    pub notes: Vec<&'static str>,
-}
-
-impl PeerRow {
-    pub(crate) fn of(view: &View, peer: PeerId, member: &Member) -> PeerRow {
-        let (state, cause) = match member.state {
-            State::Up => ("up", None),
-            State::Down(cause) => ("down", Some(why_down(cause))),
-            State::Removed => ("removed", None),
-        };
-        let flags = [
-            (member.is_up() && !member.settled, "came back lately, and takes no roles back yet"),
-            (member.stalled, "its disk has stalled"),
-            (member.out, "away past the grace time, so its slots go to others"),
-            (member.draining && !member.leaving, "draining: it takes no roles or slots"),
-            (member.leaving, "leaves once it holds nothing"),
-            (member.lost, "declared lost"),
-        ];
-        let flags = flags.into_iter().filter_map(|(applies, note)| applies.then_some(note));
-        PeerRow {
-            id: member.name.clone(),
-            site: view.site_name(member.site).into(),
-            address: member.address.to_string(),
-            state,
-            since_view: member.since.0,
-            slots: view.slots_of(peer).len(),
-            weight: member.weight,
-            kinds: member.kinds.to_vec(),
-            notes: cause.into_iter().chain(flags).collect(),
-        }
-    }
-}
-
-fn why_down(cause: Cause) -> &'static str {
-    match cause {
-        Cause::NeverStarted => "it has never started",
-        Cause::Refused => "its port refused connections",
-        Cause::SiteSilent => "most of its site fell silent together",
-        Cause::Silent => "it was silent for longer than a pause",
-        Cause::Stopped => "it stopped in order",
-    }
-}
+use selvedge_view::View;
 
 pub(crate) fn name(view: &View, peer: PeerId) -> SmolStr {
     view.member(peer).map(|member| member.name.clone()).unwrap_or_default()

@@ -1,12 +1,13 @@
 //! `selvedge explain`.
 
 use crate::Program;
-use crate::cli::wording::{self, PeerRow};
+use crate::cli::wording;
 use crate::cli::{Fabric, Session, output};
 use anyhow::Result;
 use futures_util::future::join_all;
 use selvedge_types::operation::Topic;
 use selvedge_types::{Generation, Hash, RoleId, SmolStr};
+use selvedge_view::Description;
 use serde::Serialize;
 use serde_json::Value;
 use std::process::ExitCode;
@@ -51,7 +52,7 @@ struct Ownership {
 #[derive(Serialize)]
 struct Holder {
     #[serde(flatten)]
-    peer: PeerRow,
+    peer: Description,
     /// Its own account of the role, or whether it has the chunk. Null if it did not answer.
     says: Value,
 }
@@ -80,16 +81,13 @@ async fn investigate(session: &Session, subject: Subject) -> Report {
         Subject::Chunk(hash) => (hash.slot(view.slot_count()), Topic::Chunk(*hash)),
     };
     let config = view.slot(slot);
-    let members = config.members().filter_map(|peer| Some((peer, view.member(peer)?)));
+    let members = config.members().filter_map(|peer| Some((peer, view.describe(peer)?)));
     let holders = join_all(members.map(async |(peer, member)| {
-        let says = match member.is_up() {
+        let says = match member.up {
             true => session.inspect(peer, topic.clone()).await.unwrap_or_default(),
             false => Value::Null,
         };
-        Holder {
-            peer: PeerRow::of(&view, peer, member),
-            says: says.get(0).unwrap_or(&says).clone(),
-        }
+        Holder { peer: member, says: says.get(0).unwrap_or(&says).clone() }
     }))
     .await;
     let mut waits = wording::waits(&view, &config);
@@ -125,7 +123,7 @@ impl Report {
         rows.extend(self.waits.iter().map(|wait| ["Waits".into(), wait.clone()]));
         let holders = self.holders.iter().map(|Holder { peer, says }| {
             let state = format!("{} since view {}", peer.state, peer.since_view);
-            [peer.id.to_string(), peer.site.clone(), state, copy(says), peer.notes.join("; ")]
+            [peer.id.to_string(), peer.site.to_string(), state, copy(says), peer.notes.join("; ")]
         });
         let holders = output::table(&["HOLDER", "SITE", "STATE", "ITS COPY", "NOTES"], holders);
         format!("{}\n\n{holders}", output::table(&[], rows))

@@ -1,9 +1,9 @@
 //! `selvedge peers`.
 
 use crate::Program;
-use crate::cli::wording::PeerRow;
 use crate::cli::{Fabric, output};
 use anyhow::{Result, ensure};
+use selvedge_view::Description;
 use serde_json::json;
 use std::process::ExitCode;
 
@@ -26,21 +26,19 @@ pub fn run(Args { site, down, fabric }: Args, _: &Program) -> Result<ExitCode> {
         if let Some(site) = &site {
             ensure!(view.find_site(site).is_some(), "the fabric has no site named {site:?}");
         }
-        let members = view.members().filter(|(_, member)| !(down && member.is_up()));
-        let mut peers: Vec<_> =
-            members.map(|(id, member)| PeerRow::of(&view, id, member)).collect();
+        let mut peers: Vec<_> = view.describe_all().filter(|peer| !(down && peer.up)).collect();
         peers.retain(|peer| site.as_ref().is_none_or(|site| *site == peer.site));
         session.output.print(&json!({ "view": view.version(), "peers": peers }), || table(&peers))
     })
 }
 
-fn table(peers: &[PeerRow]) -> String {
+fn table(peers: &[Description]) -> String {
     let header = ["PEER", "SITE", "ADDRESS", "STATE", "SINCE VIEW", "SLOTS", "NOTES"];
     let rows = peers.iter().map(|peer| {
         [
             peer.id.to_string(),
-            peer.site.clone(),
-            peer.address.clone(),
+            peer.site.to_string(),
+            peer.address.to_string(),
             peer.state.into(),
             peer.since_view.to_string(),
             peer.slots.to_string(),

@@ -7,7 +7,7 @@ use selvedge_sim::{Detail, Error, Filter, Header, Options, Scenario};
 use selvedge_types::RoleId;
 use std::fs::File;
 use std::io::{BufReader, BufWriter, ErrorKind, Seek, Write, stdout};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -19,6 +19,9 @@ const HASH_DIGITS: usize = 12;
 pub struct Args {
     /// A file written by `sim --trace`.
     file: PathBuf,
+    /// Write a timeline for a browser to this file, and don't replay.
+    #[arg(long, value_name = "FILE", conflicts_with = "LogArgs")]
+    html: Option<PathBuf>,
     #[command(flatten)]
     log: LogArgs,
 }
@@ -88,6 +91,9 @@ impl LogArgs {
 }
 
 pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
+    if let Some(page) = &args.html {
+        return draw(&args.file, page);
+    }
     let context = || format!("can't replay {}", args.file.display());
     let mut trace = BufReader::new(File::open(&args.file).with_context(context)?);
     let header = Header::read(&mut trace).with_context(context)?;
@@ -112,4 +118,13 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
             Ok(verdict(report.ok))
         }
     }
+}
+
+fn draw(file: &Path, page: &Path) -> Result<ExitCode> {
+    let context = || format!("can't draw {}", file.display());
+    let mut trace = BufReader::new(File::open(file).with_context(context)?);
+    let html = selvedge_sim::timeline(&mut trace).with_context(context)?;
+    ensure!(page.canonicalize().ok() != Some(file.canonicalize()?), "that would replace the trace");
+    std::fs::write(page, html).with_context(|| format!("can't write {}", page.display()))?;
+    Ok(ExitCode::SUCCESS)
 }

@@ -48,7 +48,10 @@ impl Fences {
 
 #[derive(Default)]
 struct Ledger {
+    /// The highest that has arrived.
     generation: Generation,
+    /// The highest that the resource has answered without an error.
+    accepted: Generation,
     effects: Vec<Bytes>,
 }
 
@@ -73,6 +76,20 @@ impl Resources {
         }
         ledger.generation = ledger.generation.max(*generation);
         Ok(ledger.generation == *generation)
+    }
+
+    /// The resource has taken the effect.
+    pub fn accepted(&mut self, effect: &OutsideEffect) -> Result<(), String> {
+        let OutsideEffect { resource, fence: Fence { role, generation }, .. } = effect;
+        let accepted = &mut self.0.entry((resource.clone(), role.clone())).or_default().accepted;
+        if generation < accepted {
+            return Err(format!(
+                "the resource {resource} accepted an effect from generation {generation} of \
+                 {role} after one from generation {accepted}; check its `FenceRecord`"
+            ));
+        }
+        *accepted = *generation;
+        Ok(())
     }
 }
 

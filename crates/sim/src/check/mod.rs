@@ -16,6 +16,7 @@ mod vouching;
 pub use balance::Balance;
 pub(crate) use balance::unplaced;
 pub use chain::Chain;
+pub use fences::Resources;
 pub use receipts::Receipt;
 pub use recovery::{Outlook, unrecovered};
 pub use vouching::Vouching;
@@ -32,7 +33,7 @@ pub struct Checkers {
     pub chain: Chain,
     pub owners: owners::Owners,
     pub chunks: chunks::Chunks,
-    pub resources: fences::Resources,
+    pub resources: Resources,
     fences: fences::Fences,
 }
 

@@ -23,7 +23,9 @@ pub struct Aftermath {
 
 impl Runner<'_> {
     pub(super) fn carry_out(&mut self, action: Action) {
-        self.trace.announce(self.world.now, format!("fault {action:?}"));
+        let json = serde_json::to_string(&action).expect("an action is plain data");
+        self.trace.record(self.world.now, "-", &format!("fault {json}"));
+        self.trace.tell(self.world.now, format!("fault {action:?}"));
         match action {
             Action::Kill(peer) => self.halt(peer as NodeId, true),
             Action::PowerLoss(peer) => self.halt(peer as NodeId, false),

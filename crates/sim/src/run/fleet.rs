@@ -70,6 +70,8 @@ pub fn lay_out(
 pub struct Fleet {
     pub founding: Arc<View>,
     registry: Registry,
+    /// What each founder's first process runs.
+    first: Registry,
     views: Arc<dyn Views>,
     tuning: Tuning,
     probe: Probe,
@@ -81,14 +83,17 @@ impl Fleet {
         world: &mut World,
         workload: &Workload,
         mut registry: Registry,
+        previous: Option<Registry>,
         declared: Vec<(SmolStr, u32)>,
         bug: Option<&'static str>,
     ) -> Result<Fleet, Error> {
         let (fabric, settings) = (&workload.scenario().fabric, &world.shared.settings);
         let mut tuning = Tuning::default();
+        let mut first = previous.unwrap_or_else(|| registry.clone());
         if let Some(rng) = &mut settings.tuning.map(|seed| Rng::new(seed.into())) {
             tuning = Tuning::draw(rng);
-            registry = registry.with_tuning(selvedge_role::Tuning::draw(rng));
+            let drawn = selvedge_role::Tuning::draw(rng);
+            (registry, first) = (registry.with_tuning(drawn), first.with_tuning(drawn));
         }
         let probe = Probe {
             marks: true,
@@ -98,7 +103,7 @@ impl Fleet {
         };
         let id = FabricId(Rng::new(workload.seed()).u64());
         let mut founding =
-            workload.scenario().founding(id, &registry.kinds(), |peer| address(peer as NodeId));
+            workload.scenario().founding(id, &first.kinds(), |peer| address(peer as NodeId));
         founding.declared.extend(declared);
         let founding = View::found(founding)?;
         for peer in 0..fabric.peers {
@@ -106,7 +111,7 @@ impl Fleet {
             world.with(peer as NodeId, |node, _, _| node.disk.files = files.into_iter().collect());
         }
         let views = Arc::new(SharedViews::default());
-        Ok(Fleet { founding: Arc::new(founding), registry, views, tuning, probe })
+        Ok(Fleet { founding: Arc::new(founding), registry, first, views, tuning, probe })
     }
 
     /// Starts a peer or a client, on whatever its disk holds.
@@ -114,6 +119,8 @@ impl Fleet {
         let net = &mut world.shared.net;
         let (peers, host) = (net.peers, &mut net.hosts[id as usize]);
         (host.life, host.boot) = (Life::Running, host.boot + 1);
+        let is_first = host.boot == 1 && (id as usize) < self.founding.roster_len();
+        let registry = if is_first { &self.first } else { &self.registry };
         let site = site_name(host.site as usize);
         let is_independent = id < peers && id.is_multiple_of(peers.div_ceil(INDEPENDENT_PEERS));
         let views = if is_independent { Arc::new(Unshared) } else { self.views.clone() };
@@ -132,10 +139,10 @@ impl Fleet {
                     site,
                     address: address(id),
                     weight: 1,
-                    kinds: self.registry.kinds(),
+                    kinds: registry.kinds(),
                     seeds,
                 };
-                let registry = self.registry.clone();
+                let registry = registry.clone();
                 let config = Config { identity, registry, views, tuning, probe, seed };
                 Machine::Peer(Box::new(Peer::boot(now, config, out)))
             });

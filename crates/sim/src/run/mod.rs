@@ -3,8 +3,11 @@
 mod faults;
 mod fleet;
 mod operator;
+mod outside;
 mod repairs;
 mod stages;
+
+pub(crate) use outside::MakeResource;
 
 pub(crate) use repairs::REPAIRED;
 
@@ -17,7 +20,7 @@ use faults::Aftermath;
 use fleet::Fleet;
 use selvedge_peer::Input;
 use selvedge_scenario::{Bodies, Director, Evidence, Report, Scenario, Violation, Workload};
-use selvedge_types::{Bytes, Event, Rng, Time};
+use selvedge_types::{Event, Rng, Time};
 use selvedge_view::View;
 use std::collections::BTreeMap;
 use std::io::Write;
@@ -81,6 +84,7 @@ struct Runner<'a> {
     scripts: Vec<Script>,
     director: Option<Director>,
     operator: Option<operator::Operator>,
+    outside: outside::Outside,
     aftermath: Aftermath,
     checkers: Checkers,
     evidence: Evidence,
@@ -113,8 +117,8 @@ pub fn run(
         || Recorder::new(steps && trace.is_some(), log.as_ref().map(Log::filter).cloned());
     let mut rng = Rng::new(seed);
     let mut world = fleet::lay_out(&workload, settings, recorder, pool.transpose()?, &mut rng);
-    let Simulator { registry, declared, workloads, bug } = simulator;
-    let fleet = Fleet::found(&mut world, &workload, registry, declared, bug)?;
+    let Simulator { registry, previous, declared, workloads, resources, bug } = simulator;
+    let fleet = Fleet::found(&mut world, &workload, registry, previous, declared, bug)?;
     let header = || {
         let (build, bug) = (build().into(), bug.map(Into::into));
         Header { build, seed, bug, steps, scenario: scenario.to_toml() }
@@ -131,6 +135,7 @@ pub fn run(
         fleet,
         director: None,
         operator: None,
+        outside: outside::Outside::new(&resources),
         aftermath: Aftermath::default(),
         checkers: Checkers::default(),
         evidence: Evidence::default(),
@@ -211,9 +216,15 @@ impl Runner<'_> {
     fn judge(&mut self, at: Nanos, node: NodeId, seen: Seen) -> Checked {
         match seen {
             Seen::Event(event) => {
-                if let Event::Activated { role, generation } = &event {
-                    let name = self.world.shared.names.of(node);
-                    self.trace.record(at, name, &format!("activated {role} {generation}"));
+                let name = self.world.shared.names.of(node);
+                match &event {
+                    Event::Activated { role, generation } => {
+                        self.trace.record(at, name, &format!("activated {role} {generation}"));
+                    }
+                    Event::Deactivated { role, generation } => {
+                        self.trace.record(at, name, &format!("deactivated {role} {generation}"));
+                    }
+                    _ => {}
                 }
                 self.testify(at, node, &event);
                 return self.checkers.on_event(&mut self.world, node, &event);
@@ -225,11 +236,7 @@ impl Runner<'_> {
                 return chunks.acknowledged(&self.world, chain, (hash, body), since);
             }
             Seen::Outside(op, effect) => {
-                let received = self.checkers.resources.receive(&effect);
-                let result = match received.map_err(|detail| (Promise::Fencing, detail))? {
-                    true => Ok(Bytes::from_static(b"null")),
-                    false => Err("a later generation has reached the resource".to_owned()),
-                };
+                let result = self.outside.answer(&mut self.checkers.resources, &effect)?;
                 let delay = self.rng.below(20 * MILLISECOND);
                 self.give(node, delay, Input::Outside { op, result });
             }

@@ -10,12 +10,14 @@ mod compare;
 mod describe;
 mod log;
 mod recorder;
+mod timeline;
 
 pub(crate) use compare::Comparison;
 pub(crate) use describe::Names;
 pub use log::{Detail, Filter};
 pub(crate) use log::{Log, seconds};
 pub(crate) use recorder::Recorder;
+pub use timeline::timeline;
 
 use crate::Error;
 use crate::world::{MILLISECOND, Nanos, Site};
@@ -104,6 +106,11 @@ impl<'a> Trace<'a> {
     /// Adds one of the simulator's own lines to the trace and the log.
     pub fn announce(&mut self, at: Nanos, text: String) {
         self.record(at, "-", &text);
+        self.tell(at, text);
+    }
+
+    /// Adds one of the simulator's own lines to the log alone.
+    pub fn tell(&mut self, at: Nanos, text: String) {
         if self.log.is_some() {
             self.lines.push(Line { at, node: None, text, request: None });
         }

@@ -1,5 +1,6 @@
 //! The users at one site: the scenario's load and the workloads' tasks, on one native client.
 
+mod desk;
 mod user;
 mod workload;
 
@@ -9,16 +10,21 @@ pub use workload::{Verdict, Workload};
 
 use crate::check::Promise;
 use crate::world::{Happening, Local, NEVER, Nanos, Node, Seen, Shared, panics};
+use desk::Bell;
 use selvedge_peer::Input;
 use selvedge_scenario::{Errands, SiteLoad, Source};
 use selvedge_types::operation::{Done, Operation, Outcome};
 use selvedge_types::{Bytes, Generation, Hash, OpId, RoleId, Table, Time, ViewVersion};
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use workload::Task;
 
 /// Operations from here up are the tasks', with the task's number above `TASK_SHIFT`.
 const FIRST_TASK_OP: u64 = 1 << 62;
 const TASK_SHIFT: u32 = 40;
+
+/// Simulated time stands still while a task wakes itself, so it may do that only so often in a row.
+const MOST_POLLS: u32 = 1_000_000;
 
 /// The scenario's requests in the present stage.
 #[derive(Default)]
@@ -54,7 +60,7 @@ enum Asked {
 pub(crate) struct Users {
     pub traffic: Traffic,
     /// A finished task stays, so that the numbers of the others don't change.
-    tasks: Vec<(User, Option<Task>)>,
+    tasks: Vec<(User, Arc<Bell>, Option<Task>)>,
     asked: Table<OpId, Asked>,
     /// The earliest `Load` on its way.
     timer_at: Option<Nanos>,
@@ -62,17 +68,17 @@ pub(crate) struct Users {
 
 impl Users {
     pub fn spawn(&mut self, user: User, task: Task) {
-        self.tasks.push((user, Some(task)));
+        self.tasks.push((user, Bell::new(), Some(task)));
     }
 
     /// Tells the tasks that the scenario's duration has passed.
     pub fn end_load(&mut self) {
-        self.tasks.iter().for_each(|(user, _)| user.desk().over = true);
+        self.tasks.iter().for_each(|(user, ..)| user.desk().over = true);
     }
 
     pub fn is_done(&mut self) -> bool {
         self.traffic.source().is_none_or(|source| source.is_done())
-            && self.tasks.iter().all(|(_, task)| task.is_none())
+            && self.tasks.iter().all(|(.., task)| task.is_none())
     }
 
     pub fn act(&mut self, client: &mut Node, local: &mut Local, shared: &Shared) {
@@ -105,26 +111,16 @@ impl Users {
     fn poll_tasks(&mut self, client: &mut Node, local: &mut Local, shared: &Shared) -> Nanos {
         let mut due = NEVER;
         for number in 0..self.tasks.len() {
-            let (user, slot @ Some(_)) = &mut self.tasks[number] else { continue };
-            {
-                let mut desk = user.desk();
-                if desk.wake_at > local.now && !desk.has_news {
-                    due = due.min(desk.wake_at);
-                    continue;
-                }
-                (desk.now, desk.wake_at, desk.has_news) = (local.now, NEVER, false);
-            }
-            let context = &mut Context::from_waker(Waker::noop());
-            let polled = panics::catch(|| slot.as_mut().map(|task| task.as_mut().poll(context)));
-            match polled {
-                Ok(Some(Poll::Pending)) => {}
-                Ok(Some(Poll::Ready(Err(detail)))) | Err(detail) => {
+            let (user, bell, slot) = &mut self.tasks[number];
+            let Some(task) = slot else { continue };
+            user.desk().advance(local.now);
+            if let Poll::Ready(verdict) = poll_while_woken(task, bell) {
+                *slot = None;
+                if let Err(detail) = verdict {
                     local.see(client.id, Seen::Broken(Promise::Expectation, detail));
-                    *slot = None;
                 }
-                Ok(_) => *slot = None,
             }
-            due = due.min(user.desk().wake_at);
+            due = due.min(user.desk().wake_at());
             let requests = std::mem::take(&mut user.desk().requests);
             for (count, operation) in requests {
                 let op = OpId(FIRST_TASK_OP | (number as u64) << TASK_SHIFT | count);
@@ -175,10 +171,23 @@ impl Users {
         }
         if let Some(ours) = op.0.checked_sub(FIRST_TASK_OP) {
             let mut desk = self.tasks[(ours >> TASK_SHIFT) as usize].0.desk();
-            desk.outcomes.insert(ours % (1 << TASK_SHIFT), outcome);
-            desk.has_news = true;
+            desk.finish(ours % (1 << TASK_SHIFT), outcome);
         } else if let Some(source) = self.traffic.source() {
             source.finish(Time(local.now), op, outcome);
         }
     }
+}
+
+fn poll_while_woken(task: &mut Task, bell: &Arc<Bell>) -> Poll<Verdict> {
+    for _ in 0..MOST_POLLS {
+        if !bell.has_rung() {
+            return Poll::Pending;
+        }
+        let waker = Waker::from(bell.clone());
+        let polled = panics::catch(|| task.as_mut().poll(&mut Context::from_waker(&waker)));
+        if let Poll::Ready(verdict) = polled? {
+            return Poll::Ready(verdict);
+        }
+    }
+    Poll::Ready(Err("a workload keeps yielding; use `User::sleep` to let time pass".into()))
 }

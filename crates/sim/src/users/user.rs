@@ -1,28 +1,13 @@
 //! A workload's handle on the simulated fabric.
 
-use crate::world::{NEVER, Nanos, nanos};
+use super::desk::Desk;
+use crate::world::nanos;
 use selvedge_role::{Call, CallError};
 use selvedge_types::operation::{Done, Failure, Operation, Outcome};
-use selvedge_types::{Bytes, Duration, Hash, Rng, Table};
+use selvedge_types::{Bytes, Duration, Hash, Rng};
 use serde::de::DeserializeOwned;
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::task::Poll;
-
-/// What passes between a task and its site.
-pub struct Desk {
-    pub site: u32,
-    pub now: Nanos,
-    pub over: bool,
-    pub rng: Rng,
-    pub submitted: u64,
-    pub requests: Vec<(u64, Operation)>,
-    pub outcomes: Table<u64, Outcome>,
-    /// The task must be polled, since it is new or an outcome has come.
-    pub has_news: bool,
-    /// The end of the earliest sleep.
-    pub wake_at: Nanos,
-}
 
 /// A user of the fabric at one site. Each request is retried for up to ten seconds.
 #[derive(Clone)]
@@ -34,19 +19,7 @@ fn unexpected(done: Done) -> CallError {
 
 impl User {
     pub(crate) fn new(site: u32, rng: Rng) -> User {
-        let (requests, outcomes) = Default::default();
-        let desk = Desk {
-            site,
-            now: 0,
-            over: false,
-            rng,
-            submitted: 0,
-            requests,
-            outcomes,
-            has_news: true,
-            wake_at: NEVER,
-        };
-        User(Arc::new(Mutex::new(desk)))
+        User(Arc::new(Mutex::new(Desk::new(site, rng))))
     }
 
     pub(crate) fn desk(&self) -> MutexGuard<'_, Desk> {
@@ -76,24 +49,16 @@ impl User {
     /// Lets simulated time pass.
     pub async fn sleep(&self, span: Duration) {
         let end = self.desk().now.saturating_add(nanos(span).max(1));
-        let poll = |_: &mut std::task::Context| {
-            let mut desk = self.desk();
-            if desk.now >= end {
-                return Poll::Ready(());
-            }
-            desk.wake_at = desk.wake_at.min(end);
-            Poll::Pending
-        };
-        poll_fn(poll).await;
+        let number = self.desk().next_number();
+        poll_fn(|cx| self.desk().poll_sleep(end, number, cx.waker())).await;
     }
 
     /// Submits any operation at once, so several can be under way before the first is awaited.
     pub fn execute(&self, operation: Operation) -> impl Future<Output = Outcome> + Send + use<> {
         let (user, mut desk) = (self.clone(), self.desk());
-        desk.submitted += 1;
-        let number = desk.submitted;
+        let number = desk.next_number();
         desk.requests.push((number, operation));
-        poll_fn(move |_| user.desk().outcomes.remove(&number).map_or(Poll::Pending, Poll::Ready))
+        poll_fn(move |cx| user.desk().poll_outcome(number, cx.waker()))
     }
 
     /// Runs a role's method once. The call is sent at once, as by [`User::execute`].

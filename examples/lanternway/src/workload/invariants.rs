@@ -17,13 +17,10 @@ pub(super) async fn check(user: &User, mesh: Mesh, records: Vec<Record>) -> Verd
         merge(&mut all.completed, record.completed);
     }
     let deadline = user.now() + PATIENCE;
-    let mut datasets = all.published.iter().map(|(dataset, published)| {
+    let datasets = all.published.iter().map(|(dataset, published)| {
         by(user, deadline, move || check_dataset(user, mesh, dataset, published))
     });
-    // Above 30 futures the join relies on wakers, which a simulated user's requests don't use.
-    while datasets.len() > 0 {
-        futures_util::future::try_join_all(datasets.by_ref().take(30)).await?;
-    }
+    futures_util::future::try_join_all(datasets).await?;
     let none = Tries::default();
     for (site, requested) in &all.requested {
         let completed = all.completed.get(site).unwrap_or(&none);

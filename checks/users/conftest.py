@@ -1,0 +1,79 @@
+"""A fabric and a browser for the tests. `SELVEDGE` names the program, if not the debug build."""
+
+import json
+import os
+import shutil
+import subprocess
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import pytest
+from playwright.sync_api import Browser, Page, expect, sync_playwright
+
+ROOT = Path(__file__).parents[2]
+PROGRAM = str(Path(os.environ.get("SELVEDGE", ROOT / "target/debug/selvedge")).resolve())
+
+# This only keeps a broken test from hanging.
+LIMIT_S = 60
+
+
+@dataclass
+class Fabric:
+    """What `selvedge up` has started."""
+
+    folder: Path
+    token: str
+    peers: list[dict[str, Any]]
+
+    def url(self, peer: int) -> str:
+        """A peer's gateway."""
+        return f"http://{self.peers[peer]['http']}"
+
+    def send_signal(self, peer: int, signal: int) -> None:
+        """Signals a peer's process."""
+        os.kill(self.peers[peer]["pid"], signal)
+
+
+@pytest.fixture
+def fabric(tmp_path: Path) -> Iterator[Fabric]:
+    """Five peers, at five sites, with their data in `selvedge-data`."""
+    folder = tmp_path / "selvedge-data"
+    command = [PROGRAM, "up", "--peers=5", "--sites=5", "--roles=40", f"--dir={folder}"]
+    with subprocess.Popen(command) as up:
+        try:
+            deadline = time.monotonic() + LIMIT_S
+            while not (folder / "fabric.json").exists():
+                assert up.poll() is None
+                assert time.monotonic() < deadline
+                time.sleep(0.05)
+            manifest = json.loads((folder / "fabric.json").read_bytes())
+            yield Fabric(folder, manifest["token"], manifest["peers"])
+        finally:
+            up.terminate()
+
+
+@pytest.fixture(scope="session")
+def browser() -> Iterator[Browser]:
+    """The Chromium on the PATH."""
+    path = shutil.which("chromium")
+    assert path, "these tests need `chromium` on the PATH"
+    expect.set_options(timeout=LIMIT_S * 1000)
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=path)
+
+
+@pytest.fixture
+def page(browser: Browser) -> Iterator[Page]:
+    """A tab that fails the test if a script throws, or it asks for anything from another origin."""
+    page = browser.new_page(viewport={"width": 1440, "height": 900})
+    errors: list[object] = []
+    urls: list[str] = []
+    page.on("pageerror", lambda error: errors.append(error))
+    page.on("request", lambda request: urls.append(request.url))
+    yield page
+    assert not errors
+    assert [url for url in urls if not url.startswith(page.url)] == []
+    page.close()

@@ -1,0 +1,78 @@
+"""The page that every peer serves, in a real browser."""
+
+import signal
+from typing import Any
+
+from playwright.sync_api import Page, expect
+from selvedge_client import Client
+
+from .conftest import Fabric
+
+MARKUP = "<img src=x><b>bold</b>"
+
+
+def sign_in(page: Page, token: str) -> None:
+    page.get_by_label("Token").fill(token)
+    page.get_by_role("button", name="Watch").click()
+
+
+def test_it_shows_latency_and_then_the_handoffs_from_a_dead_peer(
+    fabric: Fabric, page: Page
+) -> None:
+    page.goto(fabric.url(0))
+    sign_in(page, "wrong")
+    expect(page.get_by_role("alert")).to_contain_text("not one of this fabric's")
+    sign_in(page, fabric.token)
+    expect(page.locator("#figures")).to_contain_text("Peers up5 of 5")
+    expect(page.locator("#roles tbody tr")).to_have_count(40)
+
+    client = Client([fabric.url(0)], fabric.token)
+    client.call("list/0", "append", {"value": 1})
+    expect(page.locator("#latency tr", has_text="Role calls")).to_contain_text(" ms")
+
+    role = next(
+        f"list/{n}" for n in range(40) if client.placement(f"list/{n}")["owner"] == "peer-3"
+    )
+    fabric.send_signal(3, signal.SIGKILL)
+    expect(page.locator("#figures")).to_contain_text("Peers up4 of 5")
+    heir = client.placement(role)["owner"]
+    expect(page.locator("#changes")).to_contain_text(f"{role} peer-3 → {heir}")
+    page.locator("#sites i.down").click()
+    expect(page.locator("#peers tbody tr")).to_have_count(1)
+    expect(page.locator("#peers tbody")).to_contain_text("its port refused connections")
+
+    fabric.send_signal(0, signal.SIGKILL)
+    expect(page.get_by_role("status")).to_contain_text("No news from this peer")
+
+
+def large_overview(peer: dict[str, Any], *, site_is_down: bool) -> dict[str, Any]:
+    """4,000 copies of a real peer, 300 of them at a site whose name is markup."""
+    peers = [
+        {**peer, "id": f"peer-{n}", "site": MARKUP if n < 300 else f"site-{n % 59 + 1}"}
+        for n in range(4000)
+    ]
+    owners = [n % 4000 for n in range(12_000)]
+    if site_is_down:
+        owners = [owner + 300 if owner < 300 else owner for owner in owners]
+        for down in peers[:300]:
+            down.update(up=False, state="down", since_view=1001, notes=["it was silent"])
+    kinds = [{"kind": "list", "count": len(owners), "owners": owners}]
+    return {"view": 1000 + site_is_down, "slots_in_flux": 0, "peers": peers, "kinds": kinds}
+
+
+def test_it_sums_up_4000_peers_and_keeps_names_as_text(fabric: Fabric, page: Page) -> None:
+    headers = {"Authorization": f"Bearer {fabric.token}"}
+    peer = page.request.get(f"{fabric.url(0)}/v1/overview", headers=headers).json()["peers"][0]
+    overview = large_overview(peer, site_is_down=False)
+    page.route("**/v1/overview", lambda route: route.fulfill(json=overview))
+    page.goto(fabric.url(0))
+    sign_in(page, fabric.token)
+    expect(page.locator("#sites i.up")).to_have_count(4000)
+
+    overview.update(large_overview(peer, site_is_down=True))
+    expect(page.locator("#changes")).to_contain_text(f"300 peers down at {MARKUP}")
+    expect(page.locator("#changes")).to_contain_text("900 handoffs")
+    expect(page.locator("#peers caption")).to_have_text("The first 100 of 4,000 peers")
+    page.get_by_label("Filter").fill("list/11999")
+    expect(page.locator("#roles tbody")).to_contain_text("peer-3999")
+    expect(page.locator("img, b")).to_have_count(0)

@@ -1,0 +1,86 @@
+"""The Python client, against real peers."""
+
+import io
+import random
+import signal
+import socket
+import subprocess
+import sys
+import threading
+from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import pytest
+import urllib3
+from selvedge_client import Client, RefusedError, RequestError, UnknownOutcomeError
+
+from .conftest import PROGRAM, ROOT, Fabric
+
+
+@pytest.fixture
+def mute(fabric: Fabric) -> Iterator[str]:
+    """A proxy that passes each request on to a peer, and then loses the answer."""
+
+    class Mute(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            urllib3.request(
+                "POST", fabric.url(0) + self.path, body=body, headers=dict(self.headers)
+            )
+
+    with HTTPServer(("127.0.0.1", 0), Mute) as server:
+        threading.Thread(target=server.serve_forever).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
+
+
+def test_the_readme_runs(fabric: Fabric) -> None:
+    code = (ROOT / "clients/python/README.md").read_text().split("```python")[1].split("```")[0]
+    subprocess.run([sys.executable, "-c", code], cwd=fabric.folder.parent, check=True)
+
+
+def test_a_call_whose_answer_is_lost_runs_once(fabric: Fabric, mute: str) -> None:
+    client = Client([mute, fabric.url(1)], fabric.token)
+    assert client.call("list/0", "append", {"value": "a"}).value == {"index": 0}
+
+    with pytest.raises(UnknownOutcomeError) as unknown:
+        Client([mute], fabric.token, patience=0).call("list/0", "append", {"value": "b"})
+    again = client.call("list/0", "append", {"value": "b"}, key=unknown.value.key)
+    assert again.value == {"index": 1}
+    assert client.call("list/0", "read", {"from": 0}).value["values"] == ["a", "b"]
+
+
+def test_errors_name_their_cause_and_names_stay_names(fabric: Fabric) -> None:
+    client = Client.local(fabric.folder)
+    assert client.get("0" * 64) is None
+    with pytest.raises(RequestError, match="has no method"):
+        client.call("list/0", "missing")
+    with pytest.raises(RequestError, match="401"):
+        Client([fabric.url(0)], "wrong").status()
+    for role in ["list/..", "list/a b?#%2F", "list/é"]:
+        assert client.placement(role)["role"] == role
+
+    # A port that is bound and not listening refuses connections.
+    with socket.socket() as closed, pytest.raises(RefusedError):
+        closed.bind(("127.0.0.1", 0))
+        peer = f"http://127.0.0.1:{closed.getsockname()[1]}"
+        Client([peer], fabric.token, patience=0.2).put(b"never sent")
+
+
+@pytest.mark.parametrize("size", [0, 1 << 20, (2 << 20) + 1])
+def test_a_file_gets_the_name_that_the_command_gives_it(fabric: Fabric, size: int) -> None:
+    data, client = random.Random(size).randbytes(size), Client.local(fabric.folder)
+    name = client.put_file(io.BytesIO(data))
+    assert b"".join(client.read_file(name)) == data
+    assert b"".join(client.read_file(name, 5, size + 9)) == data[5:]
+    put = [PROGRAM, "put", "-", f"--dir={fabric.folder}"]
+    assert name in subprocess.check_output(put, input=data).decode()
+
+
+def test_a_download_goes_on_when_its_peer_dies(fabric: Fabric) -> None:
+    data, client = random.Random(1).randbytes(40 << 20), Client.local(fabric.folder)
+    pieces = client.read_file(client.put_file(io.BytesIO(data)))
+    first = next(pieces)
+    fabric.send_signal(0, signal.SIGKILL)
+    assert first + b"".join(pieces) == data
+    assert client.status()["id"] != "peer-0"

@@ -1,0 +1,54 @@
+"""A trace's timeline, in a real browser."""
+
+import json
+import subprocess
+from pathlib import Path
+
+from playwright.sync_api import Page, expect
+
+from .conftest import PROGRAM, ROOT
+
+MARKUP = "</script><img src=x>"
+
+# No failover is this quick, so the run breaks its expectation.
+DOOMED = f"""
+name = {json.dumps(MARKUP)}
+duration = "6s"
+fabric = {{ peers = 5, sites = 5, roles = 16 }}
+load = {{ rate = 100, preload_chunks = 10 }}
+fault = [{{ at = "2s", kind = "kill", who = "peer:1", lasts = "3s" }}]
+expect = {{ generation_changes = 0 }}
+"""
+
+
+def show(page: Page, scenario: Path, folder: Path) -> int:
+    trace, html = folder / "run.trace", folder / "run.html"
+    run = subprocess.run([PROGRAM, "sim", scenario, "--trace", trace], check=False)
+    subprocess.run([PROGRAM, "trace", trace, "--html", html], check=True)
+    page.goto(html.as_uri())
+    return run.returncode
+
+
+def test_it_marks_the_violation_and_keeps_names_as_text(page: Page, tmp_path: Path) -> None:
+    (tmp_path / "doomed.toml").write_text(DOOMED)
+    assert show(page, tmp_path / "doomed.toml", tmp_path) == 1
+    expect(page.locator("h1")).to_have_text(f"{MARKUP}, seed 1")
+    expect(page.locator("img")).to_have_count(0)
+    expect(page.locator("#chart line.violation")).to_contain_text("generation_changes")
+    expect(page.locator("#chart rect.dead title")).to_contain_text("killed")
+    expect(page.locator("tbody")).to_contain_text("4 of 5 up")
+    assert page.locator("#chart rect.odd").count() > 0, "some role has a second generation"
+
+    page.get_by_role("button", name="Load only").click()
+    expect(page.locator("#chart line.violation")).to_have_count(0)
+    page.locator("#verdict button").click()
+    expect(page.locator("#chart line.violation")).to_have_count(1)
+
+
+def test_it_draws_every_kind_of_fault(page: Page, tmp_path: Path) -> None:
+    assert show(page, ROOT / "scenarios/every-fault.toml", tmp_path) == 0
+    expect(page.locator("#verdict")).to_have_text("This trace has no violation.")
+    for kind in ["dead", "paused", "cut", "impaired", "instant"]:
+        assert page.locator(f"#chart rect.{kind} title").count() > 0, kind
+    for mistake in ["undefined", "NaN", "[object"]:
+        assert mistake not in page.locator("#chart").inner_html() + page.inner_text("tbody")

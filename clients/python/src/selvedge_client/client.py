@@ -1,0 +1,155 @@
+"""Chunks, files and calls to roles."""
+
+import json
+import os
+import time
+import uuid
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import IO, Any, Self, TypedDict, cast
+from urllib.parse import quote
+
+from urllib3.exceptions import HTTPError
+
+from .errors import RefusedError, RequestError
+from .transport import Transport
+
+PIECE_BYTES = 1 << 18
+
+
+@dataclass(frozen=True)
+class Reply:
+    """What a role's method returned, and the generation that ran it."""
+
+    value: Any
+    generation: int
+
+
+class Placement(TypedDict):
+    """Where a role is in one view."""
+
+    role: str
+    view: int
+    owner: str | None
+    holders: list[str]
+
+
+class Client:
+    """A fabric, reached through the gateways of `peers`, which are tried in that order.
+
+    `timeout` is how long one peer may be silent, and `patience` is how long a request is retried
+    after its first failure. Both are in seconds.
+    """
+
+    def __init__(
+        self,
+        peers: Sequence[str],
+        token: str,
+        *,
+        ca_file: str | None = None,
+        timeout: float = 12.0,
+        patience: float = 30.0,
+    ) -> None:
+        self._transport = Transport(peers, token, ca_file, timeout, patience)
+
+    @classmethod
+    def local(cls, folder: str | os.PathLike[str] = "selvedge-data") -> Self:
+        """The fabric that `selvedge up` runs in `folder`."""
+        fabric = json.loads(Path(folder, "fabric.json").read_bytes())
+        return cls([f"http://{peer['http']}" for peer in fabric["peers"]], fabric["token"])
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the connections."""
+        self._transport.close()
+
+    def put(self, data: bytes) -> str:
+        """Stores a chunk of up to 4 MiB on two of its three holders, and gives its hash."""
+        return str(self._transport.request("POST", "/v1/chunks", data).json()["hash"])
+
+    def get(self, name: str) -> bytes | None:
+        """Reads the chunk with this hash. `None` means that it is certainly absent."""
+        try:
+            return self._transport.request("GET", f"/v1/chunks/{_segment(name)}").data
+        except RequestError as error:
+            if error.code == "not_found":
+                return None
+            raise
+
+    def call(
+        self,
+        role: str,
+        method: str,
+        arguments: Mapping[str, object] | None = None,
+        *,
+        key: str | None = None,
+    ) -> Reply:
+        """Runs a method of the role `KIND/NAME` once. Calls with the same `key` count as one."""
+        # A key is only good for the same bytes, whatever order the arguments were given in.
+        body = json.dumps(dict(sorted((arguments or {}).items())), allow_nan=False).encode()
+        headers = {"Content-Type": "application/json", "Idempotency-Key": key or uuid.uuid4().hex}
+        path = f"/v1/roles/{_role_path(role)}/{_segment(method)}"
+        response = self._transport.request("POST", path, body, headers)
+        return Reply(response.json(), int(response.headers["Selvedge-Generation"]))
+
+    def put_file(self, file: IO[bytes]) -> str:
+        """Stores the rest of a seekable file, of any size, and gives its name."""
+        return str(self._transport.request("POST", "/v1/files", file).json()["hash"])
+
+    def read_file(self, name: str, start: int = 0, stop: int | None = None) -> Iterator[bytes]:
+        """Yields a file's bytes from `start` up to `stop`, and resumes if a peer fails."""
+        if start < 0 or (stop is not None and stop < start):
+            raise ValueError(f"there are no bytes from {start} to {stop}")
+        progressed = time.monotonic()
+        while start != stop:
+            last = "" if stop is None else stop - 1
+            # An empty file has no range, so a whole file is asked for without one.
+            headers = {"Range": f"bytes={start}-{last}"} if start or stop else {}
+            try:
+                response = self._transport.request(
+                    "GET", f"/v1/files/{_segment(name)}", headers=headers, stream=True
+                )
+            except RequestError as error:
+                if error.code == "bad_range":
+                    return
+                raise
+            try:
+                for piece in response.stream(PIECE_BYTES):
+                    start += len(piece)
+                    yield piece
+                    progressed = time.monotonic()
+            except HTTPError as error:
+                if time.monotonic() - progressed > self._transport.patience:
+                    raise RefusedError(f"no peer gives byte {start} of {name}") from error
+                self._transport.move_on()
+            else:
+                return
+            finally:
+                response.close()
+
+    def placement(self, role: str) -> Placement:
+        """Who holds and owns a role."""
+        path = f"/v1/placement/roles/{_role_path(role)}"
+        return cast("Placement", self._transport.request("GET", path).json())
+
+    def status(self) -> dict[str, Any]:
+        """The state of the peer that answers."""
+        return dict(self._transport.request("GET", "/v1/status").json())
+
+
+def _segment(text: str) -> str:
+    """Dots are escaped too, or a role named `..` would be a step up the path."""
+    return quote(text, safe="").replace(".", "%2E")
+
+
+def _role_path(role: str) -> str:
+    kind, slash, name = role.partition("/")
+    if not slash:
+        raise ValueError(f"a role is KIND/NAME, and {role!r} is not")
+    return f"{_segment(kind)}/{_segment(name)}"

@@ -1,0 +1,27 @@
+"""The ways in which a request fails."""
+
+
+class SelvedgeError(Exception):
+    """Any failure of a request."""
+
+
+class RequestError(SelvedgeError):
+    """A final answer, which asking again would not change."""
+
+    def __init__(self, status: int, code: str, cause: str) -> None:
+        super().__init__(f"{cause} ({status} {code})")
+        self.status = status
+        self.code = code
+        self.cause = cause
+
+
+class RefusedError(SelvedgeError):
+    """No peer took the request in time. It was certainly not done."""
+
+
+class UnknownOutcomeError(SelvedgeError):
+    """The request may or may not have been done. A call is safe to repeat with `key`."""
+
+    def __init__(self, cause: str, key: str | None) -> None:
+        super().__init__(f"the outcome is unknown: {cause}")
+        self.key = key

@@ -1,0 +1,91 @@
+//! A member as operators are shown it, by commands, the gateway and the web page alike.
+
+use crate::{Cause, Member, State, View};
+use alloc::{sync::Arc, vec::Vec};
+use selvedge_types::{PeerId, SmolStr, ViewVersion, net::SocketAddr};
+use serde::Serialize;
+
+/// One peer in one view. [`Member`] explains the fields that it shares.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct Description {
+    pub id: SmolStr,
+    pub site: SmolStr,
+    pub address: SocketAddr,
+    pub weight: u16,
+    pub kinds: Arc<[SmolStr]>,
+    /// `up`, `down` or `removed`.
+    pub state: &'static str,
+    pub up: bool,
+    pub down_because: Option<Cause>,
+    /// The view that last changed its state or its process.
+    pub since_view: ViewVersion,
+    /// How many slots it holds or is taking on.
+    pub slots: usize,
+    pub settled: bool,
+    pub stalled: bool,
+    pub out: bool,
+    pub draining: bool,
+    pub leaving: bool,
+    pub lost: bool,
+    /// Why it is down, and anything else that is unusual, in words.
+    pub notes: Vec<&'static str>,
+}
+
+impl View {
+    /// Describes a member, if the view has it.
+    pub fn describe(&self, peer: PeerId) -> Option<Description> {
+        let member = self.member(peer)?;
+        let (state, down_because) = match member.state {
+            State::Up => ("up", None),
+            State::Down(cause) => ("down", Some(cause)),
+            State::Removed => ("removed", None),
+        };
+        Some(Description {
+            id: member.name.clone(),
+            site: self.site_name(member.site).into(),
+            address: member.address,
+            weight: member.weight,
+            kinds: member.kinds.clone(),
+            state,
+            up: member.is_up(),
+            down_because,
+            since_view: member.since,
+            slots: self.slots_of(peer).len(),
+            settled: member.settled,
+            stalled: member.stalled,
+            out: member.out,
+            draining: member.draining,
+            leaving: member.leaving,
+            lost: member.lost,
+            notes: down_because.map(why_down).into_iter().chain(oddities(member)).collect(),
+        })
+    }
+
+    /// Describes the roster, by ascending id.
+    pub fn describe_all(&self) -> impl Iterator<Item = Description> + '_ {
+        self.members().filter_map(|(peer, _)| self.describe(peer))
+    }
+}
+
+fn why_down(cause: Cause) -> &'static str {
+    match cause {
+        Cause::NeverStarted => "it has never started",
+        Cause::Refused => "its port refused connections",
+        Cause::SiteSilent => "most of its site fell silent together",
+        Cause::Silent => "it was silent for longer than a pause",
+        Cause::Stopped => "it stopped in order",
+    }
+}
+
+fn oddities(member: &Member) -> impl Iterator<Item = &'static str> {
+    let flags = [
+        (member.is_up() && !member.settled, "came back lately, and takes no roles back yet"),
+        (member.stalled, "its disk has stalled"),
+        (member.out, "away past the grace time, so its slots go to others"),
+        (member.draining && !member.leaving, "draining: it takes no roles or slots"),
+        (member.leaving, "leaves once it holds nothing"),
+        (member.lost, "declared lost"),
+    ];
+    flags.into_iter().filter_map(|(applies, note)| applies.then_some(note))
+}

@@ -1,0 +1,41 @@
+// What differs between two views, as an entry in the list of changes.
+
+import { $, counted, element, number } from "./dom.js";
+import { link } from "./fabric.js";
+
+const MOST_ENTRIES = 100;
+const MOST_LINES = 50;
+const OPEN_UP_TO = 8;
+
+const byId = (things) => new Map(things.map((thing) => [thing.id, thing]));
+
+function group(className, title, things, describe) {
+  if (!things.length) return "";
+  const lines = things.slice(0, MOST_LINES).map((thing) => element("div", {}, link(thing.id), ` ${describe(thing)}`));
+  if (things.length > MOST_LINES) lines.push(element("div", {}, `and ${number(things.length - MOST_LINES)} more`));
+  return element("details", { open: things.length <= OPEN_UP_TO }, element("summary", { className }, title), ...lines);
+}
+
+function peerGroup(className, what, peers) {
+  const sites = new Set(peers.map((peer) => peer.site));
+  const where = sites.size === 1 ? peers[0].site : counted(sites.size, "site");
+  return group(className, `${counted(peers.length, "peer")} ${what} at ${where}`, peers, (peer) => peer.notes.join("; "));
+}
+
+export function showChanges(before, after) {
+  const [oldPeers, newPeers, oldRoles] = [before.peers, after.peers, before.roles].map(byId);
+  const changed = after.peers.filter((peer) => peer.since_view !== oldPeers.get(peer.id)?.since_view);
+  const owner = (role) => role.owner?.id ?? "nobody";
+  const moved = after.roles.filter((role) => oldRoles.has(role.id) && oldRoles.get(role.id).owner?.id !== role.owner?.id);
+  const groups = [
+    peerGroup("down", "down", changed.filter((peer) => !peer.up)),
+    peerGroup("up", "up", changed.filter((peer) => peer.up)),
+    peerGroup("out", "removed", before.peers.filter((peer) => !newPeers.has(peer.id))),
+    group("", counted(moved.length, "handoff"), moved, (role) => `${owner(oldRoles.get(role.id))} → ${owner(role)}`),
+  ];
+  if (!groups.some(Boolean)) return;
+  const views = after.view === before.view + 1 ? `view ${after.view}` : `views ${before.view + 1} to ${after.view}`;
+  const when = element("div", { className: "muted" }, `${new Date().toLocaleTimeString()}, ${views}`);
+  $("#changes").prepend(element("li", {}, when, ...groups));
+  $("#changes").children[MOST_ENTRIES]?.remove();
+}

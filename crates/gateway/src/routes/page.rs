@@ -1,0 +1,80 @@
+//! The web page, and the summary of a view that it draws.
+
+use super::Answer;
+use crate::Gateway;
+use crate::error::Error;
+use crate::reply;
+use hyper::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, HeaderValue, X_CONTENT_TYPE_OPTIONS};
+use selvedge_types::{RoleId, SmolStr, ViewVersion};
+use selvedge_view::{Description, View};
+use serde::Serialize;
+
+/// An overview gives the owners of at most this many declared roles.
+const MOST_OWNERS: u32 = 20_000;
+
+/// The page can load nothing from elsewhere, send nothing elsewhere, and run no inline script.
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
+    img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+/// One of the page's own files, which hold nothing of the fabric and so need no token.
+pub fn file(name: &str) -> Answer {
+    let script = "text/javascript; charset=utf-8";
+    let (content_type, text) = match name {
+        "index.html" => ("text/html; charset=utf-8", include_str!("../../page/index.html")),
+        "page.css" => ("text/css; charset=utf-8", include_str!("../../page/page.css")),
+        "main.js" => (script, include_str!("../../page/main.js")),
+        "changes.js" => (script, include_str!("../../page/changes.js")),
+        "dom.js" => (script, include_str!("../../page/dom.js")),
+        "fabric.js" => (script, include_str!("../../page/fabric.js")),
+        "latency.js" => (script, include_str!("../../page/latency.js")),
+        _ => return Err(Error::not_found("the page has no such file")),
+    };
+    let mut reply = reply::bytes(content_type, text);
+    reply.headers_mut().extend([
+        (CONTENT_SECURITY_POLICY, HeaderValue::from_static(POLICY)),
+        (X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff")),
+        (CACHE_CONTROL, HeaderValue::from_static("no-cache")),
+    ]);
+    Ok(reply)
+}
+
+#[derive(Serialize)]
+struct Overview {
+    view: ViewVersion,
+    slots_in_flux: usize,
+    peers: Vec<Description>,
+    kinds: Vec<Kind>,
+}
+
+#[derive(Serialize)]
+struct Kind {
+    kind: SmolStr,
+    count: u32,
+    /// For `kind/0` onwards, the owner's place in `peers`.
+    owners: Vec<Option<usize>>,
+}
+
+pub async fn overview(gateway: &Gateway) -> Answer {
+    let view = gateway.view().await?;
+    // Thousands of peers take milliseconds, for which the peer's own thread should not wait.
+    let made = tokio::task::spawn_blocking(move || reply::json(&summarise(&view))).await;
+    made.map_err(|_| Error::refused("the peer has stopped", selvedge_types::Duration::ZERO))
+}
+
+fn summarise(view: &View) -> Overview {
+    let roster: Vec<_> = view.members().map(|(peer, _)| peer).collect();
+    let mut room = MOST_OWNERS;
+    let kinds = view.declared().iter().map(|(kind, count)| {
+        let listed = room.min(*count);
+        room -= listed;
+        let owner = |number| view.owner(&RoleId::new(kind, number).ok()?);
+        let owners = (0..listed).map(|number| roster.binary_search(&owner(number)?).ok());
+        Kind { kind: kind.clone(), count: *count, owners: owners.collect() }
+    });
+    Overview {
+        view: view.version(),
+        slots_in_flux: view.unusual_slots().len(),
+        peers: view.describe_all().collect(),
+        kinds: kinds.collect(),
+    }
+}

@@ -1,0 +1,41 @@
+//! Answers the effects that roles send to outside resources.
+
+use crate::check::{Promise, Resources};
+use crate::world::panics;
+use selvedge_role::Resource;
+use selvedge_types::operation::OutsideEffect;
+use selvedge_types::{Bytes, SmolStr};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// Makes a fresh stand-in for each run, since runs that shared one could not be replayed.
+pub type MakeResource = Arc<dyn Fn() -> Box<dyn Resource> + Send + Sync>;
+
+/// One run's resources, which all its peers share.
+pub struct Outside(BTreeMap<SmolStr, Box<dyn Resource>>);
+
+impl Outside {
+    pub fn new(makers: &[(SmolStr, MakeResource)]) -> Outside {
+        Outside(makers.iter().map(|(name, make)| (name.clone(), make())).collect())
+    }
+
+    /// The outer error is a violation, and the inner one tells the role to try again.
+    pub fn answer(
+        &self,
+        checker: &mut Resources,
+        effect: &OutsideEffect,
+    ) -> Result<Result<Bytes, String>, (Promise, String)> {
+        let is_current = checker.receive(effect).map_err(|detail| (Promise::Fencing, detail))?;
+        let answer = match self.0.get(&effect.resource) {
+            // It gets stale effects too, because its own fence is under test.
+            Some(resource) => panics::catch(|| resource.apply(effect))
+                .map_err(|panic| (Promise::Expectation, panic))?,
+            None if is_current => Ok(Bytes::from_static(b"null")),
+            None => Err("a later generation has reached the resource".to_owned()),
+        };
+        if answer.is_ok() {
+            checker.accepted(effect).map_err(|detail| (Promise::Fencing, detail))?;
+        }
+        Ok(answer)
+    }
+}

@@ -1,0 +1,110 @@
+// From a trace's lines to stages, faults, views and generations. Times are in seconds.
+
+const DOWN = { Kill: "killed", PowerLoss: "power lost", Stop: "stopped", Leave: "left" };
+
+function impairments({ loss_ppm, disk_delay, disk_full, failing_sync_ppm, clock_offset_ms }) {
+  const delay = disk_delay.secs * 1000 + disk_delay.nanos / 1e6;
+  return [
+    loss_ppm && `loses ${loss_ppm / 1e4}% of packets`,
+    delay && `disk slower by ${delay} ms`,
+    disk_full && "disk full",
+    failing_sync_ppm && `fails ${failing_sync_ppm / 1e4}% of syncs`,
+    clock_offset_ms && `clock off by ${clock_offset_ms / 1000} s`,
+  ].filter(Boolean);
+}
+
+function readTrace({ lines, end: endNanos }) {
+  const end = endNanos / 1e9;
+  const run = { end, stages: [], faults: [], views: [], roles: new Map(), violations: [], events: [] };
+  /** The faults that are in force, by what will end them. */
+  const open = new Map();
+  const generationsAt = new Map();
+
+  function close(key, at) {
+    for (const fault of open.get(key) ?? []) fault.to = at;
+    open.delete(key);
+  }
+
+  function begin(key, at, peers, kind, label) {
+    close(key, at);
+    const faults = peers.map((peer) => ({ peer, kind, label, from: at, to: kind === "instant" ? at : end }));
+    run.faults.push(...faults);
+    if (key) open.set(key, faults);
+    return `${peers.length > 6 ? `${peers.length} peers` : peers.map((peer) => `peer-${peer}`).join(", ")}: ${label}`;
+  }
+
+  /** A process that dies says nothing of its roles. */
+  function endGenerations(peer, at) {
+    for (const generation of generationsAt.get(`peer-${peer}`) ?? []) generation.to = Math.min(generation.to, at);
+    generationsAt.delete(`peer-${peer}`);
+  }
+
+  /** Notes one action, and gives it in words. */
+  function fault(at, action) {
+    if (action === "CopyDisks") return "every disk is copied";
+    const [[name, what]] = Object.entries(action);
+    const peer = what.peer ?? what;
+    if (name === "Kill" || name === "PowerLoss") {
+      endGenerations(peer, at);
+      close(`paused ${peer}`, at);
+    }
+    if (name in DOWN) return begin(`dead ${peer}`, at, [peer], "dead", DOWN[name]);
+    switch (name) {
+      case "Start":
+        close(`dead ${peer}`, at);
+        if (what.disk === "Kept") return `peer-${peer}: started`;
+        return begin(null, at, [peer], "instant", `started on an ${what.disk.toLowerCase()} disk`);
+      case "Pause":
+        return begin(`paused ${peer}`, at, [peer], "paused", "paused");
+      case "Resume":
+        close(`paused ${peer}`, at);
+        return `peer-${peer}: resumed`;
+      case "Cut": {
+        const peers = what.group.flatMap((place) => place.Peer ?? []);
+        return begin(`cut ${what.id}`, at, peers, "cut", `cut ${what.id}${what.one_way ? ", one way" : ""}${what.from ? ", from some" : ""}`);
+      }
+      case "Heal":
+        close(`cut ${what}`, at);
+        return `cut ${what} is healed`;
+      case "Impair": {
+        const label = impairments(what.impairment).join(", ");
+        close(`impaired ${peer}`, at);
+        return label ? begin(`impaired ${peer}`, at, [peer], "impaired", label) : `peer-${peer}: mended`;
+      }
+      default:
+        return begin(null, at, [peer], "instant", { Join: "joined", Corrupt: "blocks rot", DeclareLost: "declared lost" }[name] ?? name);
+    }
+  }
+
+  const push = (map, key, value) => (map.get(key) ?? map.set(key, []).get(key)).push(value);
+
+  for (const [nanos, owner, text] of lines) {
+    const at = nanos / 1e9;
+    const event = { at, text, kind: "" };
+    let found;
+    if ((found = text.match(/^stage: (.*)/))) {
+      if (run.stages.length) run.stages.at(-1).to = at;
+      run.stages.push({ label: found[1], from: at, to: end });
+    } else if ((found = text.match(/^fault (.*)/))) {
+      event.text = fault(at, JSON.parse(found[1]));
+    } else if ((found = text.match(/^view (\d+) \S+ (\d+) of (\d+) up/))) {
+      run.views.push({ at, text, version: found[1], up: Number(found[2]), roster: Number(found[3]) });
+    } else if ((found = text.match(/^(de)?activated (.*) (\d+)$/s))) {
+      const [, ended, role, number] = found;
+      Object.assign(event, { kind: "activation", text: `${owner} ${ended ?? ""}activated ${role} in generation ${number}` });
+      if (ended) {
+        const generation = run.roles.get(role)?.findLast((other) => other.number === number);
+        if (generation) generation.to = at;
+      } else {
+        const generation = { number, owner, from: at, to: end };
+        push(run.roles, role, generation);
+        push(generationsAt, owner, generation);
+      }
+    } else if ((found = text.match(/^VIOLATION (.*)/s))) {
+      run.violations.push(Object.assign(event, { kind: "violation", text: found[1] }));
+    }
+    run.events.push(event);
+  }
+  run.events.sort((a, b) => a.at - b.at);
+  return run;
+}
