@@ -46,6 +46,14 @@ impl Holder {
         (slot.0 < view.slot_count()).then(|| view.slot(slot))
     }
 
+    /// Whether the view has this peer neither holding the slot nor owing it any data.
+    pub fn has_handed_over(&self, slot: SlotId) -> bool {
+        let seat = self.seat.as_ref().zip(self.config(slot));
+        seat.is_some_and(|((_, me), config)| {
+            !config.has_member(*me) && !config.missing.contains(me)
+        })
+    }
+
     /// The holders that are down and may have the only copy of an acknowledged chunk, because the
     /// other copy may have been here. While there are any, no wanted name may be given up.
     pub fn awaited(&self, slot: SlotId, config: &SlotConfig) -> Vec<PeerId> {

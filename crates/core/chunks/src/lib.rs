@@ -277,6 +277,10 @@ impl Chunks {
         match notice {
             SegmentNotice::Stored { ticket: Ticket::Learn(slot, number), ok } => {
                 self.learner.finish(&mut self.holder, (slot, number), ok);
+                // Names that land after their slot was dropped would be wanted for ever.
+                if self.holder.has_handed_over(slot) {
+                    self.holder.store.drop_slot(cx, slot);
+                }
                 self.fetcher.wake(cx.now, &self.holder);
             }
             SegmentNotice::Read { ticket: Ticket::Serve(to, name), bytes } => {

@@ -356,3 +356,21 @@ fn the_cache_is_bounded_and_keeps_what_is_read() {
     cache.insert(Hash::default(), vec![0; 20_000].into());
     assert_eq!([1, 999].map(|number| cache.get(&chunk(number).0)), [None, Some(chunk(999).1)]);
 }
+
+#[test]
+fn names_that_reach_the_disk_after_their_slot_has_left_are_not_wanted() {
+    for (seat, after) in [(1, Presence::Held), (3, Presence::Absent)] {
+        let mut net = Net::new(1, 1, Tuning::default());
+        net.put(0, 0..3);
+        let Node { bench, chunks, .. } = &mut net.nodes[1];
+        chunks.learn(&mut bench.cx(), SlotId(0), PeerId(0), net.view.slot(SlotId(0)).epoch, 0);
+        net.run(SECOND / 50);
+        let Node { bench, chunks, .. } = &mut net.nodes[1];
+        assert!(!chunks.is_idle(), "the names are being written");
+        // Peer 3 holds nothing. Peer 1 stands for one that got the slot back at once.
+        chunks.on_view(&mut bench.cx(), net.view.clone(), Some(PeerId(seat)));
+        chunks.drop_slot(&mut bench.cx(), SlotId(0));
+        net.run(5 * SECOND);
+        assert_eq!(net.count(1, 0..3, after), 3);
+    }
+}
