@@ -16,6 +16,10 @@ const MOST_DOUBLINGS: u32 = 2;
 /// The longest that a large roster is given for one phase before another proposer tries.
 pub(crate) const LONGEST_GRACE: Duration = Duration::from_secs(60);
 
+/// For each member of a large roster, how long a later rank lets the first be slow before it bids.
+/// A rival holds few of the asks, and its ballot costs every member a write.
+const RESERVE_PER_MEMBER: Duration = Duration::from_micros(2500);
+
 /// No real contest gets this far, and a garbled round must not make this peer's own overflow.
 const HIGHEST_ROUND_HEARD: u32 = u32::MAX / 2;
 
@@ -32,6 +36,8 @@ pub(crate) struct Office<'a> {
     pub called_at: Option<Time>,
     /// Whether this peer proposes only because an earlier rank asked for help.
     pub is_helper: bool,
+    /// Whether no other member comes before this peer in the succession.
+    pub is_first_in_rank: bool,
     /// How long the ballots that the acceptor has heard have been going on.
     pub contested_for: Duration,
     /// When this peer adopted the view, unless it came from its disk.
@@ -43,6 +49,11 @@ pub(crate) struct Office<'a> {
 }
 
 impl Office<'_> {
+    fn reserve(&self) -> Duration {
+        let members = u32::try_from(self.view.roster_len()).unwrap_or(u32::MAX);
+        (RESERVE_PER_MEMBER * members).min(LONGEST_GRACE)
+    }
+
     fn on_terrain<T>(&self, act: impl FnOnce(&Terrain) -> T) -> T {
         let is_suspect = |peer| self.courier.is_suspect(self.view, self.desk, peer);
         act(&Terrain { tuning: self.tuning, proven: self.proven, is_suspect: &is_suspect })
@@ -70,6 +81,8 @@ pub(crate) struct Lead {
     losses: u32,
     highest_round: u32,
     not_before: Time,
+    /// Since when this peer has had the task of proposing.
+    in_office_since: Option<Time>,
     /// The planner's edits for this version.
     pub planned: Vec<Edit>,
     /// Since when this peer has wanted a quorum and not had one.
@@ -98,6 +111,12 @@ impl Lead {
         (self.fanout, self.waiting_since) = (None, None);
     }
 
+    /// Notes that this peer is no longer the one to propose.
+    pub fn leave_office(&mut self) {
+        self.stand_down();
+        self.in_office_since = None;
+    }
+
     /// When [`Lead::run`] has something to do, unless votes or asks come first.
     pub fn deadline(&self, office: &Office) -> Time {
         if let Some(fanout) = &self.fanout {
@@ -121,7 +140,14 @@ impl Lead {
         let has_rival = office.promised.is_some_and(|ballot| ballot.owner != office.incarnation);
         let defers = has_rival && (office.is_helper || self.losses > 0);
         let quiet = office.called_at.filter(|_| defers).map(|at| at + self.grace(office));
-        due.max(self.not_before).max(quiet.unwrap_or_default())
+        let due = due.max(self.not_before).max(quiet.unwrap_or_default());
+        if due == Time::NEVER || office.is_first_in_rank || !office.desk.is_patient(view) {
+            return due;
+        }
+        // A helper is called only after the first rank has had its time.
+        let took_office = self.in_office_since.filter(|_| !office.is_helper);
+        let stirred = took_office.max(office.called_at.filter(|_| has_rival));
+        due.max(stirred.unwrap_or_default() + office.reserve())
     }
 
     /// How long one phase of a rival's ballot may take.
@@ -143,6 +169,7 @@ impl Lead {
 
     /// Moves the bid on, and returns the change once it is chosen.
     pub fn run(&mut self, cx: &mut Cx, office: &mut Office) -> Option<Bytes> {
+        self.in_office_since.get_or_insert(cx.now);
         let quorum = self.quorum(cx, office);
         let progress = self.proposer.as_ref().map(|proposer| proposer.progress(quorum));
         let is_due = self.deadline(office) <= cx.now;
@@ -151,7 +178,9 @@ impl Lead {
             _ if self.fanout.is_none() && is_due => self.bid(cx, office, quorum),
             _ if self.fanout.is_none() => {}
             Some(Progress::Prepared(found))
-                if found.is_some() || !self.awaits_room(cx.now, office) =>
+                if found.is_some()
+                    || !(self.awaits_room(cx.now, office)
+                        || self.awaits_starters(cx.now, office)) =>
             {
                 self.on_prepared(cx, office, found)
             }
@@ -228,6 +257,18 @@ impl Lead {
             && room < self.joiners
             && now - self.called_at < limit
             && office.desk.arrivals.is_none_or(|arrivals| !arrivals.is_urgent)
+    }
+
+    /// Whether a large fabric is starting as a whole, and more of its peers keep asking to be
+    /// admitted. Those left out would each cost their fellow holders a levelling and a handback.
+    fn awaits_starters(&self, now: Time, office: &Office) -> bool {
+        let Office { view, desk, .. } = office;
+        let absent = view.roster_len() - view.up_count();
+        absent > view.up_count()
+            && desk.arrivals.is_some_and(|arrivals| now - arrivals.last < office.reserve() / 4)
+            && now - self.called_at < office.reserve() * 2
+            && desk.is_patient(view)
+            && desk.for_views().count() < absent
     }
 
     fn next_round(&mut self, office: &Office) -> u32 {

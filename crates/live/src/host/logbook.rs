@@ -9,9 +9,12 @@ use std::time::{Duration, Instant};
 /// How often readiness is looked for, until it is recorded.
 const READY_CHECK: Duration = Duration::from_millis(100);
 const WAN_BYTES_CHECK: Duration = Duration::from_secs(1);
+/// Less than this is not worth a record, so that an idle peer seldom writes one.
+const WAN_BYTES_STEP: u64 = 4096;
 
 pub struct Logbook {
     recorder: Option<Recorder>,
+    opened: Instant,
     next_check: Instant,
     was_ready: bool,
     wan_bytes: u64,
@@ -20,8 +23,9 @@ pub struct Logbook {
 impl Logbook {
     pub fn open(record: Option<&Path>) -> Result<Logbook> {
         let recorder = record.map(Recorder::open).transpose()?;
+        let opened = Instant::now();
         let mut logbook =
-            Logbook { recorder, next_check: Instant::now(), was_ready: false, wan_bytes: 0 };
+            Logbook { recorder, opened, next_check: opened, was_ready: false, wan_bytes: 0 };
         logbook.record(Happened::Started);
         Ok(logbook)
     }
@@ -68,14 +72,18 @@ impl Logbook {
             self.was_ready = true;
             self.record(Happened::Ready);
         }
-        self.record_wan_bytes(wan_bytes);
+        if wan_bytes >= self.wan_bytes + WAN_BYTES_STEP {
+            self.record_wan_bytes(wan_bytes);
+        }
         self.next_check =
             Instant::now() + if self.was_ready { WAN_BYTES_CHECK } else { READY_CHECK };
     }
 
-    /// Counters wait for the next round, but readiness is worth waking for.
+    /// Counters wait for the next round, but readiness is worth waking for. That is done ever less
+    /// often, since thousands of peers that wake to look would slow each other's start.
     pub fn deadline(&self) -> Option<Instant> {
-        (self.recorder.is_some() && !self.was_ready).then_some(self.next_check)
+        let delay = || ((self.next_check - self.opened) / 8).min(WAN_BYTES_CHECK);
+        (self.recorder.is_some() && !self.was_ready).then(|| self.next_check + delay())
     }
 
     pub fn flush(&mut self) {

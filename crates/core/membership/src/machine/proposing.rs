@@ -19,7 +19,7 @@ impl Membership {
         let id = self.presence.id.filter(|&id| view.member(id).is_some_and(|m| m.is_listed()));
         let is_first = self.planner.is_some() || self.courier.leads();
         let Some(id) = id.filter(|_| is_first || cx.now < self.help_until) else {
-            self.lead.stand_down();
+            self.lead.leave_office();
             return Time::NEVER;
         };
         let mut due = if is_first { self.plan(cx, view) } else { self.help_until };
@@ -31,6 +31,7 @@ impl Membership {
             promised: self.voter.acceptor.promised(),
             called_at: self.voter.called_at,
             is_helper: !is_first,
+            is_first_in_rank: self.planner.is_some() || view.succession().first() == Some(&id),
             contested_for: self.voter.contested_for,
             adopted_at: self.adopted_at,
             desk: &mut self.desk,

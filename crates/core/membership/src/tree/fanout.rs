@@ -20,6 +20,10 @@ const QUICK_MARGIN: Duration = Duration::from_millis(20);
 /// A larger change is not worth sending twice before anything has failed.
 const HEDGED_BYTES: usize = 16 << 10;
 
+/// How fast a whole fabric is assumed to receive and store a change, even on one machine.
+const BYTES_PER_MILLI: usize = 200_000;
+const LONGEST_CARRIAGE: Duration = Duration::from_secs(5);
+
 /// What goes down the tree.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum News {
@@ -153,6 +157,7 @@ impl Fanout {
         };
         let pause = on.tuning.relay_patience * slowdown;
         let pause = self.pace.filter(|_| self.rounds <= QUICK_ROUNDS).unwrap_or(pause).min(pause);
+        let pause = pause + self.carriage();
         self.retry_at = if is_last { Time::NEVER } else { cx.now + pause };
     }
 
@@ -198,8 +203,14 @@ impl Fanout {
         self.answers += usize::from(!core::mem::replace(&mut branch.has_answered, true));
         if self.answers * 2 >= self.branches.len() && self.rounds == 1 && !self.is_direct {
             let pace = *self.pace.get_or_insert((now - self.began) * 2 + QUICK_MARGIN);
-            self.retry_at = self.retry_at.min(self.began + pace);
+            self.retry_at = self.retry_at.min(self.began + pace + self.carriage());
         }
+    }
+
+    /// The extra time that a large change is given, since sending it again only delays it.
+    fn carriage(&self) -> Duration {
+        let bytes = self.body.len().saturating_sub(HEDGED_BYTES) * self.view.roster_len();
+        Duration::from_millis((bytes / BYTES_PER_MILLI) as u64).min(LONGEST_CARRIAGE)
     }
 
     pub fn is_over(&self) -> bool {

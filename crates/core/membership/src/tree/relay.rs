@@ -13,6 +13,8 @@ use selvedge_view::View;
 /// whose proposer must hear that it was outbid.
 const DUTIES: usize = 4;
 
+const BYTES_PER_GATHER: usize = 4 << 10;
+
 /// One call that was passed on, and the votes that have come back.
 struct Duty {
     topic: Topic,
@@ -57,6 +59,9 @@ impl Relay {
         if let Some(duty) = self.duties.iter_mut().find(|duty| duty.topic == topic) {
             duty.votes.merge(votes);
             let is_complete = duty.votes.count() >= duty.expected;
+            // Each tally carries the accepted value again, so a large one earns a longer wait.
+            let bytes = duty.votes.accepted.as_ref().map_or(0, |found| found.value.len());
+            let gather = gather * (1 + bytes / BYTES_PER_GATHER).min(100) as u32;
             duty.due = duty.due.min(if is_complete { now } else { now + gather });
         }
     }
