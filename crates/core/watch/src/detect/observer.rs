@@ -12,6 +12,14 @@ use selvedge_view::Cause;
 const REDIALS_PER_BEAT: u8 = 3;
 /// How often a peer accuses one that is not its neighbour, before it leaves that to them.
 const SECOND_OPINIONS: u32 = 3;
+/// With more peers up than this, each beat goes to half of the neighbours, in turn. The half that
+/// was due the next beat misses it as soon as all would have, and two accusers make a verdict.
+const TAKE_TURNS_OVER: usize = 32;
+
+/// The time between the beats that one neighbour gets.
+fn period(post: &Post) -> Duration {
+    post.tuning.beat * if post.view.up_count() > TAKE_TURNS_OVER { 2 } else { 1 }
+}
 
 #[derive(Clone)]
 struct Subject {
@@ -50,8 +58,9 @@ impl Subject {
     }
 
     fn due(&self, post: &Post) -> Time {
-        let limit = self.silent_from + post.tuning.beat + post.tuning.longest_pause;
-        let limit = limit + post.allowance();
+        let expected =
+            if self.neighbour && self.heard.is_some() { period(post) } else { post.tuning.beat };
+        let limit = self.silent_from + expected + post.tuning.longest_pause + post.allowance();
         if self.refused { self.next_accusation } else { limit.max(self.next_accusation) }
     }
 }
@@ -60,6 +69,8 @@ impl Subject {
 pub(crate) struct Observer {
     subjects: BTreeMap<PeerId, Subject>,
     next_beat: Time,
+    /// Which half of the neighbours the next beat goes to.
+    turn: bool,
     /// No accusation is due before this.
     next_check: Time,
 }
@@ -199,10 +210,15 @@ impl Observer {
         self.subjects
             .retain(|_, subject| subject.neighbour || subject.accusations < SECOND_OPINIONS);
         let mut verdict_near = false;
+        self.turn = !self.turn;
+        let (period, mut is_due) = (period(post), self.turn);
         for (&peer, subject) in &mut self.subjects {
             subject.redials = 0;
-            if post.is_up() && subject.heard_within(cx.now, post.tuning.beat * 5 / 4) {
-                post.send(cx, peer, WatchMessage::Beat);
+            is_due ^= subject.neighbour;
+            if post.is_up() && subject.heard_within(cx.now, period + post.tuning.beat / 4) {
+                if is_due || period == post.tuning.beat {
+                    post.send(cx, peer, WatchMessage::Beat);
+                }
             } else {
                 subject.pinged = true;
                 post.ping(cx, [peer]);
