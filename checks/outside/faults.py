@@ -170,10 +170,11 @@ class Faults:
     def _cut_off(self, minority: list[int], *, one_way: bool) -> Iterator[None]:
         outward = [(a, b) for a in minority for b in self._peers if b not in minority]
         inward = [(b, a) for a, b in outward]
-        self._cut(self._rng.choice([outward, inward]) if one_way else outward + inward)
+        pairs = self._rng.choice([outward, inward]) if one_way else outward + inward
+        self._cut(pairs)
         start = time.monotonic()
         yield
-        self._history.cuts.append(Cut(minority, start, time.monotonic()))
+        self._history.cuts.append(Cut(minority, start, time.monotonic(), pairs == outward))
         self._cut([])
 
     def _cut_at_random(self) -> None:

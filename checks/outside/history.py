@@ -63,6 +63,7 @@ class Cut:
     minority: list[int]
     start: float
     end: float
+    hears: bool = False  # Only what the minority sends is lost.
 
 
 @dataclass

@@ -30,13 +30,21 @@ def knows(history: History) -> Iterator[str]:
 
 
 def views(history: History) -> Iterator[str]:
-    """After those 3 s it gets no view that none of its peers had by then."""
+    """After those 3 s it gets no new view, unless it can hear the majority and they have it too."""
     for cut in history.cuts:
-        inside = [s for s in history.sightings if _inside(cut, s)]
-        first = {s.peer: s.answer["view"] for s in sorted(inside, key=lambda s: -s.start)}
+        sightings = sorted(history.sightings, key=lambda s: s.start)
+        inside = [s for s in sightings if _inside(cut, s)]
+        known = list({s.peer: s for s in reversed(inside)}.values())
+        if cut.hears:
+            theirs = (s for s in sightings if s.peer not in cut.minority and s.end < cut.end)
+            last = list({s.peer: s for s in theirs}.values())
+            known += last
+            # The majority may have decided a view since it was last asked.
+            inside = [s for s in inside if all(s.end < other.start for other in last)]
+        newest = max((s.answer["view"] for s in known), default=0)
         for sighting in inside:
-            if sighting.answer["view"] > max(first.values()):
-                yield f"a new view during {cut}: {sighting}"
+            if sighting.answer["view"] > newest:
+                yield f"a view of its own during {cut}: {sighting}"
 
 
 def _inside(cut: Cut, asked: Request | Sighting) -> bool:

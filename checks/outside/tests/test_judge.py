@@ -195,6 +195,13 @@ class Minorities(Case):
             record.sightings += seen("status", {"view": 2}, at=at).sightings
             self.expect(record, *broken)
 
+    def test_a_view_that_the_majority_decided_may_cross_a_one_way_cut(self) -> None:
+        for hears, theirs, broken in ((True, 2, False), (True, 1, True), (False, 2, True)):
+            views = ((0, 14, 1), (0, 16, 2), (1, 18, theirs))
+            sightings = [Sighting(p, at, at + 1, "status", {"view": v}) for p, at, v in views]
+            record = History(sightings=sightings, cuts=[replace(CUT, hears=hears)])
+            self.expect(record, *["minority-views"] * broken)
+
     def test_an_activation(self) -> None:
         self.expect(history(read(14, "", 1), read(16, "", 2)), "minority-knows")
         self.expect(history(read(14, "", 1), read(21, "", 2)))
