@@ -17,8 +17,6 @@ pub struct Settings {
     /// Whether chunks are short stand-ins, charged at their full size. By default they are when
     /// the real ones would take over 256 MiB.
     pub stand_ins: Option<bool>,
-    /// The other side of a trade-off, to be measured.
-    pub experiment: String,
     /// What handlers cost, as a share of the usual. A high one overloads peers.
     pub cpu_cost_percent: u32,
     /// The mean time of a sync.
@@ -47,7 +45,6 @@ impl Default for Settings {
             tuning: None,
             rare: None,
             stand_ins: None,
-            experiment: String::new(),
             cpu_cost_percent: 100,
             sync_us: 1000,
             jitter_percent: 4,

@@ -184,18 +184,6 @@ impl Holding {
                 return pulls.on_page(cx, shelf, (from, &role), (pos, offset, last, pairs));
             }
             Step::State { seal, last } => Some((seal, last)),
-            Step::Confirm(asked) => {
-                if let Say::Sealed(seal) = replication::witness(cx, shelf, &role) {
-                    let (epoch, step) =
-                        (shelf.epoch(shelf.slot_of(&role)), Step::Confirmed(asked, seal));
-                    shelf.send(cx, from, Lane::Data, &ReplicationMessage { role, epoch, step });
-                }
-                return;
-            }
-            Step::Confirmed(asked, seal) => {
-                let (owners, mut around) = self.owners();
-                return owners.on_confirmed(cx, &mut around, (from, &role, epoch), (asked, seal));
-            }
             Step::NotReady => None,
         };
         let (owners, mut around) = self.owners();

@@ -324,12 +324,6 @@ impl Parts {
                     self.door.pass(cx, (from, to), request, body);
                 }
             }
-            Hop::Fan(requests) if cx.probe.tries("forward") => {
-                for (to, request) in requests {
-                    self.on_hop(cx, arrival, sender, Hop::Out { to, request });
-                }
-            }
-            Hop::Fan(_) => {}
             back @ Hop::Back { .. } => {
                 self.router.on_hop(cx, (from, arrival.unsent), sender, back, body)
             }

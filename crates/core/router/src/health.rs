@@ -70,8 +70,8 @@ struct Peer {
     since: ViewVersion,
     /// Until when a link to it is probably open.
     linked_until: Time,
-    /// How often it has been asked through a door, and since when.
-    hops: (u8, Time),
+    /// How often a link to it has been missed, and since when.
+    uses: (u8, Time),
     heard: Time,
     due: Time,
     next_ping: Time,
@@ -116,7 +116,7 @@ impl Health {
         let fresh = Peer {
             since,
             linked_until: Time(0),
-            hops: (0, Time(0)),
+            uses: (0, Time(0)),
             heard: Time(0),
             due: never,
             next_ping: Time(0),
@@ -158,7 +158,6 @@ impl Health {
         let lag = record.filter(|r| now - r.measured < GRUDGE).map_or(Duration::ZERO, |r| r.lag);
         let linked = record.is_some_and(|record| now < record.linked_until);
         let reached = linked || self.door(cx, view, member.site).is_some();
-        let dials = !reached || !linked && cx.probe.tries("hop-and-dial");
         let pingable = member.is_up() && record.is_none_or(|record| record.next_ping <= now);
         let site = self.site(member.site);
         let site_silent = site.second_due <= now;
@@ -167,7 +166,7 @@ impl Health {
         let trips = if reached { 1 } else { 1 + HANDSHAKE_ROUND_TRIPS };
         let time = site.round_trip.unwrap_or(guess) * trips + lag;
         let rank = (!member.is_up(), silent || site_silent, time);
-        if pingable && if unsure { site.next_ping <= now } else { silent || dials } {
+        if pingable && if unsure { site.next_ping <= now } else { silent || !reached } {
             site.next_ping = now + PING_GAP / 4;
             self.ping(cx, peer, member);
         }
@@ -176,9 +175,6 @@ impl Health {
 
     /// A healthy peer of a distant site to which a link is open.
     fn door(&self, cx: &Cx, view: &View, site: SiteId) -> Option<PeerId> {
-        if !cx.probe.experiment.starts_with("hop") {
-            return None;
-        }
         let site =
             self.sites.get(usize::from(site.0)).filter(|it| it.round_trip >= Some(WIDE_AREA))?;
         let is_open =
@@ -204,12 +200,22 @@ impl Health {
         }
         let door = self.door(cx, view, member.site).filter(|&door| door != peer)?;
         self.peers.get_mut(&door).into_iter().for_each(|door| door.due = door.due.min(due));
-        let hops = &mut self.peer(peer, member).hops;
-        *hops = if now - hops.1 > STALE { (1, now) } else { (hops.0.saturating_add(1), hops.1) };
-        if hops.0 == USES_WORTH_A_LINK && !cx.probe.tries("hop-only") {
-            self.ping(cx, peer, member);
-        }
+        self.want_link(cx, view, peer);
         Some(door)
+    }
+
+    /// Counts a use that a link to `peer` would have had, and opens one for a peer in steady use.
+    pub fn want_link(&mut self, cx: &mut Cx, view: &View, peer: PeerId) {
+        let Some(member) = view.member(peer) else { return };
+        let (now, record) = (cx.now, self.peer(peer, member));
+        if now >= record.linked_until {
+            let (uses, since) = record.uses;
+            record.uses =
+                if now - since > STALE { (1, now) } else { (uses.saturating_add(1), since) };
+            if record.uses.0 == USES_WORTH_A_LINK {
+                self.ping(cx, peer, member);
+            }
+        }
     }
 
     /// Notes that a frame came on the link to `peer`.
@@ -258,7 +264,14 @@ impl Health {
     }
 
     /// Notes any answer from `peer`, and how long it took if it needed no waiting there.
-    pub fn heard(&mut self, now: Time, peer: PeerId, member: &Member, took: Option<Duration>) {
+    pub fn heard(
+        &mut self,
+        now: Time,
+        peer: PeerId,
+        member: &Member,
+        took: Option<Duration>,
+        is_pong: bool,
+    ) {
         let site = self.site(member.site);
         (site.first_due.0, site.second_due) = (Time::NEVER, Time::NEVER);
         let lag = took.map(|took| {
@@ -273,7 +286,8 @@ impl Health {
         let record = self.peer(peer, member);
         (record.due, record.heard) = (Time::NEVER, now);
         let was_linked = now < record.linked_until;
-        if let Some(lag) = lag.filter(|_| was_linked).map(|lag| lag.min(limit)) {
+        // A peer that wakes answers all the pings of its pause, which says nothing about load.
+        if let Some(lag) = lag.filter(|_| was_linked && !is_pong).map(|lag| lag.min(limit)) {
             (record.lag, record.measured) = ((3 * record.lag + lag) / 4, now);
             self.deviation = (31 * self.deviation + lag.abs_diff(self.lag)) / 32;
             self.lag = (31 * self.lag + lag) / 32;

@@ -166,7 +166,7 @@ impl Router {
             self.note_link(cx.now, door, envelope, unsent);
             self.health.set_bar(cx.now, peer, sender.bar, false);
             if let Some(member) = self.view.as_ref().and_then(|view| view.member(door)) {
-                self.health.heard(cx.now, door, member, None);
+                self.health.heard(cx.now, door, member, None, false);
             }
             self.hear(cx, (peer, sender), answer, body);
         }
@@ -195,7 +195,13 @@ impl Router {
             _ => None,
         };
         if let Some(member) = view.member(peer) {
-            self.health.heard(now, peer, member, sent.map(|sent| now - sent));
+            self.health.heard(
+                now,
+                peer,
+                member,
+                sent.map(|sent| now - sent),
+                answer.say == Say::Pong,
+            );
         }
     }
 
@@ -311,7 +317,6 @@ impl Router {
                 counters: &mut self.counters,
                 contacts: &mut op.contacts,
                 kept_back: &mut self.kept_back,
-                fan: None,
                 id,
                 wake,
                 worried: false,

@@ -11,16 +11,9 @@ pub struct Probe {
     pub rare: Option<u64>,
     /// The planted bug to switch on. Only builds with the `planted` feature have any.
     pub bug: Option<&'static str>,
-    /// The other side of a trade-off, to be measured.
-    pub experiment: &'static str,
 }
 
 impl Probe {
-    /// Whether the experiment `name` is on. Never on a live peer.
-    pub fn tries(&self, name: &str) -> bool {
-        self.experiment == name
-    }
-
     /// Whether the planted bug `name` is on.
     #[inline]
     pub fn bug(&self, name: &'static str) -> bool {

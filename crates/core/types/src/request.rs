@@ -152,8 +152,6 @@ pub enum Hop {
     Out { to: PeerId, request: Request },
     /// From the door to the caller, with where the answer came from and what its envelope said.
     Back { from: Endpoint, sender: Sender, answer: Answer },
-    /// An experiment: one body for several holders.
-    Fan(alloc::vec::Vec<(PeerId, Request)>),
 }
 
 impl Message for Hop {

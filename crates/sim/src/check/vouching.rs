@@ -109,13 +109,6 @@ impl Vouching {
             {
                 self.receipts.requested(op, hash);
             }
-            if let Ok(Hop::Fan(requests)) = envelope.message() {
-                for (_, Request { op, ask, .. }) in requests {
-                    if let Ask::Put { hash, .. } = ask {
-                        self.receipts.requested(op, hash);
-                    }
-                }
-            }
         } else if envelope.protocol == Protocol::Answer
             && let Ok(Answer { op, epoch, say }) = envelope.message()
         {

@@ -95,12 +95,7 @@ impl Fleet {
             let drawn = selvedge_role::Tuning::draw(rng);
             (registry, first) = (registry.with_tuning(drawn), first.with_tuning(drawn));
         }
-        let probe = Probe {
-            marks: true,
-            rare: settings.rare.map(u64::from),
-            bug,
-            experiment: settings.experiment.clone().leak(),
-        };
+        let probe = Probe { marks: true, rare: settings.rare.map(u64::from), bug };
         let id = FabricId(Rng::new(workload.seed()).u64());
         let mut founding =
             workload.scenario().founding(id, &first.kinds(), |peer| address(peer as NodeId));

@@ -35,7 +35,6 @@ pub struct Activation {
     pub generation: Generation,
     pub phase: Phase,
     pub gate: Gate,
-    pub confirms: super::confirm::Confirms,
     pub outbox: Outbox,
     /// Requests that wait for the role to run, each with when to give up.
     pub queued: VecDeque<(Time, Caller, Work)>,
@@ -59,7 +58,6 @@ impl Activation {
             generation: Generation(0),
             phase: Phase::Waiting,
             gate: Gate::default(),
-            confirms: Default::default(),
             outbox: Outbox::default(),
             queued: VecDeque::new(),
             unfinished: Table::default(),
@@ -169,11 +167,6 @@ impl Activation {
                     }
                     cx.mark("owner-adopts-newer-log");
                     around.pulls.start(cx, shelf, role, source, goal);
-                } else if cx.probe.tries("lease")
-                    && own.index > 0
-                    && cx.now < called + super::confirm::LEASE
-                {
-                    self.resend_at = self.resend_at.min(called + super::confirm::LEASE);
                 } else if around.contact.majority && around.contact.proven_since >= Some(called) {
                     self.phase = Phase::Running;
                     self.start(cx, around, shared);
@@ -253,7 +246,6 @@ impl Activation {
     /// Sends the batch's new records to the other members.
     pub fn replicate(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
         let shelf = &*around.shelf;
-        self.ask_to_confirm(cx, shelf);
         let Some(replica) = shelf.replicas.get(&self.role) else { return };
         let (generation, last) = (self.generation, replica.log.last());
         if self.phase != Phase::Running || self.gate.sent == last.index {
@@ -303,7 +295,7 @@ impl Activation {
     }
 
     /// Sends to the other members that are up and `wanted`, and says whether there were any.
-    pub fn broadcast(
+    fn broadcast(
         &self,
         cx: &mut Cx,
         shelf: &Shelf,

@@ -1,7 +1,6 @@
 //! The roles that the peer owns: activating them, running their turns and gating their outputs.
 
 mod activation;
-mod confirm;
 mod gate;
 mod outbox;
 mod turns;
@@ -149,20 +148,6 @@ impl Owners {
     ) {
         self.with(cx, around, role, |it, cx, around, shared| {
             it.on_state(cx, around, shared, (from, epoch), state)
-        });
-    }
-
-    pub fn on_confirmed(
-        &mut self,
-        cx: &mut Cx,
-        around: &mut Around,
-        (from, role, epoch): (PeerId, &RoleId, ViewVersion),
-        said: (Time, Generation),
-    ) {
-        self.with(cx, around, role, |it, cx, around, _| {
-            if epoch == it.gate.epoch {
-                it.on_confirmed(cx, around.shelf, from, said);
-            }
         });
     }
 

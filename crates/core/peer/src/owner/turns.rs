@@ -56,13 +56,6 @@ impl Activation {
             let reply = (self.generation, shared.registry.query(state, &env, &method, &args));
             let pos = self.offer(cx, shelf, shared, (caller, &round_trips), &reply);
             let (generation, result) = reply;
-            if ["confirm", "lease", "free-lease"].contains(&cx.probe.experiment) {
-                let wanted = self.confirms.wanted;
-                self.confirm_read(cx, pos.index, caller, Say::Reply { generation, result });
-                return shared
-                    .unsent
-                    .extend((self.confirms.wanted && !wanted).then(|| self.role.clone()));
-            }
             return self.gate.answer(cx, pos.index, caller, Say::Reading { generation, result });
         };
         match self.turn(cx, shelf, shared, Input::Call { id: &id, method: &method, args: &args }) {

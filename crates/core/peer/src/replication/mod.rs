@@ -35,40 +35,19 @@ pub enum Step {
     /// From a new owner. Answered with `State`.
     Seal(Generation),
     /// From the owner; without records, it asks how far the replica is. Answered with `State`.
-    Append {
-        generation: Generation,
-        after: Pos,
-        records: Vec<Record>,
-    },
+    Append { generation: Generation, after: Pos, records: Vec<Record> },
     /// From an owner that has the log on disk up to `pos`.
     Handover(Handover),
-    /// An experiment: the owner asks what the replica has sealed, and is answered.
-    Confirm(selvedge_types::Time),
-    Confirmed(selvedge_types::Time, Generation),
     /// What a trusted replica has on disk.
-    State {
-        seal: Generation,
-        last: Pos,
-    },
+    State { seal: Generation, last: Pos },
     /// The replica runs, but can't vouch for anything yet.
     NotReady,
     /// Asks for whatever is newer than the outlined log, or for more of the image at a place.
-    Pull {
-        have: Outline,
-        resume: Option<(Pos, u64)>,
-    },
+    Pull { have: Outline, resume: Option<(Pos, u64)> },
     /// Answers a pull. No records means that the source has nothing newer.
-    Patch {
-        after: Pos,
-        records: Vec<Record>,
-    },
+    Patch { after: Pos, records: Vec<Record> },
     /// Answers a pull with part of an image, starting at the pair numbered `offset`.
-    Page {
-        pos: Pos,
-        offset: u64,
-        last: bool,
-        pairs: Vec<Pair>,
-    },
+    Page { pos: Pos, offset: u64, last: bool, pairs: Vec<Pair> },
 }
 
 /// A reply for a replica to pass on once it has `pos` on disk too, which makes the quorum.

@@ -159,8 +159,6 @@ pub(crate) struct Run<'a, 'b> {
     pub contacts: &'a mut Contacts,
     /// How many of the router's operations have had to wait for an overloaded peer.
     pub kept_back: &'a mut usize,
-    /// An experiment: the holder that is to forward a chunk, and the requests for it to pass on.
-    pub fan: Option<(PeerId, alloc::vec::Vec<(PeerId, Request)>)>,
     pub id: u64,
     /// When the operation wants its next pass.
     pub wake: Time,
@@ -300,8 +298,6 @@ impl Run<'_, '_> {
         let door = (tries == 1)
             .then(|| self.health.route(self.cx, self.view, (peer, member), overdue))
             .flatten();
-        let fanned = self.fan.as_ref().map(|(holder, _)| *holder);
-        let door = fanned.or(door);
         self.health.expect(peer, member, overdue, door.is_some());
         let resend = if door.is_some() { Duration::ZERO } else { self.tuning.resend };
         let again = overdue + resend * (1 + u32::from(repeated));
@@ -338,9 +334,6 @@ impl Run<'_, '_> {
         let (op, lane) =
             (OpId(self.id << ATTEMPT_BITS | u64::from(attempt)), Lane::for_body(&body));
         let request = Request { op, epoch, priority: self.contacts.claim.priority, ask };
-        if let Some((_, requests)) = &mut self.fan {
-            return requests.push((peer, request));
-        }
         match door.and_then(|door| self.view.endpoint(door)) {
             Some(door) => self.cx.send_with(door, lane, &Hop::Out { to: peer, request }, body),
             None => self.cx.send_with(Endpoint::Peer(member.address), lane, &request, body),
@@ -374,12 +367,16 @@ impl Run<'_, '_> {
     }
 
     /// The round trips to the slot's members that are answering, if any of them is far away.
-    pub fn round_trips(&mut self, config: &SlotConfig) -> RoundTrips {
+    /// A replica can hand a reply over only on a link of its own, so this counts as a use of one.
+    pub fn round_trips(&mut self, owner: PeerId, config: &SlotConfig) -> RoundTrips {
         let mut trips = RoundTrips::new();
         let mut far = false;
-        if self.view.site_count() > 1 && !self.cx.probe.tries("no-handover") {
+        if self.view.site_count() > 1 {
             for &peer in &config.up {
                 let (_, silent, _) = self.rank(peer);
+                if peer != owner {
+                    self.health.want_link(self.cx, self.view, peer);
+                }
                 let measured = self.view.member(peer).and_then(|m| self.health.round_trip(m.site));
                 if let Some(time) = measured.filter(|_| !silent) {
                     far |= time >= WIDE_AREA;

@@ -24,10 +24,6 @@ impl Put {
         if !run.has_quorum(&config) || !run.may_write() {
             return None;
         }
-        if run.cx.probe.tries("forward") && run.contacts.is_untried() {
-            let nearest = run.by_rank(config.up.iter().copied()).first().map(|&(_, peer)| peer);
-            run.fan = nearest.map(|peer| (peer, Default::default()));
-        }
         for &peer in &config.up {
             if !run.may_ask(peer, config.epoch) {
                 run.is_awaited(peer);
@@ -40,15 +36,6 @@ impl Put {
             }
             let ask = Ask::Put { hash: self.hash, fence: self.fence.clone(), has_body };
             run.ask(peer, config.epoch, ask, body);
-        }
-        if let Some((holder, requests)) = run.fan.take()
-            && let Some(to) = run.view.endpoint(holder)
-        {
-            let (lane, fan) = (
-                selvedge_types::net::Lane::for_body(&self.bytes),
-                selvedge_types::request::Hop::Fan(requests),
-            );
-            run.cx.send_with(to, lane, &fan, self.bytes.clone());
         }
         None
     }

@@ -37,15 +37,13 @@ impl Query {
             run.discard(owner);
         }
         if run.may_ask(owner, config.epoch) {
-            let round_trips = run.round_trips(&config);
+            let round_trips = run.round_trips(owner, &config);
             let ask = Ask::Query { invocation: self.invocation.clone(), round_trips };
             run.ask(owner, run.view.version(), ask, Bytes::new());
         } else {
             run.is_awaited(owner);
         }
-        if !["confirm", "lease", "free-lease"].contains(&run.cx.probe.experiment) {
-            self.call_witnesses(run, owner, &config);
-        }
+        self.call_witnesses(run, owner, &config);
         None
     }
 

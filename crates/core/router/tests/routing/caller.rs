@@ -3,7 +3,7 @@
 use selvedge_router::{Router, Tuning};
 use selvedge_types::net::{Sender, SocketAddr};
 use selvedge_types::operation::{Operation, Outcome};
-use selvedge_types::request::{Answer, Ask, Request, Say};
+use selvedge_types::request::{Answer, Ask, Hop, Request, Say};
 use selvedge_types::*;
 use selvedge_view::{Applicant, Cause, Edit, Founding, Grace, RULES, View};
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use std::sync::Arc;
 #[derive(Clone, Debug)]
 pub struct Sent {
     pub to: PeerId,
+    pub door: Option<PeerId>,
     pub request: Request,
     pub body: Bytes,
 }
@@ -103,11 +104,15 @@ impl Caller {
         self.now = end;
     }
 
-    fn all_sent(&mut self) -> Vec<Sent> {
-        let read = |sent: net::Outgoing| Sent {
-            to: self.view.peer_at(sent.to).unwrap(),
-            request: sent.frame.open().unwrap().message().unwrap(),
-            body: sent.frame.body,
+    pub fn all_sent(&mut self) -> Vec<Sent> {
+        let read = |sent: net::Outgoing| {
+            let (link, body) = (self.view.peer_at(sent.to).unwrap(), sent.frame.body.clone());
+            let envelope = sent.frame.open().unwrap();
+            if envelope.protocol == net::Protocol::Request {
+                return Sent { to: link, door: None, request: envelope.message().unwrap(), body };
+            }
+            let Ok(Hop::Out { to, request }) = envelope.message() else { panic!("{sent:?}") };
+            Sent { to, door: Some(link), request, body }
         };
         self.out.sends.drain(..).map(read).collect()
     }
@@ -131,7 +136,13 @@ impl Caller {
         let from = (self.view.endpoint(sent.to).unwrap(), self.unsent);
         let sender = Sender { peer: Some(sent.to), view: self.view.version(), bar: self.bar };
         let answer = Answer { op: sent.request.op, epoch: sent.request.epoch, say };
-        self.act(|router, cx| router.on_answer(cx, from, sender, answer, body));
+        let Some(door) = sent.door else {
+            return self.act(|router, cx| router.on_answer(cx, from, sender, answer, body));
+        };
+        let link = (self.view.endpoint(door).unwrap(), self.unsent);
+        let envelope = Sender { peer: Some(door), ..sender };
+        let back = Hop::Back { from: from.0, sender, answer };
+        self.act(|router, cx| router.on_hop(cx, link, envelope, back, body));
     }
 
     pub fn outcome(&mut self) -> Option<Outcome> {

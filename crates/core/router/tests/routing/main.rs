@@ -3,5 +3,6 @@
 mod caller;
 mod chunks;
 mod client;
+mod doors;
 mod overload;
 mod roles;

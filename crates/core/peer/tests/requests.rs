@@ -1,0 +1,49 @@
+//! What a peer refuses before it looks at what a request is for.
+
+use selvedge_peer::{Config, Identity, Input, Peer, Pressure, Tuning};
+use selvedge_types::net::{Access, Endpoint, Frame, Message, Sender};
+use selvedge_types::request::{Answer, Ask, Hop, Refusal, Request, Say};
+use selvedge_types::*;
+use std::sync::Arc;
+
+/// What a new peer says to a client that may only read.
+fn answer_to(message: &impl Message, unsent: usize) -> Say {
+    let identity = Identity {
+        fabric: FabricId(1),
+        name: "peer".into(),
+        site: "site".into(),
+        address: ([127, 0, 0, 1], 7000).into(),
+        weight: 1,
+        kinds: Vec::new(),
+        seeds: Vec::new(),
+    };
+    let (registry, probe, tuning) = (Default::default(), Probe::default(), Tuning::default());
+    let views = Arc::new(selvedge_view::Unshared);
+    let (now, mut out) = (Now::default(), Outputs::default());
+    let config = Config { identity, registry, views, tuning, probe, seed: 1 };
+    let mut peer = Peer::boot(now, config, &mut out);
+    let (from, access) = (Endpoint::Client(ClientId(1)), Access::Read);
+    let frame = Frame::new(Sender::default(), message, Bytes::new());
+    let pressure = Pressure { arrived: now.time, unsent };
+    peer.handle(now, Input::Frame { from, access, frame, pressure }, &mut out);
+    let [sent] = &out.sends[..] else { panic!("{:?}", out.sends) };
+    sent.frame.open().unwrap().message::<Answer>().unwrap().say
+}
+
+fn request(ask: Ask) -> Request {
+    Request { op: OpId(1), epoch: ViewVersion(0), priority: u16::MAX, ask }
+}
+
+#[test]
+fn a_door_does_not_lend_its_access_to_a_caller() {
+    let request = request(Ask::Put { hash: Hash::of(b""), fence: None, has_body: true });
+    let hop = Hop::Out { to: PeerId(0), request };
+    assert_eq!(answer_to(&hop, 0), Say::Refused(Refusal::Forbidden));
+}
+
+#[test]
+fn no_chunk_is_read_for_a_full_link() {
+    let get = request(Ask::Get(Hash::of(b"")));
+    assert!(matches!(answer_to(&get, 100 << 20), Say::Refused(Refusal::Busy { .. })));
+    assert_eq!(answer_to(&get, 0), Say::Refused(Refusal::CatchingUp));
+}
