@@ -151,8 +151,12 @@ impl Frame {
     /// Encodes `message`.
     pub fn new<M: Message>(sender: Sender, message: &M, body: Bytes) -> Frame {
         let envelope = (WIRE_VERSION, M::PROTOCOL, sender, message);
-        let head = postcard::to_extend(&envelope, Vec::with_capacity(96));
-        Frame { head: head.expect("messages have only encodable fields").into(), body }
+        // A buffer of the exact size takes one allocation, and one with room to spare takes two.
+        let head = match postcard::to_slice(&envelope, &mut [0; 512]) {
+            Ok(short) => Ok(Bytes::copy_from_slice(short)),
+            Err(_) => postcard::to_extend(&envelope, Vec::with_capacity(2048)).map(Bytes::from),
+        };
+        Frame { head: head.expect("messages have only encodable fields"), body }
     }
 
     /// Reads the envelope.

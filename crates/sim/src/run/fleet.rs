@@ -29,9 +29,9 @@ pub fn lay_out(
     workload: &Workload,
     settings: Settings,
     recorder: impl Fn() -> Recorder,
-    threads: Option<rayon::ThreadPool>,
+    threads: usize,
     rng: &mut Rng,
-) -> World {
+) -> Result<World, Error> {
     let (topology, peers) = (workload.topology(), workload.scenario().most_peers());
     let count = topology.sites();
     let mut sites: Vec<Site> = (0..count as u32)
@@ -63,7 +63,7 @@ pub fn lay_out(
     let names = Names((0..peers).map(peer_name).chain(clients).collect());
     let shared =
         Shared { net, settings, names, armed: Vec::new(), generations: Default::default() };
-    World::new(sites, shared, threads)
+    Ok(World::new(sites, shared, threads)?)
 }
 
 /// What every process of a run starts from.

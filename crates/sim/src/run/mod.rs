@@ -70,6 +70,8 @@ pub struct Run {
     pub cpu_s_by_peer: Vec<f64>,
     /// The links that clients opened.
     pub client_dials: u64,
+    /// The frames that each peer received, from the start of the run.
+    pub messages_by_peer: Vec<u64>,
     /// How often each coverage mark was reached.
     pub marks: BTreeMap<&'static str, u64>,
 }
@@ -110,13 +112,11 @@ pub fn run(
     let workload = Workload::new(scenario, seed, bodies(scenario, &settings), 0);
     let Options { threads, trace, steps, log } = options;
 
-    let threads = threads.min(scenario.fabric.sites);
-    let pool = (threads > 1).then(|| rayon::ThreadPoolBuilder::new().num_threads(threads).build());
     let log = log.map(|(filter, out)| Log::new(filter, out));
     let recorder =
         || Recorder::new(steps && trace.is_some(), log.as_ref().map(Log::filter).cloned());
     let mut rng = Rng::new(seed);
-    let mut world = fleet::lay_out(&workload, settings, recorder, pool.transpose()?, &mut rng);
+    let mut world = fleet::lay_out(&workload, settings, recorder, threads, &mut rng)?;
     let Simulator { registry, previous, declared, workloads, resources, bug } = simulator;
     let fleet = Fleet::found(&mut world, &workload, registry, previous, declared, bug)?;
     let header = || {
@@ -323,16 +323,18 @@ impl Runner<'_> {
         let World { now, ref mut sites, ref shared, .. } = self.world;
         report.trace_hash = Some(self.trace.finish(now, sites, &shared.names)?);
         report.simulated_s = Some(now as f64 / 1e9);
-        report.messages = Some(sites.iter().map(|site| site.local.messages).sum());
+        report.messages =
+            Some(sites.iter().flat_map(|site| &site.nodes).map(|node| node.messages).sum());
         report.wan_bytes = sites.iter().map(|site| site.local.post.wan_bytes).sum();
         let mut marks = BTreeMap::new();
         for (mark, count) in sites.iter().flat_map(|site| &site.local.marks) {
             *marks.entry(*mark).or_default() += count;
         }
         let client_dials = sites.iter().map(|site| site.local.post.client_dials).sum();
-        let cpu = |peer| self.world.node(peer).cpu as f64 / 1e9;
-        let cpu_s_by_peer = (0..self.world.shared.net.peers).map(cpu).collect();
+        let peers = (0..self.world.shared.net.peers).map(|peer| self.world.node(peer));
+        let (cpu_s_by_peer, messages_by_peer) =
+            peers.map(|node| (node.cpu as f64 / 1e9, node.messages)).unzip();
         let load_began_s = self.evidence.start.0 as f64 / 1e9;
-        Ok(Run { report, load_began_s, balance, cpu_s_by_peer, client_dials, marks })
+        Ok(Run { report, load_began_s, balance, cpu_s_by_peer, messages_by_peer, client_dials, marks })
     }
 }

@@ -97,6 +97,11 @@ impl Links {
         }
     }
 
+    /// Brings the link to `to` into the cache.
+    pub fn warm(&self, to: NodeId) {
+        self.open.get(&to).into_iter().for_each(super::prefetch);
+    }
+
     /// A stalled link's timer fired. Returns what the process learns, if the link has ended.
     pub fn retransmit(&mut self, wire: &mut Wire, to: NodeId) -> Option<LinkEvent> {
         let link = self.open.get_mut(&to)?;
@@ -230,7 +235,7 @@ impl Link {
             at,
             to,
             self.boot,
-            Happening::Frame { from: me, boot: wire.boot, frame },
+            Happening::Frame { from: me, boot: wire.boot, parcel: frame.into() },
         );
     }
 }

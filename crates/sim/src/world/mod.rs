@@ -7,11 +7,13 @@
 
 mod clock;
 mod conditions;
+mod crew;
 mod disk;
 mod files;
 mod links;
 mod node;
 pub mod panics;
+mod parcel;
 mod post;
 mod process;
 mod queue;
@@ -30,7 +32,9 @@ pub use views::SharedViews;
 
 use crate::Settings;
 use crate::trace::Names;
-use rayon::prelude::*;
+use crew::Crew;
+use post::{Packet, Slip};
+use rayon::ThreadPoolBuildError;
 use selvedge_peer::Status;
 use selvedge_types::disk::{Area, DiskOp};
 use selvedge_types::net::Protocol;
@@ -61,6 +65,16 @@ fn moments(out: &Outputs) -> impl Iterator<Item = &'static str> {
     sends.chain(appends.filter(|request| request.tag.area == Area::Views).map(|_| "recording-view"))
 }
 
+/// Asks the processor for all of `value`, without waiting for it.
+fn prefetch<T>(value: &T) {
+    const CACHE_LINE: usize = 64;
+    const SECOND_LEVEL: i32 = 1;
+    let first = std::ptr::from_ref(value).cast::<u8>();
+    for offset in (0..size_of::<T>()).step_by(CACHE_LINE).chain(size_of::<T>().checked_sub(1)) {
+        branches::prefetch_read_data::<u8, SECOND_LEVEL>(first.wrapping_add(offset));
+    }
+}
+
 /// What every site reads during a window.
 pub struct Shared {
     pub net: Conditions,
@@ -77,16 +91,25 @@ pub struct World {
     pub sites: Vec<Site>,
     pub shared: Shared,
     window: Nanos,
-    threads: Option<rayon::ThreadPool>,
+    crew: Option<Crew>,
+    /// What each site last sent to others, which copy it from here during the next window.
+    bags: Vec<Vec<Packet>>,
     /// Events so far, and in the last window.
     pub events: u64,
     recent_events: u64,
 }
 
 impl World {
-    pub fn new(sites: Vec<Site>, shared: Shared, threads: Option<rayon::ThreadPool>) -> World {
+    pub fn new(
+        sites: Vec<Site>,
+        shared: Shared,
+        threads: usize,
+    ) -> Result<World, ThreadPoolBuildError> {
         let window = shared.net.lookahead().unwrap_or(NEVER).min(LONGEST_WINDOW);
-        World { now: 0, sites, shared, window, threads, events: 0, recent_events: 0 }
+        let threads = threads.min(sites.len());
+        let crew = (threads > 1).then(|| Crew::new(threads, &sites)).transpose()?;
+        let bags = vec![Vec::new(); sites.len()];
+        Ok(World { now: 0, sites, shared, window, crew, bags, events: 0, recent_events: 0 })
     }
 
     pub fn node(&self, node: NodeId) -> &Node {
@@ -123,11 +146,16 @@ impl World {
 
     fn sort_mail(&mut self) {
         for from in 0..self.sites.len() {
-            let mut outbox = std::mem::take(&mut self.sites[from].local.post.outbox);
-            for (at, packet) in outbox.drain(..) {
-                let site = &mut self.sites[self.shared.net.host(packet.to).site as usize];
-                site.next = site.next.min(at);
-                site.inbox.push((at, packet));
+            let post = &mut self.sites[from].local.post;
+            if post.outbox.is_empty() {
+                continue;
+            }
+            std::mem::swap(&mut post.bag, &mut self.bags[from]);
+            let mut outbox = std::mem::take(&mut post.outbox);
+            for slip in outbox.drain(..) {
+                let site = &mut self.sites[slip.site as usize];
+                site.next = site.next.min(slip.at);
+                site.inbox.push(Slip { site: from as u32, ..slip });
             }
             self.sites[from].local.post.outbox = outbox;
         }
@@ -138,14 +166,14 @@ impl World {
         self.sort_mail();
         let start = self.sites.iter().map(|site| site.next).fold(limit, Nanos::min).max(self.now);
         let end = start.saturating_add(self.window).min(limit).max(start);
-        let (shared, sites) = (&self.shared, &mut self.sites);
-        let run = |site: &mut Site| if site.next < end { site.run(shared, start, end) } else { 0 };
-        self.recent_events = match &self.threads {
-            Some(threads) if self.recent_events >= EVENTS_WORTH_THREADS => {
-                threads.install(|| sites.par_iter_mut().with_max_len(1).map(run).sum())
+        let run = |site: &mut Site| site.run(&self.shared, &self.bags, start, end);
+        match &self.crew {
+            Some(crew) if self.recent_events >= EVENTS_WORTH_THREADS => {
+                crew.each(&mut self.sites, run);
             }
-            _ => sites.iter_mut().map(run).sum(),
-        };
+            _ => self.sites.iter_mut().for_each(run),
+        }
+        self.recent_events = self.sites.iter().map(|site| site.events).sum();
         self.events += self.recent_events;
         self.now = end;
     }
@@ -160,8 +188,8 @@ impl World {
 /// Freeing the millions of buffers of a large run takes long enough to be worth the threads.
 impl Drop for World {
     fn drop(&mut self) {
-        if let Some(threads) = &self.threads {
-            threads.install(|| self.sites.par_drain(..).with_max_len(1).for_each(drop));
+        if let Some(crew) = &self.crew {
+            crew.each(&mut self.sites, |site| site.nodes.clear());
         }
     }
 }

@@ -36,6 +36,8 @@ pub struct Node {
     pub process: Option<Process>,
     /// What all its processes have been charged.
     pub cpu: Nanos,
+    /// The frames that they have received.
+    pub messages: u64,
     /// The process and its disk stand still until then, while a fault is aimed at them.
     frozen_until: Nanos,
 }
@@ -48,7 +50,8 @@ impl Local {
 
 impl Node {
     pub fn new(id: NodeId, clock: Clock) -> Node {
-        Node { id, boot: 0, clock, disk: Disk::default(), process: None, cpu: 0, frozen_until: 0 }
+        let disk = Disk::default();
+        Node { id, boot: 0, clock, disk, process: None, cpu: 0, messages: 0, frozen_until: 0 }
     }
 
     pub fn peer(&self) -> Option<&Peer> {
@@ -72,8 +75,11 @@ impl Node {
         self.boot += 1;
         match panics::catch(|| boot(self.clock.read(local.now), &mut local.out)) {
             Ok(machine) => {
-                self.process =
-                    Some(Process::new(machine, self.id < shared.net.peers.min(WATCHED_REPLICAS)))
+                // They are spread evenly, so that no site's thread has all the extra work.
+                let peers = shared.net.peers;
+                let is_watched =
+                    self.id < peers && self.id * WATCHED_REPLICAS % peers < WATCHED_REPLICAS;
+                self.process = Some(Process::new(machine, is_watched));
             }
             Err(panic) => return self.crash(local, shared, Promise::NoCrash, panic),
         }
@@ -103,8 +109,9 @@ impl Node {
         let Some(process) = &mut self.process else { return };
         let link = |to, event| Input::Link { to: net.endpoint(to), event };
         match happening {
-            Happening::Frame { from, boot, frame } => {
-                local.messages += 1;
+            Happening::Frame { from, boot, parcel } => {
+                let frame = parcel.into();
+                self.messages += 1;
                 if process.links.accept(from, boot) {
                     process.inbox.push_back(link(from, LinkEvent::Broken));
                 }

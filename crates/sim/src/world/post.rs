@@ -2,14 +2,16 @@
 
 use super::clock::{MICROSECOND, Nanos};
 use super::conditions::{Conditions, NodeId};
+use super::parcel::Parcel;
 use super::queue::Queue;
 use selvedge_peer::Input;
-use selvedge_types::{Rng, net::Frame};
+use selvedge_types::Rng;
 
 /// Something that happens to a node.
+#[derive(Clone)]
 pub enum Happening {
     /// A frame arrives from this start of `from`.
-    Frame { from: NodeId, boot: u32, frame: Frame },
+    Frame { from: NodeId, boot: u32, parcel: Parcel },
     /// This start of `from` closed its end of the link.
     Reset { from: NodeId, boot: u32 },
     /// A stalled link tries again.
@@ -27,17 +29,29 @@ pub enum Happening {
 }
 
 /// A happening for one start of one node's process. It is dropped if that process has died.
+#[derive(Clone)]
 pub struct Packet {
     pub to: NodeId,
     pub boot: u32,
     pub happening: Happening,
 }
 
+/// Says where a packet for another site waits. Only these pass through the thread that sorts mail.
+#[derive(Clone, Copy)]
+pub struct Slip {
+    pub at: Nanos,
+    /// In an outbox, the site that it is for. In an inbox, the site that sent it.
+    pub site: u32,
+    /// The packet's place in the sender's bag.
+    pub place: u32,
+}
+
 pub struct Post {
     pub site: u32,
     pub queue: Queue<Packet>,
     /// For other sites, which get it when the window ends.
-    pub outbox: Vec<(Nanos, Packet)>,
+    pub outbox: Vec<Slip>,
+    pub bag: Vec<Packet>,
     pub wan_bytes: u64,
     pub client_dials: u64,
     pub jitter_percent: u32,
@@ -45,14 +59,8 @@ pub struct Post {
 
 impl Post {
     pub fn new(site: u32, jitter_percent: u32) -> Post {
-        Post {
-            site,
-            queue: Queue::default(),
-            outbox: Vec::new(),
-            wan_bytes: 0,
-            client_dials: 0,
-            jitter_percent,
-        }
+        let (queue, outbox, bag) = Default::default();
+        Post { site, queue, outbox, bag, wan_bytes: 0, client_dials: 0, jitter_percent }
     }
 
     pub fn send(
@@ -64,10 +72,14 @@ impl Post {
         happening: Happening,
     ) {
         let packet = Packet { to, boot, happening };
-        if net.host(to).site == self.site {
+        let site = net.host(to).site;
+        if site == self.site {
             self.queue.push(at, packet);
         } else {
-            self.outbox.push((at, packet));
+            // What is left in the bag is from two windows ago, and has been delivered.
+            self.bag.truncate(self.outbox.len());
+            self.outbox.push(Slip { at, site, place: self.bag.len() as u32 });
+            self.bag.push(packet);
         }
     }
 

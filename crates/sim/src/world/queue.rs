@@ -1,11 +1,20 @@
 //! Things that will happen, in the order of their times and then of their scheduling.
 
 use super::clock::{NEVER, Nanos};
-use std::{cmp::Reverse, collections::BinaryHeap};
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 
-/// Items stay in a slab, so that the heap moves only small keys.
+/// Items stay in a slab, so that the heaps move only small keys: a time, a serial number and a
+/// place in the slab.
+type Key = (Nanos, u64, u32);
+
+/// A window's items are taken from the heap together, so that they can be looked at in advance.
 pub struct Queue<T> {
-    heap: BinaryHeap<Reverse<(Nanos, u64, u32)>>,
+    later: BinaryHeap<Reverse<Key>>,
+    /// What was due in the open window when it opened, and what has been added to it since.
+    foreseen: VecDeque<Key>,
+    added: BinaryHeap<Reverse<Key>>,
+    window_end: Nanos,
     items: Vec<Option<T>>,
     free: Vec<u32>,
     scheduled: u64,
@@ -13,7 +22,8 @@ pub struct Queue<T> {
 
 impl<T> Default for Queue<T> {
     fn default() -> Self {
-        Queue { heap: BinaryHeap::new(), items: Vec::new(), free: Vec::new(), scheduled: 0 }
+        let (later, foreseen, added, items, free) = Default::default();
+        Queue { later, foreseen, added, window_end: 0, items, free, scheduled: 0 }
     }
 }
 
@@ -25,21 +35,70 @@ impl<T> Queue<T> {
         });
         self.items[place as usize] = Some(item);
         self.scheduled += 1;
-        self.heap.push(Reverse((at, self.scheduled, place)));
+        let heap = if at < self.window_end { &mut self.added } else { &mut self.later };
+        heap.push(Reverse((at, self.scheduled, place)));
     }
 
-    /// When the first item is due.
+    /// When the first item is due. No window may be open.
     pub fn next(&self) -> Nanos {
-        self.heap.peek().map_or(NEVER, |first| first.0.0)
+        self.later.peek().map_or(NEVER, |first| first.0.0)
     }
 
-    /// The first item, if it is due before `end`.
-    pub fn pop_before(&mut self, end: Nanos) -> Option<(Nanos, T)> {
-        if self.next() >= end {
-            return None;
+    /// Opens a window, which [`Queue::pop`] must then empty.
+    pub fn open(&mut self, end: Nanos) {
+        self.window_end = end;
+        while self.next() < end
+            && let Some(Reverse(key)) = self.later.pop()
+        {
+            super::prefetch(&self.items[key.2 as usize]);
+            self.foreseen.push_back(key);
         }
-        let Reverse((at, _, place)) = self.heap.pop()?;
+    }
+
+    /// A coming item of the window. Others may yet be added before it.
+    pub fn ahead(&self, by: usize) -> Option<&T> {
+        self.items[self.foreseen.get(by)?.2 as usize].as_ref()
+    }
+
+    /// The window's first item, and whether it was foreseen. `None` closes the window.
+    pub fn pop(&mut self) -> Option<(Nanos, T, bool)> {
+        let is_foreseen = match (self.foreseen.front(), self.added.peek()) {
+            (Some(foreseen), Some(Reverse(added))) => foreseen < added,
+            (None, None) => {
+                self.window_end = 0;
+                return None;
+            }
+            (foreseen, _) => foreseen.is_some(),
+        };
+        let (at, _, place) =
+            if is_foreseen { self.foreseen.pop_front()? } else { self.added.pop()?.0 };
         self.free.push(place);
-        Some((at, self.items[place as usize].take()?))
+        Some((at, self.items[place as usize].take()?, is_foreseen))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use selvedge_types::Rng;
+
+    #[test]
+    fn items_come_in_order_of_time_and_scheduling_whenever_they_were_added() {
+        let (mut rng, mut queue) = (Rng::new(1), Queue::default());
+        let (mut serials, mut popped) = (0..2000, Vec::new());
+        for end in (10..2000).step_by(10) {
+            queue.push(end - 10 + rng.below(30), serials.next());
+            queue.open(end);
+            while let Some((at, serial, _)) = queue.pop() {
+                assert!(at < end);
+                popped.extend(serial.map(|serial| (at, serial)));
+                serials
+                    .next()
+                    .into_iter()
+                    .for_each(|next| queue.push(at + rng.below(30), Some(next)));
+            }
+            assert!(queue.next() >= end);
+        }
+        assert!(popped.len() == 2000 && popped.is_sorted());
     }
 }

@@ -2,12 +2,13 @@
 //!
 //! Within a window a site touches nothing outside itself, so sites can run on any threads.
 
-use super::Shared;
 use super::clock::{NEVER, Nanos};
 use super::conditions::NodeId;
 use super::node::Node;
-use super::post::{Happening, Packet, Post};
+use super::parcel::Parcel;
+use super::post::{Happening, Packet, Post, Slip};
 use super::process::Machine;
+use super::{Shared, prefetch};
 use crate::check::{Promise, Receipt};
 use crate::trace::Recorder;
 use crate::users::Users;
@@ -15,6 +16,10 @@ use selvedge_types::operation::{Outcome, OutsideEffect};
 use selvedge_types::{Bytes, Event, Hash, OpId, Outputs, Rng, Table, ViewVersion};
 use selvedge_view::View;
 use std::sync::Arc;
+
+/// In a fabric no larger than this, fetching ahead costs more than it saves.
+const PEERS_THAT_STAY_CACHED: u32 = 100;
+const WARMED_TOGETHER: usize = 16;
 
 /// What a site tells the director and the checkers when its window ends.
 pub enum Seen {
@@ -52,7 +57,6 @@ pub struct Local {
     pub post: Post,
     pub recorder: Recorder,
     pub sightings: Vec<Sighting>,
-    pub messages: u64,
     pub marks: Table<&'static str, u64>,
     /// What frozen nodes will get first in the next window.
     pub deferred: Vec<(NodeId, u32, Happening)>,
@@ -72,7 +76,6 @@ impl Local {
             post,
             recorder,
             sightings: Vec::new(),
-            messages: 0,
             marks: Table::default(),
             deferred: Vec::new(),
             out: Outputs::default(),
@@ -116,39 +119,81 @@ impl Local {
     }
 }
 
+/// Aligned, so that neighbours on different threads share no cache line.
+#[repr(align(128))]
 pub struct Site {
     /// Its peers, and last its client.
     pub nodes: Vec<Node>,
     pub local: Local,
     pub users: Users,
     /// From other sites, not yet in the queue.
-    pub inbox: Vec<(Nanos, Packet)>,
+    pub inbox: Vec<Slip>,
     /// When its next event is due, the inbox included.
     pub next: Nanos,
+    /// How many events its last window had.
+    pub events: u64,
 }
 
 impl Site {
     pub fn new(local: Local) -> Site {
-        Site { nodes: Vec::new(), local, users: Users::default(), inbox: Vec::new(), next: NEVER }
+        let (nodes, users, inbox) = Default::default();
+        Site { nodes, local, users, inbox, next: NEVER, events: 0 }
     }
 
-    /// Runs everything from `start` up to `end`, and returns how many events that was.
-    pub fn run(&mut self, shared: &Shared, start: Nanos, end: Nanos) -> u64 {
-        let mut events = 0;
-        (self.local.now, self.local.window_end) = (start, end);
-        for (at, packet) in self.inbox.drain(..) {
-            self.local.post.queue.push(at, packet);
+    /// Takes its mail from `bags`, and runs everything from `start` up to `end`.
+    pub fn run(&mut self, shared: &Shared, bags: &[Vec<Packet>], start: Nanos, end: Nanos) {
+        let packet = |slip: &Slip| &bags[slip.site as usize][slip.place as usize];
+        self.inbox.iter().map(packet).for_each(prefetch);
+        for slip in self.inbox.drain(..) {
+            self.local.post.queue.push(slip.at, packet(&slip).clone());
         }
+        self.events = 0;
+        if self.next >= end {
+            return;
+        }
+        (self.local.now, self.local.window_end) = (start, end);
+        self.local.post.queue.open(end);
         for (to, boot, happening) in std::mem::take(&mut self.local.deferred) {
             self.deliver(shared, Packet { to, boot, happening });
         }
-        while let Some((at, packet)) = self.local.post.queue.pop_before(end) {
+        let (is_large, mut warm) = (shared.net.peers > PEERS_THAT_STAY_CACHED, 0);
+        while let Some((at, packet, was_foreseen)) = self.local.post.queue.pop() {
+            if was_foreseen && is_large {
+                warm = if warm == 0 { self.warm_up(shared) } else { warm - 1 };
+                self.warm_next_peer(shared);
+            }
             self.local.now = at;
-            events += 1;
+            self.events += 1;
             self.deliver(shared, packet);
         }
         self.next = if self.local.deferred.is_empty() { self.local.post.queue.next() } else { end };
-        events
+    }
+
+    fn coming(&self, shared: &Shared, by: usize) -> Option<(&Node, &Happening)> {
+        let packet = self.local.post.queue.ahead(by)?;
+        Some((&self.nodes[shared.net.host(packet.to).place as usize], &packet.happening))
+    }
+
+    /// Fetches the machines and links of the coming events. Cache misses that are taken together
+    /// cost little more than one. Returns how many events it has provided for after the next.
+    fn warm_up(&self, shared: &Shared) -> usize {
+        let coming = || (0..WARMED_TOGETHER).map_while(|by| self.coming(shared, by));
+        coming().for_each(|(node, _)| prefetch(node));
+        for (node, happening) in coming() {
+            if let (Some(process), Happening::Frame { from, parcel, .. }) =
+                (&node.process, happening)
+            {
+                process.links.warm(*from);
+                if let Parcel::Large(frame) = parcel {
+                    frame.head.first().into_iter().for_each(prefetch);
+                }
+            }
+        }
+        WARMED_TOGETHER - 1
+    }
+
+    fn warm_next_peer(&self, shared: &Shared) {
+        self.coming(shared, 0).and_then(|(node, _)| node.peer()).into_iter().for_each(prefetch);
     }
 
     /// Lets the users take their outcomes and submit what is due.
