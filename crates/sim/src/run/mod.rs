@@ -335,6 +335,14 @@ impl Runner<'_> {
         let (cpu_s_by_peer, messages_by_peer) =
             peers.map(|node| (node.cpu as f64 / 1e9, node.messages)).unzip();
         let load_began_s = self.evidence.start.0 as f64 / 1e9;
-        Ok(Run { report, load_began_s, balance, cpu_s_by_peer, messages_by_peer, client_dials, marks })
+        Ok(Run {
+            report,
+            load_began_s,
+            balance,
+            cpu_s_by_peer,
+            messages_by_peer,
+            client_dials,
+            marks,
+        })
     }
 }
