@@ -10,7 +10,7 @@ use selvedge_types::{Duration, Time};
 /// The bar is adjusted this often, by the shortest wait since the last time. A burst that is gone
 /// within the period therefore counts for nothing.
 const PERIOD: Duration = Duration::from_millis(40);
-/// Heartbeats come far more often, so the peer was paused or cut off.
+/// A running peer has ticks and heartbeats far more often, so it was paused.
 const SILENCE: Duration = Duration::from_secs(1);
 const LONGEST_EXCUSE: Duration = Duration::from_secs(10);
 /// How long a read may queue for the disk, and how many may do so on the slowest disk.
@@ -54,14 +54,14 @@ pub struct Admission {
     tuning: AdmissionTuning,
     /// The part of `ALL` that is let in.
     share: i64,
-    period_ends: Time,
+    period_began: Time,
     /// The shortest waits of this period and of the last.
     wait: Duration,
     last_wait: Duration,
     /// Periods in a row with a queue that is long and growing, and with next to none.
     crowded: u8,
     clear: u8,
-    last_frame: Time,
+    last_step: Time,
     /// Until then a queue is put down to a pause, and is worked off without refusing anyone.
     excused_until: Time,
 }
@@ -71,12 +71,12 @@ impl Admission {
         Admission {
             tuning,
             share: ALL,
-            period_ends: now,
+            period_began: now,
             wait: Duration::ZERO,
             last_wait: Duration::ZERO,
             crowded: 0,
             clear: 0,
-            last_frame: now,
+            last_step: now,
             excused_until: now,
         }
     }
@@ -99,37 +99,45 @@ impl Admission {
         }
     }
 
-    pub fn on_frame(&mut self, now: Time, arrived: Time) {
-        let silence = now - core::mem::replace(&mut self.last_frame, now);
+    /// Notes that the peer is running.
+    pub fn on_step(&mut self, now: Time) {
+        let silence = now - core::mem::replace(&mut self.last_step, now);
         if silence >= SILENCE {
             self.share = ALL;
             self.excused_until = now + (2 * silence).min(LONGEST_EXCUSE);
         }
+    }
+
+    pub fn on_frame(&mut self, now: Time, arrived: Time) {
         self.wait = self.wait.min(now - arrived);
-        if now >= self.period_ends {
-            self.adjust(now);
+        // An event loop takes frames in batches, which under overload are many periods apart.
+        let periods = (now - self.period_began).as_millis() / PERIOD.as_millis();
+        if periods > 0 {
+            self.adjust(now, periods.min(10) as u8);
             self.last_wait = core::mem::replace(&mut self.wait, Duration::MAX);
-            self.period_ends = now + PERIOD;
+            self.period_began = now;
         }
     }
 
-    fn adjust(&mut self, now: Time) {
+    fn adjust(&mut self, now: Time, periods: u8) {
         let AdmissionTuning { longest_wait, target_wait, .. } = self.tuning;
         let grows = self.wait > longest_wait && self.wait >= self.last_wait;
-        self.crowded = if grows { self.crowded.saturating_add(1) } else { 0 };
-        self.clear = if self.wait < target_wait / 4 { self.clear.saturating_add(1) } else { 0 };
+        self.crowded = if grows { self.crowded.saturating_add(periods.min(2)) } else { 0 };
+        self.clear =
+            if self.wait < target_wait / 4 { self.clear.saturating_add(periods) } else { 0 };
         let micros = |span: Duration| span.min(SILENCE * 60).as_micros() as i64;
         let per_million = if self.share < ALL {
             // Callers take a round trip to obey, and higher gains than these make the bar swing.
             let growth = micros(self.wait) - micros(self.last_wait);
             let excess = micros(self.wait) - micros(target_wait);
-            1_200 * i64::from(self.clear) - 2 * growth - excess / 10
+            (1_200 * i64::from(self.clear) - excess / 10) * i64::from(periods) - 2 * growth
         } else if self.crowded >= 3 && now >= self.excused_until {
             -300_000
         } else {
             return;
         };
-        let step = self.share * per_million.clamp(-300_000, 80_000) / 1_000_000;
+        let step =
+            self.share * per_million.clamp(-400_000, 80_000 * i64::from(periods)) / 1_000_000;
         self.share = (self.share + step).clamp(LEAST_SHARE, ALL);
     }
 }
@@ -193,6 +201,7 @@ mod tests {
                 self.queued_us = self.queued_us.max(0);
                 let now = self.now_ms * 1_000_000;
                 let arrived = now.saturating_sub(self.queued_us as u64 * 1000);
+                self.admission.on_step(Time(now));
                 self.admission.on_frame(Time(now), Time(arrived));
                 *bar = self.admission.bar();
                 highest = highest.max(*bar);

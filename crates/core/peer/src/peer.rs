@@ -165,6 +165,7 @@ impl Peer {
             let Peer { rng, probe, sender, parts } = self;
             let mut cx =
                 Cx { now: now.time, wall_ms: now.wall_ms, sender: *sender, rng, probe, out };
+            parts.admission.on_step(cx.now);
             parts.refresh_contact(&cx);
             step(parts, &mut cx);
             *sender = cx.sender;
@@ -189,7 +190,17 @@ impl Parts {
         match input {
             Input::Frame { from, access, frame, pressure: Pressure { arrived, unsent } } => {
                 self.admission.on_frame(cx.now, arrived);
-                cx.sender.bar = self.admission.bar();
+                if core::mem::replace(&mut cx.sender.bar, self.admission.bar()) == 0
+                    && cx.sender.bar > 0
+                {
+                    let waited = (cx.now - arrived).as_millis();
+                    self.warn(
+                        cx,
+                        format!(
+                            "overloaded: frames wait {waited} ms, so some requests are refused"
+                        ),
+                    );
+                }
                 self.counters.frames += 1;
                 let until = cx.now + self.tuning.holding.patience;
                 self.on_arrival(cx, Arrival { from, access, frame, until, unsent });
