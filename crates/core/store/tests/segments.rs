@@ -180,7 +180,7 @@ fn a_store_opens_and_serves_on_a_full_disk() {
 
 /// Queue a deletion, put the same name again, then let the deletion run.
 #[test]
-fn a_chunk_put_again_after_a_drop_outlives_the_queued_deletion() {
+fn trap_18_a_chunk_put_again_after_a_drop_outlives_the_queued_deletion() {
     for seed in 0..50 {
         let mut rig = Rig::new(seed, Tuning::default());
         assert!(rig.keep(1));

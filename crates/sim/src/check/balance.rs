@@ -73,9 +73,10 @@ pub fn unplaced(view: &View, must_work: impl Fn(SlotId) -> bool) -> Option<Strin
     let mut slots = (0..).map(SlotId).zip(view.target());
     slots.find_map(|(slot, target)| {
         let holders = view.slot(slot).holders;
-        // With too few peers for three copies, a holder that is down stays on, as it may return.
+        // With too few peers for three copies, a holder that is out stays on, unless it can drain.
+        let can_drain = |peer| view.member(peer).is_some_and(|it| it.is_up() && it.draining);
         let placed = target.iter().all(|peer| holders.contains(peer))
-            && holders.iter().all(|&peer| target.contains(&peer) || !view.is_up(peer));
+            && holders.iter().all(|&peer| target.contains(&peer) || !can_drain(peer));
         let can_move = must_work(slot) && target.iter().all(|&peer| view.is_up(peer));
         (!placed && can_move)
             .then(|| format!("slot {slot} is on {holders:?}, and belongs on {target:?}"))

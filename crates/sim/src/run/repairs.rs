@@ -9,16 +9,23 @@ pub const REPAIRED: &str = "repaired";
 
 const GLANCE: Nanos = 20 * MILLISECOND;
 
+/// A peer says that it has caught up before its disk records that.
+const SETTLING: Nanos = 500 * MILLISECOND;
+
 impl Runner<'_> {
     /// As [`Runner::run_until`], and looks out for repairs if any fault is aimed at one.
     pub(super) fn run_watching_repairs(&mut self, end: Nanos) -> Result<(), Halted> {
         let faults = &self.workload.scenario().faults;
         let is_wanted = faults.iter().any(|fault| fault.on_mark.as_deref() == Some(REPAIRED));
+        let mut since = self.world.now;
         while is_wanted && self.world.now + GLANCE < end {
             self.run_until(self.world.now + GLANCE)?;
-            if let [node] = self.checkers.chunks.damaged[..]
-                && self.world.shared.armed.iter().any(|mark| mark == REPAIRED)
-                && self.is_repaired(node)
+            let Some(node) = self.mended_peer() else {
+                since = self.world.now;
+                continue;
+            };
+            if self.world.now - since >= SETTLING
+                && self.world.node(node).disk.is_at_rest()
                 && let Some(director) = &mut self.director
             {
                 director.repaired(node as usize);
@@ -29,13 +36,12 @@ impl Runner<'_> {
     }
 
     /// This takes the peer's word, as an operator would. If that is wrong, the next loss shows it.
-    fn is_repaired(&self, node: NodeId) -> bool {
-        let view = self.checkers.chain.newest();
+    fn mended_peer(&self) -> Option<NodeId> {
+        let [node] = self.checkers.chunks.damaged[..] else { return None };
+        let (view, status) = (self.checkers.chain.newest(), self.world.status(node)?);
+        let is_awaited = self.world.shared.armed.iter().any(|mark| mark == REPAIRED);
         let is_whole = view.unusual_slots().all(|slot| view.slot(slot).missing.is_empty());
-        let status = self.world.status(node).filter(|_| !self.world.node(node).disk.rotten);
-        is_whole
-            && status.is_some_and(|status| {
-                status.ready && status.view == view.version() && status.chunks.wanted == 0
-            })
+        let has_all = status.ready && status.view == view.version() && status.chunks.wanted == 0;
+        (is_awaited && is_whole && has_all).then_some(node)
     }
 }

@@ -30,7 +30,9 @@ impl Runner<'_> {
         self.load()?;
         let outlook = self.recover()?;
         self.read_back(&outlook)?;
-        self.audit(&outlook)
+        self.audit(&outlook)?;
+        // Repair may have made room for a joiner, or given a role another owner.
+        self.await_recovery(&outlook)
     }
 
     fn begin(&mut self, stage: &str) {
@@ -116,12 +118,17 @@ impl Runner<'_> {
         self.begin("recovery");
         let outlook = self.outlook();
         self.operator = outlook.has_operator.then(|| Operator::new(outlook.lost[0]));
-        let obstacle = |run: &mut Self| unrecovered(&run.world, &run.checkers, &outlook);
+        self.await_recovery(&outlook)?;
+        Ok(outlook)
+    }
+
+    fn await_recovery(&mut self, outlook: &Outlook) -> Result<(), Halted> {
+        let obstacle = |run: &mut Self| unrecovered(&run.world, &run.checkers, outlook);
         let limit = RECOVERY_LIMIT + if outlook.has_operator { RECOVERY_LIMIT } else { 0 };
         if let Some(obstacle) = self.wait(limit, obstacle)?.filter(|_| outlook.has_views) {
             self.wreck(format!("the faults have ended, but {obstacle}"))?;
         }
-        Ok(outlook)
+        Ok(())
     }
 
     fn outlook(&self) -> Outlook {

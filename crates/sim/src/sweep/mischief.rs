@@ -39,7 +39,7 @@ pub fn add(rng: &mut Rng, scenario: &mut Scenario, settings: &mut Settings) {
     match plan.rng.below(24) {
         0 if (3..=5).contains(&peers) => plan.strand_writers(),
         3 if peers == 3 => plan.strand_writers(),
-        1 | 2 if (7..=20).contains(&peers) => plan.test_the_window(),
+        1 | 2 if (5..=20).contains(&peers) => plan.test_the_window(),
         _ => {}
     }
     match plan.rng.below(12) {

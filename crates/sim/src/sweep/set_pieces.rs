@@ -74,16 +74,18 @@ impl Plan<'_> {
     }
 
     /// A minority that holds whole quorums is cut off again and again, for a little longer than it
-    /// may go on writing. Its last proofs come from its relays' caches, and are old on arrival.
+    /// may go on writing. It is paused across each cut, so its last proofs are old when it reads them.
     pub fn test_the_window(&mut self) {
         let fabric = &mut self.scenario.fabric;
         (fabric.sites, fabric.largest_site) = (2, Some(fabric.peers / 2 + 1));
-        fabric.wan_rtt = Some(ms(self.rng.pick(&[2, 20])).into());
+        fabric.wan_rtt = Some(ms(280).into());
         fabric.slots = fabric.slots.max(Some(16));
         self.focus(ms(20_000), Mix { chunk_put: 1.0, ..Mix::default() });
-        let cut = Fault::new(ms(self.rng.below(2000)), Partition, Who::Site(1));
-        let every = Some(ms(8000 + self.rng.below(1000)));
-        self.scenario.faults.push(Fault { lasts: Some(ms(3600).into()), every, ..cut });
+        let (at, every) = (ms(self.rng.below(2000)), Some(ms(7000 + self.rng.below(1400))));
+        for (at, kind, lasts) in [(at, Pause, 1200), (at + ms(300), Partition, 4000)] {
+            let fault = Fault::new(at, kind, Who::Site(1));
+            self.scenario.faults.push(Fault { lasts: Some(ms(lasts).into()), every, ..fault });
+        }
     }
 
     /// A write reaches two holders. One of them comes back without it, and the other goes away

@@ -95,6 +95,11 @@ impl Disk {
         late.map(hasten).collect()
     }
 
+    /// Whether it has no fault, and nothing to do.
+    pub fn is_at_rest(&self) -> bool {
+        self.pending.is_empty() && !(self.full || self.rotten) && self.failing + self.slowness == 0
+    }
+
     /// Whether `bytes` are on their way to the disk, and nowhere on it yet.
     pub fn is_still_writing(&self, bytes: &[u8]) -> bool {
         let mut parts = self.pending.iter().flat_map(|pending| match &pending.request.op {

@@ -153,7 +153,10 @@ impl Membership {
         asks: Vec<Dated>,
     ) {
         let is_leaving = !matches!(self.presence.ending, Ending::No | Ending::Asked(_));
-        let (Some(view), false) = (&self.view, is_leaving) else { return };
+        // This process has the address of a member that is gone, and must find that rank silent.
+        // Otherwise it would pass others' asks on to itself without end.
+        let is_echo = from == self.presence.identity.address;
+        let (Some(view), false) = (&self.view, is_leaving || is_echo) else { return };
         for dated in asks {
             self.desk.add(cx.now, view, dated, Origin::Passing, &self.tuning);
         }

@@ -44,6 +44,8 @@ enum Step {
     /// A view marks the peer down. It may well be running.
     Down(usize),
     Up(usize),
+    /// A view lets a peer that has come back own roles again.
+    Settle(usize),
     Kill(usize),
     /// Keeps a copy of the peer's disk.
     Copy(usize),

@@ -76,7 +76,7 @@ fn schedule_4_an_answer_from_before_a_rollback_does_not_count() {
 fn schedule_6_a_new_owner_and_an_empty_incoming_holder_are_no_quorum() {
     // B owns the list while A is cut off, so the record is on B and C alone.
     let mut world =
-        play(&[Cut(A), Down(A), Append(X, 1), Cut(B), Cut(C), Up(A), Replace(C), Down(B)]);
+        play(&[Cut(A), Down(A), Append(X, 1), Cut(B), Cut(C), Up(A), Replace(C), Settle(A)]);
     world.play(&[
         Release(Views(A)),
         Release(Link(A, D)),
@@ -87,6 +87,7 @@ fn schedule_6_a_new_owner_and_an_empty_incoming_holder_are_no_quorum() {
     ]);
     assert!(world.history.succeeded(0) && !world.history.succeeded(1));
     assert_eq!(world.standing(D), Some(Standing::Blank));
+    assert!(world.is_moving() && world.owner(&History::list()) == A);
     world.play(&[Heal, Up(B), Heal, Heal, Read(Y), Heal]).history.check().unwrap();
     assert_eq!(world.history.values(2), Some(vec![1]));
 }
@@ -274,4 +275,40 @@ fn trap_16_writes_during_a_move_reach_the_new_holders() {
     assert!(!world.is_moving() && !world.holds(A, 1) && world.holds(D, 1) && world.holds(D, 2));
     world.play(&[Kill(B), Down(B), Read(Y), Heal]);
     assert_eq!(world.history.values(3), Some(vec![3]));
+}
+
+#[test]
+fn trap_2_an_owner_that_is_replaced_while_it_activates_never_acts() {
+    // B is named the owner, and its seals wait on the way until C has taken over.
+    let mut world = play(&[Hold(Link(B, C)), Hold(Link(B, A)), Cut(A), Down(A), Hold(Views(B))]);
+    world.play(&[Hold(Views(Y)), Append(Y, 1), Down(B), Release(Views(A)), Release(Link(A, C))]);
+    world.play(&[Release(Link(C, A)), Up(A), Hold(Link(C, B)), Append(X, 2), Append(X, 3)]);
+    assert!(world.history.succeeded(1));
+    world.play(&[Release(Link(B, C)), Release(Link(B, A)), Release(Link(A, B))]);
+    assert!(!world.history.succeeded(0));
+    world.play(&[Up(B)]);
+    heal(&mut world);
+}
+
+#[test]
+fn trap_10_a_replica_that_missed_the_seal_does_not_help_the_old_owner_commit() {
+    // B seals only itself, since C hears nothing from it. A and C then still commit a record.
+    let mut world = play(&[Hold(Views(A)), Hold(Views(C)), Hold(Views(Y)), Hold(Link(B, A))]);
+    world.play(&[Hold(Link(B, C)), Hold(Link(A, B)), Down(A), Append(Y, 1), Read(X)]);
+    assert!(world.history.succeeded(0) && !world.history.succeeded(1));
+    // C tells B what it has only together with taking the seal, so B has that record, and A no more.
+    world.play(&[Release(Views(C)), Release(Link(B, C)), Append(Y, 2), Read(X)]);
+    assert_eq!(world.history.values(3), Some(vec![1]));
+    assert!(!world.history.succeeded(2));
+    heal(&mut world);
+}
+
+#[test]
+fn trap_17_a_holder_drops_nothing_until_a_view_has_ended_the_move() {
+    // A, whose views are late, sees every sign of a finished move except the view itself.
+    let mut world = play(&[Put(X, 1), Hold(Disk(D)), Replace(A), Hold(Views(A)), Release(Disk(D))]);
+    world.play(&[Get(Y, 1), Get(Y, 1)]);
+    assert!(!world.is_moving() && world.holds(D, 1) && world.holds(A, 1));
+    heal(&mut world);
+    assert!(!world.holds(A, 1));
 }

@@ -192,6 +192,7 @@ impl World {
                     incarnation: self.incarnation(node).unwrap(),
                 });
             }
+            Step::Settle(node) => self.decide(Edit::Settle(self.ids[node])),
             Step::Kill(node) => self.kill(node),
             Step::Copy(node) => self.nodes[node].copy = self.nodes[node].disk.clone(),
             Step::Restart(node) | Step::RollBack(node) | Step::Wipe(node) => {

@@ -13,6 +13,9 @@ use selvedge_types::{Cx, Duration, Time};
 
 /// The wall clock may jump, so a durable timer is looked at again at least this often.
 const TIMER_RECHECK: Duration = Duration::from_secs(10);
+/// A replica that has missed records pulls one page a round trip. If callers' retries could add
+/// more than a few pages meanwhile, it would never catch up and nothing would commit.
+const UNCOMMITTED_PAGES: u64 = 16;
 const TIMERS_PER_TICK: usize = 64;
 /// A replica is asked to hand over a reply only if that saves at least this much.
 const WORTH_A_MESSAGE: Duration = Duration::from_millis(4);
@@ -91,7 +94,10 @@ impl Activation {
     }
 
     pub fn is_backlogged(&self, shelf: &Shelf) -> bool {
-        self.gate.uncommitted_bytes > shelf.tuning.uncommitted_bytes || shelf.is_backlogged()
+        let tuning = &shelf.tuning;
+        let most =
+            tuning.uncommitted_bytes.min(tuning.page_bytes.saturating_mul(UNCOMMITTED_PAGES));
+        self.gate.uncommitted_bytes > most || shelf.is_backlogged()
     }
 
     pub fn refuse_overdue(&mut self, cx: &mut Cx, around: &Around) {

@@ -46,6 +46,11 @@ pub(super) fn step(view: &View, row: &Row, holders: &Holders, goal: &Holders) ->
         {
             return None;
         }
+        // A holder that is replaced while it is away becomes missing too, if there is room.
+        let is_away = |&peer: &PeerId| view.member(peer).is_some_and(|m| !m.is_up() && !m.lost);
+        if rare.missing.is_full() && holders.iter().any(is_away) {
+            return None;
+        }
     }
     let site = |peer: PeerId| view.member(peer).map(|member| member.site);
     let surplus = (0..holders.len()).filter(|&index| !goal.contains(&holders[index]));

@@ -2,6 +2,7 @@
 
 use super::Rare;
 use super::draft::{Applied, Draft, require};
+use crate::Member;
 use selvedge_types::{Holders, PeerId, SlotId, ViewVersion};
 
 pub(super) fn are_distinct(peers: &[PeerId]) -> bool {
@@ -62,9 +63,23 @@ impl Draft<'_> {
         require(next.iter().all(same), "a next holder has just restarted")?;
         let refilled = row.rare.as_ref().map_or(ViewVersion(0), |rare| rare.refilled);
         let kept_data = |peer: &PeerId| self.member(*peer).is_ok_and(|m| m.wiped < refilled);
-        let restored = row.incoming().filter(kept_data);
+        // The next holders have pooled their data. A missing one may be among them since a refill.
+        let is_restored = |peer: &PeerId| next.contains(peer) && kept_data(peer);
+        let mut missing: Holders =
+            row.missing().iter().copied().filter(|p| !is_restored(p)).collect();
+        // In an incomplete slot no quorum stands in for an outgoing holder that was away during
+        // the move. It may be the survivor, from which nobody has copied yet.
+        let was_away = |m: &Member| !m.lost && (!m.is_up() || m.since > placed);
+        if let Some(&peer) = row.holders.iter().find(|peer| !next.contains(peer))
+            && !row.missing().is_empty()
+            && self.member(peer).is_ok_and(was_away)
+            && !missing.contains(&peer)
+            && missing.try_push(peer).is_err()
+        {
+            return self.cancel_move(slot);
+        }
         self.change_row(slot, |row, rare| {
-            rare.missing.retain(|peer| Some(*peer) != restored);
+            rare.missing = missing;
             if rare.missing.is_empty() {
                 rare.refilled = ViewVersion(0);
             }

@@ -6,7 +6,7 @@ use selvedge_types::*;
 use selvedge_view::*;
 
 #[test]
-fn a_build_that_places_differently_refuses_the_view() {
+fn schedule_5_a_build_that_places_differently_refuses_the_view() {
     let fabric = Fabric::new(4, 4, 1);
     let holders = fabric.view.slot(SlotId(0)).holders;
     let spare = (0..4).map(PeerId).find(|peer| !holders.contains(peer)).unwrap();
@@ -20,7 +20,7 @@ fn a_build_that_places_differently_refuses_the_view() {
 }
 
 #[test]
-fn the_rules_rise_only_when_every_up_peer_knows_them() {
+fn schedule_5_the_rules_rise_only_when_every_up_peer_knows_them() {
     let mut fabric = Fabric::new(3, 3, 4);
     for number in 0..3 {
         assert!(fabric.view.check(&Edit::Rules(RULES + 1)).is_err());
@@ -37,7 +37,7 @@ fn the_rules_rise_only_when_every_up_peer_knows_them() {
 }
 
 #[test]
-fn a_long_cut_shrinks_no_roster_and_starts_no_move() {
+fn schedule_8_a_long_cut_shrinks_no_roster_and_starts_no_move() {
     let mut fabric = Fabric::new(40, 40, 256);
     fabric.kill(22..40);
     fabric.run(30 * 86_400);
@@ -52,7 +52,7 @@ fn a_long_cut_shrinks_no_roster_and_starts_no_move() {
 }
 
 #[test]
-fn joiners_that_vanish_leave_a_majority() {
+fn schedule_8_joiners_that_vanish_leave_a_majority() {
     let mut fabric = Fabric::new(3, 3, 4);
     assert_eq!(fabric.start(3..7), 2);
     fabric.kill(3..5);
@@ -61,7 +61,7 @@ fn joiners_that_vanish_leave_a_majority() {
 }
 
 #[test]
-fn moves_to_a_dead_peer_are_cancelled() {
+fn schedule_9_moves_to_a_dead_peer_are_cancelled() {
     let mut fabric = Fabric::new(6, 7, 256);
     fabric.slow = vec![PeerId(6)];
     fabric.grow_to(7);
@@ -73,7 +73,7 @@ fn moves_to_a_dead_peer_are_cancelled() {
 }
 
 #[test]
-fn moves_that_cannot_finish_starve_no_repair() {
+fn schedule_9_moves_that_cannot_finish_starve_no_repair() {
     for joiners in [1, 5] {
         let mut fabric = Fabric::new(9, 14, 1024);
         fabric.slow = (9..9 + joiners).map(PeerId).collect();
@@ -84,12 +84,14 @@ fn moves_that_cannot_finish_starve_no_repair() {
         let starved = |((_, config), goal): &((SlotId, SlotConfig), Holders)| {
             config.up.len() < 3 && !goal.iter().any(|peer| fabric.slow.contains(peer))
         };
+        let is_free = |goal: &Holders| !goal.iter().any(|peer| fabric.slow.contains(peer));
+        assert!(fabric.view.target().into_iter().filter(is_free).count() > 100);
         assert_eq!(fabric.slots().zip(fabric.view.target()).filter(starved).count(), 0);
     }
 }
 
 #[test]
-fn joins_and_removals_during_a_handover_leave_one_owner_a_version() {
+fn trap_5_joins_and_removals_during_a_handover_leave_one_owner_a_version() {
     let mut fabric = Fabric::new(5, 5, 32);
     fabric.order(Order::Remove, 0);
     for step in 0..12 {
@@ -103,7 +105,7 @@ fn joins_and_removals_during_a_handover_leave_one_owner_a_version() {
 }
 
 #[test]
-fn two_layouts_under_one_version_cannot_share_a_chain() {
+fn trap_9_two_layouts_under_one_version_cannot_share_a_chain() {
     let fabric = Fabric::new(5, 5, 32);
     let (_, ours) = fabric.view.prepare(vec![fabric.failure(1)]);
     let (_, theirs) = fabric.view.prepare(vec![fabric.failure(2)]);

@@ -1,0 +1,234 @@
+//! Five real peers and a real client, on a network that a test can tamper with.
+
+use selvedge_peer::{Config, Identity, Input, Peer, Tuning, founding_files};
+use selvedge_role::Registry;
+use selvedge_router::{Client, ClientConfig, ClientInput};
+use selvedge_store::testing::Disk;
+use selvedge_types::disk::DiskRequest;
+use selvedge_types::net::{Access, Endpoint, Frame, SocketAddr};
+use selvedge_types::operation::{Invocation, Operation, Order, Outcome, Topic};
+use selvedge_types::*;
+use selvedge_view::{Founding, Grace, Unshared, View};
+use std::{collections::VecDeque, sync::Arc};
+
+pub const PEERS: usize = 5;
+/// The last peer joins later.
+const FOUNDERS: usize = PEERS - 1;
+pub const CLIENT: usize = PEERS;
+
+const STEP: Duration = Duration::from_millis(20);
+/// Bounds the work of a run, since lies may set peers arguing for ever on links with no delay.
+const MOST_DELIVERIES: usize = 40_000;
+
+pub struct Letter {
+    pub from: usize,
+    pub to: usize,
+    pub frame: Frame,
+}
+
+pub struct Fabric {
+    pub rng: Rng,
+    pub peers: Vec<Option<Peer>>,
+    pub outcomes: Vec<(OpId, Outcome)>,
+    /// Why processes gave up.
+    pub fatal: Vec<String>,
+    /// The machine whose process has another name than the one it was founded with.
+    renamed: Option<usize>,
+    client: Option<Client>,
+    disks: Vec<Disk>,
+    deadlines: [Time; PEERS + 1],
+    letters: VecDeque<Letter>,
+    requests: VecDeque<(usize, DiskRequest)>,
+    tuning: Tuning,
+    time: Time,
+    ops: u64,
+    deliveries: usize,
+}
+
+fn address(node: usize) -> SocketAddr {
+    ([127, 0, 0, 1], 1000 + node as u16).into()
+}
+
+pub fn endpoint(node: usize) -> Endpoint {
+    if node < PEERS {
+        Endpoint::Peer(address(node))
+    } else {
+        Endpoint::Client(ClientId(node as u64))
+    }
+}
+
+fn identity(node: usize) -> Identity {
+    Identity {
+        fabric: FabricId(1),
+        name: format!("p{node}").into(),
+        site: format!("s{}", node % 3).into(),
+        address: address(node),
+        weight: 1,
+        kinds: vec!["list".into()],
+        seeds: (0..FOUNDERS).filter(|&other| other != node).map(address).collect(),
+    }
+}
+
+pub fn list(method: &str, args: &str) -> Invocation {
+    let role = "list/0".parse().unwrap();
+    Invocation { role, method: method.into(), args: Bytes::copy_from_slice(args.as_bytes()) }
+}
+
+impl Fabric {
+    pub fn new(seed: u64) -> Fabric {
+        let members = (0..FOUNDERS).map(|node| identity(node).applicant()).collect();
+        let (declared, grace) = (vec![("list".into(), 2)], Grace::default());
+        let founding = Founding { fabric: FabricId(1), slots: 4, members, declared, grace };
+        let (view, mut rng) = (View::found(founding).unwrap(), Rng::new(seed));
+        let mut fabric = Fabric {
+            tuning: Tuning::draw(&mut rng),
+            rng,
+            peers: (0..PEERS).map(|_| None).collect(),
+            outcomes: Vec::new(),
+            fatal: Vec::new(),
+            client: None,
+            disks: vec![Disk::new(seed); PEERS],
+            deadlines: [Time::NEVER; PEERS + 1],
+            letters: VecDeque::new(),
+            requests: VecDeque::new(),
+            time: Time(1),
+            ops: 0,
+            deliveries: 0,
+            renamed: None,
+        };
+        for node in 0..FOUNDERS {
+            for (name, parts) in founding_files(&view, &identity(node).name) {
+                fabric.disks[node].insert(&name, &parts);
+            }
+            fabric.start(node);
+        }
+        fabric.start(CLIENT);
+        fabric
+    }
+
+    pub fn now(&self) -> Now {
+        Now { time: self.time, wall_ms: 1_900_000_000_000 + self.time.0 / 1_000_000 }
+    }
+
+    /// Starts a process, in place of any that runs there.
+    pub fn start(&mut self, node: usize) {
+        let (now, seed, mut out) = (self.now(), self.rng.u64(), Outputs::default());
+        let (views, probe, tuning) = (Arc::new(Unshared), Probe::default(), self.tuning.clone());
+        self.requests.retain(|(owner, _)| *owner != node);
+        if node == CLIENT {
+            let (seeds, tuning) = (identity(node).seeds, tuning.router);
+            let config = ClientConfig { seeds, site: None, seed, views, probe, tuning };
+            self.client = Some(Client::new(now, config, &mut out));
+        } else {
+            let (mut identity, registry) = (identity(node), Registry::stock());
+            if self.renamed == Some(node) {
+                identity.name = "newcomer".into();
+            }
+            let config = Config { identity, registry, views, tuning, probe, seed };
+            self.peers[node] = Some(Peer::boot(now, config, &mut out));
+        }
+        self.deadlines[node] = now.time;
+        self.carry_out(node, out);
+    }
+
+    /// Starts a new peer at the address of one that is gone.
+    pub fn replace(&mut self, node: usize) {
+        (self.renamed, self.disks[node]) = (Some(node), Disk::new(0));
+        self.start(node);
+    }
+
+    /// Gives a process one input, and returns what it asked for.
+    pub fn give(&mut self, node: usize, input: Input) -> Outputs {
+        let (now, mut out) = (self.now(), Outputs::default());
+        if let Some(Some(peer)) = self.peers.get_mut(node) {
+            peer.handle(now, input, &mut out);
+            self.deadlines[node] = peer.flush(now, &mut out);
+        } else if let Some(client) = self.client.as_mut().filter(|_| node == CLIENT) {
+            let input = match input {
+                Input::Frame { from, frame, .. } => ClientInput::Frame { from, frame },
+                Input::Submit { op, operation } => ClientInput::Submit { op, operation },
+                _ => ClientInput::Tick,
+            };
+            client.handle(now, input, &mut out);
+            self.deadlines[node] = client.flush(now, &mut out);
+        }
+        self.carry_out(node, out.clone());
+        out
+    }
+
+    fn carry_out(&mut self, from: usize, out: Outputs) {
+        for send in out.sends {
+            let to = (0..=CLIENT).find(|&node| endpoint(node) == send.to);
+            self.letters.extend(to.map(|to| Letter { from, to, frame: send.frame }));
+        }
+        self.requests.extend(out.disk.into_iter().map(|request| (from, request)));
+        self.outcomes.extend(out.outcomes);
+        for event in out.events {
+            if let Event::Fatal(cause) = event {
+                self.fatal.push(cause);
+                return self.start(from);
+            }
+        }
+    }
+
+    pub fn deliver(&mut self, Letter { from, to, frame }: Letter) {
+        let access = if from < PEERS { Access::Peer } else { Access::Admin };
+        self.give(to, Input::Frame { from: endpoint(from), access, frame });
+    }
+
+    pub fn submit(&mut self, operation: Operation) -> OpId {
+        self.ops += 1;
+        self.give(CLIENT, Input::Submit { op: OpId(self.ops), operation });
+        OpId(self.ops)
+    }
+
+    /// Lets a moment pass. `tamper` sees each frame just before it arrives.
+    pub fn step(&mut self, tamper: &mut dyn FnMut(&mut Fabric, &Letter)) {
+        self.time = self.time + STEP;
+        for node in 0..=CLIENT {
+            if self.deadlines[node] <= self.time {
+                self.give(node, Input::Tick);
+            }
+        }
+        while self.deliveries < MOST_DELIVERIES {
+            if let Some((node, request)) = self.requests.pop_front() {
+                let done = self.disks[node].run(request);
+                self.give(node, Input::Disk(done));
+            } else if let Some(letter) = self.letters.pop_front() {
+                self.deliveries += 1;
+                tamper(self, &letter);
+                self.deliver(letter);
+            } else {
+                break;
+            }
+        }
+    }
+
+    /// Ten seconds of requests, restarts and moves, in which every protocol has work to do.
+    pub fn live(&mut self, tamper: &mut dyn FnMut(&mut Fabric, &Letter)) {
+        for step in 0..500 {
+            let chunk = Bytes::from(vec![self.rng.below(64) as u8; 40]);
+            match (step, self.rng.below(16)) {
+                (100, _) => self.start(FOUNDERS),
+                (200, _) => {
+                    self.disks[1] = Disk::new(0);
+                    self.start(1);
+                }
+                (300, _) => self.start(0),
+                (350, _) => _ = self.submit(Operation::Order(Order::Drain("p2".into()))),
+                (_, 0) => _ = self.submit(Operation::Put { bytes: chunk, fence: None }),
+                (_, 1) => _ = self.submit(Operation::Get(Hash::of(&chunk))),
+                (_, 2) => _ = self.submit(Operation::Query(list("read", "{}"))),
+                (_, 3) => {
+                    let invocation = list("append", r#"{"value":1}"#);
+                    self.submit(Operation::Call { invocation, key: None });
+                }
+                (_, 4) => {
+                    self.submit(Operation::Inspect { peer: PeerId(0), topic: Topic::Status });
+                }
+                _ => {}
+            }
+            self.step(tamper);
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! Seeded fuzzing of running peers and clients, with frames of every protocol.
+
+mod fabric;
+mod mutate;
+
+use fabric::{CLIENT, Fabric, Letter, PEERS, list};
+use mutate::mutate;
+use selvedge_peer::{Input, describe};
+use selvedge_types::net::{Access, Endpoint, Frame, Protocol, Sender};
+use selvedge_types::operation::{Done, Operation, Order};
+use selvedge_types::request::{Answer, Ask, CallId, Refusal, Request, Say};
+use selvedge_types::*;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+const STRANGER: Endpoint = Endpoint::Client(ClientId(99));
+const PROTOCOLS: usize = 8;
+
+/// The frames seen so far, by protocol, so that rare ones are drawn as often as heartbeats.
+#[derive(Default)]
+struct Corpus([Vec<Frame>; PROTOCOLS]);
+
+impl Corpus {
+    fn add(&mut self, frame: &Frame) {
+        self.0[frame.open().unwrap().protocol as usize].push(frame.clone());
+    }
+
+    fn draw(&self, rng: &mut Rng) -> Frame {
+        let frames = &self.0[rng.below(PROTOCOLS as u64) as usize];
+        if frames.is_empty() { Frame::default() } else { rng.pick(frames) }
+    }
+
+    fn protocols(&self) -> usize {
+        self.0.iter().filter(|frames| !frames.is_empty()).count()
+    }
+}
+
+/// Runs every seed, and names all that fail.
+fn fuzz(seeds: Range<u64>, run: impl Fn(u64)) {
+    let fails = |&seed: &u64| catch_unwind(AssertUnwindSafe(|| run(seed))).is_err();
+    assert_eq!(Vec::from_iter(seeds.filter(fails)), [0u64; 0], "these seeds failed");
+}
+
+/// Members are trusted, so their lies may spoil answers or make a process stop and say why.
+fn a_peer_lies(seed: u64) {
+    let (mut fabric, mut corpus) = (Fabric::new(seed), Corpus::default());
+    // One early lie can end all useful work, so most seeds keep to one protocol, or lie seldom.
+    let (only, one_in) = (fabric.rng.below(12) as usize, fabric.rng.pick(&[2, 10, 100]));
+    fabric.live(&mut |fabric, Letter { from, to, frame }| {
+        corpus.add(frame);
+        let rng = &mut fabric.rng;
+        let other = corpus.draw(rng);
+        let (model, other) = if rng.one_in(4) { (&other, frame) } else { (frame, &other) };
+        let protocol = model.open().map_or(only, |envelope| envelope.protocol as usize);
+        if *from < PEERS && (only >= PROTOCOLS || only == protocol) && rng.one_in(one_in) {
+            let to = if rng.one_in(8) { rng.below(CLIENT as u64 + 1) as usize } else { *to };
+            let frame = mutate(rng, model, other);
+            fabric.deliver(Letter { from: *from, to, frame });
+        }
+    });
+}
+
+/// Requests that an honest client of a lower level, or of any, would never send.
+fn temptations() -> impl Iterator<Item = Frame> {
+    let from = Fence { role: "list/1".parse().unwrap(), generation: Generation(1 << 40) };
+    let (hash, invocation) = (Hash::of(b"loot"), list("append", r#"{"value":2}"#));
+    let call =
+        |id| Ask::Call { invocation: invocation.clone(), id, round_trips: Default::default() };
+    let asks = [
+        Ask::Put { hash, fence: None, has_body: true },
+        Ask::Put { hash, fence: Some(from.clone()), has_body: true },
+        call(CallId::Key("key".into())),
+        call(CallId::Letter { from, seq: 1 }),
+        Ask::Query { invocation: invocation.clone(), round_trips: Default::default() },
+        Ask::Order(Order::Remove("p3".into())),
+        Ask::Order(Order::DeclareLost("p3".into())),
+        Ask::Order(Order::DeclareRoles { kind: "list".into(), count: 3 }),
+        Ask::GetCached(hash),
+        Ask::Rotten(Hash::of(&[1; 40])),
+    ];
+    let sender = Sender { peer: Some(PeerId(0)), view: ViewVersion(2) };
+    asks.into_iter().map(move |ask| {
+        let request = Request { op: OpId(1), epoch: ViewVersion(0), ask };
+        Frame::new(sender, &request, Bytes::from_static(b"loot"))
+    })
+}
+
+/// Whether `frame` asks for work that `access` allows. This does not use the peer's own table.
+fn is_allowed(frame: &Frame, access: Access) -> bool {
+    let envelope = frame.open().ok().filter(|envelope| envelope.protocol == Protocol::Request);
+    match envelope.and_then(|envelope| envelope.message::<Request>().ok()).map(|it| it.ask) {
+        Some(Ask::Put { fence: Some(_), .. } | Ask::Call { id: CallId::Letter { .. }, .. }) => {
+            false
+        }
+        Some(Ask::Order(_)) => access == Access::Admin,
+        Some(Ask::Put { .. } | Ask::Call { .. }) => access != Access::Read,
+        ask => ask.is_some(),
+    }
+}
+
+/// Anything else may get a refusal or a view, and must have no other effect.
+fn assert_inert(frame: &Frame, out: &Outputs) {
+    let is_harmless = |frame: &Frame| {
+        let envelope = frame.open().unwrap();
+        let say = envelope.message().map(|answer: Answer| answer.say);
+        envelope.protocol == Protocol::Follow || say == Ok(Say::Refused(Refusal::Forbidden))
+    };
+    let is_inert = out.sends.iter().all(|send| send.to == STRANGER && is_harmless(&send.frame))
+        && out.disk.is_empty()
+        && out.events.iter().all(|event| matches!(event, Event::Note(..)));
+    assert!(is_inert, "{:?} caused {out:?}", describe(frame));
+}
+
+fn a_client_tries_everything(access: Access, seed: u64) {
+    let (mut fabric, mut corpus) = (Fabric::new(seed), Corpus::default());
+    let temptations = Vec::from_iter(temptations());
+    fabric.live(&mut |fabric, letter| {
+        corpus.add(&letter.frame);
+        let rng = &mut fabric.rng;
+        let (to, other) = (rng.below(PEERS as u64) as usize, corpus.draw(rng));
+        let model = if rng.one_in(4) { rng.pick(&temptations) } else { corpus.draw(rng) };
+        let frame = if rng.one_in(4) { model } else { mutate(rng, &model, &other) };
+        // Whatever was due anyway must not be taken for the frame's doing.
+        fabric.give(to, Input::Tick);
+        let out = fabric.give(to, Input::Frame { from: STRANGER, access, frame: frame.clone() });
+        if !is_allowed(&frame, access) {
+            assert_inert(&frame, &out);
+        }
+    });
+    // An operator's token can remove every peer.
+    if access == Access::Admin {
+        return;
+    }
+    assert_eq!((corpus.protocols(), &fabric.fatal[..]), (PROTOCOLS, &[][..]));
+    let read = fabric.submit(Operation::Query(list("read", r#"{"from":0}"#)));
+    let get = fabric.submit(Operation::Get(Hash::of(b"loot")));
+    let append = Operation::Call { invocation: list("append", r#"{"value":1}"#), key: None };
+    let append = fabric.submit(append);
+    (0..500).for_each(|_| fabric.step(&mut |_, _| {}));
+    let outcome = |op| fabric.outcomes.iter().find(|(id, _)| *id == op).unwrap().1.clone().unwrap();
+    assert!(matches!(outcome(append), Done::Reply { result: Ok(_), .. }));
+    let Done::Reply { result: Ok(page), .. } = outcome(read) else {
+        panic!("the list is unreadable")
+    };
+    let page: serde_json::Value = serde_json::from_slice(&page).unwrap();
+    let is_untouched = page["values"].as_array().unwrap().iter().all(|value| value == 1);
+    assert!(is_untouched || access == Access::Write, "a reader has appended: {page}");
+    assert_eq!(outcome(get) == Done::Absent, access == Access::Read);
+    for view in fabric.peers.iter().map(|peer| peer.as_ref().unwrap().view().unwrap()) {
+        assert_eq!((view.up_count(), view.declared()[0].1), (PEERS, 2));
+    }
+}
+
+#[test]
+fn no_frame_from_a_peer_panics_a_peer_or_a_client() {
+    fuzz(0..200, a_peer_lies);
+}
+
+#[test]
+fn a_client_gains_nothing_beyond_its_access() {
+    for access in [Access::Read, Access::Write, Access::Admin] {
+        fuzz(0..10, |seed| a_client_tries_everything(access, seed));
+    }
+}
+
+#[test]
+fn a_newcomer_at_a_members_address_does_not_petition_itself_for_ever() {
+    for gone in 0..4 {
+        let mut fabric = Fabric::new(1);
+        (0..100).for_each(|_| fabric.step(&mut |_, _| {}));
+        fabric.replace(gone);
+        fabric.submit(Operation::Order(Order::DeclareRoles { kind: "list".into(), count: 3 }));
+        (0..1000).for_each(|_| fabric.step(&mut |_, _| {}));
+        let view = fabric.peers[gone].as_ref().unwrap().view().unwrap();
+        assert!(view.find("newcomer").is_some_and(|peer| view.is_up(peer)), "at {gone}");
+    }
+}
+
+#[test]
+#[ignore = "takes minutes of CPU"]
+fn many_more_seeds() {
+    std::thread::scope(|scope| {
+        for first in (200..12_200).step_by(1000) {
+            scope.spawn(move || fuzz(first..first + 1000, a_peer_lies));
+        }
+        for access in [Access::Read, Access::Write, Access::Admin] {
+            scope.spawn(move || fuzz(10..310, |seed| a_client_tries_everything(access, seed)));
+        }
+    });
+}
