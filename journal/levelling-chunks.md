@@ -55,7 +55,8 @@ arrival, and a source that sent a rotten one is told, so that it mends its own.
 A wanted name may have no body anywhere, as after a torn write that was never acknowledged. It is dropped when
 every member that is up says so in one epoch, and all who are to stay holders are up. The rule first planned was
 "all members are up", which would block the replacement of a dead holder for ever. Silence, a busy answer or a
-rotten body never counts as "no body".
+rotten body never counts as "no body". That rule lost an acknowledged chunk in a sweep, so a holder that may itself
+have lost the body now also waits for those that are down: see [simulator-bugs.md](simulator-bugs.md).
 
 ## What the simulator showed
 

@@ -49,15 +49,7 @@ The first sweep checked replicas only by what clients saw. Planted bugs showed h
 
 ## What it found
 
-| Failure | Cause |
-|---|---|
-| One of three peers is lost and another restarts. The slot waits for ever, in spite of the operator's order. | The view that the order set free made the order look out of date, and a repeated order counted as done. |
-| The same, and the lost peer stays up in the view. | The order was spent on a view that admitted nobody. |
-| A joiner is never admitted. | The proposer gathered promises again and again, and proposed nothing. |
-| A move never ends. | A peer that had missed one answer from the proposer never tried it again. |
-| Healthy slots never reach their targets. | Moves that could not end filled the planner's window. A first fix cured some seeds and not others. |
-
-The first 300 seeds found the first of these, and it shrank to three peers and two faults. `scenarios/regressions/` keeps such cases.
+[simulator-bugs.md](simulator-bugs.md) has each bug, with its cause and fix.
 
 ## Wrong guesses
 

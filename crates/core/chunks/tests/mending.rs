@@ -284,6 +284,31 @@ fn a_want_is_dropped_only_when_every_member_says_that_it_has_no_body() {
 }
 
 #[test]
+fn a_holder_that_may_have_lost_a_body_waits_for_one_that_is_being_replaced() {
+    for is_intact in [false, true] {
+        let mut net = Net::new(1, 1, Tuning::default());
+        net.put(2, 0..1);
+        net.rot(2, 0);
+        net.silent = Some(1);
+        assert!(net.learn(0, 2));
+        net.silent = Some(2);
+        assert!(net.learn(1, 0));
+        net.edit(Edit::Down { peer: PeerId(2), incarnation: Incarnation(1), cause: Cause::Silent });
+        let next = [PeerId(0), PeerId(1)].into_iter().collect();
+        net.edit(Edit::StartMove { slot: SlotId(0), next });
+        net.nodes[1].chunks.mark_intact(SlotId(0));
+        if is_intact {
+            net.nodes[0].chunks.mark_intact(SlotId(0));
+        }
+        (0..2).for_each(|at| net.adopt(at));
+        net.run(60 * SECOND);
+        let presence = if is_intact { Presence::Absent } else { Presence::Wanted };
+        assert_eq!((net.count(0, 0..1, presence), net.count(1, 0..1, presence)), (1, 1));
+        assert_eq!(net.nodes[0].chunks.waits_for(SlotId(0)).len(), usize::from(!is_intact));
+    }
+}
+
+#[test]
 fn fetching_keeps_to_its_limit_and_yields_to_requests() {
     let fetched = |busy: bool| {
         let (repair_bytes_per_s, busy_repair_bytes_per_s) = (400 * 1088, 100 * 1088);

@@ -13,7 +13,8 @@ use selvedge_types::{Bytes, Generation, Hash, OpId, RoleId, Table, ViewVersion};
 const SHORTEST_VALUE: usize = 32;
 
 enum Question {
-    Put(Hash, Bytes),
+    /// With whether it is fenced.
+    Put(Hash, Bytes, bool),
     Witness(RoleId),
     Letter(Letter),
 }
@@ -33,6 +34,8 @@ pub struct Vouching {
     open: Table<(Endpoint, OpId), Question>,
     replicas: Table<RoleId, Replica>,
     letters: Letters,
+    /// The newest view that its frames have shown.
+    view: ViewVersion,
     /// For each role that it has owned: its generation, and that of the log that it began on.
     bases: Table<RoleId, (Generation, Generation)>,
     /// Only a client has any.
@@ -68,7 +71,9 @@ impl Vouching {
             && let Ok(Request { op, ask, .. }) = envelope.message()
         {
             let question = match ask {
-                Ask::Put { hash, .. } if has_body => Question::Put(hash, frame.body.clone()),
+                Ask::Put { hash, fence, .. } if has_body => {
+                    Question::Put(hash, frame.body.clone(), fence.is_some())
+                }
                 Ask::Witness(role) => Question::Witness(role),
                 Ask::Call { invocation, id: CallId::Letter { from, .. }, .. } => {
                     Question::Letter(self.letters.arrived(invocation.role, from))
@@ -94,6 +99,9 @@ impl Vouching {
         let is_storing = !self.receipts.is_empty();
         let is_watching = self.watches_roles || is_storing || !self.open.is_empty();
         let Some(Ok(envelope)) = is_watching.then(|| send.frame.open()) else { return Ok(()) };
+        // A fenced write's answer waits for the journal, and a later view may take the slot away.
+        let is_belated = envelope.sender.view < self.view;
+        self.view = self.view.max(envelope.sender.view);
         let unsynced = |what: String| {
             let detail = format!("it vouched for {what}, which is not in its synced bytes");
             if disk.rotten { Ok(()) } else { Err((Promise::Durability, detail)) }
@@ -113,8 +121,8 @@ impl Vouching {
             && let Ok(Answer { op, epoch, say }) = envelope.message()
         {
             match (self.open.remove(&(send.to, op)), say) {
-                (Some(Question::Put(hash, body)), Say::Stored)
-                    if !disk.files.has_durably(&body) =>
+                (Some(Question::Put(hash, body, is_fenced)), Say::Stored)
+                    if !(is_fenced && is_belated || disk.files.has_durably(&body)) =>
                 {
                     return unsynced(format!("chunk {hash:?}"));
                 }

@@ -138,6 +138,20 @@ fn an_incomplete_slot_is_whole_again_once_its_holders_return() {
 }
 
 #[test]
+fn a_survivor_that_is_replaced_while_it_is_down_is_waited_for_too() {
+    let (mut fabric, [first, second]) = incomplete();
+    let survivor = fabric.view.slot(SlotId(0)).holders[0];
+    fabric.kill([survivor.0]);
+    fabric.start([first]);
+    fabric.run(100);
+    fabric.order(Order::DeclareLost, second);
+    assert_eq!(fabric.view.slot(SlotId(0)).missing[..], [survivor]);
+    fabric.start([survivor.0]);
+    fabric.run(100);
+    assert!(fabric.view.slot(SlotId(0)).missing.is_empty());
+}
+
+#[test]
 fn a_holder_that_returns_wiped_completes_nothing_until_it_is_declared_lost() {
     let (mut fabric, [first, second]) = incomplete();
     fabric.decide(vec![fabric.admission(first, Standing::Blank)]);

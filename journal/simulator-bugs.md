@@ -1,0 +1,68 @@
+# Bugs that the simulator found
+
+A seed number means something only for the commit that it ran on, so the cases are kept as shrunk scenarios in
+`scenarios/regressions/`. The two that lost data also have unit tests, which do not depend on a schedule.
+
+## Lost data
+
+Both needed one damaged disk, a second holder that was only away, and a move. The first 10,000 seeds showed neither.
+
+**The last copy was on a holder that was down** (`last-copy-on-a-down-holder.toml`; one seed in the first 25,000).
+A chunk is on A and B. A is rolled back, and learns the chunk's name again. B goes down before A has the body, and
+a move begins to replace B. Every member that is up says that it has no body, so all of them give the name up. The
+chunk is now "absent", and the move may end without it.
+
+Giving up exists for a write that was never acknowledged and reached only a holder that died. The options:
+
+| Rule for giving a name up | Why not |
+|---|---|
+| All that stay are up (as it was) | Loses the chunk. |
+| All members are up | One unfinished write blocks the replacement of a dead holder until an operator acts. |
+| The down holder is past its grace time | It may still return, and until then the answer would be wrong. |
+| No holder that is up can have lost the body | Chosen. |
+
+A holder can have lost a body if it has restarted or found rot, and has not had the slot full since. It then waits
+for holders that are down, and `status` names them. That is the case in which the rule for doubted disks waits too.
+
+**The survivor was replaced before anyone had copied from it** (`survivor-replaced-before-copying.toml`; one seed
+in 30,000). A is wiped and C is cut off past the grace time, so the slot is refilled from B, which has just been cut
+off as well. C returns and takes the place of the holder that is down, which is B. The operator declares A lost, as
+`status` asks, and the slot is whole without B: a role had run 5 of its 63 acknowledged calls. In a whole slot a
+quorum stands in for the outgoing holder, and in an incomplete one nothing does. Such a holder now becomes missing.
+
+## Stalls
+
+| Failure | Cause | Fix |
+|---|---|---|
+| One of three peers is lost and another restarts. The slot waits in spite of the operator's order. | The view that the order set free made the order look out of date, and a repeated order counted as done. | The order stands while its peer is down (affdd23), and can be repeated (6b73f53). |
+| The same, and the lost peer stays up in the view. | The order was spent on a view that admitted nobody. | It holds for later views too (f2cbd6b). |
+| A joiner is never admitted. | Over slow links, the wait for the votes that make room for it ended before any came. | The proposer waits longer while there is no room (d6d4f06). |
+| A move never ends. | A peer that had missed one answer from the proposer never tried it again. | It forgives the proposer (ba32d87). |
+| Healthy slots never reach their targets. | Moves that could not end filled the planner's window. The first fix helped only after six hours. | A slow move with no ready holder takes no room (b18cb70). |
+| A slot stays incomplete, and waits for one of its own holders. | A second refill made a missing peer a holder, and only an incoming holder counted as restored. | Every holder that has pooled its data counts (1c18230). |
+| A role has no owner for 50 s after the faults end. | Each retry of a call adds a record, and a replica with a gap pulls one page a round trip. With 2 KB pages and 16 MB allowed uncommitted, it never caught up. | At most 16 pages may be uncommitted, as the defaults already had it (1c18230). |
+
+## What the checkers had let pass
+
+- **An incomplete slot was excused because the view said that it was incomplete.** It is now excused only while a
+  peer that it misses is really lost. The next 10,000 seeds found the slot that waits for its own holder.
+- **An unreadable chunk was excused wherever a role may wait**, such as after one loss and one restart. Serving a
+  chunk needs no view and no trust, so now only two lost holders excuse it.
+- **The test of schedule 6 never made A the owner.** A had just returned and was unsettled, so the empty incoming
+  holder was never tempted. The script now settles A, and asserts who owns the role.
+- **`longest-log-wins` did not adopt the longer log.** It only kept its own, and levelling nearly always mended that
+  first. It now takes a longer log from another holder.
+- **Three planted bugs do harm only after a further fault**, which 1,000 seeds do not bring. The checks now catch
+  the broken rule itself, from frames: a quorum of two epochs, a stale letter, and a log that lacks the last generation.
+- **`watch-proof-from-arrival` took three tries.** Cutting off a minority again and again caught it in none of 1,000
+  seeds, with long round trips or with short ones. The likely reason is that peers that start together renew together,
+  so a cached proof is never old. Pausing the minority across the cut leaves a proof waiting in its queue.
+
+## False alarms
+
+- A run could end milliseconds after repair made room for a joiner, which then seemed not to converge. Runs now wait
+  for recovery again after the audit.
+- A fenced write's answer can wait on a failing journal until the slot has moved and its chunks are dropped. It was
+  true when it was made, so an answer from an older view is no longer compared with the disk.
+- A peer says that it has caught up before its disk records that. Damaging the next disk at that instant, with a power
+  cut, made two blank disks. The next damage now waits half a second, and for the disk to be idle.
