@@ -165,6 +165,33 @@ async fn each_token_gives_its_own_access() {
 }
 
 #[tokio::test]
+async fn a_removed_peer_loses_its_open_link_however_busy_it_keeps_it() {
+    for removed_dials in [true, false] {
+        let (_, mut a, mut b) = pair();
+        if removed_dials {
+            b.send(a.address, 0, 0)
+        } else {
+            a.send(b.address, 0, 0)
+        }
+        until(&mut a, &mut b, |a, b| a.numbers().len() + b.numbers().len() == 1).await;
+
+        a.links.bar(|name| name == "b");
+        let began = Instant::now();
+        while !b.saw(LinkEvent::Broken) {
+            assert!(began.elapsed() < Duration::from_secs(60), "the link stays open");
+            b.send(a.address, 1, 0);
+            b.turn().await;
+            a.turn().await;
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        a.arrivals.clear();
+        b.send(a.address, 2, 0);
+        until(&mut a, &mut b, |_, b| b.rejection().is_some_and(|it| it.contains("removed"))).await;
+        assert!(a.numbers().is_empty());
+    }
+}
+
+#[tokio::test]
 async fn outsiders_are_told_why_and_deliver_nothing() {
     let (authority, mut a, removed) = pair();
     a.links.bar(|name| name == "b");

@@ -44,4 +44,12 @@ pub use selvedge_types::{Bytes, Duration, Fence, Generation, Hash, Rng, RoleId, 
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/roles.md")]
-struct Manual;
+struct RolesManual;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/simulator.md")]
+struct SimulatorManual;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/upgrades.md")]
+struct UpgradesManual;

@@ -49,8 +49,9 @@ pub enum Operation {
     Call { invocation: Invocation, key: Option<SmolStr> },
     /// Runs a read-only method, linearizably.
     Query(Invocation),
-    /// Delivers a role's message number `seq` to the role that it is for.
-    Deliver { invocation: Invocation, from: Fence, seq: u64 },
+    /// Delivers a role's message number `seq` to the role that it is for. The sender has
+    /// `backlog` effects waiting.
+    Deliver { invocation: Invocation, from: Fence, seq: u64, backlog: u64 },
     /// Gives an order, and ends once a view has it.
     Order(Order),
     /// Asks one peer, up or down, what it knows.

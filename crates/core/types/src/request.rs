@@ -23,7 +23,8 @@ pub enum CallId {
     /// The caller's own idempotency key.
     Key(SmolStr),
     /// A role's message, counted from 1 for each receiver.
-    Letter { from: Fence, seq: u64 },
+    /// The sender has `backlog` effects waiting.
+    Letter { from: Fence, seq: u64, backlog: u64 },
 }
 
 /// The caller's round trips to a slot's members, in milliseconds. With them the owner can have

@@ -1,13 +1,17 @@
 //! A fabric started with `up` in a temporary folder, driven as a user drives it.
 #![allow(dead_code)]
 
+use selvedge::client::{Client, ClientCredentials, Options};
 use serde_json::Value;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 pub struct Fabric {
-    program: &'static str,
+    /// What commands and restarts run.
+    pub program: &'static str,
     manifest: Value,
     /// `up`, and then any peers that were started again.
     children: Vec<Child>,
@@ -98,6 +102,29 @@ impl Fabric {
 
     pub fn signal(&self, peer: usize, name: &str) {
         signal(self.peer(peer)["pid"].as_u64().unwrap(), name);
+    }
+
+    /// Stops a peer in order, and waits until its process has let go of its folder.
+    pub fn stop(&self, peer: usize) {
+        self.signal(peer, "TERM");
+        let folder = std::fs::File::open(self.peer(peer)["dir"].as_str().unwrap()).unwrap();
+        eventually("the peer's end", || folder.try_lock().is_ok());
+    }
+
+    /// A peer's own `/v1/status`, if it is listening.
+    pub fn status(&self, peer: usize) -> Option<Value> {
+        let mut socket = TcpStream::connect(self.peer(peer)["http"].as_str()?).ok()?;
+        let token = self.manifest["token"].as_str()?;
+        write!(socket, "GET /v1/status HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n").ok()?;
+        let mut answer = String::new();
+        socket.read_to_string(&mut answer).ok()?;
+        serde_json::from_str(answer.split_once("\r\n\r\n")?.1).ok()
+    }
+
+    pub async fn client(&self) -> Client {
+        let credentials = ClientCredentials::load(&self.path("fabric/fabric/write.toml")).unwrap();
+        let seed = self.peer(0)["address"].as_str().unwrap().parse().unwrap();
+        Client::connect(Options::new(credentials, vec![seed])).await.unwrap()
     }
 
     pub fn restart(&mut self, peer: usize) {

@@ -98,6 +98,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_resource_may_take_an_old_generation_only_until_it_takes_a_later_one() {
+        let mut resources = Resources::default();
+        let effect = |generation| {
+            let fence = Fence { role: "a/b".parse().unwrap(), generation: Generation(generation) };
+            OutsideEffect { resource: "db".into(), fence, seq: 1, payload: Bytes::new() }
+        };
+        assert_eq!(resources.receive(&effect(2)), Ok(true));
+        assert!(resources.accepted(&effect(1)).is_ok() && resources.accepted(&effect(2)).is_ok());
+        assert!(resources.accepted(&effect(1)).is_err());
+    }
+
+    #[test]
     fn only_a_quorum_of_late_vouches_breaks_the_fence() {
         let mut fences = Fences::default();
         let mut vouch = |node, generation, chunk: &[u8]| {

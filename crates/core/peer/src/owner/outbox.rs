@@ -36,12 +36,14 @@ pub struct Outbox {
     /// The number of the last effect collected.
     collected: u64,
     queues: BTreeMap<Target, Queue>,
+    /// How many effects the queues hold.
+    backlog: u64,
     pub retry_at: Time,
 }
 
 impl Default for Outbox {
     fn default() -> Outbox {
-        Outbox { collected: 0, queues: BTreeMap::new(), retry_at: Time::NEVER }
+        Outbox { collected: 0, queues: BTreeMap::new(), backlog: 0, retry_at: Time::NEVER }
     }
 }
 
@@ -56,6 +58,7 @@ impl Outbox {
                 Effect::Put(_) | Effect::Get(_) => Target::Chunks(number % CHUNK_QUEUES),
             };
             if !skip {
+                self.backlog += 1;
                 self.queues.entry(target).or_default().effects.push_back((index, number, effect));
             }
         }
@@ -78,7 +81,8 @@ impl Activation {
             let fence = Fence { role: self.role.clone(), generation: self.generation };
             let op = match effect.clone() {
                 Effect::Letter { invocation, seq } => {
-                    around.asks.submit(Operation::Deliver { invocation, from: fence, seq })
+                    let backlog = outbox.backlog;
+                    around.asks.submit(Operation::Deliver { invocation, from: fence, seq, backlog })
                 }
                 Effect::Put(bytes) => {
                     around.asks.submit(Operation::Put { bytes, fence: Some(fence) })
@@ -109,6 +113,7 @@ impl Activation {
         if let Some(result) = result.filter(|_| may_write)
             && let Some((_, effect, _)) = queue.effects.pop_front()
         {
+            self.outbox.backlog -= 1;
             self.turn(cx, around.shelf, shared, Input::Finished { effect, result });
             let queue = self.outbox.queues.entry(target.clone()).or_default();
             queue.after = around.shelf.replicas.last_of(&self.role).index;

@@ -24,6 +24,8 @@ pub struct Context<'a> {
     pub(crate) before: Ledger,
     /// Whether a client began this turn. Clients are held back first when the role is behind.
     pub(crate) is_for_client: bool,
+    /// For a letter, how many effects its sender has waiting.
+    pub(crate) sender_backlog: u64,
     pub(crate) stop: Option<Stop>,
     pub(crate) rng: Option<Rng>,
 }

@@ -34,7 +34,8 @@ impl<'a> Runner<'a> {
         match (input, &usable) {
             (Input::Start, Ok(())) => self.start(),
             (Input::Timer, Ok(())) => self.fire(),
-            (Input::Call { id: CallId::Letter { from, seq }, method, args }, Ok(())) => {
+            (Input::Call { id: CallId::Letter { from, seq, backlog }, method, args }, Ok(())) => {
+                self.cx.sender_backlog = *backlog;
                 self.turn.reply = Some(self.receive(from, *seq, method, args));
             }
             (Input::Call { id, method, args }, Ok(())) => {

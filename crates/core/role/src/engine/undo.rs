@@ -31,6 +31,7 @@ impl<'a> Context<'a> {
             ledger,
             before: ledger,
             is_for_client: false,
+            sender_backlog: 0,
             stop: None,
             rng: None,
         }

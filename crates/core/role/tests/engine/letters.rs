@@ -1,10 +1,11 @@
 //! Letters are fenced, ordered and taken once; so are effects on outside resources.
 
 use crate::world::{World, id};
-use selvedge_role::{Admission, FenceRecord, Json, List, Registry};
+use selvedge_role::{Admission, Context, FenceRecord, Json, List, Registry, Tuning, role};
 use selvedge_types::operation::OutsideEffect;
 use selvedge_types::request::{CallId, Refusal};
 use selvedge_types::{Bytes, Fence, Generation};
+use serde::{Deserialize, Serialize};
 
 fn fence(generation: u64) -> Fence {
     Fence { role: id("sender/a"), generation: Generation(generation) }
@@ -14,7 +15,7 @@ fn fence(generation: u64) -> Fence {
 fn a_receiver_refuses_old_generations_and_gaps_and_drops_repeats() {
     let mut world = World::new(Registry::stock());
     let mut deliver = |generation, seq| {
-        let letter = CallId::Letter { from: fence(generation), seq };
+        let letter = CallId::Letter { from: fence(generation), seq, backlog: 1 };
         world.send(&letter, List::at(0).append(Json::default())).unwrap().map(drop)
     };
     assert_eq!(deliver(5, 2), Err(Refusal::OutOfOrder));
@@ -34,4 +35,54 @@ fn a_resource_refuses_old_generations_and_drops_repeats() {
     };
     assert_eq!([admit(5, 1), admit(6, 1)], [Admission::Apply, Admission::Repeat]);
     assert_eq!([admit(5, 2), admit(6, 2)], [Admission::Fenced(Generation(6)), Admission::Apply]);
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Flood {
+    received: u64,
+}
+
+#[role(kind = "flood", crate = selvedge_role)]
+impl Flood {
+    /// Sends `count` letters, each of which is answered by two, `depth` times over.
+    pub fn pour(&mut self, cx: &mut Context, to: String, count: u32, depth: u32) {
+        self.received += 1;
+        for _ in 0..count {
+            let answers = if depth > 0 { 2 } else { 0 };
+            cx.send(Flood::at(&to).pour(cx.name().into(), answers, depth.saturating_sub(1)));
+        }
+    }
+
+    pub fn received(&self) -> u64 {
+        self.received
+    }
+}
+
+fn floods() -> World {
+    let tuning = Tuning { outbox: 4, ..Tuning::default() };
+    World::new(Registry::default().with_role::<Flood>().with_tuning(tuning))
+}
+
+#[test]
+fn roles_that_flood_each_other_past_the_limit_still_finish() {
+    let mut world = floods();
+    for (from, to) in [("a", "b"), ("b", "a"), ("self", "self")] {
+        world.call(Flood::at(from).pour(to.into(), 20, 2)).unwrap();
+    }
+    world.run(1000);
+    for name in ["a", "b", "self"] {
+        assert_eq!(world.call(Flood::at(name).received()), Ok(1 + 20 + 40 + 80));
+    }
+}
+
+#[test]
+fn a_full_role_puts_off_a_sender_that_is_less_behind() {
+    let mut world = floods();
+    world.call(Flood::at("a").pour("b".into(), 20, 0)).unwrap();
+    let mut deliver = |backlog| {
+        let letter = CallId::Letter { from: fence(1), seq: 1, backlog };
+        world.send(&letter, Flood::at("a").pour("b".into(), 1, 0)).unwrap().map(drop)
+    };
+    assert!(matches!(deliver(19), Err(Refusal::Busy { .. })));
+    assert_eq!(deliver(20), Ok(()));
 }

@@ -81,8 +81,8 @@ impl Task {
             Operation::Call { invocation, key } => {
                 Task::Call(call::Call { invocation, id: key.map_or(session, CallId::Key) })
             }
-            Operation::Deliver { invocation, from, seq } => {
-                Task::Call(call::Call { invocation, id: CallId::Letter { from, seq } })
+            Operation::Deliver { invocation, from, seq, backlog } => {
+                Task::Call(call::Call { invocation, id: CallId::Letter { from, seq, backlog } })
             }
             Operation::Query(invocation) => Task::Query(query::Query { invocation, reading: None }),
             Operation::Order(order) => Task::Order(order),

@@ -1,0 +1,109 @@
+//! What a workload can do in the simulator: wait for many things, and stand in for resources.
+
+use futures_util::future::join_all;
+use selvedge::sim::{Report, Scenario, User, Verdict, Workload};
+use selvedge::{
+    Admission, Bytes, Duration, FenceRecord, Flow, OutsideEffect, Program, Resource, Result, role,
+};
+use serde::{Deserialize, Serialize};
+use std::sync::Mutex;
+
+fn run(program: &Program, faults: &str, seed: u64) -> Report {
+    let text = format!(
+        "name = 'x'\nduration = '20s'\nfabric = {{ peers = 3, sites = 3, roles = 0 }}\n{faults}"
+    );
+    program.simulator().run(&Scenario::parse(&text).unwrap(), seed).unwrap().report
+}
+
+struct Crowd;
+
+impl Workload for Crowd {
+    type Record = ();
+
+    async fn run(&self, user: User) -> Verdict {
+        // Past 30 futures, `join_all` polls only those whose wakers have been called.
+        let (user, began) = (&user, user.now());
+        let errands = (1..=200).map(|number| async move {
+            let nap = Duration::from_millis(number * 7 % 50 + 1);
+            user.sleep(nap).await;
+            assert_eq!(user.now(), began + nap);
+            let bytes = Bytes::from(number.to_string());
+            let hash = user.put(bytes.clone()).await.unwrap();
+            assert_eq!(user.get(hash).await.unwrap(), Some(bytes));
+        });
+        join_all(errands).await;
+        Ok(())
+    }
+
+    async fn check(&self, _: User, records: Vec<()>) -> Verdict {
+        assert_eq!(records.len(), 3);
+        Ok(())
+    }
+}
+
+#[test]
+fn hundreds_of_sleeps_and_requests_can_be_joined() {
+    let report = run(&Program::new().workload(Crowd), "", 1);
+    assert!(report.ok, "{report}");
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Clerk;
+
+#[role(kind = "clerk")]
+impl Clerk {
+    pub async fn stamp(cx: Flow<'_, Self>) -> Result<u64> {
+        cx.outside("counter", &()).await
+    }
+}
+
+/// Counts effects, and answers each with the count.
+fn counter(drops_repeats: bool) -> impl Resource {
+    let state = Mutex::new((FenceRecord::default(), 0));
+    move |effect: &OutsideEffect| {
+        let (fence, count) = &mut *state.lock().unwrap();
+        match fence.admit(effect) {
+            Admission::Fenced(by) => return Err(format!("fenced by {by}")),
+            Admission::Repeat if drops_repeats => {}
+            _ => *count += 1,
+        }
+        Ok(count.to_string().into())
+    }
+}
+
+struct Stamps;
+
+impl Workload for Stamps {
+    type Record = ();
+
+    async fn run(&self, user: User) -> Verdict {
+        let mut stamps = 0;
+        while user.site() == 0 && !user.is_over() {
+            stamps += 1;
+            match user.call(Clerk::at(0).stamp()).await {
+                Ok(count) if count == stamps => {}
+                answer => return Err(format!("stamp {stamps} gave {answer:?}")),
+            }
+        }
+        Ok(())
+    }
+
+    async fn check(&self, _: User, _: Vec<()>) -> Verdict {
+        Ok(())
+    }
+}
+
+#[test]
+fn a_stand_in_answers_afresh_in_each_run_and_its_bug_is_found() {
+    let kills =
+        "fault = [{ at = '1s', kind = 'kill', who = 'next:1', lasts = '1s', every = '3s' }]";
+    let program = |drops_repeats| {
+        let program = Program::new().role::<Clerk>().workload(Stamps);
+        program.simulated_resource("counter", move || counter(drops_repeats))
+    };
+    let (right, wrong) = (program(true), program(false));
+    let reports = [1, 1].map(|seed| run(&right, kills, seed));
+    assert!(reports[0].ok && reports[0].trace_hash == reports[1].trace_hash, "{}", reports[1]);
+    let found = (0..8).find_map(|seed| run(&wrong, kills, seed).violations.pop());
+    assert!(found.unwrap().detail.contains("gave Ok("));
+}

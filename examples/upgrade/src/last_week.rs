@@ -1,0 +1,23 @@
+//! The build that is running.
+
+use selvedge::{Program, role};
+use serde::{Deserialize, Serialize};
+
+#[derive(Default, Serialize, Deserialize)]
+struct Till {
+    cents: u64,
+}
+
+#[role(kind = "till")]
+impl Till {
+    /// Gives the new total.
+    pub fn sell(&mut self, cents: u64) -> u64 {
+        self.cents += cents;
+        self.cents
+    }
+}
+
+/// The whole build.
+pub fn program() -> Program {
+    Program::new().role::<Till>()
+}

@@ -1,0 +1,6 @@
+//! Two builds of one program. The second adds a field to a role's state, and a kind of role.
+//!
+//! To test your own upgrade so, depend on your last release under another name.
+
+pub mod last_week;
+pub mod this_week;

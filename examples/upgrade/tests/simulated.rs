@@ -1,0 +1,95 @@
+//! A rolling upgrade under load, in the simulator.
+
+use selvedge::sim::{Options, Scenario, User, Verdict, Workload};
+use selvedge::{Duration, Operation, Order};
+use upgrade::this_week::{Auditor, Till};
+use upgrade::{last_week, this_week};
+
+/// Peer N stops at 2 + 2N seconds, and starts again with the new build.
+const ROLLING: &str = r#"
+    name = "rolling-upgrade"
+    duration = "24s"
+    fabric = { peers = 9, sites = 3, roles = 30, wan_rtt = ["10ms", "120ms"] }
+    load = { rate = 300, preload_chunks = 100 }
+    fault = [{ at = "2s", kind = "stop", who = "next:1", lasts = "1s", every = "2s", until = "19s" }]
+    expect = { failed = 0, acknowledged_lost = 0, slots_moved = 0 }
+"#;
+
+const TILLS_PER_SITE: u32 = 8;
+const AUDITORS: u32 = 60;
+
+struct Shops;
+
+fn tills(site: u32) -> impl Iterator<Item = String> {
+    (0..TILLS_PER_SITE).map(move |till| format!("{site}-{till}"))
+}
+
+impl Workload for Shops {
+    /// How much each of a site's tills has sold.
+    type Record = u64;
+
+    async fn run(&self, user: User) -> Result<u64, String> {
+        let (began, mut is_declared, mut sold) = (user.now(), user.site() > 0, 0);
+        while !user.is_over() {
+            sold += 1;
+            for till in tills(user.site()) {
+                match user.call(Till::at(&till).sell(1)).await {
+                    Ok(total) if total == sold => {}
+                    answer => return Err(format!("sale {sold} at {till} gave {answer:?}")),
+                }
+            }
+            // The new kind is switched on while most peers still lack it.
+            if !is_declared && user.now() > began + Duration::from_secs(4) {
+                let order = Order::DeclareRoles { kind: "auditor".into(), count: AUDITORS };
+                user.execute(Operation::Order(order)).await.map_err(|error| error.to_string())?;
+                is_declared = true;
+            }
+        }
+        Ok(sold)
+    }
+
+    async fn check(&self, user: User, records: Vec<u64>) -> Verdict {
+        for (site, sold) in (0..).zip(records) {
+            for till in tills(site) {
+                match user.call(Till::at(&till).report()).await {
+                    // Both builds must have served it.
+                    Ok(Till { cents, sales }) if cents == sold && 0 < sales && sales < sold => {}
+                    answer => return Err(format!("{till} sold {sold}, and reports {answer:?}")),
+                }
+            }
+        }
+        for auditor in 0..AUDITORS {
+            user.call(Auditor::at(auditor).visit()).await.map_err(|error| error.to_string())?;
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn no_request_fails_and_only_new_peers_own_the_new_kind() {
+    let program = this_week::program().workload(Shops);
+    let simulator = program.simulator().upgrading_from(last_week::program().registry());
+    let scenario = Scenario::parse(ROLLING).unwrap();
+    for seed in 0..8 {
+        let mut trace = Vec::new();
+        let run = simulator.run_with(&scenario, seed, Options::default().tracing(&mut trace));
+        // Among the promises is that peers with the same view have the same placement.
+        let report = run.unwrap().report;
+        assert!(report.ok, "{report}");
+
+        let (mut upgraded, mut early) = (Vec::new(), 0);
+        for line in String::from_utf8(trace).unwrap().lines().skip(2) {
+            let [_, peer, text] = line.split('\t').collect::<Vec<_>>()[..] else {
+                panic!("{line}")
+            };
+            if let Some(action) = text.strip_prefix("fault {\"Start\"") {
+                let number: String = action.chars().filter(char::is_ascii_digit).collect();
+                upgraded.push(format!("peer-{number}"));
+            } else if text.starts_with("activated auditor/") {
+                assert!(upgraded.iter().any(|new| new == peer), "seed {seed}: {line}");
+                early += usize::from(upgraded.len() < 5);
+            }
+        }
+        assert!(upgraded.len() == 9 && early > 0, "seed {seed}: {upgraded:?}, {early}");
+    }
+}
