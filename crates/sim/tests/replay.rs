@@ -150,6 +150,33 @@ fn threads_and_logging_change_nothing() {
 }
 
 #[test]
+fn a_site_that_is_split_among_threads_runs_the_same() {
+    let scenario = Scenario::parse(
+        r#"
+        name = "wings"
+        duration = "1s"
+        load = { rate = 6000, preload_chunks = 200 }
+        fault = [
+            { at = "200ms", kind = "kill", who = "peer:7", lasts = "300ms" },
+            { at = "200ms", kind = "kill", who = "marked", on_mark = "activating", lasts = "1s" },
+        ]
+        [fabric]
+        peers = 140
+        sites = 3
+        largest_site = 130
+        roles = 400
+        slots = 512
+        wan_rtt = ["10ms", "60ms"]
+        "#,
+    )
+    .unwrap();
+    let on = |threads| trace(&scenario, 1, Options { threads, ..Options::default() });
+    let (alone, run) = on(1);
+    assert!(run.report.ok, "{:?}", run.report.violations);
+    assert!(alone == on(2).0 && alone == on(4).0);
+}
+
+#[test]
 fn a_seed_runs_the_same_after_other_seeds() {
     let hashes = |seeds: &mut dyn Iterator<Item = u64>| {
         let hash = |seed| (seed, trace(&draw(seed), seed, Options::default()).1.report.trace_hash);

@@ -2,8 +2,8 @@
 
 use crate::trace::{Names, Recorder};
 use crate::world::{
-    Clock, Conditions, Host, Life, Local, MICROSECOND, Machine, Node, NodeId, Post, Shared,
-    SharedViews, Site, World, address, nanos,
+    Clock, Conditions, Host, Life, Local, LOCAL_LATENCY, Machine, Node, NodeId, Post, Shared,
+    SharedViews, Site, Wings, World, address, nanos,
 };
 use crate::{Error, Settings};
 use selvedge_peer::{Config, Identity, Peer, Tuning, founding_files};
@@ -15,8 +15,10 @@ use selvedge_types::{FabricId, Probe, Rng, SmolStr};
 use selvedge_view::{Unshared, View, Views};
 use std::sync::Arc;
 
-/// One way, between two machines of a site.
-const LOCAL_LATENCY: u64 = 100 * MICROSECOND;
+/// A site is split into wings if it has this many peers, and twice the share of one thread in 32.
+/// The number of threads has no say, since the split changes the run.
+const SMALLEST_SPLIT_SITE: usize = 128;
+const MOST_SPLIT_SITES: usize = 16;
 
 /// About this many peers compute every view for themselves.
 const INDEPENDENT_PEERS: u32 = 4;
@@ -34,16 +36,24 @@ pub fn lay_out(
 ) -> Result<World, Error> {
     let (topology, peers) = (workload.topology(), workload.scenario().most_peers());
     let count = topology.sites();
-    let mut sites: Vec<Site> = (0..count as u32)
+    let is_large = |site: &usize| {
+        topology.members(*site).len() >= SMALLEST_SPLIT_SITE.max(peers / MOST_SPLIT_SITES)
+    };
+    let large = (0..count).filter(is_large).zip((count..).step_by(2));
+    let split: Vec<_> = large.map(|(site, wing)| [site, wing, wing + 1]).collect();
+    let mut sites: Vec<Site> = (0..(count + 2 * split.len()) as u32)
         .map(|site| Local::new(Post::new(site, settings.jitter_percent), rng.fork(), recorder()))
         .map(Site::new)
         .collect();
     let places = (0..peers).map(|peer| topology.site_of(peer)).chain(0..count);
     let mut place = |(id, site): (NodeId, usize)| {
-        let nodes = &mut sites[site].nodes;
+        let wings = split.iter().find(|wings| wings[0] == site && (id as usize) < peers);
+        let wing = wings.map_or(site, |wings| wings[1 + id as usize % 2]);
+        let nodes = &mut sites[wing].nodes;
         nodes.push(Node::new(id, Clock::draw(rng, settings.drift_ppm)));
         Host {
             site: site as u32,
+            wing: wing as u32,
             place: nodes.len() as u32 - 1,
             life: Life::Exited,
             boot: 0,
@@ -63,7 +73,7 @@ pub fn lay_out(
     let names = Names((0..peers).map(peer_name).chain(clients).collect());
     let shared =
         Shared { net, settings, names, armed: Vec::new(), generations: Default::default() };
-    Ok(World::new(sites, shared, threads)?)
+    Ok(World::new(sites, split.into_iter().map(Wings::new).collect(), shared, threads)?)
 }
 
 /// What every process of a run starts from.

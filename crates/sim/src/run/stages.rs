@@ -80,7 +80,7 @@ impl Runner<'_> {
 
     fn preload(&mut self) -> Result<(), Halted> {
         self.begin("preload");
-        for site in 0..self.world.sites.len() {
+        for site in 0..self.workload.topology().sites() {
             self.put_to_work(site, Traffic::Errands(Errands::preload(&self.workload, site).into()));
         }
         self.spawn(0, Stage::Prepare);
@@ -97,7 +97,7 @@ impl Runner<'_> {
         let start = Time(self.world.now);
         self.evidence.start = start;
         self.director = Some(Director::new(&self.workload, start));
-        for site in 0..self.world.sites.len() {
+        for site in 0..self.workload.topology().sites() {
             self.put_to_work(
                 site,
                 Traffic::Load(SiteLoad::new(&self.workload, site, start).into()),

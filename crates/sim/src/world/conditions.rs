@@ -1,12 +1,15 @@
 //! What every site may know about the whole network. It changes only between windows.
 
-use super::clock::Nanos;
+use super::clock::{MICROSECOND, Nanos};
 use selvedge_types::net::{Endpoint, SocketAddr};
 use selvedge_types::{ClientId, Rng};
 use std::net::Ipv4Addr;
 
 /// A peer's or a client's machine. Peers come first, under their numbers in the scenario.
 pub type NodeId = u32;
+
+/// One way, between two machines of a site.
+pub const LOCAL_LATENCY: Nanos = 100 * MICROSECOND;
 
 const FIRST_ADDRESS: u32 = Ipv4Addr::new(10, 0, 0, 0).to_bits();
 const PORT: u16 = 7400;
@@ -38,7 +41,9 @@ pub enum Life {
 #[derive(Clone, Copy, Debug)]
 pub struct Host {
     pub site: u32,
-    /// Its place among its site's nodes.
+    /// Which of the world's sites runs it: its own, or a wing of that.
+    pub wing: u32,
+    /// Its place among the nodes there.
     pub place: u32,
     pub life: Life,
     /// Counts the starts of its process.

@@ -19,9 +19,10 @@ mod process;
 mod queue;
 mod site;
 mod views;
+mod wings;
 
-pub use clock::{Clock, MICROSECOND, MILLISECOND, NEVER, Nanos, SECOND, nanos};
-pub use conditions::{Conditions, Cut, Host, Life, NodeId, address, node_at};
+pub use clock::{Clock, MILLISECOND, NEVER, Nanos, SECOND, nanos};
+pub use conditions::{Conditions, Cut, Host, LOCAL_LATENCY, Life, NodeId, address, node_at};
 pub use disk::Disk;
 pub use files::Files;
 pub use node::Node;
@@ -29,10 +30,14 @@ pub use post::{Happening, Post};
 pub use process::Machine;
 pub use site::{Local, Seen, Sighting, Site};
 pub use views::SharedViews;
+pub use wings::Wings;
 
 use crate::Settings;
 use crate::trace::Names;
 use crew::Crew;
+use crossbeam_utils::CachePadded;
+use site::Window;
+use std::sync::Mutex;
 use post::{Packet, Slip};
 use rayon::ThreadPoolBuildError;
 use selvedge_peer::Status;
@@ -75,6 +80,11 @@ fn prefetch<T>(value: &T) {
     }
 }
 
+/// Lets any thread take any site.
+fn lendable(sites: &mut [Site]) -> Vec<CachePadded<Mutex<&mut Site>>> {
+    sites.iter_mut().map(|site| Mutex::new(site).into()).collect()
+}
+
 /// What every site reads during a window.
 pub struct Shared {
     pub net: Conditions,
@@ -88,7 +98,9 @@ pub struct Shared {
 
 pub struct World {
     pub now: Nanos,
+    /// The sites in order, and then the wings of the large ones.
     pub sites: Vec<Site>,
+    wings: Vec<Wings>,
     pub shared: Shared,
     window: Nanos,
     crew: Option<Crew>,
@@ -102,19 +114,26 @@ pub struct World {
 impl World {
     pub fn new(
         sites: Vec<Site>,
+        wings: Vec<Wings>,
         shared: Shared,
         threads: usize,
     ) -> Result<World, ThreadPoolBuildError> {
         let window = shared.net.lookahead().unwrap_or(NEVER).min(LONGEST_WINDOW);
+        let mut sizes: Vec<_> = sites.iter().map(|site| site.nodes.len()).collect();
+        // A site's client is about a third of its work.
+        for parts in wings.iter().map(Wings::sites) {
+            let size = parts.iter().map(|&part| sizes[part]).sum::<usize>() / parts.len();
+            parts.into_iter().for_each(|part| sizes[part] = size);
+        }
         let threads = threads.min(sites.len());
-        let crew = (threads > 1).then(|| Crew::new(threads, &sites)).transpose()?;
+        let crew = (threads > 1).then(|| Crew::new(threads, &sizes)).transpose()?;
         let bags = vec![Vec::new(); sites.len()];
-        Ok(World { now: 0, sites, shared, window, crew, bags, events: 0, recent_events: 0 })
+        Ok(World { now: 0, sites, wings, shared, window, crew, bags, events: 0, recent_events: 0 })
     }
 
     pub fn node(&self, node: NodeId) -> &Node {
         let host = self.shared.net.host(node);
-        &self.sites[host.site as usize].nodes[host.place as usize]
+        &self.sites[host.wing as usize].nodes[host.place as usize]
     }
 
     /// What a running peer would tell an operator.
@@ -130,7 +149,7 @@ impl World {
         act: impl FnOnce(&mut Node, &mut Local, &Shared) -> T,
     ) -> T {
         let host = *self.shared.net.host(node);
-        self.at_site(host.site as usize, |site, shared| {
+        self.at_site(host.wing as usize, |site, shared| {
             act(&mut site.nodes[host.place as usize], &mut site.local, shared)
         })
     }
@@ -166,12 +185,22 @@ impl World {
         self.sort_mail();
         let start = self.sites.iter().map(|site| site.next).fold(limit, Nanos::min).max(self.now);
         let end = start.saturating_add(self.window).min(limit).max(start);
-        let run = |site: &mut Site| site.run(&self.shared, &self.bags, start, end);
-        match &self.crew {
-            Some(crew) if self.recent_events >= EVENTS_WORTH_THREADS => {
-                crew.each(&mut self.sites, run);
+        let crew = self.crew.as_ref().filter(|_| self.recent_events >= EVENTS_WORTH_THREADS);
+        let has_threads = crew.is_some();
+        let window = Window { shared: &self.shared, bags: &self.bags, start, end, has_threads };
+        if !has_threads && self.wings.is_empty() {
+            self.sites.iter_mut().for_each(|site| site.run(&window));
+        } else {
+            self.wings.iter().for_each(|wings| wings.begin(start));
+            let sites = lendable(&mut self.sites);
+            let run = |site: usize| match self.wings.iter().find(|it| it.sites().contains(&site)) {
+                Some(wings) => wings.run(site, &sites, &window),
+                None => sites[site].lock().into_iter().for_each(|mut site| site.run(&window)),
+            };
+            match crew {
+                Some(crew) => crew.each(run),
+                None => (0..sites.len()).for_each(run),
             }
-            _ => self.sites.iter_mut().for_each(run),
         }
         self.recent_events = self.sites.iter().map(|site| site.events).sum();
         self.events += self.recent_events;
@@ -189,7 +218,8 @@ impl World {
 impl Drop for World {
     fn drop(&mut self) {
         if let Some(crew) = &self.crew {
-            crew.each(&mut self.sites, |site| site.nodes.clear());
+            let sites = lendable(&mut self.sites);
+            crew.each(|site| sites[site].lock().into_iter().for_each(|mut site| site.nodes.clear()));
         }
     }
 }

@@ -46,8 +46,21 @@ pub struct Slip {
     pub place: u32,
 }
 
+/// A packet for another wing of the same site, which is due in the open window.
+pub struct Note {
+    pub at: Nanos,
+    /// Orders it after the receiver's own events of the same time.
+    pub serial: u64,
+    pub site: u32,
+    pub packet: Packet,
+}
+
 pub struct Post {
     pub site: u32,
+    /// Zero between windows.
+    pub window_end: Nanos,
+    pub notes: Vec<Note>,
+    noted: u64,
     pub queue: Queue<Packet>,
     /// For other sites, which get it when the window ends.
     pub outbox: Vec<Slip>,
@@ -59,8 +72,9 @@ pub struct Post {
 
 impl Post {
     pub fn new(site: u32, jitter_percent: u32) -> Post {
-        let (queue, outbox, bag) = Default::default();
-        Post { site, queue, outbox, bag, wan_bytes: 0, client_dials: 0, jitter_percent }
+        let (queue, outbox, bag, notes) = Default::default();
+        let noted = u64::from(site + 1) << 48;
+        Post { site, window_end: 0, notes, noted, queue, outbox, bag, wan_bytes: 0, client_dials: 0, jitter_percent }
     }
 
     pub fn send(
@@ -72,9 +86,12 @@ impl Post {
         happening: Happening,
     ) {
         let packet = Packet { to, boot, happening };
-        let site = net.host(to).site;
+        let site = net.host(to).wing;
         if site == self.site {
             self.queue.push(at, packet);
+        } else if at < self.window_end {
+            self.noted += 1;
+            self.notes.push(Note { at, serial: self.noted, site, packet });
         } else {
             // What is left in the bag is from two windows ago, and has been delivered.
             self.bag.truncate(self.outbox.len());

@@ -29,29 +29,36 @@ impl<T> Default for Queue<T> {
 
 impl<T> Queue<T> {
     pub fn push(&mut self, at: Nanos, item: T) {
+        self.scheduled += 1;
+        self.insert(at, self.scheduled, item);
+    }
+
+    /// Adds an item whose place among those of the same time is given.
+    pub fn insert(&mut self, at: Nanos, serial: u64, item: T) {
         let place = self.free.pop().unwrap_or_else(|| {
             self.items.push(None);
             self.items.len() as u32 - 1
         });
         self.items[place as usize] = Some(item);
-        self.scheduled += 1;
         let heap = if at < self.window_end { &mut self.added } else { &mut self.later };
-        heap.push(Reverse((at, self.scheduled, place)));
+        heap.push(Reverse((at, serial, place)));
+        // The next free place has usually left the cache.
+        self.free.last().into_iter().for_each(|&next| super::prefetch(&self.items[next as usize]));
     }
 
-    /// When the first item is due. No window may be open.
+    /// When the first item is due.
     pub fn next(&self) -> Nanos {
-        self.later.peek().map_or(NEVER, |first| first.0.0)
+        let heaps = [&self.added, &self.later].into_iter().filter_map(|heap| Some(heap.peek()?.0));
+        heaps.chain(self.foreseen.front().copied()).map(|key| key.0).fold(NEVER, Nanos::min)
     }
 
-    /// Opens a window, which [`Queue::pop`] must then empty.
+    /// Opens a window, once the last one is empty.
     pub fn open(&mut self, end: Nanos) {
         self.window_end = end;
-        while self.next() < end
-            && let Some(Reverse(key)) = self.later.pop()
-        {
+        while let Some(&Reverse(key)) = self.later.peek().filter(|first| first.0.0 < end) {
             super::prefetch(&self.items[key.2 as usize]);
             self.foreseen.push_back(key);
+            self.later.pop();
         }
     }
 
@@ -60,18 +67,17 @@ impl<T> Queue<T> {
         self.items[self.foreseen.get(by)?.2 as usize].as_ref()
     }
 
-    /// The window's first item, and whether it was foreseen. `None` closes the window.
-    pub fn pop(&mut self) -> Option<(Nanos, T, bool)> {
-        let is_foreseen = match (self.foreseen.front(), self.added.peek()) {
-            (Some(foreseen), Some(Reverse(added))) => foreseen < added,
-            (None, None) => {
-                self.window_end = 0;
-                return None;
-            }
-            (foreseen, _) => foreseen.is_some(),
-        };
-        let (at, _, place) =
-            if is_foreseen { self.foreseen.pop_front()? } else { self.added.pop()?.0 };
+    /// The window's first item if it is due before `end`, and whether it was foreseen.
+    pub fn pop_before(&mut self, end: Nanos) -> Option<(Nanos, T, bool)> {
+        let added = self.added.peek().map(|first| &first.0);
+        let foreseen = self.foreseen.front().filter(|&key| added.is_none_or(|added| key < added));
+        let &(at, _, place) = foreseen.or(added).filter(|key| key.0 < end)?;
+        let is_foreseen = foreseen.is_some();
+        if is_foreseen {
+            self.foreseen.pop_front();
+        } else {
+            self.added.pop();
+        }
         self.free.push(place);
         Some((at, self.items[place as usize].take()?, is_foreseen))
     }
@@ -89,7 +95,7 @@ mod tests {
         for end in (10..2000).step_by(10) {
             queue.push(end - 10 + rng.below(30), serials.next());
             queue.open(end);
-            while let Some((at, serial, _)) = queue.pop() {
+            while let Some((at, serial, _)) = queue.pop_before(end) {
                 assert!(at < end);
                 popped.extend(serial.map(|serial| (at, serial)));
                 serials

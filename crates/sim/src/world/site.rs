@@ -1,4 +1,4 @@
-//! One site: its machines, its queue and its random stream.
+//! One site, or one wing of a large site: its machines, its queue and its random stream.
 //!
 //! Within a window a site touches nothing outside itself, so sites can run on any threads.
 
@@ -119,10 +119,20 @@ impl Local {
     }
 }
 
+/// A stretch of time in which no site can affect another.
+pub struct Window<'a> {
+    pub shared: &'a Shared,
+    /// What each site has sent since the window before began.
+    pub bags: &'a [Vec<Packet>],
+    pub start: Nanos,
+    pub end: Nanos,
+    pub has_threads: bool,
+}
+
 /// Aligned, so that neighbours on different threads share no cache line.
 #[repr(align(128))]
 pub struct Site {
-    /// Its peers, and last its client.
+    /// Its peers, and last its client. A large site has only the client, and its wings the peers.
     pub nodes: Vec<Node>,
     pub local: Local,
     pub users: Users,
@@ -132,41 +142,65 @@ pub struct Site {
     pub next: Nanos,
     /// How many events its last window had.
     pub events: u64,
+    /// How many coming events have been fetched ahead.
+    warmed: usize,
 }
 
 impl Site {
     pub fn new(local: Local) -> Site {
         let (nodes, users, inbox) = Default::default();
-        Site { nodes, local, users, inbox, next: NEVER, events: 0 }
+        Site { nodes, local, users, inbox, next: NEVER, events: 0, warmed: 0 }
     }
 
-    /// Takes its mail from `bags`, and runs everything from `start` up to `end`.
-    pub fn run(&mut self, shared: &Shared, bags: &[Vec<Packet>], start: Nanos, end: Nanos) {
+    /// Runs the whole window.
+    pub fn run(&mut self, window: &Window) {
+        self.events = 0;
+        if self.next < window.end || !self.inbox.is_empty() {
+            self.open(window);
+            while self.step(window.shared, window.end) {}
+            self.close();
+        }
+    }
+
+    /// Takes its mail and begins the window, unless it has already.
+    pub fn open(&mut self, &Window { shared, bags, start, end, .. }: &Window) {
+        if self.local.post.window_end != 0 {
+            return;
+        }
         let packet = |slip: &Slip| &bags[slip.site as usize][slip.place as usize];
         self.inbox.iter().map(packet).for_each(prefetch);
         for slip in self.inbox.drain(..) {
             self.local.post.queue.push(slip.at, packet(&slip).clone());
         }
-        self.events = 0;
-        if self.next >= end {
-            return;
-        }
-        (self.local.now, self.local.window_end) = (start, end);
+        (self.local.now, self.local.window_end, self.local.post.window_end) = (start, end, end);
+        (self.events, self.warmed) = (0, 0);
         self.local.post.queue.open(end);
-        for (to, boot, happening) in std::mem::take(&mut self.local.deferred) {
-            self.deliver(shared, Packet { to, boot, happening });
-        }
-        let (is_large, mut warm) = (shared.net.peers > PEERS_THAT_STAY_CACHED, 0);
-        while let Some((at, packet, was_foreseen)) = self.local.post.queue.pop() {
-            if was_foreseen && is_large {
-                warm = if warm == 0 { self.warm_up(shared) } else { warm - 1 };
-                self.warm_next_peer(shared);
+        if start < end {
+            for (to, boot, happening) in std::mem::take(&mut self.local.deferred) {
+                self.deliver(shared, Packet { to, boot, happening });
             }
-            self.local.now = at;
-            self.events += 1;
-            self.deliver(shared, packet);
         }
-        self.next = if self.local.deferred.is_empty() { self.local.post.queue.next() } else { end };
+    }
+
+    /// Runs the next event if it is due before `end`, and says whether it was.
+    pub fn step(&mut self, shared: &Shared, end: Nanos) -> bool {
+        let Some((at, packet, was_foreseen)) = self.local.post.queue.pop_before(end) else {
+            return false;
+        };
+        if was_foreseen && shared.net.peers > PEERS_THAT_STAY_CACHED {
+            self.warmed = self.warmed.checked_sub(1).unwrap_or_else(|| self.warm_up(shared));
+            self.warm_next_peer(shared);
+        }
+        self.local.now = at;
+        self.events += 1;
+        self.deliver(shared, packet);
+        true
+    }
+
+    pub fn close(&mut self) {
+        let Local { post, deferred, window_end, .. } = &mut self.local;
+        self.next = if deferred.is_empty() { post.queue.next() } else { *window_end };
+        post.window_end = 0;
     }
 
     fn coming(&self, shared: &Shared, by: usize) -> Option<(&Node, &Happening)> {

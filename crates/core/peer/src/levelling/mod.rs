@@ -280,7 +280,9 @@ impl Levelling {
     }
 
     pub fn flush(&mut self, cx: &mut Cx, shelf: &Shelf, asks: &mut Asks) {
-        while let Some((peer, questions)) = self.questions.pop_first() {
+        // An emptied map keeps a node, which `pop_first` would fetch after every batch.
+        while !self.questions.is_empty()
+ && let Some((peer, questions)) = self.questions.pop_first() {
             for batch in questions.chunks(QUESTIONS_PER_MESSAGE) {
                 shelf.send(cx, peer, Lane::Data, &LevellingMessage::Ask(batch.to_vec()));
             }

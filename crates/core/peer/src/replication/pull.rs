@@ -120,7 +120,7 @@ impl Pulls {
     }
 
     pub fn flush(&mut self, cx: &mut Cx, shelf: &Shelf) {
-        while self.running.len() < BUSY && !shelf.is_backlogged() {
+        while !self.queued.is_empty() && self.running.len() < BUSY && !shelf.is_backlogged() {
             let Some((role, (source, goal))) = self.queued.pop_first() else { break };
             if shelf.replicas.last_of(&role) < goal {
                 self.start(cx, shelf, &role, source, goal);
