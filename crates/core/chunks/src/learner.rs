@@ -111,7 +111,8 @@ impl Learner {
     }
 
     pub fn flush(&mut self, cx: &mut Cx, holder: &mut Holder) {
-        while !self.rounds.is_empty() && let Some((_, round)) = self.rounds.first_key_value()
+        while !self.rounds.is_empty()
+            && let Some((_, round)) = self.rounds.first_key_value()
             && cx.now >= round.deadline
         {
             cx.mark("mending-compare-timed-out");

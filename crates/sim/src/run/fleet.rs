@@ -2,7 +2,7 @@
 
 use crate::trace::{Names, Recorder};
 use crate::world::{
-    Clock, Conditions, Host, Life, Local, LOCAL_LATENCY, Machine, Node, NodeId, Post, Shared,
+    Clock, Conditions, Host, LOCAL_LATENCY, Life, Local, Machine, Node, NodeId, Post, Shared,
     SharedViews, Site, Wings, World, address, nanos,
 };
 use crate::{Error, Settings};

@@ -36,14 +36,14 @@ use crate::Settings;
 use crate::trace::Names;
 use crew::Crew;
 use crossbeam_utils::CachePadded;
-use site::Window;
-use std::sync::Mutex;
 use post::{Packet, Slip};
 use rayon::ThreadPoolBuildError;
 use selvedge_peer::Status;
 use selvedge_types::disk::{Area, DiskOp};
 use selvedge_types::net::Protocol;
 use selvedge_types::{Generation, Outputs, RoleId, Table};
+use site::Window;
+use std::sync::Mutex;
 
 /// The longest window, which bounds how late a check or an aimed fault can be.
 const LONGEST_WINDOW: Nanos = 5 * MILLISECOND;
@@ -219,7 +219,9 @@ impl Drop for World {
     fn drop(&mut self) {
         if let Some(crew) = &self.crew {
             let sites = lendable(&mut self.sites);
-            crew.each(|site| sites[site].lock().into_iter().for_each(|mut site| site.nodes.clear()));
+            crew.each(|site| {
+                sites[site].lock().into_iter().for_each(|mut site| site.nodes.clear())
+            });
         }
     }
 }

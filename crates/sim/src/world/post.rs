@@ -74,7 +74,18 @@ impl Post {
     pub fn new(site: u32, jitter_percent: u32) -> Post {
         let (queue, outbox, bag, notes) = Default::default();
         let noted = u64::from(site + 1) << 48;
-        Post { site, window_end: 0, notes, noted, queue, outbox, bag, wan_bytes: 0, client_dials: 0, jitter_percent }
+        Post {
+            site,
+            window_end: 0,
+            notes,
+            noted,
+            queue,
+            outbox,
+            bag,
+            wan_bytes: 0,
+            client_dials: 0,
+            jitter_percent,
+        }
     }
 
     pub fn send(

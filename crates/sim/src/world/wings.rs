@@ -27,7 +27,11 @@ pub struct Wings([Wing; 3]);
 
 impl Wings {
     pub fn new(sites: [usize; 3]) -> Wings {
-        Wings(sites.map(|site| Wing { site, reached: Default::default(), mail: Default::default() }))
+        Wings(sites.map(|site| Wing {
+            site,
+            reached: Default::default(),
+            mail: Default::default(),
+        }))
     }
 
     pub fn sites(&self) -> [usize; 3] {

@@ -282,7 +282,8 @@ impl Levelling {
     pub fn flush(&mut self, cx: &mut Cx, shelf: &Shelf, asks: &mut Asks) {
         // An emptied map keeps a node, which `pop_first` would fetch after every batch.
         while !self.questions.is_empty()
- && let Some((peer, questions)) = self.questions.pop_first() {
+            && let Some((peer, questions)) = self.questions.pop_first()
+        {
             for batch in questions.chunks(QUESTIONS_PER_MESSAGE) {
                 shelf.send(cx, peer, Lane::Data, &LevellingMessage::Ask(batch.to_vec()));
             }
