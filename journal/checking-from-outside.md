@@ -57,7 +57,7 @@ It saw no wrong answer and no lost write from a normal build.
 
 - The first six runs, of about 25,000 requests each, had three 503s among them. Every fault was
   shorter than the gateway's 10 s of retries, so "certainly not done" was hardly tested. Some faults
-  now last longer. A run still has only tens of refusals.
+  now last longer. A run still has only about ten 503s.
 - "A minority gets no new view" failed 838 times in one run. The cut dropped only what the minority
   sent, and open TCP connections went on delivering the majority's decisions. For that kind of cut,
   the check now demands that the majority has the view too.
