@@ -15,7 +15,8 @@ pub struct Tuning {
     pub segment_bytes: u32,
     /// A segment is also sealed past this many names.
     pub segment_names: usize,
-    /// Puts are refused while this many bytes wait for the disk.
+    /// Puts are refused while this many bytes wait for the disk. A refused body has already been
+    /// sent, decrypted and hashed, so the queue is long enough for a burst of large ones.
     pub unsynced_bytes: usize,
     /// How much of a segment that has no index one read scans. At least 64.
     pub scan_bytes: u32,
@@ -37,7 +38,7 @@ impl Default for Tuning {
             retry: Duration::from_millis(30),
             segment_bytes: 64 << 20,
             segment_names: 16_384,
-            unsynced_bytes: 32 << 20,
+            unsynced_bytes: 96 << 20,
             scan_bytes: 256 << 10,
             scrub_period: Duration::from_secs(7 * 24 * 3600),
             scrub_every: Duration::from_secs(60),

@@ -123,8 +123,6 @@ pub struct Links {
     woken: ReadyList,
     /// Links to poll in the next round, whether or not they are woken.
     ready: Vec<Key>,
-    /// A round starts after this link, so that each has its turn.
-    last_served: Key,
     dirty: Vec<Key>,
     arrivals: Vec<Arrival>,
     /// Orders openings and hellos.
@@ -194,7 +192,6 @@ impl Links {
             next_sweep: now,
             woken: ReadyList::default(),
             ready: Vec::new(),
-            last_served: Key::default(),
             dirty: Vec::new(),
             arrivals: Vec::new(),
             happenings: 0,
@@ -214,16 +211,8 @@ impl Links {
         self.woken.take(cx, &mut ready);
         ready.sort_unstable();
         ready.dedup();
-        let served = ready.partition_point(|&key| key <= self.last_served);
-        ready.rotate_left(served);
-        let enough = self.traffic.bytes_received + transfer::ROUND_BYTES;
         for key in ready.drain(..) {
-            if self.traffic.bytes_received < enough {
-                self.last_served = key;
-                self.serve(key);
-            } else {
-                self.ready.push(key);
-            }
+            self.serve(key);
         }
         if self.ready.is_empty() {
             self.ready = ready;

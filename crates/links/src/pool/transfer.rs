@@ -13,9 +13,6 @@ use std::task::{Context, Poll};
 
 /// The size of one read.
 pub const READ_BYTES: usize = 128 << 10;
-/// A round reads no further link once frames of this many bytes have arrived, so that they are
-/// hashed while they are still in the processor's cache.
-pub const ROUND_BYTES: u64 = 512 << 10;
 /// How many reads, and how many writes, one link gets before the others have their turn.
 const TURNS: usize = 8;
 /// A client's requests are left unread while this much waits to be sent to it.

@@ -41,6 +41,10 @@ pub struct Rate {
     pub in_flight: usize,
     /// How many chunks or lists were read back afterwards.
     pub verified: usize,
+    /// For chunk writes, the bytes that reached the disks for each one acknowledged. Under 3, some
+    /// third copies were left to repair, and their cost is missing from the figures.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub copies: Option<f64>,
 }
 
 #[derive(Default)]
@@ -63,6 +67,7 @@ pub fn measure(rig: &Rig, kind: Kind, via: Via, options: &BenchOptions) -> Resul
     let fill = async { Workload::fill(kind, &door::client(folder).await?).await };
     let (workload, progress) = (main.block_on(fill)?, Arc::new(Progress::default()));
     rig.warm_page_cache()?;
+    let stored_before = rig.stored_bytes()?;
     let in_flight = options.in_flight.unwrap_or(kind.in_flight());
     let threads = options.cores.each().min(in_flight);
     let most_chunks = match kind {
@@ -105,6 +110,14 @@ pub fn measure(rig: &Rig, kind: Kind, via: Via, options: &BenchOptions) -> Resul
     let lists =
         main.block_on(async { workload.check_lists(&door::client(folder).await?).await })?;
 
+    let stored = rig.stored_bytes()?.saturating_sub(stored_before) as f64;
+    let copies = match kind {
+        Kind::ChunkWrite { bytes } => {
+            Some(stored / (bytes * progress.chunks_written.load(Relaxed)) as f64)
+        }
+        _ => None,
+    };
+
     let ((began, before), (ended, after)) = (first?, last?);
     let (mut latencies, seconds) = (latencies.concat(), (ended - began).as_secs_f64());
     let (count, [server, load]) = (latencies.len(), [0, 1].map(|who| after[who] - before[who]));
@@ -121,6 +134,7 @@ pub fn measure(rig: &Rig, kind: Kind, via: Via, options: &BenchOptions) -> Resul
         load_cores: load / seconds,
         seconds,
         in_flight,
+        copies,
         verified: lists + read_back.iter().sum::<usize>(),
     })
 }

@@ -92,6 +92,16 @@ impl Rig {
         Ok(())
     }
 
+    /// The size of all the peers' files.
+    pub fn stored_bytes(&self) -> Result<u64> {
+        let mut total = 0;
+        for peer in self.fleet.running() {
+            let files = fs::read_dir(self.fleet.folder.data(peer))?;
+            total += files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum::<u64>();
+        }
+        Ok(total)
+    }
+
     /// The user and system time of all the peers, and that of this process, in seconds.
     pub fn cpu_seconds(&self) -> Result<[f64; 2]> {
         let of = |pid: u32| {

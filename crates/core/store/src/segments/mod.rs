@@ -298,9 +298,9 @@ impl<T> Segments<T> {
         self.writer.backoff.is_failing()
     }
 
-    /// Whether a put would be taken now with half of the queue to spare.
+    /// Whether a put would be taken now with most of the queue to spare.
     pub fn has_room(&self, now: Time) -> bool {
-        self.admit(now).is_ok() && self.writer.unsynced < self.tuning.unsynced_bytes / 2
+        self.admit(now).is_ok() && self.writer.unsynced < self.tuning.unsynced_bytes / 6
     }
 
     /// Whether no write is unfinished.
