@@ -50,7 +50,7 @@ pub fn spawn(options: Options) -> Result<(Handle<State>, watch::Receiver<Contact
         (watch::channel(Contact::default()), Mailbox::new());
     let (arrivals, next_tick) = (Vec::new(), Time::NEVER);
     let mut state = Box::new(State { links, core, out, clock, arrivals, next_tick, contact });
-    tokio::spawn(drive(move |cx| state.round(cx, &mut mailbox)));
+    tokio::spawn(drive(move |cx| state.round(cx, &mut mailbox))?);
     Ok((handle, watcher))
 }
 

@@ -1,7 +1,8 @@
 //! The event loop.
 
+use crate::alarm::Alarm;
 use std::future::poll_fn;
-use std::pin::pin;
+use std::io;
 use std::task::{Context, Poll};
 use std::time::Instant;
 
@@ -16,19 +17,17 @@ pub enum Next<T> {
 }
 
 /// Calls `round` whenever it has work, with one timer for the whole task.
-pub async fn drive<T>(mut round: impl FnMut(&mut Context) -> Next<T>) -> T {
-    let mut timer = pin!(tokio::time::sleep_until(Instant::now().into()));
+pub fn drive<T>(round: impl FnMut(&mut Context) -> Next<T>) -> io::Result<impl Future<Output = T>> {
+    Ok(run(Alarm::new()?, round))
+}
+
+async fn run<T>(mut alarm: Alarm, mut round: impl FnMut(&mut Context) -> Next<T>) -> T {
     loop {
         let rounds = poll_fn(|cx| match round(cx) {
             Next::Again => Poll::Ready(None),
             Next::Exit(value) => Poll::Ready(Some(value)),
             Next::Wait(None) => Poll::Pending,
-            Next::Wait(Some(until)) => {
-                if timer.deadline() != until.into() {
-                    timer.as_mut().reset(until.into());
-                }
-                timer.as_mut().poll(cx).map(|()| None)
-            }
+            Next::Wait(Some(until)) => alarm.poll(cx, until).map(|()| None),
         });
         // A round bounds its own work, and tokio's budget would cut a batch short.
         match tokio::task::unconstrained(rounds).await {

@@ -4,6 +4,7 @@
 //! which [`drive`] wakes once for each batch of inputs: the task reads everything that is ready,
 //! hands it to the core, and then writes once to each link.
 
+mod alarm;
 mod clock;
 mod drive;
 mod faults;

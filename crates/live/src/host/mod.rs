@@ -102,7 +102,7 @@ pub fn start(settings: Settings) -> Result<Running> {
     host.read_faults()?;
     let (handle, mailbox) = Mailbox::new();
     let mut event_loop = Box::new(EventLoop::new(host, mailbox, handle.clone(), registry));
-    Ok(Running { handle, task: tokio::spawn(drive(move |cx| event_loop.round(cx))) })
+    Ok(Running { handle, task: tokio::spawn(drive(move |cx| event_loop.round(cx))?) })
 }
 
 impl Host {

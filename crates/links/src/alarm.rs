@@ -1,0 +1,53 @@
+//! The event loop's one timer.
+//!
+//! It is the kernel's and not tokio's, whose wheel wakes the process once more for each wait over
+//! 64 ms. Waking is most of what an idle peer costs.
+
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
+};
+use std::io;
+use std::os::fd::OwnedFd;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+use tokio::io::{Interest, unix::AsyncFd};
+
+/// The alarm rings this late, so that deadlines close together share a round.
+const SLACK: Duration = Duration::from_micros(500);
+/// A busy loop puts its deadline off in every round, and an early ring costs less than setting it.
+const TOO_EARLY: Duration = Duration::from_millis(50);
+
+pub struct Alarm {
+    timer: AsyncFd<OwnedFd>,
+    set_for: Option<Instant>,
+}
+
+impl Alarm {
+    #[expect(deprecated, reason = "it is sound for an `OwnedFd`, and its successor is unsafe")]
+    pub fn new() -> io::Result<Alarm> {
+        let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
+        let timer = timerfd_create(TimerfdClockId::Monotonic, flags)?;
+        Ok(Alarm { timer: AsyncFd::with_interest(timer, Interest::READABLE)?, set_for: None })
+    }
+
+    /// Ready if `until` has passed. Otherwise the task is woken by then.
+    pub fn poll(&mut self, cx: &mut Context, until: Instant) -> Poll<()> {
+        while let Poll::Ready(Ok(mut rang)) = self.timer.poll_read_ready(cx) {
+            rang.clear_ready();
+            self.set_for = None;
+        }
+        let now = Instant::now();
+        if until <= now {
+            return Poll::Ready(());
+        }
+        if self.set_for.is_none_or(|set| until < set || until > set + TOO_EARLY) {
+            let wait = Timespec::try_from(until - now + SLACK).expect("an instant is a timespec");
+            let once = Itimerspec { it_value: wait, it_interval: Timespec::default() };
+            timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)
+                .expect("the timer is open, and the wait is positive");
+            self.set_for = Some(until);
+        }
+        Poll::Pending
+    }
+}
