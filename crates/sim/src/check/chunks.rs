@@ -85,11 +85,13 @@ impl Chunks {
 
     /// Names a chunk that one of its holders still lacks. The search goes on from there next time.
     pub fn unrepaired(&mut self, world: &World, view: &View, outlook: &Outlook) -> Option<String> {
+        let disks: Vec<_> =
+            (0..world.shared.net.peers).map(|node| &world.node(node).disk).collect();
         let lacking = |(hash, body, _): &(Hash, Bytes, ViewVersion)| {
             let config = view.slot(hash.slot(view.slot_count()));
             let mut nodes = config.holders.iter().map(|&peer| node_of(view, peer));
             let lacks = |node: &NodeId| {
-                let disk = &world.node(*node).disk;
+                let disk = disks[*node as usize];
                 let excused = disk.rotten
                     && disk.files.0.values().map(|file| file.len()).sum::<u64>() > SCRUBBED_SOON;
                 outlook.is_connected(*node) && !excused && !disk.files.has_durably(body)
@@ -97,6 +99,11 @@ impl Chunks {
             let node = nodes.find(lacks).filter(|_| outlook.must_work(view, &config))?;
             Some(format!("peer-{node} is a holder of chunk {hash:?}, and does not have it"))
         };
+        let slots: Vec<_> = self.acknowledged.iter().collect();
+        let is_short = |at: usize| slots[at].1.iter().find_map(lacking).map(|_| *slots[at].0);
+        let first = world.first(slots.len(), is_short);
+        self.acknowledged =
+            first.map(|slot| self.acknowledged.split_off(&slot)).unwrap_or_default();
         while let Some(mut slot) = self.acknowledged.first_entry() {
             while let Some(chunk) = slot.get().last() {
                 if let Some(detail) = lacking(chunk) {

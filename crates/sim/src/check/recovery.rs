@@ -93,20 +93,24 @@ pub fn unrecovered(world: &World, checkers: &Checkers, outlook: &Outlook) -> Opt
             return Some(format!("{name} is running, and view {version} does not have it up"));
         }
     }
-    let slots = (0..view.slot_count()).map(SlotId);
-    for (slot, role) in slots.flat_map(|slot| view.declared_in(slot).map(move |role| (slot, role)))
-    {
-        let acting = checkers.owners.acting(&role).filter(|&node| outlook.takes_part(node));
-        let named = view.owner(&role).map(|owner| node_of(view, owner));
-        if (acting.is_none() || acting != named) && outlook.must_work(view, &view.slot(slot)) {
-            let explain = |node| Some(world.node(node).peer()?.explain_role(&role));
-            return Some(format!(
-                "{role} has a live quorum and no acting owner; slot {slot} is {:?}, and its named \
-                 owner says {:?}",
-                view.slot(slot),
-                named.and_then(explain),
-            ));
-        }
+    let owners = &checkers.owners;
+    let unowned = |slot: usize| {
+        let slot = SlotId(slot as u32);
+        view.declared_in(slot).find_map(|role| {
+            let acting = owners.acting(&role).filter(|&node| outlook.takes_part(node));
+            let named = view.owner(&role).map(|owner| node_of(view, owner));
+            ((acting.is_none() || acting != named) && outlook.must_work(view, &view.slot(slot)))
+                .then_some((slot, role, named))
+        })
+    };
+    if let Some((slot, role, named)) = world.first(view.slot_count() as usize, unowned) {
+        let explain = |node| Some(world.node(node).peer()?.explain_role(&role));
+        return Some(format!(
+            "{role} has a live quorum and no acting owner; slot {slot} is {:?}, and its named \
+             owner says {:?}",
+            view.slot(slot),
+            named.and_then(explain),
+        ));
     }
     outlook.connected.iter().find_map(|&node| {
         let mut waiting = world.status(node)?.waiting.into_iter();

@@ -111,9 +111,9 @@ impl Fleet {
             workload.scenario().founding(id, &first.kinds(), |peer| address(peer as NodeId));
         founding.declared.extend(declared);
         let founding = View::found(founding)?;
-        for peer in 0..fabric.peers {
-            let files = founding_files(&founding, &peer_name(peer));
-            world.with(peer as NodeId, |node, _, _| node.disk.files = files.into_iter().collect());
+        let folder = |peer| founding_files(&founding, &peer_name(peer));
+        for (peer, files) in (0..).zip(world.make_each(fabric.peers, folder)) {
+            world.with(peer, |node, _, _| node.disk.files = files.into_iter().collect());
         }
         let views = Arc::new(SharedViews::default());
         Ok(Fleet { founding: Arc::new(founding), registry, first, views, tuning, probe })

@@ -52,4 +52,9 @@ impl Crew {
             run(helpers);
         });
     }
+
+    /// Runs `work` where parallel iterators use these threads.
+    pub fn install<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        self.helpers.install(work)
+    }
 }

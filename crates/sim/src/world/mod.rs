@@ -37,7 +37,7 @@ use crate::trace::Names;
 use crew::Crew;
 use crossbeam_utils::CachePadded;
 use post::{Packet, Slip};
-use rayon::ThreadPoolBuildError;
+use rayon::{ThreadPoolBuildError, prelude::*};
 use selvedge_peer::Status;
 use selvedge_types::disk::{Area, DiskOp};
 use selvedge_types::net::Protocol;
@@ -140,6 +140,28 @@ impl World {
     pub fn status(&self, node: NodeId) -> Option<Status> {
         let node = self.node(node);
         Some(node.peer()?.status(node.clock.read(self.now)))
+    }
+
+    /// What `make` gives for each number below `count`, on all threads.
+    pub fn make_each<T: Send>(&self, count: usize, make: impl Fn(usize) -> T + Sync) -> Vec<T> {
+        match &self.crew {
+            Some(crew) => crew.install(|| (0..count).into_par_iter().map(&make).collect()),
+            None => (0..count).map(make).collect(),
+        }
+    }
+
+    /// What `find` gives for the lowest number below `count` that gives anything, on all threads.
+    pub fn first<T: Send>(
+        &self,
+        count: usize,
+        find: impl Fn(usize) -> Option<T> + Sync,
+    ) -> Option<T> {
+        match &self.crew {
+            Some(crew) => crew.install(|| {
+                (0..count).into_par_iter().by_exponential_blocks().find_map_first(&find)
+            }),
+            None => (0..count).find_map(find),
+        }
     }
 
     /// Acts on a node between windows.
