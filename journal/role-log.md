@@ -37,3 +37,24 @@ cheap as the records.
 - **The next message must wait for a commit.** A receiver remembers only its last reply to each role.
   If message n+1 left before the result of n had committed, a new owner would ask for n again and find
   its reply gone.
+
+## What a turn costs
+
+The profile of role updates on three peers was flat, and mostly cache misses and allocation. Three
+changes followed, measured together with `selvedge bench native/role-update`, alternately on an idle
+32-core AMD EPYC machine:
+
+| Commit | Updates per server core-second, three runs |
+|---|---|
+| `a08d909` | 23,345, 26,204, 28,300 |
+| `cc94518` | 28,915, 30,805, 35,590 |
+
+- A record is encoded once, and its values are slices of it. Before, each replica made about a dozen
+  allocations for one append.
+- Keys of up to 32 bytes lie in the tree's nodes. A B-tree node is searched from the left and both of
+  a list's keys go in on the right, so each level had followed up to eleven pointers.
+- Replies were being handed over on loopback, where that gains nothing: under load, queueing had
+  passed for distance. The owner now keeps the shortest recent round trip.
+
+A query once created its role, as a call does, which let a read-only token fill three disks. It is now
+answered from an empty state under generation 0. Witnesses that have sealed nothing prove that right.

@@ -16,6 +16,8 @@ const MOST_DOUBLINGS: u32 = 2;
 /// The longest that a large roster is given for one phase before another proposer tries.
 pub(crate) const LONGEST_GRACE: Duration = Duration::from_secs(60);
 
+/// The most that a slow disk adds to the time that a rival is given.
+const LONGEST_DISK_GRACE: Duration = Duration::from_secs(16);
 /// For each member of a large roster, how long a later rank lets the first be slow before it bids.
 /// A rival holds few of the asks, and its ballot costs every member a write.
 const RESERVE_PER_MEMBER: Duration = Duration::from_micros(2500);
@@ -40,6 +42,8 @@ pub(crate) struct Office<'a> {
     pub is_first_in_rank: bool,
     /// How long the ballots that the acceptor has heard have been going on.
     pub contested_for: Duration,
+    /// How long this peer's own disk took over its last write.
+    pub disk_time: Duration,
     /// When this peer adopted the view, unless it came from its disk.
     pub adopted_at: Option<Time>,
     pub desk: &'a mut Desk,
@@ -153,7 +157,10 @@ impl Lead {
     /// How long one phase of a rival's ballot may take.
     fn grace(&self, office: &Office) -> Duration {
         let Tuning { patience, relay_patience, .. } = *office.tuning;
-        let usual = (patience + relay_patience) * (1 << (self.losses / 2).min(MOST_DOUBLINGS));
+        // A vote may wait for one write and then need its own, and the other disks may be as slow.
+        let voting = (office.disk_time * 4).min(LONGEST_DISK_GRACE);
+        let usual =
+            (patience + relay_patience) * (1 << (self.losses / 2).min(MOST_DOUBLINGS)) + voting;
         // Thousands of overloaded voters may need any time, so it grows with the contest.
         if office.contested_for > usual && office.desk.is_patient(office.view) {
             office.contested_for.min(LONGEST_GRACE)

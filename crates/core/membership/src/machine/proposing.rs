@@ -33,6 +33,7 @@ impl Membership {
             is_helper: !is_first,
             is_first_in_rank: self.planner.is_some() || view.succession().first() == Some(&id),
             contested_for: self.voter.contested_for,
+            disk_time: self.folder.journal.commit_time(),
             adopted_at: self.adopted_at,
             desk: &mut self.desk,
             courier: &self.courier,

@@ -125,3 +125,16 @@ fn a_value_accepted_before_a_power_cut_is_decided_after_it() {
     world.converge(ms(2000));
     assert_eq!(world.view(0).has_order(&order), Ok(true));
 }
+
+#[test]
+fn rival_proposers_agree_although_every_disk_is_slow() {
+    for seed in 0..12 {
+        let mut world = World::running(seed, 3, 3);
+        (0..3).for_each(|host| world.hosts[host].disk_delay = ms(3000));
+        let restarted = [seed as usize % 3, (seed as usize + 1) % 3];
+        restarted.into_iter().for_each(|host| world.kill(host));
+        world.run(ms(10_000));
+        restarted.into_iter().for_each(|host| world.start(host));
+        world.converge(ms(90_000));
+    }
+}

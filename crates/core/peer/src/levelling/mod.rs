@@ -26,7 +26,7 @@ use selvedge_view::Wish;
 const QUESTIONS_PER_MESSAGE: usize = 2048;
 /// Rounds that no request waits for begin this many at a time. In a small fabric one view changes
 /// every slot, and levelling them all at once would hold up the roles that must fail over.
-const ROUNDS_PER_STEP: usize = 512;
+const ROUNDS_PER_STEP: usize = 128;
 const STEP: Duration = Duration::from_millis(2);
 
 /// How far the peer has got with one other member.

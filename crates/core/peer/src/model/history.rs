@@ -79,6 +79,9 @@ impl History {
                     key: None,
                 },
             ),
+            Step::Acts(client) => {
+                (client, Operation::Query(invoke(History::actor(), "acts", "{}".into())))
+            }
             _ => unreachable!("{step:?} is no request"),
         };
         let after = (0..self.ops.len()).filter(|&op| self.succeeded(op)).collect();

@@ -41,6 +41,8 @@ enum Step {
     Read(usize),
     /// Calls a role that then acts on an outside resource.
     Act(usize),
+    /// Asks that role, which is not declared, how often it has acted.
+    Acts(usize),
     /// A view marks the peer down. It may well be running.
     Down(usize),
     Up(usize),

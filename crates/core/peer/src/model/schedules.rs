@@ -312,3 +312,23 @@ fn trap_17_a_holder_drops_nothing_until_a_view_has_ended_the_move() {
     heal(&mut world);
     assert!(!world.holds(A, 1));
 }
+
+#[test]
+fn a_query_creates_no_role_and_an_owner_that_missed_its_creation_does_not_deny_it() {
+    let counted = |world: &World, op| match world.history.outcome(op) {
+        Some(Ok(Done::Reply { result: Ok(count), .. })) => Some(count.to_vec()),
+        _ => None,
+    };
+    let mut world = play(&[Acts(Y)]);
+    assert_eq!(counted(&world, 0), Some(b"0".to_vec()));
+    assert_eq!([A, B, C].map(|node| world.replicas(node)), [1; 3], "only the declared list");
+
+    // The role is created behind the back of its first owner, and Y never hears of that view.
+    let owner = world.owner(&History::actor());
+    world.play(&[Hold(Views(owner)), Hold(Views(Y))]);
+    world.play(&[A, B, C].map(|node| Hold(Link(node, owner))));
+    world.play(&[Down(owner), Act(X), Acts(Y)]);
+    assert!(world.history.succeeded(1) && counted(&world, 2).is_none());
+    heal(&mut world);
+    assert_eq!(counted(&world, 2), Some(b"1".to_vec()));
+}

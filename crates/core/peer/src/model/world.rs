@@ -19,13 +19,20 @@ use selvedge_view::{Applicant, Cause, Edit, Founding, Grace, RULES, View, Wish};
 const SLOT: SlotId = SlotId(0);
 
 #[derive(Default, serde::Serialize, serde::Deserialize)]
-struct Actor;
+struct Actor {
+    acts: u32,
+}
 
 #[role(kind = "actor", crate = selvedge_role)]
 impl Actor {
     pub fn act(&mut self, cx: &mut Context) -> Result<()> {
+        self.acts += 1;
         cx.send_outside("resource", &1);
         Ok(())
+    }
+
+    pub fn acts(&self, _: &Context) -> Result<u32> {
+        Ok(self.acts)
     }
 }
 
@@ -357,6 +364,10 @@ impl World {
 
     pub fn holds(&self, node: usize, chunk: u8) -> bool {
         self.holding(node).is_some_and(|holding| holding.shelf.holds(&Hash::of(&[chunk])))
+    }
+
+    pub fn replicas(&self, node: usize) -> usize {
+        self.holding(node).map_or(0, |holding| holding.shelf.replicas.count())
     }
 
     pub fn owner(&self, role: &RoleId) -> usize {

@@ -125,17 +125,19 @@ impl Owners {
 
     pub fn on_request(&mut self, cx: &mut Cx, around: &mut Around, caller: Caller, work: Work) {
         let role = work.invocation.role.clone();
-        if self.active.contains_key(&role) || self.consider(cx, around, &role) {
-            self.with(cx, around, &role, |it, cx, around, shared| {
-                it.serve(cx, around, shared, caller, work)
-            });
-        } else {
-            caller.refuse(
-                cx,
-                around.shelf.epoch(around.shelf.slot_of(&role)),
-                Refusal::Misdirected,
-            );
+        if !self.active.contains_key(&role) {
+            let shelf = &*around.shelf;
+            if work.id.is_none() && shelf.replicas.get(&role).is_none() && owns(shelf, &role) {
+                return turns::query_unused(cx, shelf, &self.shared.registry, caller, &work);
+            }
+            if !self.consider(cx, around, &role) {
+                let epoch = around.shelf.epoch(around.shelf.slot_of(&role));
+                return caller.refuse(cx, epoch, Refusal::Misdirected);
+            }
         }
+        self.with(cx, around, &role, |it, cx, around, shared| {
+            it.serve(cx, around, shared, caller, work)
+        });
     }
 
     /// A replica says what it has sealed and stored, or with `None` that it can't say yet.

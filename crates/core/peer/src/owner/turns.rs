@@ -6,10 +6,10 @@ use crate::holding::Caller;
 use crate::replication::Handover;
 use crate::shelf::{Pos, Record, Shelf};
 use alloc::{format, vec};
-use selvedge_role::{Env, Input, Reply, State};
+use selvedge_role::{Env, Input, Registry, Reply, State};
 use selvedge_types::operation::Invocation;
 use selvedge_types::request::{CallId, Refusal, RoundTrips, Say};
-use selvedge_types::{Cx, Duration, Time};
+use selvedge_types::{Cx, Duration, Generation, Time};
 
 /// The wall clock may jump, so a durable timer is looked at again at least this often.
 const TIMER_RECHECK: Duration = Duration::from_secs(10);
@@ -26,6 +26,23 @@ pub struct Work {
     /// `None` for a query.
     pub id: Option<CallId>,
     pub round_trips: RoundTrips,
+}
+
+/// Answers a query of a role that no call has created, without creating it: a reader must not be
+/// able to fill disks. Witnesses that have sealed nothing prove that the role has never run.
+pub fn query_unused(cx: &mut Cx, shelf: &Shelf, registry: &Registry, caller: Caller, work: &Work) {
+    let Invocation { role, method, args } = &work.invocation;
+    let (slot, generation) = (shelf.slot_of(role), Generation(0));
+    let say = match shelf.vouching(slot) {
+        None => Say::Refused(Refusal::CatchingUp),
+        Some(held) if !held.config.missing.is_empty() => Say::Refused(Refusal::Incomplete),
+        Some(_) => {
+            let (wall_ms, seed, probe) = (cx.wall_ms, cx.rng.u64(), cx.probe);
+            let env = Env { role, generation, wall_ms, seed, state_bytes: 0, probe };
+            Say::Reading { generation, result: registry.query(&State::new(), &env, method, args) }
+        }
+    };
+    caller.answer(cx, shelf.epoch(slot), say);
 }
 
 impl Activation {

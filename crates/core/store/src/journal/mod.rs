@@ -10,7 +10,7 @@ use files::{Files, Job};
 use format::{Batch, File, Start};
 use replay::Replay;
 use selvedge_types::disk::{Area, DiskDone, DiskError, DiskReply, DiskTag};
-use selvedge_types::{Bytes, Cx, Event, SmolStr, Time};
+use selvedge_types::{Bytes, Cx, Duration, Event, SmolStr, Time};
 
 /// A record's place in the order of this process's appends. Recovered records are at 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -74,6 +74,8 @@ pub struct Journal {
     empty: bool,
     queue: VecDeque<Item>,
     commit: Option<Commit>,
+    /// How long the last commit took.
+    commit_time: Duration,
     backoff: Backoff,
     /// The chain's last batch, and the highest number used.
     head: u64,
@@ -97,6 +99,7 @@ impl Journal {
             empty: true,
             queue: VecDeque::new(),
             commit: None,
+            commit_time: Duration::ZERO,
             backoff: Backoff::default(),
             head: 0,
             highest: 0,
@@ -159,6 +162,11 @@ impl Journal {
     /// The size of the records that are not yet durable.
     pub fn pending_bytes(&self) -> u64 {
         self.pending_bytes
+    }
+
+    /// How long the last write took to become durable.
+    pub fn commit_time(&self) -> Duration {
+        self.commit_time
     }
 
     /// When the oldest unfinished write was first tried.
@@ -226,7 +234,11 @@ impl Journal {
                 cx.emit(Event::Fatal(format!("can't list the {prefix} journal: {why}")));
             }
             (Some(Job::Read), result) => self.on_read(cx, result),
-            (Some(Job::Write), Ok(_)) => self.on_written(cx),
+            (Some(Job::Write), Ok(_)) => {
+                self.commit_time =
+                    self.stalled_since().map_or(Duration::ZERO, |since| cx.now - since);
+                self.on_written(cx);
+            }
             (Some(Job::Write), Err(error)) => self.on_failure(cx, &error),
             (Some(Job::Mark), result) => self.files.on_marked(cx, result.is_ok()),
             (Some(Job::Remove) | None, _) => {}
