@@ -49,7 +49,8 @@ simulator's sweep remains the bug finder, and this is the check that the live bu
    why: after two restarts, the next view took 2 s at 300 ms a disk operation, 7 s at 1 s, and at 2 s
    never came until the disks recovered 179 s later. The proposers were in round 42 after 88 s. The
    first guess, raising the limit on a loser's doubling wait from 3 s to 48 s, made it worse: the view
-   came 18 s after the disks had recovered. This is open, and listed in `docs/guarantees.md`.
+   came 18 s after the disks had recovered. What worked was to add four of the proposer's own last
+   commit times to the time that it gives a rival. The view then came at 26 s of that run, not 191 s.
 
 It saw no wrong answer and no lost write from a normal build.
 
