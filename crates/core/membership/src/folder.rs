@@ -171,6 +171,7 @@ impl Folder {
                 recovered.view = next.or(recovered.view.take());
             }
             None => {
+                self.compact_at = 2 * bytes.len() as u64 + self.compact_bytes;
                 let view = views
                     .decode(bytes)
                     .map_err(|error| format!("the data folder's view can't be read: {error}"))?;

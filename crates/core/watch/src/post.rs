@@ -7,6 +7,9 @@ use selvedge_types::net::{Endpoint, Lane};
 use selvedge_types::{Cx, Duration, PeerId, Time};
 use selvedge_view::View;
 
+/// A fabric with more groups than this is large.
+const FEW_GROUPS: usize = 12;
+
 /// This process's place in its view.
 #[derive(Clone)]
 pub(crate) struct Post {
@@ -29,6 +32,11 @@ impl Post {
     /// What overload may add to an exchange, which takes up to eight hops with its handshakes.
     pub fn allowance(&self) -> Duration {
         self.strain.lag() * 8
+    }
+
+    /// Whether every new relay costs so many links that they must be taken on sparingly.
+    pub fn is_large(&self) -> bool {
+        self.view.groups().len() > FEW_GROUPS
     }
 
     /// Whether silence more likely means overload than a failure.

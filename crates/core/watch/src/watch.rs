@@ -278,10 +278,7 @@ impl Listed {
                     self.on_proof(cx, had_majority);
                 }
             }
-            WatchMessage::Unproven => {
-                self.silent.heard(peer);
-                self.holder.on_unproven(now);
-            }
+            WatchMessage::Unproven => self.silent.heard(peer),
             WatchMessage::Count { stamp, max_lead } => {
                 self.poller.on_count(cx, post, question(stamp, max_lead));
             }
@@ -306,6 +303,7 @@ impl Listed {
 
     fn on_proof(&mut self, cx: &mut Cx, had_majority: bool) {
         self.new_proof = true;
+        self.silent.allow_for(&self.post, Some(Duration::ZERO));
         if !had_majority {
             // The silence that this peer saw while it was cut off says nothing about the others.
             self.observer.discount(cx.now, Duration::MAX);

@@ -3,6 +3,8 @@
 use crate::records::{Happened, Recorder};
 use anyhow::Result;
 use selvedge_types::{Event, Severity};
+use selvedge_view::{Cause, State, View};
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -48,6 +50,28 @@ impl Logbook {
         }
         if let Some(what) = Happened::of(event) {
             self.record(what);
+        }
+    }
+
+    /// Says in what state a view left the members that it changed.
+    pub fn describe(&self, view: &View) {
+        let mut changed = BTreeMap::<_, usize>::new();
+        let peers = view.changed_members().unwrap_or_default();
+        for member in peers.iter().filter_map(|&peer| view.member(peer)) {
+            let state = match member.state {
+                State::Up if member.stalled => "stalled",
+                State::Up if member.settled => "up",
+                State::Up => "unsettled",
+                State::Down(Cause::Stopped) => "stopped",
+                State::Down(Cause::Refused) => "refusing",
+                State::Down(Cause::SiteSilent) => "in a silent site",
+                State::Down(_) => "silent",
+                State::Removed => "removed",
+            };
+            *changed.entry(state).or_default() += 1;
+        }
+        if !changed.is_empty() {
+            tracing::info!(version = %view.version(), ?changed, "peers changed");
         }
     }
 

@@ -141,8 +141,11 @@ impl EventLoop {
             match &event {
                 Event::Stopped => drop(self.ending.get_or_insert(Ok(()))),
                 Event::Fatal(cause) => self.ending = Some(Err(anyhow!("{cause}"))),
-                Event::ViewAdopted { .. } => {
+                Event::ViewAdopted { version, .. } => {
                     let view = peer.view().cloned();
+                    view.iter()
+                        .filter(|view| view.version() == *version)
+                        .for_each(|view| logbook.describe(view));
                     links.bar(move |name| view.as_ref().is_some_and(|view| view.was_removed(name)));
                 }
                 _ => {}

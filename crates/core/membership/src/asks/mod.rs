@@ -96,9 +96,8 @@ impl Ask {
         match self {
             Ask::Down { .. } => true,
             Ask::Admit { .. } | Ask::Up { .. } => false,
-            Ask::Wish { wish, .. } => {
-                matches!(wish, Wish::Stalled(true) | Wish::Yield { .. } | Wish::Order(_))
-            }
+            // Stalls and yields have waited for seconds already, and overload makes thousands.
+            Ask::Wish { wish, .. } => matches!(wish, Wish::Order(_)),
         }
     }
 

@@ -9,10 +9,10 @@ use selvedge_types::{Cx, Duration, PeerId, Time};
 /// After this many tries the peer is probably cut off, and asks less often.
 const QUICK_TRIES: u32 = 6;
 
-/// A peer that becomes a relay opens links to every group. With more groups than this, it first
-/// tries the relays of a few other groups, since all the peers that are overloaded do the same.
-const FEW_GROUPS: usize = 12;
+/// A peer that becomes a relay opens links to every group. In a large fabric it asks the relays of
+/// this many other groups instead, and now and then that of any group.
 const OTHER_GROUPS: usize = 4;
+const ANY_GROUP_EVERY: u32 = 8;
 
 #[derive(Clone, Default)]
 pub(crate) struct Holder {
@@ -23,8 +23,6 @@ pub(crate) struct Holder {
     next_ask: Time,
     last_ask: Option<Time>,
     tries: u32,
-    /// When a relay last said that it has no proof, or else when one was first asked for this one.
-    answered: Option<Time>,
     /// The planted bug by which a proof holds for ever.
     never_lapses: bool,
 }
@@ -63,26 +61,28 @@ impl Holder {
             return;
         }
         self.never_lapses = cx.bug("watch-no-lapse");
+        silent
+            .allow_for(post, self.proven.map(|since| (cx.now - since).saturating_sub(PROOF_LIFE)));
         let Post { view, tuning, me, .. } = &*post;
         let direct = view.roster_len() <= tuning.direct_roster
             || (self.wanted.is_some() && view.roster_len() <= tuning.direct_fresh_roster);
         let group = group(view, *me);
         let waited = self.last_ask.is_some_and(|last| cx.now - last >= tuning.hedge);
-        let answered = *self.answered.get_or_insert(cx.now);
         self.tries = if waited { self.tries.saturating_add(1) } else { self.tries.max(1) };
         let mut chosen =
             if direct { vec![*me] } else { silent.choose(post, group, cx.now, self.tries > 1) };
-        if chosen.is_empty()
-            && view.groups().len() > FEW_GROUPS
-            && cx.now - answered < tuning.keep_warm + post.allowance() * 8
-        {
+        if chosen.is_empty() && post.is_large() {
             cx.mark("watch-relay-of-other-group");
-            chosen = self.other_relays(post, silent, cx.now);
+            chosen = self.other_relays(cx, post, silent);
         }
         if chosen.is_empty() || cx.rare("watch-own-relay") {
             cx.mark("watch-no-relay");
             chosen = vec![*me];
-        } else if !direct && self.tries > 2 && !post.is_strained() {
+        } else if !direct
+            && self.tries > 2
+            && !post.is_strained()
+            && (self.proven.is_some() || self.tries > QUICK_TRIES * 2 || !post.is_large())
+        {
             // A relay that answers but proves nothing may be the only one that is cut off.
             let other = relays(view, group).nth(self.tries as usize % 3);
             chosen.extend(other.filter(|other| !chosen.contains(other)));
@@ -101,8 +101,12 @@ impl Holder {
     }
 
     /// One relay each of two groups, out of the same few for all peers of this group.
-    fn other_relays(&self, post: &Post, silent: &Silent, now: Time) -> Vec<PeerId> {
-        let groups = post.view.groups();
+    fn other_relays(&self, cx: &mut Cx, post: &Post, silent: &Silent) -> Vec<PeerId> {
+        let (groups, now) = (post.view.groups(), cx.now);
+        if self.tries.is_multiple_of(ANY_GROUP_EVERY) {
+            let group = &groups[cx.rng.below(groups.len() as u64) as usize];
+            return relays(&post.view, group).take(1).collect();
+        }
         let home = post.view.group_of(post.me).map_or(0, |(home, _)| home);
         let relay = |turn: usize| {
             let step = (1 + turn % OTHER_GROUPS) * groups.len() / (OTHER_GROUPS + 1);
@@ -110,11 +114,6 @@ impl Holder {
             silent.choose(post, group, now, false).pop().or(group.first().copied())
         };
         (0..2).filter_map(|each| relay(self.tries as usize % OTHER_GROUPS * 2 + each)).collect()
-    }
-
-    /// A relay runs, but has no proof yet.
-    pub fn on_unproven(&mut self, now: Time) {
-        self.answered = Some(now);
     }
 
     /// Takes a relay's answer to the question put at `asked`. True if the proof is the newest.
@@ -137,7 +136,7 @@ impl Holder {
         }
         self.proven = Some(since);
         self.wanted = self.wanted.filter(|&wanted| wanted > since);
-        (self.tries, self.answered) = (0, None);
+        self.tries = 0;
         if self.wanted.is_none() {
             self.next_ask = (since + post.tuning.renew).max(cx.now + post.spacing());
         }

@@ -10,6 +10,10 @@ use selvedge_types::{Cx, Duration, PeerId, Time};
 const MAX_ROUNDS: usize = 16;
 /// How often a round turns to other relays before a new round takes over.
 const RETRIES: u32 = 2;
+/// How long one member stands in for a group whose relays are all silent.
+const STAND_IN_MS: u64 = 5000;
+/// Members with nearby ids may share a machine. This is a prime above any group's size.
+const STAND_IN_STRIDE: usize = 7919;
 
 #[derive(Clone)]
 struct Round {
@@ -203,9 +207,11 @@ impl Prover {
         {
             let mut chosen = silent.choose(post, group, cx.now, round.retries > 0);
             if chosen.is_empty() && !group.is_empty() {
-                // Any other member would have to open links to all of its group.
-                let choice = if post.is_strained() { &group[..1] } else { &group[..] };
-                chosen.push(cx.rng.pick(choice));
+                // Each stand-in opens links to all of its group, so provers go by the wall clock
+                // to pick the same one.
+                let turn = (cx.wall_ms / STAND_IN_MS) as usize % group.len();
+                let in_turn = group[turn * STAND_IN_STRIDE % group.len()];
+                chosen.push(if post.is_large() { in_turn } else { cx.rng.pick(group) });
             }
             // Dialling a dead site is wasted, unless a majority can't be had without it.
             for relay in chosen.into_iter().filter(|&relay| self.failures > 0 || view.is_up(relay))
