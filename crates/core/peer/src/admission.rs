@@ -58,7 +58,7 @@ pub struct Admission {
     /// The shortest waits of this period and of the last.
     wait: Duration,
     last_wait: Duration,
-    /// Periods in a row with a queue that is long and growing, and with next to none.
+    /// Periods in a row with a queue that is growing, and with next to none.
     crowded: u8,
     clear: u8,
     last_step: Time,
@@ -121,7 +121,7 @@ impl Admission {
 
     fn adjust(&mut self, now: Time, periods: u8) {
         let AdmissionTuning { longest_wait, target_wait, .. } = self.tuning;
-        let grows = self.wait > longest_wait && self.wait >= self.last_wait;
+        let grows = self.wait > target_wait && self.wait >= self.last_wait;
         self.crowded = if grows { self.crowded.saturating_add(periods.min(2)) } else { 0 };
         self.clear =
             if self.wait < target_wait / 4 { self.clear.saturating_add(periods) } else { 0 };
@@ -131,14 +131,19 @@ impl Admission {
             let growth = micros(self.wait) - micros(self.last_wait);
             let excess = micros(self.wait) - micros(target_wait);
             (1_200 * i64::from(self.clear) - excess / 10) * i64::from(periods) - 2 * growth
-        } else if self.crowded >= 3 && now >= self.excused_until {
-            -300_000
+        } else if self.crowded >= 3 && self.wait > longest_wait && now >= self.excused_until {
+            -500_000
         } else {
             return;
         };
-        let step =
-            self.share * per_million.clamp(-400_000, 80_000 * i64::from(periods)) / 1_000_000;
-        self.share = (self.share + step).clamp(LEAST_SHARE, ALL);
+        // Dividing on the way down makes equal rises and falls of the wait cancel out.
+        let factor = 1_000_000 + per_million.abs().min(1_000_000);
+        let share = if per_million < 0 {
+            self.share * 1_000_000 / factor
+        } else {
+            self.share * factor / 1_000_000
+        };
+        self.share = share.clamp(LEAST_SHARE, ALL);
     }
 }
 

@@ -324,6 +324,11 @@ impl Health {
         allowed
     }
 
+    /// Whether the last answer from `peer` had a bar, while some peer still has one.
+    pub fn was_overloaded(&self, now: Time, peer: PeerId) -> bool {
+        self.knows_of_bars(now) && self.peers.get(&peer).is_some_and(|it| it.bar.0 > 0)
+    }
+
     pub fn is_clogged(&self, now: Time, peer: PeerId) -> bool {
         self.peers.get(&peer).is_some_and(|it| now < it.clogged_until)
     }

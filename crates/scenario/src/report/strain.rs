@@ -11,7 +11,9 @@ pub struct Strain {
     pub served_by_second: Vec<u64>,
     /// The p99 of the requests that ended well.
     pub served_p99_ms: Option<f64>,
-    /// The p99 of the time until a refusal.
+    /// The median time until a refusal.
+    pub refused_p50_ms: Option<f64>,
+    /// Its p99.
     pub refused_p99_ms: Option<f64>,
     /// The p99 of requests to every role but the hottest. A failure counts as 10 s.
     pub other_roles_p99_ms: Option<f64>,
@@ -36,8 +38,15 @@ impl Strain {
                 others.add(request);
             }
         }
+        let refused_p50_ms = refused.percentile_ms(500);
         let [served_p99_ms, refused_p99_ms, other_roles_p99_ms] =
             [served, refused, others].map(|mut sample| sample.percentile_ms(990));
-        Strain { served_by_second, served_p99_ms, refused_p99_ms, other_roles_p99_ms }
+        Strain {
+            served_by_second,
+            served_p99_ms,
+            refused_p50_ms,
+            refused_p99_ms,
+            other_roles_p99_ms,
+        }
     }
 }

@@ -20,7 +20,7 @@ const LAST_ATTEMPT: u8 = (1 << ATTEMPT_BITS) - 1;
 /// What is allowed for the fsyncs and the replication behind a slow request.
 const WORK: Duration = Duration::from_millis(250);
 
-/// How much longer a read waits in a queue when no hedge can be spared for it.
+/// How much longer a request is waited for when it is known to be in a queue.
 const QUEUE_PATIENCE: Duration = Duration::from_millis(750);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -290,6 +290,8 @@ impl Run<'_, '_> {
         // A large body is given time as if the link carried 2 MB a second.
         let transfer = Duration::from_micros(body.len() as u64 / 2);
         let work = if writes || as_owner { WORK + transfer } else { Duration::ZERO };
+        // An overloaded peer is slow, not gone, and hedges and pings would only make it slower.
+        let work = if self.health.was_overloaded(now, peer) { work + QUEUE_PATIENCE } else { work };
         let overdue = now + (self.health.patience(member.site, self.tuning.hedge_slack) + work);
 
         let tries = self.contacts.of(peer).map_or(1, |contact| contact.tries.saturating_add(1));
