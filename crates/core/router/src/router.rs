@@ -2,14 +2,14 @@
 
 use crate::Tuning;
 use crate::health::{Health, PING};
-use crate::heat::Heat;
+use crate::heat::{Bulk, Heat};
 use crate::keeper::Keeper;
 use crate::op::{ATTEMPT_BITS, Contacts, Op, Run, Task, weigh};
 use alloc::collections::{BinaryHeap, VecDeque};
 use alloc::{boxed::Box, sync::Arc, vec::Vec};
 use core::cmp::Reverse;
 use selvedge_types::net::{Endpoint, LinkEvent, Sender};
-use selvedge_types::operation::{Failure, Operation, Outcome};
+use selvedge_types::operation::{Done, Failure, Operation, Outcome};
 use selvedge_types::request::{Answer, CallId, Hop, Say};
 use selvedge_types::{Bytes, Cx, Duration, OpId, PeerId, Rng, SmolStr, Table, Time};
 use selvedge_view::View;
@@ -59,6 +59,7 @@ pub struct Router {
     majority: bool,
     health: Health,
     heat: Heat,
+    bulk: Bulk,
     keeper: Option<Keeper>,
     counters: Counters,
     outcomes: VecDeque<(OpId, Outcome)>,
@@ -83,6 +84,7 @@ impl Router {
             majority: true,
             health: Health::default(),
             heat: Heat::default(),
+            bulk: Bulk::default(),
             keeper: tuning.keep_links.map(|period| Keeper::new(period, rng.u64() as u32)),
             counters: Counters::default(),
             outcomes: VecDeque::new(),
@@ -124,7 +126,11 @@ impl Router {
         self.next_id += 1;
         self.bytes += bytes;
         let session = CallId::Session { stamp: cx.wall_ms, session: self.session, seq: id };
-        let task = Task::new(operation, session, |hash| self.heat.touch(cx.now, hash));
+        let task = Task::new(operation, session, |hash| {
+            let peers = self.view.as_ref().map_or(0, |view| view.roster_len());
+            let least = if self.bulk.is_bulky(hash, peers) { self.tuning.hot_reads } else { 0 };
+            self.heat.touch(cx.now, hash).max(least)
+        });
         let (expires, contacts) = (cx.now + self.tuning.budget, Contacts::new(id));
         self.ops.insert(
             id,
@@ -323,6 +329,9 @@ impl Router {
                 majority: self.majority,
             };
             if let Some(outcome) = pass(&mut op.task, &mut run) {
+                if let (Task::Get(get), Ok(Done::Chunk(bytes))) = (&op.task, &outcome) {
+                    self.bulk.add(cx.now, &get.hash, bytes.len() as u32);
+                }
                 return self.finish(id, outcome);
             }
             wake = run.wake;
