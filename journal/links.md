@@ -16,7 +16,8 @@ Each socket has a waker that puts its key on a list, so a round reads only the r
 `flush` once, and writes once to each link that has something to send. All links share one read
 buffer and one timer. The design with tasks was not built, so there is no figure for it.
 
-Three peers, one native client, `crates/client/examples/closed_loop.rs`. CPU is that of all three.
+Three peers, one native client, and a small program that `selvedge bench` has since replaced. CPU is that of
+all three. [Requests per core](requests-per-core.md) follows the misses up.
 
 | Request | In flight | Peers' CPU | Aim | Client's CPU |
 |---|---|---|---|---|
@@ -100,7 +101,7 @@ much of that is TCP, and how much the returning peers' proof of contact, was not
 ## The fault switch
 
 Faults are made by the receiver, from the sender's site in its hello, so that hosts need no common
-clock. A dial is charged its two round trips. The faults are a file and a signal, not an HTTP
+clock. Only a client delays its own frames, which saves peers a wake-up. A dial is charged its two round trips. The faults are a file and a signal, not an HTTP
 request, because a paused peer can't answer and a restarted one must know its faults before its
 first frame. Its known gaps:
 

@@ -1,0 +1,105 @@
+# Requests per core
+
+The aim is several times the rivals' requests for each server core-second, with TLS, hash checks and
+fsync on. The first figures missed it for large reads and writes, and the main job cost the peers
+500 to 650 µs a request. [`docs/performance.md`](../docs/performance.md) has today's figures.
+
+Two machines appear here. The **busy** one is a 32-core Xeon VM with a load average from 60 to over
+500. The **quiet** one is an idle 32-core EPYC VM. On the busy one, eight runs of what turned out to
+be one and the same program gave 60 to 121 writes of 1 MiB a core-second, in an order that looked
+like a gain. So its figures count only when they repeat, or when the variants ran at the same moment.
+
+## Large writes: new pages, then refused bodies
+
+The guess was that hashing would lead. The profile of 1 MiB writes, on the busy machine:
+
+| Share | Work |
+|---|---|
+| 36% | The kernel zeroing new pages for the page cache, and the VM's faults on first touching them |
+| 14% | BLAKE3 |
+| 14% | Copies from rustls's buffers into the frame |
+| 8%, 5% | The kernel's copies out of the socket and into the page cache |
+| 4% | AES-GCM |
+
+Three ways to append, on the quiet machine, two runs of 1.5 s each, in turn:
+
+| Writes a core-second (and a second) | 64 KiB | 1 MiB |
+|---|---|---|
+| Through the page cache | 1,171 (3,917), 2,586 (8,133) | 97 (432), 149 (607) |
+| The same, dropping the pages after each sync | 2,723 (7,835), 2,905 (8,168) | 199 (758), 186 (695) |
+| **Whole pages written directly, from an aligned copy** | 3,348 (7,206), 3,208 (6,880) | 210 (727), 179 (612) |
+
+Dropping the pages is one line, and gave about a tenth more throughput. Direct writes cost less CPU at
+64 KiB here, and at 1 MiB on the busy machine (170 and 193 against 138 and 139), so they stayed. It was
+close. The disk format did not change: the ragged head and tail of an append still go through the cache.
+
+The first version sent every batch over 512 KiB past the cache. The main job's chunks are read soon
+after they are stored, so that would have turned cached reads into disk reads. Now only a peer that
+takes over 32 MiB a second does it.
+
+The slowest writes still took three times the median, which no profile explains. Counting bytes did:
+clients sent 3.7 bodies for each write, and the disks got 2.8. A store refused puts once 32 MiB were
+waiting, and the load keeps 64 MiB in flight. A refused body has been encrypted, sent, decrypted and
+hashed, and is sent again 50 ms later, or left to repair if the other two holders have answered. On
+the busy machine, in turn:
+
+| Queue | Writes a core-second | p99 | Copies stored |
+|---|---|---|---|
+| 32 MiB | 127, 110 | 786, 694 ms | 2.66, 2.72 |
+| **96 MiB** | 214, 203 | 297, 326 ms | 3.00, 3.00 |
+
+So the earlier 1 MiB figures, the table above included, were not quite for three copies, and `bench`
+now reports the count. The price is 64 MiB more memory in a peer whose disk falls behind. A longer
+queue only moves the point at which bodies are wasted. Asking for room before sending would remove it, at
+the cost of a round trip, and was not built.
+
+**Hashing while the bytes are in the processor's cache did not clearly help.** Commit `da9e0c6` ends
+a round's reading after 512 KiB. It gave 210 and 179 against 187 and 171 at 1 MiB, and 3,348 and
+3,208 against 3,580 and 3,006 at 64 KiB. It also hid waiting frames from admission, so it went.
+
+## Large reads
+
+| Share of a 1 MiB read, busy machine | Work |
+|---|---|
+| 22% | The copy out of the page cache |
+| 11% | The kernel zeroing socket pages |
+| 11 to 12% | Timers for BBR's pacing, which is this machine's default and costs a VM exit each |
+| 10% | rustls's copy into records |
+| 8%, 4% | AES-GCM, and the copy into the socket |
+| 3% | Waking the reader |
+
+Hedges were suspected, since these reads outlast the hedge's 8 ms. Clients received 3,697 MiB for
+about 3,640 reads, so they are not the cause. Nothing here was changed:
+
+- Kernel TLS with `sendfile` would remove two copies, but the busy machine's kernel lacks it.
+- Mapping segments would remove one, and would turn a disk's read error into a signal that ends the peer.
+- A record layer of our own could encrypt without rustls's copy. A tenth is not worth owning that code.
+- Choosing another congestion control on loopback would help the benchmark and no real fabric.
+
+Total throughput has a different limit. A peer has one event loop, so three peers use three of the
+eight cores, and the reader hashes every byte, which the rivals' load does not.
+
+## The main job pays for waking up
+
+Each of its 200 peers gets 75 requests a second, so nearly every frame finds its peer asleep, with
+cold caches. A copy with 60 peers at the same rate each made 4.7 context switches a request, at about
+90 µs each. The profile is flat. On the quiet machine the kernel's wake-ups and switches lead, with about
+an eighth of the peers' time, and no function of ours has more than 1%.
+
+By the request mix, a request brings peers 1.7 frames and 0.3 syncs. A sync takes four or five
+switches: to the disk thread, its waits, and back. Each frame took two, because the fault switch read
+it, held it for the wide-area delay, and woke again. Clients send three quarters of the frames, and
+now hold their own before sending. **That is a cheaper emulation, not a faster peer**: a real network
+never caused the second wake-up. The quiet machine then gave 254 s for 600,000 requests, where the
+baseline had given 307 and 387 s in earlier runs. On the busy machine, where peers queue for a core
+and so handle several frames for each wake-up, it made no difference.
+
+Copies with 40 peers, run at the same moment on the busy machine, twice:
+
+| Variant | Peers' CPU, s | Page faults a request | Largest peer, MB |
+|---|---|---|---|
+| Before | 19.2, 16.8 | 2.3, 2.5 | 28, 27 |
+| **Clients hold their frames** | 19.0, 16.6 | 2.0, 2.3 | 26, 26 |
+| And the allocator never gives memory back | 18.7, 17.0 | 0.4, 0.5 | 31, 33 |
+
+So page faults, the first suspect, are not the cost.
