@@ -4,10 +4,15 @@ use super::{Clients, Share, Target, runtime};
 use anyhow::{Context, Result, bail};
 use selvedge_client::{ClientCredentials, Faults};
 use selvedge_scenario::{Bodies, Part, Scenario, Workload};
-use selvedge_types::Time;
 use selvedge_types::net::SocketAddr;
+use selvedge_types::{Duration, Time};
 use serde::{Deserialize, Serialize};
 use std::{path::PathBuf, sync::Arc};
+
+/// With more links than this between clients and peers, they are opened before the preload, at a
+/// pace that one machine can keep. Otherwise the load would measure their handshakes.
+const MANY_LINKS: usize = 20_000;
+const TIME_PER_LINK: Duration = Duration::from_micros(100);
 
 /// One line of JSON. The worker prints an empty line when it has finished each stage.
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,15 +45,18 @@ pub fn work() -> Result<()> {
     let mut next =
         || -> Result<Cue> { Ok(serde_json::from_str(&lines.next().context("no cue")??)?) };
     let Cue::Preload(setup) = next()? else { bail!("the first cue must be to preload") };
+    let scenario = Scenario::parse(&setup.scenario)?;
+    let links = scenario.fabric.sites * scenario.most_peers();
     let target = Target {
-        workload: Workload::new(&Scenario::parse(&setup.scenario)?, setup.seed, Bodies::Real, 0),
+        workload: Workload::new(&scenario, setup.seed, Bodies::Real, 0),
         credentials: ClientCredentials::load(&setup.credentials)?,
         seeds: setup.seeds,
-        keep_links: None,
+        keep_links: (links > MANY_LINKS).then(|| TIME_PER_LINK * links as u32),
     };
     let faults = || Faults::load(&setup.faults).map(Arc::new);
     let runtime = runtime(setup.sites.len())?;
     let clients = runtime.block_on(Clients::connect(&target, &setup.sites, Some(faults()?)))?;
+    std::thread::sleep(target.keep_links.unwrap_or_default() * 5 / 4);
     let findings = runtime.block_on(clients.preload(Part::default()))?;
     println!();
 
@@ -76,6 +84,7 @@ pub fn work() -> Result<()> {
         }
     };
     drop(clients);
+    let target = Target { keep_links: None, ..target };
     runtime.block_on(async {
         let mut share = Share { findings, ..load.context("there was no load")?.await?? };
         let readers = Clients::connect(&target, &sites, Some(faults()?)).await?;
