@@ -1,10 +1,10 @@
 //! Turns the asks on a proposer's desk into a change.
 
-use crate::asks::{Ask, LARGE_ROSTER};
+use crate::asks::Ask;
 use crate::lead::Office;
 use alloc::vec::Vec;
 use selvedge_types::Cx;
-use selvedge_view::{Change, Edit, View, Wish};
+use selvedge_view::{Change, Edit, View};
 
 /// The most asks that one view takes, which keeps a change well within a frame.
 const ASKS_PER_VIEW: usize = 1 << 14;
@@ -28,10 +28,6 @@ fn is_joiner(view: &View, ask: &Ask) -> bool {
         if view.find(&applicant.name).is_none())
 }
 
-fn is_stall(ask: &Ask) -> bool {
-    matches!(ask, Ask::Wish { wish: Wish::Stalled(true), .. })
-}
-
 /// The change that meets as many asks as the view allows, with at most `room` joiners.
 pub(crate) fn compose(
     cx: &mut Cx,
@@ -45,9 +41,7 @@ pub(crate) fn compose(
     // If that many were down no quorum could say so, so the observers are the ones cut off.
     let verdicts = desk.for_views().filter(|dated| matches!(dated.ask, Ask::Down { .. }));
     let is_plausible = verdicts.count() * 2 < view.roster_len();
-    // So many disks stall together only if they are one, and then no role has a better home.
-    let stalls = desk.for_views().filter(|dated| is_stall(&dated.ask)).count();
-    let is_general_stall = stalls > LARGE_ROSTER.max(view.roster_len() / 10);
+    let heeds_stalls = desk.heeds_stalls(cx.now, view, tuning);
     let mut edits = Vec::new();
     for dated in desk.for_views().filter(|dated| dated.view <= view.version()) {
         let is_ready = match &dated.ask {
@@ -57,7 +51,7 @@ pub(crate) fn compose(
                 .and_then(|peer| view.member(peer))
                 .filter(|member| member.is_up() && member.address != applicant.address)
                 .is_none_or(|member| roll_calls.is_gone(cx, (member.address, *listed), tuning)),
-            ask if is_stall(ask) => !is_general_stall,
+            ask if ask.is_stall() => heeds_stalls,
             ask if is_joiner(view, ask) => room.checked_sub(1).map(|left| room = left).is_some(),
             _ => true,
         };

@@ -80,12 +80,14 @@ pub(crate) struct Desk {
     fresh: BTreeSet<Key>,
     pub arrivals: Option<Arrivals>,
     pub sweep_at: Time,
+    /// When the stalls that are on the desk may be acted on.
+    stalls_at: Option<Time>,
 }
 
 impl Desk {
     pub fn new() -> Desk {
         let (entries, fresh) = Default::default();
-        Desk { entries, fresh, arrivals: None, sweep_at: Time::NEVER }
+        Desk { entries, fresh, arrivals: None, sweep_at: Time::NEVER, stalls_at: None }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -141,6 +143,9 @@ impl Desk {
     fn retain(&mut self, keep: impl Fn(&Entry) -> bool) {
         self.entries.retain(|_, entry| keep(entry));
         self.fresh.retain(|key| self.entries.contains_key(key));
+        if self.stalls_at.is_some() && !self.for_views().any(|dated| dated.ask.is_stall()) {
+            self.stalls_at = None;
+        }
         if self.entries.is_empty() {
             (self.arrivals, self.sweep_at) = (None, Time::NEVER);
         }
@@ -179,6 +184,20 @@ impl Desk {
     pub fn is_patient(&self, view: &View) -> bool {
         view.roster_len() > super::LARGE_ROSTER
             && !self.for_views().any(|dated| dated.ask.is_urgent())
+    }
+
+    /// Whether stalled peers are to give up their roles. Hundreds of disks stall together only
+    /// if they are one, and then no role has a better home. So a large roster first waits to see
+    /// how many there are, and after such a stall it waits for its asks to expire.
+    pub fn heeds_stalls(&mut self, now: Time, view: &View, tuning: &Tuning) -> bool {
+        let stalls = self.for_views().filter(|dated| dated.ask.is_stall()).count();
+        if stalls == 0 || view.roster_len() <= super::LARGE_ROSTER {
+            return true;
+        }
+        if stalls > super::LARGE_ROSTER.max(view.roster_len() / 10) {
+            self.stalls_at = Some(now + tuning.repeat * 8);
+        }
+        *self.stalls_at.get_or_insert(now + tuning.repeat * 3 / 4) <= now
     }
 
     pub fn has_verdict_on(&self, peer: PeerId) -> bool {

@@ -101,6 +101,11 @@ impl Ask {
         }
     }
 
+    /// Whether it says that a disk has stalled.
+    pub(crate) fn is_stall(&self) -> bool {
+        matches!(self, Ask::Wish { wish: Wish::Stalled(true), .. })
+    }
+
     /// Whether only the planner can act on it, in its own time.
     pub(crate) fn is_for_planner(&self) -> bool {
         matches!(self, Ask::Wish { wish: Wish::MoveReady { .. }, .. })

@@ -1,7 +1,8 @@
 //! Limits how often a relay starts work that many peers must answer.
 
 use super::before;
-use selvedge_types::{Duration, Time};
+use crate::post::Post;
+use selvedge_types::Time;
 
 /// Starts that may follow each other at the shortest spacing, as after a failover.
 const BURST: u32 = 8;
@@ -21,9 +22,9 @@ impl Pace {
         self.next
     }
 
-    pub fn started(&mut self, now: Time, spacing: Duration) {
-        let steady = spacing * SLOWDOWN;
+    pub fn started(&mut self, now: Time, post: &Post) {
+        let steady = post.tuning.spacing * SLOWDOWN;
         self.paid = self.paid.max(now) + steady;
-        self.next = before(self.paid, steady * BURST).max(now + spacing);
+        self.next = before(self.paid, steady * BURST).max(now + post.spacing());
     }
 }

@@ -104,7 +104,7 @@ impl Poller {
     }
 
     fn begin(&mut self, cx: &mut Cx, post: &mut Post) {
-        self.pace.started(cx.now, post.spacing());
+        self.pace.started(cx.now, post);
         let view = post.view.clone();
         let group = group(&view, post.me);
         if self.polls.len() == MAX_POLLS {

@@ -164,7 +164,7 @@ impl Prover {
         self.needs_round = false;
         let Some(floor) = self.waiting.iter().map(Question::floor).max() else { return };
         let Post { view, tuning, .. } = &*post;
-        self.pace.started(cx.now, post.spacing());
+        self.pace.started(cx.now, post);
         let fresh = self.waiting.iter().any(|question| question.max_lead < tuning.hedge);
         // Relays that keep failing share their polls again, or each would have everyone pinged.
         let max_lead = if fresh || (1..=RETRIES).contains(&self.failures) {

@@ -80,3 +80,17 @@ fn an_ordinary_idle_peer_handles_about_twenty_messages_a_second() {
     messages.sort_unstable();
     assert!(messages[500] <= 20, "{}", messages[500]);
 }
+
+#[test]
+fn a_machine_that_starves_every_peer_causes_few_new_links_and_no_verdict() {
+    let mut fabric = Fabric::new(&sites(1000, 30, 75), 1);
+    let before = fabric.links.len();
+    fabric.starvation = ms(600);
+    fabric.run(ms(30_000));
+    let after = fabric.links.len();
+    assert!(after < before * 5, "{before} links became {after}");
+    assert_eq!(fabric.verdicts, Default::default());
+    fabric.starvation = ms(0);
+    fabric.run(ms(5000));
+    assert!((0..fabric.nodes.len()).all(|peer| fabric.has_majority(peer)));
+}

@@ -71,6 +71,8 @@ pub struct Fabric {
     pub cut: Box<dyn Fn(usize, usize) -> bool>,
     /// The most that a busy machine adds to the delivery of a frame.
     pub jitter: Duration,
+    /// The most that a starved process waits for the CPU, each time that it is woken.
+    pub starvation: Duration,
     /// The first verdict against each peer.
     pub verdicts: BTreeMap<usize, (Time, Cause)>,
     /// How often a running peer lost its majority.
@@ -152,6 +154,7 @@ impl Fabric {
             rng,
             cut: Box::new(|_, _| false),
             jitter: Duration::ZERO,
+            starvation: Duration::ZERO,
             verdicts: BTreeMap::new(),
             lapses: 0,
             proof_times: Vec::new(),
@@ -322,6 +325,10 @@ impl Fabric {
     }
 
     fn deliver(&mut self, peer: usize, input: Input) {
+        let node = &mut self.nodes[peer];
+        if !self.starvation.is_zero() && node.paused_until + ms(1) < self.now {
+            node.paused_until = self.now + self.rng.between(self.starvation / 2, self.starvation);
+        }
         let node = &self.nodes[peer];
         if node.health != Health::Running {
             return;
