@@ -40,7 +40,21 @@ quorum stands in for the outgoing holder, and in an incomplete one nothing does.
 | A move never ends. | A peer that had missed one answer from the proposer never tried it again. | It forgives the proposer (ba32d87). |
 | Healthy slots never reach their targets. | Moves that could not end filled the planner's window. The first fix helped only after six hours. | A slow move with no ready holder takes no room (b18cb70). |
 | A slot stays incomplete, and waits for one of its own holders. | A second refill made a missing peer a holder, and only an incoming holder counted as restored. | Every holder that has pooled its data counts (1c18230). |
+| The same, where no further move was due. | The first fix needed some move to end. | The holders pool their data in a move that changes none of them. |
+| Fifty dead peers stay up in the view for good, and no slot moves. | Ranks go by age. A third lost power while the rest restarted, so every judge and every early proposer was dead, and accusers seldom drew the same random judge. | Repeated accusations also go to the middle and the last rank. |
 | A role has no owner for 50 s after the faults end. | Each retry of a call adds a record, and a replica with a gap pulls one page a round trip. With 2 KB pages and 16 MB allowed uncommitted, it never caught up. | At most 16 pages may be uncommitted, as the defaults already had it (1c18230). |
+
+## Still open
+
+A peer that leaves exits as soon as it sees the view that removes it. If a majority of the others crash before that
+view is on their disks, they return to the view before, and need the leaver's vote. The fabric waits until an operator
+declares the leaver lost. It took a roster of three, and one seed in about 160,000. The leaver should stay until the
+others have the view on disk, which no message says today.
+
+## What fuzzing the wire found
+
+No frame caused a panic. One made a peer loop for ever: a replica's answer that named the owner itself as its sender
+had the owner pull a log from itself. Pulls now refuse that source.
 
 ## What the checkers had let pass
 
@@ -66,3 +80,5 @@ quorum stands in for the outgoing holder, and in an incomplete one nothing does.
   true when it was made, so an answer from an older view is no longer compared with the disk.
 - A peer says that it has caught up before its disk records that. Damaging the next disk at that instant, with a power
   cut, made two blank disks. The next damage now waits half a second, and for the disk to be idle.
+- An activation had its proof, waited out one cut, and committed inside a second. The check of the minority already
+  allowed for pauses there, and now also for a second cut.

@@ -26,7 +26,7 @@ pub struct SlotConfig {
     /// The current holders.
     pub holders: Holders,
     /// While a move runs: the holders after it. They differ from `holders` by one added,
-    /// replaced or removed peer.
+    /// replaced or removed peer, or in an incomplete slot perhaps by none.
     pub next: Option<Holders>,
     /// The members that are up.
     pub up: ArrayVec<PeerId, 4>,

@@ -80,9 +80,11 @@ fn minority_test<'a>(case: &Case<'_>, cut: &'a Cut, to: Time) -> impl Fn(Place) 
     move |place| small[usize::from(cut.group.contains(&place))]
 }
 
-/// When any peer was paused or hindered.
+/// When any peer was paused or hindered, or a second cut may have held up the frames of one side.
 fn slowed_spans(case: &Case<'_>) -> Spans {
     let is_slow = |peer: &Machine| peer.process == Process::Paused || peer.impairment.hinders();
-    let any_slow = |conditions: &Conditions| vec![conditions.peers.iter().any(is_slow)];
+    let any_slow = |conditions: &Conditions| {
+        vec![conditions.cuts.len() > 1 || conditions.peers.iter().any(is_slow)]
+    };
     Spans::track(case.workload.topology(), &case.evidence.timeline, any_slow).remove(0)
 }

@@ -36,6 +36,8 @@ impl Pulls {
     /// peer that has gone down gives way.
     pub fn start(&mut self, cx: &mut Cx, shelf: &Shelf, role: &RoleId, source: PeerId, goal: Pos) {
         match self.running.get_mut(role) {
+            // A garbled frame can name this peer as its sender, and it would ask itself for ever.
+            _ if shelf.me == Some(source) => {}
             Some(pull) if pull.source == source => pull.goal = pull.goal.max(goal),
             Some(pull) if shelf.view.is_up(pull.source) => {}
             _ => {

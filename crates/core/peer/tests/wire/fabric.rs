@@ -1,6 +1,6 @@
 //! Five real peers and a real client, on a network that a test can tamper with.
 
-use selvedge_peer::{Config, Identity, Input, Peer, Tuning, founding_files};
+use selvedge_peer::{Config, Identity, Input, Peer, Pressure, Tuning, founding_files};
 use selvedge_role::Registry;
 use selvedge_router::{Client, ClientConfig, ClientInput};
 use selvedge_store::testing::Disk;
@@ -145,7 +145,7 @@ impl Fabric {
             self.deadlines[node] = peer.flush(now, &mut out);
         } else if let Some(client) = self.client.as_mut().filter(|_| node == CLIENT) {
             let input = match input {
-                Input::Frame { from, frame, .. } => ClientInput::Frame { from, frame },
+                Input::Frame { from, frame, .. } => ClientInput::Frame { from, frame, unsent: 0 },
                 Input::Submit { op, operation } => ClientInput::Submit { op, operation },
                 _ => ClientInput::Tick,
             };
@@ -173,7 +173,17 @@ impl Fabric {
 
     pub fn deliver(&mut self, Letter { from, to, frame }: Letter) {
         let access = if from < PEERS { Access::Peer } else { Access::Admin };
-        self.give(to, Input::Frame { from: endpoint(from), access, frame });
+        self.receive(to, (endpoint(from), access), frame);
+    }
+
+    pub fn receive(
+        &mut self,
+        node: usize,
+        (from, access): (Endpoint, Access),
+        frame: Frame,
+    ) -> Outputs {
+        let pressure = Pressure { arrived: self.time, unsent: 0 };
+        self.give(node, Input::Frame { from, access, frame, pressure })
     }
 
     pub fn submit(&mut self, operation: Operation) -> OpId {
@@ -225,6 +235,11 @@ impl Fabric {
                 }
                 (_, 4) => {
                     self.submit(Operation::Inspect { peer: PeerId(0), topic: Topic::Status });
+                }
+                (_, 5) => {
+                    self.ops += 1;
+                    let operation = Operation::Query(list("read", "{}"));
+                    self.give(3, Input::Submit { op: OpId(self.ops), operation });
                 }
                 _ => {}
             }

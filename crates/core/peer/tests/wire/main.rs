@@ -3,26 +3,28 @@
 mod fabric;
 mod mutate;
 
-use fabric::{CLIENT, Fabric, Letter, PEERS, list};
+use fabric::{CLIENT, Fabric, Letter, PEERS, endpoint, list};
 use mutate::mutate;
 use selvedge_peer::{Input, describe};
 use selvedge_types::net::{Access, Endpoint, Frame, Protocol, Sender};
 use selvedge_types::operation::{Done, Operation, Order};
-use selvedge_types::request::{Answer, Ask, CallId, Refusal, Request, Say};
+use selvedge_types::request::{Answer, Ask, CallId, Hop, Refusal, Request, Say};
 use selvedge_types::*;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 const STRANGER: Endpoint = Endpoint::Client(ClientId(99));
-const PROTOCOLS: usize = 8;
+const PROTOCOLS: usize = 9;
 
 /// The frames seen so far, by protocol, so that rare ones are drawn as often as heartbeats.
 #[derive(Default)]
 struct Corpus([Vec<Frame>; PROTOCOLS]);
 
 impl Corpus {
-    fn add(&mut self, frame: &Frame) {
-        self.0[frame.open().unwrap().protocol as usize].push(frame.clone());
+    fn add(&mut self, letter: &Letter) {
+        for frame in through_a_door(letter).into_iter().chain([letter.frame.clone()]) {
+            self.0[frame.open().unwrap().protocol as usize].push(frame);
+        }
     }
 
     fn draw(&self, rng: &mut Rng) -> Frame {
@@ -35,6 +37,18 @@ impl Corpus {
     }
 }
 
+/// A request or an answer as it would pass through a third peer, which so small a fabric seldom needs.
+fn through_a_door(Letter { from, to, frame }: &Letter) -> Option<Frame> {
+    let envelope = frame.open().ok()?;
+    let (from, sender) = (endpoint(*from), envelope.sender);
+    let hop = match envelope.protocol {
+        Protocol::Request => Hop::Out { to: PeerId(*to as u32), request: envelope.message().ok()? },
+        Protocol::Answer => Hop::Back { from, sender, answer: envelope.message().ok()? },
+        _ => return None,
+    };
+    Some(Frame::new(sender, &hop, frame.body.clone()))
+}
+
 /// Runs every seed, and names all that fail.
 fn fuzz(seeds: Range<u64>, run: impl Fn(u64)) {
     let fails = |&seed: &u64| catch_unwind(AssertUnwindSafe(|| run(seed))).is_err();
@@ -45,9 +59,9 @@ fn fuzz(seeds: Range<u64>, run: impl Fn(u64)) {
 fn a_peer_lies(seed: u64) {
     let (mut fabric, mut corpus) = (Fabric::new(seed), Corpus::default());
     // One early lie can end all useful work, so most seeds keep to one protocol, or lie seldom.
-    let (only, one_in) = (fabric.rng.below(12) as usize, fabric.rng.pick(&[2, 10, 100]));
-    fabric.live(&mut |fabric, Letter { from, to, frame }| {
-        corpus.add(frame);
+    let (only, one_in) = (fabric.rng.below(13) as usize, fabric.rng.pick(&[2, 10, 100]));
+    fabric.live(&mut |fabric, letter @ Letter { from, to, frame }| {
+        corpus.add(letter);
         let rng = &mut fabric.rng;
         let other = corpus.draw(rng);
         let (model, other) = if rng.one_in(4) { (&other, frame) } else { (frame, &other) };
@@ -70,7 +84,7 @@ fn temptations() -> impl Iterator<Item = Frame> {
         Ask::Put { hash, fence: None, has_body: true },
         Ask::Put { hash, fence: Some(from.clone()), has_body: true },
         call(CallId::Key("key".into())),
-        call(CallId::Letter { from, seq: 1 }),
+        call(CallId::Letter { from, seq: 1, backlog: Default::default() }),
         Ask::Query { invocation: invocation.clone(), round_trips: Default::default() },
         Ask::Order(Order::Remove("p3".into())),
         Ask::Order(Order::DeclareLost("p3".into())),
@@ -78,17 +92,26 @@ fn temptations() -> impl Iterator<Item = Frame> {
         Ask::GetCached(hash),
         Ask::Rotten(Hash::of(&[1; 40])),
     ];
-    let sender = Sender { peer: Some(PeerId(0)), view: ViewVersion(2) };
-    asks.into_iter().map(move |ask| {
-        let request = Request { op: OpId(1), epoch: ViewVersion(0), ask };
-        Frame::new(sender, &request, Bytes::from_static(b"loot"))
+    let sender = Sender { peer: Some(PeerId(0)), view: ViewVersion(2), ..Sender::default() };
+    asks.into_iter().flat_map(move |ask| {
+        let request = Request { op: OpId(1), epoch: ViewVersion(0), priority: u16::MAX, ask };
+        let frame = Frame::new(sender, &request, Bytes::from_static(b"loot"));
+        let letter = Letter { from: CLIENT, to: 0, frame };
+        through_a_door(&letter).into_iter().chain([letter.frame])
     })
 }
 
 /// Whether `frame` asks for work that `access` allows. This does not use the peer's own table.
 fn is_allowed(frame: &Frame, access: Access) -> bool {
-    let envelope = frame.open().ok().filter(|envelope| envelope.protocol == Protocol::Request);
-    match envelope.and_then(|envelope| envelope.message::<Request>().ok()).map(|it| it.ask) {
+    let request = frame.open().ok().and_then(|envelope| match envelope.protocol {
+        Protocol::Request => envelope.message().ok(),
+        Protocol::Hop => match envelope.message() {
+            Ok(Hop::Out { request, .. }) => Some(request),
+            _ => None,
+        },
+        _ => None,
+    });
+    match request.map(|request| request.ask) {
         Some(Ask::Put { fence: Some(_), .. } | Ask::Call { id: CallId::Letter { .. }, .. }) => {
             false
         }
@@ -107,6 +130,7 @@ fn assert_inert(frame: &Frame, out: &Outputs) {
     };
     let is_inert = out.sends.iter().all(|send| send.to == STRANGER && is_harmless(&send.frame))
         && out.disk.is_empty()
+        && out.outcomes.is_empty()
         && out.events.iter().all(|event| matches!(event, Event::Note(..)));
     assert!(is_inert, "{:?} caused {out:?}", describe(frame));
 }
@@ -115,14 +139,17 @@ fn a_client_tries_everything(access: Access, seed: u64) {
     let (mut fabric, mut corpus) = (Fabric::new(seed), Corpus::default());
     let temptations = Vec::from_iter(temptations());
     fabric.live(&mut |fabric, letter| {
-        corpus.add(&letter.frame);
+        corpus.add(letter);
         let rng = &mut fabric.rng;
         let (to, other) = (rng.below(PEERS as u64) as usize, corpus.draw(rng));
         let model = if rng.one_in(4) { rng.pick(&temptations) } else { corpus.draw(rng) };
         let frame = if rng.one_in(4) { model } else { mutate(rng, &model, &other) };
+        // The best forgery is the very frame that the peer is waiting for.
+        let forged = through_a_door(letter).filter(|_| letter.to < PEERS && rng.one_in(2));
+        let (to, frame) = forged.map_or((to, frame), |forged| (letter.to, forged));
         // Whatever was due anyway must not be taken for the frame's doing.
         fabric.give(to, Input::Tick);
-        let out = fabric.give(to, Input::Frame { from: STRANGER, access, frame: frame.clone() });
+        let out = fabric.receive(to, (STRANGER, access), frame.clone());
         if !is_allowed(&frame, access) {
             assert_inert(&frame, &out);
         }

@@ -40,6 +40,12 @@ pub(super) fn step(view: &View, row: &Row, holders: &Holders, goal: &Holders) ->
             next.insert(0, back);
             return next.iter().all(|&peer| view.is_up(peer)).then_some(next);
         }
+        // A refill may have made a missing peer a holder again.
+        if rare.missing.iter().any(|peer| holders.contains(peer) && kept_data(peer))
+            && holders.iter().all(|&peer| view.is_up(peer))
+        {
+            return Some(next);
+        }
         if !holders
             .iter()
             .any(|&peer| is_gone(view, peer) || view.member(peer).is_some_and(|m| m.draining))

@@ -45,7 +45,9 @@ impl Draft<'_> {
     pub fn start_move(&mut self, slot: SlotId, next: &Holders) -> Applied {
         let row = self.row(slot)?;
         require(row.next().is_none(), "the slot is moving already")?;
-        require(is_one_step(&row.holders, next), "a move changes exactly one holder")?;
+        // If a holder is also missing, a move may change none, and only have them pool their data.
+        let pools = *next == row.holders && row.missing().iter().any(|peer| next.contains(peer));
+        require(pools || is_one_step(&row.holders, next), "a move changes exactly one holder")?;
         require(self.most_up(&row.holders), "too few sources are up")?;
         require(self.all_up(next), "a next holder is down")?;
         let version = self.version();

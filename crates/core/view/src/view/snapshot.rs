@@ -95,7 +95,9 @@ impl Body {
         let sound = |row: &Row| {
             !row.holders.is_empty()
                 && slot_edits::are_distinct(&row.holders)
-                && row.next().is_none_or(|next| slot_edits::is_one_step(&row.holders, next))
+                && row.next().is_none_or(|next| {
+                    *next == row.holders || slot_edits::is_one_step(&row.holders, next)
+                })
                 && row.members().all(|peer| known(&peer))
                 && row.missing().iter().all(known)
         };

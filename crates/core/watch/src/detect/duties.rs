@@ -91,7 +91,11 @@ pub(crate) fn judges(view: &View, repeats: u32, rng: &mut Rng) -> Vec<PeerId> {
     let (first, rest) = up.split_at(up.len().min(JUDGES << repeats.min(2)));
     let mut judges = first.to_vec();
     if repeats > 2 && !rest.is_empty() {
-        judges.push(rng.pick(rest));
+        // Ranks go by age, so after a wave of restarts the dead hold all the first ones. A verdict
+        // needs accusers who meet, and a judge with verdicts on them all passes those ranks at once.
+        for judge in [rest[rest.len() / 2], rest[rest.len() - 1], rng.pick(rest)] {
+            judges.extend((!judges.contains(&judge)).then_some(judge));
+        }
     }
     judges
 }
