@@ -52,3 +52,14 @@ def test_it_draws_every_kind_of_fault(page: Page, tmp_path: Path) -> None:
         assert page.locator(f"#chart rect.{kind} title").count() > 0, kind
     for mistake in ["undefined", "NaN", "[object"]:
         assert mistake not in page.locator("#chart").inner_html() + page.inner_text("tbody")
+
+
+def test_it_sums_up_many_faults_by_site(page: Page, tmp_path: Path) -> None:
+    (tmp_path / "large.toml").write_text("""
+        name = "large"
+        duration = "4s"
+        fabric = { peers = 200, sites = 5, largest_site = 50, roles = 100 }
+        fault = [{ at = "1s", kind = "kill", who = "site:0", lasts = ["1s", "2s"] }]
+    """)
+    assert show(page, tmp_path / "large.toml", tmp_path) == 0
+    expect(page.locator("#chart rect.dead title")).to_contain_text("50 peers: killed")

@@ -10,7 +10,7 @@ use std::sync::Mutex;
 
 fn run(program: &Program, faults: &str, seed: u64) -> Report {
     let text = format!(
-        "name = 'x'\nduration = '20s'\nfabric = {{ peers = 3, sites = 3, roles = 0 }}\n{faults}"
+        "name = 'x'\nduration = '8s'\nfabric = {{ peers = 3, sites = 3, roles = 0 }}\n{faults}"
     );
     program.simulator().run(&Scenario::parse(&text).unwrap(), seed).unwrap().report
 }

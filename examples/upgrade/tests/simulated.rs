@@ -38,6 +38,7 @@ impl Workload for Shops {
                     answer => return Err(format!("sale {sold} at {till} gave {answer:?}")),
                 }
             }
+            user.sleep(Duration::from_millis(20)).await;
             // The new kind is switched on while most peers still lack it.
             if !is_declared && user.now() > began + Duration::from_secs(4) {
                 let order = Order::DeclareRoles { kind: "auditor".into(), count: AUDITORS };

@@ -62,8 +62,10 @@ function drawViews() {
   const shown = run.views.filter(({ at }) => at >= from && at <= to);
   heading("Views", `${counted(shown.length, "view")}. The line is the number of peers up.`);
   const held = run.views.filter(({ at }, index) => at <= to && !(run.views[index + 1]?.at <= from));
-  const [least, most] = [Math.min(...held.map(({ up }) => up)), Math.max(...held.map(({ roster }) => roster))];
-  const level = (up) => y + 6 + (36 * (most - up)) / (most - least || 1);
+  // The founding view has nobody up, and would flatten the rest of the line.
+  const most = Math.max(0, ...held.map(({ roster }) => roster));
+  const least = Math.min(most, ...held.map(({ up }) => up || most));
+  const level = (up) => y + 6 + Math.min(42, (36 * (most - up)) / (most - least || 1));
   for (const up of new Set([least, most])) add("text", { x: LEFT - 8, y: level(up) + 4, "text-anchor": "end" }, `${up} up`);
   const steps = held.map(({ at, up }, index) => (index ? `H${x(at)}V${level(up)}` : `M${x(at)} ${level(up)}`));
   if (steps.length) add("path", { class: "up", d: `${steps.join("")}H${width}` });
