@@ -102,4 +102,15 @@ Copies with 40 peers, run at the same moment on the busy machine, twice:
 | **Clients hold their frames** | 19.0, 16.6 | 2.0, 2.3 | 26, 26 |
 | And the allocator never gives memory back | 18.7, 17.0 | 0.4, 0.5 | 31, 33 |
 
-So page faults, the first suspect, are not the cost.
+So page faults, the first suspect, are not the cost. Two more pairs of simultaneous runs tried what
+might make cold code cheaper. The machine was so loaded that some runs fell behind, so they are weak evidence:
+
+| Variant | Peers' CPU, s | Largest peer, MB | Its cost |
+|---|---|---|---|
+| **Thin link-time optimisation** | 14.9, 16.7 | 35, 25 | |
+| Whole-program optimisation, one code unit | 15.8, 15.6 | 25, 27 | A build of 5 minutes, not 1.5 |
+| The same, with huge pages for the heap | 13.4, 15.6 | 44, 42 | About 16 MB a peer |
+
+Neither was adopted. What is left is the price of a wake-up in a VM, times the number of frames and
+syncs. Sleeping a little longer to gather frames would lower it, but would add to latency, which is
+the first number. The same code serves a 64 KiB read in about 52 µs when it is kept busy.
