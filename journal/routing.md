@@ -14,8 +14,8 @@ of its peers are and none has answered since. Both are computed when a holder is
 that is passed over gets a ping, so nothing runs while there is no work.
 
 A read is hedged after the site's round trip plus an eighth, plus a slack of at least 8 ms that follows
-the mean and deviation of all recent answers. Under load the slack grows, so hedges should not add to
-the load; that has not been measured.
+the mean and deviation of all recent answers. Under load the slack grows, but too slowly, so hedges against
+a queue are also [rationed](overload.md).
 
 ## What each part is worth
 
@@ -59,7 +59,8 @@ With 1,000 peers, 20 sites, 1,500 requests a second and 20 s:
 
 That variant also hid cold replicas from the owner, so fewer replies were handed over by a replica
 (2,157 against 2,610) and writes got slower. That part was taken out again. A role request has no choice
-of owner, so a lightly loaded client of a large fabric still pays for handshakes at its p99.
+of owner, so a lightly loaded client of a large fabric still paid for handshakes at its p99, until it
+got [doors](reaching-peers.md).
 
 **Hot chunks.** A sketch of 256 cells finds chunks with over about 2% of a caller's reads, and those are
 read through a few peers of the caller's own site. 200 peers, 64 KiB chunks, 8 s:

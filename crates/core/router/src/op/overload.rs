@@ -1,7 +1,7 @@
 //! Keeps an operation back from peers that have said that they are overloaded.
 //!
 //! A few such operations wait, and gain priority as they do, so a caller that limits its own
-//! requests in flight is slowed down but never refused. Any beyond those are refused at once.
+//! requests in flight is slowed down instead of refused. Any beyond those are refused at once.
 
 use super::{Heard, Run, Task};
 use alloc::format;
