@@ -9,7 +9,7 @@ use upgrade::{last_week, this_week};
 const ROLLING: &str = r#"
     name = "rolling-upgrade"
     duration = "24s"
-    fabric = { peers = 9, sites = 3, roles = 30, wan_rtt = ["10ms", "120ms"] }
+    fabric = { peers = 9, sites = 3, roles = 30, slots = 256, wan_rtt = ["10ms", "120ms"] }
     load = { rate = 300, preload_chunks = 100 }
     fault = [{ at = "2s", kind = "stop", who = "next:1", lasts = "1s", every = "2s", until = "19s" }]
     expect = { failed = 0, acknowledged_lost = 0, slots_moved = 0 }

@@ -34,6 +34,7 @@ impl Counter {
 /// One role that is called 20,000 times in each second of its clock.
 struct Bench {
     registry: Registry,
+    probe: Probe,
     call: Invocation,
     state: State,
     calls: u64,
@@ -45,7 +46,15 @@ impl Bench {
     fn new<T>(call: Call<T>) -> Bench {
         let registry = Registry::stock().with_role::<Counter>();
         let call = call.into_invocation().expect("the call is well formed");
-        Bench { registry, call, state: State::new(), calls: 0, writes: 0, written_bytes: 0 }
+        Bench {
+            registry,
+            probe: Probe::default(),
+            call,
+            state: State::new(),
+            calls: 0,
+            writes: 0,
+            written_bytes: 0,
+        }
     }
 
     fn env(&self) -> Env<'_> {
@@ -55,7 +64,7 @@ impl Bench {
             wall_ms: 1_800_000_000_000 + self.calls / 20,
             seed: self.calls,
             state_bytes: 0,
-            probe: &Probe::default(),
+            probe: &self.probe,
         }
     }
 

@@ -78,3 +78,32 @@ fn summarise(view: &View) -> Overview {
         kinds: kinds.collect(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use selvedge_view::{Applicant, Founding};
+
+    #[test]
+    fn a_large_fabric_gives_all_its_peers_and_a_bounded_list_of_owners() {
+        let applicant = |number: u16| Applicant {
+            name: format!("peer-{number}").into(),
+            site: format!("site-{}", number % 60).into(),
+            address: ([127, 0, 0, 1], 1 + number).into(),
+            weight: 1,
+            kinds: vec!["a".into(), "b".into()],
+        };
+        let founding = Founding {
+            fabric: selvedge_types::FabricId(1),
+            slots: selvedge_view::DEFAULT_SLOTS,
+            members: (0..4000).map(applicant).collect(),
+            declared: vec![("a".into(), 12_000), ("b".into(), 1_000_000)],
+            grace: Default::default(),
+        };
+        let overview = summarise(&View::found(founding).unwrap());
+        let listed = overview.kinds.iter().map(|kind| (kind.count, kind.owners.len()));
+        assert_eq!(listed.collect::<Vec<_>>(), [(12_000, 12_000), (1_000_000, 8000)]);
+        assert_eq!(overview.peers.len(), 4000);
+        assert!(serde_json::to_vec(&overview).unwrap().len() < 2 << 20);
+    }
+}

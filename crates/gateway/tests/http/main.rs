@@ -140,3 +140,19 @@ async fn https_serves_with_the_operators_certificate() {
         exchange(stream, "GET /v1/status", &[&fabric.bearer(Access::Read)], Bytes::new()).await;
     assert_eq!(answer.json()["id"], "a");
 }
+
+#[tokio::test]
+async fn the_page_needs_no_token_but_its_data_and_uploads_do() {
+    let fabric = Fabric::start().await;
+    let page = fabric.send("GET /", &[], "").await;
+    assert!(
+        page.headers["content-security-policy"].to_str().unwrap().contains("default-src 'none'")
+    );
+    assert_eq!(fabric.send("GET /page/..%2FCargo.toml", &[], "").await.status, 404);
+    assert_eq!(fabric.send("GET /v1/overview", &[], "").await.status, 401);
+    let reader = fabric.bearer(Access::Read);
+    assert_eq!(fabric.send("POST /v1/files", &[&reader], "text").await.status, 403);
+    let hash = fabric.ask("POST /v1/files", "text").await.json()["hash"].take();
+    let get = format!("GET /v1/files/{}", hash.as_str().unwrap());
+    assert_eq!(fabric.send(&get, &[&reader], "").await.body, "text");
+}

@@ -122,7 +122,7 @@ impl Fabric {
     }
 
     pub async fn client(&self) -> Client {
-        let credentials = ClientCredentials::load(&self.path("fabric/fabric/write.toml")).unwrap();
+        let credentials = ClientCredentials::load(self.path("fabric/fabric/write.toml")).unwrap();
         let seed = self.peer(0)["address"].as_str().unwrap().parse().unwrap();
         Client::connect(Options::new(credentials, vec![seed])).await.unwrap()
     }
