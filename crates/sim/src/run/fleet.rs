@@ -73,7 +73,7 @@ pub fn lay_out(
     let names = Names((0..peers).map(peer_name).chain(clients).collect());
     let shared =
         Shared { net, settings, names, armed: Vec::new(), generations: Default::default() };
-    Ok(World::new(sites, split.into_iter().map(Wings::new).collect(), shared, threads)?)
+    World::new(sites, split.into_iter().map(Wings::new).collect(), shared, threads)
 }
 
 /// What every process of a run starts from.

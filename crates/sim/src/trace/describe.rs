@@ -12,6 +12,7 @@ use selvedge_types::{Event, Hash, OpId, SmolStr};
 const LONGEST_LINE: usize = 900;
 
 /// The name of each node.
+#[derive(Default)]
 pub struct Names(pub Vec<SmolStr>);
 
 impl Names {

@@ -117,7 +117,7 @@ impl<'a> Trace<'a> {
     }
 
     /// Takes what the sites have recorded up to `now`.
-    pub fn collect(&mut self, now: Nanos, sites: &mut [Site], names: &Names) {
+    pub fn collect(&mut self, now: Nanos, sites: &mut [Box<Site>], names: &Names) {
         if self.file.is_some() {
             let steps = sites.iter_mut().filter_map(|site| site.local.recorder.steps.as_mut());
             let mut steps: Vec<_> = steps.flat_map(|steps| steps.drain(..)).collect();
@@ -141,15 +141,15 @@ impl<'a> Trace<'a> {
         }
     }
 
-    fn record_digest(&mut self, now: Nanos, sites: &[Site]) {
+    fn record_digest(&mut self, now: Nanos, sites: &[Box<Site>]) {
         let fold = |all, site: &Site| {
             xxhash_rust::xxh3::xxh3_64_with_seed(&site.local.recorder.digest().to_le_bytes(), all)
         };
-        self.record(now, "-", &format!("digest {:016x}", sites.iter().fold(0, fold)));
+        self.record(now, "-", &format!("digest {:016x}", sites.iter().map(Box::as_ref).fold(0, fold)));
     }
 
     /// Returns the hash of the trace, without its header and its steps.
-    pub fn finish(mut self, now: Nanos, sites: &mut [Site], names: &Names) -> io::Result<String> {
+    pub fn finish(mut self, now: Nanos, sites: &mut [Box<Site>], names: &Names) -> io::Result<String> {
         self.next_digest = 0;
         self.collect(now, sites, names);
         self.error.map_or(Ok(()), Err)?;

@@ -71,6 +71,7 @@ impl Cut {
     }
 }
 
+#[derive(Default)]
 pub struct Conditions {
     pub hosts: Vec<Host>,
     /// Nodes below this are peers, those that join later included.

@@ -19,6 +19,7 @@ mod process;
 mod queue;
 mod site;
 mod views;
+mod window;
 mod wings;
 
 pub use clock::{Clock, MILLISECOND, NEVER, Nanos, SECOND, nanos};
@@ -32,17 +33,17 @@ pub use site::{Local, Seen, Sighting, Site};
 pub use views::SharedViews;
 pub use wings::Wings;
 
-use crate::Settings;
+use crate::{Error, Settings};
 use crate::trace::Names;
-use crew::Crew;
-use crossbeam_utils::CachePadded;
+use crew::{Crew, Work};
 use post::{Packet, Slip};
-use rayon::{ThreadPoolBuildError, prelude::*};
+use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use selvedge_peer::Status;
 use selvedge_types::disk::{Area, DiskOp};
 use selvedge_types::net::Protocol;
 use selvedge_types::{Generation, Outputs, RoleId, Table};
-use site::Window;
+use window::{Lent, Loan, Window};
+use std::mem::take;
 use std::sync::Mutex;
 
 /// The longest window, which bounds how late a check or an aimed fault can be.
@@ -80,12 +81,8 @@ fn prefetch<T>(value: &T) {
     }
 }
 
-/// Lets any thread take any site.
-fn lendable(sites: &mut [Site]) -> Vec<CachePadded<Mutex<&mut Site>>> {
-    sites.iter_mut().map(|site| Mutex::new(site).into()).collect()
-}
-
 /// What every site reads during a window.
+#[derive(Default)]
 pub struct Shared {
     pub net: Conditions,
     pub settings: Settings,
@@ -99,11 +96,14 @@ pub struct Shared {
 pub struct World {
     pub now: Nanos,
     /// The sites in order, and then the wings of the large ones.
-    pub sites: Vec<Site>,
+    #[expect(clippy::vec_box, reason = "they are lent to other threads for every window")]
+    pub sites: Vec<Box<Site>>,
     wings: Vec<Wings>,
     pub shared: Shared,
     window: Nanos,
-    crew: Option<Crew>,
+    crew: Option<Crew<Loan>>,
+    /// For the large jobs between windows.
+    pool: Option<ThreadPool>,
     /// What each site last sent to others, which copy it from here during the next window.
     bags: Vec<Vec<Packet>>,
     /// Events so far, and in the last window.
@@ -117,7 +117,7 @@ impl World {
         wings: Vec<Wings>,
         shared: Shared,
         threads: usize,
-    ) -> Result<World, ThreadPoolBuildError> {
+    ) -> Result<World, Error> {
         let window = shared.net.lookahead().unwrap_or(NEVER).min(LONGEST_WINDOW);
         let mut sizes: Vec<_> = sites.iter().map(|site| site.nodes.len()).collect();
         // A site's client is about a third of its work.
@@ -127,8 +127,10 @@ impl World {
         }
         let threads = threads.min(sites.len());
         let crew = (threads > 1).then(|| Crew::new(threads, &sizes)).transpose()?;
+        let pool = (threads > 1).then(|| ThreadPoolBuilder::new().num_threads(threads).build()).transpose()?;
+        let sites: Vec<_> = sites.into_iter().map(Box::new).collect();
         let bags = vec![Vec::new(); sites.len()];
-        Ok(World { now: 0, sites, wings, shared, window, crew, bags, events: 0, recent_events: 0 })
+        Ok(World { now: 0, sites, wings, shared, window, crew, pool, bags, events: 0, recent_events: 0 })
     }
 
     pub fn node(&self, node: NodeId) -> &Node {
@@ -144,8 +146,8 @@ impl World {
 
     /// What `make` gives for each number below `count`, on all threads.
     pub fn make_each<T: Send>(&self, count: usize, make: impl Fn(usize) -> T + Sync) -> Vec<T> {
-        match &self.crew {
-            Some(crew) => crew.install(|| (0..count).into_par_iter().map(&make).collect()),
+        match &self.pool {
+            Some(pool) => pool.install(|| (0..count).into_par_iter().map(&make).collect()),
             None => (0..count).map(make).collect(),
         }
     }
@@ -156,8 +158,8 @@ impl World {
         count: usize,
         find: impl Fn(usize) -> Option<T> + Sync,
     ) -> Option<T> {
-        match &self.crew {
-            Some(crew) => crew.install(|| {
+        match &self.pool {
+            Some(pool) => pool.install(|| {
                 (0..count).into_par_iter().by_exponential_blocks().find_map_first(&find)
             }),
             None => (0..count).find_map(find),
@@ -192,7 +194,7 @@ impl World {
                 continue;
             }
             std::mem::swap(&mut post.bag, &mut self.bags[from]);
-            let mut outbox = std::mem::take(&mut post.outbox);
+            let mut outbox = take(&mut post.outbox);
             for slip in outbox.drain(..) {
                 let site = &mut self.sites[slip.site as usize];
                 site.next = site.next.min(slip.at);
@@ -209,20 +211,21 @@ impl World {
         let end = start.saturating_add(self.window).min(limit).max(start);
         let crew = self.crew.as_ref().filter(|_| self.recent_events >= EVENTS_WORTH_THREADS);
         let has_threads = crew.is_some();
-        let window = Window { shared: &self.shared, bags: &self.bags, start, end, has_threads };
         if !has_threads && self.wings.is_empty() {
+            let window = Window { shared: &self.shared, bags: &self.bags, start, end, has_threads };
             self.sites.iter_mut().for_each(|site| site.run(&window));
         } else {
             self.wings.iter().for_each(|wings| wings.begin(start));
-            let sites = lendable(&mut self.sites);
-            let run = |site: usize| match self.wings.iter().find(|it| it.sites().contains(&site)) {
-                Some(wings) => wings.run(site, &sites, &window),
-                None => sites[site].lock().into_iter().for_each(|mut site| site.run(&window)),
-            };
+            let sites = self.sites.drain(..).map(|site| Mutex::new(site).into()).collect();
+            let (wings, shared, bags) = (take(&mut self.wings), take(&mut self.shared), take(&mut self.bags));
+            let mut loan = Loan { sites, wings, shared, bags, span: (start, end), has_threads };
             match crew {
-                Some(crew) => crew.each(run),
-                None => (0..sites.len()).for_each(run),
+                Some(crew) => loan = crew.finish(loan),
+                None => (0..loan.sites.len()).for_each(|site| loan.run(site)),
             }
+            let back = |site: Lent| site.into_inner().into_inner().expect("the simulator panicked");
+            self.sites.extend(loan.sites.into_iter().map(back));
+            (self.wings, self.shared, self.bags) = (loan.wings, loan.shared, loan.bags);
         }
         self.recent_events = self.sites.iter().map(|site| site.events).sum();
         self.events += self.recent_events;
@@ -239,11 +242,8 @@ impl World {
 /// Freeing the millions of buffers of a large run takes long enough to be worth the threads.
 impl Drop for World {
     fn drop(&mut self) {
-        if let Some(crew) = &self.crew {
-            let sites = lendable(&mut self.sites);
-            crew.each(|site| {
-                sites[site].lock().into_iter().for_each(|mut site| site.nodes.clear())
-            });
+        if let Some(pool) = &self.pool {
+            pool.install(|| self.sites.par_drain(..).with_max_len(1).for_each(drop));
         }
     }
 }

@@ -9,6 +9,7 @@ use super::parcel::Parcel;
 use super::post::{Happening, Packet, Post, Slip};
 use super::process::Machine;
 use super::{Shared, prefetch};
+use super::window::Window;
 use crate::check::{Promise, Receipt};
 use crate::trace::Recorder;
 use crate::users::Users;
@@ -117,16 +118,6 @@ impl Local {
         }
         self.out.events = events;
     }
-}
-
-/// A stretch of time in which no site can affect another.
-pub struct Window<'a> {
-    pub shared: &'a Shared,
-    /// What each site has sent since the window before began.
-    pub bags: &'a [Vec<Packet>],
-    pub start: Nanos,
-    pub end: Nanos,
-    pub has_threads: bool,
 }
 
 /// Aligned, so that neighbours on different threads share no cache line.

@@ -7,7 +7,8 @@
 use super::clock::{NEVER, Nanos};
 use super::conditions::LOCAL_LATENCY;
 use super::post::Note;
-use super::site::{Site, Window};
+use super::site::Site;
+use super::window::{Lent, Window};
 use crossbeam_utils::CachePadded;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, PoisonError, TryLockError};
@@ -43,7 +44,7 @@ impl Wings {
     }
 
     /// Returns when the wing at `site` has finished the window. One thread is enough for that.
-    pub fn run(&self, site: usize, sites: &[CachePadded<Mutex<&mut Site>>], window: &Window) {
+    pub fn run(&self, site: usize, sites: &[Lent], window: &Window) {
         let Some(own) = self.0.iter().find(|wing| wing.site == site) else { return };
         let (mut waited, mut is_alone) = (0, !window.has_threads);
         while own.reached() != NEVER {
