@@ -145,11 +145,20 @@ impl<'a> Trace<'a> {
         let fold = |all, site: &Site| {
             xxhash_rust::xxh3::xxh3_64_with_seed(&site.local.recorder.digest().to_le_bytes(), all)
         };
-        self.record(now, "-", &format!("digest {:016x}", sites.iter().map(Box::as_ref).fold(0, fold)));
+        self.record(
+            now,
+            "-",
+            &format!("digest {:016x}", sites.iter().map(Box::as_ref).fold(0, fold)),
+        );
     }
 
     /// Returns the hash of the trace, without its header and its steps.
-    pub fn finish(mut self, now: Nanos, sites: &mut [Box<Site>], names: &Names) -> io::Result<String> {
+    pub fn finish(
+        mut self,
+        now: Nanos,
+        sites: &mut [Box<Site>],
+        names: &Names,
+    ) -> io::Result<String> {
         self.next_digest = 0;
         self.collect(now, sites, names);
         self.error.map_or(Ok(()), Err)?;

@@ -33,8 +33,8 @@ pub use site::{Local, Seen, Sighting, Site};
 pub use views::SharedViews;
 pub use wings::Wings;
 
-use crate::{Error, Settings};
 use crate::trace::Names;
+use crate::{Error, Settings};
 use crew::{Crew, Work};
 use post::{Packet, Slip};
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
@@ -42,9 +42,9 @@ use selvedge_peer::Status;
 use selvedge_types::disk::{Area, DiskOp};
 use selvedge_types::net::Protocol;
 use selvedge_types::{Generation, Outputs, RoleId, Table};
-use window::{Lent, Loan, Window};
 use std::mem::take;
 use std::sync::Mutex;
+use window::{Lent, Loan, Window};
 
 /// The longest window, which bounds how late a check or an aimed fault can be.
 const LONGEST_WINDOW: Nanos = 5 * MILLISECOND;
@@ -127,10 +127,23 @@ impl World {
         }
         let threads = threads.min(sites.len());
         let crew = (threads > 1).then(|| Crew::new(threads, &sizes)).transpose()?;
-        let pool = (threads > 1).then(|| ThreadPoolBuilder::new().num_threads(threads).build()).transpose()?;
+        let pool = (threads > 1)
+            .then(|| ThreadPoolBuilder::new().num_threads(threads).build())
+            .transpose()?;
         let sites: Vec<_> = sites.into_iter().map(Box::new).collect();
         let bags = vec![Vec::new(); sites.len()];
-        Ok(World { now: 0, sites, wings, shared, window, crew, pool, bags, events: 0, recent_events: 0 })
+        Ok(World {
+            now: 0,
+            sites,
+            wings,
+            shared,
+            window,
+            crew,
+            pool,
+            bags,
+            events: 0,
+            recent_events: 0,
+        })
     }
 
     pub fn node(&self, node: NodeId) -> &Node {
@@ -217,7 +230,8 @@ impl World {
         } else {
             self.wings.iter().for_each(|wings| wings.begin(start));
             let sites = self.sites.drain(..).map(|site| Mutex::new(site).into()).collect();
-            let (wings, shared, bags) = (take(&mut self.wings), take(&mut self.shared), take(&mut self.bags));
+            let (wings, shared, bags) =
+                (take(&mut self.wings), take(&mut self.shared), take(&mut self.bags));
             let mut loan = Loan { sites, wings, shared, bags, span: (start, end), has_threads };
             match crew {
                 Some(crew) => loan = crew.finish(loan),
