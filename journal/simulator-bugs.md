@@ -42,14 +42,8 @@ quorum stands in for the outgoing holder, and in an incomplete one nothing does.
 | A slot stays incomplete, and waits for one of its own holders. | A second refill made a missing peer a holder, and only an incoming holder counted as restored. | Every holder that has pooled its data counts (1c18230). |
 | The same, where no further move was due. | The first fix needed some move to end. | The holders pool their data in a move that changes none of them. |
 | Fifty dead peers stay up in the view for good, and no slot moves. | Ranks go by age. A third lost power while the rest restarted, so every judge and every early proposer was dead, and accusers seldom drew the same random judge. | Repeated accusations also go to the middle and the last rank. |
+| One of three peers leaves, the other two crash at once, and no view is ever agreed again. | The leaver exited on a view that was on no other disk. The others came back to the view before, and needed its vote. | It stays until a member has that view on disk, for a minute at most. |
 | A role has no owner for 50 s after the faults end. | Each retry of a call adds a record, and a replica with a gap pulls one page a round trip. With 2 KB pages and 16 MB allowed uncommitted, it never caught up. | At most 16 pages may be uncommitted, as the defaults already had it (1c18230). |
-
-## Still open
-
-A peer that leaves exits as soon as it sees the view that removes it. If a majority of the others crash before that
-view is on their disks, they return to the view before, and need the leaver's vote. The fabric waits until an operator
-declares the leaver lost. It took a roster of three, and one seed in about 160,000. The leaver should stay until the
-others have the view on disk, which no message says today.
 
 ## What fuzzing the wire found
 

@@ -62,6 +62,10 @@ pub enum MembershipMessage {
     Present(Incarnation),
     /// The process will never be admitted, for this reason.
     Rejected { incarnation: Incarnation, cause: String },
+    /// From a peer that its view has just removed: is that view on the receiver's disk?
+    Farewell,
+    /// It is.
+    Kept,
 }
 
 impl Message for MembershipMessage {

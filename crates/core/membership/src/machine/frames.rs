@@ -120,6 +120,8 @@ impl Membership {
                 }
             }
             Message::Nudge => {}
+            Message::Farewell => self.on_farewell(cx, from, sender),
+            Message::Kept => self.end_farewell(cx),
             Message::RollCall => Message::Present(self.presence.incarnation).send(cx, from),
             Message::Present(incarnation) => self.on_present(cx, from, incarnation),
             Message::Rejected { incarnation, cause } => {

@@ -1,5 +1,6 @@
 //! The machine that a peer holds, and its public face.
 
+mod farewell;
 mod frames;
 mod proposing;
 mod steps;
@@ -60,6 +61,8 @@ pub struct Membership {
     complain_at: Time,
     /// When this peer, if it is marked down, next considers asking to come up.
     return_at: Time,
+    /// When this peer, which has been removed, next asks whether it may go. Otherwise never.
+    farewell_at: Time,
     /// When `work` is next due. Zero after any input that may have given it some.
     work_at: Time,
     has_start: bool,
@@ -101,6 +104,7 @@ impl Membership {
             nudged_at: Time(0),
             complain_at: cx.now + steps::COMPLAIN_EVERY,
             return_at: Time(0),
+            farewell_at: Time::NEVER,
             work_at: Time::NEVER,
             has_start: false,
             is_halted: false,
@@ -180,6 +184,7 @@ impl Membership {
 
     /// Begins an orderly stop. [`Notice::MayStop`] follows.
     pub fn stop(&mut self, cx: &mut Cx) {
+        self.end_farewell(cx);
         if self.presence.ending == Ending::No {
             let wait = self.me().map(|_| self.tuning.stop_patience).unwrap_or_default();
             self.presence.ending = Ending::Asked(cx.now + wait);

@@ -110,11 +110,10 @@ impl Membership {
         }
         self.ask_for_needs(cx);
         self.watch.on_view(cx, view.clone(), me);
-        let is_released = self.presence.is_released(&view);
-        self.notices.push_back(Notice::View { view, skipped });
-        if is_released && matches!(self.presence.ending, Ending::No | Ending::Asked(_)) {
-            self.presence.ending = Ending::Asked(cx.now);
+        if self.presence.is_released(&view) {
+            self.on_released(cx, &view);
         }
+        self.notices.push_back(Notice::View { view, skipped });
     }
 
     pub(super) fn ask(&mut self, cx: &mut Cx, ask: Ask, origin: Origin) {
@@ -144,7 +143,7 @@ impl Membership {
             self.relay.flush(cx);
             self.desk.sweep(cx.now);
             self.explain_wait(cx, &view);
-            due = due.min(self.seek_return(cx, &view));
+            due = due.min(self.seek_return(cx, &view)).min(self.bid_farewell(cx, &view));
             self.courier.run(cx, &view, self.presence.id, &mut self.desk, &self.tuning);
             due = due.min(self.propose(cx, &view)).min(self.press_decisions(cx));
             due = due.min(self.relay.deadline()).min(self.desk.sweep_at);

@@ -1,0 +1,55 @@
+//! A peer that has been removed stays until a member has that view on disk.
+//!
+//! If the members all crashed first, they would return to the view before, and need its vote.
+
+use super::Membership;
+use crate::presence::Ending;
+use crate::wire::MembershipMessage as Message;
+use selvedge_types::net::{Sender, SocketAddr};
+use selvedge_types::{Cx, Duration, Time};
+use selvedge_view::View;
+
+/// After this long it goes anyway, and an operator may have to declare it lost.
+const LONGEST_FAREWELL: Duration = Duration::from_secs(60);
+const ASKED_AT_ONCE: usize = 3;
+
+impl Membership {
+    /// `view` shows that this process has stopped or left.
+    pub(super) fn on_released(&mut self, cx: &Cx, view: &View) {
+        let member = self.presence.id.and_then(|id| view.member(id));
+        // A later view was voted on by members that had this one on disk.
+        let is_news = member.is_some_and(|it| !it.is_listed() && it.since == view.version());
+        (self.presence.ending, self.farewell_at) = match self.presence.ending {
+            Ending::No if is_news => (Ending::Asked(cx.now + LONGEST_FAREWELL), cx.now),
+            Ending::No | Ending::Asked(_) => (Ending::Asked(cx.now), Time::NEVER),
+            ending => (ending, Time::NEVER),
+        };
+    }
+
+    /// Returns when to ask again.
+    pub(super) fn bid_farewell(&mut self, cx: &mut Cx, view: &View) -> Time {
+        if !matches!(self.presence.ending, Ending::Asked(_)) {
+            self.farewell_at = Time::NEVER;
+        } else if self.farewell_at <= cx.now {
+            self.farewell_at = cx.now + self.tuning.patience;
+            for _ in 0..ASKED_AT_ONCE {
+                let member = view.member(cx.rng.pick(view.succession()));
+                member.inspect(|member| Message::Farewell.send(cx, member.address));
+            }
+        }
+        self.farewell_at
+    }
+
+    pub(super) fn on_farewell(&self, cx: &mut Cx, from: SocketAddr, sender: Sender) {
+        if self.version() >= sender.view && self.folder.is_settled() {
+            Message::Kept.send(cx, from);
+        }
+    }
+
+    pub(super) fn end_farewell(&mut self, cx: &Cx) {
+        if self.farewell_at != Time::NEVER && matches!(self.presence.ending, Ending::Asked(_)) {
+            (self.presence.ending, self.farewell_at) = (Ending::Asked(cx.now), Time::NEVER);
+            self.work_at = Time(0);
+        }
+    }
+}
