@@ -59,7 +59,8 @@ had the owner pull a log from itself. Pulls now refuse that source.
 - **The test of schedule 6 never made A the owner.** A had just returned and was unsettled, so the empty incoming
   holder was never tempted. The script now settles A, and asserts who owns the role.
 - **`longest-log-wins` did not adopt the longer log.** It only kept its own, and levelling nearly always mended that
-  first. It now takes a longer log from another holder.
+  first. It now takes a longer log from another holder. Cutting an owner off with its clients then caught it in 1 of
+  16 aimed runs, because the successor's log grew longer. Cutting it from its replicas alone caught it in 17 of 32.
 - **Three planted bugs do harm only after a further fault**, which 1,000 seeds do not bring. The checks now catch
   the broken rule itself, from frames: a quorum of two epochs, a stale letter, and a log that lacks the last generation.
 - **`watch-proof-from-arrival` took three tries.** Cutting off a minority again and again caught it in none of 1,000

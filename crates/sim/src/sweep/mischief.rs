@@ -37,8 +37,7 @@ pub fn add(rng: &mut Rng, scenario: &mut Scenario, settings: &mut Settings) {
     let mut fewest = 1;
     // These two change the sites, which the other faults go on to name.
     match plan.rng.below(24) {
-        0 if (3..=5).contains(&peers) => plan.strand_writers(),
-        3 if peers == 3 => plan.strand_writers(),
+        0 | 3 if (5..=9).contains(&peers) => plan.strand_writers(),
         1 | 2 if (5..=20).contains(&peers) => plan.test_the_window(),
         _ => {}
     }

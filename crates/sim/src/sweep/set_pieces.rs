@@ -59,18 +59,22 @@ impl Plan<'_> {
         }
     }
 
-    /// An owner is cut off with its clients, and logs turns that can't commit. Its successor dies
-    /// as it takes over, so the third holder must choose between a longer log and a newer one.
+    /// An owner is cut from its replicas, and logs turns that can't commit. Its successor dies as
+    /// it takes over, so the third holder must choose between a longer log and a newer one.
     pub fn strand_writers(&mut self) {
-        let (cut, lasts) = (ms(1000), ms(self.rng.pick(&[7000, 9000])));
-        self.scenario.fabric.sites = self.scenario.fabric.peers;
-        self.scenario.fabric.largest_site = None;
-        self.focus(cut + lasts, Mix { role_write: 1.0, ..Mix::default() });
-        let fault =
-            |at, kind, who| Fault { lasts: Some(lasts.into()), ..Fault::new(at, kind, who) };
-        let successor = fault(cut + ms(1000), Kill, Who::Marked);
-        self.scenario.faults.push(fault(cut, Partition, Who::HottestOwner));
-        self.scenario.faults.push(Fault { on_mark: Some(ACTIVATING.into()), ..successor });
+        let fabric = &mut self.scenario.fabric;
+        (fabric.sites, fabric.largest_site) = (fabric.sites.min(2), None);
+        self.focus(ms(13_000), Mix { role_write: 1.0, ..Mix::default() }, 40.0);
+        let fault = |at, kind, who, lasts| Fault {
+            lasts: Some(ms(lasts).into()),
+            ..Fault::new(ms(at), kind, who)
+        };
+        let (cut, kill) = (
+            fault(1000, Partition, Who::HottestOwner, 11_000),
+            fault(2000, Kill, Who::Marked, 7000),
+        );
+        self.scenario.faults.push(Fault { from: Some(Who::Holders(3)), ..cut });
+        self.scenario.faults.push(Fault { on_mark: Some(ACTIVATING.into()), ..kill });
     }
 
     /// A minority that holds whole quorums is cut off again and again, for a little longer than it
@@ -80,7 +84,7 @@ impl Plan<'_> {
         (fabric.sites, fabric.largest_site) = (2, Some(fabric.peers / 2 + 1));
         fabric.wan_rtt = Some(ms(280).into());
         fabric.slots = fabric.slots.max(Some(16));
-        self.focus(ms(20_000), Mix { chunk_put: 1.0, ..Mix::default() });
+        self.focus(ms(20_000), Mix { chunk_put: 1.0, ..Mix::default() }, 100.0);
         let (at, every) = (ms(self.rng.below(2000)), Some(ms(7000 + self.rng.below(1400))));
         for (at, kind, lasts) in [(at, Pause, 1200), (at + ms(300), Partition, 4000)] {
             let fault = Fault::new(at, kind, Who::Site(1));
@@ -95,7 +99,7 @@ impl Plan<'_> {
         let peers = self.scenario.fabric.peers;
         let (first, second) = ((victim + 1) % peers, (victim + 2) % peers);
         self.scenario.fabric.grace = Some(ms(500));
-        self.focus(ms(8000), Mix { chunk_put: 1.0, role_write: 0.25, ..Mix::default() });
+        self.focus(ms(8000), Mix { chunk_put: 1.0, role_write: 0.25, ..Mix::default() }, 100.0);
         let mut strike = |at, kind, peer, lasts, on_mark: Option<&str>| {
             let (lasts, on_mark) = (Some(ms(lasts).into()), on_mark.map(Into::into));
             let fault = Fault::new(ms(at), kind, Who::Peer(peer));
@@ -129,11 +133,11 @@ impl Plan<'_> {
         true
     }
 
-    /// Makes the load busy, of one mix, and at least this long.
-    fn focus(&mut self, duration: Duration, mix: Mix) {
+    /// Makes the load one of this mix and rate, and at least this long.
+    fn focus(&mut self, duration: Duration, mix: Mix, rate: f64) {
         self.scenario.duration = self.scenario.duration.max(duration);
         if let Some(load) = &mut self.scenario.load {
-            (load.mix, load.rate) = (mix, 100.0);
+            (load.mix, load.rate) = (mix, rate);
         }
     }
 }
