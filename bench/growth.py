@@ -1,18 +1,20 @@
 """What one peer costs as a simulated fabric grows.
 
-Usage: python3 bench/growth.py SELVEDGE PEERS...
+Usage: python3 bench/growth.py [--idle] SELVEDGE PEERS...
 
 Each size runs scenarios/headroom.toml with everything in proportion, so that a peer always has
 100 roles and 37.5 requests a second. Memory is the whole simulator's, divided by the peers.
+With --idle there are no requests or faults, and one role a peer.
 """
 
+import argparse
 import json
 import statistics
 import subprocess
-import sys
 import tempfile
 import tomllib
 from pathlib import Path
+from typing import Any
 
 HEADROOM = (Path(__file__).parent.parent / "scenarios" / "headroom.toml").read_text()
 SCALED = {"fabric": ["peers", "largest_site", "roles"], "load": ["rate", "preload_chunks"]}
@@ -30,13 +32,38 @@ def scaled(peers: int) -> str:
     return text.replace(f"sites = {sites}", f"sites = {max(20, round(sites * share))}")
 
 
-def measure(program: str, peers: int) -> dict[str, object]:
-    """Runs one size, and gives its figures for one peer and one simulated second."""
+def simulate(program: str, scenario: str) -> Any:
+    """The report of a run, whether or not its promises held."""
     with tempfile.NamedTemporaryFile("w", suffix=".toml") as file:
-        file.write(scaled(peers))
+        file.write(scenario)
         file.flush()
         command = [program, "sim", file.name, "--json"]
-        run = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
+        return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
+
+
+def measure_idle(program: str, peers: int) -> dict[str, object]:
+    """Subtracts a short run from a longer one, which leaves out the founding."""
+    text = scaled(peers).split("[load]")[0].replace(f"roles = {100 * peers}", f"roles = {peers}")
+    short, long = (simulate(program, text.replace('"60s"', span)) for span in ('"10s"', '"30s"'))
+    seconds = long["simulated_s"] - short["simulated_s"]
+
+    def rates(key: str) -> list[float]:
+        return [(b - a) / seconds for a, b in zip(short[key], long[key], strict=True)]
+
+    messages, cpu = rates("messages_by_peer"), rates("cpu_s_by_peer")
+    return {
+        "peers": peers,
+        "median_messages": round(statistics.median(messages), 1),
+        "most_messages": round(max(messages)),
+        "median_cpu_ms": round(statistics.median(cpu) * 1000, 2),
+        "most_cpu_ms": round(max(cpu) * 1000, 1),
+        "memory_mb": round(long["peak_rss_mb"] / peers, 2),
+    }
+
+
+def measure(program: str, peers: int) -> dict[str, object]:
+    """Runs one size, and gives its figures for one peer and one simulated second."""
+    run = simulate(program, scaled(peers))
     seconds, messages, cpu = run["simulated_s"], run["messages_by_peer"], run["cpu_s_by_peer"]
     copied = ["violations", "longest_role_gap_ms", "most_generation_changes", "slots_moved"]
     copied += ["view_convergence_ms", "calm_p99_ms", "storm_p99_ms", "simulated_s", "messages"]
@@ -53,5 +80,11 @@ def measure(program: str, peers: int) -> dict[str, object]:
 
 
 if __name__ == "__main__":
-    for size in sys.argv[2:]:
-        print(json.dumps(measure(sys.argv[1], int(size))), flush=True)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--idle", action="store_true")
+    parser.add_argument("program")
+    parser.add_argument("sizes", type=int, nargs="+")
+    arguments = parser.parse_args()
+    for size in arguments.sizes:
+        figures = (measure_idle if arguments.idle else measure)(arguments.program, size)
+        print(json.dumps(figures), flush=True)

@@ -3,7 +3,7 @@
 //! Time advances in windows no longer than the smallest latency between sites, so nothing that a
 //! site does in a window can reach another before the window ends. Each site has its own queue
 //! and random stream, and mail is sorted in the order of the sites. The result is therefore the
-//! same on any number of threads.
+//! same on any number of threads. A large site is split further, into [`Wings`].
 
 mod clock;
 mod conditions;

@@ -180,7 +180,6 @@ impl Site {
         };
         if was_foreseen && shared.net.peers > PEERS_THAT_STAY_CACHED {
             self.warmed = self.warmed.checked_sub(1).unwrap_or_else(|| self.warm_up(shared));
-            self.warm_next_peer(shared);
         }
         self.local.now = at;
         self.events += 1;
@@ -215,10 +214,6 @@ impl Site {
             }
         }
         WARMED_TOGETHER - 1
-    }
-
-    fn warm_next_peer(&self, shared: &Shared) {
-        self.coming(shared, 0).and_then(|(node, _)| node.peer()).into_iter().for_each(prefetch);
     }
 
     /// Lets the users take their outcomes and submit what is due.
