@@ -8,13 +8,24 @@ such roles, each with a message for the other at the head of its queue, wait for
 | Fail the message | A `send` is promised to arrive once. Ordinary back-pressure would become loss. |
 | Always take a message that adds at most one effect | In a chain that ends at a dead role, the last live role would grow to its 1 GiB limit while clients are never slowed. A cycle that answers one message with two still stops. |
 | Let one message through every so often | It always moves, but at a rate that has nothing to do with the load, and a blocked chain grows without bound. |
-| **Take it if its sender has at least as many effects waiting** | Chosen. |
+| **Take it if its sender has nearly as many effects waiting** | Chosen. |
 
-In any cycle the fullest role can then send. In a chain, a role past the limit takes messages only from one that is further past it, and
-clients are refused at a quarter of that limit, so pressure still reaches them. The backlog is read when the message is sent, not when
+In any cycle the fullest role can then send. In a chain, each role can get at most one client limit (65,536) ahead of the one
+before it, so pressure still reaches the clients. The backlog is read when the message is sent, not when
 it is posted, because the message at the head of a long queue was posted while the queue was short. It costs one integer in each message.
 
-The options were reasoned about, and only the last was built. Its test has a limit of 16, and roles that each send 140 messages.
+The options were reasoned about, and only the last was built. It was first built with no margin, and passed the engine's own test.
+A first test on whole simulated peers passed too, but also passed with the fix taken out: a peer overrides its registry's tuning, so
+the limit was never reached. With a limit that really was 1,024, and three roles that should each take 3,301 turns:
+
+| Rule | Turns that one of them took in 68 s |
+|---|---|
+| None | 1 |
+| The sender has at least as many waiting | 15 |
+| The sender has at most one client limit fewer | all 3,301 |
+
+Two roles of equal size overtake each other at every message, and the router retries a refused message for seconds with the figure
+that it was first sent with. The engine's test always gave a fresh one.
 
 A cycle that amplifies without end now grows until the state limit fails its turns, with a warning, rather than hanging in silence.
 The limit on async calls under way can still close a cycle. The same rule does not carry over, since a role's running calls don't drain by sending.

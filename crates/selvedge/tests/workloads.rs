@@ -1,10 +1,9 @@
-//! What a workload can do in the simulator: wait for many things, stand in for resources, and flood.
+//! What a workload can do in the simulator: wait for many things, and stand in for resources.
 
 use futures_util::future::join_all;
 use selvedge::sim::{Report, Scenario, User, Verdict, Workload};
 use selvedge::{
-    Admission, Bytes, Context, Duration, FenceRecord, Flow, OutsideEffect, Program, Resource,
-    Result, role,
+    Admission, Bytes, Duration, FenceRecord, Flow, OutsideEffect, Program, Resource, Result, role,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Mutex;
@@ -107,62 +106,4 @@ fn a_stand_in_answers_afresh_in_each_run_and_its_bug_is_found() {
     assert!(reports[0].ok && reports[0].trace_hash == reports[1].trace_hash, "{}", reports[1]);
     let found = (0..8).find_map(|seed| run(&wrong, kills, seed).violations.pop());
     assert!(found.unwrap().detail.contains("gave Ok("));
-}
-
-#[derive(Default, Serialize, Deserialize)]
-struct Echo {
-    heard: u64,
-}
-
-#[role(kind = "echo")]
-impl Echo {
-    /// Sends `count` messages, each of which is answered by two, `depth` times over.
-    pub fn shout(&mut self, cx: &mut Context, to: String, count: u32, depth: u32) {
-        self.heard += 1;
-        for _ in 0..count {
-            let answers = if depth > 0 { 2 } else { 0 };
-            cx.send(Echo::at(&to).shout(cx.name().into(), answers, depth.saturating_sub(1)));
-        }
-    }
-
-    pub fn heard(&self) -> u64 {
-        self.heard
-    }
-}
-
-struct Canyon;
-
-impl Workload for Canyon {
-    type Record = ();
-
-    async fn run(&self, user: User) -> Verdict {
-        if user.site() == 0 {
-            let shout =
-                |(from, to): (&str, &str)| user.call(Echo::at(from).shout(to.into(), 40, 2));
-            for answer in join_all([("a", "b"), ("b", "a"), ("self", "self")].map(shout)).await {
-                answer?;
-            }
-        }
-        Ok(())
-    }
-
-    async fn check(&self, user: User, _: Vec<()>) -> Verdict {
-        user.sleep(Duration::from_secs(60)).await;
-        for name in ["a", "b", "self"] {
-            assert_eq!(user.call(Echo::at(name).heard()).await?, 1 + 40 + 80 + 160, "{name}");
-        }
-        Ok(())
-    }
-}
-
-#[test]
-fn full_roles_in_a_cycle_drain_through_failovers() {
-    let program = Program::new().role::<Echo>().workload(Canyon);
-    let tuning = selvedge_role::Tuning { outbox: 4, ..Default::default() };
-    let simulator =
-        program.simulator().with_registry(program.registry().clone().with_tuning(tuning));
-    let scenario = "name = 'x'\nduration = '8s'\nfabric = { peers = 3, sites = 3, roles = 0 }
-        fault = [{ at = '100ms', kind = 'kill', who = 'next:1', lasts = '1s', every = '3s' }]";
-    let report = simulator.run(&Scenario::parse(scenario).unwrap(), 1).unwrap().report;
-    assert!(report.ok, "{report}");
 }

@@ -92,18 +92,16 @@ impl Fleet {
     pub fn found(
         world: &mut World,
         workload: &Workload,
-        mut registry: Registry,
+        registry: Registry,
         previous: Option<Registry>,
         declared: Vec<(SmolStr, u32)>,
         bug: Option<&'static str>,
     ) -> Result<Fleet, Error> {
         let (fabric, settings) = (&workload.scenario().fabric, &world.shared.settings);
         let mut tuning = Tuning::default();
-        let mut first = previous.unwrap_or_else(|| registry.clone());
+        let first = previous.unwrap_or_else(|| registry.clone());
         if let Some(rng) = &mut settings.tuning.map(|seed| Rng::new(seed.into())) {
             tuning = Tuning::draw(rng);
-            let drawn = selvedge_role::Tuning::draw(rng);
-            (registry, first) = (registry.with_tuning(drawn), first.with_tuning(drawn));
         }
         let probe = Probe { marks: true, rare: settings.rare.map(u64::from), bug };
         let id = FabricId(Rng::new(workload.seed()).u64());

@@ -23,11 +23,12 @@ pub fn outbox(state: &State, after: u64) -> impl Iterator<Item = (u64, Effect)> 
 impl Context<'_> {
     /// Adds an effect, and gives its number. A role that is far behind has its turn put off.
     ///
-    /// It is not put off for a sender that is at least as far behind. So in any cycle of full
-    /// roles the fullest can still send, while a chain that ends at a dead role still backs up.
+    /// It is not put off for a sender that is nearly as far behind. So in any cycle of full roles
+    /// the fullest can still send, while a chain that ends at a dead role still backs up. The
+    /// margin is there because a letter that is retried carries an old figure.
     pub(crate) fn post(&mut self, effect: &Effect) -> u64 {
-        let waiting = self.before.effects_waiting;
-        if self.is_past(waiting, self.tuning.outbox) && waiting > self.sender_backlog {
+        let (waiting, limit) = (self.before.effects_waiting, self.tuning.outbox);
+        if self.is_past(waiting, limit) && waiting.saturating_sub(self.sender_backlog) >= limit {
             self.stop.get_or_insert(Stop::Busy);
         }
         self.post_regardless(effect)

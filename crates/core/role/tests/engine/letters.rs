@@ -76,13 +76,13 @@ fn roles_that_flood_each_other_past_the_limit_still_finish() {
 }
 
 #[test]
-fn a_full_role_puts_off_a_sender_that_is_less_behind() {
+fn a_full_role_puts_off_a_sender_that_is_far_less_behind() {
     let mut world = floods();
     world.call(Flood::at("a").pour("b".into(), 20, 0)).unwrap();
     let mut deliver = |backlog| {
         let letter = CallId::Letter { from: fence(1), seq: 1, backlog };
         world.send(&letter, Flood::at("a").pour("b".into(), 1, 0)).unwrap().map(drop)
     };
-    assert!(matches!(deliver(19), Err(Refusal::Busy { .. })));
-    assert_eq!(deliver(20), Ok(()));
+    assert!(matches!(deliver(16), Err(Refusal::Busy { .. })));
+    assert_eq!(deliver(17), Ok(()));
 }
