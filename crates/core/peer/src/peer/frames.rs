@@ -1,0 +1,196 @@
+//! Checks each frame that arrives, and gives it to its machine or holds it back.
+
+use super::Parts;
+use crate::ReplicationMessage;
+use crate::door::Door;
+use crate::holding::Caller;
+use crate::parking::Arrival;
+use alloc::format;
+use selvedge_membership::Wish;
+use selvedge_types::net::{Access, Envelope, Protocol, Sender, WireError};
+use selvedge_types::request::{Ask, CallId, Hop, Refusal, Request, Say};
+use selvedge_types::{Cx, ViewVersion};
+
+impl Parts {
+    pub(super) fn on_arrival(&mut self, cx: &mut Cx, arrival: Arrival) {
+        let may_wait = cx.now < arrival.until && self.parking.has_room();
+        match arrival
+            .frame
+            .open()
+            .and_then(|envelope| self.on_frame(cx, &arrival, envelope, may_wait))
+        {
+            Ok(Taken::Yes) => {}
+            Ok(Taken::NotYet) if may_wait => self.parking.park(arrival),
+            Ok(Taken::NotYet) => {}
+            Err(error) => {
+                self.counters.bad_frames += 1;
+                self.warn(cx, format!("from {:?}: {error}", arrival.from));
+            }
+        }
+    }
+
+    fn on_frame(
+        &mut self,
+        cx: &mut Cx,
+        arrival: &Arrival,
+        envelope: Envelope,
+        may_wait: bool,
+    ) -> Result<Taken, WireError> {
+        let (from, sender, body) = (arrival.from, envelope.sender, arrival.frame.body.clone());
+        if arrival.access == Access::Peer {
+            self.membership.heard(cx, from, sender);
+        } else if !matches!(envelope.protocol, Protocol::Request | Protocol::Follow | Protocol::Hop)
+        {
+            self.counters.bad_frames += 1;
+            return Ok(Taken::Yes);
+        }
+        // What a fellow holder says can't be judged without its view.
+        let holding = self.holding.as_mut().filter(|it| it.shelf.me.is_some());
+        let holding = holding.zip(sender.peer);
+        let has =
+            |version| holding.as_ref().is_some_and(|(it, _)| it.shelf.view.version() >= version);
+        match envelope.protocol {
+            Protocol::Request => {
+                return Ok(self.on_request(cx, arrival, envelope.message()?, may_wait));
+            }
+            Protocol::Answer => match envelope.message()? {
+                answer if Door::is_for_door(&answer) => {
+                    self.door.on_answer(cx, (from, sender), answer, body)
+                }
+                answer => self.router.on_answer(cx, (from, arrival.unsent), sender, answer, body),
+            },
+            Protocol::Hop => self.on_hop(cx, arrival, sender, envelope.message()?),
+            Protocol::Follow | Protocol::Membership | Protocol::Watch => {
+                self.membership.on_frame(cx, from, envelope, body)?;
+            }
+            Protocol::Replication => {
+                let message: ReplicationMessage = envelope.message()?;
+                let ready = has(message.epoch);
+                let Some((holding, from)) = holding.filter(|_| ready) else {
+                    return Ok(Taken::NotYet);
+                };
+                holding.on_replication(cx, from, message);
+            }
+            Protocol::Levelling | Protocol::Mending => {
+                let ready = has(sender.view);
+                let Some((holding, peer)) = holding.filter(|_| ready) else {
+                    return Ok(Taken::NotYet);
+                };
+                if envelope.protocol == Protocol::Levelling {
+                    holding.on_levelling(cx, peer, envelope.message()?);
+                } else {
+                    holding.shelf.chunks.on_frame(cx, from, envelope, body)?;
+                }
+            }
+        }
+        Ok(Taken::Yes)
+    }
+
+    fn on_hop(&mut self, cx: &mut Cx, arrival: &Arrival, sender: Sender, hop: Hop) {
+        let (from, body) = (arrival.from, arrival.frame.body.clone());
+        match hop {
+            // The target takes this peer's word, so the caller's access is checked here.
+            Hop::Out { request, .. } if arrival.access < access_needed(&request.ask) => {
+                Caller { to: from, op: request.op }.refuse(cx, ViewVersion(0), Refusal::Forbidden);
+            }
+            // A request that is dropped here is soon sent again directly.
+            Hop::Out { to, request } => {
+                let to = self.membership.view().and_then(|view| view.endpoint(to));
+                if let Some(to) =
+                    to.filter(|_| self.admission.admits(&request.ask, u16::MAX, arrival.unsent))
+                {
+                    self.door.pass(cx, (from, to), request, body);
+                }
+            }
+            back @ Hop::Back { .. } => {
+                self.router.on_hop(cx, (from, arrival.unsent), sender, back, body)
+            }
+        }
+    }
+
+    fn on_request(
+        &mut self,
+        cx: &mut Cx,
+        arrival: &Arrival,
+        request: Request,
+        may_wait: bool,
+    ) -> Taken {
+        let Request { op, epoch, priority, ask } = request;
+        let (caller, needed) = (Caller { to: arrival.from, op }, access_needed(&ask));
+        let holding = self.holding.as_mut().filter(|holding| holding.shelf.is_open());
+        let refusal = match (ask, holding) {
+            _ if arrival.access < needed => Refusal::Forbidden,
+            (ask, _) if !self.admission.admits(&ask, priority, arrival.unsent) => {
+                cx.mark("admission-refuses");
+                self.counters.shed += 1;
+                caller.refuse(cx, ViewVersion(0), Refusal::Busy { retry_after_ms: 20 });
+                return Taken::Yes;
+            }
+            (Ask::Ping, _) => {
+                caller.answer(cx, ViewVersion(0), Say::Pong);
+                return Taken::Yes;
+            }
+            (Ask::Inspect(topic), _) => {
+                self.report(cx, caller, &topic);
+                return Taken::Yes;
+            }
+            (_, None) => Refusal::CatchingUp,
+            (Ask::Order(order), Some(holding)) => {
+                if self.orders.take(cx, &holding.shelf.view, caller, &order) {
+                    self.membership.wish(cx, Wish::Order(order));
+                }
+                return Taken::Yes;
+            }
+            (ask, Some(holding)) => {
+                let held = matches!(&ask, Ask::Get(hash) if holding.shelf.holds(hash));
+                let writes = matches!(ask, Ask::Put { .. } | Ask::Call { .. });
+                let refusal = if epoch > holding.shelf.view.version() && !held {
+                    Refusal::CatchingUp
+                } else if writes && !holding.contact.majority {
+                    holding.asks.proof |= may_wait;
+                    Refusal::NoMajority
+                } else {
+                    self.counters.count(&ask);
+                    holding.on_request(cx, caller, ask, arrival.frame.body.clone());
+                    return Taken::Yes;
+                };
+                if may_wait {
+                    return Taken::NotYet;
+                }
+                refusal
+            }
+        };
+        self.counters.turned_away += 1;
+        caller.refuse(cx, ViewVersion(0), refusal);
+        Taken::Yes
+    }
+
+    pub(super) fn unpark(&mut self, cx: &mut Cx) {
+        for arrival in self.parking.take_all() {
+            self.on_arrival(cx, arrival);
+        }
+    }
+}
+
+/// Whether a frame has been dealt with.
+enum Taken {
+    Yes,
+    NotYet,
+}
+
+fn access_needed(ask: &Ask) -> Access {
+    match ask {
+        Ask::Put { fence: Some(_), .. } | Ask::Call { id: CallId::Letter { .. }, .. } => {
+            Access::Peer
+        }
+        Ask::Order(_) => Access::Admin,
+        Ask::Put { .. } | Ask::Call { .. } => Access::Write,
+        Ask::Get(_)
+        | Ask::GetCached(_)
+        | Ask::Rotten(_)
+        | Ask::Query { .. }
+        | Ask::Witness(_)
+        | Ask::Inspect(_)
+        | Ask::Ping => Access::Read,
+    }
+}

@@ -1,0 +1,289 @@
+//! The peer: membership, the data plane and a router for its own requests, behind one entry point.
+
+mod frames;
+mod notices;
+
+use crate::Tuning;
+use crate::admission::{Admission, Pressure};
+use crate::door::Door;
+use crate::holding::{Contact, Holding};
+use crate::orders::Orders;
+use crate::parking::{Arrival, Parking};
+use crate::status::Counters;
+use alloc::{format, string::String, sync::Arc};
+use selvedge_membership::{Identity, Membership, Wish};
+use selvedge_role::Registry;
+use selvedge_router::Router;
+use selvedge_types::disk::{Area, DiskDone};
+use selvedge_types::net::{Access, Endpoint, Frame, LinkEvent, Sender};
+use selvedge_types::operation::{Operation, Order};
+use selvedge_types::{Bytes, Cx, Duration, Event, Now, OpId, Outputs, Probe, Rng, Standing, Time};
+use selvedge_view::{View, Views};
+
+/// How long an orderly stop waits for the disk, and for operations that were submitted here.
+const CLOSE_LIMIT: Duration = Duration::from_secs(2);
+/// At most one warning about bad frames is logged in this time.
+const WARNING_GAP: Duration = Duration::from_secs(5);
+
+/// What a peer is started with.
+#[derive(Clone)]
+pub struct Config {
+    /// Who it is.
+    pub identity: Identity,
+    /// The roles that it can run.
+    pub registry: Registry,
+    /// Computes views, or shares those that others computed.
+    pub views: Arc<dyn Views>,
+    /// Timeouts and limits.
+    pub tuning: Tuning,
+    /// The simulation's switches.
+    pub probe: Probe,
+    /// The source of all its randomness. It must be fresh for every start.
+    pub seed: u64,
+}
+
+/// Something that happens to a peer.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum Input {
+    /// A frame arrived on a link whose other end proved `access`.
+    Frame { from: Endpoint, access: Access, frame: Frame, pressure: Pressure },
+    /// A link failed.
+    Link { to: Endpoint, event: LinkEvent },
+    /// A file operation finished.
+    Disk(DiskDone),
+    /// The time that [`Peer::flush`] returned has come.
+    Tick,
+    /// Starts an operation, whose outcome comes back under `op`. That must be below 2^63.
+    Submit { op: OpId, operation: Operation },
+    /// An outside resource answered an effect. After an error the effect is sent again.
+    Outside { op: OpId, result: Result<Bytes, String> },
+    /// Hand over every role and stop. Ends with [`Event::Stopped`].
+    Stop,
+    /// Hand over every role and slot, and leave for good. Ends with [`Event::Stopped`].
+    Leave,
+}
+
+/// One peer.
+pub struct Peer {
+    rng: Rng,
+    probe: Probe,
+    sender: Sender,
+    pub(crate) parts: Parts,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Running,
+    /// The view no longer counts on this peer, which waits for its disk until the given time.
+    Closing(Time),
+    /// Membership writes the token that lets the next start be trusted.
+    Signing,
+    Stopped,
+}
+
+pub(crate) struct Parts {
+    pub identity: Identity,
+    registry: Registry,
+    tuning: Tuning,
+    pub membership: Membership,
+    pub router: Router,
+    /// Opened at the first view, which gives the number of slots.
+    pub holding: Option<Holding>,
+    /// How this process was admitted, until the disk is open and the data plane can be told.
+    admitted: Option<(Standing, bool)>,
+    pub admission: Admission,
+    door: Door,
+    parking: Parking,
+    orders: Orders,
+    stage: Stage,
+    submitted: usize,
+    quiet_until: Time,
+    pub counters: Counters,
+}
+
+impl Peer {
+    /// Starts a peer, which begins by reading its data folder.
+    pub fn boot(now: Now, config: Config, out: &mut Outputs) -> Peer {
+        let Config { identity, registry, views, tuning, probe, seed } = config;
+        let mut rng = Rng::new(seed);
+        let router = Router::new(&mut rng, Some(identity.site.clone()), tuning.router);
+        let door = Door::new(&mut rng);
+        let sender = Sender::default();
+        let mut cx =
+            Cx { now: now.time, wall_ms: now.wall_ms, sender, rng: &mut rng, probe: &probe, out };
+        let membership =
+            Membership::boot(&mut cx, identity.clone(), views, tuning.membership.clone());
+        let parts = Parts {
+            identity,
+            registry: registry.with_tuning(tuning.roles),
+            admission: Admission::new(now.time, tuning.admission),
+            tuning,
+            membership,
+            router,
+            holding: None,
+            admitted: None,
+            door,
+            parking: Parking::default(),
+            orders: Orders::default(),
+            stage: Stage::Running,
+            submitted: 0,
+            quiet_until: Time(0),
+            counters: Counters::default(),
+        };
+        Peer { rng, probe, sender, parts }
+    }
+
+    /// Takes one input.
+    pub fn handle(&mut self, now: Now, input: Input, out: &mut Outputs) {
+        self.step(now, out, |parts, cx| {
+            let checked = cx.out.sends.len();
+            parts.handle(cx, input);
+            parts.pump(cx, checked);
+        });
+    }
+
+    /// Ends a batch of inputs: starts group commits and sends what was batched. Returns when
+    /// [`Input::Tick`] is next due.
+    pub fn flush(&mut self, now: Now, out: &mut Outputs) -> Time {
+        self.step(now, out, |parts, cx| {
+            loop {
+                let checked = cx.out.sends.len();
+                parts.flush(cx);
+                if !parts.pump(cx, checked) {
+                    break;
+                }
+            }
+        });
+        self.parts.deadline()
+    }
+
+    fn step(&mut self, now: Now, out: &mut Outputs, step: impl FnOnce(&mut Parts, &mut Cx)) {
+        if self.parts.stage != Stage::Stopped {
+            let Peer { rng, probe, sender, parts } = self;
+            let mut cx =
+                Cx { now: now.time, wall_ms: now.wall_ms, sender: *sender, rng, probe, out };
+            parts.admission.on_step(cx.now);
+            parts.refresh_contact(&cx);
+            step(parts, &mut cx);
+            *sender = cx.sender;
+        }
+    }
+
+    /// The newest view that the peer has adopted.
+    pub fn view(&self) -> Option<&Arc<View>> {
+        self.parts.membership.view()
+    }
+}
+
+impl Parts {
+    fn refresh_contact(&mut self, cx: &Cx) {
+        if let Some(holding) = &mut self.holding {
+            let majority = self.membership.has_majority(cx.now) || cx.bug("write-without-majority");
+            holding.contact = Contact { majority, proven_since: self.membership.proven_since() };
+        }
+    }
+
+    fn handle(&mut self, cx: &mut Cx, input: Input) {
+        match input {
+            Input::Frame { from, access, frame, pressure: Pressure { arrived, unsent } } => {
+                self.admission.on_frame(cx.now, arrived);
+                if core::mem::replace(&mut cx.sender.bar, self.admission.bar()) == 0
+                    && cx.sender.bar > 0
+                {
+                    let waited = (cx.now - arrived).as_millis();
+                    self.warn(
+                        cx,
+                        format!(
+                            "overloaded: frames wait {waited} ms, so some requests are refused"
+                        ),
+                    );
+                }
+                self.counters.frames += 1;
+                let until = cx.now + self.tuning.holding.patience;
+                self.on_arrival(cx, Arrival { from, access, frame, until, unsent });
+            }
+            Input::Link { to, event } => {
+                self.membership.on_link(cx, to, event);
+                self.router.on_link(cx, to, event);
+            }
+            Input::Disk(done) => match (done.tag.area, &mut self.holding) {
+                (Area::Views, _) => self.membership.on_disk(cx, done),
+                (Area::Roles, Some(holding)) => {
+                    holding.shelf.on_journal_disk(cx, done);
+                    holding.on_durable(cx);
+                }
+                (Area::Chunks, Some(holding)) => holding.shelf.chunks.on_disk(cx, done),
+                (_, None) => {}
+            },
+            Input::Tick => self.tick(cx),
+            Input::Submit { op, operation } => {
+                self.submitted += 1;
+                self.router.on_contact(cx, self.membership.has_majority(cx.now));
+                self.router.submit(cx, op, operation);
+            }
+            Input::Outside { op, result } => {
+                let result = result
+                    .inspect_err(|cause| self.warn(cx, format!("an outside resource: {cause}")));
+                self.holding
+                    .iter_mut()
+                    .for_each(|it| it.on_effect(cx, op, result.clone().ok().map(Ok)));
+            }
+            Input::Stop => self.membership.stop(cx),
+            Input::Leave => {
+                self.membership.wish(cx, Wish::Order(Order::Remove(self.identity.name.clone())))
+            }
+        }
+    }
+
+    fn warn(&mut self, cx: &mut Cx, text: String) {
+        if cx.now >= self.quiet_until {
+            self.quiet_until = cx.now + WARNING_GAP;
+            cx.warn(text);
+        }
+    }
+
+    fn stop(&mut self, cx: &mut Cx) {
+        if core::mem::replace(&mut self.stage, Stage::Stopped) != Stage::Stopped {
+            cx.emit(Event::Stopped);
+        }
+    }
+
+    fn flush(&mut self, cx: &mut Cx) {
+        self.holding.iter_mut().for_each(|holding| holding.flush(cx));
+        if let Stage::Closing(limit) = self.stage {
+            let durable = self.holding.as_ref().is_none_or(|holding| holding.shelf.is_closed());
+            if durable && (self.submitted == 0 || cx.now >= limit) {
+                self.stage = Stage::Signing;
+                self.membership.close(cx);
+            } else if cx.now >= limit {
+                self.stop(cx);
+            }
+        }
+        self.membership.flush(cx);
+    }
+
+    fn tick(&mut self, cx: &mut Cx) {
+        if cx.now >= self.membership.deadline() {
+            self.membership.tick(cx);
+        }
+        if cx.now >= self.router.deadline() {
+            self.router.tick(cx);
+        }
+        self.holding.iter_mut().for_each(|holding| holding.tick(cx));
+        while let Some(arrival) = self.parking.take_overdue(cx.now) {
+            self.on_arrival(cx, arrival);
+        }
+    }
+
+    fn deadline(&self) -> Time {
+        let closing = match self.stage {
+            Stage::Stopped => return Time::NEVER,
+            Stage::Closing(limit) => limit,
+            Stage::Running | Stage::Signing => Time::NEVER,
+        };
+        let holding = self.holding.as_ref().map_or(Time::NEVER, Holding::deadline);
+        let own = self.router.deadline().min(self.parking.deadline()).min(closing);
+        self.membership.deadline().min(holding).min(own)
+    }
+}

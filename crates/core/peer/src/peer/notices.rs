@@ -1,0 +1,124 @@
+//! Carries what one of the peer's machines says to the others.
+
+use super::{CLOSE_LIMIT, Parts, Stage};
+use crate::holding::{FIRST_OWN_OP, Holding};
+use crate::parking::Arrival;
+use alloc::{sync::Arc, vec::Vec};
+use selvedge_membership::Notice;
+use selvedge_types::net::{Access, Endpoint};
+use selvedge_types::{Cx, Standing};
+use selvedge_view::View;
+
+impl Parts {
+    /// Passes notices between the machines, and frames from the peer to itself, until there are
+    /// none. Says whether there were any. Sends before `checked` are known to be for others.
+    pub(super) fn pump(&mut self, cx: &mut Cx, mut checked: usize) -> bool {
+        let own = Endpoint::Peer(self.identity.address);
+        let mut any = false;
+        loop {
+            let mut busy = false;
+            while let Some(notice) = self.membership.poll() {
+                busy = true;
+                self.on_membership(cx, notice);
+            }
+            while let Some((op, outcome)) = self.router.poll() {
+                busy = true;
+                if op.0 < FIRST_OWN_OP {
+                    self.submitted -= 1;
+                    cx.out.outcomes.push((op, outcome));
+                } else if let Some(holding) = &mut self.holding {
+                    holding.on_outcome(cx, op, outcome);
+                }
+            }
+            busy |= self.pump_holding(cx);
+            let looped: Vec<_> =
+                cx.out.sends.extract_if(checked.., |send| send.to == own).collect();
+            checked = cx.out.sends.len();
+            for send in looped {
+                busy = true;
+                let until = cx.now + self.tuning.holding.patience;
+                self.on_arrival(
+                    cx,
+                    Arrival {
+                        from: own,
+                        access: Access::Peer,
+                        frame: send.frame,
+                        until,
+                        unsent: 0,
+                    },
+                );
+            }
+            if !busy {
+                return any;
+            }
+            any = true;
+        }
+    }
+
+    fn pump_holding(&mut self, cx: &mut Cx) -> bool {
+        let Some(holding) = &mut self.holding else { return false };
+        let mut busy = holding.pump(cx);
+        if core::mem::take(&mut holding.asks.proof) {
+            busy = true;
+            self.membership.want_proof(cx);
+        }
+        for wish in holding.asks.wishes.drain(..) {
+            busy = true;
+            self.membership.wish(cx, wish);
+        }
+        for (op, operation) in holding.asks.operations.drain(..) {
+            busy = true;
+            self.router.submit(cx, op, operation);
+        }
+        // The shelf's view must be the one that membership judged, with no notice still to come.
+        let caught_up = |view: &Arc<View>| view.version() == holding.shelf.view.version();
+        if self.admitted.is_some()
+            && holding.shelf.is_open()
+            && self.stage == Stage::Running
+            && self.membership.view().is_some_and(caught_up)
+            && let Some(me) = self.membership.me()
+            && let Some((standing, first)) = self.admitted.take()
+        {
+            holding.admit(cx, me, standing, first);
+            self.unpark(cx);
+            return true;
+        }
+        busy
+    }
+
+    fn on_membership(&mut self, cx: &mut Cx, notice: Notice) {
+        match notice {
+            Notice::Admitted(standing) => {
+                let first = standing == Standing::Trusted && !self.membership.has_stop_token();
+                self.admitted = Some((standing, first));
+            }
+            Notice::View { view, skipped } => {
+                self.counters.views += 1;
+                let holding = self.holding.get_or_insert_with(|| {
+                    Holding::open(cx, view.clone(), self.registry.clone(), &self.tuning)
+                });
+                // A process that the view no longer lists must never vouch for anything again.
+                if self.membership.me().is_none() {
+                    holding.shelf.me = None;
+                }
+                holding.on_view(cx, view.clone(), skipped);
+                self.orders.on_view(cx, &view);
+                self.router.on_view(cx, view);
+                self.refresh_contact(cx);
+                self.unpark(cx);
+            }
+            Notice::Proof => {
+                self.router.on_contact(cx, self.membership.has_majority(cx.now));
+                self.refresh_contact(cx);
+                self.holding.iter_mut().for_each(|holding| holding.on_proof(cx));
+                self.unpark(cx);
+            }
+            Notice::MayStop if self.stage == Stage::Running => {
+                self.stage = Stage::Closing(cx.now + CLOSE_LIMIT);
+                self.holding.iter_mut().for_each(|holding| holding.close(cx));
+            }
+            Notice::MayStop => {}
+            Notice::Closed => self.stop(cx),
+        }
+    }
+}
