@@ -173,6 +173,9 @@ fn a_client_tries_everything(access: Access, seed: u64) {
     let is_untouched = page["values"].as_array().unwrap().iter().all(|value| value == 1);
     assert!(is_untouched || access == Access::Write, "a reader has appended: {page}");
     assert_eq!(outcome(get) == Done::Absent, access == Access::Read);
+    for peer in fabric.peers.iter().flatten().filter(|_| access == Access::Read) {
+        assert!(peer.status(fabric.now()).role_replicas <= 2, "a reader has created a role");
+    }
     for view in fabric.peers.iter().map(|peer| peer.as_ref().unwrap().view().unwrap()) {
         assert_eq!((view.up_count(), view.declared()[0].1), (PEERS, 2));
     }
