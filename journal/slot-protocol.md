@@ -56,3 +56,11 @@ for 1 step, 3 steps or to the end.
 It finds the five planted bugs that it is tried on. At first it missed one, an acknowledgement before
 fsync: with three holders up, losing a record takes two stalled disks and a rollback. A script with
 one holder down finds it.
+
+## Pacing
+
+On three peers one view changes all 65,536 slots, and levelling them at once held up failover: a write
+resumed after 0.47 to 0.53 s. Trusted holders now begin their rounds in steps, after the roles. A fixed
+step of 128 slots was wrong for larger fabrics, where each step costs a message to every fellow holder:
+`chunk-writes.toml`, with 60 peers, went from 413,000 messages to 582,000. The step now grows with the
+roster.

@@ -24,9 +24,11 @@ use selvedge_types::{Cx, Duration, PeerId, RoleId, SlotId, Standing, Time, ViewV
 use selvedge_view::Wish;
 
 const QUESTIONS_PER_MESSAGE: usize = 2048;
-/// Rounds that no request waits for begin this many at a time. In a small fabric one view changes
-/// every slot, and levelling them all at once would hold up the roles that must fail over.
-const ROUNDS_PER_STEP: usize = 128;
+/// Rounds that no request waits for begin in steps, of this many for each member of the roster. In
+/// a small fabric one view changes every slot, and levelling them all at once would hold up the
+/// roles that must fail over. Each step costs a message to each fellow holder, so larger fabrics
+/// take fewer.
+const ROUNDS_PER_MEMBER: usize = 40;
 const STEP: Duration = Duration::from_millis(2);
 
 /// How far the peer has got with one other member.
@@ -311,7 +313,7 @@ impl Levelling {
             self.begin_at = cx.now;
         }
         if cx.now >= self.begin_at {
-            for _ in 0..ROUNDS_PER_STEP {
+            for _ in 0..ROUNDS_PER_MEMBER * shelf.view.roster_len() {
                 match self.unbegun.pop_first() {
                     Some(slot) if self.rounds.contains_key(&slot) => {
                         self.audit_later(cx, shelf, slot)
