@@ -107,7 +107,7 @@ pub struct Member {
     pub draining: bool,
     /// Whether it is to be removed once it holds nothing.
     pub leaving: bool,
-    /// Whether an operator has given up its data since it last came up.
+    /// Whether an operator has given up its data since it last came up or went down.
     pub lost: bool,
     /// The hash of the one-use token that its orderly stop left on its disk.
     pub stop_token: Option<Hash>,

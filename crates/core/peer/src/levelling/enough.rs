@@ -39,11 +39,14 @@ pub fn is_enough(
     claims: &[(PeerId, Claim)],
     heard_all: bool,
 ) -> bool {
+    let lost = |peer| !view.is_up(peer) && view.member(peer).is_some_and(|member| member.lost);
+    // Nothing more can be learned. A holder that is merely down may have the only copy of something.
+    let exhausted = heard_all && config.holders.iter().all(|&peer| view.is_up(peer) || lost(peer));
     if !config.missing.is_empty() {
-        // Nothing is enough for an incomplete slot, and nothing is certified from one. Its members
-        // pool what they have, so that it is whole again when the missing holders return.
+        // Nothing is certified from an incomplete slot. But an order can complete it at any time,
+        // and the trust that was earned here then counts.
         cx.mark("level-incomplete-slot");
-        return heard_all;
+        return exhausted;
     }
     let level = claims.iter().map(|(_, claim)| claim.level).max().unwrap_or_default();
     if level == config.epoch {
@@ -60,9 +63,8 @@ pub fn is_enough(
     // An operator's word covers the faults that had happened when it was given, and no later one.
     let known =
         |&peer: &PeerId| view.member(peer).is_none_or(|member| member.since <= config.floor);
-    let covered = heard_all && config.floor > ViewVersion(0) && config.holders.iter().all(known);
+    let covered = exhausted && config.floor > ViewVersion(0) && config.holders.iter().all(known);
     // It also stands for as long as the peer that it named stays down, once all others have spoken.
-    let lost = |peer| !view.is_up(peer) && view.member(peer).is_some_and(|member| member.lost);
     let or_lost = |peer| answer(peer).or(lost(peer).then_some(Standing::Trusted));
     let rest = config.holders.iter().all(|&peer| or_lost(peer).is_some());
     let ordered = covered || rest && config.is_enough(or_lost);

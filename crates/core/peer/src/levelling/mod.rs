@@ -228,6 +228,13 @@ impl Levelling {
             (held.standing, held.level) = (Standing::Trusted, held.config.epoch);
             self.trusted.push(slot);
             self.settle(cx, shelf, slot);
+        } else if let Some(held) = shelf.slots.get_mut(slot)
+            && heard_all
+            && !held.config.missing.is_empty()
+            && !held.has_gathered()
+        {
+            held.pooled = held.config.epoch;
+            self.settle(cx, shelf, slot);
         }
         if heard_all && !must_level(shelf, slot) {
             self.rounds.remove(&slot);
@@ -241,13 +248,13 @@ impl Levelling {
         if is_filled && held.standing == Standing::Trusted {
             shelf.chunks.mark_intact(slot);
         }
-        if !(held.is_level() && (is_filled || cx.bug("move-ready-before-copy"))) {
+        if !(held.has_gathered() && (is_filled || cx.bug("move-ready-before-copy"))) {
             return;
         }
         let (config, recorded) = (&held.config, shelf.replicas.levelled(slot));
         let newly_down = |&peer: &PeerId| !enough::is_excused(&shelf.view, peer, recorded);
         let mut down = config.holders.iter().filter(|peer| !config.up.contains(peer));
-        if shelf.replicas.is_blank(slot) || down.any(newly_down) {
+        if held.is_level() && (shelf.replicas.is_blank(slot) || down.any(newly_down)) {
             shelf.replicas.record_levelled(slot, config.epoch);
         }
         if let Some(next) = &config.next
@@ -371,6 +378,6 @@ fn must_level(shelf: &Shelf, slot: SlotId) -> bool {
     shelf.slots.get(slot).is_some_and(|held| {
         let config = &held.config;
         let calm = config.next.is_none() && config.up.len() == config.holders.len();
-        !held.is_level() && (held.standing != Standing::Trusted || !calm)
+        !held.has_gathered() && (held.standing != Standing::Trusted || !calm)
     })
 }

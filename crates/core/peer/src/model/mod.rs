@@ -8,6 +8,7 @@ extern crate std;
 
 mod explore;
 mod history;
+mod losses;
 mod schedules;
 mod world;
 
@@ -59,6 +60,12 @@ enum Step {
     Wipe(usize),
     /// Starts to replace this holder with `D`. The move ends when its members say they are ready.
     Replace(usize),
+    /// The peer has been down past the grace time.
+    Out(usize),
+    /// Leaves the slot to `A` and `D`, once `B` and `C` are down and out.
+    Refill,
+    /// An operator declares the peer lost.
+    Lose(usize),
     Hold(Channel),
     Release(Channel),
     /// Holds every link to and from a node, and its views.

@@ -11,7 +11,7 @@ use selvedge_router::Router;
 use selvedge_store::testing::Disk;
 use selvedge_types::disk::{Area, DiskRequest};
 use selvedge_types::net::{Endpoint, Frame, Protocol, Sender, SocketAddr};
-use selvedge_types::operation::OutsideEffect;
+use selvedge_types::operation::{Order, OutsideEffect};
 use selvedge_types::request::{Ask, Request, Say};
 use selvedge_types::*;
 use selvedge_view::{Applicant, Cause, Edit, Founding, Grace, RULES, View, Wish};
@@ -215,6 +215,14 @@ impl World {
             Step::Replace(node) => {
                 let next = (A..=D).filter(|&other| other != node).map(|other| self.ids[other]);
                 self.decide(Edit::StartMove { slot: SLOT, next: next.collect() });
+            }
+            Step::Out(node) => self.decide(Edit::Out(self.ids[node])),
+            Step::Refill => {
+                let holders = [A, D].map(|node| self.ids[node]).into_iter().collect();
+                self.decide(Edit::Refill { slot: SLOT, holders });
+            }
+            Step::Lose(node) => {
+                self.decide(Edit::Order(Order::DeclareLost(applicant(self.ids[node]).name)));
             }
             Step::Hold(channel) => _ = self.held.insert(channel, usize::MAX),
             Step::Release(channel) => _ = self.held.remove(&channel),

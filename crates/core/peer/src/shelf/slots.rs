@@ -10,11 +10,19 @@ pub struct Slot {
     pub standing: Standing,
     /// The peer has, or knows the name of, everything acknowledged before this epoch.
     pub level: ViewVersion,
+    /// The last epoch in which the slot was incomplete and the peer took all that the members who
+    /// were up had. That is enough to replace a holder that is down, since it then counts as missing.
+    pub pooled: ViewVersion,
 }
 
 impl Slot {
     pub fn is_level(&self) -> bool {
         self.level == self.config.epoch && self.level > ViewVersion(0)
+    }
+
+    /// Whether there is nothing more to take from other members in this epoch.
+    pub fn has_gathered(&self) -> bool {
+        self.is_level() || self.pooled == self.config.epoch
     }
 
     /// Whether the peer may seal, witness and accept fenced effects.
@@ -106,7 +114,8 @@ impl Slots {
             self.replace(view.slots_of(me).collect(), |id| {
                 let holder = view.slot(id).holders.contains(&me);
                 let standing = if holder { standing(id) } else { Standing::Blank };
-                Slot { config: SlotConfig::default(), standing, level: ViewVersion(0) }
+                let (level, pooled) = Default::default();
+                Slot { config: SlotConfig::default(), standing, level, pooled }
             });
         }
         for (&id, slot) in self.ids.iter().zip(&mut self.held) {

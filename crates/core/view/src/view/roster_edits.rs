@@ -80,6 +80,7 @@ impl Draft<'_> {
 
     pub fn down(&mut self, peer: PeerId, incarnation: Incarnation, cause: Cause) -> Applied {
         require(self.listed(peer, incarnation)?.is_up(), "the peer is down already")?;
+        self.expire_loss(peer);
         let version = self.version();
         self.change_member(peer, |member| go_down(member, cause, version));
         Ok(())
@@ -97,6 +98,7 @@ impl Draft<'_> {
 
     pub fn stop(&mut self, peer: PeerId, incarnation: Incarnation, token: Hash) -> Applied {
         require(self.listed(peer, incarnation)?.stop_token.is_none(), "the peer has stopped")?;
+        self.expire_loss(peer);
         let version = self.version();
         self.change_member(peer, |member| {
             go_down(member, Cause::Stopped, version);
@@ -172,6 +174,14 @@ impl Draft<'_> {
             }
         }
         Ok(())
+    }
+
+    /// A peer that went on running after it was declared lost has acknowledged writes since, which
+    /// the operator has not given up. So the order ends when such a peer goes down.
+    fn expire_loss(&mut self, peer: PeerId) {
+        if self.base.member(peer).is_some_and(|member| member.is_up() && member.lost) {
+            self.change_member(peer, |member| member.lost = false);
+        }
     }
 
     fn declare_lost(&mut self, peer: PeerId) {

@@ -1,0 +1,60 @@
+//! `declare-lost` gives up what the named peer had at that time, and nothing else.
+
+use super::Channel::Link;
+use super::Step::{self, *};
+use super::world::World;
+use super::{A, B, C, D, X, Y};
+use selvedge_types::operation::Done;
+
+/// Plays the parts in order. Operation `get` reads the chunk that the one before it stored.
+fn keeps_the_chunk(parts: &[&[Step]], get: usize) -> World {
+    let mut world = World::new(None);
+    world.play(&parts.concat()).play(&[Heal; 6]).history.check().unwrap();
+    assert!(world.history.succeeded(get - 1));
+    assert!(matches!(world.history.outcome(get), Some(Ok(Done::Chunk(_)))));
+    world
+}
+
+/// Only `A` and `C` get the writes. Then `A` goes down, and `C` loses its disk.
+const ONLY_A_HAS_IT: &[Step] = &[
+    Hold(Link(X, B)),
+    Hold(Link(A, B)),
+    Hold(Link(C, B)),
+    Append(X, 1),
+    Put(X, 1),
+    Cut(A),
+    Wipe(C),
+    Down(A),
+    Release(Link(C, B)),
+];
+const ASK_AND_BRING_A_BACK: &[Step] = &[Get(Y, 1), Read(Y), Heal, Up(A)];
+
+#[test]
+fn the_order_does_not_give_up_another_holder_that_is_down() {
+    for named in [B, C] {
+        let world = keeps_the_chunk(&[ONLY_A_HAS_IT, &[Lose(named)], ASK_AND_BRING_A_BACK], 2);
+        assert_eq!(world.history.values(3), Some([1].into()));
+    }
+}
+
+#[test]
+fn the_order_does_not_give_up_what_a_running_peer_stores_later() {
+    let world = keeps_the_chunk(&[&[Lose(A)], ONLY_A_HAS_IT, ASK_AND_BRING_A_BACK], 2);
+    assert_eq!(world.history.values(3), Some([1].into()));
+}
+
+#[test]
+fn the_order_that_completes_a_slot_does_not_give_up_a_holder_that_is_down() {
+    let refill = [Down(B), Out(B), Up(B), Kill(C), Down(C), Out(C), Down(B), Refill];
+    let b_returns = [Up(B), Replace(C), Heal, Heal];
+    let put = [Hold(Link(X, B)), Hold(Link(A, B)), Hold(Link(D, B)), Put(X, 1)];
+    let faults = [Cut(A), Wipe(D), Down(A), Release(Link(D, B)), Lose(C)];
+    keeps_the_chunk(&[&refill, &b_returns, &put, &faults, ASK_AND_BRING_A_BACK], 1);
+}
+
+#[test]
+fn the_order_frees_a_slot_that_waits_for_the_named_peer() {
+    let mut world = World::new(None);
+    world.play(ONLY_A_HAS_IT).play(&[Lose(A), Append(Y, 2), Read(Y)]);
+    assert_eq!(world.history.values(3), Some([2].into()));
+}
