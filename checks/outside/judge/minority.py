@@ -34,15 +34,19 @@ def views(history: History) -> Iterator[str]:
     for cut in history.cuts:
         sightings = sorted(history.sightings, key=lambda s: s.start)
         inside = [s for s in sightings if _inside(cut, s)]
-        known = list({s.peer: s for s in reversed(inside)}.values())
-        if cut.hears:
-            theirs = (s for s in sightings if s.peer not in cut.minority and s.end < cut.end)
-            last = list({s.peer: s for s in theirs}.values())
-            known += last
-            # The majority may have decided a view since it was last asked.
-            inside = [s for s in inside if all(s.end < other.start for other in last)]
-        newest = max((s.answer["view"] for s in known), default=0)
+        had = max({s.peer: s.answer["view"] for s in reversed(inside)}.values(), default=0)
+        theirs = [s for s in sightings if s.peer not in cut.minority and s.end < cut.end]
+        majority = {s.peer for s in theirs if s.start > cut.start + WINDOW_S}
         for sighting in inside:
+            newest = had
+            if cut.hears and sighting.answer["view"] > had:
+                # A view that it heard is in the very next answer of whoever sent it.
+                then = {
+                    s.peer: s.answer["view"] for s in reversed(theirs) if s.start > sighting.end
+                }
+                if not then or then.keys() < majority:
+                    continue
+                newest = max(then.values())
             if sighting.answer["view"] > newest:
                 yield f"a view of its own during {cut}: {sighting}"
 

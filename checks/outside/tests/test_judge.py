@@ -202,6 +202,16 @@ class Minorities(Case):
             record = History(sightings=sightings, cuts=[replace(CUT, hears=hears)])
             self.expect(record, *["minority-views"] * broken)
 
+    def test_a_view_that_the_majority_only_reaches_later_was_not_heard(self) -> None:
+        views = ((0, 14, 1), (0, 15, 2), (1, 16, 1), (1, 18, 2))
+        sightings = [Sighting(p, at, at + 0.1, "status", {"view": v}) for p, at, v in views]
+        self.expect(History(sightings=sightings, cuts=[replace(CUT, hears=True)]), "minority-views")
+
+    def test_a_peer_last_seen_before_the_cut_excuses_no_view(self) -> None:
+        views = ((2, 5, 1), (0, 14, 1), (0, 16, 2), (1, 18, 1))
+        sightings = [Sighting(p, at, at + 0.1, "status", {"view": v}) for p, at, v in views]
+        self.expect(History(sightings=sightings, cuts=[replace(CUT, hears=True)]), "minority-views")
+
     def test_an_activation(self) -> None:
         self.expect(history(read(14, "", 1), read(16, "", 2)), "minority-knows")
         self.expect(history(read(14, "", 1), read(21, "", 2)))
