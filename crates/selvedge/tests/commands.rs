@@ -90,5 +90,7 @@ fn a_removed_peer_hands_everything_over() {
     let owner = fabric.json(&["explain", "list/19"])["owner"].as_str().unwrap().to_owned();
     assert_eq!(fabric.json(&["drain", &owner, "--wait"])["state"], "drained");
     assert_eq!(fabric.json(&["remove", &owner, "--wait"])["state"], "removed");
+    let other = if owner == "peer-0" { "peer-1" } else { "peer-0" };
+    fails(&fabric, &["remove", other], 2, "fewer than three copies");
     assert_eq!(fabric.json(&["call", "list/19", "read"])["result"]["length"], 1);
 }

@@ -18,6 +18,10 @@ pub struct Orders {
 impl Orders {
     /// Takes an order, and says whether a new view is needed for it.
     pub fn take(&mut self, cx: &mut Cx, view: &View, caller: Caller, order: &Order) -> bool {
+        if let Some(cause) = view.objection_to(order) {
+            caller.refuse(cx, view.version(), Refusal::Invalid(cause));
+            return false;
+        }
         let waits = !answer(cx, view, caller, order);
         if waits {
             self.waiting.retain(|(other, _)| *other != caller);

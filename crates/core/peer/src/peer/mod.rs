@@ -170,6 +170,11 @@ impl Peer {
         }
     }
 
+    /// Why an operator's request for [`Input::Leave`] should be refused, if it should.
+    pub fn objection_to_leaving(&self) -> Option<String> {
+        self.view()?.objection_to(&Order::Remove(self.parts.identity.name.clone()))
+    }
+
     /// The newest view that the peer has adopted.
     pub fn view(&self) -> Option<&Arc<View>> {
         self.parts.membership.view()

@@ -12,6 +12,19 @@ impl View {
         self.body.has_order(order)
     }
 
+    /// Why an order that is valid should not be taken from an operator now. A peer that is down
+    /// may always be removed, since two of three can admit no joiner.
+    pub fn objection_to(&self, order: &Order) -> Option<String> {
+        let Order::Remove(name) = order else { return None };
+        let runs = self
+            .find(name)
+            .and_then(|peer| self.member(peer))
+            .is_some_and(|member| member.is_up() && !member.leaving);
+        let staying = self.members().filter(|(_, other)| !other.draining && other.name != *name);
+        (runs && self.roster_len() >= 3 && staying.count() < 3).then(|| format!(
+"removing {name:?} would leave fewer than three copies; add a peer first, or stop it first if the fabric is meant to shrink"))
+    }
+
     /// Whether `peer` may stop asking, because its wish is met or can no longer be.
     pub fn reflects(&self, peer: PeerId, wish: &Wish) -> bool {
         let Some(member) = self.member(peer).filter(|member| member.is_listed()) else {
