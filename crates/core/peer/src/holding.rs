@@ -39,6 +39,8 @@ impl Caller {
 #[derive(Clone, Copy, Default)]
 pub struct Contact {
     pub majority: bool,
+    /// Whether that majority has a newer view.
+    pub behind: bool,
     /// When the newest complete proof began.
     pub proven_since: Option<Time>,
 }

@@ -88,6 +88,10 @@ impl Serving {
                 if !contact.majority {
                     return Err(Refusal::NoMajority);
                 }
+                // Once the cut heals, the proof may come before the views that say so.
+                if contact.behind {
+                    return Err(Refusal::CatchingUp);
+                }
                 caller.answer(cx, config.epoch, Say::Absent);
                 Ok(())
             }

@@ -27,6 +27,7 @@ impl Roster {
 
 /// The watch's protocol. In an answer, `lead` is how long before the question's arrival the
 /// evidence began. The asker takes it from the time of asking, so transit makes evidence older.
+/// `newest` is the newest view among those who answered, which the relay may not have yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum WatchMessage {
@@ -39,13 +40,13 @@ pub enum WatchMessage {
     /// Asks a relay for a proof with a lead of at most `max_lead`.
     Prove { stamp: Stamp, max_lead: Duration },
     /// More than half of `roster` answered a challenge.
-    Proven { stamp: Stamp, lead: Duration, roster: Roster },
+    Proven { stamp: Stamp, lead: Duration, roster: Roster, newest: ViewVersion },
     /// The relay is running, but has no such proof yet.
     Unproven,
     /// Asks a relay who in its group answers.
     Count { stamp: Stamp, max_lead: Duration },
     /// These peers answered. More may follow. Names, unlike sums, can't be counted twice.
-    Counted { stamp: Stamp, lead: Duration, peers: Vec<PeerId> },
+    Counted { stamp: Stamp, lead: Duration, peers: Vec<PeerId>, newest: ViewVersion },
     /// To a judge: the sender can't reach these peers, each up since that version.
     Accuse(Vec<(PeerId, ViewVersion, Cause)>),
     /// To a judge: the sender can't reach the peers that this view lists as up in the site.

@@ -4,7 +4,7 @@ use crate::strain::Strain;
 use crate::{Stamp, Tuning, WatchMessage};
 use alloc::{collections::VecDeque, sync::Arc};
 use selvedge_types::net::{Endpoint, Lane};
-use selvedge_types::{Cx, Duration, PeerId, Time};
+use selvedge_types::{Cx, Duration, PeerId, Time, ViewVersion};
 use selvedge_view::View;
 
 /// A fabric with more groups than this is large.
@@ -17,6 +17,8 @@ pub(crate) struct Post {
     pub me: PeerId,
     pub tuning: Tuning,
     pub strain: Strain,
+    /// The newest view that any peer it has heard from, or heard of in a count, had.
+    pub newest: ViewVersion,
     /// Messages to itself, so that a peer can be its own relay or judge with no special case.
     pub loopback: VecDeque<WatchMessage>,
     /// Hides the clock in stamps, so that an answer to an earlier process proves nothing.
@@ -25,8 +27,8 @@ pub(crate) struct Post {
 
 impl Post {
     pub fn new(cx: &mut Cx, view: Arc<View>, me: PeerId, tuning: Tuning) -> Post {
-        let (strain, loopback) = Default::default();
-        Post { view, me, tuning, strain, loopback, salt: cx.rng.u64() }
+        let (strain, newest, loopback) = Default::default();
+        Post { view, me, tuning, strain, newest, loopback, salt: cx.rng.u64() }
     }
 
     /// What overload may add to an exchange, which takes up to eight hops with its handshakes.

@@ -83,6 +83,7 @@ impl Watch {
     ) -> Result<(), WireError> {
         let message = envelope.message()?;
         if let (Some(listed), Some(peer)) = (&mut self.listed, envelope.sender.peer) {
+            listed.post.newest = listed.post.newest.max(envelope.sender.view);
             listed.step(cx, |listed, cx| listed.on_message(cx, from, peer, message));
         }
         Ok(())
@@ -137,6 +138,11 @@ impl Watch {
     /// Whether more than half of the roster was in two-way reach within the last 3 s.
     pub fn has_majority(&self, now: Time) -> bool {
         self.listed.as_ref().is_some_and(|listed| listed.holder.has_majority(now))
+    }
+
+    /// Whether a peer that was counted, or any other, has a newer view than this one.
+    pub fn is_behind(&self) -> bool {
+        self.listed.as_ref().is_some_and(|listed| listed.post.view.version() < listed.post.newest)
     }
 
     /// When the newest complete proof began.
@@ -270,7 +276,8 @@ impl Listed {
             WatchMessage::Prove { stamp, max_lead } => {
                 self.prover.on_prove(cx, post, question(stamp, max_lead));
             }
-            WatchMessage::Proven { stamp, lead, roster } => {
+            WatchMessage::Proven { stamp, lead, roster, newest } => {
+                post.newest = post.newest.max(newest);
                 self.silent.heard(peer);
                 let Some(asked) = post.read(stamp, now) else { return };
                 let had_majority = self.holder.has_majority(now);
@@ -282,7 +289,8 @@ impl Listed {
             WatchMessage::Count { stamp, max_lead } => {
                 self.poller.on_count(cx, post, question(stamp, max_lead));
             }
-            WatchMessage::Counted { stamp, lead, peers } => {
+            WatchMessage::Counted { stamp, lead, peers, newest } => {
+                post.newest = post.newest.max(newest);
                 self.silent.heard(peer);
                 let Some(asked) = post.read(stamp, now) else { return };
                 self.prover.on_counted(cx, post, peer, (asked, lead), &peers);

@@ -131,6 +131,11 @@ impl Membership {
         self.me().is_some() && self.watch.has_majority(now)
     }
 
+    /// Whether the majority that this peer reaches is known to have a newer view.
+    pub fn is_behind(&self) -> bool {
+        self.watch.is_behind()
+    }
+
     /// When the challenge of the newest complete proof was issued.
     pub fn proven_since(&self) -> Option<Time> {
         self.me().and(self.watch.proven_since())

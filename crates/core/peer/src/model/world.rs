@@ -176,7 +176,8 @@ impl World {
         self.run(node, |it, cx| {
             let registry = Registry::stock().with_role::<Actor>();
             let mut holding = Holding::open(cx, it.view.clone(), registry, &Tuning::default());
-            holding.contact = Contact { majority: true, proven_since: Some(Time::NEVER) };
+            holding.contact =
+                Contact { majority: true, behind: false, proven_since: Some(Time::NEVER) };
             let admitted = Some((standing, standing == Standing::Trusted));
             it.machine = Machine::Peer(Box::new(holding), admitted);
         });

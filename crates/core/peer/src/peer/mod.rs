@@ -185,7 +185,9 @@ impl Parts {
     fn refresh_contact(&mut self, cx: &Cx) {
         if let Some(holding) = &mut self.holding {
             let majority = self.membership.has_majority(cx.now) || cx.bug("write-without-majority");
-            holding.contact = Contact { majority, proven_since: self.membership.proven_since() };
+            let (behind, proven_since) =
+                (self.membership.is_behind(), self.membership.proven_since());
+            holding.contact = Contact { majority, behind, proven_since };
         }
     }
 

@@ -32,6 +32,8 @@ pub struct Fabric {
     pub outcomes: Vec<(OpId, Outcome)>,
     /// Why processes gave up.
     pub fatal: Vec<String>,
+    /// Whether the network loses a frame.
+    pub loses: Box<dyn Fn(&Letter) -> bool>,
     /// The machine whose process has another name than the one it was founded with.
     renamed: Option<usize>,
     client: Option<Client>,
@@ -86,6 +88,7 @@ impl Fabric {
             peers: (0..PEERS).map(|_| None).collect(),
             outcomes: Vec::new(),
             fatal: Vec::new(),
+            loses: Box::new(|_| false),
             client: None,
             disks: vec![Disk::new(seed); PEERS],
             deadlines: [Time::NEVER; PEERS + 1],
@@ -159,7 +162,8 @@ impl Fabric {
     fn carry_out(&mut self, from: usize, out: Outputs) {
         for send in out.sends {
             let to = (0..=CLIENT).find(|&node| endpoint(node) == send.to);
-            self.letters.extend(to.map(|to| Letter { from, to, frame: send.frame }));
+            let letter = to.map(|to| Letter { from, to, frame: send.frame });
+            self.letters.extend(letter.filter(|letter| !(self.loses)(letter)));
         }
         self.requests.extend(out.disk.into_iter().map(|request| (from, request)));
         self.outcomes.extend(out.outcomes);

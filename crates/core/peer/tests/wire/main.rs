@@ -1,6 +1,7 @@
 //! Seeded fuzzing of running peers and clients, with frames of every protocol.
 
 mod fabric;
+mod healing;
 mod mutate;
 
 use fabric::{CLIENT, Fabric, Letter, PEERS, endpoint, list};

@@ -29,7 +29,8 @@ impl Poll {
     fn tell(&self, cx: &mut Cx, post: &mut Post, asker: &Question, peers: &[PeerId]) {
         if !peers.is_empty() {
             let (stamp, lead) = (asker.stamp, asker.arrived - self.began);
-            post.reply(cx, asker.from, WatchMessage::Counted { stamp, lead, peers: peers.into() });
+            let (peers, newest) = (peers.into(), post.newest);
+            post.reply(cx, asker.from, WatchMessage::Counted { stamp, lead, peers, newest });
         }
     }
 

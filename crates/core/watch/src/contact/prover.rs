@@ -225,5 +225,9 @@ impl Prover {
 
 fn answer(cx: &mut Cx, post: &mut Post, question: &Question, since: Time) {
     let (stamp, lead, roster) = (question.stamp, question.arrived - since, Roster::of(&post.view));
-    post.reply(cx, question.from, WatchMessage::Proven { stamp, lead, roster });
+    post.reply(
+        cx,
+        question.from,
+        WatchMessage::Proven { stamp, lead, roster, newest: post.newest },
+    );
 }

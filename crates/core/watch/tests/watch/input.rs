@@ -19,9 +19,14 @@ fn nonsense_and_answers_to_another_process_prove_nothing() {
             let messages = [
                 WatchMessage::Pong(stamp),
                 WatchMessage::Prove { stamp, max_lead: lead },
-                WatchMessage::Proven { stamp, lead, roster },
+                WatchMessage::Proven { stamp, lead, roster, newest: Default::default() },
                 WatchMessage::Count { stamp, max_lead: lead },
-                WatchMessage::Counted { stamp, lead, peers: (0..99).map(PeerId).collect() },
+                WatchMessage::Counted {
+                    stamp,
+                    lead,
+                    peers: (0..99).map(PeerId).collect(),
+                    newest: Default::default(),
+                },
                 WatchMessage::Accuse(vec![(peer, version, Cause::Stopped)]),
                 WatchMessage::AccuseSite { site: SiteId(number as u16), as_of: version },
             ];
