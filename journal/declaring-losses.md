@@ -1,8 +1,8 @@
 # What an operator's orders give up
 
 The sweep's operator only ever names the one peer that is really gone, so it can't find an order
-that gives up too much. Reading the rules did. Each schedule below failed as a test before its fix,
-with a 404 for an acknowledged chunk: `model/losses.rs` and `tests/wire/healing.rs` in `core/peer`.
+that gives up too much. Reading the rules did. Each schedule below failed as a test before its fix:
+`model/losses.rs` and `tests/wire/healing.rs` in `core/peer`.
 
 | Schedule | Cause | Fix |
 |---|---|---|
