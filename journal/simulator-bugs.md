@@ -47,8 +47,13 @@ quorum stands in for the outgoing holder, and in an incomplete one nothing does.
 
 ## What fuzzing the wire found
 
-No frame caused a panic. One made a peer loop for ever: a replica's answer that named the owner itself as its sender
-had the owner pull a log from itself. Pulls now refuse that source.
+| Frame from a peer | Effect | Fix |
+|---|---|---|
+| A replica's answer that names the owner itself as its sender | The owner pulls a log from itself for ever. | Pulls refuse that source. |
+| An image at the highest index | The next turn overflows, and the peer panics. | Such an image is refused. |
+
+Reading the code for the first hang turned up another that needs no lie. A new peer at a dead member's address passed
+others' petitions on to itself for ever. It now finds that rank silent.
 
 ## What the checkers had let pass
 

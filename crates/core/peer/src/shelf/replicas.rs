@@ -159,7 +159,8 @@ impl Replicas {
 
     /// Replaces the role's log with an image of another, if that is newer.
     pub fn install(&mut self, role: &RoleId, pos: Pos, pairs: Vec<Pair>) {
-        if pos > self.last_of(role) {
+        // No log gets this long, and a garbled index must leave room for the records that follow.
+        if pos > self.last_of(role) && pos.index < u64::MAX / 2 {
             let lsn = self.write_image(role, pos, &pairs);
             self.edit(role, lsn, |log| *log = Log::from_image(pos, pairs));
         }

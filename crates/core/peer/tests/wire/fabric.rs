@@ -170,6 +170,8 @@ impl Fabric {
         for event in out.events {
             if let Event::Fatal(cause) = event {
                 self.fatal.push(cause);
+                // A peer that was removed gives up at every start.
+                self.deliveries += 100;
                 return self.start(from);
             }
         }
