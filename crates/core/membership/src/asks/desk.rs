@@ -15,6 +15,9 @@ const CAPACITY: usize = 1 << 18;
 /// Wishes for the planner are many and patient, so they are repeated this much less often.
 pub(super) const PLANNER_SLOWDOWN: u32 = 4;
 
+/// Stalls that begin together in more sites than this have one cause, which is no disk of theirs.
+const SCATTERED_SITES: usize = 16;
+
 /// A later ask replaces an earlier one with the same key. Edits are made in this order, so a
 /// successor is admitted before a verdict on its predecessor, and joiners see who is really up.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -194,10 +197,20 @@ impl Desk {
         if stalls == 0 || view.roster_len() <= super::LARGE_ROSTER {
             return true;
         }
-        if stalls > super::LARGE_ROSTER.max(view.roster_len() / 10) {
+        if stalls > super::LARGE_ROSTER.max(view.roster_len() / 10)
+            || self.stalls_are_scattered(view)
+        {
             self.stalls_at = Some(now + tuning.repeat * 8);
         }
         *self.stalls_at.get_or_insert(now + tuning.repeat * 3 / 4) <= now
+    }
+
+    fn stalls_are_scattered(&self, view: &View) -> bool {
+        let site = |dated: &Dated| match dated.ask {
+            Ask::Wish { peer, .. } if dated.ask.is_stall() => Some(view.member(peer)?.site),
+            _ => None,
+        };
+        self.for_views().filter_map(site).collect::<BTreeSet<_>>().len() > SCATTERED_SITES
     }
 
     pub fn has_verdict_on(&self, peer: PeerId) -> bool {

@@ -155,3 +155,14 @@ fn a_stall_of_most_disks_at_once_changes_no_view_and_one_that_outlasts_it_does()
     world.until(ms(20_000), |world| world.view(0).member(PeerId(20)).unwrap().stalled);
     assert_eq!(world.view(0).members().filter(|(_, member)| member.stalled).count(), 1);
 }
+
+#[test]
+fn stalls_that_begin_together_in_many_sites_change_no_view() {
+    let mut world = World::running(9, 200, 20);
+    let before = world.newest();
+    for host in 100..120 {
+        world.with(host, |machine, cx| machine.wish(cx, Wish::Stalled(true)));
+    }
+    world.run(ms(5000));
+    assert_eq!(world.newest(), before);
+}

@@ -61,8 +61,11 @@ impl Holder {
             return;
         }
         self.never_lapses = cx.bug("watch-no-lapse");
-        silent
-            .allow_for(post, self.proven.map(|since| (cx.now - since).saturating_sub(PROOF_LIFE)));
+        silent.allow_for(
+            post,
+            self.proven
+                .map(|_| post.tuning.hedge * 3 * self.tries.saturating_sub(QUICK_TRIES * 3 / 2)),
+        );
         let Post { view, tuning, me, .. } = &*post;
         let direct = view.roster_len() <= tuning.direct_roster
             || (self.wanted.is_some() && view.roster_len() <= tuning.direct_fresh_roster);

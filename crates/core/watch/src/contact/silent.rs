@@ -19,11 +19,11 @@ pub(crate) struct Silent {
 }
 
 impl Silent {
-    /// Takes how long ago this peer's proof lapsed, or `None` if it never had one. Haste is for
+    /// Takes how long this peer has tried in vain, or `None` if it never had a proof. Haste is for
     /// keeping a proof. Without one, silence more likely means a cut or an overload than a pause,
     /// and further relays would only add their links to it.
-    pub fn allow_for(&mut self, post: &Post, lapsed: Option<Duration>) {
-        let lenience = lapsed.map_or(MOST_LENIENCE, |lapsed| (lapsed / 2).min(MOST_LENIENCE));
+    pub fn allow_for(&mut self, post: &Post, in_vain: Option<Duration>) {
+        let lenience = in_vain.map_or(MOST_LENIENCE, |in_vain| (in_vain / 2).min(MOST_LENIENCE));
         self.lenience = if post.is_large() { lenience } else { Duration::ZERO };
     }
 
