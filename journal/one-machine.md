@@ -1,0 +1,93 @@
+# 4,000 processes on one machine
+
+## The problem
+
+The simulator founded 4,000 peers and took them through a site restart in under a second. The first
+live founding of that size never served. The simulator gives each peer its own processor and disk.
+Here 125 peers share a core and all share one disk, so whatever one peer does about a late answer
+makes everybody's answers later. Every failure below is a timeout that fed the load which caused it.
+
+All live figures are single runs on an otherwise quiet virtual machine with 32 cores and 128 GB.
+
+## Founding, step by step
+
+| Commit | Result | Sockets at most | What it showed |
+|---|---|---|---|
+| `614cde2`, 1,000 peers | Served after 31 s | | The machine was saturated throughout |
+| `614cde2` | Nothing in 90 s | 1,170,000 when sampled | The watch's hedging |
+| `c2067d6` | Nothing in 80 s | 290,000 until view 4 | Rival proposers |
+| `9bfd9e5` | Served after 90 s, and then moved 10,290 roles | 1,470,000 | Slow disks, and more hedging |
+| `640b814` | About 56 s, going by the peers' records | 710,000 | |
+| `db2f8fb` | 50 s | | |
+
+Fellow holders alone need about 400,000 sockets. Each step changed several things, so the causes
+were read from logs, profiles and the code, and were not isolated one by one.
+
+**Every peer became a relay.** A relay had 200 ms to answer. After six late ones a peer became its own
+relay and dialled every group, and a relay with no answers picked random members, which each dialled
+their whole group. The options were:
+
+| Option | Outcome |
+|---|---|
+| A longer fixed hedge | Not tried again: 300 ms had already lapsed proofs in a cut |
+| A limit on handshakes in flight | Not built: it delays the links and removes none |
+| Timeouts that follow the answers' delays | Not built: at the start of an overload there are no answers |
+| **Timeouts that follow the peer's own late timers**, as in Lifeguard | Kept. One late timer is a pause, and two in a row are an overload |
+| **No peer makes itself a relay in a large fabric** | Kept. It asks the relays of four other groups |
+| **More patience from a peer that has no proof** | Kept. Haste only serves to keep a proof |
+
+The guess was that late timers would be enough. The storm came back at `9bfd9e5`, probably because the
+scheduler wakes a mostly idle process promptly, so that only the busy relays saw the overload.
+
+Two of these fixes had faults of their own. A relay's pacing was stretched with the overload, and ran
+up a debt that kept proofs away after it ended. A test that starves 1,000 modelled peers found that. And
+patience first grew with the age of the last proof, which a peer's own pause ages too. That gave 6 lapses
+in a modelled pause storm of 4,000. Counting tries gives none.
+
+**A rival won the first views.** While the first rank was busy, about a dozen others stepped in. Views 2
+and 3 took 47 s and left most peers unadmitted, as happens when the winner holds few of the asks. Each
+rival's ballot also makes 4,000 voters write the accepted change again and send it back, and file
+writes and copying led the profile. Now later ranks hold back for 2.5 ms a member, the proposer waits
+while asks keep coming, and a large change gets time before it is sent again. Since then view 2 has
+admitted all 4,000.
+
+**One slow disk looked like thousands.** A disk that stalls for 3 s gives up its peer's roles, and that
+ask was urgent: it went straight to the proposer, and then down the ranks. It now goes by way of the
+gatherers, and moves nothing when hundreds stall together. The founding at `640b814` moved 12 roles.
+
+## Idle cost
+
+An idle peer's profile is flat, and switching to the process leads it. So the cost is the number of
+times that it wakes.
+
+| Change | Effect |
+|---|---|
+| Each beat goes to two of four neighbours in turn | Modelled, 4,000 peers: 45,782 to 34,035 messages a second, and 15 to 9 for the median peer. The slowest verdict took 5,167 ms, against 5,132 |
+| A kernel timer, since tokio's wheel wakes twice for a wait over 64 ms | 1.58 to 1.40 ms a second, in one run of 140 peers each on a busy machine |
+| Purging mimalloc's free pages at once | 7.5 to 7.1 MB private with 100 peers. Dropped |
+
+With only the first, an ordinary peer of 4,000 took 0.85 ms a second and 11.9 MB of its own. Its resident
+size of 23.9 MB misses the aim of 15. Half of that is the shared program, which could be unmapped
+to improve the figure and save nothing.
+
+## Where live runs disagree with the simulator
+
+| Site restart, 4,000 peers | Simulated, 3,000 a second | Live, 2,000 | Live, 8,000 |
+|---|---|---|---|
+| Longest time without an owner | 0.77 s | 12.3 s | 48 s |
+| Generation changes, in all / most | 1,234 / 2 | 3,394 / 4 | 4,395 / 5 |
+| Views | 8 | 10 | 20 |
+| One view after | 0.8 s | 3.6 s | 41 s |
+| Slots moved, writes lost | 0, 0 | 0, 0 | 0, 0 |
+
+The verdict came within about a second, and there was no false one. Then every peer had to vote, adopt
+the view and level its slots at once. At 2,000 a second the machine went from 30% busy to about 90%, the
+profile had no peak, and the site's roles were back after about 5 s. By then hundreds of peers had seen a
+sync take 3 s, so their roles moved too, and each such view cost everyone again. At 8,000 a second the
+machine stayed saturated to the end of the run, so overload can still feed on itself here.
+
+Stalls in more than 16 sites at once now move no role. Three times slower pacing of fresh proofs was tried
+too, and dropped because it lapsed proofs in the modelled pause storm.
+
+The simulator still has no processor or disk that peers share, so it can't show any of this. Only the
+watch's own model has gained starvation.
