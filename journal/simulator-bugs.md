@@ -82,3 +82,6 @@ others' petitions on to itself for ever. It now finds that rank silent.
   cut, made two blank disks. The next damage now waits half a second, and for the disk to be idle.
 - An activation had its proof, waited out one cut, and committed inside a second. The check of the minority already
   allowed for pauses there, and now also for a second cut.
+- In an incomplete slot, a write that a cut had delayed reached the survivor just before a move ended, and the move
+  seemed to have skipped it. The missing holders had it all along, so a chunk on one of their disks is not demanded.
+- A view that admitted a restarted peer was known only to a minority that was then cut off. The rest rightly waited.

@@ -142,7 +142,8 @@ impl<'a> Case<'a> {
             return;
         }
         let mut decided = BTreeMap::new();
-        for sighting in &self.sightings {
+        // A view that only the other side of a cut has seen admits nobody on this one.
+        for sighting in self.sightings.iter().filter(|sighting| self.connected[sighting.peer]) {
             if let Seen::ViewAdopted { version, .. } = sighting.seen {
                 decided.entry(version).or_insert(sighting.at);
             }
@@ -157,7 +158,7 @@ impl<'a> Case<'a> {
         let voters: Vec<_> = roster.iter().filter(|(peer, _)| votes(**peer)).collect();
         // A quorum must hold without some of the votes of processes that no view has admitted.
         let is_doubted = |(peer, admitted): &&(&usize, &ViewVersion)| {
-            self.restarts[**peer].last() > decided.get(admitted)
+            self.restarts[**peer].last() > decided.range(**admitted..).map(|(_, at)| at).min()
         };
         let (size, majority) = (roster.len(), roster.len() / 2 + 1);
         let discarded = voters.iter().filter(is_doubted).count().min((size / 10).max(1));

@@ -71,6 +71,8 @@ impl Chunks {
             for (hash, body, _) in chunks.filter(|(.., version)| *version < old.placed) {
                 if let Some(peer) = new.holders.iter().find(|peer| has(peer, body) == Some(false))
                     && old.up.iter().any(|peer| is_source(peer, hash, body))
+                    // A late frame may bring a source a chunk for which the slot still waits.
+                    && !new.missing.iter().any(|peer| has(peer, body) == Some(true))
                 {
                     let (version, node) = (after.version(), node_of(before, *peer));
                     let detail = format!(
