@@ -138,7 +138,6 @@ impl<'a> Draft<'a> {
         let delta = Delta {
             members: self.members.into_iter().collect(),
             slots: self.slots.into_iter().collect(),
-            declared: !Arc::ptr_eq(&self.body.declared, &self.base.body.declared),
         };
         self.body.seal(Some(delta))
     }

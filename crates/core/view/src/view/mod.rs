@@ -14,7 +14,7 @@ pub use founding::{Founding, FoundingError, Grace};
 pub use snapshot::DecodeError;
 
 use crate::{Candidate, Member, pages::Pages};
-use alloc::{boxed::Box, collections::BTreeSet, sync::Arc, vec, vec::Vec};
+use alloc::{boxed::Box, collections::BTreeSet, sync::Arc, vec::Vec};
 use core::fmt;
 use declared::Declared;
 use layout::Layout;
@@ -93,7 +93,6 @@ impl Row {
 struct Delta {
     members: Vec<PeerId>,
     slots: Vec<SlotId>,
-    declared: bool,
 }
 
 /// The shared part of a view, which the next one starts from.
@@ -121,7 +120,6 @@ pub struct View {
     digest: Hash,
     /// `None` for a view that came from a snapshot.
     delta: Option<Delta>,
-    affected: OnceBox<Vec<bool>>,
     succession: OnceBox<Vec<PeerId>>,
     snapshot: OnceBox<Bytes>,
 }
@@ -268,29 +266,6 @@ impl View {
     /// snapshot. The slots of [`View::changed_members`] may have new epochs and owners too.
     pub fn changed_slots(&self) -> Option<&[SlotId]> {
         self.delta.as_ref().map(|delta| &delta.slots[..])
-    }
-
-    /// False only if `peer`, its slots, their owners and their declared roles are all as they
-    /// were in `previous`.
-    pub fn affects(&self, previous: &View, peer: PeerId) -> bool {
-        let follows = previous.version().0 + 1 == self.version().0;
-        let Some(delta) = self.delta.as_ref().filter(|delta| follows && !delta.declared) else {
-            return previous.version() != self.version();
-        };
-        let affected = self.affected.get_or_init(|| {
-            let mut affected = vec![false; self.id_limit()];
-            let shared = delta.members.iter().flat_map(|&member| self.slots_of(member));
-            let rows = shared.chain(delta.slots.iter().copied()).filter_map(|slot| self.row(slot));
-            let old_rows = delta.slots.iter().filter_map(|&slot| previous.row(slot));
-            let peers = rows
-                .chain(old_rows)
-                .flat_map(|row| row.members().chain(row.missing().iter().copied()));
-            for peer in peers.chain(delta.members.iter().copied()) {
-                affected[peer.0 as usize] = true;
-            }
-            Box::new(affected)
-        });
-        affected.get(peer.0 as usize).is_some_and(|&affected| affected)
     }
 
     /// The kinds whose roles are always on, with how many there are of each.

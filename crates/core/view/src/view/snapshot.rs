@@ -152,7 +152,6 @@ impl Body {
             digest: Hash::of(&encode(&covered, Vec::new())),
             body: self,
             delta,
-            affected: OnceBox::new(),
             succession: OnceBox::new(),
             snapshot: OnceBox::new(),
         }

@@ -61,9 +61,6 @@ fn any_history_keeps_epochs_indexes_and_snapshots_right() {
                 let unchanged = config == before && config.members().all(same);
                 assert!(unchanged || config.epoch == new.version(), "seed {seed}");
                 assert!(config.members().all(|peer| new.member(peer).unwrap().is_listed()));
-                let moved = new.declared_in(slot).any(|role| old.owner(&role) != new.owner(&role));
-                let mut members = config.members().chain(before.members());
-                assert!((unchanged && !moved) || members.all(|peer| new.affects(&old, peer)));
             }
             for (peer, _) in new.members() {
                 let held = fabric.slots().filter(|(_, config)| config.has_member(peer));
