@@ -1,36 +1,31 @@
-//! One run: the loop that advances the world, and passes what happens to the checkers.
+//! One run: its setting up, the loop that advances the world, and the report.
 
 mod faults;
 mod fleet;
+mod judging;
 mod operator;
 mod outside;
 mod repairs;
 mod stages;
 
 pub(crate) use outside::MakeResource;
-
 pub(crate) use repairs::REPAIRED;
 
-use crate::check::{Balance, Checked, Checkers, Promise};
-use crate::trace::{Header, Log, Recorder, Trace, build, seconds};
+use crate::check::{Balance, Checkers};
+use crate::trace::{Header, Log, Recorder, Trace, build};
 use crate::users::Script;
-use crate::world::{Life, MILLISECOND, NEVER, Nanos, NodeId, SECOND, Seen, Sighting, World};
+use crate::world::{NEVER, Nanos, SECOND, Sighting, World};
 use crate::{Error, Filter, Settings, Simulator};
 use faults::Aftermath;
 use fleet::Fleet;
-use selvedge_peer::Input;
 use selvedge_scenario::{Bodies, Director, Evidence, Report, Scenario, Violation, Workload};
-use selvedge_types::{Event, Rng, Time};
-use selvedge_view::View;
+use selvedge_types::{Rng, Time};
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::sync::Arc;
 
 /// Above this many bytes of chunks, a run uses stand-ins unless it is told otherwise.
 const MOST_REAL_BYTES: f64 = (256 << 20) as f64;
-
-/// A run spells out this many of its own violations of each promise.
-const MOST_DETAILS: usize = 5;
 
 /// Where a run's records go, and how many threads it may use. None of it changes the run.
 #[derive(Default)]
@@ -195,110 +190,6 @@ impl Runner<'_> {
         let awaited = self.director.iter().flat_map(Director::awaited);
         self.world.shared.armed = awaited.map(Into::into).collect();
         self.observe();
-    }
-
-    fn observe(&mut self) {
-        let mut sightings = std::mem::take(&mut self.sightings);
-        self.world.take_sightings(&mut sightings);
-        if !self.aftermath.exited.is_empty() {
-            self.aftermath.exited.sort_unstable();
-            self.checkers.owners.exited(&std::mem::take(&mut self.aftermath.exited));
-        }
-        for Sighting { at, node, seen } in sightings.drain(..) {
-            if let Err((promise, detail)) = self.judge(at, node, seen) {
-                let name = self.world.shared.names.of(node);
-                self.violate(promise, format!("at {} s, {name}: {detail}", seconds(at)));
-            }
-        }
-        self.sightings = sightings;
-    }
-
-    fn judge(&mut self, at: Nanos, node: NodeId, seen: Seen) -> Checked {
-        match seen {
-            Seen::Event(event) => {
-                let name = self.world.shared.names.of(node);
-                match &event {
-                    Event::Activated { role, generation } => {
-                        self.trace.record(at, name, &format!("activated {role} {generation}"));
-                    }
-                    Event::Deactivated { role, generation } => {
-                        self.trace.record(at, name, &format!("deactivated {role} {generation}"));
-                    }
-                    _ => {}
-                }
-                self.testify(at, node, &event);
-                return self.checkers.on_event(&mut self.world, node, &event);
-            }
-            Seen::View(view) => return self.record_view(at, &view),
-            Seen::Stored { hash, body, since, receipts } => {
-                let Checkers { chunks, chain, .. } = &mut self.checkers;
-                chain.has_one_epoch(hash, &receipts)?;
-                return chunks.acknowledged(&self.world, chain, (hash, body), since);
-            }
-            Seen::Outside(op, effect) => {
-                let result = self.outside.answer(&mut self.checkers.resources, &effect)?;
-                let delay = self.rng.below(20 * MILLISECOND);
-                self.give(node, delay, Input::Outside { op, result });
-            }
-            Seen::Tripped(mark) => {
-                let now = Time(self.world.now);
-                self.director
-                    .iter_mut()
-                    .for_each(|director| director.marked(now, mark, node as usize));
-            }
-            Seen::Fatal(reason) => {
-                if !self.checkers.chain.newest().was_removed(self.world.shared.names.of(node)) {
-                    return Err((Promise::NoCrash, format!("it gave up: {reason}")));
-                }
-            }
-            Seen::Exited => {
-                self.testify(at, node, &Event::Stopped);
-                self.exited(node, Life::Exited);
-            }
-            Seen::Broken(promise, detail) => return Err((promise, detail)),
-        }
-        Ok(())
-    }
-
-    /// Keeps a peer's event for the scenario's own checkers.
-    fn testify(&mut self, at: Nanos, node: NodeId, event: &Event) {
-        let seen =
-            selvedge_scenario::Seen::of(event).filter(|_| node < self.world.shared.net.peers);
-        let sighting =
-            |seen| selvedge_scenario::Sighting { at: Time(at), peer: node as usize, seen };
-        self.evidence.sightings.extend(seen.map(sighting));
-    }
-
-    fn record_view(&mut self, at: Nanos, view: &Arc<View>) -> Checked {
-        let newest = self.checkers.chain.views.values().next_back().cloned();
-        self.checkers.chain.holds(view)?;
-        if newest.as_ref().is_none_or(|newest| view.version() > newest.version()) {
-            self.evidence.placements.record(Time(at), &**view);
-            let (up, roster, unusual) =
-                (view.up_count(), view.roster_len(), view.unusual_slots().len());
-            let (version, digest) = (view.version(), view.digest());
-            let text =
-                format!("view {version} {digest:?}: {up} of {roster} up, {unusual} slots in flux");
-            self.trace.announce(at, text);
-            if let Some(before) = newest.filter(|before| before.version().0 + 1 == version.0) {
-                return self.checkers.chunks.moved(&self.world, &before, view);
-            }
-        }
-        Ok(())
-    }
-
-    fn violate(&mut self, promise: Promise, detail: String) {
-        self.is_wrecked |= promise == Promise::NoCrash;
-        if self.violations.iter().filter(|other| other.promise == promise).count() < MOST_DETAILS {
-            let violation = Violation { promise, detail };
-            self.trace.announce(self.world.now, format!("VIOLATION {violation}"));
-            self.violations.push(violation);
-        }
-    }
-
-    fn wreck(&mut self, detail: String) -> Result<(), Halted> {
-        self.violate(Promise::Liveness, format!("at {} s, {detail}", seconds(self.world.now)));
-        Err(Halted)
     }
 
     fn conclude(mut self, is_whole: bool) -> Result<Run, Error> {

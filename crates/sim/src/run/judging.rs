@@ -1,0 +1,120 @@
+//! Passes what the world saw to the checkers, and keeps the violations.
+
+use super::{Halted, Runner};
+use crate::check::{Checked, Checkers, Promise};
+use crate::trace::seconds;
+use crate::world::{Life, MILLISECOND, Nanos, NodeId, Seen, Sighting};
+use selvedge_peer::Input;
+use selvedge_scenario::Violation;
+use selvedge_types::{Event, Time};
+use selvedge_view::View;
+use std::sync::Arc;
+
+/// A run spells out this many of its own violations of each promise.
+const MOST_DETAILS: usize = 5;
+
+impl Runner<'_> {
+    pub(super) fn observe(&mut self) {
+        let mut sightings = std::mem::take(&mut self.sightings);
+        self.world.take_sightings(&mut sightings);
+        if !self.aftermath.exited.is_empty() {
+            self.aftermath.exited.sort_unstable();
+            self.checkers.owners.exited(&std::mem::take(&mut self.aftermath.exited));
+        }
+        for Sighting { at, node, seen } in sightings.drain(..) {
+            if let Err((promise, detail)) = self.judge(at, node, seen) {
+                let name = self.world.shared.names.of(node);
+                self.violate(promise, format!("at {} s, {name}: {detail}", seconds(at)));
+            }
+        }
+        self.sightings = sightings;
+    }
+
+    fn judge(&mut self, at: Nanos, node: NodeId, seen: Seen) -> Checked {
+        match seen {
+            Seen::Event(event) => {
+                let name = self.world.shared.names.of(node);
+                match &event {
+                    Event::Activated { role, generation } => {
+                        self.trace.record(at, name, &format!("activated {role} {generation}"));
+                    }
+                    Event::Deactivated { role, generation } => {
+                        self.trace.record(at, name, &format!("deactivated {role} {generation}"));
+                    }
+                    _ => {}
+                }
+                self.testify(at, node, &event);
+                return self.checkers.on_event(&mut self.world, node, &event);
+            }
+            Seen::View(view) => return self.record_view(at, &view),
+            Seen::Stored { hash, body, since, receipts } => {
+                let Checkers { chunks, chain, .. } = &mut self.checkers;
+                chain.has_one_epoch(hash, &receipts)?;
+                return chunks.acknowledged(&self.world, chain, (hash, body), since);
+            }
+            Seen::Outside(op, effect) => {
+                let result = self.outside.answer(&mut self.checkers.resources, &effect)?;
+                let delay = self.rng.below(20 * MILLISECOND);
+                self.give(node, delay, Input::Outside { op, result });
+            }
+            Seen::Tripped(mark) => {
+                let now = Time(self.world.now);
+                self.director
+                    .iter_mut()
+                    .for_each(|director| director.marked(now, mark, node as usize));
+            }
+            Seen::Fatal(reason) => {
+                if !self.checkers.chain.newest().was_removed(self.world.shared.names.of(node)) {
+                    return Err((Promise::NoCrash, format!("it gave up: {reason}")));
+                }
+            }
+            Seen::Exited => {
+                self.testify(at, node, &Event::Stopped);
+                self.exited(node, Life::Exited);
+            }
+            Seen::Broken(promise, detail) => return Err((promise, detail)),
+        }
+        Ok(())
+    }
+
+    /// Keeps a peer's event for the scenario's own checkers.
+    fn testify(&mut self, at: Nanos, node: NodeId, event: &Event) {
+        let seen =
+            selvedge_scenario::Seen::of(event).filter(|_| node < self.world.shared.net.peers);
+        let sighting =
+            |seen| selvedge_scenario::Sighting { at: Time(at), peer: node as usize, seen };
+        self.evidence.sightings.extend(seen.map(sighting));
+    }
+
+    pub(super) fn record_view(&mut self, at: Nanos, view: &Arc<View>) -> Checked {
+        let newest = self.checkers.chain.views.values().next_back().cloned();
+        self.checkers.chain.holds(view)?;
+        if newest.as_ref().is_none_or(|newest| view.version() > newest.version()) {
+            self.evidence.placements.record(Time(at), &**view);
+            let (up, roster, unusual) =
+                (view.up_count(), view.roster_len(), view.unusual_slots().len());
+            let (version, digest) = (view.version(), view.digest());
+            let text =
+                format!("view {version} {digest:?}: {up} of {roster} up, {unusual} slots in flux");
+            self.trace.announce(at, text);
+            if let Some(before) = newest.filter(|before| before.version().0 + 1 == version.0) {
+                return self.checkers.chunks.moved(&self.world, &before, view);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn violate(&mut self, promise: Promise, detail: String) {
+        self.is_wrecked |= promise == Promise::NoCrash;
+        if self.violations.iter().filter(|other| other.promise == promise).count() < MOST_DETAILS {
+            let violation = Violation { promise, detail };
+            self.trace.announce(self.world.now, format!("VIOLATION {violation}"));
+            self.violations.push(violation);
+        }
+    }
+
+    pub(super) fn wreck(&mut self, detail: String) -> Result<(), Halted> {
+        self.violate(Promise::Liveness, format!("at {} s, {detail}", seconds(self.world.now)));
+        Err(Halted)
+    }
+}
