@@ -21,6 +21,8 @@ pub struct Authority {
 }
 
 impl Authority {
+    /// The name of its file.
+    pub const FILE: &str = "authority.toml";
     const KIND: &str = "a fabric's authority";
 
     /// Draws a new fabric's id, key and tokens.
@@ -38,14 +40,17 @@ impl Authority {
         })
     }
 
-    /// Writes the file, readable only by its owner.
-    pub fn save(&self, path: impl AsRef<Path>) -> Result<()> {
-        file::save(path.as_ref(), Self::KIND, self)
+    /// Writes the authority's file and one for each kind of client, readable only by their owner.
+    pub fn save_in(&self, folder: &Path) -> Result<()> {
+        file::save(&folder.join(Self::FILE), Self::KIND, self)?;
+        [("read.toml", Access::Read), ("write.toml", Access::Write), ("admin.toml", Access::Admin)]
+            .into_iter()
+            .try_for_each(|(name, access)| self.client(access).save(folder.join(name)))
     }
 
-    /// Reads the file.
-    pub fn load(path: impl AsRef<Path>) -> Result<Authority> {
-        file::load(path.as_ref(), Self::KIND)
+    /// Reads the authority that was saved in `folder`.
+    pub fn load_from(folder: &Path) -> Result<Authority> {
+        file::load(&folder.join(Self::FILE), Self::KIND)
     }
 
     /// The fabric's id.

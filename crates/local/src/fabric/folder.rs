@@ -4,7 +4,7 @@ use super::ports::Ports;
 use anyhow::{Context, Result, bail, ensure};
 use selvedge_live::{Authority, found_folder};
 use selvedge_scenario::{Fabric, Scenario, Topology, peer_name, site_name};
-use selvedge_types::net::{Access, SocketAddr};
+use selvedge_types::net::SocketAddr;
 use selvedge_types::{Duration, Rng, SmolStr};
 use selvedge_view::View;
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,6 @@ const FORMAT: u32 = 1;
 /// Everything but `fabric.json` lies in here, so that founding ends with one rename.
 const CONTENT: &str = "fabric";
 const LAYOUT: &str = "layout.toml";
-const AUTHORITY: &str = "authority.toml";
 
 /// How many other peers each is told of, for when its disk is empty.
 const SEEDS: usize = 7;
@@ -87,7 +86,7 @@ impl Folder {
             };
             anyhow::Ok(Folder {
                 program: std::env::current_exe()?,
-                authority: Authority::load(content.join(AUTHORITY))?,
+                authority: Authority::load_from(&content)?,
                 topology: Topology::new(&scenario, 0),
                 fabric: scenario.fabric,
                 content,
@@ -170,12 +169,7 @@ fn found(content: &Path, scenario: &Scenario, kinds: &[SmolStr]) -> Result<Ports
         shares.into_iter().try_for_each(|share| share.join().expect("founding does not panic"))
     })?;
 
-    authority.save(draft.path().join(AUTHORITY))?;
-    for (name, access) in
-        [("read", Access::Read), ("write", Access::Write), ("admin", Access::Admin)]
-    {
-        authority.client(access).save(draft.path().join(format!("{name}.toml")))?;
-    }
+    authority.save_in(draft.path())?;
     let layout =
         Layout { format: FORMAT, port_blocks: ports.blocks(), fabric: scenario.fabric.clone() };
     let mut file = File::create(draft.path().join(LAYOUT))?;

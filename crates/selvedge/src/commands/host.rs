@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, ExitCode, Stdio};
 use tokio::signal::unix::{SignalKind, signal};
 
-/// Runs every peer that has credentials in a host's folder, one process each.
+/// Run every peer that has credentials in a host's folder, one process each.
 ///
 /// It stays in the foreground and writes DIR/host.json. SIGTERM or SIGINT stops its peers in
 /// order. It does not restart a peer that dies.

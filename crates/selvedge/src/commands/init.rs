@@ -7,16 +7,13 @@ use crate::Program;
 use anyhow::{Context, Result, bail, ensure};
 use selvedge_live::{Authority, found_folder};
 use selvedge_scenario::{Scenario, peer_name};
-use selvedge_types::{Duration, SmolStr, net::Access};
+use selvedge_types::{Duration, SmolStr};
 use selvedge_view::{Applicant, DEFAULT_SLOTS, Founding, Grace, View};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-/// The authority's file, in the folder that `init` makes.
-pub(super) const AUTHORITY: &str = "authority.toml";
-
-/// Founds a fabric: makes its authority, its tokens and a folder to copy to each founding host.
+/// Found a fabric: make its authority, its tokens and a folder to copy to each founding host.
 #[derive(clap::Args)]
 pub struct Args {
     /// A new folder for the results.
@@ -115,19 +112,14 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
     };
     let view = View::found(founding).context("can't found the fabric")?;
 
-    authority.save(dir.join(AUTHORITY))?;
-    for (file, access) in
-        [("read.toml", Access::Read), ("write.toml", Access::Write), ("admin.toml", Access::Admin)]
-    {
-        authority.client(access).save(dir.join(file))?;
-    }
+    authority.save_in(dir)?;
     for (bundle, credentials) in &founders {
         credentials.save(bundle.credentials(&credentials.name))?;
         found_folder(bundle.data(&credentials.name), &view, &credentials.name)?;
     }
 
     println!("Founded fabric {fabric} with {} peers in {}.", founders.len(), dir.display());
-    println!("Keep {AUTHORITY} secret. Clients use read.toml, write.toml or admin.toml.");
+    println!("Keep {} secret. Clients use read.toml, write.toml or admin.toml.", Authority::FILE);
     println!("Move each folder under hosts/ to its host, and start it there:");
     let seeds: Vec<_> = firsts.iter().take(5).map(SocketAddr::to_string).collect();
     for FoundingHost { name, site, address, .. } in &args.hosts {

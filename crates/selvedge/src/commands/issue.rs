@@ -1,6 +1,5 @@
 //! `selvedge issue`: makes credentials for a host that will join.
 
-use super::init::AUTHORITY;
 use crate::Program;
 use anyhow::{Context, Result};
 use selvedge_live::Authority;
@@ -8,7 +7,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-/// Makes credentials for the peers of a host that will join a fabric.
+/// Make credentials for the peers of a host that will join a fabric.
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder that `init` made.
@@ -23,7 +22,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, _: &Program) -> Result<ExitCode> {
-    let authority = Authority::load(args.dir.join(AUTHORITY))?;
+    let authority = Authority::load_from(&args.dir)?;
     let bundle = Bundle::of_host(&args.dir, &args.host);
     for number in 0..args.peers {
         let credentials = authority.issue(&Bundle::peer_name(&args.host, number))?;

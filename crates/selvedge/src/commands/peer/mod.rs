@@ -24,7 +24,7 @@ const STOP: Duration = Duration::from_secs(60);
 /// Threads are started only while outside resources are being called.
 const RESOURCE_THREADS: usize = 16;
 
-/// Runs one peer.
+/// Run one peer.
 ///
 /// SIGTERM or SIGINT stops it in order, and SIGUSR2 makes it leave the fabric for good.
 #[derive(clap::Args)]
