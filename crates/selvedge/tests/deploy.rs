@@ -1,5 +1,7 @@
 //! `init`, `issue`, `host` and `peer`, as an operator uses them.
 
+mod support;
+
 use rustix::process::{Pid, Signal, kill_process};
 use selvedge_live::{Happened, read_records};
 use std::net::{SocketAddr, TcpListener};
@@ -7,6 +9,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
+use support::assert_refused;
 
 fn selvedge(dir: &Path, line: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_selvedge"));
@@ -16,13 +19,6 @@ fn selvedge(dir: &Path, line: &str) -> Command {
 
 fn succeed(dir: &Path, line: &str) {
     assert!(selvedge(dir, line).status().unwrap().success(), "{line}");
-}
-
-#[track_caller]
-fn assert_refused(command: &mut Command, cause: &str) {
-    let output = command.output().unwrap();
-    let error = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.code() == Some(2) && error.contains(cause), "{command:?}: {error}");
 }
 
 /// A port on a loopback address that no other test binds or dials from.

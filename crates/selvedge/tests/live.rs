@@ -1,11 +1,14 @@
 //! `up`, `run`, `load` and `report`, with real processes.
 
+mod support;
+
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Child, Command, Output};
 use std::time::{Duration, Instant, SystemTime};
+use support::assert_refused;
 
 fn selvedge(folder: &Path, words: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_selvedge"));
@@ -28,13 +31,6 @@ fn report(output: Output) -> Value {
     let [text, log] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
     assert!(output.status.success(), "{text}\n{log}");
     serde_json::from_str(&text).unwrap()
-}
-
-#[track_caller]
-fn refused(mut command: Command, words: &str) {
-    let output = command.output().unwrap();
-    let log = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.code() == Some(2) && log.contains(words), "{}: {log}", output.status);
 }
 
 /// A running `up`, with its `fabric.json`.
@@ -70,10 +66,10 @@ fn up_brings_back_the_same_fabric_and_leaves_no_orphan() {
     let scratch = tempfile::tempdir().unwrap();
     let folder = scratch.path();
     let mut first = Up::start(folder, "--peers 3");
-    refused(selvedge(folder, "up --dir ."), "another process is using it");
+    assert_refused(&mut selvedge(folder, "up --dir ."), "another process is using it");
     kill_process(Pid::from_child(&first.0), Signal::TERM).unwrap();
     assert!(first.0.wait().unwrap().success());
-    refused(selvedge(folder, "up --dir . --peers 4"), "founded with --peers 3");
+    assert_refused(&mut selvedge(folder, "up --dir . --peers 4"), "founded with --peers 3");
 
     let second = Up::start(folder, "--roles 16");
     assert_eq!(
@@ -106,7 +102,7 @@ fn a_scenario_too_large_for_the_machine_is_refused() {
     let text = "name = 'x'\nduration = '1h'\nfabric = { peers = 3, sites = 1, roles = 0 }\n\
         load = { rate = 50000, mix = { chunk_put = 1 }, chunk_sizes = { 4MiB = 1 } }";
     std::fs::write(scratch.path().join("x.toml"), text).unwrap();
-    refused(selvedge(scratch.path(), "run x.toml"), "PB of disk");
+    assert_refused(&mut selvedge(scratch.path(), "run x.toml"), "PB of disk");
 }
 
 #[test]
@@ -131,6 +127,6 @@ fn shares_of_a_load_merge_into_one_report() {
     let report = report(merge("a b c").output().unwrap());
     let kinds = report["requests"].as_object().unwrap().values();
     assert_eq!(kinds.map(|kind| kind["sent"].as_u64().unwrap()).sum::<u64>(), 600);
-    refused(merge("a b b"), "repeats a part of site 2");
-    refused(merge("a x.toml"), "not a record");
+    assert_refused(&mut merge("a b b"), "repeats a part of site 2");
+    assert_refused(&mut merge("a x.toml"), "not a record");
 }

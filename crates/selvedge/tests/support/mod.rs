@@ -28,6 +28,14 @@ pub fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
     }
 }
 
+/// Runs a command that must exit as for bad input, and name `cause`.
+#[track_caller]
+pub fn assert_refused(command: &mut Command, cause: &str) {
+    let output = command.output().unwrap();
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(2) && error.contains(cause), "{command:?}: {error}");
+}
+
 /// Bytes that depend only on their number.
 pub fn noise(bytes: usize) -> Vec<u8> {
     let mut noise = vec![0; bytes];
