@@ -19,9 +19,9 @@ idle 32-core AMD EPYC virtual machine.
 - With `up` and curl, a role's generation went from 2048 to 3072 after `kill -9` of its owner and of a
   holder of a stored file, and to 4096 after `kill -9` of every peer. Both were read back each time.
 
-## What the design's figures predicted
+## What the starting design's figures predicted
 
-The design allowed 260 ms for a calm p99, two of the longest round trips, and about 1.5 s to notice a
+It allowed 260 ms for a calm p99, two of the longest round trips, and about 1.5 s to notice a
 silent site. Two choices made before the first run account for most of the difference. A replica
 hands a reply straight to the caller, which takes three wide-area trips instead of four. And a site
 is challenged as soon as its beats stop, so the whole gap is under 0.9 s, which keeps the share of

@@ -4,7 +4,7 @@
 
 The main number is request p99 in the 30 s after the largest site goes silent, and requests for that
 site's roles wait until there is a verdict. But peers also pause for up to 4 s, and a verdict on a
-pause costs generations. No one timeout serves both. The design also allowed eight observers a peer,
+pause costs generations. No one timeout serves both. The starting design also allowed eight observers a peer,
 which at one beat a second is 16 of the roughly 20 messages a second that an idle peer can afford.
 
 All figures are in modelled time, from real `Watch` machines on the network of

@@ -15,7 +15,7 @@ of those pings its group. Every question says how old the evidence may be, so re
 polls, and a fresh proof is the same question with an age of zero.
 
 **Gossip** (commit `a84fa16`, where `GOSSIP_MS` selects it). Each peer pulls from one of 16 partners
-what it knows of everyone. The design's model of it had one bitmap a round, and let a minority finish a
+what it knows of everyone. An early model of it had one bitmap a round, and let a minority finish a
 round 9 s after a cut on old bits. The version built here sends one age a peer, which is safe.
 
 Both ran as real `Watch` machines on the same modelled network, with round trips of 10 to 120 ms, one
@@ -52,9 +52,9 @@ and any trouble makes it lapse. Its fresh proof would add over a second to every
 the detection of a dead site. Gossip was not tuned further, such as by pushing as well as pulling or by
 hurrying when asked: at 100 ms it was already at more than twice the message budget.
 
-## Where this departs from the design
+## Where this departs from the starting design
 
-- **One working relay a group, not five.** The design's models needed five, because with two fixed relays
+- **One working relay a group, not five.** Its models needed five, because with two fixed relays
   both were sometimes paused. Here any peer serves when asked, and an asker turns to the next after
   200 ms, so the spares cost nothing until they are needed.
 - **Names, not counts.** A group answers with its peers' ids, about two bytes each, and the asker sets

@@ -24,7 +24,7 @@ All figures are from `cargo run --release -p selvedge-view --example placement`:
 | | 4,000 | 16 ms | 1.099x | 1.05x | 1.44x |
 | | 10,000 | 19 ms | 1.068x | 1.15x | 1.33x |
 
-Single joins are the mean of 2 for the first method and of 100 for the second. The design's own
+Single joins are the mean of 2 for the first method and of 100 for the second. An earlier
 model of every pair with a cap, which was not rebuilt here, gave 1.12x, 1.1x and 1.7x at 4,000.
 
 A third option was to score every pair in bounded steps between other inputs. It removes the stall

@@ -30,7 +30,7 @@ cheap as the records.
 - **Undo does not survive a checkpoint.** The first sketch journalled "truncate to index i". After a
   checkpoint has replaced the records by an image, recovery has nothing to undo with, and would have
   skipped every later record. A truncation is now journalled as the writes that perform it.
-- **Sessions need no table.** The design keeps (session, sequence) per caller. Telling an evicted
+- **Sessions need no table.** The starting design kept (session, sequence) per caller. Telling an evicted
   session from a new one needs an order, so ids carry the caller's clock as a stamp and are forgotten
   in stamp order. A caller whose clock is an hour slow would then be refused for ever, so a call that
   provably never ran may take a later stamp. No answer depends on the clock.

@@ -19,7 +19,7 @@ before it may seal a role.
 | Memory, and one journal record per slot | About 10 bytes a slot, only while a holder is down | Chosen |
 
 The first draft was memory only. Working through "C is dead, then a full power cut" showed that it
-needed an operator for something the design promises to recover by itself. The record is enough even
+needed an operator for something from which the fabric must recover by itself. The record is enough even
 though the disk that carries it may be the rolled-back one. If it is, it still has everything from
 before the record, and the other holder was in every quorum after it. So one record on either disk
 will do, which we had not expected.

@@ -60,7 +60,7 @@ view: median and worst of 20, in milliseconds. Run it with
 | One relay, others at the pace of those that answer | 124 | 342, 480 | 506, 772 | 3,127 |
 | Two relays at that pace (chosen) | 124 | 316, 456 | 390, 686 | 5,187 |
 
-I expected paused relays to matter little, since a majority needs only half of the groups. But the
+We expected paused relays to matter little, since a majority needs only half of the groups. But the
 decision has to reach all of them, and some group nearly always has a paused relay. Going direct
 wins here, but this model charges nothing for links or CPU, and it needs a TLS link from the proposer
 to every peer, and from each peer that steps in. So only rosters of up to 32 go direct.

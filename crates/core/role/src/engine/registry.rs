@@ -87,7 +87,7 @@ impl Registry {
         Registry { guard, ..self }
     }
 
-    /// Changes the settings.
+    /// Changes the settings. A peer replaces them with its own when it starts.
     #[must_use]
     pub fn with_tuning(self, tuning: Tuning) -> Registry {
         Registry { tuning, ..self }
