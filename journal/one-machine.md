@@ -36,6 +36,10 @@ their whole group. The options were:
 | **No peer makes itself a relay in a large fabric** | Kept. It asks the relays of four other groups |
 | **More patience from a peer that has no proof** | Kept. Haste only serves to keep a proof |
 
+In the watch's own model, with 1,000 peers that each wait 300 to 600 ms for the CPU for 30 s, the first
+version went from 19,704 to 93,896 link ends and handled 193 messages a second a peer. The present one
+goes from 14,538 to 19,574, with 32 messages.
+
 The guess was that late timers would be enough. The storm came back at `9bfd9e5`, probably because the
 scheduler wakes a mostly idle process promptly, so that only the busy relays saw the overload.
 
@@ -45,7 +49,7 @@ patience first grew with the age of the last proof, which a peer's own pause age
 in a modelled pause storm of 4,000. Counting tries gives none.
 
 **A rival won the first views.** While the first rank was busy, about a dozen others stepped in. Views 2
-and 3 took 47 s and left most peers unadmitted, as happens when the winner holds few of the asks. Each
+to 4 took 55 s, and most peers were still unadmitted before the last, as happens when the winner holds few of the asks. Each
 rival's ballot also makes 4,000 voters write the accepted change again and send it back, and file
 writes and copying led the profile. Now later ranks hold back for 2.5 ms a member, the proposer waits
 while asks keep coming, and a large change gets time before it is sent again. Since then view 2 has
@@ -62,7 +66,7 @@ times that it wakes.
 
 | Change | Effect |
 |---|---|
-| Each beat goes to two of four neighbours in turn | Modelled, 4,000 peers: 45,782 to 34,035 messages a second, and 15 to 9 for the median peer. The slowest verdict took 5,167 ms, against 5,132 |
+| Each beat goes to two of four neighbours in turn | Modelled, 4,000 peers: 45,782 to 34,035 messages a second, and 15 to 9 for the median peer. The slowest verdict took 5,167 ms, against 5,132, and with 200 peers 5,404 against 5,152 |
 | A kernel timer, since tokio's wheel wakes twice for a wait over 64 ms | 1.58 to 1.40 ms a second, in one run of 140 peers each on a busy machine |
 | Purging mimalloc's free pages at once | 7.5 to 7.1 MB private with 100 peers. Dropped |
 
@@ -80,13 +84,13 @@ to improve the figure and save nothing.
 | One view after | 0.8 s | 3.6 s | 41 s |
 | Slots moved, writes lost | 0, 0 | 0, 0 | 0, 0 |
 
-The verdict came within about a second, and there was no false one. Then every peer had to vote, adopt
-the view and level its slots at once. At 2,000 a second the machine went from 30% busy to about 90%, the
+At 2,000 a second the verdict came within about a second, and there was no false one. Then every peer had to vote, adopt
+the view and level its slots at once. The machine went from 30% busy to about 90%, the
 profile had no peak, and the site's roles were back after about 5 s. By then hundreds of peers had seen a
 sync take 3 s, so their roles moved too, and each such view cost everyone again. At 8,000 a second the
 machine stayed saturated to the end of the run, so overload can still feed on itself here.
 
-Stalls in more than 16 sites at once now move no role. Three times slower pacing of fresh proofs was tried
+Stalls in more than 16 sites at once now move no role, which has not been measured live. Three times slower pacing of fresh proofs was tried
 too, and dropped because it lapsed proofs in the modelled pause storm.
 
 The simulator still has no processor or disk that peers share, so it can't show any of this. Only the

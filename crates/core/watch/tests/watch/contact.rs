@@ -88,7 +88,9 @@ fn a_machine_that_starves_every_peer_causes_few_new_links_and_no_verdict() {
     fabric.starvation = ms(600);
     fabric.run(ms(30_000));
     let after = fabric.links.len();
-    assert!(after < before * 5, "{before} links became {after}");
+    let messages = fabric.nodes.iter().map(|node| node.messages).sum::<u64>() / 1000 / 30;
+    assert!(after < before * 2, "{before} links became {after}, with {messages} messages a second");
+    assert!(messages <= 40, "the mean peer handled {messages} messages a second");
     assert_eq!(fabric.verdicts, Default::default());
     fabric.starvation = ms(0);
     fabric.run(ms(5000));
