@@ -4,8 +4,12 @@ use selvedge_role::{Context, Registry, role};
 use selvedge_sim::{Scenario, Simulator, User, Verdict, Workload};
 use selvedge_types::{Duration, Rng};
 use serde::{Deserialize, Serialize};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 const SHOUTS: u32 = 1100;
+
+/// The simulator skips `check` when it excuses a slot, and the test would then prove nothing.
+static WAS_CHECKED: AtomicBool = AtomicBool::new(false);
 
 #[derive(Default, Serialize, Deserialize)]
 struct Echo {
@@ -53,6 +57,7 @@ impl Workload for Canyon {
                 "{name}"
             );
         }
+        WAS_CHECKED.store(true, Relaxed);
         Ok(())
     }
 }
@@ -70,5 +75,6 @@ fn full_roles_in_a_cycle_drain_through_failovers() {
     );
     let simulator = Simulator::new(Registry::stock().with_role::<Echo>()).workload(Canyon);
     let report = simulator.run(&Scenario::parse(&scenario).unwrap(), 1).unwrap().report;
-    assert!(report.ok, "{report}");
+    assert!(report.ok && WAS_CHECKED.load(Relaxed), "{report}");
+    assert!(report.generation_changes > 0, "no role failed over");
 }
