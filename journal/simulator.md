@@ -1,27 +1,50 @@
 # The simulator
 
-Every time here was measured on 32 cores that other work kept at a load average of 75 to several hundred. CPU times can be compared, roughly. Wall times are upper bounds.
+"Quiet" is an otherwise idle 32-core AMD EPYC virtual machine. "Busy" is a 32-core Xeon that other work kept at a load average of 45 to several hundred. There, CPU times can be compared roughly, and wall times not at all.
 
-## One queue, or one for each site
+## One thread, or sites on many
 
-`lanternway.toml` is 9 million requests and 40 million messages. The aim was to run it no slower than real time, and to deliver 680,000 messages a wall second. That leaves 1.5 µs a message, with the real protocols in it, so one thread was never likely to do.
+`lanternway.toml` is 9 million requests and 40 million messages. The aim was to run it no slower than real time, and to deliver twice the 339,000 messages a wall second that madsim had delivered with empty hosts. That leaves 1.5 µs a message, with the real protocols in it.
 
-Each site is therefore a shard with its own queue and random stream. Time advances in windows of the smallest latency between sites, at most 5 ms. Faults, checkers and the sorting of mail run between windows, on one thread. One thread and many are the same code, so nothing had to leave the product.
+Each site is a shard with its own queue and random stream. Time advances in windows of the smallest latency between sites, at most 5 ms. Faults, checkers and the sorting of mail run between windows, on one thread. One thread and many are the same code, so nothing had to leave the product.
 
-| Run | Threads | Wall | CPU | CPU a message |
+The short run below is `lanternway.toml` with 8 s of load, 50,000 preloaded chunks, and the site dark from 3 s to 6 s: 8.4 million messages.
+
+| Short run, quiet, at 19548f8 | Wall | CPU | CPU a message | Messages a second | Memory |
+|---|---|---|---|---|---|
+| 1 thread, while 16 other cores were in use | 44.1 s | 44 s | 5.2 µs | 191,000 | 1.4 GB |
+| 32 threads | 12.3 s | 129 s | 15.3 µs | 686,000 | 1.8 GB |
+
+Both gave one trace hash, and so did 6 threads on the Xeon. The full run took 457 s of CPU on one thread (busy, 2a9c30f), which is 81,000 messages a wall second, where madsim had given 68,000. One thread misses the aim by 3.5 times at best, so threads stay for a large run. They cost three times the CPU, so a sweep gives each core a seed of its own instead: 10,000 seeds took 438 s of CPU and 49 s on 16 threads (busy).
+
+## From real time to under half of it
+
+| `lanternway.toml`, quiet, 32 threads | Commit | Wall | CPU | Messages a second |
 |---|---|---|---|---|
-| `lanternway-small.toml` | 1 | 89.6 s | 26.0 s | 9.8 µs |
-| `lanternway-small.toml` | 8 | 62.9 s | 29.0 s | 11.0 µs |
-| `lanternway.toml`, first run (103 s simulated, 8.3 GB) | 32 | 266 s | 745 s | 18.2 µs |
-| `lanternway.toml`, later (80 s simulated, 4.9 GB) | 16 | 164 s | 612 s | 15.5 µs |
+| Sites shared out by rayon for each window | `baseline` | 83 to 113 s | about 800 to 1,000 s | 360,000 to 490,000 |
+| Sites keep their threads; mail by value; events fetched ahead | 05bca36 | 50.4 s | 563 s | 762,000 |
+| The largest site on three threads; audits on all (under `perf`) | 19548f8 | 38.5 s | 527 s | 997,000 |
+| Threads stay awake; peers are not fetched ahead | 2a9c30f | not measured | | |
 
-The two small runs gave the same trace hash. Threads cost about a tenth more CPU. One thread would need at least 6 minutes for the full run at the small run's cost a message, so threads stay.
+The middle rows are one run each. The protocols changed between the first two rows as well.
 
-**Both targets are missed so far:** the best run took twice its simulated time, at 240,000 messages a wall second. It got 3.7 cores on average. Every window waits for its slowest thread, which on a crowded machine is one that has been descheduled, so a quiet machine should do much better. That has not been measured. The largest site has 7.5% of the peers, which caps the gain from threads near 13, or about 47 s for this run, before the work between windows.
+**The profile was flat, and most of its top was cache misses.** The top entry, at 5.2%, was the look-up of a link, and 93% of that was two loads. `Peer::step` spent 87% on its first load. The allocator took 8.4%, because one thread allocated each frame and another freed it. So each site now stays on one thread, frames of up to 88 bytes travel inside the event, and a frame's head takes one allocation instead of two. Three maps that every flush looked into were empty, but had kept a node, which was fetched each time. The last two changes help live peers too. With these and the split below, the short run went from 119 s of CPU to 81 s (busy, 6 threads, about 9% fewer messages).
 
-A profile of the small run is flat. The top entry was 4.3%, the search for a read's buffers in a simulated file, which was done twice for each read and is now done once. Next came the table of links at 4.2% and `View::slot` at 3.6%. All three are look-ups in large tables, which suggests cache misses. Splitting the largest site, and keeping each site on one thread, are the next things to try.
+**Every window waited for the largest site,** which has 7.5% of the work where a thread's share is 3.1%. It also had all 300 of the peers whose replication the checkers decode, which are now spread out. Its machines are only 100 µs apart, so making it several shards would have meant fifty times as many windows for everyone. Instead its client and two halves of its peers each publish the time that they have reached, and run at most 100 µs past the slowest. A barrier among the three would stall at every step on a busy machine, so a thread that is held up runs the slow part itself. The split depends on the scenario alone, because it changes the run.
 
-A sweep uses one seed for each core instead. 10,000 seeds took 438 s of CPU, 44 ms a seed and 4.7 µs a message, and 49 s on 16 threads.
+**One thread had 6.4% of the work to itself,** and 10% with a million roles: as much as the largest site. That was moving each packet to its inbox, checksumming each founder's copy of the view, and auditing chunks and roles. Only a 16-byte slip for each packet passes through that thread now, and the rest uses all threads.
+
+**Then the pool was the cost.** Scheduling, waking and stealing were at least a fifth of all samples at 19548f8, since a window is only about a millisecond. The threads now spin for up to 2 ms before they sleep, and a window never waits for one that has not begun.
+
+**Fetching ahead mostly did not pay.** The queue knows the coming events, and we expected much from prefetching them. Three builds ran the short run side by side, on one thread each (busy, once):
+
+| Fetched ahead | CPU |
+|---|---|
+| Nothing but the events | 77.8 s |
+| Machines and links, for 16 events at a time (kept) | 73.2 s |
+| Those, and the whole of the next event's 10 kB peer (3845bec) | 79.8 s |
+
+What is left on one thread is the check of each acknowledged chunk against its holders' disks, and the final report. Hot roles make some sites heavier than others, and sites are still dealt out by size alone.
 
 ## A trace that stays small
 
