@@ -65,7 +65,9 @@ impl UpOptions {
     }
 }
 
-/// Founds or reopens a fabric, and runs its peers until a signal comes or they have all ended.
+/// Founds or reopens a fabric, and runs its peers until a signal comes.
+///
+/// It outlasts the last of its own processes, since the user may have started each peer again.
 pub fn up(options: &UpOptions) -> Result<()> {
     let (interrupt, began) = (Interrupt::catch()?, Instant::now());
     let folder = Folder::open(&options.dir, &options.kinds, |existing| options.plan(existing))?;
@@ -84,14 +86,10 @@ pub fn up(options: &UpOptions) -> Result<()> {
                 eprintln!("{} ended: {how}", peer_name(peer));
             }
         }
-        if fleet.running().next().is_none() {
-            ensure!(serves, "every peer ended before the fabric served");
-            eprintln!("every peer has ended");
-            return Ok(());
-        }
         if serves {
             continue;
         }
+        ensure!(fleet.running().next().is_some(), "every peer ended before the fabric served");
         let awaited = fleet.awaited();
         if awaited != progress.0 {
             progress = (awaited.clone(), Instant::now());

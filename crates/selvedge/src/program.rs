@@ -1,7 +1,8 @@
 //! The builder that gives a user's binary every command.
 
+use crate::cli::Output;
 use crate::commands::Cli;
-use clap::{Args, FromArgMatches, Parser, Subcommand};
+use clap::{ArgMatches, Args, CommandFactory, FromArgMatches, Subcommand};
 use selvedge_role::{Registry, Resource, Role};
 use selvedge_sim::{Simulator, Workload};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -76,7 +77,8 @@ impl Program {
     /// Runs the command that the process's arguments name. The exit code is 0 for success, 1 for
     /// a broken promise or a failed operation, and 2 for bad usage or input.
     pub fn main(self) -> ExitCode {
-        exit_code(Cli::parse().run(&self))
+        let matches = Cli::command().get_matches();
+        exit_code(&matches, self.run_stock(&matches))
     }
 
     /// The same, with the program's own commands `C` listed before the stock ones. An error from
@@ -88,18 +90,23 @@ impl Program {
         let own = C::augment_subcommands(clap::Command::new("selvedge"));
         let about = own.get_about().cloned();
         let matches = Cli::augment_args(own).about(about.unwrap_or_default()).get_matches();
-        exit_code(match matches.subcommand_name().is_some_and(C::has_subcommand) {
+        let ended = match matches.subcommand_name().is_some_and(C::has_subcommand) {
             true => run(C::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()), &self),
-            false => {
-                Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()).run(&self)
-            }
-        })
+            false => self.run_stock(&matches),
+        };
+        exit_code(&matches, ended)
+    }
+
+    fn run_stock(&self, matches: &ArgMatches) -> anyhow::Result<ExitCode> {
+        Cli::from_arg_matches(matches).unwrap_or_else(|error| error.exit()).run(self)
     }
 }
 
-fn exit_code(ended: anyhow::Result<ExitCode>) -> ExitCode {
+fn exit_code(matches: &ArgMatches, ended: anyhow::Result<ExitCode>) -> ExitCode {
     ended.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        let json = matches.subcommand().and_then(|(_, flags)| flags.try_get_one("json").ok()?);
+        // Standard output may be closed, and the exit code is the same if so.
+        let _ = Output { json: json == Some(&true) }.fail(&error);
         ExitCode::from(2)
     })
 }

@@ -84,6 +84,31 @@ fn up_brings_back_the_same_fabric_and_leaves_no_orphan() {
 }
 
 #[test]
+fn up_stays_in_the_foreground_after_its_last_peer_has_died() {
+    let scratch = tempfile::tempdir().unwrap();
+    let mut up = Up::start(scratch.path(), "--peers 1");
+    let peer = Pid::from_raw(up.1["peers"][0]["pid"].as_i64().unwrap() as i32).unwrap();
+    kill_process(peer, Signal::KILL).unwrap();
+    eventually("`up` reaps it", || rustix::process::test_kill_process(peer).err());
+    refused(selvedge(scratch.path(), "up --dir ."), "another process is using it");
+    kill_process(Pid::from_child(&up.0), Signal::TERM).unwrap();
+    assert!(up.0.wait().unwrap().success());
+    assert!(!scratch.path().join("fabric.json").exists());
+}
+
+#[test]
+fn bad_input_is_one_json_object_that_gives_its_cause_once() {
+    let scratch = tempfile::tempdir().unwrap();
+    std::fs::write(scratch.path().join("x.toml"), "bogus = 1").unwrap();
+    for words in ["run x.toml --json", "sim x.toml --json"] {
+        let output = selvedge(scratch.path(), words).output().unwrap();
+        assert_eq!(output.status.code(), Some(2));
+        let answer: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(answer["error"].as_str().unwrap().matches("unknown field `bogus`").count(), 1);
+    }
+}
+
+#[test]
 fn every_promise_holds_under_every_kind_of_fault() {
     let scratch = tempfile::tempdir().unwrap();
     let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/every-fault.toml");

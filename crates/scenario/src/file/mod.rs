@@ -15,7 +15,7 @@ use values::Text;
 #[derive(Debug, thiserror::Error)]
 pub enum ScenarioError {
     /// It is not TOML, or a key or a value is not understood.
-    #[error("{0}")]
+    #[error(transparent)]
     Syntax(#[from] toml::de::Error),
     /// A value is out of range, or does not fit another.
     #[error("`{key}` {cause}")]

@@ -9,7 +9,6 @@ use selvedge_types::operation::{Done, Failure, Operation, RoleError, Topic};
 use selvedge_types::{Duration, PeerId, SmolStr};
 use selvedge_view::View;
 use serde::Deserialize;
-use serde_json::json;
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -91,8 +90,7 @@ impl Fabric {
         if error.downcast_ref().map(std::io::Error::kind) == Some(std::io::ErrorKind::BrokenPipe) {
             return Ok(ExitCode::SUCCESS);
         }
-        eprintln!("error: {}", super::output::printable(&format!("{error:#}")));
-        output.print(&json!({ "error": format!("{error:#}") }), String::new)?;
+        output.fail(&error)?;
         Ok(ExitCode::from(if is_mistake(&error) { 2 } else { 1 }))
     }
 

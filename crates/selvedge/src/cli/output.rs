@@ -27,6 +27,13 @@ impl Output {
         }
         Ok(())
     }
+
+    /// Reports an error on standard error, and as the one JSON object if that was asked for.
+    pub(crate) fn fail(self, error: &anyhow::Error) -> Result<()> {
+        let text = format!("{error:#}");
+        eprintln!("error: {}", printable(&text));
+        self.print(&serde_json::json!({ "error": text }), String::new)
+    }
 }
 
 /// Names and errors come from other people, and must not steer the terminal.
