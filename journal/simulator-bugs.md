@@ -3,6 +3,9 @@
 A seed number means something only for the commit that it ran on, so the cases are kept as shrunk scenarios in
 `scenarios/regressions/`. The two that lost data also have unit tests, which do not depend on a schedule.
 
+At bbf7ac8, seeds 0 to 99,999 all pass: 1.15 billion messages, in 429 s on 32 shared cores. The last fixes were made
+against failures in that same range, so fresh seeds may still find about one in 25,000, as that range first did.
+
 ## Lost data
 
 Both needed one damaged disk, a second holder that was only away, and a move. The first 10,000 seeds showed neither.
