@@ -114,3 +114,24 @@ might make cold code cheaper. The machine was so loaded that some runs fell behi
 Neither was adopted. What is left is the price of a wake-up in a VM, times the number of frames and
 syncs. Sleeping a little longer to gather frames would lower it, but would add to latency, which is
 the first number. The same code serves a 64 KiB read in about 52 µs when it is kept busy.
+
+## What the side-by-side run said
+
+The last run had this build, the baseline and the rivals in turn. It confirmed the three copies and
+the shorter tail of 1 MiB writes (182 ms against 286). **It did not confirm the gain from direct
+writes.** At 64 KiB the medians were 2,440 against the baseline's 2,810 a core-second, and 5,670 against
+8,350 a second; at 1 MiB, 152 against 145. Runs of one build differed by up to a factor of two, and the
+page cache's worst runs (1,900 and 107) were the worst of all. Our guess is that its cost lies mostly in
+first touching the VM's memory, which a warm machine has already paid. A direct write also waits for the
+disk before its sync does. Longer runs, and dropping the pages instead, are the next things to try.
+
+Reads of 4 KiB came out at 57,700 against the baseline's 75,900, with overlapping ranges. Admission
+was added to that path in between, but its cost was not isolated.
+
+The missed aims, and what limits each:
+
+| Miss | Limit |
+|---|---|
+| 1 MiB writes, 0.99 times SeaweedFS for each core | Each of three copies is decrypted and hashed, which SeaweedFS does not do |
+| Throughput and p99 of 1 MiB reads on three peers | Three event loops use three cores; eight peers pass nginx's throughput |
+| Throughput and p99 of 64 KiB and 1 MiB writes | One append is in flight for each peer. The disk is the suspect: in an earlier run, three and eight peers both stopped near 750 MiB a second, as SeaweedFS did |
