@@ -94,3 +94,18 @@ fn a_removed_peer_hands_everything_over() {
     fails(&fabric, &["remove", other], 2, "fewer than three copies");
     assert_eq!(fabric.json(&["call", "list/19", "read"])["result"]["length"], 1);
 }
+
+#[test]
+fn a_peer_stays_ready_while_calls_create_roles() {
+    let fabric = Fabric::up(PROGRAM, &["--peers", "3"]);
+    eventually("readiness", || fabric.status(0).unwrap()["ready"] == true);
+    std::thread::scope(|scope| {
+        let create =
+            |n| fabric.json(&["call", &format!("list/new-{n}"), "append", r#"{"value":1}"#]);
+        let calls = scope.spawn(move || (0..30).for_each(|n| _ = create(n)));
+        while !calls.is_finished() {
+            let status = fabric.status(0).unwrap();
+            assert_eq!(status["ready"], status["majority"], "{status}");
+        }
+    });
+}

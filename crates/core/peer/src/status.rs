@@ -91,7 +91,7 @@ pub struct Status {
     pub placement_digest: Hash,
     /// Whether it has a fresh proof that a majority of the fabric is in reach.
     pub majority: bool,
-    /// Whether it is up, in contact, caught up, and acting for every role that it owns.
+    /// Whether it is up, in contact, caught up, and acting for every declared role that it owns.
     pub ready: bool,
     /// Whether the fabric has enough peers to keep three copies.
     pub redundant: bool,
@@ -206,8 +206,9 @@ impl Parts {
                 waiting.push(id);
             }
         }
-        let behind = counts.doubted + counts.blank + status.roles_activating;
-        status.ready = status.majority && behind == 0 && shelf.me.is_some_and(|me| view.is_up(me));
+        let behind =
+            counts.doubted + counts.blank > 0 || holding.owners.is_starting_declared(shelf);
+        status.ready = status.majority && !behind && shelf.me.is_some_and(|me| view.is_up(me));
         waiting.sort_unstable();
         let describe = |slot| WaitingSlot { slot, waits_for: waits_for(holding, slot) };
         status.waiting = waiting.into_iter().take(LISTED_SLOTS).map(describe).collect();

@@ -41,7 +41,8 @@ impl Runner<'_> {
         let (view, status) = (self.checkers.chain.newest(), self.world.status(node)?);
         let is_awaited = self.world.shared.armed.iter().any(|mark| mark == REPAIRED);
         let is_whole = view.unusual_slots().all(|slot| view.slot(slot).missing.is_empty());
-        let has_all = status.ready && status.view == view.version() && status.chunks.wanted == 0;
+        let is_ready = status.ready && status.roles_activating == 0;
+        let has_all = is_ready && status.view == view.version() && status.chunks.wanted == 0;
         (is_awaited && is_whole && has_all).then_some(node)
     }
 }

@@ -332,3 +332,13 @@ fn a_query_creates_no_role_and_an_owner_that_missed_its_creation_does_not_deny_i
     heal(&mut world);
     assert_eq!(counted(&world, 2), Some(b"1".to_vec()));
 }
+
+#[test]
+fn a_role_first_called_while_its_owner_is_in_doubt_starts_with_no_further_view() {
+    let apart = [(A, B), (A, C), (B, A), (B, C), (C, A), (C, B)].map(|(a, b)| Hold(Link(a, b)));
+    let mut world = play(&apart);
+    world.play(&[Restart(A), Restart(B), Restart(C), Act(X)]);
+    assert_eq!(world.standing(world.owner(&History::actor())), Some(Standing::Doubted));
+    heal(&mut world);
+    assert!(world.history.ends_well(1));
+}

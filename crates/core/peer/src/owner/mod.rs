@@ -47,6 +47,8 @@ struct Shared {
 
 pub struct Owners {
     active: Table<RoleId, Box<Activation>>,
+    /// Roles whose first call came before their slot could vouch, so that no replica names them.
+    unborn: Table<SlotId, Vec<RoleId>>,
     /// An entry counts only while it equals its activation's `armed`.
     timers: BinaryHeap<Reverse<(Time, RoleId)>>,
     shared: Shared,
@@ -56,7 +58,8 @@ impl Owners {
     pub fn new(registry: Registry) -> Owners {
         let (unsent, syncing, unproven, round_trips, effects) = Default::default();
         let shared = Shared { registry, unsent, syncing, unproven, round_trips, effects };
-        Owners { active: Table::default(), timers: BinaryHeap::new(), shared }
+        let (active, unborn, timers) = Default::default();
+        Owners { active, unborn, timers, shared }
     }
 
     /// Gives the role's activation an input, if it has one, and sets its timer afterwards.
@@ -93,8 +96,9 @@ impl Owners {
     /// Considers every role of the slot: those declared, and those that calls have created.
     pub fn consider_slot(&mut self, cx: &mut Cx, around: &mut Around, slot: SlotId) {
         let created = around.shelf.replicas.contents(slot).into_iter().flat_map(|held| &held.roles);
+        let called = created.chain(self.unborn.get(&slot).into_iter().flatten());
         let roles: Vec<RoleId> =
-            around.shelf.view.declared_in(slot).chain(created.cloned()).collect();
+            around.shelf.view.declared_in(slot).chain(called.cloned()).collect();
         for role in &roles {
             self.consider(cx, around, role);
         }
@@ -111,6 +115,10 @@ impl Owners {
             self.with(cx, around, &role, Activation::advance);
         }
         let (shelf, view) = (&*around.shelf, &around.shelf.view);
+        self.unborn.retain(|_, roles| {
+            roles.retain(|it| self.active.contains_key(it) && shelf.replicas.get(it).is_none());
+            !roles.is_empty()
+        });
         let declared = shelf
             .me
             .into_iter()
@@ -133,6 +141,9 @@ impl Owners {
             if !self.consider(cx, around, &role) {
                 let epoch = around.shelf.epoch(around.shelf.slot_of(&role));
                 return caller.refuse(cx, epoch, Refusal::Misdirected);
+            }
+            if around.shelf.replicas.get(&role).is_none() {
+                self.unborn.entry(around.shelf.slot_of(&role)).or_default().push(role.clone());
             }
         }
         self.with(cx, around, &role, |it, cx, around, shared| {
@@ -221,6 +232,12 @@ impl Owners {
     pub fn counts(&self) -> (usize, usize) {
         let acting = self.active.values().filter(|it| it.acting().is_some()).count();
         (acting, self.active.len() - acting)
+    }
+
+    /// Whether a declared role is still being activated. Others start all day, as calls name them.
+    pub fn is_starting_declared(&self, shelf: &Shelf) -> bool {
+        let mut starting = self.active.values().filter(|it| it.acting().is_none());
+        starting.any(|it| shelf.view.declared_in(it.slot).any(|role| role == it.role))
     }
 }
 
