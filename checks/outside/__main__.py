@@ -8,7 +8,7 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-from .faults import EPISODES, EPISODES_WITH_CUTS
+from .combinations import EPISODES, EPISODES_WITH_CUTS
 from .history import History
 from .judge import CHECKS, judge
 from .processes import SetupError

@@ -10,7 +10,7 @@ from .blake3 import blake3
 from .history import BROKEN, HUNG, UNSENT, History, Request, Sighting
 from .network import Host
 
-# A gateway gives up after 10 s, and no peer is paused for longer than that.
+# A gateway gives up after 10 s, and no peer is paused for longer than 15 s.
 PATIENT_S = 30.0
 _LARGEST_HASHED = 2048
 
@@ -38,10 +38,17 @@ class Client:
         request.target = name or request.answer.get("hash", "")
         return request
 
-    def get(self, peer: int, name: str, owed: str = "") -> Request:
-        """Reads a chunk."""
-        request = Request("get", peer, 0, target=name, owed=owed)
-        self._record(request, "GET", f"/v1/chunks/{name}", None)
+    def put_file(self, peer: int, data: bytes) -> Request:
+        """Stores a file, whose name only the fabric can give."""
+        request = Request("put", peer, 0, value=_digest(data), file=True)
+        self._record(request, "POST", "/v1/files", data)
+        request.target = request.answer.get("hash", "")
+        return request
+
+    def get(self, peer: int, name: str, owed: str = "", *, file: bool = False) -> Request:
+        """Reads a chunk or a file."""
+        request = Request("get", peer, 0, target=name, owed=owed, file=file)
+        self._record(request, "GET", f"/v1/{'files' if file else 'chunks'}/{name}", None)
         return request
 
     def append(

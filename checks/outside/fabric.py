@@ -1,10 +1,15 @@
 """The peers' processes and data folders."""
 
+import os
+import random
 import shutil
 import signal
 import subprocess
 import time
 import tomllib
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
 from pathlib import Path
 
 from .history import History
@@ -16,35 +21,51 @@ STOP_LIMIT_S = 30
 GRACE_S = 25
 
 
+@dataclass
+class _Identity:
+    """Who runs on a host."""
+
+    name: str
+    site: int
+    credentials: Path
+    data: Path
+
+
 class Fabric:
-    """A fabric that is founded as docs/deploy.md says. Every action goes into the history's log."""
+    """A fabric that is founded as docs/deploy.md says. Every action goes into the history's log.
+
+    A peer goes by the number of its host. One host is always spare, for a joiner or a twin.
+    """
 
     def __init__(
         self, binary: Path, folder: Path, hosts: list[Host], lists: int, history: History
     ) -> None:
         self.hosts = hosts
-        self.peers = list(range(len(hosts)))
+        # Other threads read this list, so it is replaced and never changed.
+        self.peers = list(range(len(hosts) - 1))
+        count = len(self.peers)
         self.roles = [f"list/{n}" for n in range(lists)]
         # Sites are of equal size where possible, and there are enough to spread every slot.
-        self.sites = len(hosts) if len(hosts) < 9 else 3 if len(hosts) == 9 else 5
+        self.sites = len(hosts) if count < 9 else 3 if count == 9 else 5
         self._binary, self._folder, self._history = binary, folder, history
         self._running: dict[int, subprocess.Popen[bytes]] = {}
+        self._identities = {n: self._identity(f"p{n}", n % self.sites) for n in self.peers}
+        self._joiners = 0
         founders = [
             f"--host=p{n},site{n % self.sites},{host.address}:{host.port}"
-            for n, host in enumerate(hosts)
+            for n, host in enumerate(hosts[:count])
         ]
         options = [f"--dir={folder / 'fabric'}", f"--roles={lists}", f"--grace={GRACE_S}s"]
         command(str(binary), "init", *options, *founders)
         self.token: str = tomllib.loads((folder / "fabric/admin.toml").read_text())["token"]
 
-    @staticmethod
-    def name(peer: int) -> str:
+    def name(self, peer: int) -> str:
         """Returns the peer's name in the fabric."""
-        return f"p{peer}-0"
+        return self._identities[peer].name
 
     def number(self, name: str) -> int:
         """Reverses `name`."""
-        return [self.name(peer) for peer in self.peers].index(name)
+        return {self.name(peer): peer for peer in self.peers}[name]
 
     def note(self, text: str) -> None:
         """Logs with the monotonic time of the history, and the wall time of the peers' logs."""
@@ -55,11 +76,11 @@ class Fabric:
         """Starts peers that are not running."""
         self.note(f"start {peers}")
         for peer in peers:
-            host = self.hosts[peer]
+            host, identity = self.hosts[peer], self._identities[peer]
             words = [
-                f"--credentials={self._home(peer)}/credentials/{self.name(peer)}.toml",
-                f"--dir={self._data(peer)}",
-                f"--site=site{peer % self.sites}",
+                f"--credentials={identity.credentials}",
+                f"--dir={identity.data}",
+                f"--site=site{identity.site}",
                 f"--listen={host.address}:{host.port}",
                 f"--http={host.address}:{host.http}",
                 "--allow-plain-http",
@@ -74,6 +95,31 @@ class Fabric:
                     start_new_session=True,
                 )
 
+    def join(self) -> int:
+        """Starts a peer with a new name on the spare host."""
+        self._joiners += 1
+        host = f"j{self._joiners}"
+        command(str(self._binary), "issue", f"--dir={self._folder / 'fabric'}", f"--host={host}")
+        return self._start_spare(self._identity(host, self._spare() % self.sites))
+
+    def start_twin(self, peer: int, *, empty: bool) -> int:
+        """Starts a paused peer again on the spare host, with an empty folder or a copy."""
+        first = self._identities[peer]
+        data = first.data.with_name(f"{first.name}-at-{self._spare()}")
+        if not empty:
+            shutil.copytree(first.data, data)
+        return self._start_spare(_Identity(first.name, first.site, first.credentials, data))
+
+    def forget(self, peer: int) -> None:
+        """Makes the host of a peer that has ended for good the spare one."""
+        process = self._running.pop(peer, None)
+        code = process.wait() if process else None
+        self.note(f"forget {peer}, which ended with {code}")
+        if code not in (None, 0, 1):
+            self._history.crashes.append(f"peer {peer} exited with {code}")
+        self.peers = [other for other in self.peers if other != peer]
+        shutil.rmtree(self._data(peer))
+
     def kill(self, *peers: int) -> None:
         """Sends SIGKILL to them all, and then waits for them."""
         self._end(peers, signal.SIGKILL, -signal.SIGKILL)
@@ -81,6 +127,17 @@ class Fabric:
     def stop(self, *peers: int) -> None:
         """Stops them in order."""
         self._end(peers, signal.SIGTERM, 0)
+
+    def begin_stop(self, peer: int) -> None:
+        """Sends SIGTERM, and does not wait. `end_stop` must follow."""
+        self._signal((peer,), signal.SIGTERM)
+
+    def end_stop(self, peer: int, *, kill: bool = False) -> None:
+        """Waits for a stop that has begun, or cuts it short if it is still going on."""
+        if kill:
+            self._end((peer,), signal.SIGKILL, 0, -signal.SIGKILL)
+        else:
+            self._end((peer,), signal.SIGCONT, 0)
 
     def pause(self, *peers: int) -> None:
         """Sends SIGSTOP."""
@@ -90,6 +147,30 @@ class Fabric:
         """Sends SIGCONT."""
         self._signal(peers, signal.SIGCONT)
 
+    @contextmanager
+    def starve(self, *peers: int) -> Iterator[None]:
+        """Leaves them the scraps of one busy core. Only root could undo that, so they restart."""
+        self.note(f"starve {peers}")
+        core = {random.SystemRandom().choice(sorted(os.sched_getaffinity(0)))}
+        spin = [*TIED, "sh", "-c", "while :; do :; done"]
+        with subprocess.Popen(spin, start_new_session=True) as hog:
+            try:
+                os.sched_setaffinity(hog.pid, core)
+                for peer in peers:
+                    process = Path(f"/proc/{self._running[peer].pid}")
+                    # Some kernels share a core among sessions first, and each peer has its own.
+                    with suppress(OSError):
+                        (process / "autogroup").write_text("19")
+                    for thread in (process / "task").iterdir():
+                        with suppress(ProcessLookupError):
+                            os.sched_setaffinity(int(thread.name), core)
+                            os.setpriority(os.PRIO_PROCESS, int(thread.name), 19)
+                yield
+            finally:
+                hog.kill()
+        self.kill(*peers)
+        self.start(*peers)
+
     def wipe(self, peer: int) -> None:
         """Empties the folder of a peer that is not running."""
         self.note(f"wipe {peer}")
@@ -97,16 +178,36 @@ class Fabric:
         self._data(peer).mkdir()
 
     def copy_disk(self, peer: int) -> None:
-        """Keeps a copy of the folder of a peer that is not running."""
+        """Keeps a copy of a peer's folder, which is of no one moment if the peer is running."""
         self.note(f"copy the disk of {peer}")
-        shutil.rmtree(self._home(peer) / "old", ignore_errors=True)
-        shutil.copytree(self._data(peer), self._home(peer) / "old")
+        old = self._folder / "old"
+        shutil.rmtree(old, ignore_errors=True)
+        old.mkdir()
+        for file in self._data(peer).iterdir():
+            with suppress(FileNotFoundError):
+                shutil.copy(file, old)
 
     def roll_back(self, peer: int) -> None:
         """Puts the last copy in place of the folder of a peer that is not running."""
         self.note(f"roll back {peer}")
         shutil.rmtree(self._data(peer))
-        (self._home(peer) / "old").rename(self._data(peer))
+        shutil.copytree(self._folder / "old", self._data(peer))
+
+    def rot(self, peer: int, rng: random.Random) -> None:
+        """Flips bits in some kinds of a peer's files, half of them near a file's end."""
+        patterns = rng.sample(["roles-*", "views-*", "chunks-*"], rng.randint(1, 3))
+        for file in sorted(file for p in patterns for file in self._data(peer).glob(p)):
+            with suppress(FileNotFoundError), file.open("r+b", buffering=0) as disk:
+                size = file.stat().st_size
+                flips = rng.choice([0, 1, 1, 200 if file.suffix == ".seg" else 5]) if size else 0
+                for _ in range(flips):
+                    at = rng.randrange(rng.choice([0, max(0, size - 400)]), size)
+                    disk.seek(at)
+                    byte = disk.read(1)[0] ^ 1 << rng.randrange(8)
+                    disk.seek(at)
+                    disk.write(bytes([byte]))
+                if flips:
+                    self.note(f"rot {flips} bits of {peer}'s {file.name}, the last at {at}/{size}")
 
     def exited(self) -> list[int]:
         """Returns the peers that should be running and are not."""
@@ -121,13 +222,13 @@ class Fabric:
         for peer in peers:
             self._running[peer].send_signal(what)
 
-    def _end(self, peers: tuple[int, ...], what: signal.Signals, expected: int) -> None:
+    def _end(self, peers: tuple[int, ...], what: signal.Signals, *expected: int) -> None:
         self._signal(peers, what)
         for peer in peers:
             process = self._running[peer]
             try:
                 code = process.wait(STOP_LIMIT_S)
-                if code != expected:
+                if code not in expected:
                     self._history.crashes.append(f"peer {peer} exited with {code}")
             except subprocess.TimeoutExpired:
                 self._history.crashes.append(f"peer {peer} ran on long after {what.name}")
@@ -135,8 +236,19 @@ class Fabric:
                 process.wait()
             del self._running[peer]
 
-    def _home(self, peer: int) -> Path:
-        return self._folder / "fabric" / "hosts" / f"p{peer}"
+    def _identity(self, host: str, site: int) -> _Identity:
+        home, name = self._folder / "fabric" / "hosts" / host, f"{host}-0"
+        return _Identity(name, site, home / "credentials" / f"{name}.toml", home / "data" / name)
+
+    def _spare(self) -> int:
+        return next(n for n in range(len(self.hosts)) if n not in self.peers)
+
+    def _start_spare(self, identity: _Identity) -> int:
+        spare = self._spare()
+        self._identities[spare] = identity
+        self.peers = [*self.peers, spare]
+        self.start(spare)
+        return spare
 
     def _data(self, peer: int) -> Path:
-        return self._home(peer) / "data" / self.name(peer)
+        return self._identities[peer].data

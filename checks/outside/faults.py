@@ -19,9 +19,9 @@ EPISODES = ("kill", "pause", "stop", "wipe", "rollback", "kill-all", "drain", "a
 EPISODES_WITH_CUTS = ("minority", "one-way", "partial", "stale-quorum")
 
 # A gateway retries for 10 s, so only a longer fault makes it choose between 503 and 504.
-_PAST_GIVING_UP_S = (10.5, 13)
+PAST_GIVING_UP_S = (10.5, 13)
 # Slots start to move once the roster has rested for 2 s.
-_UNTIL_MOVES_S = 4
+UNTIL_MOVES_S = 4
 
 
 class Faults:
@@ -32,7 +32,10 @@ class Faults:
     ) -> None:
         self._fabric, self._router, self._probes, self._history = fabric, router, probes, history
         self._rng = random.Random(f"{seed}/faults")
-        self._peers = fabric.peers
+
+    @property
+    def _peers(self) -> list[int]:
+        return self._fabric.peers
 
     def schedule(self, names: list[str]) -> Iterator[str]:
         """Gives the names in shuffled rounds, for ever."""
@@ -49,7 +52,7 @@ class Faults:
     def _kill(self) -> None:
         victims = self._some(len(self._peers) - 1)
         self._fabric.kill(*victims)
-        self._sleep(*self._rng.choice([(0, 3), (0, 3), _PAST_GIVING_UP_S]))
+        self._sleep(*self._rng.choice([(0, 3), (0, 3), PAST_GIVING_UP_S]))
         self._fabric.start(*victims)
 
     def _pause(self) -> None:
@@ -100,7 +103,7 @@ class Faults:
             victim = self._rng.choice(self._peers)
             self._fabric.kill(victim)
             self._fabric.start(victim)
-            self._probes.recover(at_least_s=_UNTIL_MOVES_S)
+            self._probes.recover(at_least_s=UNTIL_MOVES_S)
 
     def _absence(self) -> None:
         """Keeps a peer away until its slots are being copied elsewhere, or have been."""
@@ -110,13 +113,16 @@ class Faults:
         if self._rng.random() < 0.5:
             self._fabric.wipe(victim)
         self._fabric.start(victim)
-        self._probes.recover(at_least_s=_UNTIL_MOVES_S)
+        self._probes.recover(at_least_s=UNTIL_MOVES_S)
 
     def _storm(self) -> None:
         """Overlaps kills, pauses and cuts, with no time to recover between them."""
+        self._rage(self._peers)
+
+    def _rage(self, victims: list[int]) -> None:
         undo: dict[int, Callable[[int], None]] = {}
         for _ in range(16):
-            peer, draw = self._rng.choice(self._peers), self._rng.random()
+            peer, draw = self._rng.choice(victims), self._rng.random()
             if self._router and draw < 0.25:
                 self._cut_at_random()
             elif undo and (peer in undo or draw < 0.5):
@@ -162,7 +168,7 @@ class Faults:
         with self._cut_off(minority, one_way=one_way):
             self._sleep(3.2, 4)
             self._probes.minority_serves(minority)
-            self._sleep(*self._rng.choice([(3, 4), _PAST_GIVING_UP_S]))
+            self._sleep(*self._rng.choice([(3, 4), PAST_GIVING_UP_S]))
             self._probes.majority_goes_on([peer for peer in self._peers if peer not in minority])
             self._probes.minority_serves(minority)
 
@@ -206,7 +212,7 @@ class Faults:
         return order[: self._rng.choice([most, self._rng.randint(1, most)])]
 
     def _hot_holders(self) -> list[int]:
-        return self._probes.holders(0, f"roles/{self._fabric.roles[0]}")
+        return self._probes.holders(self._peers[0], f"roles/{self._fabric.roles[0]}")
 
     def _sleep(self, least_s: float, most_s: float) -> None:
         time.sleep(self._rng.uniform(least_s, most_s))

@@ -29,6 +29,7 @@ class Request:
     value: str = ""  # The appended value, or a SHA-256 of the chunk's bytes, sent or received.
     keyed: bool = False  # The append had an Idempotency-Key.
     retry: bool = False
+    file: bool = False  # A put or get of a whole file, and not of one chunk.
     first: int | None = None  # The `from` of a read.
     answer: dict[str, Any] = field(default_factory=dict)
     generation: int | None = None

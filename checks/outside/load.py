@@ -2,9 +2,10 @@
 
 import random
 import threading
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager
 
 from .client import PATIENT_S, Client
 from .fabric import Fabric
@@ -15,6 +16,10 @@ from .history import History
 _PATIENCE_S = (0.1, 0.3, 0.3, 1.0, PATIENT_S, PATIENT_S)
 _SIZES = {(16, 200): 880, (200, 2048): 50, (2049, 65536): 68, (1 << 20, 4 << 20): 2}
 _TRIES = 4
+_FILE_BYTES = (1 << 20, 9 << 20)
+# A new list is named this often, so that its first reads race its first appends.
+_NEW_LIST_S = 0.25
+_CROWD = 500
 
 
 class Load:
@@ -24,18 +29,47 @@ class Load:
         self._fabric, self._history, self._seed = fabric, history, seed
         self._think_s = len(fabric.peers) * len(_PATIENCE_S) / rate
         self._over = threading.Event()
-        self._pool = ThreadPoolExecutor(len(fabric.peers) * (len(_PATIENCE_S) + 1))
+        self._pool = ThreadPoolExecutor(len(fabric.hosts) * (len(_PATIENCE_S) + 2))
         self._threads: list[Future[None]] = []
         self._chunks: list[str] = []
-        self._lengths = dict.fromkeys(fabric.roles, 0)
+        self._files: list[str] = []
+        self._lengths: dict[str, int] = {}
 
     def start(self) -> None:
         """Starts the threads."""
-        for peer in self._fabric.peers:
+        count = len(self._fabric.peers)
+        for peer in range(len(self._fabric.hosts)):
             jobs = [(self._request, patience, self._think_s) for patience in _PATIENCE_S]
-            for job in [*jobs, (self._watch, 1.0, 0.02 * len(self._fabric.peers))]:
+            for job in [*jobs, (self._watch, 1.0, 0.02 * count), (self._file, PATIENT_S, count)]:
                 rng = random.Random(f"{self._seed}/load/{len(self._threads)}")
                 self._threads.append(self._pool.submit(self._repeat, peer, rng, *job))
+
+    @contextmanager
+    def crowd(self, gateways: list[int], spread_s: float) -> Iterator[None]:
+        """Adds hundreds of patient clients that hardly pause. They arrive over `spread_s`."""
+        over = threading.Event()
+
+        def visit(rng: random.Random) -> None:
+            peer, wait_s = rng.choice(gateways), rng.uniform(0, spread_s)
+            with closing(Client(self._fabric.hosts, self._fabric.token, self._history)) as client:
+                while not over.wait(wait_s):
+                    # No retry follows, so whatever was refused must never be seen.
+                    draw, value = rng.random(), rng.randbytes(12).hex()
+                    if draw < 0.7:
+                        client.append(peer, self._role(rng), value, keyed=draw < 0.3)
+                    else:
+                        client.put(peer, value.encode())
+                    wait_s = rng.uniform(0, 0.3)
+
+        with ThreadPoolExecutor(_CROWD) as pool:
+            stem = f"{self._seed}/crowd/{len(self._history.log)}"
+            visits = [pool.submit(visit, random.Random(f"{stem}/{n}")) for n in range(_CROWD)]
+            try:
+                yield
+            finally:
+                over.set()
+        for done in visits:
+            done.result()
 
     def stop(self) -> None:
         """Lets no new request begin."""
@@ -58,7 +92,8 @@ class Load:
         client = Client(self._fabric.hosts, self._fabric.token, self._history, patience)
         with closing(client):
             while not self._over.wait(rng.expovariate(1 / think_s)):
-                step(client, peer, rng)
+                if peer in self._fabric.peers:
+                    step(client, peer, rng)
 
     def _watch(self, client: Client, peer: int, rng: random.Random) -> None:
         client.look(peer, "status")
@@ -71,6 +106,8 @@ class Load:
 
     def _role(self, rng: random.Random) -> str:
         """Favours the first lists, so that calls to them overlap."""
+        if rng.random() < 0.1:
+            return f"list/new-{int(time.monotonic() / _NEW_LIST_S)}"
         roles = self._fabric.roles
         return roles[int(len(roles) * rng.random() ** 3)]
 
@@ -86,10 +123,15 @@ class Load:
 
     def _read(self, client: Client, peer: int, rng: random.Random) -> None:
         role = self._role(rng)
-        first = max(0, self._lengths[role] - rng.randrange(8)) if rng.random() < 0.5 else None
-        self._lengths[role] = client.read(peer, role, first).answer.get(
-            "length", self._lengths[role]
-        )
+        length = self._lengths.get(role, 0)
+        first = max(0, length - rng.randrange(8)) if rng.random() < 0.5 else None
+        self._lengths[role] = client.read(peer, role, first).answer.get("length", length)
+
+    def _file(self, client: Client, peer: int, rng: random.Random) -> None:
+        if self._files and rng.random() < 0.9:
+            client.get(peer, rng.choice(self._files[-5:]), file=True)
+        elif name := client.put_file(peer, rng.randbytes(rng.randint(*_FILE_BYTES))).target:
+            self._files.append(name)
 
     def _put(self, client: Client, peer: int, rng: random.Random) -> None:
         sizes = rng.choices(list(_SIZES), list(_SIZES.values()))[0]

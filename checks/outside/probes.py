@@ -34,8 +34,8 @@ class Probes:
             statuses = [self.client.look(peer, "status") for peer in self._fabric.peers]
             unwell = [
                 f"peer {peer}: {ailment}"
-                for peer, status in enumerate(statuses)
-                if (ailment := _ailment(status))
+                for peer, status in zip(self._fabric.peers, statuses, strict=True)
+                if (ailment := _ailment(status, len(statuses)))
             ]
             views = [status.get("view") for status in statuses]
             now = time.monotonic()
@@ -82,7 +82,7 @@ class Probes:
     def read_back(self, peers: list[int], promise: str) -> None:
         """Reads every list in full, every acknowledged chunk, and every refused one."""
         self.client.close()
-        for role in self._fabric.roles:
+        for role in sorted({request.target for request in self._history.of("append", "read")}):
             values: list[str] = []
             while (
                 read := self.client.read(self._rng.choice(peers), role, len(values), promise)
@@ -95,8 +95,16 @@ class Probes:
         for put in self._history.of("put"):
             # Each failure may take 10 s, and a few are proof enough.
             if put.target and (put.ok or put.refused) and failures < 5:
-                get = self.client.get(self._rng.choice(peers), put.target, promise * put.ok)
+                peer = self._rng.choice(peers)
+                get = self.client.get(peer, put.target, promise * put.ok, file=put.file)
                 failures += get.status not in (200, 404)
+
+    def read_some(self, peer: int, promise: str) -> None:
+        """Reads, through one peer, some hundreds of the chunks and files that were acknowledged."""
+        puts = [put for put in self._history.of("put") if put.ok and put.target]
+        for put in self._rng.sample(puts, min(300, len(puts))):
+            if not self.client.get(peer, put.target, promise, file=put.file).ok:
+                return
 
     def _write(self, peers: list[int], roles: Iterable[str], promise: str) -> None:
         for role in roles:
@@ -105,14 +113,23 @@ class Probes:
                 return
 
 
-def _ailment(status: dict[str, Any]) -> str:
+def _ailment(status: dict[str, Any], peers: int) -> str:
     if not status:
         return "no answer"
     behind = {kind: n for kind, n in status["slots"].items() if n and kind != "trusted"}
-    whole = status["peers_up"] == status["peers"] and not behind and not status["chunks"]["wanted"]
-    if status["ready"] and status["majority"] and whole:
+    everyone = status["peers_up"] == status["peers"] == peers
+    whole = everyone and not behind and not status["chunks"]["wanted"]
+    if status["ready"] and status["majority"] and whole and not status["roles_activating"]:
         return ""
-    shown = ("ready", "majority", "peers_up", "view_waits_for", "waiting")
+    shown = (
+        "ready",
+        "majority",
+        "peers",
+        "peers_up",
+        "roles_activating",
+        "view_waits_for",
+        "waiting",
+    )
     return str(
         {key: status[key] for key in shown} | behind | {"wanted": status["chunks"]["wanted"]}
     )

@@ -6,8 +6,8 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
+from .combinations import Combinations
 from .fabric import Fabric
-from .faults import Faults
 from .history import History
 from .load import Load
 from .machine import noting_stalls
@@ -34,12 +34,12 @@ class Plan:
 def run(plan: Plan, folder: Path, history: History) -> None:
     """Fills in the history. No process or namespace is left when it returns or raises."""
     with ExitStack() as cleanup:
-        router = Router(plan.peers, cleanup) if plan.namespaces else None
-        hosts = router.hosts if router else loopback(plan.peers)
+        router = Router(plan.peers + 1, cleanup) if plan.namespaces else None
+        hosts = router.hosts if router else loopback(plan.peers + 1)
         fabric = Fabric(plan.binary, folder, hosts, _LISTS, history)
         load = Load(fabric, history, plan.seed, plan.rate)
         probes = Probes(fabric, history, plan.seed)
-        faults = Faults(fabric, router, probes, history, plan.seed)
+        faults = Combinations(fabric, router, probes, load, history, plan.seed)
         cleanup.enter_context(noting_stalls(folder, fabric.note))
         # These run last to first: once the peers are dead, no client waits for an answer.
         for step in (probes.client.close, load.finish, fabric.close, load.stop):
