@@ -90,7 +90,7 @@ fn up_stays_in_the_foreground_after_its_last_peer_has_died() {
     let peer = Pid::from_raw(up.1["peers"][0]["pid"].as_i64().unwrap() as i32).unwrap();
     kill_process(peer, Signal::KILL).unwrap();
     eventually("`up` reaps it", || rustix::process::test_kill_process(peer).err());
-    refused(selvedge(scratch.path(), "up --dir ."), "another process is using it");
+    assert_refused(&mut selvedge(scratch.path(), "up --dir ."), "another process is using it");
     kill_process(Pid::from_child(&up.0), Signal::TERM).unwrap();
     assert!(up.0.wait().unwrap().success());
     assert!(!scratch.path().join("fabric.json").exists());
