@@ -23,6 +23,8 @@ class Client:
     ) -> None:
         self._links = [HTTPConnection(h.address, h.http, timeout=patience) for h in hosts]
         self._token, self._history = token, history
+        # Spaces after an append's JSON make it heavy to carry, and leave the lists small.
+        self.padding = 0
         self._silence = HUNG if patience >= PATIENT_S else BROKEN
 
     def close(self) -> None:
@@ -57,7 +59,7 @@ class Client:
         """Appends a value, which is also the key if there is one."""
         request = Request("append", peer, 0, target=role, value=value, owed=owed)
         request.keyed, request.retry = keyed, retry
-        body = json.dumps({"value": value}).encode()
+        body = json.dumps({"value": value}).encode() + b" " * self.padding
         self._record(request, "POST", f"/v1/roles/{role}/append", body)
         return request
 

@@ -168,10 +168,13 @@ class Combinations(Faults):
             self._sleep(0.5, 1)
 
     def _overload(self) -> None:
-        """A crowd asks through one peer while the busiest list's holders have little CPU."""
+        """A crowd sends 450 MB at once, while the busiest list's holders have little CPU."""
         gateway = self._rng.choice(self._peers)
         starved = [peer for peer in self._hot_holders() if peer != gateway]
-        with self._fabric.starve(*starved), self._load.crowd([gateway], spread_s=1):
+        with (
+            self._fabric.starve(*starved),
+            self._load.crowd([gateway], spread_s=1, padding=900_000),
+        ):
             self._sleep(8, 10)
 
     def _exile(self) -> None:

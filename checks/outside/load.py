@@ -45,13 +45,14 @@ class Load:
                 self._threads.append(self._pool.submit(self._repeat, peer, rng, *job))
 
     @contextmanager
-    def crowd(self, gateways: list[int], spread_s: float) -> Iterator[None]:
+    def crowd(self, gateways: list[int], spread_s: float, padding: int = 0) -> Iterator[None]:
         """Adds hundreds of patient clients that hardly pause. They arrive over `spread_s`."""
         over = threading.Event()
 
         def visit(rng: random.Random) -> None:
             peer, wait_s = rng.choice(gateways), rng.uniform(0, spread_s)
             with closing(Client(self._fabric.hosts, self._fabric.token, self._history)) as client:
+                client.padding = padding
                 while not over.wait(wait_s):
                     # No retry follows, so whatever was refused must never be seen.
                     draw, value = rng.random(), rng.randbytes(12).hex()
