@@ -1,15 +1,22 @@
-//! Adding bytes to the end of a file, and keeping a fast stream of them out of the page cache.
+//! Adding bytes to the end of a file, through the page cache or past it.
 
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{OFlags, fcntl_setfl};
 use selvedge_types::Bytes;
 use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice, Write};
 use std::time::Instant;
 
-/// Beyond this much a second, appended pages are dropped from the cache once they are synced.
-/// Finding new pages would be the largest cost of a write, and would push out chunks that are being
-/// read. Below it they stay, since new chunks are soon read.
+/// Beyond this much a second, appends go straight to the disk. Filling new pages of the cache would
+/// be their largest cost, and would push out chunks that are being read. Below it they are cached,
+/// since new chunks are soon read.
 const STREAM_BYTES: usize = 32 << 20;
+/// Smaller appends are not worth a wait of their own.
+const DIRECT_BYTES: usize = 256 << 10;
+/// The most that one direct write takes.
+const STAGE_BYTES: usize = 2 << 20;
+/// A direct write's address, offset and length are multiples of this.
+const ALIGNMENT: usize = 4096;
+
 /// How much has been appended lately.
 pub struct Pace {
     second: Instant,
@@ -22,7 +29,7 @@ impl Pace {
         Pace { second: now, bytes: [0; 2] }
     }
 
-    /// Counts an append, and says whether its pages should be dropped.
+    /// Counts an append, and says whether it should go past the cache.
     pub fn is_streaming(&mut self, now: Instant, bytes: usize) -> bool {
         match (now - self.second).as_secs() {
             0 => {}
@@ -41,28 +48,68 @@ pub struct Appender {
 }
 
 impl Appender {
-    pub fn append(&mut self, parts: &[Bytes]) -> io::Result<()> {
+    /// Appends `parts`. If `direct`, their whole pages go past the cache.
+    pub fn append(&mut self, parts: &[Bytes], direct: bool) -> io::Result<()> {
         let parts = parts.iter().filter(|part| !part.is_empty());
         let mut slices: Vec<_> = parts.map(|part| IoSlice::new(part)).collect();
+        let mut left: usize = slices.iter().map(|part| part.len()).sum();
         let mut rest = &mut slices[..];
-        while !rest.is_empty() {
-            match self.file.write_vectored(rest) {
+        if direct && left >= DIRECT_BYTES {
+            let mut stage = Vec::with_capacity(left.min(STAGE_BYTES) + ALIGNMENT);
+            let head = (self.length.next_multiple_of(ALIGNMENT as u64) - self.length) as usize;
+            self.write(&mut [IoSlice::new(gather(&mut rest, head, &mut stage))])?;
+            left -= head;
+            while left >= ALIGNMENT {
+                let pages = left.min(STAGE_BYTES) / ALIGNMENT * ALIGNMENT;
+                self.write_direct(gather(&mut rest, pages, &mut stage))?;
+                left -= pages;
+            }
+        }
+        self.write(rest)
+    }
+
+    /// What the file system won't take directly goes through the cache.
+    fn write_direct(&mut self, mut pages: &[u8]) -> io::Result<()> {
+        if fcntl_setfl(&self.file, OFlags::APPEND | OFlags::DIRECT).is_ok() {
+            let before = self.length;
+            let result = self.write(&mut [IoSlice::new(pages)]);
+            fcntl_setfl(&self.file, OFlags::APPEND)?;
+            match result {
+                Err(error) if error.kind() == ErrorKind::InvalidInput => {}
+                result => return result,
+            }
+            pages = &pages[(self.length - before) as usize..];
+        }
+        self.write(&mut [IoSlice::new(pages)])
+    }
+
+    fn write(&mut self, mut slices: &mut [IoSlice]) -> io::Result<()> {
+        IoSlice::advance_slices(&mut slices, 0);
+        while !slices.is_empty() {
+            match self.file.write_vectored(slices) {
                 Ok(0) => return Err(ErrorKind::WriteZero.into()),
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 result => {
                     let written = result?;
                     self.length += written as u64;
-                    IoSlice::advance_slices(&mut rest, written);
+                    IoSlice::advance_slices(&mut slices, written);
                 }
             }
         }
         Ok(())
     }
+}
 
-    /// Lets the kernel use again the pages of the last `bytes`, which are synced. It is only advice.
-    pub fn drop_pages(&self, bytes: usize) {
-        _ = fadvise(&self.file, self.length.saturating_sub(bytes as u64), None, Advice::DontNeed);
+/// Moves the first `count` bytes of `slices` to an aligned address in `stage`, which has room.
+fn gather<'a>(slices: &mut &mut [IoSlice], count: usize, stage: &'a mut Vec<u8>) -> &'a [u8] {
+    let start = stage.as_ptr().addr().wrapping_neg() % ALIGNMENT;
+    stage.resize(start, 0);
+    while stage.len() < start + count {
+        let taken = slices[0].len().min(start + count - stage.len());
+        stage.extend_from_slice(&slices[0][..taken]);
+        IoSlice::advance_slices(slices, taken);
     }
+    &stage[start..]
 }
 
 #[cfg(test)]
@@ -71,7 +118,7 @@ mod tests {
     use selvedge_types::{Duration, Rng};
 
     #[test]
-    fn only_a_fast_stream_leaves_the_cache() {
+    fn only_a_fast_stream_goes_past_the_cache() {
         let start = Instant::now();
         let mut pace = Pace::new(start);
         let mut at = |ms, bytes| pace.is_streaming(start + Duration::from_millis(ms), bytes);
@@ -81,18 +128,18 @@ mod tests {
     }
 
     #[test]
-    fn appends_of_any_shape_read_back_in_order() {
+    fn direct_and_cached_appends_of_any_shape_read_back_in_order() {
         let (mut rng, named) = (Rng::new(1), tempfile::NamedTempFile::new().unwrap());
         let file = File::options().append(true).open(&named).unwrap();
         let (mut appender, mut expected) = (Appender { file, length: 0 }, Vec::new());
-        let sizes = [0, 1, 40, 4095, 4096, 256 << 10, (2 << 20) + 7];
-        let mut shapes = vec![vec![256 << 10], vec![2 << 20, 4096]];
+        let sizes = [0, 1, 40, ALIGNMENT - 1, ALIGNMENT, DIRECT_BYTES, STAGE_BYTES + 7];
+        let mut shapes = vec![vec![DIRECT_BYTES], vec![STAGE_BYTES, ALIGNMENT]];
         shapes.extend((0..24).map(|count| (0..count % 5).map(|_| rng.pick(&sizes)).collect()));
         for shape in shapes {
             let mut parts: Vec<_> = shape.into_iter().map(|size| vec![0; size]).collect();
             parts.iter_mut().for_each(|part| rng.fill(part));
             expected.extend(parts.concat());
-            appender.append(&Vec::from_iter(parts.into_iter().map(Bytes::from))).unwrap();
+            appender.append(&Vec::from_iter(parts.into_iter().map(Bytes::from)), true).unwrap();
             assert_eq!(appender.length, expected.len() as u64);
             assert!(std::fs::read(&named).unwrap() == expected);
         }

@@ -121,15 +121,8 @@ impl Files {
         }
         let appender = &mut appending(&mut self.open, &self.path, name)?.appender;
         self.unsynced.entry(name.clone()).or_insert(appender.length);
-        appender.append(parts)?;
-        let streaming = self.pace.is_streaming(Instant::now(), bytes);
-        if sync {
-            self.sync(name)?;
-            if streaming && let Some(open) = self.open.peek(name) {
-                open.appender.drop_pages(bytes);
-            }
-        }
-        Ok(())
+        appender.append(parts, self.pace.is_streaming(Instant::now(), bytes) && sync)?;
+        if sync { self.sync(name) } else { Ok(()) }
     }
 
     fn sync(&mut self, name: &SmolStr) -> io::Result<()> {
