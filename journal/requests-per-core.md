@@ -123,7 +123,15 @@ writes.** At 64 KiB the medians were 2,440 against the baseline's 2,810 a core-s
 8,350 a second; at 1 MiB, 152 against 145. Runs of one build differed by up to a factor of two, and the
 page cache's worst runs (1,900 and 107) were the worst of all. Our guess is that its cost lies mostly in
 first touching the VM's memory, which a warm machine has already paid. A direct write also waits for the
-disk before its sync does. Longer runs, and dropping the pages instead, are the next things to try.
+disk before its sync does. So the two were run again in turn, three times for 2 s, on a shared Xeon:
+
+| Writes a core-second (and a second) | 64 KiB | 1 MiB |
+|---|---|---|
+| Direct | 2,631 (4,062), 2,251 (3,308), 2,211 (3,537) | 189 (320), 190 (302), 192 (323) |
+| Dropping the pages, `367db12` | 2,430 (5,330), 2,141 (4,930), 2,206 (4,993) | 167 (428), 150 (388), 158 (368) |
+
+It is a real trade. Dropping the pages gives 20 to 40% more throughput, and costs a fifth more CPU at
+1 MiB. Direct writes stay, since work for each core comes first and more peers can supply throughput.
 
 Reads of 4 KiB came out at 57,700 against the baseline's 75,900, with overlapping ranges. Admission
 was added to that path in between, but its cost was not isolated.
