@@ -52,13 +52,32 @@ simulator's sweep remains the bug finder, and this is the check that the live bu
    came 18 s after the disks had recovered. What worked was to add four of the proposer's own last
    commit times to the time that it gives a rival. The view then came at 26 s of that run, not 191 s.
 
+4. **A role that never started.** Once the load named a new list every 250 ms, two of the first long
+   runs ended with a peer that was not ready 60 s after its restart, and had one role activating.
+   A call had created the role while its owner's slot was doubted. When the slot became trusted, the
+   peer woke the declared roles and those with a replica, and this one was neither. The next view
+   would have woken it, and in a calm fabric none came. Scanning all activations for each slot that
+   becomes trusted would be quadratic after a restart, so such roles are now listed by slot.
+5. **Readiness flapped.** In the same record, healthy peers said `"ready": false` for 0.1 to 0.3 s
+   every few seconds, because each role that a call created counted until it had started. A load
+   balancer would have dropped them. Only declared roles count now. The checker and the simulator
+   test for roles still activating by themselves, since that flag was what had shown the bug above.
+6. **`up` left the foreground** once each of its first processes had been killed, although all had
+   been started again. And `run`, `sim` and `sweep` printed no JSON for bad input.
+
 It saw no wrong answer and no lost write from a normal build.
 
 ## Where the checker was wrong
 
 - The first six runs, of about 25,000 requests each, had three 503s among them. Every fault was
   shorter than the gateway's 10 s of retries, so "certainly not done" was hardly tested. Some faults
-  now last longer. A run still has only about ten 503s.
+  now last longer. That still left about ten 503s in a run.
+- Overload was hard to make. Stopping peers for 99% of the time, and then giving them the scraps of
+  one core, drew no refusal from 500 clients: clients that wait for each answer make no growing queue.
+  Padding their appends to 900 KB drew 1,779 in one episode, 687 of them "the peer is overloaded".
+- `replace` first expected a fabric of four to recover by itself with one peer dead for good and two
+  restarted. The manual says that views wait then, and `status` named the dead peer. The episode now
+  declares it lost, and still demands recovery and that nothing is lost.
 - "A minority gets no new view" failed 838 times in one run. The cut dropped only what the minority
   sent, and open TCP connections went on delivering the majority's decisions. For that kind of cut,
   the check now demands that the majority has the view too.
