@@ -75,6 +75,8 @@ It saw no wrong answer and no lost write from a normal build.
 - Overload was hard to make. Stopping peers for 99% of the time, and then giving them the scraps of
   one core, drew no refusal from 500 clients: clients that wait for each answer make no growing queue.
   Padding their appends to 900 KB drew 1,779 in one episode, 687 of them "the peer is overloaded".
+- It failed again, 506 times, when a peer restarted behind a cut and was first seen at version 0,
+  before it had read view 26 from its disk. Views that the minority had shown before now count as known.
 - `replace` first expected a fabric of four to recover by itself with one peer dead for good and two
   restarted. The manual says that views wait then, and `status` named the dead peer. The episode now
   declares it lost, and still demands recovery and that nothing is lost.

@@ -35,6 +35,9 @@ def views(history: History) -> Iterator[str]:
         sightings = sorted(history.sightings, key=lambda s: s.start)
         inside = [s for s in sightings if _inside(cut, s)]
         had = max({s.peer: s.answer["view"] for s in reversed(inside)}.values(), default=0)
+        # A peer that restarts reports version 0 until it has read the view that it had before.
+        before = (s for s in sightings if s.peer in cut.minority and s.end < cut.start + WINDOW_S)
+        had = max([had, *(s.answer["view"] for s in before)])
         theirs = [s for s in sightings if s.peer not in cut.minority and s.end < cut.end]
         majority = {s.peer for s in theirs if s.start > cut.start + WINDOW_S}
         for sighting in inside:

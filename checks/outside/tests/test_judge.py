@@ -212,6 +212,12 @@ class Minorities(Case):
         sightings = [Sighting(p, at, at + 0.1, "status", {"view": v}) for p, at, v in views]
         self.expect(History(sightings=sightings, cuts=[replace(CUT, hears=True)]), "minority-views")
 
+    def test_a_restart_behind_the_cut_brings_back_only_the_view_that_the_peer_had(self) -> None:
+        for later, broken in ((2, False), (3, True)):
+            views = ((0, 9, 2), (1, 9, 3), (0, 14, 0), (0, 15, later))
+            sightings = [Sighting(p, at, at + 0.1, "status", {"view": v}) for p, at, v in views]
+            self.expect(History(sightings=sightings, cuts=[CUT]), *["minority-views"] * broken)
+
     def test_an_activation(self) -> None:
         self.expect(history(read(14, "", 1), read(16, "", 2)), "minority-knows")
         self.expect(history(read(14, "", 1), read(21, "", 2)))
