@@ -21,12 +21,12 @@ Both gave one trace hash, and so did 6 threads on the Xeon. The full run took 45
 
 | `lanternway.toml`, quiet, 32 threads | Commit | Wall | CPU | Messages a second |
 |---|---|---|---|---|
-| Sites shared out by rayon for each window | `baseline` | 83 to 113 s | about 800 to 1,000 s | 360,000 to 490,000 |
+| Sites shared out by rayon for each window | `baseline` | 84.2 s | 872 s | 482,000 |
 | Sites keep their threads; mail by value; events fetched ahead | 05bca36 | 50.4 s | 563 s | 762,000 |
 | The largest site on three threads; audits on all (under `perf`) | 19548f8 | 38.5 s | 527 s | 997,000 |
-| Threads stay awake; peers are not fetched ahead | 2a9c30f | not measured | | |
+| Threads stay awake; peers are not fetched ahead | 2a9c30f | 32.2 s | 823 s | 1,190,000 |
 
-The middle rows are one run each. The protocols changed between the first two rows as well.
+The middle rows are one run each. The first and last are the best of three alternating runs, the only pair for which the host had CPU to spare. The others took 104 s and over 125 s at `baseline`, and 96 s and over 100 s at 2a9c30f, whose virtual CPUs waited 665 s and 924 s for the host. So spinning buys 6 s for half as much CPU again, and on a starved host the aim is missed. Whether spinning makes that case worse was not measured. The protocols changed between the first two rows as well.
 
 **The profile was flat, and most of its top was cache misses.** The top entry, at 5.2%, was the look-up of a link, and 93% of that was two loads. `Peer::step` spent 87% on its first load. The allocator took 8.4%, because one thread allocated each frame and another freed it. So each site now stays on one thread, frames of up to 88 bytes travel inside the event, and a frame's head takes one allocation instead of two. Three maps that every flush looked into were empty, but had kept a node, which was fetched each time. The last two changes help live peers too. With these and the split below, the short run went from 119 s of CPU to 81 s (busy, 6 threads, about 9% fewer messages).
 
