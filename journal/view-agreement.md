@@ -84,7 +84,7 @@ In `selvedge sim` with 4,000 peers in 60 sites and a light load, seed 1:
   Two joiners that vanished were still up 25 ms later and let two more in, which left 3 of 7. A
   change with joiners now begins with the first phase, and counts only those who have just voted.
   My first version of that stopped counting after 300 ms, so over slow links nobody could join.
-- **Helpers duelled.** A proposer without a quorum asks two others to try, in case its own links are
+- **Stand-in proposers duelled.** A proposer without a quorum asks two others to try, in case its own links are
   at fault. They and it outbid each other for over 5 s in 5 of 4,000 random runs. Now only the first
   in rank, once, may cut into a ballot that is moving: 0 of 6,000.
 - **A relay dropped the lowest ballot** when it had too many calls. That proposer never heard that
@@ -100,7 +100,7 @@ In `selvedge sim` with 4,000 peers in 60 sites and a light load, seed 1:
   That left 4 proposers, and still no view in 135 s: 638 warnings showed starts that took over 15 s to
   reach the shared disk, far longer than a proposer gave its rival. A test with 300 peers on disks
   of 8 to 15 s an operation failed too. It passes now that a large roster gives each phase as long as
-  the contest has lasted, calls helpers only after 60 s, and keeps relays that answer.
+  the contest has lasted, calls stand-ins only after 60 s, and keeps relays that answer.
 - **Each voter copied the change into its journal record, twice.** Storing it by reference was the
   main change between two runs of 4,000 peers that peaked at 3,894 MB and 758 MB.
 

@@ -66,14 +66,14 @@ class Router:
         keeper.stdin.write(b"\n")
         if not keeper.stdout.readline():
             raise SetupError("`unshare --net` failed")
-        host = Host(f"10.77.{n}.2", enter=["nsenter", f"--net=/proc/{keeper.pid}/ns/net"])
+        host = Host(f"198.18.{n}.2", enter=["nsenter", f"--net=/proc/{keeper.pid}/ns/net"])
         here = f"""link add peer{n} type veth peer name eth0 netns {keeper.pid}
-            addr add 10.77.{n}.1/24 dev peer{n}
+            addr add 198.18.{n}.1/24 dev peer{n}
             link set peer{n} up\n"""
         there = f"""addr add {host.address}/24 dev eth0
             link set lo up
             link set eth0 up
-            route add default via 10.77.{n}.1\n"""
+            route add default via 198.18.{n}.1\n"""
         command("ip", "-batch", "-", stdin=here)
         command(*host.enter, "ip", "-batch", "-", stdin=there)
         return host
