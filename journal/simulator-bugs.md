@@ -75,6 +75,17 @@ others' petitions on to itself for ever. It now finds that rank silent.
   seeds, with long round trips or with short ones. The likely reason is that peers that start together renew together,
   so a cached proof is never old. Pausing the minority across the cut leaves a proof waiting in its queue.
 
+## Found by seeds that had never been run
+
+Seeds 0 to 99,999 passed, but the fixes had been made against them. Of 7,000,000 to 7,099,999, one failed, with a
+wrong 404. A holder stored a chunk and said so, while the other two had full disks. Its copy rotted. It asked the others
+for the body, neither had one, and it forgot the name, as it does for a write that never finished. Then a second holder
+stored the chunk, the write was acknowledged, and the first and third holders said "absent".
+
+It is the schedule of an answer from before a rollback, but rot changes no epoch, so the writer still counted the answer.
+A timer would have closed it only for writers that are never paused. A holder now keeps a rotten chunk's name for the rest of
+the epoch in which it found the rot. The price is that a chunk whose every copy has rotted gets 503, not 404, until then.
+
 ## False alarms
 
 - A run could end milliseconds after repair made room for a joiner, which then seemed not to converge. Runs now wait

@@ -36,6 +36,9 @@ pub(crate) struct Fetcher {
     searches: BTreeMap<Hash, Search>,
     expire_at: Time,
     asks: BTreeMap<Endpoint, Vec<Hash>>,
+    /// The epoch in which each of these chunks was found rotten. A writer may have counted this
+    /// holder's word for it, and can complete its quorum for as long as that epoch lasts.
+    rotted: BTreeMap<Hash, ViewVersion>,
     /// The last holder that did not answer. It is asked last.
     silent: Option<Endpoint>,
     /// Sizes are not known in advance, so the window follows a moving average.
@@ -54,6 +57,7 @@ impl Fetcher {
             searches: BTreeMap::new(),
             expire_at: Time::NEVER,
             asks: BTreeMap::new(),
+            rotted: BTreeMap::new(),
             silent: None,
             usual_bytes: 64 << 10,
             pace: Pace::default(),
@@ -69,6 +73,13 @@ impl Fetcher {
         if holder.store.next_unfilled(SlotId(0)).is_some() {
             (self.next_pass, self.idle_passes) = (now, 0);
         }
+    }
+
+    /// A held chunk turned out bad, and is now wanted.
+    pub fn on_rotten(&mut self, now: Time, holder: &Holder, name: Hash) {
+        let config = holder.config(name.slot(holder.slots));
+        self.rotted.extend(config.map(|config| (name, config.epoch)));
+        self.wake(now, holder);
     }
 
     pub fn flush(&mut self, cx: &mut Cx, holder: &mut Holder) {
@@ -164,7 +175,11 @@ impl Fetcher {
             return self.asks.entry(source).or_default().push(name);
         }
         let epoch = holder.config(name.slot(holder.slots)).map(|config| config.epoch);
-        if epoch.is_some() && search.hopeless_in == epoch {
+        if epoch.is_some()
+            && search.hopeless_in == epoch
+            && self.rotted.get(&name).copied() != epoch
+        {
+            self.rotted.remove(&name);
             cx.mark("mending-want-dropped");
             holder.store.give_up(cx, &name);
         }
@@ -220,6 +235,7 @@ impl Fetcher {
             return self.on_unserved(cx, holder, from, name, None);
         }
         self.take(cx.now, &name);
+        self.rotted.remove(&name);
         self.idle_passes = 0;
         // If the store refuses it, it stays wanted and the next pass asks again.
         if holder.store.lookup(&name) == Presence::Wanted

@@ -288,7 +288,7 @@ impl Chunks {
             }
             SegmentNotice::Rotten(name) => {
                 self.holder.intact.remove(&name.slot(self.holder.slots));
-                self.fetcher.wake(cx.now, &self.holder);
+                self.fetcher.on_rotten(cx.now, &self.holder, name);
             }
             _ => {}
         }
