@@ -36,7 +36,7 @@ Founding 4,000 peers on the same machines, 31 to 63 on a core, did not settle. V
 six minutes only 3,722 peers were up. The peers used about 23 cores and the machines about 65, with a further 15 to 23%
 stolen. We read that as the tunnels' cost for each packet, which seven times as many cores would cover. They did cover it,
 but the test could not show what 1,000 machines would do to the network, and no step between 104 and 1,000 was run.
-That was the main mistake: 300 machines would have cost a tenth as much.
+That was the main mistake: a step at 300 machines would have been far cheaper.
 
 After a power cut of all 400 peers under full load, roles took 16.8 s to come back, against 3.1 s for 40. Ten seconds of
 waiting requests, every link and all the levelling arrive together. We did not find out which of them matters most.
