@@ -84,5 +84,10 @@ None of this is fixed.
 
 The simulator is right about what happens, and too hopeful about how long recovery takes. Its peers don't share a core with
 four others and a tunnel, its links are wider, and its round trips were drawn apart from the live ones. Its model has not been
-corrected: one run at each size can't tell which of these to change. The next thing to try is a simulated
-4,000 with a few percent of the pairs of machines cut, which should reproduce the last row from a seed.
+corrected: one run at each size can't tell which of these to change.
+
+The failure on 1,000 machines does show from a seed, once the network has holes. In `scenarios/partial-cuts.toml`, five groups
+of 5% of 400 peers each lose their links to a quarter of the others for 50 s. At `616924c`, seeds 1 and 2 gave 282 and 319 views,
+47 and 48 s without an owner, and about 1% of all requests failed. No answer was wrong and no write was lost. Most failures were
+"too few of the slot's holders are up", so peers that only some observers can't reach are being marked down, and come back, again
+and again. That is where to start.
