@@ -86,6 +86,15 @@ It is the schedule of an answer from before a rollback, but rot changes no epoch
 A timer would have closed it only for writers that are never paused. A holder now keeps a rotten chunk's name for the rest of
 the epoch in which it found the rot. The price is that a chunk whose every copy has rotted gets 503, not 404, until then.
 
+Seeds 8,000,000 to 8,099,999 then failed three times, with no wrong answer:
+
+- A wiped peer got a slot's last body after the epoch had changed. It recorded that it was whole only when level in the
+  present epoch, so a power cut before its next audit left it blank, and the slot waited. It now records its last level epoch.
+- A write was acknowledged a millisecond before its slot's move ended. The check saw the disks 5 ms later, after the outgoing
+  holder had dropped its copy, but not yet the view that allowed that. It now also takes views that the holders have adopted.
+- A run ended 0.3 s after a cut healed, because recovery excused a joiner that had to wait even from holding the newest view.
+  It no longer does.
+
 ## False alarms
 
 - A run could end milliseconds after repair made room for a joiner, which then seemed not to converge. Runs now wait

@@ -36,12 +36,19 @@ impl Chunks {
             };
             nodes.filter(stores).nth(holders.len() / 2).is_some()
         };
-        let views = || chain.views.range(since..).rev().map(|(_, view)| view);
+        // Disks are seen a moment after the acknowledgement. By then a holder may have adopted the
+        // view that ends a move, which the chain has yet to hear of, and dropped its copy.
+        let newest = chain.newest();
+        let adopted = || {
+            let holders = newest.slot(hash.slot(newest.slot_count())).holders.into_iter();
+            let views = holders.filter_map(|peer| world.node(node_of(newest, peer)).peer()?.view());
+            views.filter(|view| view.version() > newest.version())
+        };
+        let views = || chain.views.range(since..).rev().map(|(_, view)| view).chain(adopted());
         let stored = views().any(|view| has_quorum(view, Files::has_durable_part))
             || views().any(|view| has_quorum(view, Files::has_durably));
-        let view = chain.newest();
-        let slot = self.acknowledged.entry(hash.slot(view.slot_count())).or_default();
-        slot.push((hash, body, view.version()));
+        let slot = self.acknowledged.entry(hash.slot(newest.slot_count())).or_default();
+        slot.push((hash, body, newest.version()));
         stored.then_some(()).ok_or_else(|| {
             let detail = "was acknowledged before a majority of its holders had it in synced bytes";
             (Promise::Durability, format!("chunk {hash:?} {detail}"))

@@ -79,15 +79,15 @@ pub fn unrecovered(world: &World, checkers: &Checkers, outlook: &Outlook) -> Opt
     }
     for &node in &outlook.connected {
         let name = world.shared.names.of(node);
+        let held = checkers.chain.held_by(node);
+        if held != version {
+            return Some(format!("{name} holds view {held}, and the newest is {version}"));
+        }
         // A view admits only as many joiners as leave the members that are up a majority.
         let roster = view.roster_len();
         let is_joiner = view.find(name).is_none() && !view.was_removed(name);
         if is_joiner && roster > 1 && view.up_count() * 2 <= roster + 1 {
             continue;
-        }
-        let held = checkers.chain.held_by(node);
-        if held != version {
-            return Some(format!("{name} holds view {held}, and the newest is {version}"));
         }
         if !view.find(name).is_some_and(|peer| view.is_up(peer)) {
             return Some(format!("{name} is running, and view {version} does not have it up"));

@@ -247,6 +247,10 @@ impl Levelling {
         let is_filled = shelf.chunks.is_filled(slot);
         if is_filled && held.standing == Standing::Trusted {
             shelf.chunks.mark_intact(slot);
+            // The last body may come after the epoch has changed, when nothing else would say so.
+            if shelf.replicas.is_blank(slot) && held.level > ViewVersion(0) {
+                shelf.replicas.record_levelled(slot, held.level);
+            }
         }
         if !(held.has_gathered() && (is_filled || cx.bug("move-ready-before-copy"))) {
             return;
