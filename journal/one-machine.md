@@ -101,7 +101,7 @@ watch's own model has gained starvation.
 A view costs this machine seconds of saturation, so one false verdict in a pause storm could have fed
 itself as the site restart did. It was run once, at `616924c`, with 4,000 peers and 2,000 requests a second.
 There was no view and no generation change, none of 180,000 requests failed, and none of 19,910 acknowledged
-writes was lost. The machine stayed about 35 to 46% busy. So this run says nothing of a storm that does cause a view.
+writes was lost. The machine stayed about 30 to 45% busy. So this run says nothing of a storm that does cause a view.
 
 The price of waiting out a pause shows in the tail: the worst kind's p99 went from 153 ms to 3.1 s, and the
 longest role gap was 4.04 s. Chunk reads, which any holder can answer, had a p99 of 197 ms over the run.
