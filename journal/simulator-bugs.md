@@ -95,6 +95,8 @@ Seeds 8,000,000 to 8,099,999 then failed three times, with no wrong answer:
 - A run ended 0.3 s after a cut healed, because recovery excused a joiner that had to wait even from holding the newest view.
   It no longer does.
 
+After those fixes, seeds 9,000,000 to 9,099,999 all passed, at `1909f51`.
+
 ## False alarms
 
 - A run could end milliseconds after repair made room for a joiner, which then seemed not to converge. Runs now wait
