@@ -64,6 +64,11 @@ simulator's sweep remains the bug finder, and this is the check that the live bu
    test for roles still activating by themselves, since that flag was what had shown the bug above.
 6. **`up` left the foreground** once each of its first processes had been killed, although all had
    been started again. And `run`, `sim` and `sweep` printed no JSON for bad input.
+7. **A removal cost a copy, and still can.** Two of three peers had each been out and had not settled
+   again when a fourth joined and the third was removed. Only the joiner took slots, so the planner
+   treated the removal as the fabric shrinking: about 44,000 slots fell to two holders with four peers
+   up, and the removal had not ended 60 s later. The planner should keep the leaver while a running
+   peer is yet to settle. That is not built, and the guarantees state the limit.
 
 It saw no wrong answer and no lost write from a normal build.
 
