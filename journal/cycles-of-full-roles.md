@@ -28,4 +28,23 @@ Two roles of equal size overtake each other at every message, and the router ret
 that it was first sent with. The engine's test always gave a fresh one.
 
 A cycle that amplifies without end now grows until the state limit fails its turns, with a warning, rather than hanging in silence.
-The limit on async calls under way can still close a cycle. The same rule does not carry over, since a role's running calls don't drain by sending.
+
+## The limit on async calls
+
+That limit closed cycles too, and more easily than we had thought. We had written down "a cycle of roles that are all at the limit". One role is
+enough: it sends itself more messages to an async method than the limit allows, each call then calls the role, and those calls queue behind a
+message that is put off until one of them ends. With a limit of 8 and 30 messages, the engine's test did not come to rest in a million steps.
+
+| Option | Why not |
+|---|---|
+| Fail the call that finds the role full | A `send` can't fail, and one that is put off blocks the replies behind it. |
+| The outbox's rule, on effects plus calls | A full role may wait for many roles, each of which has only a small part of its load. |
+| Always take a letter that has a call or a reply queued behind it | It needs a new field on the wire, and a role with a full outbox of plain messages still closes a cycle. |
+| Never put a letter off for this limit | Calls that only sleep are in no outbox. They would pile up to the limit on timers and then fail. |
+| **Put it off only while the role is full of sleeping calls** | Chosen. |
+
+A waiting call sleeps, or has an effect in the outbox, or waits for a call in another role of which the same is true. So the outbox's rule
+already holds back everything but sleeps, and those end by themselves. The other options were reasoned about and not built.
+
+Naming what began a turn also showed a lost error: `on_start` and migrations were put off by the same limits, and nothing tried them again.
+They are now exempt.

@@ -5,6 +5,7 @@ use super::json;
 use crate::engine::layout::Ledger;
 use crate::engine::letters::Subject;
 use crate::engine::overlay::Overlay;
+use crate::engine::pressure::Cause;
 use crate::engine::timers::{Action, Timer};
 use crate::engine::undo::Stop;
 use crate::{Call, Env, Result, Tuning, limits};
@@ -22,10 +23,7 @@ pub struct Context<'a> {
     pub(crate) ledger: Ledger,
     /// The ledger as the turn found it.
     pub(crate) before: Ledger,
-    /// Whether a client began this turn. Clients are held back first when the role is behind.
-    pub(crate) is_for_client: bool,
-    /// For a letter, how many effects its sender has waiting.
-    pub(crate) sender_backlog: u64,
+    pub(crate) cause: Cause,
     pub(crate) stop: Option<Stop>,
     pub(crate) rng: Option<Rng>,
 }

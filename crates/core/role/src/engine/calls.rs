@@ -3,6 +3,7 @@
 use super::flows::Caller;
 use super::layout::{self, Space};
 use super::overlay::Direction;
+use super::pressure::Cause;
 use super::turn::{BUSY, Runner};
 use super::undo::Stop;
 use crate::api::role::Handler;
@@ -39,7 +40,7 @@ impl Runner<'_> {
         method: &str,
         args: &Bytes,
     ) -> Result<Option<Reply>, Refusal> {
-        self.cx.is_for_client = true;
+        self.cx.cause = Cause::Client;
         let (role, generation, key) = (self.cx.env.role, self.cx.env.generation, locate(id));
         let request = matches!(id, CallId::Key(_))
             .then(|| xxh3_64_with_seed(args, xxh3_64(method.as_bytes())));

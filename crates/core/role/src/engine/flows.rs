@@ -49,7 +49,7 @@ impl Runner<'_> {
         args: &Bytes,
         caller: Caller,
     ) -> Result<Option<Bytes>, Stop> {
-        if self.cx.is_past(self.cx.ledger.flows_running, self.cx.tuning.flows) {
+        if !self.cx.has_room_for_flow() {
             return Err(Stop::Busy);
         }
         let id = self.cx.ledger.flows_begun + 1;

@@ -7,6 +7,7 @@ pub(crate) mod letters;
 pub(crate) mod outbox;
 pub(crate) mod overlay;
 pub(crate) mod port;
+pub(crate) mod pressure;
 pub(crate) mod registry;
 mod replay;
 pub(crate) mod timers;

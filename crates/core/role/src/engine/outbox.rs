@@ -22,13 +22,8 @@ pub fn outbox(state: &State, after: u64) -> impl Iterator<Item = (u64, Effect)> 
 
 impl Context<'_> {
     /// Adds an effect, and gives its number. A role that is far behind has its turn put off.
-    ///
-    /// It is not put off for a sender that is nearly as far behind. So in any cycle of full roles
-    /// the fullest can still send, while a chain that ends at a dead role still backs up. The
-    /// margin is there because a letter that is retried carries an old figure.
     pub(crate) fn post(&mut self, effect: &Effect) -> u64 {
-        let (waiting, limit) = (self.before.effects_waiting, self.tuning.outbox);
-        if self.is_past(waiting, limit) && waiting.saturating_sub(self.sender_backlog) >= limit {
+        if !self.has_room_for_effect() {
             self.stop.get_or_insert(Stop::Busy);
         }
         self.post_regardless(effect)

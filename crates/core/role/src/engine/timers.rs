@@ -3,7 +3,7 @@
 use super::flows::Caller;
 use super::layout::{self, Space};
 use super::letters::Subject;
-use super::overlay::Direction;
+use super::overlay::{Direction, Span};
 use super::turn::Runner;
 use super::undo::Stop;
 use crate::api::flow::Waiter;
@@ -33,10 +33,12 @@ impl Timer {
     }
 }
 
+/// Begins the name of an async call's timer. It is in no UTF-8, so no role can choose such a name.
+const FLOW_TIMER: u8 = u8::MAX;
+
 impl Waiter {
-    /// The name of its timer. The first byte is in no UTF-8, so no role can choose this name.
     pub(crate) fn timer_name(self) -> Vec<u8> {
-        [&[u8::MAX][..], &self.flow.to_be_bytes(), &self.operation.to_be_bytes()].concat()
+        [&[FLOW_TIMER][..], &self.flow.to_be_bytes(), &self.operation.to_be_bytes()].concat()
     }
 }
 
@@ -74,6 +76,12 @@ impl Context<'_> {
         let due = self.after(Duration::from_secs(1 << timer.failures.min(8)));
         timer.failures = timer.failures.saturating_add(1);
         self.arm(name, due, &timer);
+    }
+
+    /// Whether any async call waits on a timer.
+    pub(crate) fn has_sleeping_flow(&self) -> bool {
+        let names = Span::of_prefix(Space::TimerNames.key(&[], &[FLOW_TIMER]).into());
+        self.store.scan(names, Direction::Up).next().is_some()
     }
 
     pub(crate) fn next_timer(&self) -> Option<u64> {

@@ -2,6 +2,7 @@
 
 use super::flows::Caller;
 use super::layout::{self, Space};
+use super::pressure::Cause;
 use super::registry::Kind;
 use super::undo::{Stop, guarded};
 use crate::api::role::{self, Handler};
@@ -28,6 +29,7 @@ impl<'a> Runner<'a> {
 
     pub(crate) fn run(mut self, input: Input) -> Turn {
         if matches!(input, Input::Start) {
+            self.cx.cause = Cause::Start;
             self.upgrade();
         }
         let usable = self.kind.check_version(&self.cx);
@@ -35,7 +37,7 @@ impl<'a> Runner<'a> {
             (Input::Start, Ok(())) => self.start(),
             (Input::Timer, Ok(())) => self.fire(),
             (Input::Call { id: CallId::Letter { from, seq, backlog }, method, args }, Ok(())) => {
-                self.cx.sender_backlog = *backlog;
+                self.cx.cause = Cause::Letter { backlog: *backlog };
                 self.turn.reply = Some(self.receive(from, *seq, method, args));
             }
             (Input::Call { id, method, args }, Ok(())) => {
@@ -60,7 +62,8 @@ impl<'a> Runner<'a> {
         args: &Bytes,
         caller: impl FnOnce() -> Caller,
     ) -> Result<Option<Bytes>, Stop> {
-        let handler = self.kind.handler(self.cx.env.role, method, self.cx.is_for_client)?;
+        let handler =
+            self.kind.handler(self.cx.env.role, method, self.cx.cause == Cause::Client)?;
         self.invoke_handler(handler, method, args, caller)
     }
 

@@ -2,6 +2,7 @@
 
 use super::layout::Ledger;
 use super::overlay::Overlay;
+use super::pressure::Cause;
 use crate::api::error::{shorten, within};
 use crate::{Context, Env, Error, Guard, Result, State, Tuning, limits};
 use alloc::format;
@@ -30,8 +31,7 @@ impl<'a> Context<'a> {
             store: Overlay::new(state),
             ledger,
             before: ledger,
-            is_for_client: false,
-            sender_backlog: 0,
+            cause: Cause::Itself,
             stop: None,
             rng: None,
         }
@@ -53,12 +53,6 @@ impl<'a> Context<'a> {
             self.ledger = ledger;
         }
         result
-    }
-
-    /// Whether `count` has reached `limit`. Roles get more room than clients, so that the work
-    /// already inside the fabric can finish while new work is held back.
-    pub(crate) fn is_past(&self, count: u64, limit: u64) -> bool {
-        count >= if self.is_for_client { limit } else { limit.saturating_mul(4) }
     }
 
     fn check_limits(&self, start: &Ledger) -> Result {

@@ -2,8 +2,9 @@
 
 use crate::world::{World, id};
 use futures_util::future::join_all;
-use selvedge_role::{Error, Flow, Registry, Result, ensure, reject, role};
-use selvedge_types::{Duration, Hash, Rng};
+use selvedge_role::{Context, Error, Flow, Registry, Result, Tuning, ensure, reject, role};
+use selvedge_types::request::{CallId, Refusal};
+use selvedge_types::{Duration, Fence, Generation, Hash, Rng};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -213,4 +214,76 @@ fn changed_code_parks_a_call_until_the_old_code_is_back() {
     world.run(20_000);
     assert_eq!(world.result::<()>(&call), Some(Ok(())));
     assert_eq!(world.call(Account::at(0).balance()), Ok(90));
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Crowd {
+    ended: u64,
+}
+
+#[role(kind = "crowd", crate = selvedge_role)]
+impl Crowd {
+    /// Begins `count` calls at `to` by message. Each calls back and forth `depth` times.
+    pub fn summon(&mut self, cx: &mut Context, to: String, count: u64, depth: u64) {
+        for _ in 0..count {
+            cx.send(Crowd::at(&to).visit(cx.name().into(), depth));
+        }
+    }
+
+    pub async fn visit(cx: Flow<'_, Self>, from: String, depth: u64) -> Result {
+        if depth > 0 {
+            cx.call(Crowd::at(from).visit(cx.name().into(), depth - 1)).await?;
+        }
+        cx.step("end", |me, _| {
+            me.ended += 1;
+            Ok(())
+        })
+    }
+
+    pub async fn doze(cx: Flow<'_, Self>) -> Result {
+        cx.sleep(Duration::from_secs(1)).await
+    }
+
+    pub fn ended(&self) -> u64 {
+        self.ended
+    }
+}
+
+/// Clients are held back at 2 calls under way, and roles at 8.
+fn crowds(seed: u64, outbox: u64) -> World {
+    let tuning = Tuning { flows: 2, outbox, ..Tuning::default() };
+    let mut world = World::new(Registry::default().with_role::<Crowd>().with_tuning(tuning));
+    world.rng = Rng::new(seed);
+    world
+}
+
+#[test]
+fn roles_past_the_limit_on_async_calls_still_finish_in_a_cycle() {
+    let shapes: [&[(&str, &str)]; 3] = [&[("a", "a")], &[("a", "b")], &[("a", "b"), ("b", "a")]];
+    for (seed, pairs) in (0..18).zip(shapes.into_iter().cycle()) {
+        // With the small outbox, both limits are passed at once.
+        let mut world = crowds(seed, [2, 1000][seed as usize % 2]);
+        for (from, to) in pairs {
+            world.call(Crowd::at(from).summon(to.to_string(), 30, 3)).unwrap();
+        }
+        world.run(3_600_000);
+        let ended = ["a", "b"].map(|name| world.call(Crowd::at(name).ended()).unwrap());
+        assert_eq!(ended.iter().sum::<u64>(), pairs.len() as u64 * 30 * 4, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_role_full_of_sleeping_calls_puts_off_messages_until_they_wake() {
+    let mut world = crowds(0, 1000);
+    let deliver = |world: &mut World, seq| {
+        let from = Fence { role: id("sender/a"), generation: Generation(1) };
+        let letter = CallId::Letter { from, seq, backlog: 1 };
+        world.send(&letter, Crowd::at("a").doze()).unwrap().map(drop)
+    };
+    (1..=8).for_each(|seq| deliver(&mut world, seq).unwrap());
+    assert!(matches!(deliver(&mut world, 9), Err(Refusal::Busy { .. })));
+    let call = world.fresh_id();
+    assert!(matches!(world.send(&call, Crowd::at("a").doze()), Some(Err(Refusal::Busy { .. }))));
+    world.run(1000);
+    assert_eq!(deliver(&mut world, 9), Ok(()));
 }

@@ -86,3 +86,28 @@ fn a_full_role_puts_off_a_sender_that_is_far_less_behind() {
     assert!(matches!(deliver(16), Err(Refusal::Busy { .. })));
     assert_eq!(deliver(17), Ok(()));
 }
+
+#[derive(Default, Serialize, Deserialize)]
+struct Herald {
+    starts: u64,
+}
+
+#[role(kind = "herald", crate = selvedge_role)]
+impl Herald {
+    fn on_start(&mut self, cx: &mut Context) {
+        self.starts += 1;
+        cx.send(Flood::at("a").pour("b".into(), 0, 0));
+    }
+
+    pub fn starts(&self) -> u64 {
+        self.starts
+    }
+}
+
+#[test]
+fn on_start_runs_however_full_the_outbox_is() {
+    let tuning = Tuning { outbox: 1, ..Tuning::default() };
+    let mut world = World::new(Registry::default().with_role::<Herald>().with_tuning(tuning));
+    (0..10).for_each(|_| world.fail_over(&id("herald/a")));
+    assert_eq!(world.call(Herald::at("a").starts()), Ok(10));
+}

@@ -1,0 +1,60 @@
+//! When a role that has too much under way puts a turn off.
+//!
+//! Putting off a letter also holds up everything behind it from the same sender, replies included.
+//! So a letter only ever waits for something that ends without it: for a sleep, or for a backlog
+//! that is far longer than its sender's, which can't be true all the way round a cycle.
+
+use crate::Context;
+
+/// Work that is already inside the fabric gets this many times the room that clients get, so that
+/// it can finish while new work is held back.
+const INSIDE_ROOM: u64 = 4;
+
+/// What began a turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Cause {
+    Client,
+    /// A role that has `backlog` effects waiting.
+    Letter {
+        backlog: u64,
+    },
+    /// A timer, or the result of an effect. A timer tries it again if it is put off.
+    Itself,
+    /// A new generation. Nothing would try it again, so it is never put off.
+    Start,
+}
+
+impl Context<'_> {
+    pub(crate) fn has_room_for_effect(&self) -> bool {
+        let (waiting, limit) = (self.before.effects_waiting, self.tuning.outbox);
+        match self.cause {
+            Cause::Client => waiting < limit,
+            // The margin is there because a letter that is retried carries an old figure.
+            Cause::Letter { backlog } => {
+                !is_full(waiting, limit) || waiting.saturating_sub(backlog) < limit
+            }
+            Cause::Itself => !is_full(waiting, limit),
+            Cause::Start => true,
+        }
+    }
+
+    pub(crate) fn has_room_for_flow(&self) -> bool {
+        let (ledger, limit) = (&self.ledger, self.tuning.flows);
+        match self.cause {
+            Cause::Client => ledger.flows_running < limit,
+            // Calls that wait for effects are held back through the outbox, here or further on.
+            // While that is full, a call's timer may be a wait for room in it, and no sleep.
+            Cause::Letter { .. } => {
+                !is_full(ledger.flows_running.min(ledger.timers), limit)
+                    || is_full(ledger.effects_waiting, self.tuning.outbox)
+                    || !self.has_sleeping_flow()
+            }
+            Cause::Itself => !is_full(ledger.flows_running, limit),
+            Cause::Start => true,
+        }
+    }
+}
+
+fn is_full(count: u64, client_limit: u64) -> bool {
+    count >= client_limit.saturating_mul(INSIDE_ROOM)
+}
