@@ -2,8 +2,8 @@
 
 use crate::Client;
 use anyhow::{Context, Result};
-use futures_util::stream::{FuturesOrdered, StreamExt};
-use selvedge_types::file::{ChunkList, ListBuilder, PART_BYTES, Part, Walk};
+use futures_util::{TryStreamExt, stream};
+use selvedge_types::file::{self, ChunkList, PART_BYTES, Part};
 use selvedge_types::operation::{Done, Failure, Operation};
 use selvedge_types::{Bytes, Hash};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -19,34 +19,17 @@ impl Client {
     /// bytes that have been acknowledged.
     pub async fn put_file(
         &self,
-        mut source: impl AsyncRead + Unpin,
-        mut progress: impl FnMut(u64),
+        source: impl AsyncRead + Unpin,
+        progress: impl FnMut(u64),
     ) -> Result<Part> {
-        let (mut builder, mut under_way) = (ListBuilder::default(), FuturesOrdered::new());
-        let (mut bytes, mut is_read, mut window) = (0, false, 1);
-        loop {
-            while !is_read && under_way.len() < window {
-                let mut part = Vec::with_capacity(PART_BYTES);
-                (&mut source).take(PART_BYTES as u64).read_to_end(&mut part).await?;
-                is_read = part.len() < PART_BYTES;
-                if !part.is_empty() {
-                    under_way.push_back(self.put_part(part.into()));
-                }
-            }
-            let Some(part) = under_way.next().await.transpose()? else { break };
-            // Opening up one part at a time keeps a slow link from timing out at the start.
-            window = WINDOW.min(window + 1);
-            bytes += part.bytes;
-            progress(part.bytes);
-            for list in builder.push(part) {
-                self.put_part(list).await?;
-            }
-        }
-        let (lists, root) = builder.finish();
-        for list in lists {
-            self.put_part(list).await?;
-        }
-        Ok(Part { hash: self.put_part(root).await?.hash, bytes })
+        // A terminal gives more after its end, so a short part is the last.
+        let parts = stream::try_unfold(Some(source), |source| async {
+            let Some(mut source) = source else { return Ok(None) };
+            let mut part = Vec::with_capacity(PART_BYTES);
+            let bytes = (&mut source).take(PART_BYTES as u64).read_to_end(&mut part).await?;
+            Ok((bytes > 0).then(|| (part.into(), (bytes == PART_BYTES).then_some(source))))
+        });
+        file::write(parts, WINDOW, |part| self.put_part(part), progress).await
     }
 
     /// Writes the file whose chunk list is `root` to `sink`. Every chunk is checked against its
@@ -57,33 +40,19 @@ impl Client {
         mut sink: impl AsyncWrite + Unpin,
         mut progress: impl FnMut(u64),
     ) -> Result<()> {
-        let whole = 0..root.bytes();
-        let (mut walk, mut under_way) = (Walk::new(root, whole.clone()), FuturesOrdered::new());
-        let mut window = 1;
-        loop {
-            while under_way.len() < window
-                && let Some(piece) = walk.next_piece()
-            {
-                let chunk = self.get_part(piece.part.hash);
-                match piece.list {
-                    Some(_) => walk.open(piece, &chunk.await?)?,
-                    None => under_way.push_back(async move { (piece, chunk.await) }),
-                }
-            }
-            let Some((piece, chunk)) = under_way.next().await else { break };
-            window = WINDOW.min(window + 1);
-            sink.write_all(&piece.cut(chunk?, &whole)?).await?;
-            progress(piece.part.bytes);
+        let mut parts = file::read(root, 0..root.bytes(), WINDOW, |hash| self.get_part(hash));
+        while let Some(part) = parts.try_next().await? {
+            sink.write_all(&part).await?;
+            progress(part.len() as u64);
         }
         Ok(sink.flush().await?)
     }
 
-    fn put_part(&self, chunk: Bytes) -> impl Future<Output = Result<Part>> {
-        let bytes = chunk.len() as u64;
+    fn put_part(&self, chunk: Bytes) -> impl Future<Output = Result<Hash>> {
         let stored = self.persist(Operation::Put { bytes: chunk, fence: None });
         async move {
             match stored.await? {
-                Done::Stored(hash) => Ok(Part { hash, bytes }),
+                Done::Stored(hash) => Ok(hash),
                 other => unreachable!("a write ended as {other:?}"),
             }
         }

@@ -4,6 +4,7 @@ use crate::reply::{self, Reply};
 use hyper::StatusCode;
 use hyper::header::{ALLOW, HeaderName, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE};
 use selvedge_types::Duration;
+use selvedge_types::file::FileError;
 use selvedge_types::operation::{Done, Failure, RoleError};
 use serde_json::json;
 
@@ -81,6 +82,12 @@ impl From<Failure> for Error {
             Failure::Fenced(_) => (StatusCode::CONFLICT, "fenced"),
         };
         Error::new(status, code, failure)
+    }
+}
+
+impl From<FileError> for Error {
+    fn from(error: FileError) -> Error {
+        Error::invalid(error)
     }
 }
 

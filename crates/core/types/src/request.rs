@@ -6,7 +6,7 @@
 use crate::net::{Endpoint, Message, Protocol, Sender};
 use crate::operation::{Invocation, Order, RoleError, Topic};
 use crate::{Fence, Generation, Hash, OpId, PeerId, RoleId, ViewVersion};
-use alloc::string::String;
+use alloc::{format, string::String};
 use arrayvec::ArrayVec;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,17 @@ pub enum CallId {
     /// A role's message, counted from 1 for each receiver.
     /// The sender has `backlog` effects waiting.
     Letter { from: Fence, seq: u64, backlog: u64 },
+}
+
+/// The longest idempotency key.
+pub const MAX_KEY_BYTES: usize = 255;
+
+/// Says why `key` can't be an idempotency key, if it can't.
+pub fn check_key(key: &str) -> Result<(), String> {
+    match key.len() {
+        1..=MAX_KEY_BYTES => Ok(()),
+        bytes => Err(format!("an idempotency key has 1 to {MAX_KEY_BYTES} bytes, not {bytes}")),
+    }
 }
 
 /// The caller's round trips to a slot's members, in milliseconds. With them the owner can have

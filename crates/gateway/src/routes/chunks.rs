@@ -43,11 +43,14 @@ pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash) -> Answer {
     Ok(immutable(reply, hash))
 }
 
-pub async fn fetch(peer: &PeerHandle, hash: Hash) -> Result<Bytes, Error> {
-    match peer.execute(Operation::Get(hash)).await? {
-        Done::Chunk(bytes) => Ok(bytes),
-        Done::Absent => Err(Error::not_found(format!("the chunk {hash} is not in the fabric"))),
-        other => Err(Error::unexpected(&other)),
+pub fn fetch(peer: &PeerHandle, hash: Hash) -> impl Future<Output = Result<Bytes, Error>> + use<> {
+    let read = peer.execute(Operation::Get(hash));
+    async move {
+        match read.await? {
+            Done::Chunk(bytes) => Ok(bytes),
+            Done::Absent => Err(Error::not_found(format!("the chunk {hash} is not in the fabric"))),
+            other => Err(Error::unexpected(&other)),
+        }
     }
 }
 

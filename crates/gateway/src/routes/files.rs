@@ -5,45 +5,27 @@ use super::chunks::{OCTETS, created, etag, fetch, immutable, store, unchanged};
 use crate::auth::Granted;
 use crate::error::Error;
 use crate::{Gateway, reply, upload};
-use futures_util::{Stream, TryStreamExt, stream};
+use futures_util::TryStreamExt;
 use http_body_util::{BodyExt, Either, StreamBody};
 use http_range_header::{RangeUnsatisfiableError, parse_range_header};
 use hyper::StatusCode;
 use hyper::body::{Frame, Incoming};
 use hyper::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, HeaderValue, IF_RANGE, RANGE};
 use hyper::http::request::Parts;
-use selvedge_live::PeerHandle;
-use selvedge_types::file::{ChunkList, ListBuilder, PART_BYTES, Part, Walk};
+use selvedge_types::file::{self, ChunkList, PART_BYTES};
 use selvedge_types::net::Access;
 use selvedge_types::{Bytes, Duration, Hash};
 use std::ops::Range;
 
-/// How many of a file's parts are fetched at once.
-const READ_AHEAD: usize = 4;
-
-/// How many are stored at once.
-const WRITE_AHEAD: usize = 4;
+/// How many of a file's parts are under way at once.
+const WINDOW: usize = 4;
 
 pub async fn put(gateway: &Gateway, granted: Granted, body: Incoming) -> Answer {
     granted.require(Access::Write)?;
-    let _counted = gateway.uploads.reserve((WRITE_AHEAD + 2) * PART_BYTES)?;
-    let (peer, mut lists) = (&gateway.peer, ListBuilder::default());
-    let store_part = |part: Bytes| async move {
-        let bytes = part.len() as u64;
-        Ok(Part { hash: store(peer, part).await?, bytes })
-    };
-    let parts = upload::parts(body, PART_BYTES).map_ok(store_part).try_buffered(WRITE_AHEAD);
-    let mut parts = std::pin::pin!(parts);
-    while let Some(part) = parts.try_next().await? {
-        for list in lists.push(part) {
-            store(peer, list).await?;
-        }
-    }
-    let (lists, root) = lists.finish();
-    for list in lists {
-        store(peer, list).await?;
-    }
-    Ok(created(store(peer, root).await?))
+    let _counted = gateway.uploads.reserve((WINDOW + 2) * PART_BYTES)?;
+    let parts = upload::parts(body, PART_BYTES);
+    let stored = file::write(parts, WINDOW, |part| store(&gateway.peer, part), drop).await?;
+    Ok(created(stored.hash))
 }
 
 pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash) -> Answer {
@@ -52,7 +34,7 @@ pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash) -> Answer {
     }
     let permit = (gateway.downloads.clone().try_acquire_owned())
         .map_err(|_| Error::refused("too many downloads are under way", Duration::ZERO))?;
-    let root = ChunkList::decode(&fetch(&gateway.peer, hash).await?).map_err(Error::invalid)?;
+    let root = ChunkList::decode(&fetch(&gateway.peer, hash).await?)?;
     let (size, mut reply) = (root.bytes(), reply::bytes(OCTETS, Bytes::new()));
     let range = match wanted_range(head, hash, size)? {
         None => 0..size,
@@ -65,13 +47,14 @@ pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash) -> Answer {
     };
     reply.headers_mut().insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     reply.headers_mut().insert(CONTENT_LENGTH, (range.end - range.start).into());
+    let peer = gateway.peer.clone();
+    let parts = file::read(&root, range, WINDOW, move |hash| fetch(&peer, hash));
     // Once the head has gone, an error can only cut the body short of its stated length.
-    let frames =
-        read(gateway.peer.clone(), &root, range).map_ok(Frame::data).map_err(move |error| {
-            let _held_by_the_stream = &permit;
-            tracing::warn!(file = %hash, ?error, "a download failed");
-            std::io::Error::other("a part of the file can't be read")
-        });
+    let frames = parts.map_ok(Frame::data).map_err(move |error| {
+        let _held_by_the_stream = &permit;
+        tracing::warn!(file = %hash, ?error, "a download failed");
+        std::io::Error::other("a part of the file can't be read")
+    });
     *reply.body_mut() = Either::Right(StreamBody::new(frames).boxed_unsync());
     Ok(immutable(reply, hash))
 }
@@ -93,29 +76,4 @@ fn wanted_range(head: &Parts, hash: Hash, size: u64) -> Result<Option<Range<u64>
         }
         _ => Ok(None),
     }
-}
-
-fn read(
-    peer: PeerHandle,
-    root: &ChunkList,
-    range: Range<u64>,
-) -> impl Stream<Item = Result<Bytes, Error>> + use<> {
-    let state = (Walk::new(root, range.clone()), peer.clone());
-    let pieces = stream::try_unfold(state, async |(mut walk, peer)| {
-        while let Some(piece) = walk.next_piece() {
-            if piece.list.is_none() {
-                return Ok(Some((piece, (walk, peer))));
-            }
-            walk.open(piece, &fetch(&peer, piece.part.hash).await?).map_err(Error::invalid)?;
-        }
-        Ok(None)
-    });
-    let parts =
-        pieces.map_ok(move |piece| {
-            let (peer, range) = (peer.clone(), range.clone());
-            async move {
-                piece.cut(fetch(&peer, piece.part.hash).await?, &range).map_err(Error::invalid)
-            }
-        });
-    parts.try_buffered(READ_AHEAD)
 }

@@ -21,7 +21,10 @@ pub fn file(name: &str) -> Answer {
     let script = "text/javascript; charset=utf-8";
     let (content_type, text) = match name {
         "index.html" => ("text/html; charset=utf-8", include_str!("../../page/index.html")),
-        "page.css" => ("text/css; charset=utf-8", include_str!("../../page/page.css")),
+        "page.css" => (
+            "text/css; charset=utf-8",
+            concat!(include_str!("../../page/theme.css"), include_str!("../../page/page.css")),
+        ),
         "main.js" => (script, include_str!("../../page/main.js")),
         "changes.js" => (script, include_str!("../../page/changes.js")),
         "dom.js" => (script, include_str!("../../page/dom.js")),

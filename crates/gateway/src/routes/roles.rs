@@ -12,7 +12,6 @@ use selvedge_types::operation::{Done, Invocation, Operation};
 use selvedge_types::{MAX_MESSAGE_BYTES, RoleId, SmolStr};
 
 const GENERATION: HeaderName = HeaderName::from_static("selvedge-generation");
-const MAX_KEY_BYTES: usize = 255;
 
 pub async fn call(
     gateway: &Gateway,
@@ -48,11 +47,6 @@ pub async fn call(
 }
 
 fn idempotency_key(head: &Parts) -> Result<Option<SmolStr>, Error> {
-    match head.headers.get("idempotency-key").map(|key| key.to_str()) {
-        None => Ok(None),
-        Some(Ok(key)) if (1..=MAX_KEY_BYTES).contains(&key.len()) => Ok(Some(key.into())),
-        Some(_) => Err(Error::invalid(format!(
-            "an idempotency key is 1 to {MAX_KEY_BYTES} printable ASCII characters"
-        ))),
-    }
+    let key = head.headers.get("idempotency-key").map(|key| key.to_str().map(SmolStr::new));
+    key.transpose().map_err(|_| Error::invalid("an idempotency key must be printable ASCII"))
 }

@@ -8,8 +8,8 @@ use super::turn::{BUSY, Runner};
 use super::undo::Stop;
 use crate::api::role::Handler;
 use crate::{Context, Error, Reply, Result, limits};
-use alloc::{format, vec::Vec};
-use selvedge_types::request::{CallId, Refusal};
+use alloc::vec::Vec;
+use selvedge_types::request::{CallId, Refusal, check_key};
 use selvedge_types::{Bytes, Generation};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -96,14 +96,12 @@ impl Runner<'_> {
                 self.turn.mark = Some("role-call-too-old");
                 Err(Refusal::TooOld { forgotten })
             }
-            (CallId::Key(key), _) if key.len() > limits::KEY_BYTES => Err(Refusal::Invalid(
-                format!("an idempotency key may have {} bytes at most", limits::KEY_BYTES),
-            )),
             // The margin leaves a full role able to take the calls that shrink it.
             (CallId::Key(_), _) if self.cx.env.state_bytes > limits::STATE_BYTES / 8 * 9 => {
                 self.cx.forget_keys();
                 Err(Refusal::Invalid("the role has no room for another idempotency key".into()))
             }
+            (CallId::Key(key), _) => check_key(key).map_err(Refusal::Invalid),
             _ => Ok(()),
         }
     }

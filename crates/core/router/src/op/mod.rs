@@ -17,13 +17,13 @@ pub(crate) use contacts::{ATTEMPT_BITS, Contacts, Run};
 use alloc::{format, string::String};
 use contacts::Heard;
 use selvedge_types::operation::{Done, Failure, Operation, Order, Outcome, Topic};
-use selvedge_types::request::{Answer, Ask, CallId, Refusal, Say};
+use selvedge_types::request::{Answer, Ask, CallId, Refusal, Say, check_key};
 use selvedge_types::{
     Bytes, Duration, Generation, Hash, MAX_CHUNK_BYTES, MAX_MESSAGE_BYTES, OpId, PeerId, Time,
 };
 
-/// The longest idempotency key.
-const MAX_KEY_BYTES: usize = 256;
+/// The longest name of a method.
+const MAX_METHOD_BYTES: usize = 256;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Task {
@@ -48,17 +48,17 @@ pub(crate) struct Op {
 
 /// The payload that `operation` holds, if it is within the limits.
 pub(crate) fn weigh(operation: &Operation) -> Result<usize, Failure> {
+    if let Operation::Call { key: Some(key), .. } = operation {
+        check_key(key).map_err(Failure::Invalid)?;
+    }
     let (what, size, limit) = match operation {
         Operation::Get(_) | Operation::Order(_) | Operation::Inspect { .. } => return Ok(0),
         Operation::Put { bytes, .. } => ("a chunk", bytes.len(), MAX_CHUNK_BYTES),
-        Operation::Call { key: Some(key), .. } if key.len() > MAX_KEY_BYTES => {
-            ("an idempotency key", key.len(), MAX_KEY_BYTES)
-        }
         // The sending role has checked a letter, which may carry a little more than its argument.
         Operation::Deliver { invocation, .. } => return Ok(invocation.args.len()),
         Operation::Call { invocation, .. } | Operation::Query(invocation) => {
-            if invocation.method.len() > MAX_KEY_BYTES {
-                ("a method's name", invocation.method.len(), MAX_KEY_BYTES)
+            if invocation.method.len() > MAX_METHOD_BYTES {
+                ("a method's name", invocation.method.len(), MAX_METHOD_BYTES)
             } else {
                 ("an argument", invocation.args.len(), MAX_MESSAGE_BYTES)
             }

@@ -35,7 +35,7 @@ pub fn timeline(trace: &mut dyn BufRead) -> Result<String, Error> {
     let data = data.to_string().replace('<', "\\u003c");
     Ok(format!(
         include_str!("page.html"),
-        style = include_str!("page.css"),
+        style = concat!(include_str!("theme.css"), include_str!("page.css")),
         read = include_str!("read.js"),
         draw = include_str!("draw.js"),
         data = data,

@@ -4,6 +4,10 @@
 //! that would be too long names further lists. Everything that stores files cuts them the same
 //! way, so equal files get equal names and share their chunks.
 
+mod transfer;
+
+pub use transfer::{read, write};
+
 use crate::{Bytes, Hash};
 use alloc::vec::Vec;
 use core::ops::Range;
@@ -126,7 +130,7 @@ impl ListBuilder {
 
 /// Finds the chunks that hold a range of a file, in order. The caller fetches them.
 #[derive(Clone, Debug)]
-pub struct Walk {
+struct Walk {
     /// What is still to come, last first.
     ahead: Vec<Piece>,
     range: Range<u64>,
@@ -134,30 +138,30 @@ pub struct Walk {
 
 /// A chunk that a [`Walk`] has come to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Piece {
+struct Piece {
     /// The chunk, and how much of the file it covers.
-    pub part: Part,
+    part: Part,
     /// Where in the file that begins.
-    pub offset: u64,
+    offset: u64,
     /// The depth of the list that the chunk is, or `None` if it has the file's bytes.
-    pub list: Option<u8>,
+    list: Option<u8>,
 }
 
 impl Walk {
     /// Walks the bytes `range` of the file whose root is `root`.
-    pub fn new(root: &ChunkList, range: Range<u64>) -> Walk {
+    fn new(root: &ChunkList, range: Range<u64>) -> Walk {
         let mut walk = Walk { ahead: Vec::new(), range };
         walk.enter(root, 0);
         walk
     }
 
     /// The next chunk. Pass a list to [`Walk::open`] before asking again.
-    pub fn next_piece(&mut self) -> Option<Piece> {
+    fn next_piece(&mut self) -> Option<Piece> {
         self.ahead.pop()
     }
 
     /// Takes the chunk of a piece that is a list.
-    pub fn open(&mut self, piece: Piece, chunk: &[u8]) -> Result<(), FileError> {
+    fn open(&mut self, piece: Piece, chunk: &[u8]) -> Result<(), FileError> {
         let list = ChunkList::decode(chunk).ok();
         let list = list.filter(|l| Some(l.depth) == piece.list && l.bytes() == piece.part.bytes);
         self.enter(&list.ok_or(FileError::Mismatch(piece.part.hash))?, piece.offset);
@@ -177,7 +181,7 @@ impl Walk {
 
 impl Piece {
     /// The bytes of this piece's chunk that lie within the file's bytes `range`.
-    pub fn cut(&self, chunk: Bytes, range: &Range<u64>) -> Result<Bytes, FileError> {
+    fn cut(&self, chunk: Bytes, range: &Range<u64>) -> Result<Bytes, FileError> {
         if chunk.len() as u64 != self.part.bytes {
             return Err(FileError::Mismatch(self.part.hash));
         }

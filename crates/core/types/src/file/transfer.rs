@@ -1,0 +1,85 @@
+//! Streams a file to or from any store of chunks, several parts at a time.
+
+use super::{ChunkList, FileError, ListBuilder, Part, Walk};
+use crate::{Bytes, Hash};
+use alloc::boxed::Box;
+use core::ops::Range;
+use core::task::{Poll, ready};
+use futures_util::stream::{self, FuturesOrdered, Stream, StreamExt, TryStreamExt};
+
+/// Stores a file, and gives its name and size. All of its `parts` but the last must have
+/// [`PART_BYTES`](super::PART_BYTES). At most `window` are under way, and `progress` is told the
+/// size of each that has been stored.
+pub async fn write<E, Stored: Future<Output = Result<Hash, E>>>(
+    parts: impl Stream<Item = Result<Bytes, E>>,
+    window: usize,
+    store: impl Fn(Bytes) -> Stored,
+    mut progress: impl FnMut(u64),
+) -> Result<Part, E> {
+    let writes = parts.map_ok(|part| {
+        let (bytes, stored) = (part.len() as u64, store(part));
+        async move { Ok(Part { hash: stored.await?, bytes }) }
+    });
+    let (mut stored, mut builder, mut bytes) = (overlap(writes, window), ListBuilder::default(), 0);
+    while let Some(part) = stored.try_next().await? {
+        bytes += part.bytes;
+        progress(part.bytes);
+        for list in builder.push(part) {
+            store(list).await?;
+        }
+    }
+    let (lists, root) = builder.finish();
+    for list in lists {
+        store(list).await?;
+    }
+    Ok(Part { hash: store(root).await?, bytes })
+}
+
+/// The bytes `range` of the file whose list is `root`. At most `window` parts are under way.
+pub fn read<E, Fetched, Fetch>(
+    root: &ChunkList,
+    range: Range<u64>,
+    window: usize,
+    fetch: Fetch,
+) -> impl Stream<Item = Result<Bytes, E>> + Unpin + use<E, Fetched, Fetch>
+where
+    E: From<FileError>,
+    Fetched: Future<Output = Result<Bytes, E>>,
+    Fetch: Fn(Hash) -> Fetched,
+{
+    let reads = stream::try_unfold((Walk::new(root, range), fetch), |(mut walk, fetch)| async {
+        while let Some(piece) = walk.next_piece() {
+            let chunk = fetch(piece.part.hash);
+            if piece.list.is_none() {
+                let range = walk.range.clone();
+                let bytes = async move { Ok(piece.cut(chunk.await?, &range)?) };
+                return Ok(Some((bytes, (walk, fetch))));
+            }
+            walk.open(piece, &chunk.await?)?;
+        }
+        Ok(None)
+    });
+    overlap(reads, window)
+}
+
+/// Runs up to `most` of `jobs` side by side, and gives their results in order. It begins with one
+/// and adds one with each result, so that a slow link does not time out at the start.
+fn overlap<T, E, Job: Future<Output = Result<T, E>>>(
+    jobs: impl Stream<Item = Result<Job, E>>,
+    most: usize,
+) -> impl Stream<Item = Result<T, E>> + Unpin {
+    let (mut jobs, mut under_way, mut window) = (Box::pin(jobs.fuse()), FuturesOrdered::new(), 1);
+    stream::poll_fn(move |cx| {
+        while under_way.len() < window
+            && let Poll::Ready(Some(job)) = jobs.poll_next_unpin(cx)
+        {
+            under_way.push_back(job?);
+        }
+        let result = ready!(under_way.poll_next_unpin(cx));
+        if result.is_none() && !jobs.is_done() {
+            return Poll::Pending;
+        }
+        window = most.min(window + 1).max(1);
+        Poll::Ready(result)
+    })
+}
