@@ -6,9 +6,10 @@ import signal
 import sys
 import tempfile
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 
-from .combinations import EPISODES, EPISODES_WITH_CUTS
+from .episodes import ANYWHERE, EPISODES, WITH_DISKS
 from .history import History
 from .judge import CHECKS, judge
 from .processes import SetupError
@@ -25,13 +26,14 @@ def _parser() -> argparse.ArgumentParser:
     )
     add = parser.add_argument
     add("--binary", type=Path, default=Path("target/release/selvedge"), help="the program")
-    add("--peers", type=int, default=5, help="3 to 50")
+    add("--couriers", action="store_true", help="the program is `couriers`: check its role too")
+    add("--peers", type=int, default=5, help="3 to 64")
     add("--seed", type=int, default=1, help="draws the faults and the load")
     add("--seconds", type=float, default=0, help="repeat the episodes until then")
     add("--rate", type=float, default=400, help="the most requests a second, before retries")
     add("--calm", type=float, default=35, help="seconds of load after the last fault")
-    add("--faults", nargs="+", choices=EPISODES + EPISODES_WITH_CUTS, help="only these episodes")
-    add("--no-namespaces", action="store_true", help="use loopback: needs no root, makes no cuts")
+    add("--faults", nargs="+", choices=EPISODES, metavar="NAME", help="only these: %(choices)s")
+    add("--no-namespaces", action="store_true", help="use loopback: no root, cuts or disk faults")
     add("--keep", action="store_true", help="keep the history, logs and disks of a good run too")
     add("--judge", type=Path, metavar="HISTORY", help="only check a kept history.json again")
     return parser
@@ -39,29 +41,47 @@ def _parser() -> argparse.ArgumentParser:
 
 def _plan(args: argparse.Namespace) -> Plan:
     namespaces = not args.no_namespaces
-    possible = EPISODES + (EPISODES_WITH_CUTS if namespaces else ())
+    faults = list(args.faults or (EPISODES if namespaces else ANYWHERE))
     tools = ["setpriv", *(("unshare", "nsenter", "ip", "nft") if namespaces else ())]
-    if not 3 <= args.peers <= 50:
-        raise SetupError("--peers must be from 3 to 50")
+    if WITH_DISKS.keys() & faults:
+        tools += ["mkfs.ext4", "mount", "umount", "strace"]
+    if not 3 <= args.peers <= 64:
+        raise SetupError("--peers must be from 3 to 64")
     if not (args.rate > 0 and 0 <= args.seconds <= 86400 and 0 <= args.calm <= 86400):
         raise SetupError("--rate must be over 0, and --seconds and --calm from 0 to a day")
-    if not set(args.faults or ()) <= set(possible):
-        raise SetupError(f"{', '.join(EPISODES_WITH_CUTS)} need namespaces")
+    if not namespaces and (impossible := [name for name in faults if name not in ANYWHERE]):
+        raise SetupError(f"these episodes need namespaces: {', '.join(impossible)}")
     if not args.binary.is_file():
         raise SetupError(f"{args.binary} does not exist; run `cargo build --release`")
     if missing := [tool for tool in tools if not shutil.which(tool)]:
-        hint = "install util-linux, iproute2 and nftables, or try --no-namespaces"
+        hint = (
+            "install util-linux, iproute2, nftables, e2fsprogs and strace, or try --no-namespaces"
+        )
         raise SetupError(f"can't find {', '.join(missing)}; {hint}")
-    faults = list(args.faults or possible)
     binary = args.binary.resolve()
-    return Plan(
-        binary, args.peers, args.seed, args.seconds, args.rate, args.calm, faults, namespaces
-    )
+    pace = args.seconds, args.rate, args.calm
+    return Plan(binary, args.peers, args.seed, *pace, faults, namespaces, args.couriers)
+
+
+def _episodes(history: History) -> Iterator[str]:
+    """Says what each episode cost, up to the next one. No check depends on these figures."""
+    notes = [line.split(" ", 2) for line in history.log]
+    starts = [
+        (float(at), text) for at, _, text in notes if text.startswith(("episode", "the calm"))
+    ]
+    ends = [at for at, _ in starts[1:]] + [float(at) for at, _, _ in notes[-1:]]
+    for (start, name), end in zip(starts, ends, strict=False):
+        statuses = [r.status for r in history.requests if start < r.start < end]
+        views = [s.answer["view"] for s in history.sightings if s.end < end]
+        before = [s.answer["view"] for s in history.sightings if s.end < start]
+        yield (
+            f"{name:24} {end - start:4.0f} s {max(views) - max(before):4} views "
+            f"{len(statuses):6} requests {statuses.count(503) + statuses.count(504):5} failed"
+        )
 
 
 def _report(history: History) -> bool:
-    episodes = Counter(line.split()[-1] for line in history.log if " episode " in line)
-    print("episodes:", dict(episodes))
+    print(*_episodes(history), sep="\n")
     for kind in ("put", "get", "append", "read"):
         statuses = Counter(request.status for request in history.of(kind))
         print(f"{kind} by status:", dict(statuses.most_common()))

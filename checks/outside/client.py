@@ -3,6 +3,7 @@
 import hashlib
 import json
 import time
+from dataclasses import replace
 from http.client import HTTPConnection, HTTPException
 from typing import Any
 
@@ -61,11 +62,18 @@ class Client:
         request.keyed, request.retry = keyed, retry
         body = json.dumps({"value": value}).encode() + b" " * self.padding
         self._record(request, "POST", f"/v1/roles/{role}/append", body)
+        if role.startswith("courier/"):
+            # A courier answers only once it has stored the value, so the call is a put as well.
+            request.chunk = blake3(value.encode())
+            put = replace(request, kind="put", target=request.chunk, value=_digest(value.encode()))
+            self._history.requests.append(put)
         return request
 
-    def read(self, peer: int, role: str, first: int | None, owed: str = "") -> Request:
+    def read(
+        self, peer: int, role: str, first: int | None, owed: str = "", kind: str = "read"
+    ) -> Request:
         """Reads a list from `first` on, or its last value."""
-        request = Request("read", peer, 0, target=role, first=first, owed=owed)
+        request = Request(kind, peer, 0, target=role, first=first, owed=owed)
         body = json.dumps({} if first is None else {"from": first}).encode()
         self._record(request, "POST", f"/v1/roles/{role}/read", body)
         return request

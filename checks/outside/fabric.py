@@ -1,5 +1,6 @@
 """The peers' processes and data folders."""
 
+import json
 import os
 import random
 import shutil
@@ -12,13 +13,15 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from .history import History
+from .disks import Disk
+from .history import Effect, History
 from .network import Host
-from .processes import TIED, command
+from .processes import TIED, SetupError, command
 
 STOP_LIMIT_S = 30
 # Short enough for one episode to outlast, and longer than the others' faults.
 GRACE_S = 25
+_LISTS, _COURIERS = 16, 4
 
 
 @dataclass
@@ -31,6 +34,11 @@ class _Identity:
     data: Path
 
 
+def _sync(folder: Path) -> None:
+    """Keeps a later power loss from taking files that the checker itself has just copied."""
+    command("sync", *map(str, folder.iterdir()), str(folder), str(folder.parent))
+
+
 class Fabric:
     """A fabric that is founded as docs/deploy.md says. Every action goes into the history's log.
 
@@ -38,25 +46,37 @@ class Fabric:
     """
 
     def __init__(
-        self, binary: Path, folder: Path, hosts: list[Host], lists: int, history: History
+        self,
+        binary: Path,
+        folder: Path,
+        hosts: list[Host],
+        disks: list[Disk],
+        history: History,
+        *,
+        couriers: bool,
     ) -> None:
-        self.hosts = hosts
+        self.hosts, self._disks = hosts, disks
         # Other threads read this list, so it is replaced and never changed.
         self.peers = list(range(len(hosts) - 1))
         count = len(self.peers)
-        self.roles = [f"list/{n}" for n in range(lists)]
+        self.roles = [f"list/{n}" for n in range(_LISTS)]
+        self.couriers = [f"courier/{n}" for n in range(_COURIERS * couriers)]
         # Sites are of equal size where possible, and there are enough to spread every slot.
         self.sites = len(hosts) if count < 9 else 3 if count == 9 else 5
         self._binary, self._folder, self._history = binary, folder, history
         self._running: dict[int, subprocess.Popen[bytes]] = {}
-        self._identities = {n: self._identity(f"p{n}", n % self.sites) for n in self.peers}
         self._joiners = 0
         founders = [
             f"--host=p{n},site{n % self.sites},{host.address}:{host.port}"
             for n, host in enumerate(hosts[:count])
         ]
-        options = [f"--dir={folder / 'fabric'}", f"--roles={lists}", f"--grace={GRACE_S}s"]
+        options = [f"--dir={folder / 'fabric'}", f"--roles={_LISTS}", f"--grace={GRACE_S}s"]
+        options += [f"--roles=courier={_COURIERS}"] * couriers
         command(str(binary), "init", *options, *founders)
+        self._identities = {n: self._identity(f"p{n}", n) for n in self.peers}
+        for n, founder in self._identities.items():
+            shutil.move(folder / f"fabric/hosts/p{n}/data/{founder.name}", founder.data)
+            _sync(founder.data)
         self.token: str = tomllib.loads((folder / "fabric/admin.toml").read_text())["token"]
 
     def name(self, peer: int) -> str:
@@ -66,6 +86,10 @@ class Fabric:
     def number(self, name: str) -> int:
         """Reverses `name`."""
         return {self.name(peer): peer for peer in self.peers}[name]
+
+    def disk(self, peer: int) -> Disk:
+        """Returns the file system that has the peer's folder."""
+        return self._disks[peer]
 
     def note(self, text: str) -> None:
         """Logs with the monotonic time of the history, and the wall time of the peers' logs."""
@@ -92,6 +116,7 @@ class Fabric:
                     stdin=subprocess.DEVNULL,
                     stdout=log,
                     stderr=log,
+                    env=os.environ | {"COURIERS_LEDGER": str(self._folder / "ledger")},
                     start_new_session=True,
                 )
 
@@ -100,14 +125,15 @@ class Fabric:
         self._joiners += 1
         host = f"j{self._joiners}"
         command(str(self._binary), "issue", f"--dir={self._folder / 'fabric'}", f"--host={host}")
-        return self._start_spare(self._identity(host, self._spare() % self.sites))
+        return self._start_spare(self._identity(host, self._spare()))
 
     def start_twin(self, peer: int, *, empty: bool) -> int:
         """Starts a paused peer again on the spare host, with an empty folder or a copy."""
         first = self._identities[peer]
-        data = first.data.with_name(f"{first.name}-at-{self._spare()}")
+        data = self._home(self._spare()) / first.name
         if not empty:
             shutil.copytree(first.data, data)
+            _sync(data)
         return self._start_spare(_Identity(first.name, first.site, first.credentials, data))
 
     def forget(self, peer: int) -> None:
@@ -171,6 +197,20 @@ class Fabric:
         self.kill(*peers)
         self.start(*peers)
 
+    @contextmanager
+    def tampering(self, peers: list[int], how: str) -> Iterator[None]:
+        """Has strace fail or delay these peers' syncs, as its `--inject` option says."""
+        self.note(f"syncs of {peers}: {how}")
+        words = ["-f", "-qq", "-o/dev/null", "--trace=fdatasync,fsync"]
+        words += [f"--inject=fdatasync,fsync:{how}", *(f"-p{self._running[p].pid}" for p in peers)]
+        with subprocess.Popen([*TIED, "strace", *words], start_new_session=True) as strace:
+            try:
+                yield
+                if strace.poll() is not None and not self.exited():
+                    raise SetupError("strace could not follow the peers")
+            finally:
+                strace.terminate()
+
     def wipe(self, peer: int) -> None:
         """Empties the folder of a peer that is not running."""
         self.note(f"wipe {peer}")
@@ -192,6 +232,7 @@ class Fabric:
         self.note(f"roll back {peer}")
         shutil.rmtree(self._data(peer))
         shutil.copytree(self._folder / "old", self._data(peer))
+        _sync(self._data(peer))
 
     def rot(self, peer: int, rng: random.Random) -> None:
         """Flips bits in some kinds of a peer's files, half of them near a file's end."""
@@ -214,8 +255,10 @@ class Fabric:
         return [peer for peer, process in self._running.items() if process.poll() is not None]
 
     def close(self) -> None:
-        """Ends every peer."""
+        """Ends every peer, and adds what reached the outside resource to the history."""
         self.kill(*self._running)
+        with suppress(FileNotFoundError), (self._folder / "ledger").open() as ledger:
+            self._history.effects += [Effect(*json.loads(line)) for line in ledger]
 
     def _signal(self, peers: tuple[int, ...], what: signal.Signals) -> None:
         self.note(f"{what.name} {peers}")
@@ -236,9 +279,15 @@ class Fabric:
                 process.wait()
             del self._running[peer]
 
-    def _identity(self, host: str, site: int) -> _Identity:
-        home, name = self._folder / "fabric" / "hosts" / host, f"{host}-0"
-        return _Identity(name, site, home / "credentials" / f"{name}.toml", home / "data" / name)
+    def _identity(self, host: str, peer: int) -> _Identity:
+        name = f"{host}-0"
+        credentials = self._folder / f"fabric/hosts/{host}/credentials/{name}.toml"
+        return _Identity(name, peer % self.sites, credentials, self._home(peer) / name)
+
+    def _home(self, peer: int) -> Path:
+        home = self._disks[peer].path if self._disks else self._folder / "disks" / str(peer)
+        home.mkdir(parents=True, exist_ok=True)
+        return home
 
     def _spare(self) -> int:
         return next(n for n in range(len(self.hosts)) if n not in self.peers)

@@ -8,7 +8,7 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
 
-FORMAT = 1
+FORMAT = 2
 
 # What a request can end with, other than an HTTP status.
 UNSENT = 0  # No connection was made, so the peer never saw the request.
@@ -20,13 +20,14 @@ HUNG = -2  # A patient client got no answer.
 class Request:
     """One HTTP request and its answer. A retry is another request with the same `value`."""
 
-    kind: str  # "put", "get", "append" or "read".
+    kind: str  # "put", "get", "append", "read", or "echo" for a read of what a courier passed on.
     peer: int
     start: float
     end: float = 0.0
     status: int = UNSENT
     target: str = ""  # A role, or a chunk's hash where the client knows it.
     value: str = ""  # The appended value, or a SHA-256 of the chunk's bytes, sent or received.
+    chunk: str = ""  # The chunk that a courier stores for this append.
     keyed: bool = False  # The append had an Idempotency-Key.
     retry: bool = False
     file: bool = False  # A put or get of a whole file, and not of one chunk.
@@ -68,6 +69,26 @@ class Cut:
 
 
 @dataclass
+class Spell:
+    """A time during which a fault is within what the fabric must hide from these gateways."""
+
+    why: str
+    gateways: list[int]
+    start: float
+    end: float
+
+
+@dataclass
+class Effect:
+    """What reached the couriers' outside resource, in the order of arrival."""
+
+    role: str
+    generation: int
+    seq: int
+    value: str
+
+
+@dataclass
 class Survey:
     """Every peer's view, asked for when no fault had been in force since `calm_since`."""
 
@@ -85,10 +106,14 @@ class History:
     sightings: list[Sighting] = field(default_factory=list)
     cuts: list[Cut] = field(default_factory=list)
     surveys: list[Survey] = field(default_factory=list)
+    spells: list[Spell] = field(default_factory=list)
+    effects: list[Effect] = field(default_factory=list)
     crashes: list[str] = field(default_factory=list)
     log: list[str] = field(default_factory=list)
     # The lists, as read in full after all writing had ended.
     final: dict[str, list[str]] = field(default_factory=dict)
+    # The same for the lists that only couriers write to.
+    echoes: dict[str, list[str]] = field(default_factory=dict)
 
     def of(self, *kinds: str) -> list[Request]:
         """Returns the requests of these kinds."""
@@ -105,6 +130,6 @@ class History:
         if not isinstance(data, dict) or data.pop("format", None) != FORMAT:
             raise ValueError(f"{path} is not a history of format {FORMAT}")
         kinds = {"requests": Request, "sightings": Sighting, "cuts": Cut, "surveys": Survey}
-        for name, kind in kinds.items():
+        for name, kind in (kinds | {"spells": Spell, "effects": Effect}).items():
             data[name] = [kind(**item) for item in data[name]]
         return History(**data)

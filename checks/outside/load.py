@@ -10,6 +10,7 @@ from contextlib import closing, contextmanager
 from .client import PATIENT_S, Client
 from .fabric import Fabric
 from .history import History
+from .judge.couriers import sent_by
 
 # How long each of a peer's clients waits. The hasty ones keep asking when a fault stalls the
 # patient ones, and their retries overlap the calls that they gave up on.
@@ -109,13 +110,15 @@ class Load:
         """Favours the first lists, so that calls to them overlap."""
         if rng.random() < 0.1:
             return f"list/new-{int(time.monotonic() / _NEW_LIST_S)}"
-        roles = self._fabric.roles
+        roles = (rng.random() < 0.25 and self._fabric.couriers) or self._fabric.roles
         return roles[int(len(roles) * rng.random() ** 3)]
 
     def _append(self, client: Client, peer: int, rng: random.Random) -> None:
         role, value, keyed = self._role(rng), rng.randbytes(12).hex(), rng.random() < 0.5
         for attempt in range(_TRIES):
             request = client.append(peer, role, value, keyed=keyed, retry=attempt > 0)
+            if request.chunk:
+                self._chunks.append(request.chunk)
             # A keyed call is sometimes repeated after it succeeded, as if its answer was lost.
             may_repeat = request.refused or (keyed and (not request.ok or rng.random() < 0.1))
             if not may_repeat or rng.random() < 0.25 or self._over.is_set():
@@ -125,6 +128,8 @@ class Load:
     def _read(self, client: Client, peer: int, rng: random.Random) -> None:
         role = self._role(rng)
         length = self._lengths.get(role, 0)
+        if role in self._fabric.couriers and rng.random() < 0.5:
+            client.read(peer, sent_by(role), max(0, length - 4), kind="echo")
         first = max(0, length - rng.randrange(8)) if rng.random() < 0.5 else None
         self._lengths[role] = client.read(peer, role, first).answer.get("length", length)
 

@@ -1,6 +1,5 @@
 """Where the peers live: each in a network namespace of its own, or all on loopback."""
 
-import ctypes
 import os
 import random
 import socket
@@ -10,9 +9,12 @@ from contextlib import ExitStack
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from .processes import TIED, SetupError, command
+from .processes import TIED, SetupError, command, unshare
 
 _CLONE_NEWNET = 0x40000000
+
+# A sender and a receiver.
+Pair = tuple[int, int]
 
 
 @dataclass
@@ -43,9 +45,7 @@ class Router:
     """
 
     def __init__(self, count: int, cleanup: ExitStack) -> None:
-        if ctypes.CDLL(None, use_errno=True).unshare(_CLONE_NEWNET) != 0:
-            cause = os.strerror(ctypes.get_errno())
-            raise SetupError(f"can't make a network namespace ({cause}); try --no-namespaces")
+        unshare(_CLONE_NEWNET, "network")
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         self.hosts = [self._add_host(n, cleanup) for n in range(count)]
         self.cut([])
@@ -78,16 +78,16 @@ class Router:
         command(*host.enter, "ip", "-batch", "-", stdin=there)
         return host
 
-    def cut(self, pairs: Iterable[tuple[int, int]], *, reset: bool = False) -> None:
+    def cut(self, pairs: Iterable[Pair], *, reset: bool = False, percent: int = 100) -> None:
         """Atomically replaces the last cut by one that stops each (sender, receiver) pair.
 
         With `reset` the router answers for the receiver, so that a live peer seems to have crashed.
+        A `percent` below 100 stops only that share of the packets.
         """
         verdict = "meta l4proto tcp reject with tcp reset" if reset else "drop"
-        rules = "".join(
-            f"ip saddr {self.hosts[a].address} ip daddr {self.hosts[b].address} {verdict}\n"
-            for a, b in pairs
-        )
+        share = f"numgen random mod 100 < {percent}" if percent < 100 else ""
+        routes = ", ".join({f"{self.hosts[a].address} . {self.hosts[b].address}" for a, b in pairs})
+        rules = f"ip saddr . ip daddr {{ {routes} }} {share} {verdict}" if routes else ""
         table = f"""table ip outside
             delete table ip outside
             table ip outside {{

@@ -2,15 +2,17 @@
 
 import random
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from .client import Client
 from .fabric import Fabric
 from .history import History, Survey
+from .judge.couriers import rung_by, sent_by
 from .judge.views import RECOVERY_S
 
 _SEEDED_CHUNKS = 40
+_ECHO_S = 10
 
 
 class StuckError(Exception):
@@ -47,7 +49,20 @@ class Probes:
                 raise StuckError
             time.sleep(0.25)
         self._fabric.note(f"recovered after {now - since:.1f} s, in view {views[0]}")
-        self._write(self._fabric.peers, self._fabric.roles, "recovery")
+        self.write(self._fabric.peers, self._fabric.roles + self._fabric.couriers, "recovery")
+
+    def readiness(self, peer: int) -> Callable[[], bool]:
+        """Returns a test of whether a peer says that it is ready."""
+        return lambda: bool(self.client.look(peer, "status").get("ready"))
+
+    def until_moving(self, peer: int) -> None:
+        """Waits a while for a view in which slots move. Tiny fabrics may have no such view."""
+        end = time.monotonic() + 8
+        while time.monotonic() < end:
+            if moving := self.client.look(peer, "status").get("slots", {}).get("moving"):
+                self._fabric.note(f"{moving} slots are moving")
+                return
+            time.sleep(0.01)
 
     def seed_chunks(self) -> None:
         """Stores chunks while all is well, so that each of their holders has them."""
@@ -77,26 +92,29 @@ class Probes:
             for role in self._fabric.roles
             if len(set(self.holders(majority[0], f"roles/{role}")) & set(majority)) >= 2
         ]
-        self._write(majority, roles, "majority-goes-on")
+        self.write(majority, roles, "majority-goes-on")
 
     def read_back(self, peers: list[int], promise: str) -> None:
         """Reads every list in full, every acknowledged chunk, and every refused one."""
         self.client.close()
         for role in sorted({request.target for request in self._history.of("append", "read")}):
-            values: list[str] = []
-            while (
-                read := self.client.read(self._rng.choice(peers), role, len(values), promise)
-            ).ok:
-                values += read.answer["values"]
-                if len(values) >= read.answer["length"] or not read.answer["values"]:
-                    self._history.final[role] = values
-                    break
+            if (values := self._whole(peers, role, promise, "read")) is not None:
+                self._history.final[role] = values
+        carried: set[str] = set()
+        for courier in self._fabric.couriers:
+            carried.update(due := self._history.final.get(courier, []))
+            for role in (sent_by(courier), rung_by(courier)):
+                self._history.echoes[role] = self._echoes(peers, role, len(due), promise)
+        # A courier that took a value owes its chunk, whatever the caller was told.
+        owed = {append.chunk for append in self._history.of("append") if append.value in carried}
         failures = 0
         for put in self._history.of("put"):
             # Each failure may take 10 s, and a few are proof enough.
-            if put.target and (put.ok or put.refused) and failures < 5:
+            if put.target and (put.ok or put.refused or put.chunk) and failures < 5:
                 peer = self._rng.choice(peers)
-                get = self.client.get(peer, put.target, promise * put.ok, file=put.file)
+                get = self.client.get(
+                    peer, put.target, promise * (put.ok or put.target in owed), file=put.file
+                )
                 failures += get.status not in (200, 404)
 
     def read_some(self, peer: int, promise: str) -> None:
@@ -106,11 +124,30 @@ class Probes:
             if not self.client.get(peer, put.target, promise, file=put.file).ok:
                 return
 
-    def _write(self, peers: list[int], roles: Iterable[str], promise: str) -> None:
+    def write(self, peers: list[int], roles: Iterable[str], promise: str) -> None:
+        """Appends to each role through one of these peers, up to the first failure."""
         for role in roles:
             peer, value = self._rng.choice(peers), self._rng.randbytes(12).hex()
             if not self.client.append(peer, role, value, keyed=False, owed=promise).ok:
                 return
+
+    def _whole(self, peers: list[int], role: str, promise: str, kind: str) -> list[str] | None:
+        values: list[str] = []
+        peer = self._rng.choice(peers)
+        while (read := self.client.read(peer, role, len(values), promise, kind)).ok:
+            values += read.answer["values"]
+            if len(values) >= read.answer["length"] or not read.answer["values"]:
+                return values
+        return None
+
+    def _echoes(self, peers: list[int], role: str, due: int, promise: str) -> list[str]:
+        """Gives the last messages and timers time to arrive."""
+        end = time.monotonic() + _ECHO_S
+        while len(values := self._whole(peers, role, promise, "echo") or []) < due:
+            if time.monotonic() > end:
+                break
+            time.sleep(0.5)
+        return values
 
 
 def _ailment(status: dict[str, Any], peers: int) -> str:

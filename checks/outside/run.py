@@ -1,20 +1,20 @@
 """One run: found a fabric, load it, put it through episodes of faults, and read everything back."""
 
 import random
-import time
+import resource
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
-from .combinations import Combinations
+from .disks import make_disks
+from .episodes import EPISODES, WITH_DISKS, schedule
+from .episodes.stage import Stage
 from .fabric import Fabric
 from .history import History
 from .load import Load
 from .machine import noting_stalls
 from .network import Router, loopback
 from .probes import Probes, StuckError
-
-_LISTS = 16
 
 
 @dataclass
@@ -29,17 +29,22 @@ class Plan:
     calm: float
     faults: list[str]
     namespaces: bool
+    couriers: bool
 
 
 def run(plan: Plan, folder: Path, history: History) -> None:
     """Fills in the history. No process or namespace is left when it returns or raises."""
+    # Every client may keep a connection to every peer.
+    resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
     with ExitStack() as cleanup:
         router = Router(plan.peers + 1, cleanup) if plan.namespaces else None
         hosts = router.hosts if router else loopback(plan.peers + 1)
-        fabric = Fabric(plan.binary, folder, hosts, _LISTS, history)
+        own_disks = WITH_DISKS.keys() & plan.faults
+        disks = make_disks(folder / "disks", len(hosts), cleanup) if own_disks else []
+        fabric = Fabric(plan.binary, folder, hosts, disks, history, couriers=plan.couriers)
         load = Load(fabric, history, plan.seed, plan.rate)
         probes = Probes(fabric, history, plan.seed)
-        faults = Combinations(fabric, router, probes, load, history, plan.seed)
+        stage = Stage(fabric, router, probes, load, history, random.Random(f"{plan.seed}/faults"))
         cleanup.enter_context(noting_stalls(folder, fabric.note))
         # These run last to first: once the peers are dead, no client waits for an answer.
         for step in (probes.client.close, load.finish, fabric.close, load.stop):
@@ -49,13 +54,14 @@ def run(plan: Plan, folder: Path, history: History) -> None:
             probes.recover()
             probes.seed_chunks()
             load.start()
-            end = time.monotonic() + plan.seconds
-            for done, episode in enumerate(faults.schedule(plan.faults), 1):
-                faults.run(episode)
+            for name in schedule(plan.faults, stage.rng, plan.seconds):
+                fabric.note(f"episode {name}")
+                stage.sleep(0.3, 1.5)
+                EPISODES[name](stage)
                 probes.recover()
-                if done >= len(plan.faults) and time.monotonic() >= end:
-                    break
-            probes.recover(at_least_s=plan.calm)
+            fabric.note("the calm")
+            with stage.unnoticed("the last fault", fabric.peers):
+                probes.recover(at_least_s=plan.calm)
             load.finish()
             probes.read_back(fabric.peers, "read-back")
             lost = random.Random(plan.seed).choice(fabric.peers)

@@ -1,7 +1,7 @@
 """Pure checks of a history against the promises."""
 
 from ..history import History
-from . import chunks, lists, minority, service, views
+from . import chunks, couriers, lists, minority, service, views
 
 CHECKS = {
     "linearizable": lists.linearizable,
@@ -12,6 +12,10 @@ CHECKS = {
     "chunk-bytes": chunks.chunk_bytes,
     "chunks-kept": chunks.chunks_kept,
     "refused-chunks": chunks.refused_chunks,
+    "messages": couriers.messages,
+    "timers": couriers.timers,
+    "fenced-chunks": couriers.fenced_chunks,
+    "outside-effects": couriers.outside_effects,
     "one-placement": views.one_placement,
     "one-view": views.one_view,
     "recovery": views.recovery,
@@ -19,6 +23,7 @@ CHECKS = {
     "minority-knows": minority.knows,
     "minority-views": minority.views,
     "owed": service.owed,
+    "unnoticed": service.unnoticed,
     "answers": service.answers,
     "crashes": service.crashes,
 }

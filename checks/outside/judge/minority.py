@@ -40,6 +40,12 @@ def views(history: History) -> Iterator[str]:
         had = max([had, *(s.answer["view"] for s in before)])
         theirs = [s for s in sightings if s.peer not in cut.minority and s.end < cut.end]
         majority = {s.peer for s in theirs if s.start > cut.start + WINDOW_S}
+        # Each view needs a voter of the other side who has the one before it. So however early in
+        # the cut it came, a view is at most one ahead of what all those peers say next.
+        roster = {s.peer for s in theirs if s.start > cut.start - WINDOW_S}
+        after = {s.peer: s.answer["view"] for s in reversed(theirs) if s.start > cut.start}
+        if not cut.hears and roster and after.keys() == roster:
+            had = min(had, max(after.values()) + 1)
         for sighting in inside:
             newest = had
             if cut.hears and sighting.answer["view"] > had:

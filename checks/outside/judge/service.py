@@ -12,6 +12,16 @@ def owed(history: History) -> Iterator[str]:
             yield f"{request.owed}: {request}"
 
 
+def unnoticed(history: History) -> Iterator[str]:
+    """While the faults are those that the fabric must hide, it fails no request."""
+    failed = [request for request in history.requests if request.status in (503, 504)]
+    for spell in history.spells:
+        for request in failed:
+            inside = spell.start < request.start and request.end < spell.end
+            if inside and request.peer in spell.gateways:
+                yield f"{request.start - spell.start:.2f} s after {spell.why}: {request}"
+
+
 def answers(history: History) -> Iterator[str]:
     """No request hangs, errors are as documented, and calls have a generation."""
     for request in history.requests:

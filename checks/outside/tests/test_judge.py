@@ -6,10 +6,10 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-from ..history import BROKEN, HUNG, UNSENT, Cut, History, Request, Sighting, Survey
+from ..history import BROKEN, HUNG, UNSENT, Cut, Effect, History, Request, Sighting, Spell, Survey
 from ..judge import judge
 
-ROLE = "list/0"
+ROLE, COURIER = "list/0", "courier/0"
 CUT = Cut([0], 10, 20)
 
 
@@ -149,6 +149,44 @@ class Chunks(Case):
         self.expect(history(failed(put(0), 504), get(2)))
 
 
+def carried(values: str = "ab", **changes: Any) -> History:
+    """Returns a history in which a courier took "a" and "b", and passed `values` on."""
+    requests = [append(2 * n, v, n, target=COURIER) for n, v in enumerate("ab")]
+    effects = [Effect(COURIER, 1, n, value) for n, value in enumerate(values, 1)]
+    echoes = {"list/sent-0": list(values), "list/rung-0": list(values)}
+    record = History(requests, final={COURIER: list("ab")}, echoes=echoes, effects=effects)
+    return replace(record, **changes)
+
+
+class Couriers(Case):
+    def test_lost_repeated_and_uncommitted_outputs(self) -> None:
+        self.expect(carried())
+        for values in ("a", "abb", "abc", "ac"):
+            self.expect(carried(values), "messages", "timers", "outside-effects")
+
+    def test_only_timers_may_overtake(self) -> None:
+        self.expect(carried("ba"), "messages", "outside-effects")
+
+    def test_a_message_that_was_seen_for_a_while(self) -> None:
+        for value, broken in (("c", True), ("b", False)):
+            record = carried()
+            echo = replace(read(0, value), kind="echo", target="list/sent-0", first=1)
+            record.requests.append(echo)
+            self.expect(record, *["messages"] * broken)
+
+    def test_an_effect_that_was_fenced_off_and_never_sent_again(self) -> None:
+        late = [Effect(COURIER, 2, 1, "a"), Effect(COURIER, 1, 2, "b")]
+        self.expect(carried(effects=late), "outside-effects")
+        self.expect(carried(effects=[*late, Effect(COURIER, 2, 2, "b"), late[1]]))
+
+    def test_a_chunk_of_a_turn_that_never_committed(self) -> None:
+        for value, broken in (("c", True), ("b", False)):
+            record = carried()
+            unknown = failed(append(2, value, 0, target=COURIER, chunk="hash"), 504)
+            record.requests += [unknown, failed(put(2), 504), get(5)]
+            self.expect(record, *["fenced-chunks"] * broken)
+
+
 class Views(Case):
     def test_two_digests(self) -> None:
         first = {"view": 1, "placement_digest": "x"}
@@ -218,6 +256,12 @@ class Minorities(Case):
             sightings = [Sighting(p, at, at + 0.1, "status", {"view": v}) for p, at, v in views]
             self.expect(History(sightings=sightings, cuts=[CUT]), *["minority-views"] * broken)
 
+    def test_views_decided_early_in_the_cut(self) -> None:
+        for early, broken in ((2, False), (3, True)):
+            views = ((1, 11, 1), (0, 12, early), (0, 14, early), (1, 18, 5))
+            sightings = [Sighting(p, at, at + 0.1, "status", {"view": v}) for p, at, v in views]
+            self.expect(History(sightings=sightings, cuts=[CUT]), *["minority-views"] * broken)
+
     def test_an_activation(self) -> None:
         self.expect(history(read(14, "", 1), read(16, "", 2)), "minority-knows")
         self.expect(history(read(14, "", 1), read(21, "", 2)))
@@ -239,11 +283,17 @@ class Service(Case):
         self.expect(history(replace(put(0), status=503, answer={})), "answers")
         self.expect(history(append(0, "a", 0, generation=None)), "answers")
 
+    def test_a_failure_that_the_fabric_had_to_hide(self) -> None:
+        for at, peer, broken in ((2, 0, True), (2, 1, False), (0.5, 0, False), (4.5, 0, False)):
+            record = history(failed(replace(put(at), peer=peer), 504))
+            record.spells.append(Spell("one peer is away", [0], 1, 5))
+            self.expect(record, *["unnoticed"] * broken)
+
     def test_a_crash(self) -> None:
         self.expect(History(crashes=["peer 0 exited with 101"]), "crashes")
 
     def test_a_saved_history_comes_back_the_same(self) -> None:
-        record = history(put(0), read(0, ""), final="")
+        record = carried(cuts=[CUT], spells=[Spell("why", [0], 1, 5)])
         with tempfile.TemporaryDirectory() as folder:
             record.save(Path(folder, "history.json"))
             self.assertEqual(History.load(Path(folder, "history.json")), record)

@@ -1,0 +1,68 @@
+//! The stock program with one more role, whose every kind of effect the outside checker can see.
+//!
+//! A courier answers as a `list` does. It also passes each value on in four ways: as a message, by
+//! a timer, as a fenced chunk, and to an outside resource.
+
+use selvedge::{Context, Duration, Flow, Hash, Json, List, Map, OutsideEffect, Page, Program};
+use selvedge::{Result, reject, role};
+use serde::{Deserialize, Serialize};
+use std::{fs::File, io::Write};
+
+#[derive(Default, Serialize, Deserialize)]
+struct Courier {
+    length: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Receipt {
+    index: u64,
+    hash: String,
+}
+
+const VALUES: Map<u64, Json> = Map::new("values");
+const PAGE_VALUES: usize = 1000;
+
+#[role(kind = "courier")]
+impl Courier {
+    pub async fn append(cx: Flow<'_, Self>, value: String) -> Result<Receipt> {
+        let json = serde_json::value::to_raw_value(&value).map_err(reject)?;
+        let index = cx.step("take", |me, cx| {
+            VALUES.insert(cx, &me.length, &json);
+            cx.send(List::at(format!("sent-{}", cx.name())).append(json.clone()));
+            cx.send_outside("ledger", &value);
+            let ring = Courier::at(cx.name()).ring(json.clone());
+            cx.set_timer(&me.length.to_string(), Duration::from_millis(700), ring);
+            me.length += 1;
+            Ok(me.length - 1)
+        })?;
+        let hash: Hash = cx.put(value.into_bytes()).await?;
+        Ok(Receipt { index, hash: hash.to_string() })
+    }
+
+    pub fn read(&self, cx: &Context, from: Option<u64>) -> Result<Page> {
+        let entries = VALUES.range(cx, from.unwrap_or(self.length.saturating_sub(1))..);
+        let values = entries.take(PAGE_VALUES).map(|entry| Ok(entry?.1)).collect::<Result<_>>()?;
+        Ok(Page { length: self.length, values })
+    }
+
+    fn ring(&mut self, cx: &mut Context, value: Json) {
+        cx.send(List::at(format!("rung-{}", cx.name())).append(value));
+    }
+}
+
+/// Writes down every effect that arrives, stale or not. The checker applies the fence afterwards,
+/// so a paused peer holds no lock. One appending write is atomic, and gives the order of arrival.
+fn note(effect: &OutsideEffect) -> std::io::Result<()> {
+    let path = std::env::var_os("COURIERS_LEDGER")
+        .ok_or_else(|| std::io::Error::other("COURIERS_LEDGER is not set"))?;
+    let (role, generation) = (effect.fence.role.as_str(), effect.fence.generation.0);
+    let value: String = serde_json::from_slice(&effect.payload)?;
+    let line = serde_json::json!([role, generation, effect.seq, value]).to_string() + "\n";
+    File::options().append(true).create(true).open(path)?.write_all(line.as_bytes())
+}
+
+fn main() -> std::process::ExitCode {
+    let ledger =
+        |effect: &OutsideEffect| note(effect).map(|()| "null".into()).map_err(|e| e.to_string());
+    Program::new().role::<Courier>().resource("ledger", ledger).main()
+}

@@ -1,0 +1,28 @@
+"""Episodes of faults. Each begins in a whole fabric, and ends every fault that it starts.
+
+They stay within the limits in docs/guarantees.md: an episode loses or rolls back at most one disk.
+If it restarts another peer before that disk is refilled, it acts as the operator too.
+"""
+
+import random
+import time
+from collections.abc import Iterator
+
+from . import combinations, cuts, roster, simple, storage
+from .stage import Episode
+
+ANYWHERE: dict[str, Episode] = simple.EPISODES | combinations.EPISODES | roster.EPISODES
+WITH_CUTS: dict[str, Episode] = cuts.EPISODES
+WITH_DISKS: dict[str, Episode] = storage.EPISODES
+EPISODES = ANYWHERE | WITH_CUTS | WITH_DISKS
+
+
+def schedule(names: list[str], rng: random.Random, seconds: float) -> Iterator[str]:
+    """Gives each name once, and goes on in shuffled rounds until the time is over."""
+    end = time.monotonic() + seconds
+    yield from rng.sample(names, len(names))
+    while True:
+        for name in rng.sample(names, len(names)):
+            if time.monotonic() >= end:
+                return
+            yield name

@@ -1,0 +1,172 @@
+"""What episodes act on, and the steps that several of them share."""
+
+import itertools
+import random
+import time
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+
+from ..fabric import Fabric
+from ..history import Cut, History, Spell
+from ..judge.views import RECOVERY_S
+from ..load import Load
+from ..network import Pair, Router
+from ..probes import Probes, StuckError
+
+# A gateway retries for 10 s, so only a longer fault makes it choose between 503 and 504.
+PAST_GIVING_UP_S = (10.5, 13)
+# Slots start to move once the roster has rested for 2 s.
+UNTIL_MOVES_S = 4
+
+
+def between(these: Iterable[int], those: Iterable[int]) -> list[Pair]:
+    """Returns the pairs of a cut that goes both ways."""
+    outward = list(itertools.product(these, those))
+    return outward + [(b, a) for a, b in outward]
+
+
+@dataclass
+class Stage:
+    """Draws victims and times from the seed."""
+
+    fabric: Fabric
+    router: Router | None
+    probes: Probes
+    load: Load
+    history: History
+    rng: random.Random
+
+    @property
+    def peers(self) -> list[int]:
+        """The peers that belong to the fabric now."""
+        return self.fabric.peers
+
+    def others(self, *peers: int) -> list[int]:
+        """Returns all peers but these."""
+        return [peer for peer in self.peers if peer not in peers]
+
+    def some(self, most: int) -> list[int]:
+        """Picks up to `most` peers: a busy role's holders first, whole sites first, or any."""
+        order = self.rng.sample(self.peers, len(self.peers))
+        aim, sites = self.rng.random(), self.fabric.sites
+        if aim < 0.5:
+            order = list(dict.fromkeys(self.hot_holders() + order))
+        elif aim < 0.7:
+            first = order[0]
+            order.sort(key=lambda peer: (peer - first) % sites)
+        return order[: self.rng.choice([most, self.rng.randint(1, most)])]
+
+    def minority(self) -> list[int]:
+        """Picks fewer than half of the peers."""
+        return self.some((len(self.peers) - 1) // 2)
+
+    def hot_holders(self) -> list[int]:
+        """Returns the holders of the busiest list or courier, its owner first."""
+        role = self.rng.choice(self.fabric.roles[:1] + self.fabric.couriers[:1])
+        return self.probes.holders(self.peers[0], f"roles/{role}")
+
+    def sleep(self, least_s: float, most_s: float) -> None:
+        """Waits for a drawn time."""
+        time.sleep(self.rng.uniform(least_s, most_s))
+
+    def until(self, what: str, happened: Callable[[], bool]) -> None:
+        """Waits for something that must happen within the time for recovery."""
+        end = time.monotonic() + RECOVERY_S
+        while not happened():
+            if time.monotonic() > end:
+                self.history.crashes.append(f"{RECOVERY_S} s passed, and not yet: {what}")
+                raise StuckError
+            time.sleep(0.05)
+
+    def until_answers(self, peer: int) -> None:
+        """Waits for a peer's gateway to listen."""
+        self.until(f"peer {peer} answered", lambda: bool(self.probes.client.look(peer, "status")))
+
+    def order(self, through: int, about: int, order: str) -> int:
+        """Gives an operator's order, and returns the HTTP status."""
+        status = self.probes.client.order(through, self.fabric.name(about), order)
+        self.fabric.note(f"{order} {about}: {status}")
+        return status
+
+    def end(self, peer: int) -> None:
+        """Kills a peer or stops it in order."""
+        self.rng.choice([self.fabric.kill, self.fabric.stop])(peer)
+
+    def copy_disk(self, peer: int) -> None:
+        """A copy from an orderly stop holds that stop's token, which must not work twice."""
+        self.end(peer)
+        self.fabric.copy_disk(peer)
+        self.fabric.start(peer)
+        self.probes.recover()
+
+    def return_rolled_back(self, peer: int) -> None:
+        """Restarts a peer from the last copy of its disk."""
+        self.end(peer)
+        self.fabric.roll_back(peer)
+        self.fabric.start(peer)
+
+    def return_wiped(self, peer: int) -> None:
+        """Restarts a peer with an empty disk."""
+        self.fabric.kill(peer)
+        self.fabric.wipe(peer)
+        self.fabric.start(peer)
+
+    @contextmanager
+    def unnoticed(self, why: str, gateways: list[int]) -> Iterator[None]:
+        """Requires that these gateways fail no request meanwhile."""
+        start = time.monotonic()
+        yield
+        self.history.spells.append(Spell(why, gateways, start, time.monotonic()))
+
+    def cut(self, pairs: list[Pair], *, reset: bool = False, percent: int = 100) -> None:
+        """Replaces the last cut."""
+        if self.router:
+            self.router.cut(pairs, reset=reset, percent=percent)
+            verb = "reset" if reset else "cut"
+            self.fabric.note(f"{verb} {percent}% of {pairs}" if pairs else "heal")
+
+    def cut_at_random(self) -> None:
+        """Cuts up to a third of the pairs, each in one direction."""
+        pairs = list(itertools.permutations(self.peers, 2))
+        cut = self.rng.sample(pairs, self.rng.randint(1, len(pairs) // 3))
+        self.cut(cut, reset=self.rng.random() < 0.3)
+
+    @contextmanager
+    def cut_off(
+        self, minority: list[int], *, one_way: bool = False, heal: bool = True
+    ) -> Iterator[None]:
+        """Cuts a minority from the rest, and records that for the judges."""
+        both = between(minority, self.others(*minority))
+        outward, inward = both[: len(both) // 2], both[len(both) // 2 :]
+        pairs = self.rng.choice([outward, inward]) if one_way else both
+        self.cut(pairs)
+        start = time.monotonic()
+        yield
+        self.history.cuts.append(Cut(minority, start, time.monotonic(), pairs == outward))
+        if heal:
+            self.cut([])
+
+    def rage(self, victims: list[int], *, kills: bool = True) -> None:
+        """Overlaps kills, pauses and cuts, with no time to recover between them."""
+        undo: dict[int, Callable[[int], None]] = {}
+        for _ in range(16):
+            peer, draw = self.rng.choice(victims), self.rng.random()
+            if self.router and draw < 0.25:
+                self.cut_at_random()
+            elif undo and (peer in undo or draw < 0.5):
+                peer = self.rng.choice(list(undo))
+                undo.pop(peer)(peer)
+            elif kills and draw < 0.8:
+                self.fabric.kill(peer)
+                undo[peer] = self.fabric.start
+            else:
+                self.fabric.pause(peer)
+                undo[peer] = self.fabric.resume
+            self.sleep(0, 0.6)
+        self.cut([])
+        for peer, action in undo.items():
+            action(peer)
+
+
+Episode = Callable[[Stage], None]

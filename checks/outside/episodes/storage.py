@@ -1,0 +1,92 @@
+"""Episodes in which real file systems lose power, fill up or fail."""
+
+from contextlib import ExitStack
+
+from .stage import PAST_GIVING_UP_S, Episode, Stage, between
+
+
+def _lose_power(on: Stage, victims: list[int]) -> None:
+    """The cut comes first, so that nobody hears of their end."""
+    on.cut(between(victims, on.others(*victims)))
+    on.fabric.kill(*victims)
+    for victim in victims:
+        on.fabric.disk(victim).fail()
+    for victim in victims:
+        on.fabric.disk(victim).remount()
+    on.fabric.note(f"power loss {victims}")
+    on.sleep(0, on.rng.choice([1, 7]))
+    on.cut([])
+    on.fabric.start(*victims)
+
+
+def _power_loss(on: Stage) -> None:
+    _lose_power(on, on.some(len(on.peers) - 1))
+
+
+def _blackout(on: Stage) -> None:
+    """Every peer loses power, and again while the fabric is coming back."""
+    _lose_power(on, on.peers)
+    on.sleep(0.1, 2)
+    _lose_power(on, on.peers)
+
+
+def _full_disk(on: Stage) -> None:
+    """One disk is full, which no client may notice."""
+    [victim] = on.some(1)
+    on.fabric.note(f"fill {victim}")
+    with on.unnoticed("one disk is full", on.others(victim)), on.fabric.disk(victim).full():
+        on.sleep(12, 15)
+
+
+def _full_disks(on: Stage) -> None:
+    """Any number of disks are full, and the power fails as soon as they have room."""
+    victims = on.some(len(on.peers))
+    on.fabric.note(f"fill {victims}")
+    with ExitStack() as undo:
+        for victim in victims:
+            undo.enter_context(on.fabric.disk(victim).full())
+        on.sleep(*on.rng.choice([(1, 4), PAST_GIVING_UP_S]))
+    if on.rng.random() < 0.5:
+        on.sleep(0, 1)
+        _lose_power(on, victims)
+
+
+def _dead_disk(on: Stage) -> None:
+    """One disk fails every operation under a running peer, which no client may notice."""
+    [victim] = on.some(1)
+    on.fabric.note(f"fail the disk of {victim}")
+    with on.unnoticed("one disk is dead", on.others(victim)):
+        on.fabric.disk(victim).fail()
+        on.sleep(12, 15)
+    on.fabric.kill(victim)
+    on.fabric.disk(victim).remount()
+    on.fabric.start(victim)
+
+
+def _failing_syncs(on: Stage) -> None:
+    """Syncs fail and sync nothing. What was acknowledged must outlast the power loss after it."""
+    victims = on.some(3)
+    with on.fabric.tampering(victims, f"error=EIO:when=1+{on.rng.choice([1, 2, 10])}"):
+        on.sleep(2, 7)
+    if on.rng.random() < 0.7:
+        _lose_power(on, victims)
+
+
+def _slow_syncs(on: Stage) -> None:
+    """Syncs take long, so the power fails while many answers wait for them."""
+    victims = on.some(3)
+    with on.fabric.tampering(victims, f"delay_enter={on.rng.choice([50, 500, 3000])}ms"):
+        on.sleep(5, 10)
+        on.fabric.pause(*victims)
+    _lose_power(on, victims)
+
+
+EPISODES: dict[str, Episode] = {
+    "power-loss": _power_loss,
+    "blackout": _blackout,
+    "full-disk": _full_disk,
+    "full-disks": _full_disks,
+    "dead-disk": _dead_disk,
+    "failing-syncs": _failing_syncs,
+    "slow-syncs": _slow_syncs,
+}
