@@ -36,6 +36,60 @@ pub struct Settings {
     pub fullest_percent: Option<u32>,
     /// The most slots that may move, as a share of the fewest that had to.
     pub moved_percent: Option<u32>,
+    /// The machines that run the peers.
+    pub host: HostSettings,
+}
+
+/// The keys of a scenario's `[sim.host]` table. By default each peer has a fast machine to itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct HostSettings {
+    /// The most peers that share a host's cores, network card and disk. They are of one site.
+    pub peers: u32,
+    /// The cores of a host. One peer uses one at a time.
+    pub cores: u32,
+    /// Each host draws from this range how long its cores take, as a share of the usual.
+    pub slowness_percent: [u32; 2],
+    /// CPU at each end for a packet: the frames that one batch sends on one link.
+    pub packet_us: u32,
+    /// CPU at each end for a megabyte, besides that of the peer itself.
+    pub megabyte_us: u32,
+    /// CPU at each end for opening a link.
+    pub handshake_us: u32,
+    /// CPU for adopting a view.
+    pub view_us: u32,
+    /// What a link that has been idle sends in its first round trip. It doubles in each next one.
+    pub first_window_kb: Option<u32>,
+    /// The network card's speed.
+    pub card_mbit_s: u32,
+    /// The disk's speed.
+    pub disk_mb_s: u32,
+    /// For how long a sync keeps the disk from other work.
+    pub sync_busy_us: u32,
+    /// How many such cores a site's clients have. Without it they need no CPU.
+    pub client_cores: Option<u32>,
+    /// Clients open a link to every peer in this time before the load, as `selvedge load` does.
+    pub keep_links_s: Option<u32>,
+}
+
+impl Default for HostSettings {
+    fn default() -> HostSettings {
+        HostSettings {
+            peers: 1,
+            cores: 1,
+            slowness_percent: [100, 100],
+            packet_us: 0,
+            megabyte_us: 0,
+            handshake_us: 0,
+            view_us: 0,
+            first_window_kb: None,
+            card_mbit_s: 10_000,
+            disk_mb_s: 1000,
+            sync_busy_us: 0,
+            client_cores: None,
+            keep_links_s: None,
+        }
+    }
 }
 
 impl Default for Settings {
@@ -54,6 +108,7 @@ impl Default for Settings {
             operator: false,
             fullest_percent: None,
             moved_percent: None,
+            host: HostSettings::default(),
         }
     }
 }
@@ -65,17 +120,36 @@ impl Settings {
         let settings: Settings = table.try_into().map_err(|error: toml::de::Error| {
             Error::Settings(error.to_string().trim_end().replace('\n', " "))
         })?;
+        let (host, [fastest, slowest]) = (&settings.host, settings.host.slowness_percent);
         let limits = [
-            ("cpu_cost_percent", settings.cpu_cost_percent, 1_000_000),
-            ("sync_us", settings.sync_us, 10_000_000),
-            ("jitter_percent", settings.jitter_percent, 1000),
-            ("drift_ppm", settings.drift_ppm, 100_000),
-            ("couriers", settings.couriers, 10_000),
+            ("cpu_cost_percent", settings.cpu_cost_percent, 0..=1_000_000),
+            ("sync_us", settings.sync_us, 0..=10_000_000),
+            ("jitter_percent", settings.jitter_percent, 0..=1000),
+            ("drift_ppm", settings.drift_ppm, 0..=100_000),
+            ("couriers", settings.couriers, 0..=10_000),
+            ("host.peers", host.peers, 1..=20_000),
+            ("host.cores", host.cores, 1..=1024),
+            ("host.slowness_percent[0]", fastest, 1..=10_000),
+            ("host.slowness_percent[1]", slowest, fastest..=10_000),
+            ("host.packet_us", host.packet_us, 0..=100_000),
+            ("host.megabyte_us", host.megabyte_us, 0..=100_000),
+            ("host.handshake_us", host.handshake_us, 0..=1_000_000),
+            ("host.view_us", host.view_us, 0..=1_000_000),
+            ("host.first_window_kb", host.first_window_kb.unwrap_or(1), 1..=1_000_000),
+            ("host.card_mbit_s", host.card_mbit_s, 1..=1_000_000),
+            ("host.disk_mb_s", host.disk_mb_s, 1..=1_000_000),
+            ("host.sync_busy_us", host.sync_busy_us, 0..=1_000_000),
+            ("host.client_cores", host.client_cores.unwrap_or(1), 1..=1024),
+            ("host.keep_links_s", host.keep_links_s.unwrap_or(1), 1..=600),
         ];
-        match limits.into_iter().find(|(_, value, most)| value > most) {
+        match limits.into_iter().find(|(_, value, range)| !range.contains(value)) {
             None => Ok(settings),
-            Some((key, value, most)) => {
-                Err(Error::Settings(format!("`{key}` is {value}, and the most is {most}")))
+            Some((key, value, range)) => {
+                let (side, limit) = match value > *range.end() {
+                    true => ("most", range.end()),
+                    false => ("least", range.start()),
+                };
+                Err(Error::Settings(format!("`{key}` is {value}, and the {side} is {limit}")))
             }
         }
     }

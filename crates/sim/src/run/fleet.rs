@@ -1,5 +1,6 @@
 //! Builds a scenario's world, and starts its processes.
 
+use super::racks::Racks;
 use crate::trace::{Names, Recorder};
 use crate::world::{
     Clock, Conditions, Host, LOCAL_LATENCY, Life, Local, Machine, Node, NodeId, Post, Shared,
@@ -11,7 +12,7 @@ use selvedge_role::Registry;
 use selvedge_router::{Client, ClientConfig};
 use selvedge_scenario::{Workload, peer_name, site_name};
 use selvedge_types::net::SocketAddr;
-use selvedge_types::{FabricId, Probe, Rng, SmolStr};
+use selvedge_types::{Duration, FabricId, Probe, Rng, SmolStr};
 use selvedge_view::{Unshared, View, Views};
 use std::sync::Arc;
 
@@ -46,11 +47,15 @@ pub fn lay_out(
         .map(Site::new)
         .collect();
     let places = (0..peers).map(|peer| topology.site_of(peer)).chain(0..count);
+    let mut racks = Racks::new(&settings.host, places.clone().take(peers), count);
     let mut place = |(id, site): (NodeId, usize)| {
+        let (host, fresh) =
+            if (id as usize) < peers { racks.seat_peer(site, rng) } else { racks.seat_client() };
         let wings = split.iter().find(|wings| wings[0] == site && (id as usize) < peers);
-        let wing = wings.map_or(site, |wings| wings[1 + id as usize % 2]);
-        let nodes = &mut sites[wing].nodes;
-        nodes.push(Node::new(id, Clock::draw(rng, settings.drift_ppm)));
+        let wing = wings.map_or(site, |wings| wings[1 + host % 2]);
+        let Site { nodes, local, .. } = &mut sites[wing];
+        local.hardware.extend(fresh);
+        nodes.push(Node::new(id, Clock::draw(rng, settings.drift_ppm), local.hardware.len() - 1));
         Host {
             site: site as u32,
             wing: wing as u32,
@@ -132,7 +137,9 @@ impl Fleet {
             let (probe, tuning) = (self.probe, self.tuning.clone());
             node.start(local, shared, |now, out| {
                 if id >= peers {
-                    let (site, tuning) = (Some(site), tuning.router);
+                    let (site, mut tuning) = (Some(site), tuning.router);
+                    let period = shared.settings.host.keep_links_s;
+                    tuning.keep_links = period.map(|period| Duration::from_secs(period.into()));
                     let config = ClientConfig { seeds, site, seed, views, probe, tuning };
                     return Machine::Client(Box::new(Client::new(now, config, out)));
                 }

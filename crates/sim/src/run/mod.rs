@@ -5,6 +5,7 @@ mod fleet;
 mod judging;
 mod operator;
 mod outside;
+mod racks;
 mod repairs;
 mod stages;
 
@@ -63,6 +64,8 @@ pub struct Run {
     pub balance: Balance,
     /// The CPU seconds that each peer was charged, from the start of the run.
     pub cpu_s_by_peer: Vec<f64>,
+    /// Where peers share hosts: how busy their cores were in each second of the load.
+    pub busy_percent_by_second: Vec<u64>,
     /// The links that clients opened.
     pub client_dials: u64,
     /// The frames that each peer received, from the start of the run.
@@ -226,7 +229,13 @@ impl Runner<'_> {
         let (cpu_s_by_peer, messages_by_peer) =
             peers.map(|node| (node.cpu as f64 / 1e9, node.messages)).unzip();
         let load_began_s = self.evidence.start.0 as f64 / 1e9;
+        let seconds = self.workload.scenario().duration.as_secs();
         Ok(Run {
+            busy_percent_by_second: racks::busy_percent(
+                &self.world,
+                self.evidence.start.0,
+                seconds,
+            ),
             report,
             load_began_s,
             balance,

@@ -75,7 +75,10 @@ impl Runner<'_> {
         }
         let net = &self.world.shared.net;
         (net.peers..net.peers + net.sites).for_each(|client| self.start(client));
-        Ok(())
+        match self.world.shared.settings.host.keep_links_s {
+            Some(period) => self.run_until(self.world.now + u64::from(period) * SECOND),
+            None => Ok(()),
+        }
     }
 
     fn preload(&mut self) -> Result<(), Halted> {

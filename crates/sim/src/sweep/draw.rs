@@ -4,7 +4,7 @@
 //! stays cheap. Each choice is often at an extreme, since a middling mix starves and fills nothing.
 
 use super::mischief;
-use crate::Settings;
+use crate::{HostSettings, Settings};
 use selvedge_scenario::{Fabric, Load, Mix, Scenario, Size, Span};
 use selvedge_types::{Duration, Rng};
 
@@ -31,6 +31,7 @@ pub fn draw(seed: u64) -> Scenario {
         ..Scenario::default()
     };
     mischief::add(rng, &mut scenario, &mut settings);
+    settings.host = hosts(rng);
     settings.store_in(&mut scenario);
     scenario
 }
@@ -88,6 +89,28 @@ fn settings(rng: &mut Rng, seed: u64) -> Settings {
         reordered_writes: rng.one_in(4),
         couriers: rng.pick(&[0, 2, 3]),
         ..Settings::default()
+    }
+}
+
+/// In a quarter of the seeds, peers share hosts whose network costs CPU.
+fn hosts(rng: &mut Rng) -> HostSettings {
+    if !rng.one_in(4) {
+        return HostSettings::default();
+    }
+    HostSettings {
+        peers: rng.pick(&[1, 2, 5, 12]),
+        cores: rng.pick(&[1, 1, 2]),
+        slowness_percent: [100, rng.pick(&[100, 200])],
+        packet_us: rng.pick(&[0, 20, 100]),
+        megabyte_us: rng.pick(&[0, 3400]),
+        handshake_us: rng.pick(&[0, 1000, 10_000]),
+        view_us: rng.pick(&[0, 1000, 20_000]),
+        first_window_kb: rng.pick(&[None, Some(14)]),
+        card_mbit_s: rng.pick(&[100, 10_000]),
+        disk_mb_s: rng.pick(&[50, 1000]),
+        sync_busy_us: rng.pick(&[0, 500]),
+        client_cores: rng.pick(&[None, Some(1)]),
+        keep_links_s: rng.pick(&[None, None, Some(2)]),
     }
 }
 

@@ -47,7 +47,8 @@ const LOAD_CHANGES: [Change<Load>; 7] = [
     |load| _ = load.chunk_sizes.pop_last(),
 ];
 
-const SETTINGS_CHANGES: [Change<Settings>; 8] = [
+const SETTINGS_CHANGES: [Change<Settings>; 9] = [
+    |settings| settings.host = Settings::default().host,
     |settings| settings.couriers = 0,
     |settings| settings.tuning = None,
     |settings| settings.rare = None,

@@ -7,8 +7,6 @@ use selvedge_scenario::nominal_len;
 use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskReply, DiskRequest};
 use selvedge_types::{Bytes, Rng, SmolStr};
 
-/// 1 GB/s.
-const NANOS_PER_BYTE: u64 = 1;
 const ACCESS: Nanos = 60 * MICROSECOND;
 
 struct Pending {
@@ -50,10 +48,12 @@ fn must_follow(op: &DiskOp, earlier: &DiskOp) -> bool {
 }
 
 impl Disk {
-    /// Returns when the operation will complete, and the id to complete it with.
+    /// Returns when the operation will complete, and the id to complete it with. The device,
+    /// which others may share, is busy until `device_free_at`.
     pub fn start(
         &mut self,
         now: Nanos,
+        device_free_at: &mut Nanos,
         request: DiskRequest,
         settings: &Settings,
         rng: &mut Rng,
@@ -72,7 +72,10 @@ impl Disk {
             DiskOp::List { .. } => (0, false),
             DiskOp::Rename { .. } | DiskOp::Remove { .. } => (0, true),
         };
-        self.free_at = self.free_at.max(now) + bytes as u64 * NANOS_PER_BYTE;
+        let flush = u64::from(syncs) * u64::from(settings.host.sync_busy_us) * MICROSECOND;
+        let transfer = bytes as u64 * 1000 / u64::from(settings.host.disk_mb_s);
+        self.free_at = now.max(*device_free_at) + transfer + flush;
+        *device_free_at = self.free_at;
         let usual = if syncs { u64::from(settings.sync_us) * MICROSECOND } else { ACCESS };
         let earlier =
             self.pending.iter().filter(|other| must_follow(&request.op, &other.request.op));

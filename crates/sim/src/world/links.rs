@@ -3,9 +3,10 @@
 //! A frame that can't get through is held and sent again with backoff, and everything behind it
 //! waits. So loss and short cuts show as stalls, and long ones as broken links.
 
-use super::clock::{MILLISECOND, Nanos, SECOND};
+use super::clock::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 use super::conditions::{Conditions, Life, NodeId};
 use super::post::{Happening, Post};
+use crate::HostSettings;
 use selvedge_scenario::nominal_len;
 use selvedge_types::net::{Frame, Lane, LinkEvent};
 use selvedge_types::{Rng, Table};
@@ -14,16 +15,15 @@ use selvedge_types::{Rng, Table};
 const HANDSHAKE_ROUND_TRIPS: u64 = 2;
 const FIRST_RETRANSMISSION: Nanos = 200 * MILLISECOND;
 const FIRST_REDIAL: Nanos = SECOND;
-const DIAL_TIMEOUT: Nanos = 3 * SECOND;
-const STALL_TIMEOUT: Nanos = 10 * SECOND;
+/// These two are the live adapter's.
+const DIAL_TIMEOUT: Nanos = 3500 * MILLISECOND;
+const STALL_TIMEOUT: Nanos = 5 * SECOND;
 /// A link whose queue would take this long to send has overflowed.
 const LONGEST_BACKLOG: Nanos = 4 * SECOND;
 /// What TCP, TLS and the link's own framing add to a frame.
 const FRAMING_BYTES: u64 = 70;
 /// 1 Gbit/s for one link between sites.
 const WIDE_AREA_NANOS_PER_KB: u64 = 8_000;
-/// 10 Gbit/s for all of a peer's links together.
-const INTERFACE_NANOS_PER_KB: u64 = 800;
 
 /// The bytes that a frame stands for.
 pub fn wire_size(frame: &Frame) -> u64 {
@@ -47,20 +47,32 @@ struct Link {
     /// When each lane's last frame arrives.
     arrives_at: [Nanos; 3],
     stall: Option<Box<Stall>>,
+    /// When the batch that last sent on it began. Its frames share a packet.
+    batch: Nanos,
+    /// Whether this end dialled, and has not yet paid for that.
+    is_new: bool,
+    /// How often TCP's window has doubled since the link was last idle.
+    doublings: u8,
 }
 
 #[derive(Default)]
 pub struct Links {
     open: Table<NodeId, Link>,
-    /// When the network interface is free for each lane.
-    free_at: [Nanos; 3],
 }
 
 /// What a link needs of the world.
 pub struct Wire<'a> {
     pub me: NodeId,
     pub boot: u32,
+    /// Moves on as the sender spends CPU on what it sends.
     pub now: Nanos,
+    /// When the running batch began.
+    pub batch: Nanos,
+    /// How long the sender's CPU takes, as a percentage of the usual.
+    pub slowness: u64,
+    /// When the network card is free for each lane.
+    pub card_free_at: &'a mut [Nanos; 3],
+    pub host: &'a HostSettings,
     pub net: &'a Conditions,
     pub rng: &'a mut Rng,
     pub post: &'a mut Post,
@@ -92,7 +104,7 @@ impl Links {
             return stall.held.push((lane, frame));
         }
         match link.try_path(wire, to) {
-            Ok(()) => link.transmit(wire, to, lane, frame, &mut self.free_at),
+            Ok(()) => link.transmit(wire, to, lane, frame),
             Err(verdict) => link.stall(wire, to, wire.now, vec![(lane, frame)], verdict),
         }
     }
@@ -113,7 +125,7 @@ impl Links {
         match link.try_path(wire, to) {
             Ok(()) => {
                 for (lane, frame) in stall.held {
-                    link.transmit(wire, to, lane, frame, &mut self.free_at);
+                    link.transmit(wire, to, lane, frame);
                 }
             }
             Err(verdict) => link.stall(wire, to, stall.since, stall.held, verdict),
@@ -172,7 +184,7 @@ impl Link {
         match (self.boot, host.life) {
             _ if net.is_cut(to, me) => Err(None),
             (0, Life::Running) => {
-                self.boot = host.boot;
+                (self.boot, self.is_new) = (host.boot, true);
                 wire.post.client_dials += u64::from(me >= net.peers);
                 self.free_at = [wire.now + HANDSHAKE_ROUND_TRIPS * 2 * net.latency(me, to); 3];
                 Ok(())
@@ -206,28 +218,44 @@ impl Link {
         wire.retry(to, retry_at);
     }
 
-    fn transmit(
-        &mut self,
-        wire: &mut Wire,
-        to: NodeId,
-        lane: Lane,
-        frame: Frame,
-        interface: &mut [Nanos; 3],
-    ) {
+    /// The microseconds of CPU that each end spends on carrying a frame of `size` bytes.
+    fn toll(&mut self, wire: &Wire, size: u64) -> u32 {
+        let is_packet = std::mem::replace(&mut self.batch, wire.batch) != wire.batch;
+        u32::from(std::mem::take(&mut self.is_new)) * wire.host.handshake_us
+            + u32::from(is_packet) * wire.host.packet_us
+            + (size * u64::from(wire.host.megabyte_us) / 1_000_000) as u32
+    }
+
+    /// How long a frame of `size` bytes waits for TCP's window to open.
+    fn slow_start(&mut self, wire: &Wire, round_trip: Nanos, size: u64) -> Nanos {
+        let Some(first) = wire.host.first_window_kb else { return 0 };
+        let last_sent = self.free_at.into_iter().fold(0, Nanos::max);
+        if wire.now > last_sent + FIRST_RETRANSMISSION + round_trip {
+            self.doublings = 0;
+        }
+        let window = (u64::from(first) * 1000) << self.doublings;
+        let waits = size.div_ceil(window).ilog2();
+        self.doublings += waits as u8;
+        u64::from(waits) * round_trip
+    }
+
+    fn transmit(&mut self, wire: &mut Wire, to: NodeId, lane: Lane, frame: Frame) {
         let (net, me, lane) = (wire.net, wire.me, lane as usize);
         let size = wire_size(&frame);
-        let mut sent = wire.now.max(self.free_at[lane]);
+        let (toll, latency) = (self.toll(wire, size), net.latency(me, to));
+        wire.now += u64::from(toll) * MICROSECOND * wire.slowness / 100;
+        let mut sent = wire.now.max(self.free_at[lane]) + self.slow_start(wire, 2 * latency, size);
         if net.host(me).site != net.host(to).site {
             sent += size * WIDE_AREA_NANOS_PER_KB / 1000;
             wire.post.wan_bytes += size;
         }
         // A client stands for all of a site's users, so it has no one interface to fill.
         if me < net.peers {
-            interface[lane] = interface[lane].max(wire.now) + size * INTERFACE_NANOS_PER_KB / 1000;
-            sent = sent.max(interface[lane]);
+            let card = &mut wire.card_free_at[lane];
+            *card = wire.now.max(*card) + size * 8000 / u64::from(wire.host.card_mbit_s);
+            sent = sent.max(*card);
         }
         self.free_at[lane] = sent;
-        let latency = net.latency(me, to);
         let at = (sent + latency + wire.post.jitter(latency, wire.rng)).max(self.arrives_at[lane]);
         self.arrives_at[lane] = at;
         wire.post.send(
@@ -235,7 +263,7 @@ impl Link {
             at,
             to,
             self.boot,
-            Happening::Frame { from: me, boot: wire.boot, parcel: frame.into() },
+            Happening::Frame { from: me, boot: wire.boot, toll, parcel: frame.into() },
         );
     }
 }

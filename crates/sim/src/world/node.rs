@@ -3,6 +3,7 @@
 use super::clock::{Clock, MICROSECOND, NEVER, Nanos};
 use super::conditions::NodeId;
 use super::disk::Disk;
+use super::hardware::Hardware;
 use super::links::{Wire, wire_size};
 use super::post::Happening;
 use super::process::{Machine, Process};
@@ -33,6 +34,8 @@ pub struct Node {
     pub boot: u32,
     pub clock: Clock,
     pub disk: Disk,
+    /// Its host's place among those of its site.
+    pub hardware: usize,
     pub process: Option<Process>,
     /// What all its processes have been charged.
     pub cpu: Nanos,
@@ -43,15 +46,18 @@ pub struct Node {
 }
 
 impl Local {
-    fn wire<'a>(&'a mut self, shared: &'a Shared, me: NodeId, boot: u32, now: Nanos) -> Wire<'a> {
-        Wire { me, boot, now, net: &shared.net, rng: &mut self.rng, post: &mut self.post }
+    fn wire<'a>(&'a mut self, shared: &'a Shared, me: NodeId, boot: u32, host: usize) -> Wire<'a> {
+        let Hardware { slowness, ref mut card_free_at, .. } = self.hardware[host];
+        let (net, host, now) = (&shared.net, &shared.settings.host, self.now);
+        let (rng, post) = (&mut self.rng, &mut self.post);
+        Wire { me, boot, now, batch: now, slowness, card_free_at, host, net, rng, post }
     }
 }
 
 impl Node {
-    pub fn new(id: NodeId, clock: Clock) -> Node {
-        let disk = Disk::default();
-        Node { id, boot: 0, clock, disk, process: None, cpu: 0, messages: 0, frozen_until: 0 }
+    pub fn new(id: NodeId, clock: Clock, hardware: usize) -> Node {
+        let (disk, process) = Default::default();
+        Node { id, boot: 0, clock, disk, hardware, process, cpu: 0, messages: 0, frozen_until: 0 }
     }
 
     pub fn peer(&self) -> Option<&Peer> {
@@ -93,7 +99,7 @@ impl Node {
         if !has_power {
             self.disk.files.lose_power(&mut local.rng, shared.settings.reordered_writes);
         } else if let Some(process) = process {
-            process.links.close(&mut local.wire(shared, self.id, self.boot, local.now));
+            process.links.close(&mut local.wire(shared, self.id, self.boot, self.hardware));
         }
     }
 
@@ -109,7 +115,8 @@ impl Node {
         let Some(process) = &mut self.process else { return };
         let link = |to, event| Input::Link { to: net.endpoint(to), event };
         match happening {
-            Happening::Frame { from, boot, parcel } => {
+            Happening::Frame { from, boot, toll, parcel } => {
+                process.tolls += u64::from(toll) * MICROSECOND;
                 let frame = parcel.into();
                 self.messages += 1;
                 if process.links.accept(from, boot) {
@@ -126,7 +133,7 @@ impl Node {
                 process.inbox.extend(broke.then(|| link(from, LinkEvent::Broken)));
             }
             Happening::Retransmit { to } => {
-                let mut wire = local.wire(shared, self.id, self.boot, now);
+                let mut wire = local.wire(shared, self.id, self.boot, self.hardware);
                 let end = process.links.retransmit(&mut wire, to);
                 process.inbox.extend(end.map(|event| link(to, event)));
             }
@@ -145,7 +152,7 @@ impl Node {
                     self.set_timer(local, shared);
                 }
             }
-            Happening::Timer | Happening::Load => {}
+            Happening::Timer | Happening::Turn | Happening::Load => {}
             Happening::Wake => process.waking = false,
             Happening::Input(input) => process.inbox.push_back(*input),
         }
@@ -158,13 +165,34 @@ impl Node {
             && !(process.inbox.is_empty() || process.waking || process.paused)
         {
             let free_at = process.busy_until.max(self.frozen_until);
-            if free_at <= local.now {
+            if free_at > local.now {
+                process.waking = true;
+                self.later(local, shared, free_at, Happening::Wake);
+            } else if local.hardware[self.hardware].is_free(local.now) {
                 self.run(local, shared);
             } else {
                 process.waking = true;
-                self.later(local, shared, free_at, Happening::Wake);
+                local.hardware[self.hardware].join_queue(self.id, self.boot);
+                self.call_turn(local, shared);
             }
         }
+    }
+
+    /// Sees to it that those who wait for a core of its host get one.
+    pub fn call_turn(&self, local: &mut Local, shared: &Shared) {
+        if let Some(at) = local.hardware[self.hardware].call(local.now) {
+            self.later(local, shared, at, Happening::Turn);
+        }
+    }
+
+    /// This start of its process has waited for a core, and now has one.
+    pub fn take_turn(&mut self, local: &mut Local, shared: &Shared, boot: u32) {
+        let Some(process) = self.process.as_mut().filter(|_| self.boot == boot) else { return };
+        process.waking = false;
+        if !process.paused {
+            self.run(local, shared);
+        }
+        self.schedule(local, shared);
     }
 
     fn set_timer(&mut self, local: &mut Local, shared: &Shared) {
@@ -182,6 +210,9 @@ impl Node {
         let (id, now) = (self.id, self.clock.read(local.now));
         let count = process.inbox.len().min(BATCH);
         let mut cost = WAKE_COST + count as u64 * INPUT_COST;
+        // Under a backlog, a batch pays its share of what has come in.
+        let tolls = process.tolls * count as u64 / process.inbox.len().max(1) as u64;
+        process.tolls -= tolls;
         local.recorder.begin(&shared.names, local.now, id);
         let handled = panics::catch(|| {
             for input in process.inbox.drain(..count) {
@@ -207,10 +238,11 @@ impl Node {
         let outputs = out.sends.len() + out.disk.len();
         let bytes: u64 = out.sends.iter().map(|send| wire_size(&send.frame)).sum();
         cost += outputs as u64 * OUTPUT_COST + bytes * COST_PER_KB / 1000;
-        // A client stands for all of a site's users, who bring their own CPUs.
-        let percent = if id < shared.net.peers { shared.settings.cpu_cost_percent } else { 0 };
-        process.busy_until = local.now + cost * u64::from(percent) / 100;
-        self.cpu += process.busy_until - local.now;
+        let views = local.marks_hit.iter().filter(|&&mark| mark == super::ADOPTING).count() as u64;
+        let cost = cost * u64::from(shared.settings.cpu_cost_percent) / 100
+            + views * u64::from(shared.settings.host.view_us) * MICROSECOND
+            + tolls;
+        process.busy_until = local.now + cost * local.hardware[self.hardware].slowness / 100;
         process.deadline = self.clock.when(deadline);
         let idle = outputs == 0 && deadline <= now.time;
         process.spins = if idle { process.spins + 1 } else { 0 };
@@ -238,7 +270,8 @@ impl Node {
         local.marks_hit = marks;
 
         for request in out.disk.drain(..) {
-            let (done, op) = self.disk.start(at, request, &shared.settings, &mut local.rng);
+            let device = &mut local.hardware[self.hardware].disk_free_at;
+            let (done, op) = self.disk.start(at, device, request, &shared.settings, &mut local.rng);
             local.post.send(&shared.net, done, id, self.boot, Happening::Disk(op));
         }
         for send in out.sends.drain(..) {
@@ -246,10 +279,14 @@ impl Node {
                 local.see(id, Seen::Broken(promise, detail));
             }
             if let Some(to) = shared.net.node(send.to) {
-                let mut wire = local.wire(shared, id, self.boot, at);
+                let wire = local.wire(shared, id, self.boot, self.hardware);
+                let mut wire = Wire { now: process.busy_until, ..wire };
                 process.links.send(&mut wire, to, send.lane, send.frame);
+                process.busy_until = wire.now;
             }
         }
+        self.cpu += process.busy_until - local.now;
+        local.hardware[self.hardware].occupy(local.now, process.busy_until);
         for (op, effect) in out.outside.drain(..) {
             local.see(id, Seen::Outside(op, Box::new(effect)));
         }

@@ -10,8 +10,8 @@ use selvedge_types::Rng;
 /// Something that happens to a node.
 #[derive(Clone)]
 pub enum Happening {
-    /// A frame arrives from this start of `from`.
-    Frame { from: NodeId, boot: u32, parcel: Parcel },
+    /// A frame arrives from this start of `from`, and taking it in costs `toll` microseconds.
+    Frame { from: NodeId, boot: u32, toll: u32, parcel: Parcel },
     /// This start of `from` closed its end of the link.
     Reset { from: NodeId, boot: u32 },
     /// A stalled link tries again.
@@ -22,6 +22,8 @@ pub enum Happening {
     Timer,
     /// The process may have its CPU again.
     Wake,
+    /// A core of the node's host may be free for whoever has waited longest.
+    Turn,
     /// The workload may have requests due.
     Load,
     /// A signal, an operator's order or an outside resource's answer.

@@ -53,8 +53,10 @@ pub struct Process {
     pub inbox: VecDeque<Input>,
     pub busy_until: Nanos,
     pub paused: bool,
-    /// Whether a `Wake` is on its way.
+    /// Whether a `Wake` is on its way, or it is in the queue for a core.
     pub waking: bool,
+    /// What the frames in its inbox cost to take in.
+    pub tolls: Nanos,
     /// When it wants its next tick.
     pub deadline: Nanos,
     /// The earliest `Timer` on its way. A later deadline reuses it, to keep the queue short.
@@ -73,6 +75,7 @@ impl Process {
             busy_until: 0,
             paused: false,
             waking: false,
+            tolls: 0,
             deadline: NEVER,
             timer_at: NEVER,
             spins: 0,

@@ -4,6 +4,7 @@
 
 use super::clock::{NEVER, Nanos};
 use super::conditions::NodeId;
+use super::hardware::Hardware;
 use super::node::Node;
 use super::parcel::Parcel;
 use super::post::{Happening, Packet, Post, Slip};
@@ -56,6 +57,7 @@ pub struct Local {
     pub window_end: Nanos,
     pub rng: Rng,
     pub post: Post,
+    pub hardware: Vec<Hardware>,
     pub recorder: Recorder,
     pub sightings: Vec<Sighting>,
     pub marks: Table<&'static str, u64>,
@@ -75,6 +77,7 @@ impl Local {
             window_end: 0,
             rng,
             post,
+            hardware: Vec::new(),
             recorder,
             sightings: Vec::new(),
             marks: Table::default(),
@@ -223,10 +226,22 @@ impl Site {
         }
     }
 
+    /// Runs whoever has waited longest for a core of the host of `neighbour`.
+    fn hand_out_turn(&mut self, shared: &Shared, neighbour: NodeId) {
+        let (local, place) = (&mut self.local, |node| shared.net.host(node).place as usize);
+        let hardware = self.nodes[place(neighbour)].hardware;
+        if let Some((node, boot)) = local.hardware[hardware].next(local.now) {
+            self.nodes[place(node)].take_turn(local, shared, boot);
+        }
+        self.nodes[place(neighbour)].call_turn(local, shared);
+    }
+
     fn deliver(&mut self, shared: &Shared, packet: Packet) {
         let for_users = matches!(packet.happening, Happening::Load);
         let node = &mut self.nodes[shared.net.host(packet.to).place as usize];
-        if node.boot == packet.boot {
+        if let Happening::Turn = packet.happening {
+            self.hand_out_turn(shared, packet.to);
+        } else if node.boot == packet.boot {
             node.happen(&mut self.local, shared, packet.happening);
         }
         if for_users || !self.local.outcomes.is_empty() {

@@ -1,0 +1,60 @@
+//! Puts each site's peers on hosts.
+
+use crate::HostSettings;
+use crate::world::{Hardware, Nanos, SECOND, USAGE_STEP, World};
+use selvedge_types::Rng;
+
+pub struct Racks<'a> {
+    settings: &'a HostSettings,
+    /// By site: its peers, and how many of them have a host so far.
+    sites: Vec<(usize, usize)>,
+    /// By site: its newest host.
+    newest: Vec<Option<usize>>,
+}
+
+impl<'a> Racks<'a> {
+    /// `peers` gives the site of each peer.
+    pub fn new(
+        settings: &'a HostSettings,
+        peers: impl Iterator<Item = usize>,
+        count: usize,
+    ) -> Racks<'a> {
+        let mut sites = vec![(0, 0); count];
+        peers.for_each(|site| sites[site].0 += 1);
+        Racks { settings, sites, newest: vec![None; count] }
+    }
+
+    /// The number of the host of a site's next peer, and its hardware if it is the first there.
+    /// The site has as few hosts as will do, and they are filled evenly.
+    pub fn seat_peer(&mut self, site: usize, rng: &mut Rng) -> (usize, Option<Hardware>) {
+        let &HostSettings { peers: most, cores, slowness_percent: [low, high], .. } = self.settings;
+        let (peers, seated) = &mut self.sites[site];
+        let host = *seated * peers.div_ceil(most as usize) / *peers;
+        *seated += 1;
+        let fresh = (self.newest[site].replace(host) != Some(host)).then(|| {
+            let extra = if high > low { rng.below(u64::from(high - low) + 1) } else { 0 };
+            Hardware::new(if most > 1 { cores as usize } else { 0 }, u64::from(low) + extra)
+        });
+        (host, fresh)
+    }
+
+    /// A client stands for all of a site's users, so their cores are one that is faster.
+    pub fn seat_client(&self) -> (usize, Option<Hardware>) {
+        let [low, high] = self.settings.slowness_percent;
+        let slowness = self.settings.client_cores.map_or(0, |cores| (low + high) / 2 / cores);
+        (0, Some(Hardware::new(0, slowness.into())))
+    }
+}
+
+/// How busy the shared cores were in each of the `seconds` from `start`.
+pub fn busy_percent(world: &World, start: Nanos, seconds: u64) -> Vec<u64> {
+    let hosts = || world.sites.iter().flat_map(|site| &site.local.hardware);
+    let cores = hosts().map(Hardware::shared_cores).sum::<usize>() as u64;
+    let busy = |second| {
+        let first = ((start + second * SECOND) / USAGE_STEP) as usize;
+        let steps = (SECOND / USAGE_STEP) as usize;
+        let used: Nanos = hosts().flat_map(|host| host.usage.iter().skip(first).take(steps)).sum();
+        (used * 100).checked_div(cores * SECOND)
+    };
+    (0..seconds).map_while(busy).collect()
+}

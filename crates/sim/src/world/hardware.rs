@@ -1,0 +1,104 @@
+//! What the processes of one host share: its cores, its network card and its disk.
+//!
+//! Processes take turns at the cores, a batch of inputs each, in the order in which they asked.
+//! A host lies within one site, so its state needs no lock.
+
+use super::clock::{MILLISECOND, Nanos};
+use super::conditions::NodeId;
+use std::collections::VecDeque;
+
+/// The use of the cores is recorded in steps of this length.
+pub const USAGE_STEP: Nanos = 100 * MILLISECOND;
+
+pub struct Hardware {
+    /// How long its cores take over a job, as a percentage of the usual.
+    pub slowness: u64,
+    /// When each core is free. There are none if its one process never waits for another.
+    cores: Vec<Nanos>,
+    /// The starts of processes that wait for a core.
+    waiting: VecDeque<(NodeId, u32)>,
+    /// Whether a `Turn` is on its way.
+    is_called: bool,
+    /// When the network card is free for each lane.
+    pub card_free_at: [Nanos; 3],
+    /// When the disk will have done what is queued.
+    pub disk_free_at: Nanos,
+    /// The CPU time of the batches that began in each [`USAGE_STEP`].
+    pub usage: Vec<Nanos>,
+}
+
+impl Hardware {
+    pub fn new(shared_cores: usize, slowness: u64) -> Hardware {
+        Hardware {
+            slowness,
+            cores: vec![0; shared_cores],
+            waiting: VecDeque::new(),
+            is_called: false,
+            card_free_at: [0; 3],
+            disk_free_at: 0,
+            usage: Vec::new(),
+        }
+    }
+
+    pub fn shared_cores(&self) -> usize {
+        self.cores.len()
+    }
+
+    fn free_at(&self) -> Nanos {
+        self.cores.iter().copied().min().unwrap_or(0)
+    }
+
+    /// Whether a process may run at once.
+    pub fn is_free(&self, now: Nanos) -> bool {
+        self.waiting.is_empty() && self.free_at() <= now
+    }
+
+    /// Takes a core for a batch.
+    pub fn occupy(&mut self, now: Nanos, until: Nanos) {
+        let Some(core) = self.cores.iter_mut().min() else { return };
+        *core = now.max(*core) + (until - now);
+        let step = (now / USAGE_STEP) as usize;
+        self.usage.resize(self.usage.len().max(step + 1), 0);
+        self.usage[step] += until - now;
+    }
+
+    pub fn join_queue(&mut self, node: NodeId, boot: u32) {
+        self.waiting.push_back((node, boot));
+    }
+
+    /// When to hand out the next turn, unless nobody waits or that has been arranged.
+    pub fn call(&mut self, now: Nanos) -> Option<Nanos> {
+        let is_needed = !self.is_called && !self.waiting.is_empty();
+        self.is_called |= is_needed;
+        is_needed.then(|| self.free_at().max(now))
+    }
+
+    /// Answers a call: who runs now, if a core is free.
+    pub fn next(&mut self, now: Nanos) -> Option<(NodeId, u32)> {
+        self.is_called = false;
+        if self.free_at() <= now { self.waiting.pop_front() } else { None }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn processes_get_the_first_free_core_in_the_order_in_which_they_asked() {
+        let mut host = Hardware::new(2, 100);
+        host.occupy(0, 50);
+        assert!(host.is_free(0));
+        host.occupy(0, 30);
+        assert!(!host.is_free(29));
+        host.join_queue(7, 1);
+        host.join_queue(3, 1);
+        assert_eq!((host.call(0), host.call(0)), (Some(30), None));
+        assert!(!host.is_free(30), "a newcomer does not jump the queue");
+        assert_eq!(host.next(30), Some((7, 1)));
+        host.occupy(30, 90);
+        assert_eq!(host.call(30), Some(50));
+        assert_eq!(host.next(50), Some((3, 1)));
+        assert_eq!((host.call(50), host.usage[0]), (None, 140));
+    }
+}

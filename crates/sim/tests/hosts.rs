@@ -1,0 +1,53 @@
+//! Peers that share a host wait for each other, and a run on such hosts still replays.
+
+use selvedge_role::Registry;
+use selvedge_sim::{Options, Run, Scenario, Settings, Simulator};
+
+fn scenario(fabric: &str, host: &str) -> Scenario {
+    let text = format!(
+        r#"
+        name = "hosts"
+        duration = "2s"
+        fabric = {{ {fabric}, roles = 20, slots = 256, wan_rtt = ["10ms", "20ms"] }}
+        load = {{ rate = 1000, preload_chunks = 50 }}
+        fault = [{{ at = "1500ms", kind = "power_loss", who = "peers:2", lasts = "200ms" }}]
+        sim.host = {{ {host} }}
+        "#
+    );
+    Scenario::parse(&text).unwrap()
+}
+
+fn run(scenario: &Scenario, threads: usize) -> Run {
+    let options = Options { threads, ..Options::default() };
+    let run = Simulator::new(Registry::stock()).run_with(scenario, 1, options).unwrap();
+    assert!(run.report.ok, "{:?}", run.report.violations);
+    run
+}
+
+#[test]
+fn peers_queue_for_the_cores_of_their_host() {
+    let on = |cores| {
+        let host = format!("peers = 4, cores = {cores}, packet_us = 600");
+        run(&scenario("peers = 12, sites = 3", &host), 1)
+    };
+    let (crowded, roomy) = (on(1), on(4));
+    let busy = |run: &Run| run.busy_percent_by_second[0];
+    assert!(busy(&crowded) <= 101 && busy(&crowded) > 3 * busy(&roomy), "{}", busy(&crowded));
+    assert!(crowded.report.calm_p99_ms > roomy.report.calm_p99_ms);
+}
+
+#[test]
+fn threads_change_nothing_when_a_split_site_shares_hosts() {
+    let host = "peers = 7, cores = 2, slowness_percent = [100, 200], packet_us = 20, \
+                handshake_us = 300, first_window_kb = 2, sync_busy_us = 100, client_cores = 1";
+    let scenario = scenario("peers = 150, sites = 4, largest_site = 128", host);
+    assert_eq!(run(&scenario, 1).report.trace_hash, run(&scenario, 2).report.trace_hash);
+}
+
+#[test]
+fn a_host_that_cannot_be_is_refused_by_name() {
+    for (host, key) in [("cores = 0", "host.cores"), ("slowness_percent = [200, 100]", "[1]")] {
+        let error = Settings::of(&scenario("peers = 3, sites = 1", host)).unwrap_err();
+        assert!(error.to_string().contains(key), "{error}");
+    }
+}
