@@ -212,6 +212,29 @@ async fn outsiders_are_told_why_and_deliver_nothing() {
 }
 
 #[tokio::test]
+async fn neighbouring_stages_of_a_rotation_link_and_the_first_and_last_do_not() {
+    let before = Authority::generate().unwrap();
+    let mut during = before.clone();
+    during.begin_rotation().unwrap();
+    let mut after = during.clone();
+    after.finish_rotation().unwrap();
+    let stages = [before, during, after];
+    for (from, to) in (0..3usize).flat_map(|from| (0..3).map(move |to| (from, to))) {
+        let (peer, client) = (from.abs_diff(to) < 2, (from == 0) == (to == 0) || to == 1);
+        for (mut caller, is_served) in [
+            (End::peer(&stages[from], "a"), peer),
+            (End::client(&stages[from].client(Access::Read)), client),
+        ] {
+            let mut called = End::peer(&stages[to], "b");
+            caller.send(called.address, 0, 0);
+            until(&mut caller, &mut called, |a, b| a.saw(LinkEvent::Broken) || b.numbers() == [0])
+                .await;
+            assert_eq!(called.numbers() == [0], is_served, "from stage {from} to stage {to}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn bytes_that_are_not_tls_cost_only_their_own_connection() {
     let (_, mut a, mut b) = pair();
     let mut socket = tokio::net::TcpStream::connect(a.address).await.unwrap();

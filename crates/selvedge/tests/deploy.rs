@@ -1,15 +1,14 @@
-//! `init`, `issue`, `host` and `peer`, as an operator uses them.
+//! `init`, `issue`, `rotate`, `host` and `peer`, as an operator uses them.
 
 mod support;
 
 use rustix::process::{Pid, Signal, kill_process};
-use selvedge_live::{Happened, read_records};
+use selvedge_live::{ClientCredentials, Happened, read_records};
 use std::net::{SocketAddr, TcpListener};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
-use support::assert_refused;
+use support::{assert_refused, eventually};
 
 fn selvedge(dir: &Path, line: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_selvedge"));
@@ -62,14 +61,67 @@ fn a_second_host_joins_a_founded_fabric_and_both_stop_in_order() {
         let records = read_records(dir.join(format!("r/{name}-0.jsonl")), &mut 0).unwrap();
         records.iter().any(|record| record.what == what)
     };
-    let began = Instant::now();
-    while !has("b", Happened::Ready) {
-        assert!(began.elapsed() < Duration::from_secs(60), "the second host never became ready");
-        std::thread::sleep(Duration::from_millis(50));
-    }
+    eventually("the second host", || has("b", Happened::Ready));
     for (name, mut host) in hosts.into_iter().rev() {
         assert!(host.stop() && has(name, Happened::Stopped), "{name}");
     }
+}
+
+#[test]
+fn a_rotation_fails_no_call_and_shuts_out_the_old_credentials() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, names) = (folder.path(), ["a", "b", "c"]);
+    let (addresses, https) = ([11, 12, 13].map(free_address), [14, 15, 16].map(free_address));
+    let seeds = addresses.map(|address| address.to_string()).join(",");
+    let founders = [0, 1, 2].map(|n| format!("--host {0},{0},{1}", names[n], addresses[n]));
+    succeed(dir, &format!("init --dir f --slots 64 --roles 1 {}", founders.join(" ")));
+    std::fs::copy(dir.join("f/write.toml"), dir.join("old.toml")).unwrap();
+
+    let start = |n: usize| {
+        let place = format!("--site {} --advertise {} --http {}", names[n], addresses[n], https[n]);
+        let line = format!("host --dir f/hosts/{} {place} --seed {seeds} -- --log warn", names[n]);
+        Host(selvedge(dir, &line).spawn().unwrap())
+    };
+    let await_ready = |n: usize| {
+        let is_ready = || support::get(https[n], "/readyz", "").is_some_and(|(ok, _)| ok);
+        eventually("a ready peer", is_ready);
+    };
+    let append = |client: &str| format!(r#"call list/0 append {{"value":1}} --client {client}"#);
+    let mut hosts = [0, 1, 2].map(start);
+    (0..3).for_each(await_ready);
+    let mut renew_under_load = |client: &str| {
+        std::thread::scope(|threads| {
+            let restarts = threads.spawn(|| {
+                for (n, host) in hosts.iter_mut().enumerate() {
+                    succeed(dir, &format!("issue --dir f --host {}", names[n]));
+                    assert!(host.stop());
+                    *host = start(n);
+                    await_ready(n);
+                }
+            });
+            while !restarts.is_finished() {
+                succeed(dir, &format!("{} --seed {seeds}", append(client)));
+            }
+        });
+    };
+
+    assert_refused(&mut selvedge(dir, "rotate --dir f --finish"), "no rotation");
+    succeed(dir, "rotate --dir f");
+    let begun = std::fs::read(dir.join("f/write.toml")).unwrap();
+    succeed(dir, "rotate --dir f");
+    assert_eq!(std::fs::read(dir.join("f/write.toml")).unwrap(), begun, "a repeat changes nothing");
+    renew_under_load("f/retiring/write.toml");
+    succeed(dir, "rotate --dir f --finish");
+    renew_under_load("f/write.toml");
+
+    let old_call = selvedge(dir, &format!("{} --seed {seeds}", append("old.toml"))).output();
+    let error = String::from_utf8(old_call.unwrap().stderr).unwrap();
+    assert!(error.contains("can't use the peer"), "{error}");
+    for (client, is_served) in [("old.toml", false), ("f/write.toml", true)] {
+        let token = ClientCredentials::load(dir.join(client)).unwrap().token;
+        assert_eq!(support::get(https[0], "/v1/status", &token).unwrap().0, is_served);
+    }
+    assert!(!dir.join("f/retiring").exists());
 }
 
 #[test]

@@ -2,50 +2,100 @@
 
 use super::{ClientCredentials, Credentials, TokenDigests, file, tls};
 use crate::random;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, PKCS_ED25519};
 use selvedge_types::{FabricId, net::Access};
 use serde::{Deserialize, Serialize};
-use std::path::Path;
+use std::{fs, path::Path};
+
+const CLIENT_FILES: [(&str, Access); 3] =
+    [("read.toml", Access::Read), ("write.toml", Access::Write), ("admin.toml", Access::Admin)];
 
 /// The secret from which every credential of one fabric comes. No running peer needs it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Authority {
     #[serde(with = "file::fabric_id")]
     fabric: FabricId,
+    #[serde(flatten)]
+    current: Passes,
+    key: String,
+    retiring: Option<Retiring>,
+}
+
+/// What clients are given.
+#[derive(Clone, Serialize, Deserialize)]
+struct Passes {
     read_token: String,
     write_token: String,
     admin_token: String,
     certificate: String,
-    key: String,
+}
+
+/// What is still accepted while a rotation is under way.
+#[derive(Clone, Serialize, Deserialize)]
+struct Retiring {
+    #[serde(flatten)]
+    passes: Passes,
+    /// The current key's certificate, signed by the old key. With it, whoever still trusts only
+    /// the old key accepts a peer's new certificate, which saves a third round of restarts.
+    bridge: String,
 }
 
 impl Authority {
     /// The name of its file.
     pub const FILE: &str = "authority.toml";
+    /// The folder that has the old clients' files while a rotation is under way.
+    pub const RETIRING: &str = "retiring";
     const KIND: &str = "a fabric's authority";
 
     /// Draws a new fabric's id, key and tokens.
     pub fn generate() -> Result<Authority> {
-        let fabric = FabricId(random());
+        Authority::draw(FabricId(random()))
+    }
+
+    fn draw(fabric: FabricId) -> Result<Authority> {
         let key = KeyPair::generate_for(&PKCS_ED25519)?;
         let token = |level| format!("{level}-{:016x}{:016x}{:016x}", random(), random(), random());
-        Ok(Authority {
-            fabric,
+        let current = Passes {
             read_token: token("read"),
             write_token: token("write"),
             admin_token: token("admin"),
             certificate: own_params(fabric).self_signed(&key)?.pem(),
-            key: key.serialize_pem(),
-        })
+        };
+        Ok(Authority { fabric, current, key: key.serialize_pem(), retiring: None })
+    }
+
+    /// Draws a new key and new tokens, unless a rotation is under way already. Peers with
+    /// credentials issued from now on work with the old ones and with the new.
+    pub fn begin_rotation(&mut self) -> Result<()> {
+        if self.retiring.is_none() {
+            let next = Authority::draw(self.fabric)?;
+            let key = KeyPair::from_pem(&next.key)?;
+            let bridge = own_params(self.fabric).signed_by(&key, &self.issuer()?)?.pem();
+            let retiring = Some(Retiring { passes: self.current.clone(), bridge });
+            *self = Authority { retiring, ..next };
+        }
+        Ok(())
+    }
+
+    /// Peers with credentials issued from now on refuse the old key and tokens.
+    pub fn finish_rotation(&mut self) -> Result<()> {
+        self.retiring.take().map(drop).context("no rotation is under way")
     }
 
     /// Writes the authority's file and one for each kind of client, readable only by their owner.
     pub fn save_in(&self, folder: &Path) -> Result<()> {
         file::save(&folder.join(Self::FILE), Self::KIND, self)?;
-        [("read.toml", Access::Read), ("write.toml", Access::Write), ("admin.toml", Access::Admin)]
-            .into_iter()
-            .try_for_each(|(name, access)| self.client(access).save(folder.join(name)))
+        let old = folder.join(Self::RETIRING);
+        for (name, access) in CLIENT_FILES {
+            match &self.retiring {
+                Some(retiring) => retiring.passes.client(access).save(old.join(name))?,
+                // A file that stays has nothing that a renewed peer accepts.
+                None => drop(fs::remove_file(old.join(name)).and_then(|()| fs::remove_dir(&old))),
+            }
+            self.client(access).save(folder.join(name))?;
+        }
+        Ok(())
     }
 
     /// Reads the authority that was saved in `folder`.
@@ -60,16 +110,12 @@ impl Authority {
 
     /// The token for `access`. No token allows more than the admin's.
     pub fn token(&self, access: Access) -> &str {
-        match access {
-            Access::Read => &self.read_token,
-            Access::Write => &self.write_token,
-            Access::Admin | Access::Peer => &self.admin_token,
-        }
+        self.current.token(access)
     }
 
     /// Credentials for a native client.
     pub fn client(&self, access: Access) -> ClientCredentials {
-        ClientCredentials { token: self.token(access).into(), authority: self.certificate.clone() }
+        self.current.client(access)
     }
 
     /// A key and a certificate for the peer called `name`.
@@ -85,20 +131,44 @@ impl Authority {
         let key = KeyPair::generate_for(&PKCS_ED25519)?;
         let mut params = CertificateParams::new([tls::ANY_PEER.into(), tls::subject(name)])?;
         params.distinguished_name.push(DnType::CommonName, name);
-        let issuer = Issuer::new(own_params(self.fabric), KeyPair::from_pem(&self.key)?);
-        let digest = |access| blake3::hash(self.token(access).as_bytes());
-        Ok(Credentials {
+        let mut credentials = Credentials {
             fabric: self.fabric,
             name: name.into(),
-            authority: self.certificate.clone(),
-            certificate: params.signed_by(&key, &issuer)?.pem(),
+            authority: self.current.certificate.clone(),
+            certificate: params.signed_by(&key, &self.issuer()?)?.pem(),
             key: key.serialize_pem(),
-            tokens: TokenDigests {
-                read: digest(Access::Read),
-                write: digest(Access::Write),
-                admin: digest(Access::Admin),
-            },
-        })
+            tokens: self.current.digests(),
+        };
+        if let Some(Retiring { passes, bridge }) = &self.retiring {
+            credentials.authority += &passes.certificate;
+            credentials.certificate += bridge;
+            credentials.tokens.retiring = Some(passes.digests().into());
+        }
+        Ok(credentials)
+    }
+
+    fn issuer(&self) -> Result<Issuer<'static, KeyPair>> {
+        Ok(Issuer::new(own_params(self.fabric), KeyPair::from_pem(&self.key)?))
+    }
+}
+
+impl Passes {
+    fn token(&self, access: Access) -> &str {
+        match access {
+            Access::Read => &self.read_token,
+            Access::Write => &self.write_token,
+            Access::Admin | Access::Peer => &self.admin_token,
+        }
+    }
+
+    fn client(&self, access: Access) -> ClientCredentials {
+        ClientCredentials { token: self.token(access).into(), authority: self.certificate.clone() }
+    }
+
+    fn digests(&self) -> TokenDigests {
+        let [read, write, admin] = [Access::Read, Access::Write, Access::Admin]
+            .map(|access| blake3::hash(self.token(access).as_bytes()));
+        TokenDigests { read, write, admin, retiring: None }
     }
 }
 
@@ -106,6 +176,7 @@ impl Authority {
 fn own_params(fabric: FabricId) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, format!("Selvedge fabric {fabric}"));
-    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    // The one level below it is for its successor's bridge.
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(1));
     params
 }

@@ -15,6 +15,8 @@ pub struct TokenDigests {
     pub(super) write: blake3::Hash,
     #[serde(with = "file::digest")]
     pub(super) admin: blake3::Hash,
+    /// The old tokens, while a rotation is under way.
+    pub(super) retiring: Option<Box<TokenDigests>>,
 }
 
 impl TokenDigests {
@@ -25,6 +27,7 @@ impl TokenDigests {
         [(self.read, Access::Read), (self.write, Access::Write), (self.admin, Access::Admin)]
             .into_iter()
             .find_map(|(known, access)| (known == digest).then_some(access))
+            .or_else(|| self.retiring.as_ref()?.access(token))
     }
 }
 

@@ -35,12 +35,12 @@ pub fn client(credentials: &ClientCredentials) -> Result<Arc<ClientConfig>> {
 
 /// How a peer dials and accepts.
 pub fn peer(credentials: &Credentials) -> Result<(Arc<ClientConfig>, Arc<ServerConfig>)> {
-    let certificate = CertificateDer::from_pem_slice(credentials.certificate.as_bytes())
-        .context("the peer's certificate is damaged")?;
+    let chain =
+        certificates(&credentials.certificate).context("the peer's certificate is damaged")?;
     let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())
         .context("the peer's key is damaged")?;
-    let dial = dialler(&credentials.authority)?
-        .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+    let dial =
+        dialler(&credentials.authority)?.with_client_auth_cert(chain.clone(), key.clone_key())?;
     // A client has no certificate, and must show a token in its hello instead.
     let verifier =
         WebPkiClientVerifier::builder_with_provider(roots(&credentials.authority)?, provider())
@@ -50,7 +50,7 @@ pub fn peer(credentials: &Credentials) -> Result<(Arc<ClientConfig>, Arc<ServerC
     let mut accept = ServerConfig::builder_with_details(provider(), Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(verifier)
-        .with_single_cert(vec![certificate], key)?;
+        .with_single_cert(chain, key)?;
     accept.session_storage = Arc::new(NoServerSessionStorage {});
     accept.send_tls13_tickets = 0;
     Ok((finish(dial), Arc::new(accept)))
@@ -73,10 +73,16 @@ fn finish(mut config: ClientConfig) -> Arc<ClientConfig> {
 fn roots(authority: &str) -> Result<Arc<RootCertStore>> {
     let damaged = "the authority's certificate is damaged";
     let mut roots = RootCertStore::empty();
-    roots
-        .add(CertificateDer::from_pem_slice(authority.as_bytes()).context(damaged)?)
-        .context(damaged)?;
+    for certificate in certificates(authority).context(damaged)? {
+        roots.add(certificate).context(damaged)?;
+    }
     Ok(Arc::new(roots))
+}
+
+fn certificates(pem: &str) -> Option<Vec<CertificateDer<'static>>> {
+    let all: Vec<_> =
+        CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>().ok()?;
+    (!all.is_empty()).then_some(all)
 }
 
 fn provider() -> Arc<CryptoProvider> {

@@ -1,4 +1,4 @@
-//! `selvedge issue`: makes credentials for a host that will join.
+//! `selvedge issue`: makes credentials for a host's peers.
 
 use crate::Program;
 use anyhow::{Context, Result};
@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-/// Make credentials for the peers of a host that will join a fabric.
+/// Make credentials for a host's peers: to join the fabric, or anew after `rotate`.
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder that `init` made.
@@ -16,7 +16,7 @@ pub struct Args {
     /// The host's name. Its peers are NAME-0, NAME-1 and so on.
     #[arg(long, value_name = "NAME")]
     host: String,
-    /// How many peers the host runs. Credentials that exist are kept.
+    /// How many peers the host runs.
     #[arg(long, default_value_t = 1)]
     peers: u16,
 }
@@ -26,12 +26,9 @@ pub fn run(args: Args, _: &Program) -> Result<ExitCode> {
     let bundle = Bundle::of_host(&args.dir, &args.host);
     for number in 0..args.peers {
         let credentials = authority.issue(&Bundle::peer_name(&args.host, number))?;
-        let path = bundle.credentials(&credentials.name);
-        if !path.try_exists()? {
-            credentials.save(path)?;
-        }
+        credentials.save(bundle.credentials(&credentials.name))?;
     }
-    println!("Move {} to the host, and run `selvedge host` on it.", bundle.0.display());
+    println!("Copy {} to the host, and start or restart its peers.", bundle.0.display());
     Ok(ExitCode::SUCCESS)
 }
 

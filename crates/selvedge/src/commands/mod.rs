@@ -17,6 +17,7 @@ mod peers;
 mod put;
 mod report;
 mod roles;
+mod rotate;
 mod run;
 mod scenario_file;
 mod sim;
@@ -61,6 +62,7 @@ commands! {
     Run => run,
     Init => init,
     Issue => issue,
+    Rotate => rotate,
     Host => host,
     Peer => peer,
     Put => put,

@@ -3,8 +3,8 @@
 
 use selvedge::client::{Client, ClientCredentials, Options};
 use serde_json::Value;
-use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::io::Write;
+use std::net::{TcpStream, ToSocketAddrs};
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
@@ -34,6 +34,15 @@ pub fn assert_refused(command: &mut Command, cause: &str) {
     let output = command.output().unwrap();
     let error = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.code() == Some(2) && error.contains(cause), "{command:?}: {error}");
+}
+
+/// Whether a gateway answered with 200, and the body, if it is listening.
+pub fn get(gateway: impl ToSocketAddrs, path: &str, token: &str) -> Option<(bool, String)> {
+    let mut socket = TcpStream::connect(gateway).ok()?;
+    write!(socket, "GET {path} HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n").ok()?;
+    let answer = std::io::read_to_string(socket).ok()?;
+    let (head, body) = answer.split_once("\r\n\r\n")?;
+    Some((head.starts_with("HTTP/1.0 200"), body.into()))
 }
 
 /// Bytes that depend only on their number.
@@ -121,12 +130,8 @@ impl Fabric {
 
     /// A peer's own `/v1/status`, if it is listening.
     pub fn status(&self, peer: usize) -> Option<Value> {
-        let mut socket = TcpStream::connect(self.peer(peer)["http"].as_str()?).ok()?;
-        let token = self.manifest["token"].as_str()?;
-        write!(socket, "GET /v1/status HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n").ok()?;
-        let mut answer = String::new();
-        socket.read_to_string(&mut answer).ok()?;
-        serde_json::from_str(answer.split_once("\r\n\r\n")?.1).ok()
+        let (http, token) = (self.peer(peer)["http"].as_str()?, self.manifest["token"].as_str()?);
+        serde_json::from_str(&get(http, "/v1/status", token)?.1).ok()
     }
 
     pub async fn client(&self) -> Client {

@@ -1,0 +1,38 @@
+//! `selvedge rotate`: replaces a fabric's key and tokens.
+
+use crate::Program;
+use anyhow::Result;
+use selvedge_live::Authority;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+/// Replace the fabric's key and tokens, in two rolling restarts.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder that `init` made.
+    #[arg(long)]
+    dir: PathBuf,
+    /// Ends a rotation, once every peer and every client has its new credentials.
+    #[arg(long)]
+    finish: bool,
+}
+
+pub fn run(Args { dir, finish }: Args, _: &Program) -> Result<ExitCode> {
+    let mut authority = Authority::load_from(&dir)?;
+    match finish {
+        false => authority.begin_rotation()?,
+        true => authority.finish_rotation()?,
+    }
+    authority.save_in(&dir)?;
+    println!("For each host in turn: run `issue`, copy its credentials there, and restart it.");
+    if finish {
+        println!("Each peer then refuses the old tokens and certificates.");
+    } else {
+        println!(
+            "Until that is done, clients need the old files, now in {}/.",
+            Authority::RETIRING
+        );
+        println!("Then hand out the new read.toml, write.toml and admin.toml, and use --finish.");
+    }
+    Ok(ExitCode::SUCCESS)
+}
