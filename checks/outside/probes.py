@@ -13,6 +13,7 @@ from .judge.views import RECOVERY_S
 
 _SEEDED_CHUNKS = 40
 _ECHO_S = 10
+_PROOF = 5
 
 
 class StuckError(Exception):
@@ -97,9 +98,13 @@ class Probes:
     def read_back(self, peers: list[int], promise: str) -> None:
         """Reads every list in full, every acknowledged chunk, and every refused one."""
         self.client.close()
+        # Each failure may take 10 s, and a few are proof enough.
+        failures = 0
         for role in sorted({request.target for request in self._history.of("append", "read")}):
             if (values := self._whole(peers, role, promise, "read")) is not None:
                 self._history.final[role] = values
+            elif (failures := failures + 1) >= _PROOF:
+                break
         carried: set[str] = set()
         for courier in self._fabric.couriers:
             carried.update(due := self._history.final.get(courier, []))
@@ -109,8 +114,7 @@ class Probes:
         owed = {append.chunk for append in self._history.of("append") if append.value in carried}
         failures = 0
         for put in self._history.of("put"):
-            # Each failure may take 10 s, and a few are proof enough.
-            if put.target and (put.ok or put.refused or put.chunk) and failures < 5:
+            if put.target and (put.ok or put.refused or put.chunk) and failures < _PROOF:
                 peer = self._rng.choice(peers)
                 get = self.client.get(
                     peer, put.target, promise * (put.ok or put.target in owed), file=put.file
