@@ -12,7 +12,7 @@ mod run;
 mod up;
 
 pub use bench::{BenchOptions, Case, Cores, Figures, Rate, Resumption, bench};
-pub use load::{LoadOptions, load, work};
+pub use load::{LoadOptions, Reach, load, read_back, work};
 pub use merge::{MergeOptions, merge, planned_faults};
 pub use run::{RunOptions, run};
 pub use up::{DEFAULT_DIR, UpOptions, up};

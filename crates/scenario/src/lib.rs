@@ -19,7 +19,7 @@ mod placement;
 mod report;
 mod topology;
 
-pub use check::{Evidence, Promise, Seen, Sighting, Violation};
+pub use check::{Evidence, HostClock, Promise, Seen, Sighting, Violation};
 pub use faults::{Action, Cut, Director, Disk, Impairment, Place, Timeline};
 pub use file::{
     Amount, Expect, Fabric, Fault, FaultKind, Load, Mix, Phase, Scenario, ScenarioError, Size,
@@ -30,7 +30,7 @@ pub use load::{
     SiteRecord, Source, Value, Weighted, Workload, nominal_len,
 };
 pub use placement::{Placement, PlacementLog};
-pub use report::{KindReport, Report, Strain};
+pub use report::{Hosts, KindReport, Report, Strain};
 pub use topology::{Topology, peer_index, peer_name, role_id, role_index, site_name};
 
 use selvedge_types::{Duration, Rng};

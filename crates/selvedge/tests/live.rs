@@ -152,6 +152,47 @@ fn shares_of_a_load_merge_into_one_report() {
     let report = report(merge("a b c").output().unwrap());
     let kinds = report["requests"].as_object().unwrap().values();
     assert_eq!(kinds.map(|kind| kind["sent"].as_u64().unwrap()).sum::<u64>(), 600);
+    assert_eq!(report["hosts"]["unmeasured_clocks"], 0);
+    assert_eq!(report["hosts"]["clocks_apart_ms"], 0.0);
+    let partial = merge("a b").output().unwrap();
+    let violations = &serde_json::from_slice::<Value>(&partial.stdout).unwrap()["violations"];
+    assert_eq!((partial.status.code(), &violations[0]["promise"]), (Some(1), &"evidence".into()));
     assert_refused(&mut merge("a b b"), "repeats a part of site 2");
     assert_refused(&mut merge("a x.toml"), "not a record");
+}
+
+#[test]
+fn a_read_back_is_finished_elsewhere_and_a_missing_preload_is_not_called_lost() {
+    let scratch = tempfile::tempdir().unwrap();
+    let folder = scratch.path();
+    let text = "name = 'x'\nduration = '1s'\nfabric = { peers = 3, sites = 3, roles = 16 }\n\
+        load = { rate = 300, preload_chunks = 30 }";
+    std::fs::write(folder.join("x.toml"), text).unwrap();
+    let up = Up::start(folder, "--peers 3");
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
+    let reach = format!("x.toml --credentials fabric/write.toml --peer {}", up.peers("address")[0]);
+    // Site 2's client never runs, and this one dies before its read-back.
+    let load = format!("load {reach} --start {start} --sites 0,1 --settle 1h --out a");
+    let mut load = selvedge(folder, &load).spawn().unwrap();
+    eventually("it saves", || folder.join("a").metadata().ok().filter(|file| file.len() > 0));
+    load.kill().and_then(|()| load.wait()).unwrap();
+
+    let events = "--events fabric/peer-0/events fabric/peer-1/events fabric/peer-2/events";
+    let merge = || {
+        let output =
+            selvedge(folder, &format!("report x.toml --json {events} --records a")).output();
+        serde_json::from_slice::<Value>(&output.unwrap().stdout).unwrap()
+    };
+    let unread = merge();
+    assert!(unread["acknowledged_lost"].as_u64() > Some(0), "{unread}");
+    assert!(
+        selvedge(folder, &format!("read-back {reach} --records a")).status().unwrap().success()
+    );
+    let read = merge();
+    assert_eq!(
+        (&read["acknowledged_lost"], &read["hosts"]["missing_clients"]),
+        (&0.into(), &1.into())
+    );
+    assert_eq!(read["violations"].as_array().unwrap().len(), 1, "{read}");
+    assert_eq!(read["requests"]["chunk_get"]["failed"], 0);
 }

@@ -163,6 +163,7 @@ impl Parts {
         let json = match topic {
             Topic::Status => serde_json::to_vec(&self.status(cx.now)),
             Topic::Chunk(hash) => serde_json::to_vec(&self.holds(hash)),
+            Topic::Clock => serde_json::to_vec(&cx.wall_ms),
             Topic::Roles(roles) => {
                 let roles = roles.iter().take(Topic::MAX_ROLES).map(|role| self.explain_role(role));
                 serde_json::to_vec(&roles.collect::<Vec<_>>())

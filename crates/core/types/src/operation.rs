@@ -67,6 +67,8 @@ pub enum Topic {
     Roles(Vec<RoleId>),
     /// Whether it has this chunk.
     Chunk(Hash),
+    /// Its wall clock, in whole milliseconds since 1970.
+    Clock,
 }
 
 impl Topic {

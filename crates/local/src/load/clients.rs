@@ -7,7 +7,7 @@ use selvedge_scenario::{
     Errands, Findings, Part, SiteLoad, SiteRecord, Source, Workload, site_name,
 };
 use selvedge_types::net::SocketAddr;
-use selvedge_types::{Duration, Time};
+use selvedge_types::{Duration, Hash, Time};
 use std::sync::Arc;
 use tokio::sync::mpsc;
 
@@ -57,6 +57,20 @@ impl Clients {
         Ok(self.drive(errands).await?.into_iter().map(Errands::into_findings).collect())
     }
 
+    /// Preloads until `deadline` at the latest. Also gives the chunks that came too late.
+    pub async fn preload_until(
+        &self,
+        part: Part,
+        deadline: Time,
+    ) -> Result<(Vec<Findings>, Vec<Hash>)> {
+        let errands = self.at.iter().map(|(site, _)| {
+            Errands::preload_part(&self.workload, *site, part).persisting(deadline - now())
+        });
+        let errands = self.drive_until(errands, deadline).await?.into_iter();
+        let (findings, late): (_, Vec<_>) = errands.map(Errands::cut_short).unzip();
+        Ok((findings, late.concat()))
+    }
+
     pub async fn load(&self, part: Part, start: Time) -> Result<Vec<SiteRecord>> {
         let loads =
             self.at.iter().map(|(site, _)| SiteLoad::of_part(&self.workload, *site, part, start));
@@ -66,6 +80,18 @@ impl Clients {
     pub async fn read_back(&self, records: &[SiteRecord]) -> Result<Vec<Findings>> {
         let errands = Errands::read_back(&self.workload, records, self.at.len());
         Ok(self.drive(errands.into_iter()).await?.into_iter().map(Errands::into_findings).collect())
+    }
+
+    /// Reads what `earlier` left unread, and tries each item for `patience`.
+    pub async fn read_again(
+        &self,
+        records: &[SiteRecord],
+        earlier: &Findings,
+        patience: Duration,
+    ) -> Result<Vec<Findings>> {
+        let errands = Errands::read_back(&self.workload, records, self.at.len()).into_iter();
+        let errands = errands.map(|errands| errands.left_over(earlier).persisting(patience));
+        Ok(self.drive(errands).await?.into_iter().map(Errands::into_findings).collect())
     }
 
     /// The bytes that these clients have received from other sites.
@@ -79,8 +105,16 @@ impl Clients {
 
     /// Runs one source on each client, all at once, until they are done.
     async fn drive<S: Source + 'static>(&self, sources: impl Iterator<Item = S>) -> Result<Vec<S>> {
+        self.drive_until(sources, Time::NEVER).await
+    }
+
+    async fn drive_until<S: Source + 'static>(
+        &self,
+        sources: impl Iterator<Item = S>,
+        end: Time,
+    ) -> Result<Vec<S>> {
         let spawn = |(source, (_, client)): (S, &(usize, Client))| {
-            tokio::spawn(drive(client.clone(), source))
+            tokio::spawn(drive(client.clone(), source, end))
         };
         let mut sources_done = Vec::new();
         for task in sources.zip(&self.at).map(spawn).collect::<Vec<_>>() {
@@ -90,7 +124,7 @@ impl Clients {
     }
 }
 
-async fn drive<S: Source>(client: Client, mut source: S) -> S {
+async fn drive<S: Source>(client: Client, mut source: S, end: Time) -> S {
     // It holds one entry at most for each open request, and those end within their patience.
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let mut outcomes = Vec::new();
@@ -99,10 +133,10 @@ async fn drive<S: Source>(client: Client, mut source: S) -> S {
             let sender = sender.clone();
             client.submit_with(operation, move |outcome| drop(sender.send((now(), op, outcome))));
         }
-        if source.is_done() {
+        if source.is_done() || now() >= end {
             return source;
         }
-        let patience = (source.deadline() - now()).min(LONGEST_SLEEP);
+        let patience = (source.deadline().min(end) - now()).min(LONGEST_SLEEP);
         drop(tokio::time::timeout(patience, receiver.recv_many(&mut outcomes, 1024)).await);
         outcomes.drain(..).for_each(|(at, op, outcome)| source.finish(at, op, outcome));
     }

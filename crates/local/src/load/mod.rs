@@ -1,9 +1,11 @@
 //! Carrying a share of a scenario's load to a live fabric.
 
 mod clients;
+mod clock;
 mod share;
 mod worker;
 
+pub(crate) use clock::Reading;
 pub(crate) use share::Share;
 pub use worker::work;
 pub(crate) use worker::{Cue, Setup};
@@ -11,25 +13,36 @@ pub(crate) use worker::{Cue, Setup};
 use crate::now;
 use anyhow::{Context, Result, ensure};
 use clients::{Clients, Target};
+use clock::read_clocks;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use selvedge_client::{Client, ClientCredentials, Options};
-use selvedge_scenario::{Bodies, Part, PlacementLog, Scenario, Workload};
+use selvedge_scenario::{Bodies, Errands, Part, PlacementLog, Scenario, Workload};
 use selvedge_types::net::SocketAddr;
 use selvedge_types::{Duration, Time, ViewVersion};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// How often the holders of the slots are noted.
 const VIEW_POLL: Duration = Duration::from_millis(100);
 
-/// Clients open their links within this time, so that the load does not begin with a handshake
-/// between every client and every peer at once.
-const KEEP_LINKS: Duration = Duration::from_secs(15);
+/// How long to wait for the fabric before saying so.
+const QUIET_WAIT: Duration = Duration::from_secs(10);
+
+/// The fabric, and the scenario that it runs.
+#[derive(Clone)]
+pub struct Reach {
+    /// The same on every host.
+    pub scenario: Scenario,
+    /// They must allow writes, except for a read-back alone.
+    pub credentials: ClientCredentials,
+    /// Some of the fabric's peers.
+    pub peers: Vec<SocketAddr>,
+    /// How long the read-back tries each chunk and list.
+    pub patience: Duration,
+}
 
 /// One host's share of a load.
 #[derive(Clone)]
 pub struct LoadOptions {
-    /// The same on every host.
-    pub scenario: Scenario,
     /// The same on every host.
     pub seed: u64,
     /// When the load begins, on the wall clock. The same on every host.
@@ -38,10 +51,8 @@ pub struct LoadOptions {
     pub sites: Vec<usize>,
     /// Which part of each of those sites' load.
     pub part: Part,
-    /// They must allow writes.
-    pub credentials: ClientCredentials,
-    /// Some of the fabric's peers.
-    pub peers: Vec<SocketAddr>,
+    /// Clients open a link to every peer within this time, and ping the quiet ones as often.
+    pub keep_links: Duration,
     /// From the end of the load to the read-back.
     pub settle: Duration,
     /// Where the record goes.
@@ -64,9 +75,9 @@ fn runtime(sites: usize) -> Result<tokio::runtime::Runtime> {
 }
 
 /// Preloads, loads from the start time, reads back, and writes the record for [`crate::merge`].
-pub fn load(options: LoadOptions) -> Result<()> {
-    let LoadOptions { scenario, seed, start, sites, part, credentials, peers, settle, out } =
-        options;
+pub fn load(reach: Reach, options: LoadOptions) -> Result<()> {
+    let Reach { scenario, credentials, peers, patience } = reach;
+    let LoadOptions { seed, start, sites, part, keep_links, settle, out } = options;
     let count = scenario.fabric.sites;
     ensure!(sites.iter().all(|&site| site < count), "the scenario's sites are 0 to {}", count - 1);
     ensure!(start > now(), "the start time passed {:.1?} ago", now() - start);
@@ -78,14 +89,16 @@ pub fn load(options: LoadOptions) -> Result<()> {
     std::fs::File::create_new(&out).with_context(|| format!("can't create {}", out.display()))?;
 
     let workload = Workload::new(&scenario, seed, Bodies::Real, start.0);
-    let target = Target { workload, credentials, seeds: peers, keep_links: Some(KEEP_LINKS) };
-    let share = runtime(sites.len())?.block_on(async {
-        // This fails at once, with the cause, when the addresses or the credentials are wrong.
-        Client::connect(Options::new(target.credentials.clone(), target.seeds.clone())).await?;
+    let target = Target { workload, credentials, seeds: peers, keep_links: Some(keep_links) };
+    let end = start + scenario.duration;
+    runtime(sites.len())?.block_on(async {
+        let reached = await_fabric(&target, end).await;
+        let mut clocks = reached.inspect_err(|_| drop(std::fs::remove_file(&out)))?;
         let clients = Clients::connect(&target, &sites, None).await?;
-        let mut findings = clients.preload(part).await?;
-        // Other hosts read these chunks from the start time on, and expect them to be there.
-        ensure!(start > now(), "the preload ended {:.1?} after the start time", now() - start);
+        let (findings, late) = clients.preload_until(part, start).await?;
+        if !late.is_empty() {
+            eprintln!("warning: {} chunks were not preloaded by the start time", late.len());
+        }
 
         let (before, mut placements) = (clients.wan_bytes().await, PlacementLog::default());
         let records = tokio::select! {
@@ -93,12 +106,88 @@ pub fn load(options: LoadOptions) -> Result<()> {
             () = follow(&clients.at[0].1, &mut placements), if part.index == 0 => unreachable!(),
         };
         let wan_bytes = clients.wan_bytes().await - before;
-        tokio::time::sleep(start + scenario.duration + settle - now()).await;
-        findings.extend(clients.read_back(&records).await?);
         let placements = (part.index == 0).then_some(placements);
-        Ok(Share { seed, start, end: now(), records, findings, wan_bytes, placements })
-    });
-    share.inspect_err(|_| drop(std::fs::remove_file(&out)))?.save(&out)
+        let mut share = Share {
+            seed,
+            start,
+            end: now(),
+            records,
+            findings,
+            late,
+            clocks: Vec::new(),
+            wan_bytes,
+            placements,
+        };
+        clocks.extend(read_clocks(&clients.at[0].1).await);
+        share.clocks = clocks;
+        // With everything listed as unread, another host can finish if this one can't.
+        let unread = Errands::read_back(&target.workload, &share.records, 1);
+        share.findings.extend(unread.into_iter().map(Errands::into_findings));
+        share.save(&out)?;
+
+        tokio::time::sleep(end + settle - now()).await;
+        if let unread @ 1.. = read_unread(&clients, &mut share, patience).await? {
+            eprintln!("warning: {unread} chunks and lists are unread; `read-back` tries again");
+        }
+        share.end = now();
+        share.save(&out)
+    })
+}
+
+/// Tries again to read what some records list as unread, and updates them. Returns how many chunks
+/// and lists are still unread.
+pub fn read_back(reach: Reach, records: &[PathBuf]) -> Result<usize> {
+    let Reach { scenario, credentials, peers, patience } = reach;
+    let Some(first) = records.first() else { return Ok(0) };
+    let Share { seed, start, .. } = Share::load(first)?;
+    let workload = Workload::new(&scenario, seed, Bodies::Real, start.0);
+    let target = Target { workload, credentials, seeds: peers, keep_links: None };
+    runtime(1)?.block_on(async {
+        await_fabric(&target, now() + patience).await?;
+        let (clients, mut unread) = (Clients::connect(&target, &[0], None).await?, 0);
+        for path in records {
+            let mut share = share_of_run(path, &scenario, (seed, start))?;
+            unread += read_unread(&clients, &mut share, patience).await?;
+            share.save(path)?;
+        }
+        Ok(unread)
+    })
+}
+
+/// Reads a record, which must be of this scenario and of the run with this seed and start.
+pub(crate) fn share_of_run(path: &Path, scenario: &Scenario, run: (u64, Time)) -> Result<Share> {
+    let (share, name) = (Share::load(path)?, path.display());
+    ensure!((share.seed, share.start) == run, "{name} has another seed or start time");
+    let fits = share.records.iter().all(|record| record.site < scenario.fabric.sites);
+    ensure!(fits, "{name} is of another scenario");
+    Ok(share)
+}
+
+/// Waits for a peer to answer, and reads the clocks. Wrong credentials fail at once.
+async fn await_fabric(target: &Target, until: Time) -> Result<Vec<Reading>> {
+    let options = Options::new(target.credentials.clone(), target.seeds.clone());
+    let mut connect =
+        std::pin::pin!(Client::connect(Options { connect_timeout: until - now(), ..options }));
+    let client = match tokio::time::timeout(QUIET_WAIT, &mut connect).await {
+        Ok(client) => client?,
+        Err(_) => {
+            eprintln!("warning: no peer has answered yet; still trying");
+            connect.await?
+        }
+    };
+    Ok(read_clocks(&client).await)
+}
+
+async fn read_unread(clients: &Clients, share: &mut Share, patience: Duration) -> Result<usize> {
+    let unread = share.take_unread();
+    let found = clients.read_again(&share.records, &unread, patience).await?;
+    let left = found.iter().map(|it| it.unread_chunks.len() + it.unread_lists.len()).sum();
+    let read = found.iter().map(|it| it.chunks_read as usize + it.lists.len()).sum::<usize>();
+    // A scenario with other chunks or roles would leave some items out, and they would pass as read.
+    let wanted = unread.unread_chunks.len() + unread.unread_lists.len();
+    ensure!(read + left == wanted, "the record is of another scenario");
+    share.findings.extend(found);
+    Ok(left)
 }
 
 /// Notes each view that the client gets, for ever.

@@ -13,7 +13,7 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
         unstored.insert(hash);
     }
 
-    let during = evidence.records.iter().flat_map(|record| &record.marks);
+    let during = evidence.records.iter().flat_map(|record| &record.marks).map(|(_, mark)| mark);
     for mark in during.chain(evidence.findings.iter().flat_map(|findings| &findings.marks)) {
         let (promise, at, what) = match mark {
             Mark::Absent { hash, .. } if unstored.contains(hash) => continue,

@@ -1,7 +1,7 @@
 //! What the checkers are given.
 
 use crate::faults::{Conditions, Machine, Process};
-use crate::{Action, Findings, PlacementLog, SiteRecord, Timeline, Workload};
+use crate::{Action, Findings, HostClock, PlacementLog, SiteRecord, Timeline, Workload};
 use selvedge_types::{Duration, Event, Generation, Hash, RoleId, SlotId, Time, ViewVersion};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -73,7 +73,11 @@ pub struct Evidence {
     pub records: Vec<SiteRecord>,
     /// From the preload and from the read-back.
     pub findings: Vec<Findings>,
-    /// The most by which two clocks that stamped these times may have differed.
+    /// The clocks that stamped the records, if there was more than one.
+    pub clocks: Vec<HostClock>,
+    /// The most by which two of those may have drifted apart during the load.
+    pub clock_drift: Duration,
+    /// The most by which the clocks that timed the actions and the sightings may have been off.
     pub clock_error: Duration,
     /// The longest that an action may have taken to come into force.
     pub fault_lag: Duration,

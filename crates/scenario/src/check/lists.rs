@@ -4,12 +4,22 @@
 //! the only possible order: the append that made the length n, then the reads of n. A history is
 //! linearizable exactly when they agree on the values, and that order keeps to real time.
 
+use super::order::{Clocks, Step};
 use super::{Promise, Verdict, evidence::Case};
 use crate::{End, Kind, Reply, Request, Value, role_id};
-use selvedge_types::Time;
+use selvedge_types::Generation;
 use std::collections::{BTreeMap, btree_map::Entry};
 
+/// One role's requests, in two orders that must each keep to real time.
+struct Orders<'a> {
+    role: u32,
+    /// Ranked by twice the length seen, plus one for a read.
+    by_length: Vec<Step<'a>>,
+    by_generation: Vec<Step<'a>>,
+}
+
 struct Answered<'a> {
+    client: usize,
     request: &'a Request,
     reply: &'a Reply,
 }
@@ -17,9 +27,10 @@ struct Answered<'a> {
 pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
     let mut histories: BTreeMap<u32, Vec<Answered<'_>>> = BTreeMap::new();
     for record in &case.evidence.records {
+        let client = record.client();
         for reply in &record.replies {
             let request = &record.requests[reply.request as usize];
-            histories.entry(request.key).or_default().push(Answered { request, reply });
+            histories.entry(request.key).or_default().push(Answered { client, request, reply });
         }
     }
 
@@ -37,27 +48,50 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
         }
     }
 
+    let (mut clocks, mut orders) = (Clocks::new(case.evidence), Vec::new());
     for (role, values) in findings.iter().flat_map(|findings| &findings.lists) {
         let history = histories.remove(role).unwrap_or_default();
-        List { case, role: *role, verdict }.check(history, Some(values));
+        orders.push(List { case, role: *role, verdict }.check(&clocks, history, Some(values)));
     }
     for (role, history) in histories {
-        List { case, role, verdict }.check(history, None);
+        orders.push(List { case, role, verdict }.check(&clocks, history, None));
+    }
+    clocks.fit(orders.iter().flat_map(|orders| [&orders.by_length[..], &orders.by_generation]));
+    for orders in &orders {
+        List { case, role: orders.role, verdict }.check_real_time(&clocks, orders);
     }
 }
 
-struct List<'a> {
+struct List<'a, 'v> {
     case: &'a Case<'a>,
     role: u32,
-    verdict: &'a mut Verdict,
+    verdict: &'v mut Verdict,
 }
 
-impl<'a> List<'a> {
-    fn check(&mut self, mut history: Vec<Answered<'_>>, read_back: Option<&[Value]>) {
+impl<'a> List<'a, '_> {
+    /// Checks what needs no clock.
+    fn check(
+        &mut self,
+        clocks: &Clocks,
+        mut history: Vec<Answered<'a>>,
+        read_back: Option<&[Value]>,
+    ) -> Orders<'a> {
         let values = self.agree(&history, read_back);
-        let appends = self.check_origins(&values);
-        self.check_order(&history, appends);
-        self.check_generations(&mut history);
+        // An append whose outcome was unknown has no end, and takes part if its value was ever seen.
+        let appends = self.check_origins(&values).into_iter();
+        let appends =
+            appends.map(|(length, client, op)| clocks.step(u64::from(length) * 2, client, op));
+        let reads = history.iter().filter(|op| op.request.kind == Kind::RoleRead);
+        let reads =
+            reads.map(|op| clocks.step(u64::from(op.reply.length) * 2 + 1, op.client, op.request));
+        let mut by_length: Vec<_> = appends.chain(reads).collect();
+        by_length.sort_by_key(|step| step.rank);
+
+        history.sort_by_key(|op| (op.reply.generation, op.reply.length));
+        self.check_generations(&history);
+        let by_generation =
+            history.iter().map(|op| clocks.step(op.reply.generation.0, op.client, op.request));
+        Orders { role: self.role, by_length, by_generation: by_generation.collect() }
     }
 
     fn broke(&mut self, promise: Promise, detail: std::fmt::Arguments<'_>) {
@@ -77,7 +111,7 @@ impl<'a> List<'a> {
     ) -> BTreeMap<u32, Value> {
         let mut values: BTreeMap<_, _> =
             (0..).zip(read_back.unwrap_or(&[]).iter().copied()).collect();
-        for Answered { request, reply } in history {
+        for Answered { request, reply, .. } in history {
             let Some(index) = reply.length.checked_sub(1) else { continue };
             let fault = match values.entry(index) {
                 Entry::Occupied(known) if *known.get() == reply.last => continue,
@@ -98,8 +132,8 @@ impl<'a> List<'a> {
     }
 
     /// Each value must come from one append to this role that was not refused. Returns those
-    /// appends, with the length that each made.
-    fn check_origins(&mut self, values: &BTreeMap<u32, Value>) -> Vec<(u32, &'a Request)> {
+    /// appends, with the length that each made and its client.
+    fn check_origins(&mut self, values: &BTreeMap<u32, Value>) -> Vec<(u32, usize, &'a Request)> {
         let mut indexes = BTreeMap::new();
         let mut appends = Vec::new();
         for (&index, &value) in values {
@@ -123,7 +157,7 @@ impl<'a> List<'a> {
                     format!("the value of {}, which was refused", self.describe(request))
                 }
                 (Some(request), _) => {
-                    appends.push((index + 1, request));
+                    appends.push((index + 1, client, request));
                     continue;
                 }
             };
@@ -132,37 +166,28 @@ impl<'a> List<'a> {
         appends
     }
 
-    /// No request may end before one that comes earlier in the order was sent. An append whose
-    /// outcome was unknown has no end, and takes part if its value was ever seen.
-    fn check_order(&mut self, history: &[Answered<'_>], appends: Vec<(u32, &Request)>) {
-        let reads = history.iter().filter(|op| op.request.kind == Kind::RoleRead);
-        let reads = reads.map(|op| (op.reply.length, op.request));
-        let mut order: Vec<_> = appends.into_iter().chain(reads).collect();
-        order.sort_by_key(|(length, op)| (*length, op.kind == Kind::RoleRead, op.sent()));
-        let mut latest: Option<(u32, &Request)> = None;
-        for (length, request) in order {
-            let ended = if request.end == End::Ok { request.ended() } else { Time::NEVER };
-            match latest {
-                Some((shorter, later)) if ended + self.case.evidence.clock_error < later.sent() => {
-                    let (first, second) = (self.describe(request), self.describe(later));
-                    self.broke(
-                        Promise::Linearizability,
-                        format_args!(
-                            "{first} saw length {length}, and then {second} saw {shorter}"
-                        ),
-                    );
-                    latest = Some((length, request));
-                }
-                Some((_, later)) if later.sent() >= request.sent() => {}
-                _ => latest = Some((length, request)),
-            }
-        }
+    /// No request may end before one that saw less, or a lower generation, was sent.
+    fn check_real_time(&mut self, clocks: &Clocks, orders: &Orders<'_>) {
+        clocks.conflicts(&orders.by_length, |step, later, _| {
+            let (first, second) = (self.describe(step.request), self.describe(later.request));
+            let (length, shorter) = (step.rank / 2, later.rank / 2);
+            let detail =
+                format_args!("{first} saw length {length}, and then {second} saw {shorter}");
+            self.broke(Promise::Linearizability, detail);
+        });
+        clocks.conflicts(&orders.by_generation, |step, later, _| {
+            let (first, second) = (self.describe(step.request), self.describe(later.request));
+            let (newer, older) = (Generation(step.rank), Generation(later.rank));
+            let detail = format_args!(
+                "generation {newer} answered {first}, and then {older} answered {second}"
+            );
+            self.broke(Promise::Fencing, detail);
+        });
     }
 
-    /// Generations must not fall along the list, or from one request to a later one.
-    fn check_generations(&mut self, history: &mut [Answered<'_>]) {
-        history.sort_by_key(|op| (op.reply.generation, op.reply.length));
-        let (mut latest, mut longest): (Option<&Answered<'_>>, u32) = (None, 0);
+    /// Generations must not fall along the list. `history` is sorted by generation, then length.
+    fn check_generations(&mut self, history: &[Answered<'_>]) {
+        let mut longest = 0;
         for generation in history.chunk_by(|a, b| a.reply.generation == b.reply.generation) {
             let newer = generation[0].reply.generation;
             let mut appends = generation.iter().filter(|op| op.request.kind == Kind::RoleWrite);
@@ -173,18 +198,6 @@ impl<'a> List<'a> {
                 );
                 self.broke(Promise::Fencing, detail);
             }
-            let first = generation.iter().min_by_key(|op| op.request.ended());
-            if let Some((first, later)) = first.zip(latest)
-                && first.request.ended() + self.case.evidence.clock_error < later.request.sent()
-            {
-                let (first, second) = (self.describe(first.request), self.describe(later.request));
-                let older = later.reply.generation;
-                let detail = format_args!(
-                    "generation {newer} answered {first}, and then {older} answered {second}"
-                );
-                self.broke(Promise::Fencing, detail);
-            }
-            latest = generation.iter().chain(latest).max_by_key(|op| op.request.sent());
             longest = longest.max(generation[generation.len() - 1].reply.length);
         }
     }

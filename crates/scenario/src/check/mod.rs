@@ -7,12 +7,14 @@ mod gaps;
 mod generations;
 mod lists;
 mod minority;
+mod order;
 mod spans;
 #[cfg(test)]
 mod tests;
 mod views;
 
 pub use evidence::{Evidence, Seen, Sighting};
+pub use order::HostClock;
 pub(crate) use spans::Spans;
 
 use crate::Workload;
@@ -51,6 +53,8 @@ pub enum Promise {
     Determinism,
     /// The scenario's `[expect]` table, or a user's own invariant.
     Expectation,
+    /// Every client left its record, so that the other promises can be checked.
+    Evidence,
 }
 
 impl From<Promise> for &str {
@@ -68,6 +72,7 @@ impl From<Promise> for &str {
             Promise::NoCrash => "no_crash",
             Promise::Determinism => "determinism",
             Promise::Expectation => "expectation",
+            Promise::Evidence => "evidence",
         }
     }
 }

@@ -87,7 +87,12 @@ impl Run {
 
     fn reply(&mut self, to: Value, length: u32, last: Value) {
         let (request, generation) = (to.origin().1 as u32, Generation(7));
-        self.evidence.records[0].replies.push(Reply { request, length, last, generation });
+        self.evidence.records[to.origin().0].replies.push(Reply {
+            request,
+            length,
+            last,
+            generation,
+        });
     }
 
     fn append(&mut self, during: [u64; 2], index: u32) -> Value {
@@ -97,8 +102,21 @@ impl Run {
     }
 
     fn read(&mut self, during: [u64; 2], length: u32, last: Value) {
-        let request = self.request(0, Kind::RoleRead, during, End::Ok);
+        self.read_at(0, during, length, last);
+    }
+
+    fn read_at(&mut self, site: usize, during: [u64; 2], length: u32, last: Value) {
+        let request = self.request(site, Kind::RoleRead, during, End::Ok);
         self.reply(request, length, last);
+    }
+
+    /// Gives each of the first sites a clock of its own, with an offset in these milliseconds.
+    fn bound_clocks(&mut self, bounds: &[[i64; 2]]) {
+        let clock = |(site, [least, most]): (usize, &[i64; 2])| HostClock {
+            clients: vec![site],
+            offset_ns: least * 1_000_000..=most * 1_000_000,
+        };
+        self.evidence.clocks = bounds.iter().enumerate().map(clock).collect();
     }
 
     fn read_back(&mut self, values: &[Value]) {
@@ -144,10 +162,39 @@ fn a_read_that_overlaps_an_append_may_see_either_length() {
 #[test]
 fn a_stale_read_fails_unless_the_clocks_can_explain_it() {
     let (mut run, a, _) = two_appends();
-    run.read([3110, 3200], 1, a);
+    run.read_at(1, [3110, 3200], 1, a);
     run.breaks(Promise::Linearizability, "saw length 2, and then");
-    run.evidence.clock_error = Duration::from_millis(10);
+    run.bound_clocks(&[[0, 0], [-9, 50]]);
+    run.breaks(Promise::Linearizability, "saw length 2, and then");
+    run.bound_clocks(&[[0, 0], [-10, 50]]);
     run.passes();
+    run.bound_clocks(&[[0, 0], [-9, 50]]);
+    run.evidence.clock_drift = Duration::from_millis(1);
+    run.passes();
+}
+
+#[test]
+fn no_clock_explains_a_stale_read_on_one_host() {
+    let (mut run, a, _) = two_appends();
+    run.read([3101, 3200], 1, a);
+    run.read_at(1, [3102, 3200], 1, a);
+    run.bound_clocks(&[[-50, 50], [-50, 50]]);
+    run.evidence.clock_drift = Duration::from_millis(10);
+    run.breaks(Promise::Linearizability, "saw length 2, and then");
+}
+
+#[test]
+fn one_offset_for_each_clock_must_explain_the_whole_run() {
+    let (mut run, a, b) = two_appends();
+    run.bound_clocks(&[[-90, 90], [-90, 90], [-90, 90]]);
+    // Site 1's clock is at least 20 ms ahead of site 0's, and site 2's 20 ms ahead of that.
+    run.read_at(1, [2120, 2130], 0, Value::FOREIGN);
+    run.read_at(1, [3030, 3040], 2, b);
+    run.read_at(2, [3060, 3070], 1, a);
+    run.passes();
+    // This needs site 2's clock to be less than 40 ms ahead of site 0's.
+    run.read_at(2, [2030, 2039], 1, a);
+    run.breaks(Promise::Linearizability, "and then");
 }
 
 #[test]
@@ -344,7 +391,7 @@ fn an_unreadable_chunk_is_excused_only_when_two_holders_are_gone() {
     run.act(2000, Action::Kill(2));
     let report = run.passes();
     assert_eq!((report.acknowledged_lost, report.lost_beyond_promise), (1, 1));
-    run.evidence.records[0].marks.push(Mark::Absent { hash: Hash::default(), at: ms(3000) });
+    run.evidence.records[0].marks.push((0, Mark::Absent { hash: Hash::default(), at: ms(3000) }));
     run.breaks(Promise::Durability, "called absent");
 }
 

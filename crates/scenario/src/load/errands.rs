@@ -6,13 +6,13 @@ use super::site::put_chunk;
 use super::{Findings, Mark, PATIENCE, Part, SiteRecord, Source, Value, Workload};
 use selvedge_types::operation::{Done, Operation, Outcome};
 use selvedge_types::{Duration, Hash, OpId, Time};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 /// Operations that one site has open at once.
 const WINDOW: usize = 48;
 
-/// An errand is tried until it has failed for this long.
+/// Unless told otherwise, an errand is tried until it has failed for this long.
 const PERSISTENCE: Duration = Duration::from_secs(25);
 
 /// How long a failed errand waits, since a refusal can come at once.
@@ -36,6 +36,7 @@ pub struct Errands {
     /// With when each may be tried again.
     resting: VecDeque<(Time, Time, Errand)>,
     next_op: u64,
+    persistence: Duration,
     last_success: Option<Time>,
     findings: Findings,
 }
@@ -49,7 +50,7 @@ impl Errands {
     /// Stores one part of this site's share.
     pub fn preload_part(workload: &Arc<Workload>, site: usize, part: Part) -> Errands {
         let mut errands = Errands::new(workload, FIRST_PRELOAD_OP);
-        let chunks = preloaded_by(workload, site, part);
+        let chunks = workload.preloaded_by(site, part);
         errands.waiting.extend(chunks.map(|(hash, chunk)| Errand::Store(hash, chunk)));
         errands
     }
@@ -67,7 +68,7 @@ impl Errands {
             let puts = record.stored.iter().map(|&(put, hash)| {
                 (hash, put_chunk(record.client(), put, record.requests[put as usize].key))
             });
-            let chunks = puts.chain(preloaded_by(workload, record.site, record.part));
+            let chunks = puts.chain(workload.preloaded_by(record.site, record.part));
             let lists = roles.map(|role| Errand::List(role as u32, Vec::new()));
             lists.chain(chunks.map(|(hash, chunk)| Errand::Fetch(hash, chunk)))
         });
@@ -77,6 +78,30 @@ impl Errands {
             shares[way].waiting.push_back(errand);
         }
         shares
+    }
+
+    /// Tries each errand until it has failed for this long.
+    pub fn persisting(self, persistence: Duration) -> Errands {
+        Errands { persistence, ..self }
+    }
+
+    /// Leaves only the part of a read-back that `earlier` did not manage.
+    pub fn left_over(mut self, earlier: &Findings) -> Errands {
+        let chunks: BTreeSet<_> = earlier.unread_chunks.iter().map(|(hash, _)| hash).collect();
+        let lists: BTreeSet<_> = earlier.unread_lists.iter().map(|(role, _)| role).collect();
+        self.waiting.retain(|errand| match errand {
+            Errand::Store(hash, _) | Errand::Fetch(hash, _) => chunks.contains(hash),
+            Errand::List(role, _) => lists.contains(role),
+        });
+        self
+    }
+
+    /// Ends a preload early. Gives what was found, and the chunks that are still unacknowledged.
+    pub fn cut_short(mut self) -> (Findings, Vec<Hash>) {
+        let failed = self.findings.unstored.len();
+        self.abandon("");
+        let late = self.findings.unstored.drain(failed..).map(|(hash, _)| hash).collect();
+        (self.findings, late)
     }
 
     /// What was found. Whatever is unfinished counts as not found.
@@ -92,6 +117,7 @@ impl Errands {
             open: BTreeMap::new(),
             resting: VecDeque::new(),
             next_op,
+            persistence: PERSISTENCE,
             last_success: None,
             findings: Findings::default(),
         }
@@ -99,7 +125,7 @@ impl Errands {
 
     /// When nothing has succeeded for this long, the fabric is not coming back.
     fn hopeless_at(&self) -> Time {
-        self.last_success.map_or(Time(0), |at| at + PERSISTENCE + PATIENCE * 3)
+        self.last_success.map_or(Time(0), |at| at + self.persistence + PATIENCE * 3)
     }
 
     fn abandon(&mut self, cause: &str) {
@@ -147,15 +173,6 @@ impl Errands {
     }
 }
 
-fn preloaded_by(
-    workload: &Workload,
-    site: usize,
-    part: Part,
-) -> impl Iterator<Item = (Hash, Chunk)> + '_ {
-    let indexes = part.deal(site, workload.topology().sites(), workload.catalogue.len());
-    indexes.map(|index| workload.preloaded(index))
-}
-
 impl Source for Errands {
     fn poll(&mut self, now: Time) -> Option<(OpId, Operation)> {
         self.last_success.get_or_insert(now);
@@ -191,7 +208,9 @@ impl Source for Errands {
                     self.give_up(errand, "a wrong answer".into());
                 }
             }
-            Err(failure) if now - since >= PERSISTENCE => self.give_up(errand, failure.to_string()),
+            Err(failure) if now - since >= self.persistence => {
+                self.give_up(errand, failure.to_string())
+            }
             Err(_) => self.resting.push_back((now + BACK_OFF, since, errand)),
         }
     }

@@ -3,7 +3,7 @@
 use crate::file::MOST_SITES;
 use selvedge_types::{Duration, Generation, Hash, Time};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The kinds of request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -154,15 +154,27 @@ pub struct SiteRecord {
     pub replies: Vec<Reply>,
     /// Each acknowledged put's place in `requests`, with its hash.
     pub stored: Vec<(u32, Hash)>,
-    /// Wrong answers.
-    pub marks: Vec<Mark>,
+    /// Every wrong answer, with its request's place in `requests`.
+    pub marks: Vec<(u32, Mark)>,
     /// How many requests failed for each cause.
     pub causes: BTreeMap<String, u64>,
 }
 
 impl SiteRecord {
-    pub(crate) fn client(&self) -> usize {
+    /// A number that no other client of the run has.
+    pub fn client(&self) -> usize {
         self.part.client(self.site)
+    }
+
+    /// "Absent" is a right answer for a chunk that nobody is known to have had acknowledged.
+    pub fn allow_absence(&mut self, unacknowledged: &BTreeSet<Hash>) {
+        self.marks.retain(|(request, mark)| match mark {
+            Mark::Absent { hash, .. } if unacknowledged.contains(hash) => {
+                self.requests[*request as usize].end = End::Ok;
+                false
+            }
+            _ => true,
+        });
     }
 }
 

@@ -13,7 +13,6 @@ const RECENT: Duration = Duration::from_secs(1);
 /// How long after its patience a client that has said nothing is given up on.
 const OVERDUE: Duration = Duration::from_secs(5);
 
-const MOST_MARKS: usize = 100;
 const MOST_CAUSES: usize = 32;
 
 /// The chunk that a client's request number `request` put. Preloaded chunks have lower numbers.
@@ -221,9 +220,7 @@ impl Source for SiteLoad {
         let end = match outcome.map(|done| self.judge(now, index as u32, done)) {
             Ok(Ok(())) => End::Ok,
             Ok(Err(mark)) => {
-                if self.record.marks.len() < MOST_MARKS {
-                    self.record.marks.push(mark);
-                }
+                self.record.marks.push((index as u32, mark));
                 End::Wrong
             }
             Err(failure) => self.fail(&failure),

@@ -1,7 +1,7 @@
 //! What all the sites of one run share, and none changes.
 
 use super::bodies::{Bodies, Chunk, Mint};
-use crate::{Scenario, Topology, role_id, stream};
+use crate::{Part, Scenario, Topology, role_id, stream};
 use selvedge_types::{Duration, Hash, Rng, RoleId};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -148,6 +148,20 @@ impl Workload {
     pub(crate) fn hottest_number(&self, elapsed: Duration) -> u32 {
         let stretch = self.stretches.partition_point(|stretch| stretch.from <= elapsed) - 1;
         self.stretches[stretch].roles.hottest as u32
+    }
+
+    /// The hashes of the chunks that one client preloads.
+    pub fn preload_of(&self, site: usize, part: Part) -> impl Iterator<Item = Hash> {
+        self.preloaded_by(site, part).map(|(hash, _)| hash)
+    }
+
+    pub(super) fn preloaded_by(
+        &self,
+        site: usize,
+        part: Part,
+    ) -> impl Iterator<Item = (Hash, Chunk)> {
+        let indexes = part.deal(site, self.topology.sites(), self.catalogue.len());
+        indexes.map(|index| self.preloaded(index))
     }
 
     pub(super) fn preloaded(&self, index: usize) -> (Hash, Chunk) {

@@ -18,6 +18,21 @@ use std::collections::BTreeMap;
 /// The storm is this long, from the first fault.
 const STORM: Duration = Duration::from_secs(30);
 
+/// How far the evidence of a run on several hosts can be trusted.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Hosts {
+    /// The clients that left no record.
+    pub missing_clients: usize,
+    /// The preloaded chunks that have no recorded acknowledgement from before the load.
+    pub not_preloaded: usize,
+    /// The hosts that got no reading of the common clock.
+    pub unmeasured_clocks: usize,
+    /// The measured clocks were certainly this far apart.
+    pub clocks_apart_ms: f64,
+    /// The widest range that the readings leave for one host's offset.
+    pub clock_doubt_ms: f64,
+}
+
 /// What a run showed. It prints as a table, and serialises as the JSON report.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 #[allow(missing_docs)]
@@ -57,6 +72,8 @@ pub struct Report {
     pub messages: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub simulated_s: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hosts: Option<Hosts>,
     pub strain: Strain,
     /// For plots: the p99 of the requests due in each second of the load, without the stranded.
     pub p99_ms_by_second: BTreeMap<Kind, Vec<Option<f64>>>,

@@ -62,6 +62,14 @@ impl fmt::Display for Report {
         if let Some(hash) = &self.trace_hash {
             row("trace hash", hash.clone())?;
         }
+        if let Some(hosts) = &self.hosts {
+            let (apart, doubt) = (hosts.clocks_apart_ms, hosts.clock_doubt_ms);
+            let clocks = format!("at least {apart:.0} ms apart, each known within {doubt:.0} ms");
+            row("clocks", format!("{clocks}, {} not measured", hosts.unmeasured_clocks))?;
+            if hosts.not_preloaded > 0 {
+                row("not preloaded", format!("{} chunks", hosts.not_preloaded))?;
+            }
+        }
         row("took", format!("{:.1} s, peak memory {:.0} MB", self.wall_s, self.peak_rss_mb))?;
 
         writeln!(f)?;

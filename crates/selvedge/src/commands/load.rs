@@ -3,10 +3,12 @@
 use super::scenario_file;
 use crate::Program;
 use selvedge_live::ClientCredentials;
-use selvedge_local::LoadOptions;
+use selvedge_local::{LoadOptions, Reach};
 use selvedge_scenario::Part;
 use selvedge_types::{Duration, Time};
 use std::{net::SocketAddr, path::PathBuf, process::ExitCode};
+
+const LONGEST_PATIENCE: Duration = Duration::from_secs(24 * 3600);
 
 /// Carry a share of a scenario's load to a running fabric, and write a record for `report`
 ///
@@ -14,14 +16,8 @@ use std::{net::SocketAddr, path::PathBuf, process::ExitCode};
 /// none of the scenario's faults or delays.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The scenario file, the same on every host
-    scenario: PathBuf,
-    /// A client's credentials that allow writes
-    #[arg(long, value_name = "FILE")]
-    credentials: PathBuf,
-    /// The address of one of the fabric's peers; repeat it for more
-    #[arg(long = "peer", value_name = "ADDRESS", required = true)]
-    peers: Vec<SocketAddr>,
+    #[command(flatten)]
+    reach: ReachArgs,
     /// When the load begins, in seconds since 1970, the same on every host
     #[arg(long, value_name = "SECONDS")]
     start: u32,
@@ -37,9 +33,38 @@ pub struct Args {
     /// From the end of the load to the read-back; let it outlast the faults and the retries
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "15s")]
     settle: Duration,
+    /// Open a link to every peer within this time, and ping the quiet ones as often
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "15s")]
+    keep_links: Duration,
     /// The record file to create
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
+}
+
+/// What `load` and `read-back` share.
+#[derive(clap::Args)]
+pub struct ReachArgs {
+    /// The scenario file, the same on every host
+    scenario: PathBuf,
+    /// A client's credentials; the load needs them to allow writes
+    #[arg(long, value_name = "FILE")]
+    credentials: PathBuf,
+    /// The address of one of the fabric's peers; give several
+    #[arg(long = "peer", value_name = "ADDRESS", required = true, value_delimiter = ',')]
+    peers: Vec<SocketAddr>,
+    /// How long the read-back tries each chunk and list
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "2m")]
+    patience: Duration,
+}
+
+impl ReachArgs {
+    pub fn read(self) -> anyhow::Result<Reach> {
+        let ReachArgs { peers, patience, .. } = self;
+        anyhow::ensure!(patience <= LONGEST_PATIENCE, "--patience is at most a day");
+        let scenario = scenario_file::read(&self.scenario)?;
+        let credentials = ClientCredentials::load(&self.credentials)?;
+        Ok(Reach { scenario, credentials, peers, patience })
+    }
 }
 
 fn part(text: &str) -> Result<Part, &'static str> {
@@ -50,25 +75,14 @@ fn part(text: &str) -> Result<Part, &'static str> {
 }
 
 pub fn run(args: Args, _: &Program) -> anyhow::Result<ExitCode> {
-    let Args { peers, mut sites, part, seed, settle, out, .. } = args;
-    let scenario = scenario_file::read(&args.scenario)?;
-    let credentials = ClientCredentials::load(&args.credentials)?;
+    let Args { reach, mut sites, part, seed, settle, keep_links, out, .. } = args;
+    let reach = reach.read()?;
     if sites.is_empty() {
-        sites.extend(0..scenario.fabric.sites);
+        sites.extend(0..reach.scenario.fabric.sites);
     }
     sites.sort_unstable();
     sites.dedup();
     let start = Time(0) + Duration::from_secs(args.start.into());
-    selvedge_local::load(LoadOptions {
-        scenario,
-        seed,
-        start,
-        sites,
-        part,
-        credentials,
-        peers,
-        settle,
-        out,
-    })?;
+    selvedge_local::load(reach, LoadOptions { seed, start, sites, part, keep_links, settle, out })?;
     Ok(ExitCode::SUCCESS)
 }

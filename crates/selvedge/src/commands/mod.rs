@@ -15,6 +15,7 @@ mod orders;
 mod peer;
 mod peers;
 mod put;
+mod read_back;
 mod report;
 mod roles;
 mod rotate;
@@ -81,6 +82,7 @@ commands! {
     Trace => trace,
     Bench => bench,
     Load => load,
+    ReadBack => read_back,
     Faults => faults,
     Report => report,
     LoadWorker => load_worker,

@@ -16,9 +16,15 @@ pub struct Args {
     /// Each peer's --record file, with peer-N as its name or its folder's
     #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
     events: Vec<PathBuf>,
-    /// The most by which two hosts' clocks differed
+    /// The most by which the clock of a peer's host, or any that `load` could not measure, was off
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "0s")]
     clock_error: Duration,
+    /// The most by which two hosts' clocks drifted apart during the load
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "2ms")]
+    clock_drift: Duration,
+    /// Write the slowest 2% of each kind of request to this file, as CSV
+    #[arg(long, value_name = "FILE")]
+    slowest: Option<PathBuf>,
     /// The most by which a fault came into force later than the scenario says
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "0s")]
     fault_lag: Duration,
@@ -28,8 +34,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args, _: &Program) -> anyhow::Result<ExitCode> {
-    let Args { scenario, records, events, clock_error, fault_lag, json } = args;
+    let Args { scenario, records, events, clock_error, clock_drift, slowest, fault_lag, json } =
+        args;
     let scenario = scenario_file::read(&scenario)?;
-    let options = MergeOptions { scenario, records, events, clock_error, fault_lag };
+    let options =
+        MergeOptions { scenario, records, events, clock_error, clock_drift, slowest, fault_lag };
     scenario_file::print(&selvedge_local::merge(&options)?, json)
 }

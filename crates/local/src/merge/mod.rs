@@ -1,11 +1,13 @@
 //! Checking the records of a run that was spread over hosts.
 
-use crate::load::Share;
+mod shares;
+mod slowest;
+
 use anyhow::{Context, Result, bail, ensure};
 use selvedge_live::{Happened, Record, read_records};
 use selvedge_scenario::{
-    Action, Bodies, Director, Disk, Evidence, Placement, Report, Scenario, Seen, Sighting, Who,
-    Workload, peer_index,
+    Action, Bodies, Director, Disk, Evidence, Placement, Promise, Report, Scenario, Seen, Sighting,
+    Violation, Who, Workload, peer_index,
 };
 use selvedge_types::{Duration, RoleId, SlotId, Time, ViewVersion};
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,8 +22,12 @@ pub struct MergeOptions {
     pub records: Vec<PathBuf>,
     /// Each peer's record file, with `peer-N` as its name or its folder's.
     pub events: Vec<PathBuf>,
-    /// The most by which two hosts' clocks differed.
+    /// The most by which a clock that was not measured differed from any other.
     pub clock_error: Duration,
+    /// The most by which two hosts' clocks drifted apart during the load.
+    pub clock_drift: Duration,
+    /// Where to list the slowest requests.
+    pub slowest: Option<PathBuf>,
     /// The most by which a fault came into force later than the scenario says.
     pub fault_lag: Duration,
 }
@@ -99,9 +105,9 @@ pub fn planned_faults(scenario: &Scenario, seed: u64) -> Result<Vec<(Duration, A
 
 /// Merges the hosts' records, and checks them as a run on one machine would.
 pub fn merge(options: &MergeOptions) -> Result<Report> {
-    let MergeOptions { ref scenario, clock_error, fault_lag, .. } = *options;
-    let mut evidence = Evidence { clock_error, fault_lag, ..Evidence::default() };
-    let (seed, mut wan_bytes) = read_shares(options, &mut evidence)?;
+    let MergeOptions { ref scenario, clock_error, clock_drift, fault_lag, .. } = *options;
+    let mut evidence = Evidence { clock_error, clock_drift, fault_lag, ..Evidence::default() };
+    let shares::Summary { seed, mut wan_bytes, hosts } = shares::read(options, &mut evidence)?;
     let (start, end) = (evidence.start, evidence.end);
     let faults = planned_faults(scenario, seed)?.into_iter().map(|(at, what)| (start + at, what));
     evidence.timeline = faults.filter(|(at, _)| *at < end).collect();
@@ -135,40 +141,19 @@ pub fn merge(options: &MergeOptions) -> Result<Report> {
     let workload = Workload::new(scenario, seed, Bodies::StandIn, start.0);
     use_real_starts(&mut evidence, starts);
     let wall_s = (end - start).as_secs_f64();
-    Ok(Report { wan_bytes, wall_s, stand_in_bodies: false, ..Report::new(&workload, &evidence) })
-}
-
-/// Returns the seed, and the bytes that clients got from other sites.
-fn read_shares(options: &MergeOptions, evidence: &mut Evidence) -> Result<(u64, u64)> {
-    let (mut run, mut wan_bytes, mut clients) = (None, 0, BTreeSet::new());
-    let mut parts = vec![None; options.scenario.fabric.sites];
-    for path in &options.records {
-        let (share, name) = (Share::load(path)?, path.display());
-        let this = (share.seed, share.start);
-        ensure!(*run.get_or_insert(this) == this, "{name} has another seed or start time");
-        for record in &share.records {
-            let (site, part) = (record.site, record.part);
-            let others =
-                parts.get_mut(site).with_context(|| format!("{name} is of another scenario"))?;
-            ensure!(
-                *others.get_or_insert(part.others) == part.others,
-                "{name} parts site {site} another way"
-            );
-            ensure!(clients.insert((site, part.index)), "{name} repeats a part of site {site}");
-        }
-        (evidence.start, evidence.end) = (share.start, evidence.end.max(share.end));
-        wan_bytes += share.wan_bytes;
-        share.add_to(evidence);
+    if let Some(path) = &options.slowest {
+        slowest::write(path, &evidence)
+            .with_context(|| format!("can't write {}", path.display()))?;
     }
-    ensure!(clients.iter().any(|(_, index)| *index == 0), "give the record of a site's first part");
-    let expected: usize = parts.iter().map(|others| usize::from(others.unwrap_or(0)) + 1).sum();
-    if clients.len() < expected {
-        let missing = expected - clients.len();
-        eprintln!(
-            "warning: {missing} of {expected} clients left no record, so their requests and their share of the read-back are unchecked"
+    let mut report = Report::new(&workload, &evidence);
+    report.acknowledged = report.acknowledged.saturating_sub(hosts.not_preloaded as u64);
+    if let missing @ 1.. = hosts.missing_clients {
+        let detail = format!(
+            "{missing} clients left no record, so their requests, their preload and their share of the read-back are unchecked"
         );
+        report.add_violation(Violation { promise: Promise::Evidence, detail });
     }
-    Ok((run.map_or(0, |(seed, _)| seed), wan_bytes))
+    Ok(Report { wan_bytes, wall_s, stand_in_bodies: false, hosts: Some(hosts), ..report })
 }
 
 fn peer_of(path: &Path) -> Option<usize> {
