@@ -30,7 +30,7 @@ pub use wire::{Hop, MembershipMessage, Topic};
 
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_types::net::SocketAddr;
-use selvedge_types::{FabricId, SmolStr, Standing};
+use selvedge_types::{FabricId, PeerId, SmolStr, Standing};
 use selvedge_view::{Applicant, View};
 
 /// The bugs that can be planted in this crate.
@@ -78,6 +78,8 @@ pub enum Notice {
     Admitted(Standing),
     /// There is a newer proof of majority contact.
     Proof,
+    /// A peer will soon be accused, unless some way to it is found.
+    Unanswered(PeerId),
     /// A view shows this peer's stop or removal, or the wait for one has timed out.
     MayStop,
     /// [`Membership::close`] is done.

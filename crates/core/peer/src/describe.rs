@@ -1,6 +1,6 @@
 //! Frames as text, for traces.
 
-use crate::{LevellingMessage, ReplicationMessage};
+use crate::{DetourMessage, LevellingMessage, ReplicationMessage};
 use alloc::{format, string::String};
 use core::fmt::Debug;
 use selvedge_types::net::{Envelope, Frame, Message, Protocol, WireError};
@@ -16,6 +16,7 @@ pub fn describe(frame: &Frame) -> Result<String, WireError> {
         Protocol::Request => text::<Request>(envelope),
         Protocol::Answer => text::<Answer>(envelope),
         Protocol::Hop => text::<Hop>(envelope),
+        Protocol::Detour => text::<DetourMessage>(envelope),
         Protocol::Follow => text::<selvedge_view::FollowMessage>(envelope),
         Protocol::Membership => text::<selvedge_membership::MembershipMessage>(envelope),
         Protocol::Watch => text::<selvedge_watch::WatchMessage>(envelope),

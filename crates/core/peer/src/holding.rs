@@ -50,6 +50,8 @@ pub struct Contact {
 pub struct Asks {
     pub proof: bool,
     pub wishes: Vec<Wish>,
+    /// Fellow holders whose silence blocks a role or a slot.
+    pub unanswered: Vec<PeerId>,
     pub operations: Vec<(OpId, Operation)>,
     ops: u64,
 }
@@ -289,7 +291,7 @@ impl Holding {
         self.shelf.tick(cx);
         self.pulls.tick(cx);
         self.exports.tick(cx);
-        self.levelling.tick(cx, &mut self.shelf, &mut self.pulls);
+        self.levelling.tick(cx, &mut self.shelf, &mut self.pulls, &mut self.asks);
         let (owners, mut around) = self.owners();
         owners.tick(cx, &mut around);
     }

@@ -11,6 +11,7 @@
 //! | `replication` | A replica's side of seals and role logs |
 //! | `owner` | Activating roles, running their turns and gating their outputs |
 //! | `admission` | How much of the offered load the peer takes |
+//! | `detour` | Reaching a member through a third, when the link to it is cut |
 //! | `door` | Passing requests on within the site |
 //! | `serving` | A holder's side of chunk requests |
 #![no_std]
@@ -19,6 +20,7 @@ extern crate alloc;
 
 mod admission;
 mod describe;
+mod detour;
 mod door;
 mod holding;
 mod levelling;
@@ -37,6 +39,7 @@ mod tuning;
 pub use admission::{AdmissionTuning, Pressure};
 use alloc::vec::Vec;
 pub use describe::describe;
+pub use detour::DetourMessage;
 pub use levelling::LevellingMessage;
 pub use peer::{Config, Input, Peer};
 pub use replication::{ReplicationMessage, Step};

@@ -38,6 +38,8 @@ pub struct Counters {
     pub turned_away: u64,
     /// Requests refused because the peer, or its link to the caller, was overloaded.
     pub shed: u64,
+    /// Frames passed on between two peers that could not reach each other.
+    pub carried: u64,
 }
 
 impl Counters {
@@ -101,6 +103,8 @@ pub struct Status {
     pub peers: usize,
     /// Those of them that are up.
     pub peers_up: usize,
+    /// The peers that it has no working link to, and reaches through a third.
+    pub detours: usize,
     /// The peers whose votes a stuck view waits for.
     pub view_waits_for: Vec<SmolStr>,
     /// Its slots.
@@ -179,6 +183,7 @@ impl Parts {
             id: identity.name.clone(),
             site: identity.site.clone(),
             majority: membership.has_majority(now),
+            detours: self.detours.count(),
             shedding_percent: (u32::from(self.admission.bar()) * 100).div_ceil(1 << 16),
             counters: self.counters,
             ..Status::default()

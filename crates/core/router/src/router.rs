@@ -168,6 +168,7 @@ impl Router {
             && let Some(door) = self.identify(door, envelope)
             && let Some(peer) = self.identify(from, sender)
         {
+            self.health.reached_through(cx.now, peer, door);
             self.measure(cx.now, peer, &answer);
             self.note_link(cx.now, door, envelope, unsent);
             self.health.set_bar(cx.now, peer, sender.bar, false);

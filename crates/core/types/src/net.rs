@@ -2,7 +2,8 @@
 //!
 //! Sending to a peer opens a link to it if there is none. Sending to a client works only while
 //! that client has a link open here. Frames of one lane arrive once and in order while the link
-//! lasts. Any frame may be lost, with or without a [`LinkEvent`].
+//! lasts. Any frame may be lost, with or without a [`LinkEvent`], and one that takes a detour may
+//! pass those sent before it.
 
 use crate::{ClientId, MAX_CHUNK_BYTES, PeerId, ViewVersion};
 use alloc::vec::Vec;
@@ -39,7 +40,7 @@ pub enum Access {
 }
 
 /// A link sends from its most urgent lane first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
     /// Views, heartbeats and proofs.
     Control,
@@ -107,6 +108,8 @@ pub enum Protocol {
     Mending,
     /// Requests and answers that pass through another peer of the target's site.
     Hop,
+    /// Frames between two peers that can't reach each other, carried by a third.
+    Detour,
 }
 
 /// The messages of one protocol.

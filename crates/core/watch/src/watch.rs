@@ -26,6 +26,8 @@ pub enum Notice {
     },
     /// [`Watch::proven_since`] has a new proof.
     Proof,
+    /// This peer will soon be accused, unless some way to it is found.
+    Unanswered(PeerId),
 }
 
 /// One peer's failure detector and proof of majority contact.
@@ -132,7 +134,13 @@ impl Watch {
     /// The next notice.
     pub fn poll(&mut self) -> Option<Notice> {
         let listed = self.listed.as_mut()?;
-        listed.judge.poll().or_else(|| mem::take(&mut listed.new_proof).then_some(Notice::Proof))
+        let notice = listed.judge.poll().or_else(|| listed.observer.poll().map(Notice::Unanswered));
+        notice.or_else(|| mem::take(&mut listed.new_proof).then_some(Notice::Proof))
+    }
+
+    /// What this machine's overload may add to an exchange with another peer.
+    pub fn allowance(&self) -> Duration {
+        self.listed.as_ref().map_or(Duration::ZERO, |listed| listed.post.allowance())
     }
 
     /// Whether more than half of the roster was in two-way reach within the last 3 s.

@@ -4,7 +4,7 @@ use super::letters::{Letter, Letters};
 use super::receipts::Receipts;
 use super::{Checked, Promise};
 use crate::world::Disk;
-use selvedge_peer::{Pos, ReplicationMessage, Step};
+use selvedge_peer::{DetourMessage, Pos, ReplicationMessage, Step};
 use selvedge_types::net::{Endpoint, Frame, Outgoing, Protocol};
 use selvedge_types::request::{Answer, Ask, CallId, Hop, Request, Say};
 use selvedge_types::{Bytes, Generation, Hash, OpId, RoleId, Table, ViewVersion};
@@ -57,7 +57,11 @@ impl Vouching {
         let is_storing = !self.receipts.is_empty();
         let is_watching = has_body || self.watches_roles || is_storing;
         let Some(Ok(envelope)) = is_watching.then(|| frame.open()) else { return };
-        if is_storing && envelope.protocol == Protocol::Answer {
+        if envelope.protocol == Protocol::Detour {
+            if let Ok(DetourMessage::Passed { from, head }) = envelope.message() {
+                self.asked(Endpoint::Peer(from), &Frame { head, body: frame.body.clone() });
+            }
+        } else if is_storing && envelope.protocol == Protocol::Answer {
             if let Ok(Answer { op, epoch, say: Say::Stored }) = envelope.message() {
                 self.receipts.stored(op, (from, epoch));
             }
@@ -99,6 +103,13 @@ impl Vouching {
         let is_storing = !self.receipts.is_empty();
         let is_watching = self.watches_roles || is_storing || !self.open.is_empty();
         let Some(Ok(envelope)) = is_watching.then(|| send.frame.open()) else { return Ok(()) };
+        if envelope.protocol == Protocol::Detour {
+            let Ok(DetourMessage::Pass { to, lane, head }) = envelope.message() else {
+                return Ok(());
+            };
+            let frame = Frame { head, body: send.frame.body.clone() };
+            return self.answered(&Outgoing { to: Endpoint::Peer(to), lane, frame }, disk);
+        }
         // A fenced write's answer waits for the journal, and a later view may take the slot away.
         let is_belated = envelope.sender.view < self.view;
         self.view = self.view.max(envelope.sender.view);

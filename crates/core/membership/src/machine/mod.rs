@@ -16,7 +16,7 @@ use crate::{Identity, Notice, Tuning};
 use alloc::{collections::VecDeque, string::String, sync::Arc, vec::Vec};
 use selvedge_types::disk::DiskDone;
 use selvedge_types::net::{Endpoint, LinkEvent, Sender};
-use selvedge_types::{Cx, Event, PeerId, Time, ViewVersion};
+use selvedge_types::{Cx, Duration, Event, PeerId, Time, ViewVersion};
 use selvedge_view::{Follower, Planner, View, Views, Wish};
 use selvedge_watch::Watch;
 
@@ -134,6 +134,11 @@ impl Membership {
     /// Whether the majority that this peer reaches is known to have a newer view.
     pub fn is_behind(&self) -> bool {
         self.watch.is_behind()
+    }
+
+    /// What this machine's overload may add to an exchange with another peer.
+    pub fn allowance(&self) -> Duration {
+        self.watch.allowance()
     }
 
     /// When the challenge of the newest complete proof was issued.

@@ -48,6 +48,9 @@ impl Membership {
         while let Some(notice) = self.watch.poll().filter(|_| !self.is_halted) {
             match notice {
                 selvedge_watch::Notice::Proof => self.notices.push_back(Notice::Proof),
+                selvedge_watch::Notice::Unanswered(peer) => {
+                    self.notices.push_back(Notice::Unanswered(peer));
+                }
                 selvedge_watch::Notice::Down { peers, cause } => {
                     for (peer, incarnation) in peers {
                         self.ask(cx, Ask::Down { peer, incarnation, cause }, Origin::Passing);

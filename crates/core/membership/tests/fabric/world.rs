@@ -293,7 +293,7 @@ impl World {
                 Notice::Admitted(standing) => assert!(host.standing.replace(standing).is_none()),
                 Notice::MayStop => machine.close(&mut cx),
                 Notice::Closed => exits = true,
-                Notice::View { .. } | Notice::Proof => {}
+                Notice::View { .. } | Notice::Proof | Notice::Unanswered(_) => {}
             }
         }
         host.bench.sender = cx.sender;

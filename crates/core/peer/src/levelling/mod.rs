@@ -308,10 +308,11 @@ impl Levelling {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Cx, shelf: &mut Shelf, pulls: &mut Pulls) {
+    pub fn tick(&mut self, cx: &mut Cx, shelf: &mut Shelf, pulls: &mut Pulls, asks: &mut Asks) {
         if cx.now >= self.retry_at {
             let due = self.rounds.iter().filter(|(_, round)| round.retry_at <= cx.now);
             for slot in due.map(|(&slot, _)| slot).collect::<Vec<_>>() {
+                asks.unanswered.extend(self.blockers(shelf, slot));
                 self.retry(cx, shelf, pulls, slot);
             }
             let next = self.rounds.values().map(|round| round.retry_at).min();
@@ -335,6 +336,13 @@ impl Levelling {
             }
             self.begin_at = if self.unbegun.is_empty() { Time::NEVER } else { cx.now + STEP };
         }
+    }
+
+    /// The members that have yet to answer, if requests wait for the slot meanwhile.
+    fn blockers(&self, shelf: &Shelf, slot: SlotId) -> impl Iterator<Item = PeerId> + '_ {
+        let round = self.rounds.get(&slot).filter(|_| shelf.vouching(slot).is_none());
+        let sources = round.into_iter().flat_map(|round| &round.sources);
+        sources.filter(|(_, progress)| matches!(progress, Progress::Asked)).map(|(peer, _)| *peer)
     }
 
     fn retry(&mut self, cx: &mut Cx, shelf: &mut Shelf, pulls: &mut Pulls, slot: SlotId) {

@@ -330,12 +330,17 @@ impl Activation {
     }
 
     /// An owner that the fabric hears, but the slot's other holders don't, would block the role.
+    /// It looks for detours to them, and gives the slot up if they stay silent.
     fn yield_if_cut_off(&mut self, cx: &mut Cx, around: &mut Around) {
         let quorum = |config: &SlotConfig| config.is_quorum(|peer| self.gate.has(peer).is_some());
         let blocked = match self.phase {
             Phase::Running => self.gate.commit < self.gate.sent,
             _ => !config(around.shelf, self.slot).is_some_and(quorum),
         };
+        if blocked && self.unanswered.is_some() {
+            let members = config(around.shelf, self.slot).into_iter().flat_map(|it| &it.up);
+            around.asks.unanswered.extend(members.filter(|&&peer| Some(peer) != around.shelf.me));
+        }
         if !blocked || !around.contact.majority {
             self.unanswered = None;
         } else if self

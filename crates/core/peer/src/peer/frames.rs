@@ -1,13 +1,14 @@
 //! Checks each frame that arrives, and gives it to its machine or holds it back.
 
 use super::Parts;
-use crate::ReplicationMessage;
+use crate::detour::Outcome;
 use crate::door::Door;
 use crate::holding::Caller;
 use crate::parking::Arrival;
+use crate::{DetourMessage, ReplicationMessage};
 use alloc::format;
 use selvedge_membership::Wish;
-use selvedge_types::net::{Access, Envelope, Protocol, Sender, WireError};
+use selvedge_types::net::{Access, Endpoint, Envelope, LinkEvent, Protocol, Sender, WireError};
 use selvedge_types::request::{Ask, CallId, Hop, Refusal, Request, Say};
 use selvedge_types::{Cx, ViewVersion};
 
@@ -60,6 +61,7 @@ impl Parts {
                 answer => self.router.on_answer(cx, (from, arrival.unsent), sender, answer, body),
             },
             Protocol::Hop => self.on_hop(cx, arrival, sender, envelope.message()?),
+            Protocol::Detour => self.on_detour(cx, arrival, envelope.message()?),
             Protocol::Follow | Protocol::Membership | Protocol::Watch => {
                 self.membership.on_frame(cx, from, envelope, body)?;
             }
@@ -84,6 +86,20 @@ impl Parts {
             }
         }
         Ok(Taken::Yes)
+    }
+
+    fn on_detour(&mut self, cx: &mut Cx, arrival: &Arrival, message: DetourMessage) {
+        let (Some(view), Endpoint::Peer(from)) = (self.membership.view(), arrival.from) else {
+            return;
+        };
+        match self.detours.on_message(cx, view, from, (message, arrival.frame.body.clone())) {
+            Outcome::Nothing => {}
+            Outcome::Carried => self.counters.carried += 1,
+            Outcome::Found(peer) => self.on_link(cx, peer, LinkEvent::Broken),
+            Outcome::Arrived(from, frame) => {
+                self.on_arrival(cx, Arrival { from, frame, ..*arrival })
+            }
+        }
     }
 
     fn on_hop(&mut self, cx: &mut Cx, arrival: &Arrival, sender: Sender, hop: Hop) {

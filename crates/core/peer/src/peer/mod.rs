@@ -5,6 +5,7 @@ mod notices;
 
 use crate::Tuning;
 use crate::admission::{Admission, Pressure};
+use crate::detour::Detours;
 use crate::door::Door;
 use crate::holding::{Contact, Holding};
 use crate::orders::Orders;
@@ -94,6 +95,7 @@ pub(crate) struct Parts {
     admitted: Option<(Standing, bool)>,
     pub admission: Admission,
     door: Door,
+    pub detours: Detours,
     parking: Parking,
     orders: Orders,
     stage: Stage,
@@ -124,6 +126,7 @@ impl Peer {
             holding: None,
             admitted: None,
             door,
+            detours: Detours::default(),
             parking: Parking::default(),
             orders: Orders::default(),
             stage: Stage::Running,
@@ -165,7 +168,9 @@ impl Peer {
                 Cx { now: now.time, wall_ms: now.wall_ms, sender: *sender, rng, probe, out };
             parts.admission.on_step(cx.now);
             parts.refresh_contact(&cx);
+            let first = cx.out.sends.len();
             step(parts, &mut cx);
+            parts.detours.divert(&mut cx, first);
             *sender = cx.sender;
         }
     }
@@ -207,12 +212,17 @@ impl Parts {
                     );
                 }
                 self.counters.frames += 1;
+                if access == Access::Peer {
+                    self.detours.last_heard = Some(from);
+                }
                 let until = cx.now + self.tuning.holding.patience;
                 self.on_arrival(cx, Arrival { from, access, frame, until, unsent });
             }
             Input::Link { to, event } => {
-                self.membership.on_link(cx, to, event);
-                self.router.on_link(cx, to, event);
+                let view = self.membership.view();
+                if view.is_none_or(|view| self.detours.on_link(cx, view, to, event)) {
+                    self.on_link(cx, to, event);
+                }
             }
             Input::Disk(done) => match (done.tag.area, &mut self.holding) {
                 (Area::Views, _) => self.membership.on_disk(cx, done),
@@ -241,6 +251,11 @@ impl Parts {
                 self.membership.wish(cx, Wish::Order(Order::Remove(self.identity.name.clone())))
             }
         }
+    }
+
+    fn on_link(&mut self, cx: &mut Cx, to: Endpoint, event: LinkEvent) {
+        self.membership.on_link(cx, to, event);
+        self.router.on_link(cx, to, event);
     }
 
     fn warn(&mut self, cx: &mut Cx, text: String) {
@@ -277,6 +292,9 @@ impl Parts {
         if cx.now >= self.router.deadline() {
             self.router.tick(cx);
         }
+        if let Some(view) = self.membership.view().filter(|_| cx.now >= self.detours.deadline()) {
+            self.detours.tick(cx, view, self.membership.me(), self.membership.allowance());
+        }
         self.holding.iter_mut().for_each(|holding| holding.tick(cx));
         while let Some(arrival) = self.parking.take_overdue(cx.now) {
             self.on_arrival(cx, arrival);
@@ -291,6 +309,6 @@ impl Parts {
         };
         let holding = self.holding.as_ref().map_or(Time::NEVER, Holding::deadline);
         let own = self.router.deadline().min(self.parking.deadline()).min(closing);
-        self.membership.deadline().min(holding).min(own)
+        self.membership.deadline().min(self.detours.deadline()).min(holding).min(own)
     }
 }

@@ -66,6 +66,9 @@ impl Parts {
             busy = true;
             self.membership.wish(cx, wish);
         }
+        for peer in holding.asks.unanswered.drain(..) {
+            self.detours.on_unanswered(cx, &holding.shelf.view, peer);
+        }
         for (op, operation) in holding.asks.operations.drain(..) {
             busy = true;
             self.router.submit(cx, op, operation);
@@ -103,6 +106,7 @@ impl Parts {
                 }
                 holding.on_view(cx, view.clone(), skipped);
                 self.orders.on_view(cx, &view);
+                self.detours.on_view(cx, &view);
                 self.router.on_view(cx, view);
                 self.refresh_contact(cx);
                 self.unpark(cx);
@@ -112,6 +116,11 @@ impl Parts {
                 self.refresh_contact(cx);
                 self.holding.iter_mut().for_each(|holding| holding.on_proof(cx));
                 self.unpark(cx);
+            }
+            Notice::Unanswered(peer) => {
+                if let Some(view) = self.membership.view() {
+                    self.detours.on_unanswered(cx, view, peer);
+                }
             }
             Notice::MayStop if self.stage == Stage::Running => {
                 self.stage = Stage::Closing(cx.now + CLOSE_LIMIT);

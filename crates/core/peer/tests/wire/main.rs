@@ -6,8 +6,8 @@ mod mutate;
 
 use fabric::{CLIENT, Fabric, Letter, PEERS, endpoint, list};
 use mutate::mutate;
-use selvedge_peer::{Input, describe};
-use selvedge_types::net::{Access, Endpoint, Frame, Protocol, Sender};
+use selvedge_peer::{DetourMessage, Input, describe};
+use selvedge_types::net::{Access, Endpoint, Frame, Lane, Protocol, Sender};
 use selvedge_types::operation::{Done, Operation, Order};
 use selvedge_types::request::{Answer, Ask, CallId, Hop, Refusal, Request, Say};
 use selvedge_types::*;
@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 const STRANGER: Endpoint = Endpoint::Client(ClientId(99));
-const PROTOCOLS: usize = 9;
+const PROTOCOLS: usize = 10;
 
 /// The frames seen so far, by protocol, so that rare ones are drawn as often as heartbeats.
 #[derive(Default)]
@@ -23,7 +23,7 @@ struct Corpus([Vec<Frame>; PROTOCOLS]);
 
 impl Corpus {
     fn add(&mut self, letter: &Letter) {
-        for frame in through_a_door(letter).into_iter().chain([letter.frame.clone()]) {
+        for frame in disguises(letter) {
             self.0[frame.open().unwrap().protocol as usize].push(frame);
         }
     }
@@ -50,6 +50,22 @@ fn through_a_door(Letter { from, to, frame }: &Letter) -> Option<Frame> {
     Some(Frame::new(sender, &hop, frame.body.clone()))
 }
 
+/// A frame as it is, through a door, and on each leg of a detour.
+fn disguises(letter: &Letter) -> Vec<Frame> {
+    let Frame { head, body } = &letter.frame;
+    let address = |node| match endpoint(node % PEERS) {
+        Endpoint::Peer(address) => address,
+        Endpoint::Client(_) => unreachable!(),
+    };
+    let legs = [
+        DetourMessage::Pass { to: address(letter.to + 1), lane: Lane::Data, head: head.clone() },
+        DetourMessage::Passed { from: address(letter.from), head: head.clone() },
+    ];
+    let sender = letter.frame.open().unwrap().sender;
+    let legs = legs.map(|leg| Frame::new(sender, &leg, body.clone()));
+    legs.into_iter().chain(through_a_door(letter)).chain([letter.frame.clone()]).collect()
+}
+
 /// Runs every seed, and names all that fail.
 fn fuzz(seeds: Range<u64>, run: impl Fn(u64)) {
     let fails = |&seed: &u64| catch_unwind(AssertUnwindSafe(|| run(seed))).is_err();
@@ -60,7 +76,8 @@ fn fuzz(seeds: Range<u64>, run: impl Fn(u64)) {
 fn a_peer_lies(seed: u64) {
     let (mut fabric, mut corpus) = (Fabric::new(seed), Corpus::default());
     // One early lie can end all useful work, so most seeds keep to one protocol, or lie seldom.
-    let (only, one_in) = (fabric.rng.below(13) as usize, fabric.rng.pick(&[2, 10, 100]));
+    let (only, one_in) =
+        (fabric.rng.below(PROTOCOLS as u64 + 4) as usize, fabric.rng.pick(&[2, 10, 100]));
     fabric.live(&mut |fabric, letter @ Letter { from, to, frame }| {
         corpus.add(letter);
         let rng = &mut fabric.rng;
@@ -98,7 +115,7 @@ fn temptations() -> impl Iterator<Item = Frame> {
         let request = Request { op: OpId(1), epoch: ViewVersion(0), priority: u16::MAX, ask };
         let frame = Frame::new(sender, &request, Bytes::from_static(b"loot"));
         let letter = Letter { from: CLIENT, to: 0, frame };
-        through_a_door(&letter).into_iter().chain([letter.frame])
+        disguises(&letter)
     })
 }
 

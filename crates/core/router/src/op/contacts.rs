@@ -296,13 +296,22 @@ impl Run<'_, '_> {
 
         let tries = self.contacts.of(peer).map_or(1, |contact| contact.tries.saturating_add(1));
         let repeated = self.contacts.heard(peer) == Some(Heard::Nothing);
-        // Only a first request hops, so a door that has failed costs no more than a hedge's wait.
-        let door = (tries == 1)
-            .then(|| self.health.route(self.cx, self.view, (peer, member), overdue))
-            .flatten();
+        let is_cut_off = self.health.is_cut_off(now, peer);
+        let door = if is_cut_off {
+            self.cx.mark("router-goes-round");
+            // Its pings show when its own link works again.
+            self.rank(peer);
+            let failed = self.contacts.of(peer).is_some_and(|contact| contact.link != peer);
+            self.health.rescue(self.cx, self.view, peer, failed)
+        } else if tries == 1 {
+            // Only a first request hops, so a door that has failed costs no more than a hedge's wait.
+            self.health.route(self.cx, self.view, (peer, member), overdue)
+        } else {
+            None
+        };
         self.health.expect(peer, member, overdue, door.is_some());
-        let resend = if door.is_some() { Duration::ZERO } else { self.tuning.resend };
-        let again = overdue + resend * (1 + u32::from(repeated));
+        let waits = if door.is_some() { u32::from(is_cut_off) } else { 1 + u32::from(repeated) };
+        let again = overdue + self.tuning.resend * waits;
         self.contacts.forget(peer);
         if self.contacts.list.is_full() {
             self.contacts.list.remove(0);

@@ -49,3 +49,26 @@ fn a_request_that_a_door_has_swallowed_is_soon_sent_directly() {
     caller.wait(400);
     assert!(caller.sent::<2>().iter().all(|sent| sent.door.is_none()));
 }
+
+#[test]
+fn a_peer_whose_own_link_is_cut_is_reached_through_a_door_until_it_answers_on_it() {
+    let mut caller = Caller::warm(3, 3, 64);
+    let put = Operation::Put { bytes: Bytes::from_static(b"holes"), fence: None };
+    caller.submit(put.clone());
+    let [first, cut, _] = caller.sent::<3>();
+    assert_eq!(cut.door, None);
+    caller.answer(&first, Say::Stored);
+    caller.wait(1500);
+    let again = caller.drain().into_iter().find(|sent| sent.to == cut.to).unwrap();
+    assert!(again.door.is_some());
+    caller.answer(&again, Say::Stored);
+    assert!(matches!(caller.outcome(), Some(Ok(Done::Stored(_)))));
+
+    let door = |caller: &mut Caller| {
+        caller.submit(put.clone());
+        caller.drain().into_iter().find(|sent| sent.to == cut.to).unwrap().door
+    };
+    assert_eq!(door(&mut caller), again.door);
+    caller.answer(&cut, Say::Stored);
+    assert_eq!(door(&mut caller), None);
+}

@@ -16,6 +16,9 @@ const SECOND_OPINIONS: u32 = 3;
 /// was due the next beat misses it as soon as all would have, and two accusers make a verdict.
 const TAKE_TURNS_OVER: usize = 32;
 
+/// A way round is looked for from this long before an accusation. Most pauses end sooner.
+const DETOUR_LEAD: Duration = Duration::from_millis(1900);
+
 /// The time between the beats that one neighbour gets.
 fn period(post: &Post) -> Duration {
     post.tuning.beat * if post.view.up_count() > TAKE_TURNS_OVER { 2 } else { 1 }
@@ -73,9 +76,15 @@ pub(crate) struct Observer {
     turn: bool,
     /// No accusation is due before this.
     next_check: Time,
+    /// Subjects whose silence is close to an accusation.
+    unanswered: Vec<PeerId>,
 }
 
 impl Observer {
+    pub fn poll(&mut self) -> Option<PeerId> {
+        self.unanswered.pop()
+    }
+
     pub fn deadline(&self) -> Time {
         if self.subjects.is_empty() { Time::NEVER } else { self.next_beat.min(self.next_check) }
     }
@@ -222,6 +231,9 @@ impl Observer {
             } else {
                 subject.pinged = true;
                 post.ping(cx, [peer]);
+            }
+            if !subject.refused && subject.due(post) < cx.now + DETOUR_LEAD {
+                self.unanswered.push(peer);
             }
             verdict_near |= subject.accusations == 0 && subject.due(post) < self.next_beat;
         }

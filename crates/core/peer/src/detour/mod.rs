@@ -1,0 +1,259 @@
+//! Detours: two members that can't reach each other talk through a third, the go-between.
+//!
+//! A detour carries whole frames, so no other protocol knows of it. To them it is a link that
+//! broke and came back. A peer probes only after a link has failed, or when an answer that it can't
+//! do without is late, so a healthy fabric sends nothing for this.
+
+mod choice;
+mod message;
+
+use alloc::collections::{BTreeMap, VecDeque};
+pub use message::DetourMessage;
+use selvedge_types::net::{Endpoint, Frame, Lane, LinkEvent, Outgoing, Protocol, SocketAddr};
+use selvedge_types::{Bytes, Cx, Duration, PeerId, Time};
+use selvedge_view::View;
+
+/// The time between the steps of a search. The first tries only the ways that are known.
+const STEP: Duration = Duration::from_millis(250);
+const STEPS: u8 = 4;
+/// How long the last step waits. A probe may need two handshakes.
+const LAST_WAIT: Duration = Duration::from_millis(1500);
+/// How often a detour that is in use is checked, and the direct way with it.
+const RECHECK: Duration = Duration::from_secs(2);
+/// The rest after a search that found nothing. It doubles up to four times.
+const REST: Duration = Duration::from_secs(1);
+/// A peer that is cut off from everyone must not answer that with a flood.
+const MOST_SEARCHES: usize = 16;
+
+/// The way to a member whose link is in doubt.
+struct Path {
+    peer: PeerId,
+    via: Option<SocketAddr>,
+    /// A frame for the member from this time on begins a search.
+    check_at: Time,
+    failures: u8,
+}
+
+struct Search {
+    steps: u8,
+    next: Time,
+}
+
+#[derive(Default)]
+pub struct Detours {
+    paths: BTreeMap<SocketAddr, Path>,
+    searches: BTreeMap<SocketAddr, Search>,
+    /// Members that have lately echoed directly, and may not yet have ended their own detours.
+    mended: VecDeque<(Time, SocketAddr)>,
+    /// The sender of the last frame that came directly from a member.
+    pub last_heard: Option<Endpoint>,
+}
+
+/// What a [`DetourMessage`] came to.
+pub enum Outcome {
+    Nothing,
+    /// A frame was passed on for two others.
+    Carried,
+    /// This member can be reached again, and earlier frames to it may have been lost.
+    Found(Endpoint),
+    /// A frame from this member.
+    Arrived(Endpoint, Frame),
+}
+
+impl Detours {
+    /// How many members are reached through a go-between.
+    pub fn count(&self) -> usize {
+        self.paths.values().filter(|path| path.via.is_some()).count()
+    }
+
+    pub fn on_view(&mut self, cx: &Cx, view: &View) {
+        let is_up = |at| view.peer_at(Endpoint::Peer(at)).is_some_and(|peer| view.is_up(peer));
+        self.paths.retain(|&to, path| {
+            if path.via.take_if(|via| !is_up(*via)).is_some() {
+                path.check_at = cx.now;
+            }
+            view.endpoint(path.peer) == Some(Endpoint::Peer(to))
+                && (path.via.is_some() || view.is_up(path.peer))
+        });
+        self.searches.retain(|to, _| self.paths.contains_key(to));
+    }
+
+    /// Takes news of a link. False if it is no news to the other protocols, which go round it.
+    pub fn on_link(&mut self, cx: &Cx, view: &View, to: Endpoint, event: LinkEvent) -> bool {
+        let Endpoint::Peer(address) = to else { return true };
+        for path in self.paths.values_mut().filter(|path| path.via == Some(address)) {
+            path.check_at = cx.now;
+        }
+        if event == LinkEvent::Refused {
+            self.forget(address);
+            return true;
+        }
+        if let Some(peer) = view.peer_at(to).filter(|&peer| view.is_up(peer)) {
+            self.path(cx.now, address, peer);
+        }
+        self.paths.get(&address).is_none_or(|path| path.via.is_none())
+    }
+
+    /// `peer` is late with an answer that can't wait for its link to be given up.
+    pub fn on_unanswered(&mut self, cx: &Cx, view: &View, peer: PeerId) {
+        if let Some(member) = view.member(peer).filter(|member| member.is_up()) {
+            self.path(cx.now, member.address, peer);
+            self.search_if_due(cx.now, member.address);
+        }
+    }
+
+    /// Takes a message that came directly from the member at `from`.
+    pub fn on_message(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        from: SocketAddr,
+        (message, body): (DetourMessage, Bytes),
+    ) -> Outcome {
+        match message {
+            DetourMessage::Probe => send(cx, from, None, &DetourMessage::Echo),
+            DetourMessage::Echo => {
+                if self.forget(from).is_some_and(|path| path.via.is_some()) {
+                    cx.mark("detour-ends");
+                    while self.mended.pop_front_if(|(until, _)| *until <= cx.now).is_some() {}
+                    self.mended.push_back((cx.now + 2 * RECHECK, from));
+                }
+            }
+            DetourMessage::Pass { to, lane, head } => {
+                if view.peer_at(Endpoint::Peer(to)).is_some() {
+                    let passed = DetourMessage::Passed { from, head };
+                    cx.send_with(Endpoint::Peer(to), lane, &passed, body);
+                    return Outcome::Carried;
+                }
+            }
+            DetourMessage::Passed { from: origin, head } => {
+                return self.on_passed(cx, view, (origin, from), Frame { head, body });
+            }
+        }
+        Outcome::Nothing
+    }
+
+    fn on_passed(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        (from, via): (SocketAddr, SocketAddr),
+        frame: Frame,
+    ) -> Outcome {
+        let origin = Endpoint::Peer(from);
+        let Some((peer, envelope)) = view.peer_at(origin).zip(frame.open().ok()) else {
+            return Outcome::Nothing;
+        };
+        if envelope.protocol != Protocol::Detour {
+            // The answer must find its way back.
+            if !self.mended.iter().any(|&(until, mended)| mended == from && cx.now < until) {
+                self.path(cx.now, from, peer).via.get_or_insert(via);
+            }
+            return Outcome::Arrived(origin, frame);
+        }
+        match (envelope.message(), self.paths.get_mut(&from)) {
+            (Ok(DetourMessage::Probe), _) => send(cx, from, Some(via), &DetourMessage::Echo),
+            // The first echo of a search came by the quickest way.
+            (Ok(DetourMessage::Echo), Some(path))
+                if self.searches.remove(&from).is_some() || path.via.is_none() =>
+            {
+                (path.check_at, path.failures) = (cx.now + RECHECK, 0);
+                if path.via.replace(via) != Some(via) {
+                    cx.mark("detour-found");
+                    return Outcome::Found(origin);
+                }
+            }
+            _ => {}
+        }
+        Outcome::Nothing
+    }
+
+    /// Sends the frames from index `first` on through their go-betweens, where they have any.
+    pub fn divert(&mut self, cx: &mut Cx, first: usize) {
+        if self.paths.is_empty() {
+            return;
+        }
+        for index in first..cx.out.sends.len() {
+            let send = &mut cx.out.sends[index];
+            let Endpoint::Peer(to) = send.to else { continue };
+            let Some(via) = self.paths.get(&to).map(|path| path.via) else { continue };
+            let Ok(envelope) = send.frame.open() else { continue };
+            if envelope.protocol == Protocol::Detour {
+                continue;
+            }
+            if let Some(via) = via {
+                let Frame { head, body } = core::mem::take(&mut send.frame);
+                let pass = DetourMessage::Pass { to, lane: send.lane, head };
+                (send.to, send.frame) = (Endpoint::Peer(via), Frame::new(cx.sender, &pass, body));
+            }
+            self.search_if_due(cx.now, to);
+        }
+    }
+
+    /// Takes each search a step further. Overload adds `allowance` to every wait.
+    pub fn tick(&mut self, cx: &mut Cx, view: &View, me: Option<PeerId>, allowance: Duration) {
+        let in_use = self.paths.values().filter_map(|path| path.via).next_back();
+        let known = [in_use.map(Endpoint::Peer), self.last_heard].map(|at| view.peer_at(at?));
+        self.searches.retain(|&to, search| {
+            let Some((path, me)) = self.paths.get_mut(&to).zip(me) else { return false };
+            if cx.now < search.next {
+                return true;
+            }
+            if search.steps == STEPS {
+                cx.mark("detour-not-found");
+                (path.via, path.check_at) = (None, cx.now + REST * (1 << path.failures.min(4)));
+                path.failures = path.failures.saturating_add(1);
+                return false;
+            }
+            if search.steps == 0 {
+                send(cx, to, None, &DetourMessage::Probe);
+                path.via.into_iter().for_each(|via| send(cx, to, Some(via), &DetourMessage::Probe));
+            } else {
+                let candidates = choice::candidates(view, (me, path.peer), known, cx.rng);
+                let skipped = candidates.len().saturating_sub(3);
+                let tried = if search.steps == 1 { 0..2 } else { skipped..skipped + 3 };
+                for via in tried.filter_map(|index| view.member(*candidates.get(index)?)) {
+                    send(cx, to, Some(via.address), &DetourMessage::Probe);
+                }
+            }
+            search.steps += 1;
+            // A detour is longer than a link, and one that works should not be searched past.
+            let wait = match search.steps {
+                1 if path.via.is_some() => 2 * STEP,
+                STEPS => LAST_WAIT,
+                _ => STEP,
+            };
+            search.next = cx.now + wait + allowance;
+            true
+        });
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.searches.values().map(|search| search.next).min().unwrap_or(Time::NEVER)
+    }
+
+    fn path(&mut self, now: Time, to: SocketAddr, peer: PeerId) -> &mut Path {
+        self.paths.entry(to).or_insert(Path { peer, via: None, check_at: now, failures: 0 })
+    }
+
+    fn forget(&mut self, to: SocketAddr) -> Option<Path> {
+        self.searches.remove(&to);
+        self.paths.remove(&to)
+    }
+
+    fn search_if_due(&mut self, now: Time, to: SocketAddr) {
+        let is_due = self.paths.get(&to).is_some_and(|path| path.check_at <= now);
+        if is_due && self.searches.len() < MOST_SEARCHES {
+            self.searches.entry(to).or_insert(Search { steps: 0, next: now });
+        }
+    }
+}
+
+fn send(cx: &mut Cx, to: SocketAddr, via: Option<SocketAddr>, message: &DetourMessage) {
+    let (lane, mut frame) = (Lane::Control, Frame::new(cx.sender, message, Bytes::new()));
+    if via.is_some() {
+        let pass = DetourMessage::Pass { to, lane, head: frame.head };
+        frame = Frame::new(cx.sender, &pass, Bytes::new());
+    }
+    cx.out.sends.push(Outgoing { to: Endpoint::Peer(via.unwrap_or(to)), lane, frame });
+}
