@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{fs, path};
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 /// Every fault in force. All peers and clients of a run are given the same value, and each makes
 /// its own part. Network faults are made by the receiver, so hosts need no common clock.
@@ -49,8 +49,8 @@ pub struct PeerFaults {
     pub disk_delay: Duration,
     /// Appends find no space.
     pub disk_full: bool,
-    /// Syncs fail.
-    pub failing_sync: bool,
+    /// How many of its syncs in a million fail.
+    pub failing_sync_ppm: u32,
     /// Added to its wall clock.
     pub clock_offset_ms: i64,
     /// It drops what it has not synced, and hangs with its sockets open until it is killed.

@@ -3,7 +3,7 @@
 use super::append::{Appender, Pace};
 use lru::LruCache;
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
-use selvedge_types::{Bytes, SmolStr};
+use selvedge_types::{Bytes, Rng, SmolStr};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -11,7 +11,7 @@ use std::num::NonZero;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::time::Instant;
 
 const OPEN_FOR_APPEND: NonZero<usize> = NonZero::new(8).unwrap();
@@ -20,7 +20,7 @@ const OPEN_FOR_APPEND: NonZero<usize> = NonZero::new(8).unwrap();
 #[derive(Default)]
 pub struct Switch {
     pub full: AtomicBool,
-    pub failing_sync: AtomicBool,
+    pub failing_sync_ppm: AtomicU32,
     pub powered_off: AtomicBool,
 }
 
@@ -41,10 +41,12 @@ pub struct Files {
     poisoned: BTreeSet<SmolStr>,
     pace: Pace,
     switch: Arc<Switch>,
+    /// Draws the syncs that the switch fails.
+    rng: Rng,
 }
 
 impl Files {
-    pub fn new(path: &Path, switch: Arc<Switch>) -> io::Result<Files> {
+    pub fn new(path: &Path, switch: Arc<Switch>, seed: u64) -> io::Result<Files> {
         Ok(Files {
             path: path.into(),
             folder: File::open(path)?,
@@ -53,6 +55,7 @@ impl Files {
             poisoned: BTreeSet::new(),
             pace: Pace::new(Instant::now()),
             switch,
+            rng: Rng::new(seed),
         })
     }
 
@@ -131,7 +134,7 @@ impl Files {
         if !self.poisoned.insert(name.clone()) {
             return Err(io::Error::other("an earlier sync of this file failed"));
         }
-        if self.switch.failing_sync.load(SeqCst) {
+        if self.rng.below(1_000_000) < self.switch.failing_sync_ppm.load(SeqCst).into() {
             return Err(rustix::io::Errno::IO.into());
         }
         open.appender.file.sync_data()?;

@@ -9,7 +9,7 @@ mod tests;
 
 use cached::CachedReads;
 use files::{Files, Switch};
-use selvedge_links::PeerFaults;
+use selvedge_links::{PeerFaults, random};
 use selvedge_types::disk::{Area, DiskDone, DiskOp, DiskReply, DiskRequest};
 use std::collections::VecDeque;
 use std::io;
@@ -58,6 +58,10 @@ pub struct Disk {
     journals: Worker,
     chunks: Worker,
     finished: UnboundedReceiver<Finished>,
+    /// How many operations the threads have.
+    running: usize,
+    /// Whether the queue of results holds the task's waker.
+    is_listening: bool,
     cached: CachedReads,
     switch: Arc<Switch>,
     /// What the fault switch adds to each operation, and the results that wait for it.
@@ -68,11 +72,14 @@ pub struct Disk {
 impl Disk {
     pub fn start(path: &Path) -> io::Result<Disk> {
         let (switch, (sender, finished)) = (Arc::<Switch>::default(), unbounded_channel());
-        let worker = |name| Worker::start(name, Files::new(path, switch.clone())?, sender.clone());
+        let worker =
+            |name| Worker::start(name, Files::new(path, switch.clone(), random())?, sender.clone());
         Ok(Disk {
             journals: worker("journals")?,
             chunks: worker("chunks")?,
             finished,
+            running: 0,
+            is_listening: false,
             cached: CachedReads::new(path),
             switch,
             delay: Duration::ZERO,
@@ -94,13 +101,17 @@ impl Disk {
 
     /// Starts an operation whose result [`Disk::poll`] will give.
     pub fn start_on_thread(&mut self, request: DiskRequest) {
+        self.running += 1;
         let worker = if request.tag.area == Area::Chunks { &self.chunks } else { &self.journals };
         worker.requests.send(request).expect("a disk thread runs for as long as its queue is open");
     }
 
-    /// The next result, or `None` with the task's waker registered.
+    /// The next result. After `None`, the task is woken by the next operation to end.
     pub fn poll(&mut self, cx: &mut Context) -> Option<DiskDone> {
-        while let Poll::Ready(Some((op, done))) = self.finished.poll_recv(cx) {
+        // The queue stays quiet until an operation starts, and looking at it would miss the cache.
+        while (self.running > 0 || !self.is_listening)
+            && let Some((op, done)) = self.next_finished(cx)
+        {
             match &op {
                 DiskOp::Remove { file } => self.cached.forget(file),
                 DiskOp::Rename { file, to } => {
@@ -117,6 +128,13 @@ impl Disk {
         self.delayed.pop_front_if(|(due, _)| *due <= Instant::now()).map(|(_, done)| done)
     }
 
+    fn next_finished(&mut self, cx: &mut Context) -> Option<Finished> {
+        let polled = self.finished.poll_recv(cx);
+        self.is_listening = polled.is_pending();
+        let Poll::Ready(finished) = polled else { return None };
+        finished.inspect(|_| self.running -= 1)
+    }
+
     /// When a delayed result is due.
     pub fn deadline(&self) -> Option<Instant> {
         self.delayed.front().map(|&(due, _)| due)
@@ -125,7 +143,7 @@ impl Disk {
     pub fn set_faults(&mut self, faults: &PeerFaults) {
         self.delay = faults.disk_delay;
         self.switch.full.store(faults.disk_full, SeqCst);
-        self.switch.failing_sync.store(faults.failing_sync, SeqCst);
+        self.switch.failing_sync_ppm.store(faults.failing_sync_ppm, SeqCst);
     }
 
     /// Loses every unsynced byte. No later operation changes anything.

@@ -56,11 +56,20 @@ async fn a_power_cut_keeps_exactly_what_was_synced() {
 async fn a_failed_sync_is_never_retried_into_a_success() {
     let folder = tempfile::tempdir().unwrap();
     let disk = &mut Disk::start(folder.path()).unwrap();
-    disk.set_faults(&PeerFaults { failing_sync: true, ..PeerFaults::default() });
+    disk.set_faults(&PeerFaults { failing_sync_ppm: 1_000_000, ..PeerFaults::default() });
     assert!(run(disk, append("a", "x", true)).await.is_err());
     disk.set_faults(&PeerFaults { disk_full: true, ..PeerFaults::default() });
     assert_eq!(run(disk, append("b", "x", true)).await, Err(DiskError::Full));
     disk.set_faults(&PeerFaults::default());
     assert!(run(disk, append("a", "", true)).await.is_err());
     assert_eq!(run(disk, append("b", "x", true)).await, Ok(DiskReply::Done));
+}
+
+#[test]
+fn the_switch_fails_its_share_of_the_syncs() {
+    let (folder, switch) = (tempfile::tempdir().unwrap(), Arc::<Switch>::default());
+    switch.failing_sync_ppm.store(750_000, SeqCst);
+    let mut files = Files::new(folder.path(), switch, 1).unwrap();
+    let fails = |file: &u32| files.run(&append(&file.to_string(), "x", true)).is_err();
+    assert!((65..=85).contains(&(0..100).filter(fails).count()));
 }

@@ -112,7 +112,7 @@ impl Stage {
                 faults.loss_ppm = impairment.loss_ppm;
                 faults.disk_delay = impairment.disk_delay;
                 faults.disk_full = impairment.disk_full;
-                faults.failing_sync = impairment.failing_sync_ppm > 0;
+                faults.failing_sync_ppm = impairment.failing_sync_ppm;
                 faults.clock_offset_ms = impairment.clock_offset_ms;
                 self.stale.1 |= is_seen_by_all;
             }
