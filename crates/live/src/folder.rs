@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 
 /// Says whose folder this is. The core's files never have this name.
 const LABEL: &str = "OWNER";
+/// The label, and the journal that holds the founding view.
+const FOUNDING_FILES: usize = 2;
 
 /// A data folder that this process has locked. The lock ends with the process.
 pub struct DataFolder {
@@ -27,6 +29,7 @@ impl DataFolder {
                 Err(TryLockError::WouldBlock) => bail!("another process is using it"),
                 result => result?,
             }
+            sync_if_unused(path)?;
             claim(path, fabric, name)?;
             Ok(DataFolder { path: path.into(), _lock: lock })
         };
@@ -37,6 +40,18 @@ impl DataFolder {
     pub fn path(&self) -> &Path {
         &self.path
     }
+}
+
+/// A founder's first folder may have been copied here, and copying syncs nothing.
+fn sync_if_unused(folder: &Path) -> Result<()> {
+    let entries: Vec<_> =
+        fs::read_dir(folder)?.take(FOUNDING_FILES + 1).collect::<Result<_, _>>()?;
+    if entries.len() == FOUNDING_FILES {
+        for path in entries.iter().map(|it| it.path()).chain([folder.into(), folder.join("..")]) {
+            File::open(path)?.sync_all()?;
+        }
+    }
+    Ok(())
 }
 
 fn claim(folder: &Path, fabric: FabricId, name: &str) -> Result<()> {

@@ -58,10 +58,6 @@ pub struct Disk {
     journals: Worker,
     chunks: Worker,
     finished: UnboundedReceiver<Finished>,
-    /// How many operations the threads have.
-    running: usize,
-    /// Whether the queue of results holds the task's waker.
-    is_listening: bool,
     cached: CachedReads,
     switch: Arc<Switch>,
     /// What the fault switch adds to each operation, and the results that wait for it.
@@ -78,8 +74,6 @@ impl Disk {
             journals: worker("journals")?,
             chunks: worker("chunks")?,
             finished,
-            running: 0,
-            is_listening: false,
             cached: CachedReads::new(path),
             switch,
             delay: Duration::ZERO,
@@ -101,17 +95,13 @@ impl Disk {
 
     /// Starts an operation whose result [`Disk::poll`] will give.
     pub fn start_on_thread(&mut self, request: DiskRequest) {
-        self.running += 1;
         let worker = if request.tag.area == Area::Chunks { &self.chunks } else { &self.journals };
         worker.requests.send(request).expect("a disk thread runs for as long as its queue is open");
     }
 
-    /// The next result. After `None`, the task is woken by the next operation to end.
+    /// The next result, or `None` with the task's waker registered.
     pub fn poll(&mut self, cx: &mut Context) -> Option<DiskDone> {
-        // The queue stays quiet until an operation starts, and looking at it would miss the cache.
-        while (self.running > 0 || !self.is_listening)
-            && let Some((op, done)) = self.next_finished(cx)
-        {
+        while let Poll::Ready(Some((op, done))) = self.finished.poll_recv(cx) {
             match &op {
                 DiskOp::Remove { file } => self.cached.forget(file),
                 DiskOp::Rename { file, to } => {
@@ -126,13 +116,6 @@ impl Disk {
         }
         self.cached.buffers.expire();
         self.delayed.pop_front_if(|(due, _)| *due <= Instant::now()).map(|(_, done)| done)
-    }
-
-    fn next_finished(&mut self, cx: &mut Context) -> Option<Finished> {
-        let polled = self.finished.poll_recv(cx);
-        self.is_listening = polled.is_pending();
-        let Poll::Ready(finished) = polled else { return None };
-        finished.inspect(|_| self.running -= 1)
     }
 
     /// When a delayed result is due.
