@@ -1,5 +1,6 @@
 //! Real watches on a modelled network, with view agreement replaced by a fixed delay.
 
+use crate::machines::Machines;
 use selvedge_types::net::{Endpoint, Frame, LinkEvent, Sender, SocketAddr};
 use selvedge_types::{
     Cx, Duration, FabricId, Incarnation, Outputs, PeerId, Probe, Rng, Standing, Table, Time,
@@ -38,7 +39,7 @@ pub struct Node {
     watch: Watch,
     rng: Rng,
     view: Arc<View>,
-    site: usize,
+    pub site: usize,
     health: Health,
     paused_until: Time,
     /// Its clock's reading at time zero, and its rate in parts per thousand.
@@ -73,10 +74,13 @@ pub struct Fabric {
     pub jitter: Duration,
     /// The most that a starved process waits for the CPU, each time that it is woken.
     pub starvation: Duration,
+    pub machines: Machines,
     /// The first verdict against each peer.
     pub verdicts: BTreeMap<usize, (Time, Cause)>,
     /// How often a running peer lost its majority.
     pub lapses: u64,
+    /// How long running peers had none, in all.
+    pub unproven: Duration,
     /// How long each fresh proof took.
     pub proof_times: Vec<Duration>,
     pub bytes: u64,
@@ -155,7 +159,9 @@ impl Fabric {
             cut: Box::new(|_, _| false),
             jitter: Duration::ZERO,
             starvation: Duration::ZERO,
+            machines: Machines::default(),
             verdicts: BTreeMap::new(),
+            unproven: Duration::ZERO,
             lapses: 0,
             proof_times: Vec::new(),
             bytes: 0,
@@ -209,12 +215,17 @@ impl Fabric {
         self.nodes[peer].paused_until = self.now + span;
     }
 
-    /// Pauses `percent` of the peers for 2 to 4 s, and runs for 5 s.
-    pub fn storm(&mut self, percent: usize) {
+    /// Pauses `percent` of the peers for 2 to 4 s.
+    pub fn pause_some(&mut self, percent: usize) {
         for peer in self.some(percent) {
             let span = self.rng.between(ms(2000), ms(4000));
             self.pause(peer, span);
         }
+    }
+
+    /// Pauses `percent` of the peers, and runs for 5 s.
+    pub fn storm(&mut self, percent: usize) {
+        self.pause_some(percent);
         self.run(ms(5000));
     }
 
@@ -290,6 +301,7 @@ impl Fabric {
             let awake = node.health == Health::Running && node.paused_until + WAKING < self.now;
             let lapsed = awake && !has_majority;
             self.lapses += u64::from(lapsed && !node.lapsed);
+            self.unproven += SAMPLE * u32::from(lapsed);
             node.lapsed = lapsed;
             let id = PeerId(peer as u32);
             if awake && !node.view.is_up(id) && node.watch.may_return(node.read(self.now)) {
@@ -349,7 +361,8 @@ impl Fabric {
         let (me, now) = (Some(PeerId(peer as u32)), node.read(self.now));
         let sender = Sender { peer: me, view: node.view.version(), bar: 0 };
         let probe = &Probe::default();
-        let cx = &mut Cx { now, wall_ms: 0, sender, rng: &mut node.rng, probe, out: &mut out };
+        let wall_ms = self.now.0 / 1_000_000;
+        let cx = &mut Cx { now, wall_ms, sender, rng: &mut node.rng, probe, out: &mut out };
         match input {
             Input::Frame(from, frame) => {
                 node.messages += 1;
@@ -408,8 +421,9 @@ impl Fabric {
         } else if self.nodes[to].health == Health::Killed {
             return self.push(self.now + delay * 2, from, Input::Link(to, LinkEvent::Refused));
         }
+        let delay = delay + self.machines.delay(self.now, from, to, &mut self.rng);
         // Opening a link takes two round trips, for TCP and TLS.
-        let opened = self.now + delay * 5;
+        let opened = self.now + delay + (self.delay(from, to) + self.machines.lag(from, to)) * 4;
         self.links.entry((to, from)).or_insert(opened);
         let last = self.links.entry((from, to)).or_insert(opened);
         *last = (*last).max(self.now + delay + self.rng.between(Duration::ZERO, self.jitter));

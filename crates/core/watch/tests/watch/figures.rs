@@ -1,6 +1,7 @@
 //! Prints the figures that the journal quotes, in modelled time:
 //! `cargo test --release -p selvedge-watch -- --ignored --nocapture`.
 
+use crate::damage::{Damage::*, Outcome};
 use crate::fabric::{Fabric, ms, sites};
 use selvedge_types::Duration;
 use selvedge_watch::Tuning;
@@ -73,6 +74,46 @@ fn contact() {
         println!(
             "{peers} with a third cut off: proofs held {held}; {lapses} lapses in the majority"
         );
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn damage() {
+    let cases = [
+        &[][..],
+        &[Holes(1)],
+        &[Holes(5)],
+        &[Holes(20)],
+        &[Holes(20), SlowFirstContact],
+        &[HalfConnected(50)],
+        &[HalfConnected(100)],
+        &[Jammed(25)],
+        &[Jammed(25), SlowFirstContact],
+        &[Jammed(100)],
+        &[Slow(300)],
+        &[Slow(600)],
+        &[Slow(2000), Demand(20)],
+        &[Pauses(20)],
+        &[Pauses(20), SlowFirstContact],
+        &[Pauses(30), SlowFirstContact],
+        &[Pauses(20), Holes(20)],
+        &[Demand(20)],
+        &[Demand(20), Narrow(1500)],
+        &[Demand(20), Narrow(1500), Holes(5), SlowFirstContact],
+        &[Demand(20), Jammed(25), Slow(400), Holes(5), SlowFirstContact],
+    ];
+    for (peers, shape) in [(400, vec![50; 8]), (4000, sites(4000, 60, 300))] {
+        for damages in cases {
+            let mut fabric = Fabric::new(&shape, 1);
+            let Outcome { lapses, unproven, messages: (all, most), links_a_peer } =
+                fabric.suffer(damages, 30);
+            let fresh = millis(fabric.proof_times.drain(..));
+            println!(
+                "{peers} {damages:?}: {lapses} lapses, {unproven:.2}% unproven, {all} messages/s, \
+                 busiest {most}, {links_a_peer} links a peer; fresh proofs: {fresh}"
+            );
+        }
     }
 }
 

@@ -1,7 +1,9 @@
 //! The watch's promises, checked on whole fabrics of watches.
 
 mod contact;
+mod damage;
 mod detection;
 mod fabric;
 mod figures;
 mod input;
+mod machines;
