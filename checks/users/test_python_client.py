@@ -50,6 +50,19 @@ def test_a_call_whose_answer_is_lost_runs_once(fabric: Fabric, mute: str) -> Non
     assert client.call("list/0", "read", {"from": 0}).value["values"] == ["a", "b"]
 
 
+def test_a_gateways_refusal_says_nothing_of_an_earlier_attempt(fabric: Fabric, mute: str) -> None:
+    with pytest.raises(UnknownOutcomeError):
+        Client([mute, fabric.url(1) + "/misrouted"], fabric.token).call(
+            "list/0", "append", {"value": "a"}
+        )
+    client = Client([mute, fabric.url(1)], fabric.token)
+    with pytest.raises(RequestError, match="bad_argument"):
+        client.call("list/0", "append")
+    with pytest.raises(RequestError, match="idempotency key"):
+        Client.local(fabric.folder).call("list/0", "append", {"value": "b"}, key="")
+    assert client.call("list/0", "read").value["values"] == ["a"]
+
+
 def test_errors_name_their_cause_and_names_stay_names(fabric: Fabric) -> None:
     client = Client.local(fabric.folder)
     assert client.get("0" * 64) is None

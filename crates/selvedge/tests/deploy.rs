@@ -154,7 +154,9 @@ fn bad_options_are_refused_with_their_cause() {
     let config = "credentials = 'hosts/a/credentials/a-0.toml'\ndir = 'd'\nsite = 's'\n";
     std::fs::write(dir.join("f/peer.toml"), format!("{config}weight = 1")).unwrap();
     std::fs::write(dir.join("f/typo.toml"), format!("{config}sight = 1")).unwrap();
+    std::fs::write(dir.join("f/torn.toml"), "format = 1\nkey = 'secret").unwrap();
     for (line, cause) in [
+        ("peer --config f/peer.toml --credentials f/torn.toml", "line 2"),
         ("init --dir f --host a,one,127.0.0.1:1", "founded only once"),
         ("init --dir g --host ../a,one,127.0.0.1:1", "not a peer's name"),
         ("init --dir g --host a,one,127.0.0.1:65535,2", "too few ports"),

@@ -93,7 +93,8 @@ class Client:
         """Runs a method of the role `KIND/NAME` once. Calls with the same `key` count as one."""
         # A key is only good for the same bytes, whatever order the arguments were given in.
         body = json.dumps(dict(sorted((arguments or {}).items())), allow_nan=False).encode()
-        headers = {"Content-Type": "application/json", "Idempotency-Key": key or uuid.uuid4().hex}
+        key = uuid.uuid4().hex if key is None else key
+        headers = {"Content-Type": "application/json", "Idempotency-Key": key}
         path = f"/v1/roles/{_role_path(role)}/{_segment(method)}"
         response = self._transport.request("POST", path, body, headers)
         return Reply(response.json(), int(response.headers["Selvedge-Generation"]))

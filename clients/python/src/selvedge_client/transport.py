@@ -40,8 +40,9 @@ class Transport:
         self._pool.clear()
 
     def move_on(self) -> None:
-        """Makes the next request start at another peer."""
+        """Makes the next request start at another peer, after a pause."""
         self._current += 1
+        time.sleep(FIRST_PAUSE)
 
     def request(
         self,
@@ -56,7 +57,7 @@ class Transport:
         headers = {**self._authorization, **(headers or {})}
         start = 0 if isinstance(body, bytes | None) else body.tell()
         turn, pause, may_have_run = self._current, FIRST_PAUSE, False
-        deadline = None
+        key, deadline = headers.get("Idempotency-Key"), None
         while True:
             peer = self._peers[turn % len(self._peers)]
             try:
@@ -66,9 +67,12 @@ class Transport:
                 if response.status < HTTPStatus.MULTIPLE_CHOICES:
                     return response
                 error = _error_of(response)
-                if response.status not in TRANSIENT:
-                    raise error
                 cause = f"{peer}: {error}"
+                if response.status not in TRANSIENT:
+                    # Only the role's own answer speaks for a call's earlier attempts too.
+                    if key and may_have_run and "Selvedge-Generation" not in response.headers:
+                        raise UnknownOutcomeError(cause, key) from error
+                    raise error
                 may_have_run |= error.code != "refused"
             except HTTPError as broken:
                 cause = f"{peer}: {broken}"
@@ -78,7 +82,7 @@ class Transport:
             deadline = deadline or time.monotonic() + self.patience
             if time.monotonic() >= deadline:
                 if may_have_run:
-                    raise UnknownOutcomeError(cause, headers.get("Idempotency-Key"))
+                    raise UnknownOutcomeError(cause, key)
                 raise RefusedError(cause)
             self._current = turn = turn + 1
             time.sleep(random.uniform(pause / 2, pause))

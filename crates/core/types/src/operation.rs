@@ -17,6 +17,11 @@ pub struct Invocation {
     pub args: Bytes,
 }
 
+impl Invocation {
+    /// The longest name of a method.
+    pub const MAX_METHOD_BYTES: usize = 256;
+}
+
 /// An operator's order. Peers are given by name.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Order {

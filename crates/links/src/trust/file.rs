@@ -34,15 +34,19 @@ pub fn save(path: &Path, kind: &str, content: &impl Serialize) -> Result<()> {
 /// Reads a file that [`save`] wrote.
 pub fn load<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<T> {
     let read = || -> Result<T> {
+        let text = fs::read_to_string(path)?;
         // The parser's full error quotes the file, which holds secrets.
-        let file: Versioned<toml::Table> = toml::from_str(&fs::read_to_string(path)?)
-            .map_err(|error| anyhow!("{}", error.message()))?;
+        let file: Versioned<toml::Table> = toml::from_str(&text).map_err(|error| {
+            let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+            let line = 1 + before.filter(|&byte| byte == b'\n').count();
+            anyhow!("line {line}: {}", error.message())
+        })?;
         ensure!(
             file.format == FORMAT,
             "it has format {}, and this build reads {FORMAT}",
             file.format
         );
-        ensure!(file.kind == kind, "it holds {}", file.kind);
+        ensure!(file.kind == kind, "its `kind` is {:?}", file.kind);
         file.content.try_into().map_err(|error| anyhow!("{}", error.message()))
     };
     read().with_context(|| format!("can't read {kind} from {}", path.display()))

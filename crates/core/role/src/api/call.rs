@@ -94,7 +94,9 @@ impl Address {
     pub fn call<T>(&self, method: &str, is_query: bool, args: &impl Serialize) -> Call<T> {
         let invocation = self.0.clone().and_then(|role| {
             // The engine's own letters start with a sign, and no role may imitate them.
-            if !method.starts_with(|c: char| c.is_alphabetic() || c == '_') || method.len() > 256 {
+            if !method.starts_with(|c: char| c.is_alphabetic() || c == '_')
+                || method.len() > Invocation::MAX_METHOD_BYTES
+            {
                 return Err(Error::NoSuchMethod(alloc::format!("{method:?} is no method's name")));
             }
             let args = json::encode_message("the argument", args)?;

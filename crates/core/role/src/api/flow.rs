@@ -72,7 +72,8 @@ impl<'a, R: Role> Flow<'a, R> {
     ) -> Result<T> {
         let mut work = Some(work);
         let result = self.host.step(&["step", name], &mut |cx| {
-            role::write(cx, work.take().expect("a step runs at most once"))
+            let result = role::write(cx, work.take().expect("a step runs at most once"))?;
+            json::readable::<T>("the step's result", result)
         })?;
         // The first run reads the result back too, so that it sees what every replay will see.
         json::decode("the step's result", &result)

@@ -28,6 +28,11 @@ pub(crate) fn encode_value<T: Serialize + ?Sized>(value: &T) -> Result<Bytes> {
     Ok(encode("the value", value, limits::VALUE_BYTES)?.into_boxed_slice().into())
 }
 
+/// Refuses JSON that a `T` can't be read from again. JSON has no NaN, for one.
+pub(crate) fn readable<T: DeserializeOwned>(what: &str, json: Bytes) -> Result<Bytes> {
+    decode::<T>(what, &json).map(|_| json)
+}
+
 pub(crate) fn decode<T: DeserializeOwned>(what: &str, json: &[u8]) -> Result<T> {
     serde_json::from_slice(json)
         .map_err(|error| Error::Crashed(format!("{what} can't be read: {error}")))

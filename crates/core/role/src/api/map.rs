@@ -40,9 +40,9 @@ impl<K: Key, V: Serialize + DeserializeOwned> Map<K, V> {
     pub fn insert(&self, cx: &mut Context, key: &K, value: &V) {
         let key = self.locate(key);
         let fits = within("the key", key.len() - self.prefix_len(), limits::KEY_BYTES);
-        let Some(mut new) = cx.require(fits.and_then(|()| json::encode_value(value))) else {
-            return;
-        };
+        let new = (fits.and_then(|()| json::encode_value(value)))
+            .and_then(|new| json::readable::<V>("a map's new value", new));
+        let Some(mut new) = cx.require(new) else { return };
         if matches!(new.first(), Some(b'{' | b'['))
             && let Some(old) = cx.store.get(&key)
         {

@@ -99,8 +99,7 @@ fn save<R: Role>(cx: &mut Context, role: &R) -> Result {
     if old == Some(&new) {
         return Ok(());
     }
-    // JSON has no NaN, for one. A value that can't be read back would stop the role for good.
-    json::decode::<R>("the role's new value", &new)?;
+    new = json::readable::<R>("the role's new value", new)?;
     if let Some(old) = old {
         new = skew::keep_unknown_fields(old, new, skew::decode_with_defaults::<R>);
     }

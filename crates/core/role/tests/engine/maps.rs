@@ -1,7 +1,7 @@
 //! A map behaves as a `BTreeMap` does, within a turn and across turns.
 
 use crate::world::World;
-use selvedge_role::{Context, Key, Map, Registry, Result, ensure, role};
+use selvedge_role::{Context, Error, Flow, Key, Map, Registry, Result, ensure, role};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::{Bound, RangeBounds};
@@ -72,4 +72,39 @@ fn keys_keep_their_stored_form() {
     let mut bytes = Vec::new();
     ("ab".to_owned(), -2i16, 7u32).encode(&mut bytes);
     assert_eq!(bytes, b"bc\0\x7f\xfe\0\0\0\x07");
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Ratios {
+    steps: u64,
+}
+
+const RATIOS: Map<u64, f64> = Map::new("r");
+
+#[role(kind = "ratios", crate = selvedge_role)]
+impl Ratios {
+    pub fn store(&mut self, cx: &mut Context, over: f64) {
+        RATIOS.insert(cx, &0, &(1.0 / over));
+    }
+
+    pub async fn step(cx: Flow<'_, Self>, over: f64) -> Result<f64> {
+        cx.step("divide", |me, _| {
+            me.steps += 1;
+            Ok(1.0 / over)
+        })
+    }
+
+    pub fn seen(&self, cx: &Context) -> Result<(Option<f64>, u64)> {
+        Ok((RATIOS.get(cx, &0)?, self.steps))
+    }
+}
+
+#[test]
+fn a_value_that_could_not_be_read_back_undoes_its_turn_or_step() {
+    let (mut world, role) = (World::new(Registry::default().with_role::<Ratios>()), Ratios::at(0));
+    assert_eq!((world.call(role.store(2.0)), world.call(role.step(2.0))), (Ok(()), Ok(0.5)));
+    // JSON has no infinity.
+    assert!(matches!(world.call(role.store(0.0)), Err(Error::Crashed(_))));
+    assert!(matches!(world.call(role.step(0.0)), Err(Error::Crashed(_))));
+    assert_eq!(world.call(role.seen()), Ok((Some(0.5), 1)));
 }

@@ -16,14 +16,11 @@ pub(crate) use contacts::{ATTEMPT_BITS, Contacts, Run};
 
 use alloc::{format, string::String};
 use contacts::Heard;
-use selvedge_types::operation::{Done, Failure, Operation, Order, Outcome, Topic};
+use selvedge_types::operation::{Done, Failure, Invocation, Operation, Order, Outcome, Topic};
 use selvedge_types::request::{Answer, Ask, CallId, Refusal, Say, check_key};
 use selvedge_types::{
     Bytes, Duration, Generation, Hash, MAX_CHUNK_BYTES, MAX_MESSAGE_BYTES, OpId, PeerId, Time,
 };
-
-/// The longest name of a method.
-const MAX_METHOD_BYTES: usize = 256;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Task {
@@ -57,8 +54,8 @@ pub(crate) fn weigh(operation: &Operation) -> Result<usize, Failure> {
         // The sending role has checked a letter, which may carry a little more than its argument.
         Operation::Deliver { invocation, .. } => return Ok(invocation.args.len()),
         Operation::Call { invocation, .. } | Operation::Query(invocation) => {
-            if invocation.method.len() > MAX_METHOD_BYTES {
-                ("a method's name", invocation.method.len(), MAX_METHOD_BYTES)
+            if invocation.method.len() > Invocation::MAX_METHOD_BYTES {
+                ("a method's name", invocation.method.len(), Invocation::MAX_METHOD_BYTES)
             } else {
                 ("an argument", invocation.args.len(), MAX_MESSAGE_BYTES)
             }
