@@ -24,5 +24,20 @@ The price: a dead peer that is declared lost one view before it is marked down m
 
 Not for a running peer. Refusing always would strand a fabric of three with one dead, because two of
 three can admit no joiner. So a peer that is down can be removed, and stopping it first is also how
-to shrink on purpose. The check is made where the order is taken, not in the view's rules, so that the
-sweep still shrinks fabrics to one peer. Two removals given within one view can both pass it.
+to shrink on purpose.
+
+The check was first made where the order is taken, so that the sweep could still shrink fabrics to one peer. That
+was a mistake. The sweep then took a slot with two holders for a normal end, and a live run of three peers found what it
+could not: two peers were back from past the grace time and took no slots yet, a third was removed, and the target had
+one peer. Slots dropped the leaver with nobody in its place, or stalled on a holder that was not leaving.
+
+A check that no move sheds a running holder failed 60 of the first 1,897 seeds. Most were leaves that the live guard would
+have refused. It also showed a case that needs no removal: a peer is drained, and then one of its three heirs goes out.
+
+| Fix | Why not |
+|---|---|
+| Refuse the order while heirs are unsettled | An heir can go out after the order. |
+| Drop no holder while a member is up and out | The removal waits up to 640 s, and a dead heir still costs the drained peer's copy. |
+| Peers that are up stand in, whenever fewer than three take slots | Chosen. The target is short only when nobody could fill it, so no step needs a rule of its own. |
+
+The refusal is now a rule of the view, so two removals in one view can't both pass it.

@@ -1,10 +1,10 @@
 //! Operators' orders that wait for a view to have them.
 
 use crate::holding::Caller;
-use alloc::collections::VecDeque;
-use selvedge_types::Cx;
+use alloc::{collections::VecDeque, format};
 use selvedge_types::operation::Order;
 use selvedge_types::request::{Refusal, Say};
+use selvedge_types::{Cx, PeerId};
 use selvedge_view::View;
 
 /// A caller whose order is pushed out by newer ones asks again.
@@ -13,15 +13,13 @@ const MAX_WAITING: usize = 64;
 #[derive(Default)]
 pub struct Orders {
     waiting: VecDeque<(Caller, Order)>,
+    /// The peer has been told to leave, and no view has taken or refused that yet.
+    pub is_leaving: bool,
 }
 
 impl Orders {
     /// Takes an order, and says whether a new view is needed for it.
     pub fn take(&mut self, cx: &mut Cx, view: &View, caller: Caller, order: &Order) -> bool {
-        if let Some(cause) = view.objection_to(order) {
-            caller.refuse(cx, view.version(), Refusal::Invalid(cause));
-            return false;
-        }
         let waits = !answer(cx, view, caller, order);
         if waits {
             self.waiting.retain(|(other, _)| *other != caller);
@@ -31,6 +29,23 @@ impl Orders {
             self.waiting.push_back((caller, order.clone()));
         }
         waits
+    }
+
+    /// The order that is still needed for `me` to leave. It waits until the view has the peer up,
+    /// because the removal of a peer that is down is never refused for costing a copy.
+    pub fn to_leave(&mut self, cx: &mut Cx, view: &View, me: PeerId) -> Option<Order> {
+        let member = view.member(me).filter(|member| self.is_leaving && member.is_up())?;
+        let order = Order::Remove(member.name.clone());
+        match view.has_order(&order) {
+            Ok(false) => return Some(order),
+            Ok(true) => {}
+            Err(cause) => {
+                cx.mark("leave-refused");
+                cx.warn(format!("this peer stays: {cause}"));
+            }
+        }
+        self.is_leaving = false;
+        None
     }
 
     pub fn on_view(&mut self, cx: &mut Cx, view: &View) {

@@ -205,7 +205,7 @@ impl Serving {
             (Ok(()), None) if ok => caller.answer(cx, epoch, Say::Stored),
             (Ok(()), Some(fence)) if ok => {
                 if cx.probe.marks {
-                    cx.emit(Event::FencedPut { slot, hash, fence });
+                    cx.emit(Event::FencedPut { slot, epoch, hash, fence });
                 }
                 let lsn = shelf.replicas.journal().last();
                 shelf.send_after(

@@ -91,11 +91,13 @@ pub struct Status {
     pub view: ViewVersion,
     /// The digest of that view's placement.
     pub placement_digest: Hash,
+    /// Whether its view lists this very process.
+    pub admitted: bool,
     /// Whether it has a fresh proof that a majority of the fabric is in reach.
     pub majority: bool,
     /// Whether it is up, in contact, caught up, and acting for every declared role that it owns.
     pub ready: bool,
-    /// Whether the fabric has enough peers to keep three copies.
+    /// Whether every slot has three holders.
     pub redundant: bool,
     /// The share of requests that it turns away for overload.
     pub shedding_percent: u32,
@@ -191,8 +193,9 @@ impl Parts {
         let Some(holding) = &self.holding else { return status };
         let (shelf, view) = (&holding.shelf, &holding.shelf.view);
         (status.view, status.placement_digest) = (view.version(), view.placement_digest());
+        status.admitted = shelf.me.is_some();
         (status.peers, status.peers_up) = (view.roster_len(), view.up_count());
-        status.redundant = status.peers >= 3;
+        status.redundant = view.is_redundant();
         status.view_waits_for = names(view, membership.waiting_for(now));
         (status.roles_acting, status.roles_activating) = holding.owners.counts();
         (status.role_replicas, status.chunks) = (shelf.replicas.count(), shelf.chunks.stats());

@@ -24,7 +24,7 @@ pub enum Event {
     /// The peer no longer acts as the role's owner.
     Deactivated { role: RoleId, generation: Generation },
     /// This holder of `slot` vouched for a chunk written under `fence`. Only with marks on.
-    FencedPut { slot: SlotId, hash: Hash, fence: Fence },
+    FencedPut { slot: SlotId, epoch: ViewVersion, hash: Hash, fence: Fence },
     /// A rare path was reached. Only with marks on.
     Mark(&'static str),
     /// A line for the log.

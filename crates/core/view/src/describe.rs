@@ -41,6 +41,8 @@ impl View {
             State::Down(cause) => ("down", Some(cause)),
             State::Removed => ("removed", None),
         };
+        let stands_in = (!member.takes_slots() && self.stand_ins().contains(&peer))
+            .then_some("holds slots all the same, since too few others can");
         Some(Description {
             id: member.name.clone(),
             site: self.site_name(member.site).into(),
@@ -58,7 +60,12 @@ impl View {
             draining: member.draining,
             leaving: member.leaving,
             lost: member.lost,
-            notes: down_because.map(why_down).into_iter().chain(oddities(member)).collect(),
+            notes: down_because
+                .map(why_down)
+                .into_iter()
+                .chain(oddities(member))
+                .chain(stands_in)
+                .collect(),
         })
     }
 

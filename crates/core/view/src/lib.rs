@@ -41,4 +41,4 @@ pub const MAX_SLOTS: u32 = 1 << 20;
 pub const MAX_DECLARED: u32 = 4_000_000;
 
 /// The bugs that can be planted in this crate.
-pub const PLANTED: &[&str] = &["planner-finishes-move-early"];
+pub const PLANTED: &[&str] = &["planner-finishes-move-early", "planner-sheds-a-copy"];

@@ -13,7 +13,7 @@ use selvedge_links::{Clock, Credentials, Handle, Limits, Links, Mailbox, Traffic
 use selvedge_peer::{Config, Identity, Input, Peer, Tuning};
 use selvedge_role::Registry;
 use selvedge_types::net::SocketAddr;
-use selvedge_types::{Event, Now, Outputs, Probe, Severity, SmolStr};
+use selvedge_types::{Now, Outputs, Probe, SmolStr};
 use selvedge_view::{Applicant, Unshared};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -128,13 +128,7 @@ impl Host {
 
     /// Begins to leave the fabric for good, unless that would cost every slot a copy.
     pub fn leave(&mut self) {
-        match self.peer.objection_to_leaving() {
-            Some(cause) => self
-                .out
-                .events
-                .push(Event::Note(Severity::Warning, format!("this peer stays: {cause}"))),
-            None => self.handle(Input::Leave),
-        }
+        self.handle(Input::Leave);
     }
 
     fn handle(&mut self, input: Input) {

@@ -11,11 +11,10 @@ use crate::{Interrupt, now};
 use anyhow::{Context, Result, ensure};
 use selvedge_client::{Client, Options};
 use selvedge_scenario::{
-    Action, Bodies, Director, Evidence, Promise, Report, SETTLE, Scenario, Violation, Workload,
-    peer_name,
+    Bodies, Director, Evidence, Promise, Report, SETTLE, Scenario, Violation, Workload,
 };
 use selvedge_types::net::Access;
-use selvedge_types::operation::{Operation, Order};
+use selvedge_types::operation::Operation;
 use selvedge_types::{Duration, Hash, SmolStr, Time};
 use selvedge_view::View;
 use stage::Stage;
@@ -192,12 +191,9 @@ impl Run {
     fn direct(&mut self, director: &mut Director, workers: &mut Workers) -> Result<()> {
         let (at, view) = (now(), self.view.clone().context("the runner has no view")?);
         while let Some(action) = director.poll(at, &*view) {
-            match action {
-                Action::DeclareLost(peer) => {
-                    let order = Operation::Order(Order::DeclareLost(peer_name(peer)));
-                    self.observer.submit_with(order, drop);
-                }
-                action => self.stage.act(action)?,
+            match action.order() {
+                Some(order) => self.observer.submit_with(Operation::Order(order), drop),
+                None => self.stage.act(action)?,
             }
         }
         if self.stage.publish()? {

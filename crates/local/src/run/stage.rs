@@ -119,7 +119,9 @@ impl Stage {
             Action::Corrupt { peer, amount } => {
                 disks::corrupt(&self.fleet.folder.data(peer), amount, &mut self.rng)?;
             }
-            Action::DeclareLost(_) => unreachable!("orders go through a client"),
+            Action::DeclareLost(_) | Action::Drain(_) | Action::Undrain(_) | Action::Remove(_) => {
+                unreachable!("orders go through a client")
+            }
         }
         Ok(())
     }

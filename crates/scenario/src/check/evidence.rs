@@ -1,9 +1,10 @@
 //! What the checkers are given.
 
-use crate::faults::{Conditions, Machine, Process};
 use crate::{Action, Findings, HostClock, PlacementLog, SiteRecord, Timeline, Workload};
+use crate::faults::{Conditions, Machine, Process, restarted_near_a_loss};
 use selvedge_types::{Duration, Event, Generation, Hash, RoleId, SlotId, Time, ViewVersion};
 use serde::{Deserialize, Serialize};
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The events that the checkers use. [`Event`] describes each.
@@ -97,6 +98,8 @@ pub(super) struct Case<'a> {
     pub connected: Vec<bool>,
     /// For each peer, when it was started again.
     pub restarts: Vec<Vec<Time>>,
+    /// The peers that restarted near to a loss.
+    doubted: OnceCell<BTreeSet<usize>>,
 }
 
 /// The first time after `at` that `peer` was killed.
@@ -133,8 +136,16 @@ impl<'a> Case<'a> {
         sightings.sort_by_key(|sighting| sighting.at);
         let records = evidence.records.iter().map(|record| (record.client(), record)).collect();
         let connected = conditions.connected();
-        let mut case =
-            Case { workload, evidence, sightings, records, conditions, connected, restarts };
+        let mut case = Case {
+            workload,
+            evidence,
+            sightings,
+            records,
+            conditions,
+            connected,
+            restarts,
+            doubted: OnceCell::new(),
+        };
         case.apply_roster_rules();
         case
     }
@@ -210,10 +221,10 @@ impl<'a> Case<'a> {
         let (lost, fewest) = self.losses(slot, connected);
         // A restarted holder is in doubt until it has heard from the others, so one loss is
         // enough to hold up a slot whose other holder restarted before they could level.
-        let doubted =
-            self.evidence.placements.history(slot).flat_map(|(.., holders)| holders).any(|peer| {
-                !lost.contains(&peer) && self.restarts.get(peer).is_some_and(|at| !at.is_empty())
-            });
+        let near = || restarted_near_a_loss(self.workload.topology(), &self.evidence.timeline);
+        let mut holders = self.evidence.placements.history(slot).flat_map(|(.., holders)| holders);
+        let doubted = holders
+            .any(|peer| !lost.contains(&peer) && self.doubted.get_or_init(near).contains(&peer));
         // So is one loss, if another holder was once away past the grace time with it.
         let is_incomplete = self.evidence.placements.incomplete.binary_search(&slot).is_ok();
         let losses = lost.len() + usize::from((doubted || is_incomplete) && !lost.is_empty());

@@ -4,6 +4,7 @@ use super::{Promise, Seen, Spans, Verdict, before, evidence::Case};
 use crate::faults::{Conditions, Machine, Process};
 use crate::{Action, Cut, End, Kind, Place, peer_name, site_name};
 use selvedge_types::{Duration, Time, ViewVersion};
+use std::cell::OnceCell;
 
 /// A proof of majority contact may be this old.
 const WINDOW: Duration = Duration::from_secs(3);
@@ -14,12 +15,16 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
         Action::Cut(cut) if cut.from.is_none() => Some((*at, cut)),
         _ => None,
     });
-    let mut slowed = None;
     for (at, cut) in whole_cuts {
         let heal = evidence.timeline.iter().find(|(_, action)| *action == Action::Heal(cut.id));
         let from = at + evidence.fault_lag + evidence.clock_error;
         let to = before(heal.map_or(Time::NEVER, |(at, _)| *at), evidence.clock_error);
         let is_minority = minority_test(case, cut, to);
+        let slowed = OnceCell::new();
+        let slowed = |peer, to| {
+            let side = usize::from(cut.group.contains(&Place::Peer(peer)));
+            slowed.get_or_init(|| slowed_sides(case, cut))[side].touches(from, to)
+        };
         let cut = format!("the cut at {}", case.clock(at));
 
         for record in &evidence.records {
@@ -37,7 +42,6 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
             }
         }
 
-        let slowed = slowed.get_or_insert_with(|| slowed_spans(case));
         let mut held_at_cut = vec![ViewVersion(0); case.conditions.peers.len()];
         for sighting in case.sightings.iter().take_while(|sighting| sighting.at < to) {
             let (at, peer) = (sighting.at, sighting.peer);
@@ -48,7 +52,7 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
                 {
                     // An activation that had its proof before the cut may still be committing.
                     let began_before = generation.view() <= held_at_cut[peer];
-                    if !began_before || (at > from + WINDOW && !slowed.touches(from, at)) {
+                    if !began_before || (at > from + WINDOW && !slowed(peer, at)) {
                         let (peer, at) = (peer_name(peer), case.clock(at));
                         let detail = format_args!("after {cut}, {peer} activated {role} at {at}");
                         verdict.broke(Promise::Minority, detail);
@@ -68,7 +72,7 @@ fn minority_test<'a>(case: &Case<'_>, cut: &'a Cut, to: Time) -> impl Fn(Place) 
     for (_, action) in case.evidence.timeline.iter().take_while(|(at, _)| *at < to) {
         match *action {
             Action::Join { .. } => is_certain.push(false),
-            Action::Leave(peer) | Action::DeclareLost(peer) => is_certain[peer] = false,
+            Action::Leave(peer) | Action::Remove(peer) => is_certain[peer] = false,
             _ => {}
         }
     }
@@ -80,11 +84,20 @@ fn minority_test<'a>(case: &Case<'_>, cut: &'a Cut, to: Time) -> impl Fn(Place) 
     move |place| small[usize::from(cut.group.contains(&place))]
 }
 
-/// When any peer was paused or hindered, or a second cut may have held up the frames of one side.
-fn slowed_spans(case: &Case<'_>) -> Spans {
+/// For the outside of `cut` and then its inside: when a peer there was paused or hindered, or
+/// another cut parted two of them.
+fn slowed_sides(case: &Case<'_>, cut: &Cut) -> Vec<Spans> {
     let is_slow = |peer: &Machine| peer.process == Process::Paused || peer.impairment.hinders();
-    let any_slow = |conditions: &Conditions| {
-        vec![conditions.cuts.len() > 1 || conditions.peers.iter().any(is_slow)]
+    let is_slowed = |conditions: &Conditions, inside: bool| {
+        let peers = conditions.peers.iter().enumerate().map(|(peer, it)| (Place::Peer(peer), it));
+        let side = || peers.clone().filter(|(place, _)| cut.group.contains(place) == inside);
+        let parts = |other: &Cut| {
+            let within = side().find(|(place, _)| other.group.contains(place));
+            within.is_some_and(|(one, _)| side().any(|(place, _)| other.blocks(one, place)))
+        };
+        side().any(|(_, peer)| is_slow(peer)) || conditions.cuts.iter().any(parts)
     };
-    Spans::track(case.workload.topology(), &case.evidence.timeline, any_slow).remove(0)
+    let sides =
+        |conditions: &Conditions| [false, true].map(|it| is_slowed(conditions, it)).to_vec();
+    Spans::track(case.workload.topology(), &case.evidence.timeline, sides)
 }

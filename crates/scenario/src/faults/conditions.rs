@@ -77,7 +77,11 @@ impl Conditions {
                 self.peers[peer].damaged = true;
             }
             Action::Repaired(peer) => self.peers[peer].damaged = false,
-            Action::CopyDisks | Action::DeclareLost(_) => {}
+            Action::CopyDisks
+            | Action::DeclareLost(_)
+            | Action::Drain(_)
+            | Action::Undrain(_)
+            | Action::Remove(_) => {}
         }
     }
 

@@ -2,11 +2,14 @@
 
 mod conditions;
 mod director;
+mod doubt;
 
 pub(crate) use conditions::{Conditions, Machine, Process};
 pub use director::Director;
+pub(crate) use doubt::restarted_near_a_loss;
 
-use crate::Amount;
+use crate::{Amount, peer_name};
+use selvedge_types::operation::Order;
 use selvedge_types::{Duration, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -55,8 +58,27 @@ pub enum Action {
     },
     /// Gives the operator's order that declares the peer lost.
     DeclareLost(usize),
+    /// Gives the order to drain the peer.
+    Drain(usize),
+    /// Takes that order back.
+    Undrain(usize),
+    /// Gives the order to remove the peer, which is dead and stays so.
+    Remove(usize),
     /// Notes that the peer's damaged disk has everything again. There is nothing to do.
     Repaired(usize),
+}
+
+impl Action {
+    /// The operator's order that it is, if it is one.
+    pub fn order(&self) -> Option<Order> {
+        Some(match *self {
+            Action::DeclareLost(peer) => Order::DeclareLost(peer_name(peer)),
+            Action::Drain(peer) => Order::Drain(peer_name(peer)),
+            Action::Undrain(peer) => Order::Undrain(peer_name(peer)),
+            Action::Remove(peer) => Order::Remove(peer_name(peer)),
+            _ => return None,
+        })
+    }
 }
 
 /// The disk on which a peer starts again.

@@ -235,6 +235,8 @@ pub enum FaultKind {
     Join,
     Leave,
     DeclareLost,
+    Drain,
+    Remove,
 }
 
 /// The `[expect]` table: the most that the report may show under each key.

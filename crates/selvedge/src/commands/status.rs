@@ -107,7 +107,7 @@ async fn survey(session: &Session, all: bool) -> Report {
         peers_asked: answers.len(),
         peers_ready: count("ready"),
         majority: count("majority") > 0,
-        redundant: view.roster_len() >= 3,
+        redundant: view.is_redundant(),
         declared: view.declared().iter().cloned().collect(),
         slots,
         problems,
@@ -175,7 +175,7 @@ impl Report {
             ),
         ];
         if !self.redundant {
-            rows.push(("Warning", "with fewer than 3 peers, nothing is redundant yet".into()));
+            rows.push(("Warning", "not redundant: some slots have fewer than 3 holders".into()));
         }
         rows.extend(self.problems.iter().take(SHOWN).map(|problem| ("Problem", problem.clone())));
         if self.problems.len() > SHOWN {

@@ -31,10 +31,12 @@ impl Chain {
         self.views.values().next_back().expect("the founding view is recorded first")
     }
 
-    /// Whether `nodes` are a majority of the slot's holders and, in a move, of the next ones too.
-    pub fn is_quorum(&self, slot: SlotId, nodes: &[NodeId]) -> bool {
-        let view = self.newest();
-        is_joint_majority(view, slot, |peer| nodes.contains(&node_of(view, peer)))
+    /// Whether `nodes` are a majority of the slot's holders in `epoch` and, in a move, of the next
+    /// ones too. Whoever names an epoch has held a view of it, and none comes before the first.
+    pub fn is_quorum(&self, slot: SlotId, epoch: ViewVersion, nodes: &[NodeId]) -> bool {
+        self.views.range(epoch..).next().is_some_and(|(_, view)| {
+            is_joint_majority(view, slot, |peer| nodes.contains(&node_of(view, peer)))
+        })
     }
 
     /// An acknowledged chunk needs receipts of one epoch, from a quorum of that epoch's holders.

@@ -16,6 +16,8 @@ pub struct Chunks {
     acknowledged: BTreeMap<SlotId, Vec<(Hash, Bytes, ViewVersion)>>,
     /// The peers whose disks have lost what they had synced.
     pub damaged: Vec<NodeId>,
+    /// For each incomplete slot, the chunks that no running holder had when its last move began.
+    awaited: BTreeMap<SlotId, Vec<Hash>>,
 }
 
 impl Chunks {
@@ -56,7 +58,22 @@ impl Chunks {
     }
 
     /// A move may end only when the next holders have every chunk acknowledged before it began.
-    pub fn moved(&self, world: &World, before: &View, after: &View) -> Checked {
+    pub fn moved(&mut self, world: &World, before: &View, after: &View) -> Checked {
+        self.check_moves(world, before, after)?;
+        for slot in after.unusual_slots() {
+            let config = after.slot(slot);
+            if config.placed == after.version() && !config.missing.is_empty() {
+                let peers =
+                    || config.up.iter().filter_map(|&it| world.node(node_of(after, it)).peer());
+                let hashes = self.acknowledged.get(&slot).into_iter().flatten().map(|it| it.0);
+                let awaited = hashes.filter(|hash| !peers().any(|peer| peer.holds(hash)));
+                self.awaited.insert(slot, awaited.collect());
+            }
+        }
+        Ok(())
+    }
+
+    fn check_moves(&self, world: &World, before: &View, after: &View) -> Checked {
         for slot in before.unusual_slots() {
             let (old, new) = (before.slot(slot), after.slot(slot));
             if old.next.as_ref() != Some(&new.holders) || new.placed == old.placed {
@@ -79,7 +96,8 @@ impl Chunks {
                 if let Some(peer) = new.holders.iter().find(|peer| has(peer, body) == Some(false))
                     && old.up.iter().any(|peer| is_source(peer, hash, body))
                     // A late frame may bring a source a chunk for which the slot still waits.
-                    && !new.missing.iter().any(|peer| has(peer, body) == Some(true))
+                    && !(self.awaited.get(&slot).is_some_and(|awaited| awaited.contains(hash))
+                        && new.missing.iter().any(|peer| has(peer, body) == Some(true)))
                 {
                     let (version, node) = (after.version(), node_of(before, *peer));
                     let detail = format!(

@@ -2,18 +2,19 @@
 
 use crate::world::NodeId;
 use selvedge_types::operation::OutsideEffect;
-use selvedge_types::{Bytes, Fence, Generation, Hash, RoleId, SlotId, SmolStr, Table};
+use selvedge_types::{Bytes, Fence, Generation, Hash, RoleId, SlotId, SmolStr, Table, ViewVersion};
 
 /// What the holders of one slot have vouched for under one role's fences.
 #[derive(Default)]
 struct Vouches {
     /// The highest generation for which a quorum has vouched.
     accepted: Generation,
-    /// Who has vouched for each write, and whether that was after a later one was accepted.
-    writes: Table<(Generation, Hash), Vec<(NodeId, bool)>>,
+    /// Who has vouched for each write in each epoch, and whether that was after a later generation
+    /// was accepted.
+    writes: Table<(ViewVersion, Generation, Hash), Vec<(NodeId, bool)>>,
 }
 
-/// The fenced resource is a slot's quorum.
+/// The fenced resource is a slot's quorum, all of which answers in one epoch.
 #[derive(Default)]
 pub struct Fences(Table<(SlotId, RoleId), Vouches>);
 
@@ -22,12 +23,13 @@ impl Fences {
     pub fn vouched(
         &mut self,
         node: NodeId,
-        (slot, hash, fence): (SlotId, Hash, &Fence),
+        (slot, epoch): (SlotId, ViewVersion),
+        (hash, fence): (Hash, &Fence),
         is_quorum: impl Fn(&[NodeId]) -> bool,
     ) -> Result<(), String> {
         let Fence { role, generation } = fence;
         let vouches = self.0.entry((slot, role.clone())).or_default();
-        let voices = vouches.writes.entry((*generation, hash)).or_default();
+        let voices = vouches.writes.entry((epoch, *generation, hash)).or_default();
         voices.push((node, *generation < vouches.accepted));
         let those = |only_late: bool| -> Vec<NodeId> {
             voices.iter().filter(|(_, late)| *late || !only_late).map(|(node, _)| *node).collect()
@@ -112,13 +114,16 @@ mod tests {
     #[test]
     fn only_a_quorum_of_late_vouches_breaks_the_fence() {
         let mut fences = Fences::default();
-        let mut vouch = |node, generation, chunk: &[u8]| {
+        let mut vouch = |node, epoch, generation, chunk: &[u8]| {
             let fence = Fence { role: "a/b".parse().unwrap(), generation: Generation(generation) };
-            fences.vouched(node, (SlotId(0), Hash::of(chunk), &fence), |nodes| nodes.len() >= 2)
+            let place = (SlotId(0), ViewVersion(epoch));
+            fences.vouched(node, place, (Hash::of(chunk), &fence), |nodes| nodes.len() >= 2)
         };
-        assert!(vouch(1, 1, b"early").is_ok());
-        assert!(vouch(1, 2, b"new").is_ok() && vouch(2, 2, b"new").is_ok());
-        assert!(vouch(3, 1, b"early").is_ok() && vouch(3, 1, b"late").is_ok());
-        assert!(vouch(1, 1, b"late").is_err());
+        assert!(vouch(1, 1, 1, b"early").is_ok());
+        assert!(vouch(1, 1, 3, b"split").is_ok() && vouch(2, 2, 3, b"split").is_ok());
+        assert!(vouch(1, 2, 2, b"new").is_ok() && vouch(2, 2, 2, b"new").is_ok());
+        assert!(vouch(3, 1, 1, b"early").is_ok() && vouch(3, 1, 1, b"late").is_ok());
+        assert!(vouch(1, 2, 1, b"late").is_ok(), "answers of two epochs are no quorum");
+        assert!(vouch(1, 1, 1, b"late").is_err());
     }
 }

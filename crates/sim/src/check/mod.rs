@@ -6,6 +6,7 @@
 mod balance;
 mod chain;
 mod chunks;
+pub mod copies;
 mod fences;
 mod letters;
 mod owners;
@@ -52,9 +53,9 @@ impl Checkers {
                 self.owners.deactivated(node, role, *generation);
                 Ok(())
             }
-            Event::FencedPut { slot, hash, fence } => {
-                let is_quorum = |nodes: &[NodeId]| self.chain.is_quorum(*slot, nodes);
-                let vouched = self.fences.vouched(node, (*slot, *hash, fence), is_quorum);
+            &Event::FencedPut { slot, epoch, hash, ref fence } => {
+                let is_quorum = |nodes: &[NodeId]| self.chain.is_quorum(slot, epoch, nodes);
+                let vouched = self.fences.vouched(node, (slot, epoch), (hash, fence), is_quorum);
                 vouched.map_err(|detail| (Promise::Fencing, detail))
             }
             _ => Ok(()),

@@ -13,14 +13,14 @@ pub struct Outlook {
     pub connected: Vec<NodeId>,
     /// Those that were told to leave, and vote until they have.
     pub leaving: Vec<NodeId>,
-    /// Those whose disks the fabric may rightly doubt, because they have restarted.
-    pub restarted: Vec<NodeId>,
+    /// Those that have restarted, and whose new process has yet to be admitted.
+    pub unadmitted: Vec<NodeId>,
+    /// Those that restarted near to a loss, and have yet to catch up.
+    pub doubted: Vec<NodeId>,
     /// Those that are out of reach for good, or whose disks have lost data.
     pub lost: Vec<NodeId>,
     /// Whether the operator will have declared them lost, where that was needed.
     pub has_operator: bool,
-    /// Whether the fabric has to be able to agree on views.
-    pub has_views: bool,
 }
 
 impl Outlook {
@@ -36,23 +36,25 @@ impl Outlook {
         self.lost.binary_search(&node).is_ok()
     }
 
-    /// Whether the connected peers are a majority even without the damaged, and without as many
-    /// of the restarted as agreement may have to doubt.
+    /// Whether the connected peers are a majority without as many of the unadmitted as agreement
+    /// may have to doubt. One whose disk is damaged has no vote until it is admitted.
     pub fn can_agree(&self, view: &View) -> bool {
-        let nodes = view.members().map(|(peer, _)| node_of(view, peer));
-        let voters: Vec<_> =
-            nodes.filter(|&node| self.takes_part(node) && !self.is_lost(node)).collect();
+        if self.lost.is_empty() {
+            return !self.connected.is_empty();
+        }
+        let is_unadmitted = |node: &NodeId| self.unadmitted.binary_search(node).is_ok();
+        let votes =
+            |node: &NodeId| self.takes_part(*node) && !(self.is_lost(*node) && is_unadmitted(node));
+        let voters = || view.members().map(|(peer, _)| node_of(view, peer)).filter(votes);
         let (roster, majority) = (view.roster_len(), view.roster_len() / 2 + 1);
-        let restarted = voters.iter().filter(|node| self.restarted.binary_search(node).is_ok());
-        let doubted = restarted.count().min((roster / 10).max(1)).min(roster - majority);
-        let is_unharmed = self.lost.is_empty() && !self.connected.is_empty();
-        is_unharmed || voters.len() - if self.has_operator { 0 } else { doubted } >= majority
+        let most = if self.has_operator { 0 } else { (roster / 10).max(1).min(roster - majority) };
+        voters().count() - voters().filter(is_unadmitted).count().min(most) >= majority
     }
 
     /// Whether every slot has to recover.
     pub fn is_whole(&self, view: &View) -> bool {
         let must_work = |slot| self.must_work(view, &view.slot(SlotId(slot)));
-        self.has_views && (self.lost.is_empty() || (0..view.slot_count()).all(must_work))
+        self.can_agree(view) && (self.lost.is_empty() || (0..view.slot_count()).all(must_work))
     }
 
     /// Whether the slot has to recover by itself. It may wait for an operator when it has no
@@ -61,7 +63,7 @@ impl Outlook {
         let holders = || config.holders.iter().map(|&peer| node_of(view, peer));
         let lost = holders().filter(|&node| self.is_lost(node)).count();
         let doubted =
-            |&node: &NodeId| !self.is_lost(node) && self.restarted.binary_search(&node).is_ok();
+            |&node: &NodeId| !self.is_lost(node) && self.doubted.binary_search(&node).is_ok();
         // That the view calls a slot incomplete is no excuse once all that it misses are back.
         let is_incomplete = config.missing.iter().any(|&peer| self.is_lost(node_of(view, peer)));
         let intact = !is_incomplete && (lost == 0 || holders().filter(doubted).count() == 0);
@@ -73,7 +75,7 @@ impl Outlook {
 pub fn unrecovered(world: &World, checkers: &Checkers, outlook: &Outlook) -> Option<String> {
     let view = checkers.chain.newest();
     let version = view.version();
-    if !outlook.has_views {
+    if !outlook.can_agree(view) {
         let mut held = outlook.connected.iter().map(|&node| checkers.chain.held_by(node));
         return held.any(|held| held != version).then(|| "peers hold different views".into());
     }

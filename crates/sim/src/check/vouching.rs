@@ -8,6 +8,7 @@ use selvedge_peer::{DetourMessage, Pos, ReplicationMessage, Step};
 use selvedge_types::net::{Endpoint, Frame, Outgoing, Protocol};
 use selvedge_types::request::{Answer, Ask, CallId, Hop, Request, Say};
 use selvedge_types::{Bytes, Generation, Hash, OpId, RoleId, Table, ViewVersion};
+use selvedge_view::View;
 
 /// A shorter value could be found on a disk by chance.
 const SHORTEST_VALUE: usize = 32;
@@ -34,8 +35,6 @@ pub struct Vouching {
     open: Table<(Endpoint, OpId), Question>,
     replicas: Table<RoleId, Replica>,
     letters: Letters,
-    /// The newest view that its frames have shown.
-    view: ViewVersion,
     /// For each role that it has owned: its generation, and that of the log that it began on.
     bases: Table<RoleId, (Generation, Generation)>,
     /// Only a client has any.
@@ -99,7 +98,8 @@ impl Vouching {
         }
     }
 
-    pub fn answered(&mut self, send: &Outgoing, disk: &Disk) -> Checked {
+    /// `view` is the one that the process holds now.
+    pub fn answered(&mut self, send: &Outgoing, disk: &Disk, view: Option<&View>) -> Checked {
         let is_storing = !self.receipts.is_empty();
         let is_watching = self.watches_roles || is_storing || !self.open.is_empty();
         let Some(Ok(envelope)) = is_watching.then(|| send.frame.open()) else { return Ok(()) };
@@ -111,8 +111,10 @@ impl Vouching {
             return self.answered(&Outgoing { to: Endpoint::Peer(to), lane, frame }, disk);
         }
         // A fenced write's answer waits for the journal, and a later view may take the slot away.
-        let is_belated = envelope.sender.view < self.view;
-        self.view = self.view.max(envelope.sender.view);
+        let has_moved = |hash: &Hash| {
+            let placed = view.map(|view| view.slot(hash.slot(view.slot_count())).placed);
+            placed > Some(envelope.sender.view)
+        };
         let unsynced = |what: String| {
             let detail = format!("it vouched for {what}, which is not in its synced bytes");
             if disk.rotten { Ok(()) } else { Err((Promise::Durability, detail)) }
@@ -133,7 +135,7 @@ impl Vouching {
         {
             match (self.open.remove(&(send.to, op)), say) {
                 (Some(Question::Put(hash, body, is_fenced)), Say::Stored)
-                    if !(is_fenced && is_belated || disk.files.has_durably(&body)) =>
+                    if !(is_fenced && has_moved(&hash) || disk.files.has_durably(&body)) =>
                 {
                     return unsynced(format!("chunk {hash:?}"));
                 }

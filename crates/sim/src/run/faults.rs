@@ -17,6 +17,8 @@ pub struct Aftermath {
     /// Peers whose processes have ended since the checkers last heard.
     pub exited: Vec<NodeId>,
     pub restarted: BTreeSet<NodeId>,
+    /// Those that restarted near to a loss. It is filled in once the faults have ended.
+    pub doubted: BTreeSet<usize>,
     pub leaving: BTreeSet<NodeId>,
     pub orders: u64,
 }
@@ -56,7 +58,12 @@ impl Runner<'_> {
             Action::Repaired(peer) => {
                 self.checkers.chunks.damaged.retain(|&node| node != peer as NodeId);
             }
-            Action::DeclareLost(peer) => self.declare_lost(peer as NodeId),
+            Action::DeclareLost(peer)
+            | Action::Drain(peer)
+            | Action::Undrain(peer)
+            | Action::Remove(peer) => {
+                action.order().into_iter().for_each(|order| self.order(peer as NodeId, &order));
+            }
         }
     }
 

@@ -1,7 +1,7 @@
 //! Passes what the world saw to the checkers, and keeps the violations.
 
 use super::{Halted, Runner};
-use crate::check::{Checked, Checkers, Promise};
+use crate::check::{Checked, Checkers, Promise, copies};
 use crate::trace::seconds;
 use crate::world::{Life, MILLISECOND, Nanos, NodeId, Seen, Sighting};
 use selvedge_peer::Input;
@@ -98,6 +98,7 @@ impl Runner<'_> {
                 format!("view {version} {digest:?}: {up} of {roster} up, {unusual} slots in flux");
             self.trace.announce(at, text);
             if let Some(before) = newest.filter(|before| before.version().0 + 1 == version.0) {
+                copies::none_shed(&before, view)?;
                 return self.checkers.chunks.moved(&self.world, &before, view);
             }
         }

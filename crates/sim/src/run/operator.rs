@@ -1,6 +1,7 @@
 //! The operator, who reads `status` after the faults and gives the one order that it calls for.
 
 use super::Runner;
+use crate::check::Outlook;
 use crate::world::{Nanos, NodeId, SECOND};
 use selvedge_peer::{Input, Status};
 use selvedge_scenario::peer_name;
@@ -43,19 +44,21 @@ impl Runner<'_> {
         let is_stuck = is_waiting && operator.was_waiting;
         (operator.next_look, operator.was_waiting) =
             (world.now + PATIENCE, is_waiting && !is_stuck);
-        if is_stuck {
+        // An order would hide a wait that the fabric must end by itself.
+        let unaided = || Outlook { has_operator: false, ..self.outlook() };
+        if is_stuck && !unaided().is_whole(self.checkers.chain.newest()) {
             self.trace.announce(world.now, format!("the operator declares {name} lost"));
-            self.declare_lost(lost);
+            self.order(lost, &Order::DeclareLost(peer_name(lost as usize)));
         }
     }
 
-    pub(super) fn declare_lost(&mut self, lost: NodeId) {
-        let runs = |&peer: &NodeId| peer != lost && self.world.node(peer).process.is_some();
+    pub(super) fn order(&mut self, about: NodeId, order: &Order) {
+        let runs = |&peer: &NodeId| peer != about && self.world.node(peer).process.is_some();
         let peers: Vec<_> =
             (0..self.world.shared.net.peers).filter(runs).take(PEERS_TOLD).collect();
         for peer in peers {
             self.aftermath.orders += 1;
-            let operation = Operation::Order(Order::DeclareLost(peer_name(lost as usize)));
+            let operation = Operation::Order(order.clone());
             self.give(peer, 0, Input::Submit { op: OpId(self.aftermath.orders), operation });
         }
     }

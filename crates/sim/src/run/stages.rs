@@ -2,7 +2,7 @@
 
 use super::operator::Operator;
 use super::{Halted, Runner};
-use crate::check::{Outlook, Promise, unplaced, unrecovered};
+use crate::check::{Outlook, Promise, copies, unplaced, unrecovered};
 use crate::trace::seconds;
 use crate::users::{Stage, Traffic, User};
 use crate::world::{MILLISECOND, Nanos, NodeId, SECOND, nanos};
@@ -28,11 +28,11 @@ impl Runner<'_> {
         self.found()?;
         self.preload()?;
         self.load()?;
-        let outlook = self.recover()?;
-        self.read_back(&outlook)?;
-        self.audit(&outlook)?;
+        self.recover()?;
+        self.read_back()?;
+        self.audit()?;
         // Repair may have made room for a joiner, or given a role another owner.
-        self.await_recovery(&outlook)
+        self.await_recovery()
     }
 
     fn begin(&mut self, stage: &str) {
@@ -68,7 +68,7 @@ impl Runner<'_> {
             self.run_until(at)?;
             self.start(founder);
         }
-        let outlook = Outlook { connected: founders, has_views: true, ..Outlook::default() };
+        let outlook = Outlook { connected: founders, ..Outlook::default() };
         let unready = |run: &mut Self| unrecovered(&run.world, &run.checkers, &outlook);
         if let Some(obstacle) = self.wait(FOUNDING_LIMIT, unready)? {
             return self.wreck(format!("the fabric has not come up: {obstacle}"));
@@ -117,24 +117,26 @@ impl Runner<'_> {
         self.finish_stage()
     }
 
-    fn recover(&mut self) -> Result<Outlook, Halted> {
+    fn recover(&mut self) -> Result<(), Halted> {
         self.begin("recovery");
+        self.aftermath.doubted = self.director.iter().flat_map(Director::doubted_peers).collect();
         let outlook = self.outlook();
         self.operator = outlook.has_operator.then(|| Operator::new(outlook.lost[0]));
-        self.await_recovery(&outlook)?;
-        Ok(outlook)
+        self.await_recovery()
     }
 
-    fn await_recovery(&mut self, outlook: &Outlook) -> Result<(), Halted> {
-        let obstacle = |run: &mut Self| unrecovered(&run.world, &run.checkers, outlook);
-        let limit = RECOVERY_LIMIT + if outlook.has_operator { RECOVERY_LIMIT } else { 0 };
-        if let Some(obstacle) = self.wait(limit, obstacle)?.filter(|_| outlook.has_views) {
+    fn await_recovery(&mut self) -> Result<(), Halted> {
+        let obstacle = |run: &mut Self| unrecovered(&run.world, &run.checkers, &run.outlook());
+        let limit = RECOVERY_LIMIT + if self.operator.is_some() { RECOVERY_LIMIT } else { 0 };
+        if let Some(obstacle) = self.wait(limit, obstacle)?
+            && self.outlook().can_agree(self.checkers.chain.newest())
+        {
             self.wreck(format!("the faults have ended, but {obstacle}"))?;
         }
         Ok(())
     }
 
-    fn outlook(&self) -> Outlook {
+    pub(super) fn outlook(&self) -> Outlook {
         let peers = self.director.iter().flat_map(Director::connected_peers);
         let connected: Vec<NodeId> = peers.map(|peer| peer as NodeId).collect();
         let is_lost = |node: &NodeId| {
@@ -145,16 +147,21 @@ impl Runner<'_> {
             is_gone || self.checkers.chunks.damaged.contains(node)
         };
         let lost: Vec<NodeId> = (0..self.world.shared.net.peers).filter(is_lost).collect();
-        let restarted: Vec<NodeId> = self.aftermath.restarted.iter().copied().collect();
         let has_operator = self.world.shared.settings.operator && lost.len() == 1;
         let leaving = self.aftermath.leaving.iter().copied().collect();
-        let mut outlook =
-            Outlook { connected, leaving, restarted, lost, has_operator, has_views: false };
-        outlook.has_views = outlook.can_agree(self.checkers.chain.newest());
+        let mut outlook = Outlook { connected, leaving, lost, has_operator, ..Outlook::default() };
+        // A peer's own word can only take its excuse away.
+        for &node in self.aftermath.restarted.iter().filter(|_| !outlook.lost.is_empty()) {
+            let status = self.world.status(node).unwrap_or_default();
+            outlook.unadmitted.extend((!status.admitted).then_some(node));
+            let is_behind = !(status.admitted && status.waiting.is_empty());
+            let is_near = self.aftermath.doubted.contains(&(node as usize));
+            outlook.doubted.extend((is_behind && is_near).then_some(node));
+        }
         outlook
     }
 
-    fn read_back(&mut self, outlook: &Outlook) -> Result<(), Halted> {
+    fn read_back(&mut self) -> Result<(), Halted> {
         self.begin("read-back");
         let sites = self.director.as_ref().map(Director::connected_sites).unwrap_or_default();
         let errands = Errands::read_back(&self.workload, &self.evidence.records, sites.len());
@@ -162,21 +169,26 @@ impl Runner<'_> {
             self.put_to_work(site, Traffic::Errands(errands.into()));
         }
         // A workload's invariants may concern any role, so they need all of them to serve.
-        if outlook.is_whole(self.checkers.chain.newest()) {
+        if self.outlook().is_whole(self.checkers.chain.newest()) {
             self.spawn(sites[0], Stage::Check);
         }
         self.finish_stage()
     }
 
     /// Waits for every move to end and every acknowledged chunk to be on all its holders.
-    fn audit(&mut self, outlook: &Outlook) -> Result<(), Halted> {
+    fn audit(&mut self) -> Result<(), Halted> {
         self.begin("audit");
         let mut obstacle = |run: &mut Self| {
-            let view = run.checkers.chain.newest().clone();
+            let (view, outlook) = (run.checkers.chain.newest().clone(), run.outlook());
             let must_work = |slot| outlook.must_work(&view, &view.slot(slot));
-            let moving = if view.retargeted().0 > 1 { unplaced(&view, must_work) } else { None };
-            let unrepaired = || run.checkers.chunks.unrepaired(&run.world, &view, outlook);
-            moving.or_else(unrepaired).filter(|_| outlook.has_views)
+            let misplaced = || {
+                let short = || copies::short(&view, must_work);
+                let lingering = || copies::lingering(&view, must_work);
+                unplaced(&view, must_work).or_else(short).or_else(lingering)
+            };
+            let moving = if view.retargeted().0 > 1 { misplaced() } else { None };
+            let unrepaired = || run.checkers.chunks.unrepaired(&run.world, &view, &outlook);
+            moving.or_else(unrepaired).filter(|_| outlook.can_agree(&view))
         };
         let (start, mut before) = (self.world.now, None);
         while let Some(left) = self.wait(REPAIR_LIMIT, &mut obstacle)? {

@@ -8,11 +8,11 @@ use super::draw::{ms, within};
 use crate::Settings;
 use crate::world::MOMENTS;
 use selvedge_scenario::FaultKind::{self, *};
-use selvedge_scenario::{Amount, Fault, Scenario, Span, Who};
+use selvedge_scenario::{Amount, Fault, Phase, Scenario, Span, Who};
 use selvedge_types::{Duration, Rng};
 
 /// The kinds that lose nothing that was synced, with how likely each is to be in a seed's mix.
-const PASSING: [(FaultKind, usize); 10] = [
+const PASSING: [(FaultKind, usize); 11] = [
     (Kill, 2),
     (PowerLoss, 2),
     (Stop, 1),
@@ -23,22 +23,26 @@ const PASSING: [(FaultKind, usize); 10] = [
     (FullDisk, 1),
     (FailingSync, 1),
     (ClockJump, 1),
+    (Drain, 1),
 ];
 
 pub struct Plan<'a> {
     pub rng: &'a mut Rng,
     pub scenario: &'a mut Scenario,
+    /// A fault that comes after all others, and after a quiet time.
+    pub finale: Option<Fault>,
 }
 
 pub fn add(rng: &mut Rng, scenario: &mut Scenario, settings: &mut Settings) {
     let peers = scenario.fabric.peers;
-    let mut plan = Plan { rng, scenario };
+    let mut plan = Plan { rng, scenario, finale: None };
     let victim = within(plan.rng, 0, peers - 1);
     let mut fewest = 1;
     // These two change the sites, which the other faults go on to name.
     match plan.rng.below(24) {
         0 | 3 if (5..=9).contains(&peers) => plan.strand_writers(),
         1 | 2 if (5..=20).contains(&peers) => plan.test_the_window(),
+        4 | 5 if (3..=5).contains(&peers) => plan.retire_among_the_unsettled(victim),
         _ => {}
     }
     match plan.rng.below(12) {
@@ -54,6 +58,12 @@ pub fn add(rng: &mut Rng, scenario: &mut Scenario, settings: &mut Settings) {
             let minority = within(plan.rng, 1, (peers - 1) / 2);
             (settings.operator, fewest) = (plan.lose(Who::Peers(minority)), peers);
         }
+        9 if plan.rng.one_in(2) => {
+            plan.restart_far_from_a_loss(victim);
+            fewest = 3;
+        }
+        // Every other disk is whole, so an order that names the wrong peer must lose nothing.
+        10 => plan.push(DeclareLost, Who::Peer(victim), |_, _| {}),
         _ => {}
     }
     if plan.rng.one_in(3) {
@@ -68,6 +78,7 @@ pub fn add(rng: &mut Rng, scenario: &mut Scenario, settings: &mut Settings) {
     if plan.scenario.fabric.sites >= 3 && plan.rng.one_in(16) {
         plan.strand_readers();
     }
+    plan.add_finale();
     plan.scenario.faults.sort_by_key(|fault| fault.at);
 }
 
@@ -136,6 +147,9 @@ impl Plan<'_> {
                 fault.one_way = plan.rng.one_in(4);
                 fault.from = plan.rng.one_in(4).then(|| plan.who());
             }
+            if kind == Drain && plan.rng.one_in(2) {
+                fault.lasts = None;
+            }
             if plan.rng.one_in(5) {
                 fault.every = Some(ms(plan.rng.pick(&[700, 2000, 5000])));
             }
@@ -144,6 +158,17 @@ impl Plan<'_> {
                 fault.who = if plan.rng.one_in(4) { who } else { Who::Marked };
             }
         });
+    }
+
+    fn add_finale(&mut self) {
+        let Some(finale) = self.finale.take() else { return };
+        let Scenario { duration, faults, phases, .. } = &mut *self.scenario;
+        for fault in faults.iter_mut().filter(|fault| fault.every.is_some()) {
+            fault.until = Some(*duration);
+        }
+        phases.push(Phase { at: *duration, rate: Some(2.0), ..Phase::default() });
+        *duration = finale.at + ms(2000);
+        faults.push(finale);
     }
 
     /// Damages one peer's disk, perhaps more than once. Returns whether there is an operator.
@@ -172,8 +197,12 @@ impl Plan<'_> {
 
     /// Takes `who` away for good, so that only the rest heal. Returns whether there is an operator.
     fn lose(&mut self, who: Who) -> bool {
-        let kind = self.rng.pick(&[Kill, PowerLoss, Partition]);
-        self.push(kind, who, |_, _| {});
+        let (kind, at) = (self.rng.pick(&[Kill, PowerLoss, Partition, Stop]), self.time());
+        self.scenario.faults.push(Fault::new(at, kind, who));
+        if kind != Partition && self.rng.one_in(2) {
+            let who = if let Who::Peers(_) = who { Who::Share(1_000_000) } else { who };
+            self.push(Remove, who, |_, fault| fault.at = fault.at.max(at));
+        }
         !self.rng.one_in(4)
     }
 

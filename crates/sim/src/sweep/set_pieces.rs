@@ -7,7 +7,7 @@ use super::mischief::Plan;
 use crate::run::REPAIRED;
 use crate::world::ACTIVATING;
 use selvedge_scenario::FaultKind::{self, *};
-use selvedge_scenario::{Amount, Fault, Mix, Phase, Span, Who};
+use selvedge_scenario::{Amount, Fault, Mix, Phase, SETTLE, Span, Who};
 use selvedge_types::Duration;
 
 impl Plan<'_> {
@@ -131,6 +131,37 @@ impl Plan<'_> {
             peer = (peer + within(self.rng, 1, peers - 1)) % peers;
         }
         true
+    }
+
+    /// A peer joins and another is retired, while one or two that were away past the grace time
+    /// are back and take no slots yet.
+    pub fn retire_among_the_unsettled(&mut self, spared: usize) {
+        let peers = self.scenario.fabric.peers;
+        self.scenario.fabric.grace = Some(ms(500));
+        self.scenario.duration = self.scenario.duration.max(ms(10_000));
+        for turn in 0..within(self.rng, 1, 2) {
+            let away = Fault::new(ms(3000 * turn as u64), Kill, Who::Peer((spared + turn) % peers));
+            self.scenario.faults.push(Fault { lasts: Some(ms(2000).into()), ..away });
+        }
+        let join = Fault::new(ms(self.rng.below(6000)), Join, Who::Peers(1));
+        let (kind, who) = (self.rng.pick(&[Leave, Drain]), Who::Peer((spared + 2) % peers));
+        self.scenario.faults.extend([join, Fault::new(ms(self.rng.below(9000)), kind, who)]);
+    }
+
+    /// A peer is lost or wiped, and long before or after that others crash. No operator is needed.
+    pub fn restart_far_from_a_loss(&mut self, victim: usize) {
+        // The other faults fall before this, and some last 13 s.
+        let far = self.scenario.duration + SETTLE + ms(14_000);
+        let mut loss =
+            Fault::new(ms(0), self.rng.pick(&[Kill, PowerLoss, Wipe]), Who::Peer(victim));
+        loss.lasts = (loss.kind == Wipe).then(|| ms(300).into());
+        let who = self.rng.pick(&[Who::HottestOwner, Who::Holders(3), Who::Share(1_000_000)]);
+        let mut crash = Fault::new(ms(0), self.rng.pick(&[Kill, PowerLoss]), who);
+        crash.lasts = Some(ms(self.rng.pick(&[10, 2000])).into());
+        let (early, mut late) = if self.rng.one_in(2) { (loss, crash) } else { (crash, loss) };
+        late.at = far;
+        self.scenario.faults.push(early);
+        self.finale = Some(late);
     }
 
     /// Makes the load one of this mix and rate, and at least this long.

@@ -275,7 +275,8 @@ impl Node {
             local.post.send(&shared.net, done, id, self.boot, Happening::Disk(op));
         }
         for send in out.sends.drain(..) {
-            if let Err((promise, detail)) = process.vouching.answered(&send, &self.disk) {
+            let view = process.machine.view().map(|view| &**view);
+            if let Err((promise, detail)) = process.vouching.answered(&send, &self.disk, view) {
                 local.see(id, Seen::Broken(promise, detail));
             }
             if let Some(to) = shared.net.node(send.to) {

@@ -244,22 +244,20 @@ impl Levelling {
     /// Acts on a slot that is level and has every chunk's bytes.
     pub fn settle(&mut self, cx: &mut Cx, shelf: &mut Shelf, slot: SlotId) {
         let (Some(me), Some(held)) = (shelf.me, shelf.slots.get(slot)) else { return };
-        let is_filled = shelf.chunks.is_filled(slot);
+        let (config, is_filled) = (&held.config, shelf.chunks.is_filled(slot));
         if is_filled && held.standing == Standing::Trusted {
             shelf.chunks.mark_intact(slot);
-            // The last body may come after the epoch has changed, when nothing else would say so.
-            if shelf.replicas.is_blank(slot) && held.level > ViewVersion(0) {
+            let recorded = shelf.replicas.levelled(slot);
+            let newly_down = |&peer: &PeerId| !enough::is_excused(&shelf.view, peer, recorded);
+            let mut down = config.holders.iter().filter(|peer| !config.up.contains(peer));
+            // A blank slot's last body may come after the epoch has changed, when it is not level.
+            let is_mended = shelf.replicas.is_blank(slot) && held.level > ViewVersion(0);
+            if is_mended || (held.is_level() && down.any(newly_down)) {
                 shelf.replicas.record_levelled(slot, held.level);
             }
         }
         if !(held.has_gathered() && (is_filled || cx.bug("move-ready-before-copy"))) {
             return;
-        }
-        let (config, recorded) = (&held.config, shelf.replicas.levelled(slot));
-        let newly_down = |&peer: &PeerId| !enough::is_excused(&shelf.view, peer, recorded);
-        let mut down = config.holders.iter().filter(|peer| !config.up.contains(peer));
-        if held.is_level() && (shelf.replicas.is_blank(slot) || down.any(newly_down)) {
-            shelf.replicas.record_levelled(slot, config.epoch);
         }
         if let Some(next) = &config.next
             && next.contains(&me)

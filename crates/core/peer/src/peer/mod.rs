@@ -17,7 +17,7 @@ use selvedge_role::Registry;
 use selvedge_router::Router;
 use selvedge_types::disk::{Area, DiskDone};
 use selvedge_types::net::{Access, Endpoint, Frame, LinkEvent, Sender};
-use selvedge_types::operation::{Operation, Order};
+use selvedge_types::operation::Operation;
 use selvedge_types::{Bytes, Cx, Duration, Event, Now, OpId, Outputs, Probe, Rng, Standing, Time};
 use selvedge_view::{View, Views};
 
@@ -61,7 +61,8 @@ pub enum Input {
     Outside { op: OpId, result: Result<Bytes, String> },
     /// Hand over every role and stop. Ends with [`Event::Stopped`].
     Stop,
-    /// Hand over every role and slot, and leave for good. Ends with [`Event::Stopped`].
+    /// Hand over every role and slot, and leave for good. Ends with [`Event::Stopped`], or with a
+    /// warning if fewer than three peers would stay.
     Leave,
 }
 
@@ -175,11 +176,6 @@ impl Peer {
         }
     }
 
-    /// Why an operator's request for [`Input::Leave`] should be refused, if it should.
-    pub fn objection_to_leaving(&self) -> Option<String> {
-        self.view()?.objection_to(&Order::Remove(self.parts.identity.name.clone()))
-    }
-
     /// The newest view that the peer has adopted.
     pub fn view(&self) -> Option<&Arc<View>> {
         self.parts.membership.view()
@@ -248,7 +244,8 @@ impl Parts {
             }
             Input::Stop => self.membership.stop(cx),
             Input::Leave => {
-                self.membership.wish(cx, Wish::Order(Order::Remove(self.identity.name.clone())))
+                self.orders.is_leaving = true;
+                self.ask_to_leave(cx);
             }
         }
     }
@@ -256,6 +253,14 @@ impl Parts {
     fn on_link(&mut self, cx: &mut Cx, to: Endpoint, event: LinkEvent) {
         self.membership.on_link(cx, to, event);
         self.router.on_link(cx, to, event);
+    }
+
+    fn ask_to_leave(&mut self, cx: &mut Cx) {
+        if let Some((view, me)) = self.membership.view().zip(self.membership.me())
+            && let Some(order) = self.orders.to_leave(cx, view, me)
+        {
+            self.membership.wish(cx, Wish::Order(order));
+        }
     }
 
     fn warn(&mut self, cx: &mut Cx, text: String) {

@@ -107,6 +107,7 @@ impl Parts {
                 holding.on_view(cx, view.clone(), skipped);
                 self.orders.on_view(cx, &view);
                 self.detours.on_view(cx, &view);
+                self.ask_to_leave(cx);
                 self.router.on_view(cx, view);
                 self.refresh_contact(cx);
                 self.unpark(cx);

@@ -12,8 +12,8 @@ const MAX_QUIET_TIMES: u32 = 30;
 
 #[derive(Clone, Debug)]
 pub(super) struct Moves {
-    /// The version that last changed the target's inputs, and the target if it is still needed.
-    retargeted: ViewVersion,
+    /// What tells the target's inputs apart, and the target if it is still needed.
+    inputs: (ViewVersion, Holders),
     target: Option<Vec<Holders>>,
     /// When the first and the last change of inputs that is not yet acted on were seen.
     unrest: Option<(Time, Time)>,
@@ -48,7 +48,7 @@ impl Moves {
     pub fn new(tuning: &Tuning) -> Moves {
         Moves {
             // A fabric is founded at its target.
-            retargeted: ViewVersion(1),
+            inputs: (ViewVersion(1), Holders::new()),
             target: None,
             unrest: None,
             balanced: true,
@@ -60,8 +60,9 @@ impl Moves {
     }
 
     pub fn on_view(&mut self, now: Time, view: &View) {
-        if view.retargeted() != self.retargeted {
-            (self.retargeted, self.target, self.balanced) = (view.retargeted(), None, false);
+        let inputs = (view.retargeted(), view.stand_ins());
+        if inputs != self.inputs {
+            (self.inputs, self.target, self.balanced) = (inputs, None, false);
             self.unrest = Some((self.unrest.map_or(now, |(first, _)| first), now));
         }
     }
@@ -152,6 +153,9 @@ impl Moves {
     ) {
         let view = round.view;
         let target = self.target.get_or_insert_with(|| view.target());
+        if cx.bug("planner-sheds-a-copy") {
+            target.iter_mut().for_each(|goal| goal.retain(|peer| stays(view, *peer)));
+        }
         let (mut repairs, mut others) = (Vec::new(), Vec::new());
         let mut balanced = true;
         for ((slot, row), goal) in view.rows().zip(target.iter()) {

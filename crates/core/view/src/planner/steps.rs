@@ -64,7 +64,7 @@ pub(super) fn step(view: &View, row: &Row, holders: &Holders, goal: &Holders) ->
         let peer = holders[index];
         (view.is_up(peer), stays(view, peer))
     };
-    let outgoing = surplus.min_by_key(urgency);
+    let outgoing = surplus.clone().min_by_key(urgency);
     // On the way to its target, a slot should not have two copies in one site either.
     let crowding = |peer: &PeerId| {
         let staying = (0..holders.len()).filter(|&index| Some(index) != outgoing);
@@ -73,10 +73,11 @@ pub(super) fn step(view: &View, row: &Row, holders: &Holders, goal: &Holders) ->
     match (goal.iter().copied().filter(usable).min_by_key(crowding), outgoing) {
         (Some(incoming), _) if holders.len() < goal.len() => next.push(incoming),
         (Some(incoming), Some(index)) => next[index] = incoming,
-        (None, Some(index)) if holders.len() > goal.len() && !goal.is_empty() => {
-            // With nobody to take its place, dropping a holder that may yet return gains nothing.
-            view.member(holders[index]).filter(|member| member.draining || member.lost)?;
-            next.remove(index);
+        (None, _) if holders.len() > goal.len() && !goal.is_empty() => {
+            // Nobody can take the place of a holder that is down, since a short target has every
+            // peer that is up. Dropping one that may yet return gains nothing.
+            let is_given_up = |peer| view.member(peer).is_some_and(|it| it.leaving || it.lost);
+            next.remove(surplus.into_iter().find(|&index| is_given_up(holders[index]))?);
         }
         _ => return None,
     }

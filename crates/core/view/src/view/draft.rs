@@ -170,6 +170,8 @@ impl<'a> Draft<'a> {
             };
             let mut term = |row| term(slot.0, row, &mut scratch);
             body.sum = body.sum.wrapping_sub(term(old)).wrapping_add(term(new));
+            body.short_slots += usize::from(!new.holders.is_full());
+            body.short_slots -= usize::from(!old.holders.is_full());
             for (one, other) in [(old, new), (new, old)] {
                 for peer in one.members().filter(|&peer| other.members().all(|own| own != peer)) {
                     toggled.entry(peer).or_default().push(slot);

@@ -110,6 +110,8 @@ struct Body {
     layout: Arc<OnceBox<Layout>>,
     roster_len: usize,
     up_count: usize,
+    /// How many slots have fewer than three holders.
+    short_slots: usize,
     /// The sum of the hashes of all members and rows, which an edit updates in constant time.
     sum: u128,
 }
@@ -280,14 +282,36 @@ impl View {
 
     /// Where each slot belongs. This takes milliseconds, so keep it off the request path.
     pub fn target(&self) -> Vec<Holders> {
-        let takers = self.members().filter(|(_, member)| member.takes_slots());
+        let stand_ins = self.stand_ins();
+        let takers =
+            self.members().filter(|(peer, it)| it.takes_slots() || stand_ins.contains(peer));
         let candidates: Vec<_> = takers
             .map(|(peer, member)| Candidate { peer, site: member.site, weight: member.weight })
             .collect();
         crate::target(&candidates, self.slot_count())
     }
 
-    /// The version that last changed the inputs of [`View::target`].
+    /// The peers that are in the target only because too few take slots for three copies: those
+    /// that are up, and of them first those that mean to stay.
+    pub fn stand_ins(&self) -> Holders {
+        let takers = self.members().filter(|(_, member)| member.takes_slots()).take(3).count();
+        if takers == 3 {
+            return Holders::new();
+        }
+        // Two peers decide nothing once one has stopped, so there a peer must leave while it runs.
+        let may_go = |member: &Member| member.leaving && self.roster_len() < 3;
+        let able = self.members().filter(|(_, it)| it.is_up() && !it.takes_slots() && !may_go(it));
+        let mut able: Vec<_> = able.map(|(peer, it)| (it.leaving, it.draining, peer)).collect();
+        able.sort_unstable();
+        able.into_iter().map(|(.., peer)| peer).take(3 - takers).collect()
+    }
+
+    /// Whether every slot has three holders.
+    pub fn is_redundant(&self) -> bool {
+        self.body.short_slots == 0
+    }
+
+    /// The version that last changed which peers take slots, or their sites or weights.
     pub fn retargeted(&self) -> ViewVersion {
         self.body.header.retargeted
     }

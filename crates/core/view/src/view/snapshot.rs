@@ -140,6 +140,7 @@ impl Body {
             layout: Arc::default(),
             roster_len: members.iter().filter(|member| member.is_listed()).count(),
             up_count: members.iter().filter(|member| member.is_up()).count(),
+            short_slots: rows.iter().filter(|row| !row.holders.is_full()).count(),
             members: members.into_iter().collect(),
             rows: rows.into_iter().collect(),
             sum,

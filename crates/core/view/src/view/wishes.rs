@@ -1,7 +1,7 @@
 //! Whether a view has what a peer or an operator asked for.
 
 use super::{Body, View};
-use crate::{Edit, Wish};
+use crate::{Edit, Member, Wish};
 use alloc::{format, string::String};
 use selvedge_types::operation::Order;
 use selvedge_types::{PeerId, SmolStr};
@@ -10,19 +10,6 @@ impl View {
     /// Whether this view reflects the order. An error names why the order is invalid.
     pub fn has_order(&self, order: &Order) -> Result<bool, String> {
         self.body.has_order(order)
-    }
-
-    /// Why an order that is valid should not be taken from an operator now. A peer that is down
-    /// may always be removed, since two of three can admit no joiner.
-    pub fn objection_to(&self, order: &Order) -> Option<String> {
-        let Order::Remove(name) = order else { return None };
-        let runs = self
-            .find(name)
-            .and_then(|peer| self.member(peer))
-            .is_some_and(|member| member.is_up() && !member.leaving);
-        let staying = self.members().filter(|(_, other)| !other.draining && other.name != *name);
-        (runs && self.roster_len() >= 3 && staying.count() < 3).then(|| format!(
-"removing {name:?} would leave fewer than three copies; add a peer first, or stop it first if the fabric is meant to shrink"))
     }
 
     /// Whether `peer` may stop asking, because its wish is met or can no longer be.
@@ -76,7 +63,9 @@ impl Body {
             found.ok_or_else(|| format!("the fabric has no peer named {name:?}"))
         };
         let heirs = |name: &SmolStr| {
-            self.roster().filter(|(_, other)| other.takes_slots() && other.name != *name).count()
+            // One that is back from past the grace time takes slots at once if it is needed.
+            let is_able = |it: &Member| it.takes_slots() || (it.is_up() && !it.draining);
+            self.roster().filter(|(_, other)| is_able(other) && other.name != *name).count()
         };
         match order {
             Order::Drain(name) if member(name)?.draining => Ok(true),
@@ -89,11 +78,17 @@ impl Body {
             {
                 Ok(true)
             }
-            // A drain prepares for maintenance, so it must not cost a copy. A removal may, since
-            // that is how a fabric shrinks below three peers.
             Order::Drain(name) if heirs(name) < 3 => Err(format!(
                 "draining {name:?} would leave fewer than three copies; add a peer first, or stop it in order"
             )),
+            // A peer that is down may be removed all the same, since two of three can admit no joiner.
+            Order::Remove(name)
+                if member(name)?.is_up() && self.roster_len >= 3 && heirs(name) < 3 =>
+            {
+                Err(format!(
+                    "removing {name:?} would leave fewer than three copies; add a peer first, or stop it first if the fabric is meant to shrink"
+                ))
+            }
             Order::Remove(name) if heirs(name) == 0 => {
                 Err(format!("no other peer could take the slots of {name:?}"))
             }

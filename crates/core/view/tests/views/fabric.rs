@@ -73,9 +73,12 @@ impl Fabric {
         self.decide(numbers.into_iter().map(|n| self.admission(n, Standing::Doubted)).collect())
     }
 
+    pub fn incarnation(&self, number: u32) -> Incarnation {
+        self.view.member(PeerId(number)).and_then(|m| m.incarnation).unwrap_or_default()
+    }
+
     pub fn failure(&self, number: u32) -> Edit {
-        let peer = PeerId(number);
-        let incarnation = self.view.member(peer).and_then(|m| m.incarnation).unwrap_or_default();
+        let (peer, incarnation) = (PeerId(number), self.incarnation(number));
         Edit::Down { peer, incarnation, cause: Cause::Silent }
     }
 

@@ -77,15 +77,73 @@ fn a_lost_site_gets_an_hour() {
 }
 
 #[test]
-fn peers_leave_until_one_is_left() {
+fn peers_leave_until_one_is_left_and_the_third_last_must_be_down() {
     let mut fabric = Fabric::new(5, 2, 64);
     for number in 0..4 {
+        if number == 2 {
+            assert!(fabric.view.has_order(&Order::Remove("p2".into())).is_err());
+            fabric.kill([2]);
+        }
         fabric.order(Order::Remove, number);
         fabric.run(30);
         assert_eq!(fabric.view.roster_len(), 4 - number as usize);
+        assert_eq!(fabric.view.is_redundant(), number < 2);
         fabric.assert_at_target();
     }
     assert!(fabric.view.has_order(&Order::Remove("p4".into())).unwrap_err().contains("no other"));
+}
+
+#[test]
+fn of_two_removals_in_one_view_only_one_may_take_the_last_spare_peer() {
+    let mut fabric = Fabric::new(4, 4, 16);
+    let orders = ["p0", "p1"].map(|name| Edit::Order(Order::Remove(name.into())));
+    assert_eq!(fabric.decide(orders.into()), 1);
+}
+
+#[test]
+fn peers_that_have_yet_to_settle_take_a_leavers_slots() {
+    let mut fabric = Fabric::new(3, 3, 64);
+    for number in [0, 1] {
+        fabric.kill([number]);
+        fabric.run(700);
+        fabric.start([number]);
+        // A stalled peer does not settle, however long the next one is away.
+        let (peer, incarnation) = (PeerId(number), fabric.incarnation(number));
+        fabric.decide(vec![Edit::Stalled { peer, incarnation, stalled: true }]);
+    }
+    fabric.start([0, 1]);
+    fabric.grow_to(4);
+    fabric.order(Order::Remove, 2);
+    fabric.run(10);
+    assert!([0, 1].iter().all(|&number| fabric.view.member(PeerId(number)).unwrap().out));
+    assert!(fabric.view.was_removed("p2"));
+    assert!(fabric.slots().all(|(_, config)| config.up.len() == 3));
+}
+
+#[test]
+fn a_peer_that_is_drained_or_leaving_holds_slots_while_no_third_peer_can() {
+    for order in [Order::Drain, Order::Remove] {
+        let mut fabric = Fabric::new(4, 4, 64);
+        fabric.kill([3]);
+        fabric.order(order, 0);
+        fabric.run(700);
+        assert!(fabric.slots().all(|(_, config)| config.up.len() == 3));
+        fabric.start([3]);
+        fabric.run(10);
+        assert_eq!(fabric.view.slots_of(PeerId(0)).len(), 0);
+    }
+}
+
+#[test]
+fn three_peers_are_not_redundant_once_a_lost_one_holds_nothing() {
+    let mut fabric = Fabric::new(3, 3, 16);
+    fabric.kill([2]);
+    fabric.order(Order::DeclareLost, 2);
+    fabric.run(10);
+    assert_eq!((fabric.view.roster_len(), fabric.view.is_redundant()), (3, false));
+    fabric.start([2]);
+    fabric.run(10);
+    assert!(fabric.view.is_redundant());
 }
 
 #[test]

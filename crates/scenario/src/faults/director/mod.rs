@@ -5,7 +5,7 @@ mod victims;
 use super::{Action, Conditions, Cut, Disk, Impairment, Process, Timeline};
 use crate::{Amount, Fault, FaultKind, Placement, Who, Workload, stream};
 use selvedge_types::{Duration, Rng, Time};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 #[derive(Clone, Copy)]
@@ -27,6 +27,7 @@ enum Cue {
         life: u32,
     },
     Heal(u32),
+    Undrain(usize),
     Mend {
         peer: usize,
         id: u32,
@@ -139,6 +140,11 @@ impl Director {
         if sites.is_empty() { vec![0] } else { sites }
     }
 
+    /// The peers that restarted so near to a loss that their slots may rightly wait.
+    pub fn doubted_peers(&self) -> BTreeSet<usize> {
+        super::restarted_near_a_loss(self.workload.topology(), &self.timeline)
+    }
+
     /// What has been ordered so far.
     pub fn into_timeline(self) -> Timeline {
         self.timeline
@@ -165,6 +171,7 @@ impl Director {
             Cue::Disarm => self.armed.clear(),
             Cue::CopyDisks => self.order(Action::CopyDisks),
             Cue::Heal(id) => self.order(Action::Heal(id)),
+            Cue::Undrain(peer) => self.order(Action::Undrain(peer)),
             Cue::Restart(peer) => {
                 let holds = &mut self.holds[peer];
                 holds.down -= 1;
@@ -256,6 +263,15 @@ impl Director {
             }
             (FaultKind::DeclareLost, _) => {
                 self.order(Action::DeclareLost(peer));
+                return None;
+            }
+            (FaultKind::Drain, _) => {
+                self.order(Action::Drain(peer));
+                return Some(Cue::Undrain(peer));
+            }
+            (FaultKind::Remove, _) if !is_up => {
+                self.holds[peer].down += 1;
+                self.order(Action::Remove(peer));
                 return None;
             }
             (FaultKind::Lossy, Some(Amount::Share(ppm))) => impairment.loss_ppm = ppm,

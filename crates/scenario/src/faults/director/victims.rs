@@ -40,9 +40,9 @@ impl Director {
             members.iter().copied().filter(|&peer| sites.contains(&machines[peer].site)).collect()
         };
         let draw = |count: usize, rng: &mut Rng| {
-            // An operator declares the dead lost, and every other fault falls on the living.
+            // An operator gives up the dead, and every other fault falls on the living.
             let wanted = match self.workload.scenario().faults[fault].kind {
-                FaultKind::DeclareLost => Process::Dead,
+                FaultKind::DeclareLost | FaultKind::Remove => Process::Dead,
                 _ => Process::Running,
             };
             let mut peers = members.clone();

@@ -72,7 +72,7 @@ function readTrace({ lines, end: endNanos }) {
         return label ? begin(`impaired ${peer}`, at, [peer], "impaired", label) : `peer-${peer}: mended`;
       }
       default:
-        return begin(null, at, [peer], "instant", { Join: "joined", Corrupt: "blocks rot", DeclareLost: "declared lost" }[name] ?? name);
+        return begin(null, at, [peer], "instant", { Join: "joined", Corrupt: "blocks rot", DeclareLost: "declared lost", Drain: "drained", Undrain: "undrained", Remove: "removed" }[name] ?? name);
     }
   }
 
