@@ -259,7 +259,7 @@ impl Holding {
             Notice::Read { ticket, bytes } => serving.on_read(cx, shelf, ticket, bytes),
             Notice::Stored { ticket, ok } => {
                 if let Some(slot) = serving.on_stored(cx, shelf, ticket, ok) {
-                    levelling.audit_later(cx, shelf, slot);
+                    levelling.on_stored(cx, shelf, slot);
                 }
             }
             Notice::Learned { ticket, ok } => levelling.on_learned(cx, shelf, ticket, ok),

@@ -6,6 +6,7 @@ use crate::stream::{self, Stream};
 use crate::wake::Key;
 use crate::wire::{Outbox, Signal};
 use selvedge_types::net::{Endpoint, LinkEvent};
+use slotmap::Key as _;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -43,7 +44,9 @@ impl Links {
         Some(key)
     }
 
-    pub(super) fn accept(&mut self, cx: &mut Context) {
+    pub(super) fn accept(&mut self) {
+        let waker = self.woken.waker(Key::null());
+        let cx = &mut Context::from_waker(&waker);
         for _ in 0..ACCEPTS_PER_ROUND {
             let Some(door) = &self.door else { return };
             let Poll::Ready(accepted) = door.listener.poll_accept(cx) else { return };
@@ -63,7 +66,7 @@ impl Links {
                 self.ready.push(key);
             }
         }
-        cx.waker().wake_by_ref();
+        self.ready.push(Key::null());
     }
 
     fn insert(&mut self, socket: Socket, to: Option<Endpoint>) -> Key {
@@ -87,6 +90,8 @@ impl Links {
         if self.next_sweep <= self.now {
             self.next_sweep = self.now + SWEEP;
             self.sweep();
+            // A listener that has failed is woken by nothing else.
+            self.ready.push(Key::null());
         }
     }
 

@@ -16,7 +16,7 @@ use selvedge_types::net::{
     Access, Endpoint, Frame, Lane, LinkEvent, MAX_FRAME_BYTES, Outgoing, SocketAddr,
 };
 use selvedge_types::{ClientId, SmolStr, Table};
-use slotmap::SlotMap;
+use slotmap::{Key as _, SlotMap};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::Context;
@@ -121,7 +121,7 @@ pub struct Links {
     deadlines: BTreeSet<(Instant, Key)>,
     next_sweep: Instant,
     woken: ReadyList,
-    /// Links to poll in the next round, whether or not they are woken.
+    /// Links to poll in the next round, whether or not they are woken. The null key is the listener.
     ready: Vec<Key>,
     dirty: Vec<Key>,
     arrivals: Vec<Arrival>,
@@ -191,7 +191,7 @@ impl Links {
             deadlines: BTreeSet::new(),
             next_sweep: now,
             woken: ReadyList::default(),
-            ready: Vec::new(),
+            ready: vec![Key::null()],
             dirty: Vec::new(),
             arrivals: Vec::new(),
             happenings: 0,
@@ -206,13 +206,12 @@ impl Links {
     /// Accepts, reads and times out whatever is ready, and adds the results to `arrivals`.
     pub fn poll(&mut self, cx: &mut Context, arrivals: &mut Vec<Arrival>) {
         self.now = Instant::now();
-        self.accept(cx);
         let mut ready = std::mem::take(&mut self.ready);
         self.woken.take(cx, &mut ready);
         ready.sort_unstable();
         ready.dedup();
         for key in ready.drain(..) {
-            self.serve(key);
+            if key.is_null() { self.accept() } else { self.serve(key) }
         }
         if self.ready.is_empty() {
             self.ready = ready;

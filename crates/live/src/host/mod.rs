@@ -61,6 +61,8 @@ pub struct Running {
 pub struct Host {
     peer: Peer,
     out: Outputs,
+    /// Whether the core has had an input since it was last flushed.
+    unflushed: bool,
     clock: Clock,
     links: Links,
     disk: Disk,
@@ -97,8 +99,18 @@ pub fn start(settings: Settings) -> Result<Running> {
     let (clock, mut out) = (Clock::default(), Outputs::default());
     let peer = Peer::boot(clock.now(), config, &mut out);
     let fault_switch = settings.fault_switch;
-    let mut host =
-        Host { peer, out, clock, links, disk, logbook, address, fault_switch, _folder: folder };
+    let mut host = Host {
+        peer,
+        out,
+        unflushed: true,
+        clock,
+        links,
+        disk,
+        logbook,
+        address,
+        fault_switch,
+        _folder: folder,
+    };
     host.read_faults()?;
     let (handle, mailbox) = Mailbox::new();
     let mut event_loop = Box::new(EventLoop::new(host, mailbox, handle.clone(), registry));
@@ -132,6 +144,7 @@ impl Host {
     }
 
     fn handle(&mut self, input: Input) {
+        self.unflushed = true;
         self.peer.handle(self.clock.now(), input, &mut self.out);
     }
 }

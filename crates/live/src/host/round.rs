@@ -56,8 +56,10 @@ impl EventLoop {
         self.dispatch();
         self.read();
         let host = &mut self.host;
-        self.next_tick = host.peer.flush(host.clock.now(), &mut host.out);
-        self.dispatch();
+        if std::mem::take(&mut host.unflushed) {
+            self.next_tick = host.peer.flush(host.clock.now(), &mut host.out);
+            self.dispatch();
+        }
 
         let Host { peer, clock, links, disk, logbook, .. } = &mut self.host;
         logbook.check(|| peer.status(clock.now()).ready, links.traffic().wan_bytes);

@@ -60,6 +60,9 @@ pub struct Levelling {
     /// Slots whose copies may differ, and when to compare them.
     unaudited: BTreeSet<SlotId>,
     audit_at: Time,
+    /// Slots that are to be compared only because they took a chunk. Every member takes it, and
+    /// the first to ask the others does so for all.
+    written: BTreeSet<SlotId>,
     /// Moves that this peer is ready for, once the journal is durable.
     ready: VecDeque<(Lsn, SlotId, ViewVersion)>,
     trusted: Vec<SlotId>,
@@ -76,6 +79,7 @@ impl Levelling {
             questions: BTreeMap::new(),
             unaudited: BTreeSet::new(),
             audit_at: Time::NEVER,
+            written: BTreeSet::new(),
             ready: VecDeque::new(),
             trusted: Vec::new(),
             tickets: 0,
@@ -99,7 +103,20 @@ impl Levelling {
 
     /// Another member may lack something of the slot, or have something that this one lacks.
     pub fn audit_later(&mut self, cx: &mut Cx, shelf: &Shelf, slot: SlotId) {
-        if self.unaudited.insert(slot) && self.audit_at == Time::NEVER {
+        self.unaudited.insert(slot);
+        self.plan_audit(cx, shelf);
+    }
+
+    /// The slot was sent a chunk, which another member may have missed.
+    pub fn on_stored(&mut self, cx: &mut Cx, shelf: &Shelf, slot: SlotId) {
+        // A question that is asked again may tell one member of the chunk, and not the other.
+        let is_asking = self.rounds.contains_key(&slot);
+        if is_asking { &mut self.unaudited } else { &mut self.written }.insert(slot);
+        self.plan_audit(cx, shelf);
+    }
+
+    fn plan_audit(&mut self, cx: &mut Cx, shelf: &Shelf) {
+        if self.audit_at == Time::NEVER {
             let after = shelf.tuning.audit_after;
             self.audit_at = cx.now + cx.rng.between(after / 2, after);
         }
@@ -137,8 +154,12 @@ impl Levelling {
     ) {
         match message {
             LevellingMessage::Ask(questions) => {
-                for slot in report::answer(cx, shelf, from, &questions) {
-                    self.audit_later(cx, shelf, slot);
+                for (slot, same) in report::answer(cx, shelf, from, &questions) {
+                    if same {
+                        self.written.remove(&slot);
+                    } else {
+                        self.audit_later(cx, shelf, slot);
+                    }
                 }
             }
             LevellingMessage::Tell(reports) => {
@@ -320,6 +341,7 @@ impl Levelling {
         if cx.now >= self.audit_at {
             self.audit_at = Time::NEVER;
             self.unbegun.append(&mut self.unaudited);
+            self.unbegun.append(&mut self.written);
             self.begin_at = cx.now;
         }
         if cx.now >= self.begin_at {

@@ -74,9 +74,14 @@ fn digest(shelf: &Shelf, slot: SlotId) -> u64 {
     logs.chain(fences).map(hash).fold(0, u64::wrapping_add)
 }
 
-/// Answers `questions`, and returns the slots of which the asker has something else.
-pub fn answer(cx: &mut Cx, shelf: &Shelf, from: PeerId, questions: &[Question]) -> Vec<SlotId> {
-    let (mut differing, mut reports, mut items) = (Vec::new(), Vec::new(), 0);
+/// Answers `questions`, and says of each slot in its present epoch whether the asker has the same.
+pub fn answer(
+    cx: &mut Cx,
+    shelf: &Shelf,
+    from: PeerId,
+    questions: &[Question],
+) -> Vec<(SlotId, bool)> {
+    let (mut compared, mut reports, mut items) = (Vec::new(), Vec::new(), 0);
     for &Question { slot, epoch, chunks, roles } in questions {
         let Some(held) = shelf.slots.get(slot).filter(|held| held.config.epoch == epoch) else {
             continue;
@@ -94,9 +99,7 @@ pub fn answer(cx: &mut Cx, shelf: &Shelf, from: PeerId, questions: &[Question]) 
                 |(role, &generation): (&RoleId, _)| Fence { role: role.clone(), generation };
             report.fences.extend(fences(shelf, slot).map(fence));
         }
-        if !(same_chunks && same_roles) {
-            differing.push(slot);
-        }
+        compared.push((slot, same_chunks && same_roles));
         items += 1 + report.logs.len() + report.fences.len();
         reports.push(report);
         if items >= ITEMS_PER_MESSAGE {
@@ -112,5 +115,5 @@ pub fn answer(cx: &mut Cx, shelf: &Shelf, from: PeerId, questions: &[Question]) 
     if !reports.is_empty() {
         shelf.send(cx, from, Lane::Data, &LevellingMessage::Tell(reports));
     }
-    differing
+    compared
 }
