@@ -1,7 +1,7 @@
 //! What the checkers are given.
 
-use crate::{Action, Findings, HostClock, PlacementLog, SiteRecord, Timeline, Workload};
 use crate::faults::{Conditions, Machine, Process, restarted_near_a_loss};
+use crate::{Action, Findings, HostClock, PlacementLog, SiteRecord, Timeline, Workload};
 use selvedge_types::{Duration, Event, Generation, Hash, RoleId, SlotId, Time, ViewVersion};
 use serde::{Deserialize, Serialize};
 use std::cell::OnceCell;

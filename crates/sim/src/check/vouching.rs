@@ -108,7 +108,7 @@ impl Vouching {
                 return Ok(());
             };
             let frame = Frame { head, body: send.frame.body.clone() };
-            return self.answered(&Outgoing { to: Endpoint::Peer(to), lane, frame }, disk);
+            return self.answered(&Outgoing { to: Endpoint::Peer(to), lane, frame }, disk, view);
         }
         // A fenced write's answer waits for the journal, and a later view may take the slot away.
         let has_moved = |hash: &Hash| {
