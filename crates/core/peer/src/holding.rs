@@ -208,6 +208,12 @@ impl Holding {
         owners.on_proof(cx, &mut around);
     }
 
+    /// A fellow holder may have come within reach.
+    pub fn on_detour(&mut self, cx: &mut Cx) {
+        let (owners, mut around) = self.owners();
+        owners.resend(cx, &mut around);
+    }
+
     /// One of the peer's own operations ended.
     pub fn on_outcome(&mut self, cx: &mut Cx, op: OpId, outcome: Outcome) {
         let Some(outcome) = self.serving.on_outcome(cx, &self.shelf, op, outcome) else { return };

@@ -213,11 +213,12 @@ impl Courier {
         // open a link to each, or send each a view.
         let earlier = |upto: usize| ranks[..upto].iter().take_while(|&&peer| Some(peer) != me);
         let gatherers = ranks.len().isqrt();
-        let has_detour = ranks.len() > tuning.direct_roster
+        let is_gathered = ranks.len() > tuning.direct_roster
             && earlier(gatherers).count() == gatherers
             && desk.is_leisurely();
-        let draw = me.map_or(self.draw, |me| me.0 as usize);
-        let start = if has_detour { draw % gatherers } else { 0 };
+        // Each view forgives the silent, so without the count a cut link would be tried for ever.
+        let draw = me.map_or(self.draw, |me| me.0 as usize).wrapping_add(self.silences as usize);
+        let start = if is_gathered { draw % gatherers } else { 0 };
         let turn = ranks[start..gatherers].iter().chain(&ranks[..start]).chain(&ranks[gatherers..]);
 
         let is_large = ranks.len() > LARGE_ROSTER;

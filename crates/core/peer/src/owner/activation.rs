@@ -270,8 +270,12 @@ impl Activation {
         ));
     }
 
+    pub fn is_resending(&self) -> bool {
+        self.resends > 0 && self.resend_at != Time::NEVER
+    }
+
     /// Asks again every member that has not answered for all that was sent.
-    fn prompt(&mut self, cx: &mut Cx, shelf: &Shelf) {
+    pub fn prompt(&mut self, cx: &mut Cx, shelf: &Shelf) {
         let generation = self.generation;
         let asked = if self.phase == Phase::Running {
             let sent =

@@ -181,6 +181,14 @@ impl Owners {
         }
     }
 
+    /// Sends again, without waiting, what has been sent again already and still has no answer.
+    pub fn resend(&mut self, cx: &mut Cx, around: &mut Around) {
+        let stuck = self.active.values().filter(|it| it.is_resending()).map(|it| it.role.clone());
+        for role in stuck.collect::<Vec<_>>() {
+            self.with(cx, around, &role, |it, cx, around, _| it.prompt(cx, around.shelf));
+        }
+    }
+
     /// An effect ended with this result, or with `None` if it must be sent again.
     pub fn on_effect(
         &mut self,

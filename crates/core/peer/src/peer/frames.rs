@@ -95,7 +95,10 @@ impl Parts {
         match self.detours.on_message(cx, view, from, (message, arrival.frame.body.clone())) {
             Outcome::Nothing => {}
             Outcome::Carried => self.counters.carried += 1,
-            Outcome::Found(peer) => self.on_link(cx, peer, LinkEvent::Broken),
+            Outcome::Found(peer) => {
+                self.on_link(cx, peer, LinkEvent::Broken);
+                self.holding.iter_mut().for_each(|holding| holding.on_detour(cx));
+            }
             Outcome::Arrived(from, frame) => {
                 self.on_arrival(cx, Arrival { from, frame, ..*arrival })
             }
