@@ -29,6 +29,12 @@ pub struct Settings {
     pub reordered_writes: bool,
     /// How many courier roles test messages, timers and fenced writes.
     pub couriers: u32,
+    /// Whether a test role migrates to a second version, which peers get when they restart.
+    pub upgrade: bool,
+    /// Whether the run ends by starting a second process under a running peer's name.
+    pub twin: bool,
+    /// Each peer that joins or restarts draws a weight up to this.
+    pub heaviest: u16,
     /// Whether an operator declares a peer lost when the fabric waits for it, and it is the only
     /// one that is gone or damaged.
     pub operator: bool,
@@ -105,6 +111,9 @@ impl Default for Settings {
             drift_ppm: 100,
             reordered_writes: false,
             couriers: 0,
+            upgrade: false,
+            twin: false,
+            heaviest: 1,
             operator: false,
             fullest_percent: None,
             moved_percent: None,

@@ -1,6 +1,6 @@
 //! The simulator for one program's roles and workloads.
 
-use crate::sweep::{self, Courier, Couriers, Sweep};
+use crate::sweep::{self, Courier, Couriers, Heirlooms, Pence, Pounds, Sweep};
 use crate::trace::Comparison;
 use crate::users::{Scripts, scripts};
 use crate::{Error, Header, Options, Run, Workload, run};
@@ -81,6 +81,17 @@ impl Simulator {
         Simulator { registry, previous, ..self.clone() }
             .declare(Courier::KIND, count)
             .workload(Couriers(count))
+    }
+
+    pub(crate) fn with_heirlooms(self, is_wanted: bool) -> Simulator {
+        if !is_wanted {
+            return self;
+        }
+        let previous = self.previous.as_ref().unwrap_or(&self.registry).clone();
+        let registry = self.registry.clone().with_role::<Pence>();
+        self.with_registry(registry)
+            .upgrading_from(&previous.with_role::<Pounds>())
+            .workload(Heirlooms)
     }
 
     /// Runs `scenario` on the caller's thread. The same build, scenario and seed give the same run.

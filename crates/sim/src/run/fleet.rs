@@ -35,7 +35,8 @@ pub fn lay_out(
     threads: usize,
     rng: &mut Rng,
 ) -> Result<World, Error> {
-    let (topology, peers) = (workload.topology(), workload.scenario().most_peers());
+    let topology = workload.topology();
+    let peers = workload.scenario().most_peers() + usize::from(settings.twin);
     let count = topology.sites();
     let is_large = |site: &usize| {
         topology.members(*site).len() >= SMALLEST_SPLIT_SITE.max(peers / MOST_SPLIT_SITES)
@@ -124,6 +125,11 @@ impl Fleet {
 
     /// Starts a peer or a client, on whatever its disk holds.
     pub fn start(&self, world: &mut World, id: NodeId, view: &View) {
+        self.start_as(world, id, id, view);
+    }
+
+    /// The same, under the name of the peer `name`.
+    pub fn start_as(&self, world: &mut World, id: NodeId, name: NodeId, view: &View) {
         let net = &mut world.shared.net;
         let (peers, host) = (net.peers, &mut net.hosts[id as usize]);
         (host.life, host.boot) = (Life::Running, host.boot + 1);
@@ -135,6 +141,9 @@ impl Fleet {
         world.with(id, |node, local, shared| {
             let (seed, seeds) = (local.rng.u64(), seeds(view, id, &mut local.rng));
             let (probe, tuning) = (self.probe, self.tuning.clone());
+            // A founder's weight is 1 in the founding view, so any other makes slots move.
+            let heaviest = if is_first { 1 } else { shared.settings.heaviest.max(1) };
+            let weight = 1 + (seed % u64::from(heaviest)) as u16;
             node.start(local, shared, |now, out| {
                 if id >= peers {
                     let (site, mut tuning) = (Some(site), tuning.router);
@@ -145,10 +154,10 @@ impl Fleet {
                 }
                 let identity = Identity {
                     fabric: view.fabric(),
-                    name: peer_name(id as usize),
+                    name: peer_name(name as usize),
                     site,
                     address: address(id),
-                    weight: 1,
+                    weight,
                     kinds: registry.kinds(),
                     seeds,
                 };

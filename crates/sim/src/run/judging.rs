@@ -64,7 +64,8 @@ impl Runner<'_> {
                     .for_each(|director| director.marked(now, mark, node as usize));
             }
             Seen::Fatal(reason) => {
-                if !self.checkers.chain.newest().was_removed(self.world.shared.names.of(node)) {
+                let name = self.world.shared.names.of(node);
+                if !self.checkers.chain.newest().was_removed(name) && self.twin() != Some(node) {
                     return Err((Promise::NoCrash, format!("it gave up: {reason}")));
                 }
             }

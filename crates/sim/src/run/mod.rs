@@ -8,6 +8,7 @@ mod outside;
 mod racks;
 mod repairs;
 mod stages;
+mod twin;
 
 pub(crate) use outside::MakeResource;
 pub(crate) use repairs::REPAIRED;
@@ -106,7 +107,7 @@ pub fn run(
 ) -> Result<Run, Error> {
     scenario.validate()?;
     let settings = Settings::of(scenario)?;
-    let simulator = simulator.with_couriers(settings.couriers);
+    let simulator = simulator.with_couriers(settings.couriers).with_heirlooms(settings.upgrade);
     let workload = Workload::new(scenario, seed, bodies(scenario, &settings), 0);
     let Options { threads, trace, steps, log } = options;
 

@@ -32,15 +32,16 @@ impl Runner<'_> {
         self.read_back()?;
         self.audit()?;
         // Repair may have made room for a joiner, or given a role another owner.
-        self.await_recovery()
+        self.await_recovery()?;
+        self.start_twin()
     }
 
-    fn begin(&mut self, stage: &str) {
+    pub(super) fn begin(&mut self, stage: &str) {
         self.trace.announce(self.world.now, format!("stage: {stage}"));
     }
 
     /// Runs until `obstacle` names none, or gives the one that is left after `limit`.
-    fn wait(
+    pub(super) fn wait(
         &mut self,
         limit: Nanos,
         mut obstacle: impl FnMut(&mut Self) -> Option<String>,

@@ -64,7 +64,8 @@ fn load(rng: &mut Rng) -> Load {
     let mut weight = || rng.pick(&[0.0f64, 1.0, 1.0, 4.0]);
     let (chunk_get, chunk_put, role_read) = (weight(), weight(), weight());
     let mix = Mix { chunk_get, chunk_put, role_read, role_write: weight().max(0.25) };
-    let sizes = &[32, 600, 4096, 20_000][..within(rng, 1, 4)];
+    let kinds = if rng.one_in(32) { 5 } else { within(rng, 1, 4) };
+    let sizes = &[32, 600, 4096, 20_000, 150_000][..kinds];
     Load {
         rate: rng.pick(&[5.0, 20.0, 40.0, 100.0]),
         preload_chunks: rng.pick(&[0, 8, 8, 40, 120]),
@@ -88,6 +89,9 @@ fn settings(rng: &mut Rng, seed: u64) -> Settings {
         drift_ppm: rng.pick(&[0, 100, 10_000]),
         reordered_writes: rng.one_in(4),
         couriers: rng.pick(&[0, 2, 3]),
+        upgrade: rng.one_in(4),
+        twin: rng.one_in(8),
+        heaviest: rng.pick(&[1, 1, 1, 1, 3, 100]),
         ..Settings::default()
     }
 }

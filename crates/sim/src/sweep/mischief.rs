@@ -98,8 +98,10 @@ impl Plan<'_> {
 
     /// Around each threshold: a round trip, a proof's age, the longest pause, a link's timeout.
     fn span(&mut self) -> Span {
-        let (low, high) =
-            self.rng.pick(&[(1, 60), (60, 800), (800, 4000), (4000, 8000), (5000, 13_000)]);
+        let spans = [(1, 60), (60, 800), (800, 4000), (4000, 8000), (5000, 13_000)];
+        // A few outlast every backoff.
+        let is_long = self.finale.is_none() && self.rng.one_in(40);
+        let (low, high) = if is_long { (20_000, 70_000) } else { self.rng.pick(&spans) };
         let low = low + self.rng.below(high - low);
         Span { low: ms(low), high: ms(if self.rng.one_in(3) { high } else { low }) }
     }

@@ -2,12 +2,14 @@
 
 mod courier;
 mod draw;
+mod heirloom;
 mod mischief;
 mod set_pieces;
 mod shrink;
 
 pub(crate) use courier::{Courier, Couriers};
 pub use draw::draw;
+pub(crate) use heirloom::{Heirlooms, Pence, Pounds};
 pub use shrink::shrink;
 
 use crate::{Error, Run, Simulator, Violation};

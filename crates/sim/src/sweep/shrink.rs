@@ -47,7 +47,10 @@ const LOAD_CHANGES: [Change<Load>; 7] = [
     |load| _ = load.chunk_sizes.pop_last(),
 ];
 
-const SETTINGS_CHANGES: [Change<Settings>; 9] = [
+const SETTINGS_CHANGES: [Change<Settings>; 12] = [
+    |settings| settings.upgrade = false,
+    |settings| settings.twin = false,
+    |settings| settings.heaviest = 1,
     |settings| settings.host = Settings::default().host,
     |settings| settings.couriers = 0,
     |settings| settings.tuning = None,

@@ -1,0 +1,92 @@
+//! A role that is not declared, in two versions, and a workload that calls it while peers go from
+//! the first to the second as they restart.
+
+use crate::{User, Verdict, Workload};
+use selvedge_role::{Context, Flow, Result, Value, role};
+use selvedge_types::Duration;
+use serde::{Deserialize, Serialize};
+
+const HEIRLOOMS: u64 = 2;
+
+/// How many of a run's sites call them.
+const BUSY_SITES: u32 = 2;
+
+/// The first version.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Pounds {
+    pounds: u64,
+}
+
+#[role(kind = "sim-heirloom", crate = selvedge_role)]
+impl Pounds {
+    /// Adds a pound, and returns how many there are.
+    pub fn add(&mut self) -> u64 {
+        self.pounds += 1;
+        self.pounds
+    }
+
+    /// The second version lacks this method, so a call that it finds asleep can never go on.
+    pub async fn doze(flow: Flow<'_, Self>) -> Result {
+        flow.sleep(Duration::from_secs(2)).await
+    }
+}
+
+/// The second version, which the first refuses to touch.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Pence {
+    pence: u64,
+}
+
+#[role(kind = "sim-heirloom", version = 2, crate = selvedge_role)]
+impl Pence {
+    fn on_migrate(_: &mut Context, _from: u32, value: &mut Value) -> Result {
+        *value = serde_json::json!({ "pence": value["pounds"].as_u64().unwrap_or(0) * 100 });
+        Ok(())
+    }
+
+    /// As [`Pounds::add`].
+    pub fn add(&mut self) -> u64 {
+        self.pence += 100;
+        self.pence / 100
+    }
+}
+
+/// Shows that no migration loses or repeats a call, and that a refused call did nothing.
+pub struct Heirlooms;
+
+/// For each call that may have run: its role, and the sum that it was told.
+type Sums = Vec<(u64, Option<u64>)>;
+
+impl Workload for Heirlooms {
+    type Record = Sums;
+
+    async fn run(&self, user: User) -> Result<Sums, String> {
+        let mut sums = Sums::new();
+        while !user.is_over() && user.site() < BUSY_SITES {
+            let name = user.random(HEIRLOOMS);
+            if user.random(16) == 0 {
+                let _any_outcome = user.call(Pounds::at(name).doze()).await;
+            }
+            match user.call(Pounds::at(name).add()).await {
+                Ok(sum) => sums.push((name, Some(sum))),
+                Err(error) if error.may_have_run() => sums.push((name, None)),
+                Err(_) => {}
+            }
+            user.sleep(Duration::from_millis(user.random(300))).await;
+        }
+        Ok(sums)
+    }
+
+    async fn check(&self, _: User, records: Vec<Sums>) -> Verdict {
+        for name in 0..HEIRLOOMS {
+            let calls = || records.iter().flatten().filter(|(own, _)| *own == name);
+            let mut sums: Vec<u64> = calls().filter_map(|(_, sum)| *sum).collect();
+            sums.sort_unstable();
+            let most = calls().count() as u64;
+            if !sums.is_sorted_by(|a, b| a < b) || sums.last() > Some(&most) {
+                return Err(format!("heirloom {name} answered {sums:?} to at most {most} calls"));
+            }
+        }
+        Ok(())
+    }
+}
