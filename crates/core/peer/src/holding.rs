@@ -155,11 +155,14 @@ impl Holding {
             Ask::Order(_) | Ask::Ping | Ask::Inspect(_) => return,
         };
         if let Err(refusal) = result {
-            caller.refuse(cx, shelf.epoch(hash.slot(shelf.view.slot_count())), refusal);
+            let slot = hash.slot(shelf.view.slot_count());
+            self.levelling.hurry(cx, shelf, slot);
+            caller.refuse(cx, shelf.epoch(slot), refusal);
         }
     }
 
     fn on_work(&mut self, cx: &mut Cx, caller: Caller, work: Work) {
+        self.levelling.hurry(cx, &self.shelf, self.shelf.slot_of(&work.invocation.role));
         let (owners, mut around) = self.owners();
         owners.on_request(cx, &mut around, caller, work);
     }
@@ -169,6 +172,7 @@ impl Holding {
         let Holding { shelf, pulls, exports, .. } = self;
         let state = match step {
             Step::Seal(generation) => {
+                self.levelling.hurry(cx, shelf, shelf.slot_of(&role));
                 return replication::on_append(cx, shelf, pulls, (from, &role, generation), None);
             }
             Step::Append { generation, after, records } => {

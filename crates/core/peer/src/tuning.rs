@@ -48,6 +48,8 @@ pub struct HoldingTuning {
     pub patience: Duration,
     /// How long a seal, an append or a levelling question waits before it is sent again.
     pub resend: Duration,
+    /// The time between levelling with one fellow holder and the next, where nothing waits for it.
+    pub question_gap: Duration,
     /// How long a transfer of a role's log may make no progress.
     pub pull_timeout: Duration,
     /// How long after a write its slot is compared with the other holders' copies.
@@ -76,6 +78,7 @@ impl Default for HoldingTuning {
         HoldingTuning {
             patience: Duration::from_secs(1),
             resend: Duration::from_millis(400),
+            question_gap: Duration::from_millis(20),
             pull_timeout: Duration::from_secs(3),
             audit_after: Duration::from_secs(20),
             yield_after: Duration::from_secs(8),
@@ -97,6 +100,7 @@ impl HoldingTuning {
         HoldingTuning {
             patience: rng.between(ms(300), ms(1500)),
             resend: rng.between(ms(150), ms(600)),
+            question_gap: rng.pick(&[ms(0), ms(20), ms(100)]),
             audit_after: rng.between(ms(500), ms(10_000)),
             tail_bytes: rng.pick(&[0, 1 << 10, usual.tail_bytes]),
             page_bytes: rng.pick(&[2 << 10, 16 << 10, usual.page_bytes]),

@@ -6,12 +6,14 @@
 //! restarted disk's doubt, fills an incoming holder, and lets two holders carry on as if a third
 //! that is down did not count. The same exchange, some time after a write, restores third copies.
 
+mod agenda;
 mod enough;
 mod report;
 
 use crate::holding::Asks;
 use crate::replication::Pulls;
 use crate::shelf::{Pos, Shelf};
+use agenda::Agenda;
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{boxed::Box, vec::Vec};
 use arrayvec::ArrayVec;
@@ -30,9 +32,15 @@ const QUESTIONS_PER_MESSAGE: usize = 2048;
 /// take fewer.
 const ROUNDS_PER_MEMBER: usize = 40;
 const STEP: Duration = Duration::from_millis(2);
+/// When peers go down, trusted holders let the roles fail over first. They wait for up to this long
+/// for each peer that is down, and within the limit, since the crowd is what has to be spread out.
+const WAIT_PER_DOWN_PEER: Duration = Duration::from_millis(40);
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
 /// How far the peer has got with one other member.
 enum Progress {
+    /// The question is on the agenda.
+    Listed,
     Asked,
     /// Waiting for these logs, and for the chunk names if there is a ticket.
     Taking {
@@ -47,6 +55,8 @@ struct Round {
     sources: ArrayVec<(PeerId, Progress), 3>,
     retry_at: Time,
     retries: u32,
+    /// Whether a role, a request or a move waits for it, so that its questions skip the agenda.
+    is_urgent: bool,
 }
 
 pub struct Levelling {
@@ -57,6 +67,7 @@ pub struct Levelling {
     begin_at: Time,
     /// Questions wait for the end of the batch, so that each pair of peers shares a message.
     questions: BTreeMap<PeerId, Vec<Question>>,
+    agenda: Agenda,
     /// Slots whose copies may differ, and when to compare them.
     unaudited: BTreeSet<SlotId>,
     audit_at: Time,
@@ -77,6 +88,7 @@ impl Levelling {
             unbegun: BTreeSet::new(),
             begin_at: Time::NEVER,
             questions: BTreeMap::new(),
+            agenda: Agenda::default(),
             unaudited: BTreeSet::new(),
             audit_at: Time::NEVER,
             written: BTreeSet::new(),
@@ -94,7 +106,13 @@ impl Levelling {
             self.begin(cx, shelf, slot);
         } else if must {
             self.unbegun.insert(slot);
-            self.begin_at = self.begin_at.min(cx.now);
+            if is_moving(shelf, slot) {
+                self.begin_at = self.begin_at.min(cx.now);
+            } else if self.begin_at == Time::NEVER {
+                let down = (shelf.view.roster_len() - shelf.view.up_count()) as u32;
+                let wait = (WAIT_PER_DOWN_PEER * down).min(LONGEST_WAIT);
+                self.begin_at = cx.now + cx.rng.between(wait / 4, wait);
+            }
         } else {
             self.audit_later(cx, shelf, slot);
             self.settle(cx, shelf, slot);
@@ -133,15 +151,57 @@ impl Levelling {
             return;
         }
         let others = held.config.up.iter().filter(|&&peer| peer != me);
-        let sources: ArrayVec<_, 3> = others.map(|&peer| (peer, Progress::Asked)).collect();
-        let question = Question::about(shelf, slot, held);
-        for (peer, _) in &sources {
-            self.questions.entry(*peer).or_default().push(question.clone());
-        }
+        let sources: ArrayVec<_, 3> = others.map(|&peer| (peer, Progress::Listed)).collect();
+        let has_roles = shelf.replicas.contents(slot).is_some_and(|it| !it.roles.is_empty());
+        let is_urgent = is_moving(shelf, slot) || has_roles && shelf.vouching(slot).is_none();
         let retry_at = cx.now + 2 * shelf.tuning.resend;
         self.retry_at = self.retry_at.min(retry_at);
-        self.rounds.insert(slot, Box::new(Round { sources, retry_at, retries: 0 }));
+        self.rounds.insert(slot, Box::new(Round { sources, retry_at, retries: 0, is_urgent }));
+        self.dispatch(cx, shelf, slot);
         self.review(cx, shelf, slot);
+    }
+
+    /// Something waits for this peer to be trusted with the slot, if it is not yet.
+    pub fn hurry(&mut self, cx: &mut Cx, shelf: &Shelf, slot: SlotId) {
+        let Some(round) = self.rounds.get_mut(&slot) else { return };
+        if !round.is_urgent && shelf.vouching(slot).is_none() {
+            cx.mark("level-hurried");
+            round.is_urgent = true;
+            self.dispatch(cx, shelf, slot);
+        }
+    }
+
+    /// Puts the round's listed questions on the agenda, or if it is urgent, asks them.
+    fn dispatch(&mut self, cx: &Cx, shelf: &Shelf, slot: SlotId) {
+        let Some(round) = self.rounds.get(&slot) else { return };
+        let listed = round.sources.iter().filter(|(_, it)| matches!(it, Progress::Listed));
+        let is_urgent = round.is_urgent;
+        for fellow in listed.map(|&(fellow, _)| fellow).collect::<ArrayVec<_, 3>>() {
+            if is_urgent {
+                self.ask(cx, shelf, fellow, slot);
+            } else {
+                self.agenda.add(fellow, slot);
+            }
+        }
+    }
+
+    /// Asks `fellow` about the slot, if that is still listed.
+    fn ask(&mut self, cx: &Cx, shelf: &Shelf, fellow: PeerId, slot: SlotId) {
+        let (Some(held), Some(round)) = (shelf.slots.get(slot), self.rounds.get_mut(&slot)) else {
+            return;
+        };
+        if let Some((_, progress @ Progress::Listed)) =
+            round.sources.iter_mut().find(|(peer, _)| *peer == fellow)
+        {
+            *progress = Progress::Asked;
+            round.retry_at = cx.now + shelf.tuning.resend * (2 << round.retries.min(2));
+            self.retry_at = self.retry_at.min(round.retry_at);
+            self.questions.entry(fellow).or_default().push(Question::about(shelf, slot, held));
+        }
+    }
+
+    fn ask_all(&mut self, cx: &Cx, shelf: &Shelf, fellow: PeerId) {
+        self.agenda.take(fellow).into_iter().for_each(|slot| self.ask(cx, shelf, fellow, slot));
     }
 
     pub fn on_message(
@@ -161,6 +221,8 @@ impl Levelling {
                         self.audit_later(cx, shelf, slot);
                     }
                 }
+                // The link is open now, and the questions share a packet with the answers.
+                self.ask_all(cx, shelf, from);
             }
             LevellingMessage::Tell(reports) => {
                 for report in reports {
@@ -182,7 +244,7 @@ impl Levelling {
         let current = shelf.slots.get(slot).is_some_and(|held| held.config.epoch == epoch);
         let Some(round) = self.rounds.get_mut(&slot).filter(|_| current) else { return };
         let asked = |(peer, progress): &&mut (PeerId, Progress)| {
-            *peer == from && matches!(progress, Progress::Asked)
+            *peer == from && matches!(progress, Progress::Asked | Progress::Listed)
         };
         let Some((_, progress)) = round.sources.iter_mut().find(asked) else { return };
         for fence in &fences {
@@ -312,6 +374,10 @@ impl Levelling {
     }
 
     pub fn flush(&mut self, cx: &mut Cx, shelf: &Shelf, asks: &mut Asks) {
+        let (gap, me) = (shelf.tuning.question_gap, shelf.me.unwrap_or(PeerId(0)));
+        while let Some(fellow) = self.agenda.turn(cx.now, gap, me) {
+            self.ask_all(cx, shelf, fellow);
+        }
         // An emptied map keeps a node, which `pop_first` would fetch after every batch.
         while !self.questions.is_empty()
             && let Some((peer, questions)) = self.questions.pop_first()
@@ -366,7 +432,7 @@ impl Levelling {
     }
 
     fn retry(&mut self, cx: &mut Cx, shelf: &mut Shelf, pulls: &mut Pulls, slot: SlotId) {
-        let (Some(held), Some(round)) = (shelf.slots.get(slot), self.rounds.get_mut(&slot)) else {
+        let (Some(_), Some(round)) = (shelf.slots.get(slot), self.rounds.get_mut(&slot)) else {
             self.rounds.remove(&slot);
             return;
         };
@@ -374,7 +440,8 @@ impl Levelling {
             self.rounds.remove(&slot);
             return self.audit_later(cx, shelf, slot);
         }
-        round.retries += 1;
+        let is_listed = |(_, progress): &(_, Progress)| matches!(progress, Progress::Listed);
+        round.retries += u32::from(!round.sources.iter().any(is_listed));
         round.retry_at = cx.now + shelf.tuning.resend * (2 << round.retries.min(2));
         // If every answer is in and they aren't enough, only different answers can help.
         let stuck =
@@ -385,15 +452,10 @@ impl Levelling {
                     logs.iter().for_each(|(role, last)| pulls.queue(role, *peer, *last));
                 }
                 Progress::Taken(_) if !stuck => {}
-                _ => {
-                    *progress = Progress::Asked;
-                    self.questions
-                        .entry(*peer)
-                        .or_default()
-                        .push(Question::about(shelf, slot, held));
-                }
+                _ => *progress = Progress::Listed,
             }
         }
+        self.dispatch(cx, shelf, slot);
         if stuck {
             cx.mark("level-waits-for-holder");
         }
@@ -401,8 +463,12 @@ impl Levelling {
     }
 
     pub fn deadline(&self) -> Time {
-        self.retry_at.min(self.audit_at).min(self.begin_at)
+        self.retry_at.min(self.audit_at).min(self.begin_at).min(self.agenda.deadline())
     }
+}
+
+fn is_moving(shelf: &Shelf, slot: SlotId) -> bool {
+    shelf.slots.get(slot).is_some_and(|held| held.config.next.is_some())
 }
 
 /// A trusted holder among two more that are up gains nothing from being level.

@@ -1,0 +1,70 @@
+//! Questions that no request waits for, let out to one fellow holder at a time.
+//!
+//! A peer shares slots with hundreds of others, and one view may give every peer something to ask
+//! of all of them. Asked at once, that takes the processors from the requests and the failovers.
+
+use alloc::collections::{BTreeMap, BTreeSet};
+use selvedge_types::{Duration, PeerId, SlotId, Time};
+
+/// So many fellows may be asked together, which in a small fabric is all of them.
+const BURST: u32 = 8;
+
+#[derive(Default)]
+pub struct Agenda {
+    slots: BTreeMap<PeerId, BTreeSet<SlotId>>,
+    /// Fellows take turns in the order of their ids, from this one on. Each peer begins at its
+    /// own, so they don't all turn to the same fellow.
+    next: Option<PeerId>,
+    /// When the turns so far will have been paid for.
+    paid: Time,
+}
+
+impl Agenda {
+    pub fn add(&mut self, fellow: PeerId, slot: SlotId) {
+        self.slots.entry(fellow).or_default().insert(slot);
+    }
+
+    /// What there is to ask of `fellow`, out of turn.
+    pub fn take(&mut self, fellow: PeerId) -> BTreeSet<SlotId> {
+        self.slots.remove(&fellow).unwrap_or_default()
+    }
+
+    /// Whose turn it is, if one is due. Turns are `gap` apart.
+    pub fn turn(&mut self, now: Time, gap: Duration, me: PeerId) -> Option<PeerId> {
+        if now < self.deadline() {
+            return None;
+        }
+        let later = self.slots.range(self.next.unwrap_or(me)..).next();
+        let (&fellow, _) = later.or(self.slots.first_key_value())?;
+        let saved = (gap * BURST).as_nanos() as u64;
+        self.paid = self.paid.max(Time(now.0.saturating_sub(saved))) + gap;
+        self.next = Some(PeerId(fellow.0.wrapping_add(1)));
+        Some(fellow)
+    }
+
+    pub fn deadline(&self) -> Time {
+        if self.slots.is_empty() { Time::NEVER } else { self.paid }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use alloc::vec::Vec;
+
+    #[test]
+    fn after_a_burst_fellows_are_asked_a_gap_apart_and_none_is_starved() {
+        let (mut agenda, gap) = (Agenda::default(), Duration::from_millis(10));
+        (0..20).for_each(|fellow| agenda.add(PeerId(fellow), SlotId(fellow)));
+        let (start, mut turns) = (Time(1_000_000_000), Vec::new());
+        while turns.len() < 20 {
+            let now = agenda.deadline().max(start);
+            let fellow = agenda.turn(now, gap, PeerId(15)).unwrap();
+            assert_eq!(agenda.take(fellow).len(), 1);
+            agenda.add(PeerId(15), SlotId(15));
+            turns.push((fellow.0, now - start));
+        }
+        assert!(turns.iter().map(|turn| turn.0).eq((15..20).chain(0..15)));
+        assert_eq!((turns[8].1, turns[9].1, turns[19].1), (Duration::ZERO, gap, gap * 11));
+    }
+}
