@@ -76,7 +76,6 @@ class Fabric:
         self._identities = {n: self._identity(f"p{n}", n) for n in self.peers}
         for n, founder in self._identities.items():
             shutil.move(folder / f"fabric/hosts/p{n}/data/{founder.name}", founder.data)
-            _sync(founder.data)
         self.token: str = tomllib.loads((folder / "fabric/admin.toml").read_text())["token"]
 
     def name(self, peer: int) -> str:

@@ -5,7 +5,17 @@ import time
 
 from ..fabric import GRACE_S
 from ..history import Cut
+from ..network import Pair
 from .stage import PAST_GIVING_UP_S, UNTIL_MOVES_S, Episode, Stage, between
+
+# A link counts as dead after 5 s.
+_UNTIL_DETOURS_S = (8, 9)
+
+
+def _has_detours(peers: list[int], holes: list[Pair]) -> bool:
+    """Whether every two peers reach each other, directly or through one third peer."""
+    reach = {a: set(peers) - {b for at, b in holes if at == a} for a in peers}
+    return all(reach[a] & reach[b] for a, b in holes)
 
 
 def _isolate(on: Stage, *, one_way: bool) -> None:
@@ -32,20 +42,30 @@ def _partial(on: Stage) -> None:
     on.cut([])
 
 
-def _holes(on: Stage) -> None:
+def _holes(on: Stage, *, reset: bool = False) -> None:
     """Up to a quarter of the pairs lose each other, for longer than the grace time."""
     pairs = list(itertools.combinations(on.peers, 2))
     holes = on.rng.sample(pairs, on.rng.randint(1, max(1, len(pairs) // 4)))
-    on.cut(holes + [(b, a) for a, b in holes], reset=on.rng.random() < 0.2)
-    on.sleep(GRACE_S + 8, GRACE_S + 12)
+    holes += [(b, a) for a, b in holes]
+    on.cut(holes, reset=reset)
+    on.sleep(*_UNTIL_DETOURS_S)
+    with on.unnoticed("holes have detours", on.peers if _has_detours(on.peers, holes) else []):
+        on.sleep(GRACE_S, GRACE_S + 4)
     on.cut([])
+
+
+def _rejecting_holes(on: Stage) -> None:
+    """A firewall answers for the peers that it hides, so that they seem to have crashed."""
+    _holes(on, reset=True)
 
 
 def _bridge(on: Stage) -> None:
     """Two halves are joined by one peer alone, which then pauses or restarts."""
     bridge, *rest = on.rng.sample(on.peers, len(on.peers))
     on.cut(between(rest[::2], rest[1::2]))
-    on.sleep(12, 16)
+    on.sleep(*_UNTIL_DETOURS_S)
+    with on.unnoticed("a bridge carries detours", on.peers):
+        on.sleep(12, 14)
     fault, undo = on.rng.choice(
         [(on.fabric.kill, on.fabric.start), (on.fabric.pause, on.fabric.resume)]
     )
@@ -57,7 +77,7 @@ def _bridge(on: Stage) -> None:
 
 
 def _lone_owner(on: Stage) -> None:
-    """Cuts an owner from its fellow holders alone. One of those must take the role."""
+    """Cuts an owner from its fellow holders alone. The role must go on, there or elsewhere."""
     role = on.fabric.roles[0]
     owner, *fellows = on.probes.holders(on.peers[0], f"roles/{role}")
     both = between([owner], fellows)
@@ -168,6 +188,7 @@ EPISODES: dict[str, Episode] = {
     "one-way": _one_way,
     "partial": _partial,
     "holes": _holes,
+    "rejecting-holes": _rejecting_holes,
     "bridge": _bridge,
     "lone-owner": _lone_owner,
     "flapping": _flapping,
