@@ -199,9 +199,14 @@ impl<'a> Case<'a> {
         let mut lost: Vec<_> = history.into_iter().flat_map(|(.., holders)| holders).collect();
         lost.sort_unstable();
         lost.dedup();
+        let is_listed = |peer| self.evidence.placements.roster.iter().any(|(it, _)| *it == peer);
+        let is_handing_over = |peer: usize| {
+            self.conditions.peers[peer].process == Process::Leaving
+                && (!is_listed(peer) || self.conditions.is_leaving_in_reach(peer))
+        };
         lost.retain(|&peer| {
             self.conditions.peers.get(peer).is_some_and(|machine| {
-                machine.damaged || !(connected[peer] || machine.process == Process::Leaving)
+                machine.damaged || !(connected[peer] || is_handing_over(peer))
             })
         });
         (lost, fewest)

@@ -124,15 +124,24 @@ impl Conditions {
 
     /// For each peer, whether nothing keeps it from the majority's views.
     pub fn connected(&self) -> Vec<bool> {
-        let mut connected = self.serving(|machine| !machine.impairment.hinders());
-        for cut in self.cuts.iter().filter(|cut| cut.from.is_some()) {
-            for place in cut.group.iter().chain(cut.from.iter().flatten()) {
-                if let Place::Peer(peer) = *place {
-                    connected[peer] = false;
-                }
-            }
-        }
-        connected
+        let connected = self.serving(|machine| !machine.impairment.hinders());
+        // One peer that no partial cut touches can carry frames for all the others.
+        let is_bridge = |peer: usize| {
+            let places = [Place::Peer(peer), Place::Clients(self.peers[peer].site)];
+            connected[peer] && !places.into_iter().any(|place| self.is_partly_cut(place))
+        };
+        if (0..connected.len()).any(is_bridge) { connected } else { vec![false; connected.len()] }
+    }
+
+    pub fn is_partly_cut(&self, place: Place) -> bool {
+        let mut partial = self.cuts.iter().filter_map(|cut| Some((&cut.group, cut.from.as_ref()?)));
+        partial.any(|(group, from)| group.contains(&place) || from.contains(&place))
+    }
+
+    /// Whether the peer was told to leave, and can hand over and vote for as long as it has not.
+    pub fn is_leaving_in_reach(&self, peer: usize) -> bool {
+        let machine = &self.peers[peer];
+        machine.process == Process::Leaving && self.majority(|_| true) == Some(machine.side)
     }
 
     /// For each site, whether all its peers are down or its clients are cut from the majority.

@@ -13,15 +13,17 @@ use std::collections::BTreeSet;
 /// The peers that restarted with no [`SETTLE`] of quiet between that and some peer's loss.
 pub(crate) fn restarted_near_a_loss(topology: &Topology, timeline: &Timeline) -> BTreeSet<usize> {
     let mut troubles: Vec<_> = timeline.iter().map(|&(at, _)| (at, at + SETTLE)).collect();
-    let mut losses = Vec::new();
+    let (mut losses, mut last) = (Vec::new(), Conditions::new(topology));
+    timeline.iter().for_each(|(_, action)| last.apply(action));
     for (peer, connected) in
         Spans::track(topology, timeline, Conditions::connected).iter().enumerate()
     {
         let absences = connected.iter().zip(connected.iter().skip(1));
         troubles.extend(absences.map(|((_, left), (back, _))| (left, back)));
         let gone_at = connected.iter().last().map(|(_, to)| to).filter(|&to| to != Time::NEVER);
-        let has_left = || timeline.iter().any(|(_, action)| *action == Action::Leave(peer));
-        losses.extend(gone_at.filter(|_| !has_left()).map(|at| (at, at + SETTLE)));
+        losses.extend(
+            gone_at.filter(|_| !last.is_leaving_in_reach(peer)).map(|at| (at, at + SETTLE)),
+        );
     }
     losses.extend(timeline.iter().filter_map(|&(at, ref action)| match action {
         Action::Start { disk: Disk::Old | Disk::Empty, .. } => Some((at, at + SETTLE)),

@@ -140,16 +140,20 @@ impl Runner<'_> {
     pub(super) fn outlook(&self) -> Outlook {
         let peers = self.director.iter().flat_map(Director::connected_peers);
         let connected: Vec<NodeId> = peers.map(|peer| peer as NodeId).collect();
+        // One that was told to leave hands its data over first, unless a cut stops it.
+        let hands_over = |&node: &NodeId| {
+            self.checkers.chain.newest().was_removed(self.world.shared.names.of(node))
+                || self.director.iter().any(|it| it.is_leaving_in_reach(node as usize))
+        };
+        let leaving: Vec<_> = self.aftermath.leaving.iter().copied().filter(hands_over).collect();
         let is_lost = |node: &NodeId| {
-            // One that was told to leave hands its data over first, unless something stops it.
             let is_gone = connected.binary_search(node).is_err()
                 && self.world.node(*node).boot > 0
-                && !self.aftermath.leaving.contains(node);
+                && !leaving.contains(node);
             is_gone || self.checkers.chunks.damaged.contains(node)
         };
         let lost: Vec<NodeId> = (0..self.world.shared.net.peers).filter(is_lost).collect();
         let has_operator = self.world.shared.settings.operator && lost.len() == 1;
-        let leaving = self.aftermath.leaving.iter().copied().collect();
         let mut outlook = Outlook { connected, leaving, lost, has_operator, ..Outlook::default() };
         // A peer's own word can only take its excuse away.
         for &node in self.aftermath.restarted.iter().filter(|_| !outlook.lost.is_empty()) {

@@ -63,6 +63,7 @@ pub fn add(rng: &mut Rng, scenario: &mut Scenario, settings: &mut Settings) {
             fewest = 3;
         }
         // Every other disk is whole, so an order that names the wrong peer must lose nothing.
+        11 => plan.part_for_good(victim),
         10 => plan.push(DeclareLost, Who::Peer(victim), |_, _| {}),
         _ => {}
     }
@@ -206,6 +207,15 @@ impl Plan<'_> {
             self.push(Remove, who, |_, fault| fault.at = fault.at.max(at));
         }
         !self.rng.one_in(4)
+    }
+
+    /// Takes the links between one peer and some others, which must then go round the hole.
+    fn part_for_good(&mut self, victim: usize) {
+        let most = (self.scenario.fabric.peers - 2).min(4);
+        self.push(Partition, Who::Peer(victim), |plan, fault| {
+            fault.from = Some(Who::Peers(within(plan.rng, 1, most)));
+            fault.one_way = plan.rng.one_in(3);
+        });
     }
 
     fn change_roster(&mut self, spared: usize, fewest: usize) {

@@ -2,7 +2,7 @@
 
 mod victims;
 
-use super::{Action, Conditions, Cut, Disk, Impairment, Process, Timeline};
+use super::{Action, Conditions, Cut, Disk, Impairment, Place, Process, Timeline};
 use crate::{Amount, Fault, FaultKind, Placement, Who, Workload, stream};
 use selvedge_types::{Duration, Rng, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -133,10 +133,17 @@ impl Director {
         peers.filter_map(|(peer, connected)| connected.then_some(peer)).collect()
     }
 
-    /// The sites from which to read back: those not stranded, or site 0 if all are.
+    /// Whether `peer` was told to leave, and is on the majority's side.
+    pub fn is_leaving_in_reach(&self, peer: usize) -> bool {
+        self.conditions.is_leaving_in_reach(peer)
+    }
+
+    /// The sites from which to read back: those neither stranded nor partly cut, or site 0 if all are.
     pub fn connected_sites(&self) -> Vec<usize> {
         let sites = self.conditions.stranded().into_iter().enumerate();
-        let sites: Vec<_> = sites.filter_map(|(site, out)| (!out).then_some(site)).collect();
+        let is_clear = |site: &usize| !self.conditions.is_partly_cut(Place::Clients(*site));
+        let sites = sites.filter_map(|(site, out)| (!out).then_some(site));
+        let sites: Vec<_> = sites.filter(is_clear).collect();
         if sites.is_empty() { vec![0] } else { sites }
     }
 
