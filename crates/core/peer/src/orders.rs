@@ -2,7 +2,7 @@
 
 use crate::holding::Caller;
 use alloc::{collections::VecDeque, format};
-use selvedge_types::operation::Order;
+use selvedge_types::operation::{Failure, Order};
 use selvedge_types::request::{Refusal, Say};
 use selvedge_types::{Cx, PeerId};
 use selvedge_view::View;
@@ -20,6 +20,14 @@ pub struct Orders {
 impl Orders {
     /// Takes an order, and says whether a new view is needed for it.
     pub fn take(&mut self, cx: &mut Cx, view: &View, caller: Caller, order: &Order) -> bool {
+        // A view could hold this order, but it is far more likely a misspelling.
+        if let Order::DeclareRoles { kind, count: 1.. } = order
+            && !view.runs_kind(kind)
+        {
+            let cause = format!("{}", Failure::NoSuchKind(kind.clone()));
+            caller.refuse(cx, view.version(), Refusal::Invalid(cause));
+            return false;
+        }
         let waits = !answer(cx, view, caller, order);
         if waits {
             self.waiting.retain(|(other, _)| *other != caller);

@@ -66,6 +66,7 @@ async fn malformed_requests_name_their_cause() {
         (APPEND, "{not json", 400, "argument"),
         ("GET /v1/roles?limit=99999", "", 400, "at most 1000"),
         ("PUT /v1/roles/list", r#"{"cuont":1}"#, 400, "cuont"),
+        ("PUT /v1/roles/lsit", r#"{"count":1}"#, 400, "lsit"),
         ("POST /v1/peers/nobody/drain", "", 400, "nobody"),
     ] {
         fabric.ask(line, body).await.assert_error(status, cause);

@@ -186,7 +186,7 @@ impl Links {
 fn explain(error: &io::Error) -> String {
     match error.get_ref().and_then(|inner| inner.downcast_ref()) {
         Some(rustls::Error::InvalidCertificate(_)) => {
-            format!("the other end belongs to another fabric ({error})")
+            format!("the other end is of another fabric, or one end missed a rotation ({error})")
         }
         _ => error.to_string(),
     }

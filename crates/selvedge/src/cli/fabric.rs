@@ -31,7 +31,8 @@ pub struct Fabric {
     #[arg(long, env = "SELVEDGE_CLIENT", value_name = "FILE", requires = "seeds")]
     client: Option<PathBuf>,
     /// A peer to contact first; may be repeated
-    #[arg(long = "seed", env = "SELVEDGE_SEEDS", value_name = "ADDRESS", value_delimiter = ',')]
+    #[arg(long = "seed", env = "SELVEDGE_SEEDS", value_name = "HOST:PORT")]
+    #[arg(value_delimiter = ',', value_parser = super::resolve)]
     seeds: Vec<SocketAddr>,
     /// The site to read from, where there is a choice
     #[arg(long, env = "SELVEDGE_SITE", value_name = "SITE")]

@@ -2,9 +2,11 @@
 //!
 //! A program's own commands use it too: see [`Program::main_with`](crate::Program::main_with).
 
+mod address;
 mod fabric;
 pub(crate) mod output;
 pub(crate) mod wording;
 
+pub(crate) use address::resolve;
 pub use fabric::{Fabric, Session};
 pub use output::Output;

@@ -1,8 +1,8 @@
 //! `selvedge host`: runs all the peers of one host.
 
 use super::issue::Bundle;
-use super::peer::resolve;
 use crate::Program;
+use crate::cli::resolve;
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;

@@ -1,9 +1,9 @@
 //! `selvedge init`: founds a fabric for several hosts.
 
 use super::issue::Bundle;
-use super::peer::resolve;
 use super::scenario_file;
 use crate::Program;
+use crate::cli::resolve;
 use anyhow::{Context, Result, bail, ensure};
 use selvedge_live::{Authority, found_folder};
 use selvedge_scenario::{Scenario, peer_name};

@@ -142,8 +142,6 @@ pub(super) mod declare {
 
     pub fn run(Args { kind, count, fabric }: Args, _: &crate::Program) -> Result<ExitCode> {
         fabric.run(async |session| {
-            let is_run = count == 0 || session.view().runs_kind(&kind);
-            anyhow::ensure!(is_run, "no peer runs roles of the kind {kind:?}");
             give(session, Order::DeclareRoles { kind: kind.as_str().into(), count }).await?;
             let report = json!({ "kind": kind, "count": count });
             session.output.print(&report, || format!("{kind}: {count} declared"))

@@ -2,9 +2,8 @@
 
 mod options;
 
-pub(super) use options::resolve;
-
 use crate::Program;
+use crate::cli::resolve;
 use anyhow::{Context, Result, bail, ensure};
 use options::Options;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};

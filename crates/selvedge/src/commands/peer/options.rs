@@ -2,7 +2,6 @@
 
 use anyhow::{Context, Result};
 use serde::Deserialize;
-use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
 /// Each is also a key of the config file.
@@ -81,10 +80,4 @@ impl Options {
             log_json: self.log_json.or(file.log_json),
         })
     }
-}
-
-/// The lowest address of a host, so that every machine picks the same one.
-pub fn resolve(address: &str) -> Result<SocketAddr> {
-    let lowest = || address.to_socket_addrs()?.min().context("the host has no address");
-    lowest().with_context(|| format!("can't resolve {address:?} as HOST:PORT"))
 }
