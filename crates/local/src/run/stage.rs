@@ -142,14 +142,17 @@ impl Stage {
 
     /// Restarts the peers that can be, and now and then reads every peer's news.
     pub fn tick(&mut self) -> Result<()> {
+        let mut ended = Vec::new();
         for (peer, disk) in self.restarts.clone() {
             self.hear(peer)?;
             if self.fleet.pid(peer).is_none() {
-                self.restart(peer, disk)?;
+                ended.push((peer, disk));
             } else if self.machines[peer].off_by.is_some_and(|by| by <= now()) {
                 self.fleet.signal(peer, Signal::KILL);
             }
         }
+        self.restore_power(ended.iter().map(|&(peer, _)| peer))?;
+        ended.into_iter().try_for_each(|(peer, disk)| self.restart(peer, disk))?;
         if now() >= self.next_poll {
             self.hear_all()?;
         }
@@ -212,11 +215,18 @@ impl Stage {
             _ => disks::wipe(&data)?,
         }
         machine.is_ending = false;
-        if machine.off_by.take().is_some() {
-            self.faults_of(peer).powered_off = false;
-            self.faults.save(&self.switch)?;
-        }
         self.fleet.start(peer)
+    }
+
+    /// Saves the faults once for all of `peers`, since each save waits for the disk.
+    fn restore_power(&mut self, peers: impl Iterator<Item = usize>) -> Result<()> {
+        let mut is_changed = false;
+        for peer in peers.filter(|&peer| self.machines[peer].off_by.take().is_some()) {
+            let address = self.fleet.folder.ports.links(peer);
+            self.faults.peers.entry(address).or_default().powered_off = false;
+            is_changed = true;
+        }
+        if is_changed { self.faults.save(&self.switch) } else { Ok(()) }
     }
 
     fn faults_of(&mut self, peer: usize) -> &mut PeerFaults {
