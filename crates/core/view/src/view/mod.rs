@@ -95,12 +95,15 @@ struct Delta {
     slots: Vec<SlotId>,
 }
 
+type Members = Pages<Member, 32>;
+type Rows = Pages<Row, 128>;
+
 /// The shared part of a view, which the next one starts from.
 #[derive(Clone)]
 struct Body {
     header: Header,
-    members: Pages<Member, 32>,
-    rows: Pages<Row, 128>,
+    members: Members,
+    rows: Rows,
     sites: Arc<Vec<SmolStr>>,
     declared: Arc<Declared>,
     // The rest follows from the fields above.
@@ -185,7 +188,8 @@ impl View {
 
     /// Whether the member with this name has left the roster for good.
     pub fn was_removed(&self, name: &str) -> bool {
-        self.find(name).and_then(|peer| self.member(peer)).is_some_and(|member| !member.is_listed())
+        let member = || self.find(name).and_then(|peer| self.member(peer));
+        self.roster_len() < self.id_limit() && member().is_some_and(|member| !member.is_listed())
     }
 
     /// How many members the roster has, up or down.

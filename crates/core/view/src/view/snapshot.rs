@@ -1,11 +1,11 @@
 //! A whole view as bytes, and the digest that both ways of getting a view must agree on.
 
-use super::{Body, Declared, Delta, Header, Row, View, slot_edits};
-use crate::{MAX_SLOTS, Member, RULES, pages::Pages};
+use super::{Body, Declared, Delta, Header, Members, Row, Rows, View, slot_edits};
+use crate::{MAX_SLOTS, RULES};
 use alloc::{boxed::Box, format, string::String, sync::Arc, vec, vec::Vec};
 use once_cell::race::OnceBox;
 use selvedge_types::{Bytes, Hash, PeerId, SlotId, SmolStr};
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 /// The first byte of a snapshot.
 const FORMAT: u8 = 1;
@@ -28,14 +28,8 @@ struct Snapshot {
     header: Header,
     sites: Vec<SmolStr>,
     declared: Vec<(SmolStr, u32)>,
-    members: Vec<Member>,
-    rows: Vec<Row>,
-}
-
-impl<T: Clone + Serialize, const PAGE: usize> Serialize for Pages<T, PAGE> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.iter().collect::<Vec<_>>())
-    }
+    members: Members,
+    rows: Rows,
 }
 
 impl View {
@@ -82,12 +76,27 @@ pub(super) fn term(id: u32, record: &impl Serialize, scratch: &mut Vec<u8>) -> u
     xxhash_rust::xxh3::xxh3_128(scratch)
 }
 
+/// Each member's slots. They are counted first, so that no list is grown or copied.
+fn slots_by_member(members: usize, rows: &Rows) -> impl Iterator<Item = Arc<[SlotId]>> {
+    let mut counts = vec![0; members];
+    rows.iter().flat_map(Row::members).for_each(|peer| counts[peer.0 as usize] += 1);
+    let blank = |count| core::iter::repeat_n(SlotId(0), count).collect();
+    let mut lists: Vec<Arc<[SlotId]>> = counts.into_iter().map(blank).collect();
+    let mut places: Vec<_> = lists.iter_mut().map(|list| Arc::make_mut(list).iter_mut()).collect();
+    for (id, row) in (0..).zip(rows.iter()) {
+        for peer in row.members() {
+            places[peer.0 as usize].next().into_iter().for_each(|place| *place = SlotId(id));
+        }
+    }
+    lists.into_iter()
+}
+
 impl Body {
     /// Checks the parts against each other, and builds the indexes.
     pub(super) fn assemble(
         header: Header,
-        mut members: Vec<Member>,
-        rows: Vec<Row>,
+        mut members: Members,
+        rows: Rows,
         sites: Arc<Vec<SmolStr>>,
         declared: Declared,
     ) -> Result<Body, String> {
@@ -109,40 +118,41 @@ impl Body {
         {
             return Err("its slots, members and sites don't fit together".into());
         }
-        let name = |peer: &PeerId| &members[peer.0 as usize].name;
+        let name = |peer: &PeerId| members.get(peer.0).map_or("", |member| &member.name);
         let mut by_name: Vec<_> = (0..members.len() as u32).map(PeerId).collect();
         by_name.sort_unstable_by_key(name);
         if let Some(pair) = by_name.windows(2).find(|pair| name(&pair[0]) == name(&pair[1])) {
             return Err(format!("two peers are named {:?}", name(&pair[0])));
         }
-        for index in 1..members.len() {
-            if members[index].kinds == members[index - 1].kinds {
-                members[index].kinds = members[index - 1].kinds.clone();
+        let mut kinds = Arc::default();
+        for id in 0..members.len() as u32 {
+            let member = members.get_mut(id);
+            if member.kinds != kinds {
+                kinds = member.kinds.clone();
             }
+            member.kinds = kinds.clone();
         }
         let (mut sum, mut scratch) = (0u128, Vec::new());
-        for (id, member) in (0..).zip(&members) {
+        for (id, member) in (0..).zip(members.iter()) {
             sum = sum.wrapping_add(term(id, member, &mut scratch));
         }
-        let mut slots_of = vec![Vec::new(); members.len()];
-        for (id, row) in (0..).zip(&rows) {
+        for (id, row) in (0..).zip(rows.iter()) {
             sum = sum.wrapping_add(term(id, row, &mut scratch));
-            row.members().for_each(|peer| slots_of[peer.0 as usize].push(SlotId(id)));
         }
-        let unusual = (0..).map(SlotId).zip(&rows).filter(|(_, row)| row.is_unusual());
+        let unusual = (0..).map(SlotId).zip(rows.iter()).filter(|(_, row)| row.is_unusual());
         Ok(Body {
             header,
             sites,
             declared: Arc::new(declared),
             by_name: Arc::new(by_name),
-            slots_of: slots_of.into_iter().map(Arc::from).collect(),
+            slots_of: slots_by_member(members.len(), &rows).collect(),
             unusual: Arc::new(unusual.map(|(slot, _)| slot).collect()),
             layout: Arc::default(),
             roster_len: members.iter().filter(|member| member.is_listed()).count(),
             up_count: members.iter().filter(|member| member.is_up()).count(),
             short_slots: rows.iter().filter(|row| !row.holders.is_full()).count(),
-            members: members.into_iter().collect(),
-            rows: rows.into_iter().collect(),
+            members,
+            rows,
             sum,
         })
     }
