@@ -20,6 +20,9 @@ const FORMAT: u8 = 1;
 /// A process that fails this often without being admitted finds its disk taken for an old one.
 const STARTS_KEPT: usize = 1024;
 
+/// A larger change is written at once, so that it does not add to the time of the next vote.
+const RIDING_BYTES: usize = 32 << 10;
+
 /// The secret that an orderly stop leaves on disk, and whose hash it leaves in the view.
 pub(crate) type Token = [u8; 32];
 
@@ -247,7 +250,16 @@ impl Folder {
 
     /// Records `view`, by its encoded change if it follows the one before.
     pub fn record_view(&mut self, cx: &mut Cx, view: &View, change: Option<Bytes>) {
+        let is_listed = |&peer| view.member(peer).is_some_and(Member::is_listed);
+        let removes = !view.changed_members().unwrap_or_default().iter().all(is_listed);
         match change {
+            // A quorum has the change on disk as its vote, and the next vote is written after this
+            // record. Only a peer that the view removes waits for more.
+            Some(change) if self.has_room() && !removes && change.len() <= RIDING_BYTES => {
+                for record in [Record::Changed.encode(), change] {
+                    self.journal.append_later(cx, record, view.roster_len());
+                }
+            }
             Some(change) if self.has_room() => {
                 self.journal.append(Record::Changed.encode());
                 self.journal.append(change);

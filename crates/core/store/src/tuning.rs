@@ -9,6 +9,8 @@ pub struct Tuning {
     pub journal_file_bytes: u64,
     /// One group commit takes no more once it has this many bytes. At most 64 MiB.
     pub batch_bytes: usize,
+    /// For each member of the fabric, how long a record that nothing waits for may stay unwritten.
+    pub ride_per_member: Duration,
     /// The first wait after a failed write. It doubles up to 32 times this.
     pub retry: Duration,
     /// A segment is sealed past this size, which bounds a restart's scan. At most 256 MiB.
@@ -35,6 +37,7 @@ impl Default for Tuning {
         Tuning {
             journal_file_bytes: 8 << 20,
             batch_bytes: 8 << 20,
+            ride_per_member: Duration::from_micros(1500),
             retry: Duration::from_millis(30),
             segment_bytes: 64 << 20,
             segment_names: 16_384,
@@ -54,6 +57,7 @@ impl Tuning {
         Tuning {
             journal_file_bytes: rng.pick(&[2_000, 64 << 10, 8 << 20]),
             batch_bytes: rng.pick(&[16 << 10, 256 << 10, 8 << 20]),
+            ride_per_member: Duration::from_millis(rng.pick(&[0, 1, 200])),
             retry: Duration::from_millis(rng.pick(&[5, 30])),
             segment_bytes: rng.pick(&[8 << 10, 256 << 10, 64 << 20]),
             segment_names: rng.pick(&[3, 40, 16_384]),

@@ -52,6 +52,26 @@ fn write(bench: &mut Bench, journal: &mut Journal, numbers: std::ops::Range<u64>
 }
 
 #[test]
+fn records_that_can_wait_share_a_commit_and_keep_their_order() {
+    let (mut bench, tuning) = (Bench::new(1), Tuning::default());
+    let (mut journal, _) = open(&mut bench, &tuning);
+    journal.append_later(&mut bench.cx(), record(1), 4000);
+    journal.flush(&mut bench.cx());
+    assert!(bench.step().is_none() && journal.durable() == journal.last());
+
+    let lsn = journal.append(record(2));
+    journal.flush(&mut bench.cx());
+    let done = bench.step().expect("a commit begins");
+    journal.on_disk(&mut bench.cx(), done);
+    assert_eq!((journal.durable(), journal.deadline()), (lsn, Time::NEVER));
+
+    journal.append_later(&mut bench.cx(), record(3), 4000);
+    settle(&mut bench, &mut journal);
+    bench.kill();
+    assert_eq!(open(&mut bench, &tuning).1.records, [1, 2, 3].map(record));
+}
+
+#[test]
 fn durable_records_survive_crashes_failures_and_checkpoints() {
     for seed in 0..1500 {
         let mut bench = Bench::new(seed);

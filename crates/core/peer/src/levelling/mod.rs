@@ -335,8 +335,10 @@ impl Levelling {
             let mut down = config.holders.iter().filter(|peer| !config.up.contains(peer));
             // A blank slot's last body may come after the epoch has changed, when it is not level.
             let is_mended = shelf.replicas.is_blank(slot) && held.level > ViewVersion(0);
-            if is_mended || (held.is_level() && down.any(newly_down)) {
+            if is_mended {
                 shelf.replicas.record_levelled(slot, held.level);
+            } else if held.is_level() && down.any(newly_down) {
+                shelf.replicas.note_levelled(cx, slot, held.level, shelf.view.roster_len());
             }
         }
         if !(held.has_gathered() && (is_filled || cx.bug("move-ready-before-copy"))) {

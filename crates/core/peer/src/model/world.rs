@@ -175,7 +175,10 @@ impl World {
         self.nodes[node].view = self.view.clone();
         self.run(node, |it, cx| {
             let registry = Registry::stock().with_role::<Actor>();
-            let mut holding = Holding::open(cx, it.view.clone(), registry, &Tuning::default());
+            // The model's disk takes any time over a write, so a wait before it adds no state.
+            let mut tuning = Tuning::default();
+            tuning.journal.ride_per_member = core::time::Duration::ZERO;
+            let mut holding = Holding::open(cx, it.view.clone(), registry, &tuning);
             holding.contact =
                 Contact { majority: true, behind: false, proven_since: Some(Time::NEVER) };
             let admitted = Some((standing, standing == Standing::Trusted));

@@ -10,7 +10,7 @@ use alloc::borrow::Cow;
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use selvedge_store::{Journal, Lsn};
-use selvedge_types::{Fence, Generation, RoleId, SlotId, Table, ViewVersion};
+use selvedge_types::{Cx, Fence, Generation, RoleId, SlotId, Table, ViewVersion};
 
 #[derive(Default)]
 pub struct Replica {
@@ -201,6 +201,12 @@ impl Replicas {
     pub fn record_levelled(&mut self, slot: SlotId, epoch: ViewVersion) {
         self.slots.entry(slot).or_default().levelled = epoch;
         self.write(&Entry::Levelled { slot, epoch });
+    }
+
+    /// The same where nothing waits for the record. Losing it only makes a restart claim less.
+    pub fn note_levelled(&mut self, cx: &mut Cx, slot: SlotId, epoch: ViewVersion, members: usize) {
+        self.slots.entry(slot).or_default().levelled = epoch;
+        self.journal.append_later(cx, Entry::Levelled { slot, epoch }.encode(), members);
     }
 
     /// Records that the disk lost data, so that a restart doesn't turn that into mere doubt.

@@ -12,6 +12,9 @@ use replay::Replay;
 use selvedge_types::disk::{Area, DiskDone, DiskError, DiskReply, DiskTag};
 use selvedge_types::{Bytes, Cx, Duration, Event, SmolStr, Time};
 
+/// The longest that a record waits to share another's commit.
+const LONGEST_RIDE: Duration = Duration::from_secs(6);
+
 /// A record's place in the order of this process's appends. Recovered records are at 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Lsn(pub u64);
@@ -73,6 +76,9 @@ pub struct Journal {
     opened: Option<JournalNotice>,
     empty: bool,
     queue: VecDeque<Item>,
+    /// Records that wait to share another's commit, and when they get one of their own.
+    riders: Vec<Bytes>,
+    riders_leave_at: Time,
     commit: Option<Commit>,
     /// How long the last commit took.
     commit_time: Duration,
@@ -98,6 +104,8 @@ impl Journal {
             opened: None,
             empty: true,
             queue: VecDeque::new(),
+            riders: Vec::new(),
+            riders_leave_at: Time::NEVER,
             commit: None,
             commit_time: Duration::ZERO,
             backoff: Backoff::default(),
@@ -121,27 +129,54 @@ impl Journal {
 
     /// Adds a record, which is safe once [`durable`](Journal::durable) reaches the result.
     pub fn append(&mut self, record: Bytes) -> Lsn {
-        self.pending_bytes += record.len() as u64;
-        self.queue.push_back(Item::Record(record));
-        self.last.0 += 1;
+        self.push(Item::Record(record));
         self.last
+    }
+
+    /// Adds a record that nothing waits for. It keeps its place in the order, but is written only
+    /// with the next thing that is appended, or after a wait. Until then it has no [`Lsn`].
+    ///
+    /// All of a fabric's `members` write such records at the same moment, and many may share a
+    /// disk. So the wait is drawn, and grows with their number.
+    pub fn append_later(&mut self, cx: &mut Cx, record: Bytes, members: usize) {
+        if self.riders.is_empty() {
+            let wait = self.tuning.ride_per_member.saturating_mul(members as u32).min(LONGEST_RIDE);
+            self.riders_leave_at = cx.now + cx.rng.between(wait / 3, wait);
+        }
+        self.riders.push(record);
+    }
+
+    fn push(&mut self, item: Item) {
+        self.queue_riders();
+        if let Item::Record(record) = &item {
+            self.pending_bytes += record.len() as u64;
+        }
+        self.last.0 += u64::from(matches!(item, Item::Record(_) | Item::Close));
+        self.queue.push_back(item);
+    }
+
+    fn queue_riders(&mut self) {
+        if !self.riders.is_empty() {
+            self.riders_leave_at = Time::NEVER;
+            let riders = core::mem::take(&mut self.riders);
+            riders.into_iter().for_each(|record| self.push(Item::Record(record)));
+        }
     }
 
     /// Starts a new file, in which the user appends its whole state again over any number of
     /// batches. After a crash before the end, replay gives the old records and then the new.
     pub fn begin_checkpoint(&mut self) {
-        self.queue.push_back(Item::BeginCheckpoint);
+        self.push(Item::BeginCheckpoint);
     }
 
     /// Has the files before the checkpoint removed, once everything appended so far is durable.
     pub fn end_checkpoint(&mut self) {
-        self.queue.push_back(Item::EndCheckpoint);
+        self.push(Item::EndCheckpoint);
     }
 
     /// Appends the mark of a clean end, which counts as a record. A later append undoes it.
     pub fn close(&mut self) {
-        self.queue.push_back(Item::Close);
-        self.last.0 += 1;
+        self.push(Item::Close);
     }
 
     /// The last record appended.
@@ -189,11 +224,11 @@ impl Journal {
         self.notices.pop_front()
     }
 
-    /// When a failed write is due to be made again.
+    /// When a failed write is due to be made again, or a record can wait no longer.
     pub fn deadline(&self) -> Time {
         match &self.commit {
-            Some(commit) if !commit.in_flight => self.backoff.until,
-            _ => Time::NEVER,
+            Some(commit) if !commit.in_flight => self.backoff.until.min(self.riders_leave_at),
+            _ => self.riders_leave_at,
         }
     }
 
@@ -204,6 +239,9 @@ impl Journal {
 
     /// Starts a group commit, if there is anything to write and none is running.
     pub fn flush(&mut self, cx: &mut Cx) {
+        if self.riders_leave_at <= cx.now {
+            self.queue_riders();
+        }
         if self.commit.is_none() && !self.queue.is_empty() && self.replay.is_none() {
             self.gather(cx.now);
         }

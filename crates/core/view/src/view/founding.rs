@@ -78,7 +78,14 @@ fn found(founding: Founding) -> Result<View, String> {
     let rows = target(&candidates, slots).into_iter().map(row).collect();
     let (link, rules, proposer) = (Hash::default(), RULES, None);
     let header = Header { fabric, version, link, rules, grace, proposer, retargeted: version };
-    Ok(Body::assemble(header, members.into_iter().collect(), rows, sites, Declared::new(declared)?)?.seal(None))
+    Ok(Body::assemble(
+        header,
+        members.into_iter().collect(),
+        rows,
+        sites,
+        Declared::new(declared)?,
+    )?
+    .seal(None))
 }
 
 /// The id of the site with this name, which is added if it is new.
