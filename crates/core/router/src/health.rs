@@ -18,6 +18,9 @@ const UNMEASURED: Duration = Duration::from_millis(100);
 /// The least time between pings to a silent peer, and to the peers of a silent site.
 const PING_GAP: Duration = Duration::from_millis(250);
 
+/// The least time between requests to a peer whose link has failed, until it answers.
+const TRIAL_GAP: Duration = Duration::from_millis(250);
+
 /// A site's round trip is measured again when it is this old.
 const STALE: Duration = Duration::from_secs(10);
 
@@ -77,6 +80,8 @@ struct Peer {
     uses: (u8, Time),
     /// The door that reached it when its own link did not.
     detour: Option<PeerId>,
+    /// While its link has failed and it has not answered since: when it may be sent a request.
+    next_trial: Option<Time>,
     heard: Time,
     due: Time,
     next_ping: Time,
@@ -103,6 +108,8 @@ pub(crate) struct Health {
     deviation: Duration,
     /// No peer's bar counts after this.
     bars_until: Time,
+    /// No peer is on trial after this.
+    trials_until: Time,
     /// Hedges against queues that reads have not yet paid for, in reads.
     hedge_debt: u32,
 }
@@ -123,6 +130,7 @@ impl Health {
             linked_until: Time(0),
             uses: (0, Time(0)),
             detour: None,
+            next_trial: None,
             heard: Time(0),
             due: never,
             next_ping: Time(0),
@@ -285,11 +293,15 @@ impl Health {
     }
 
     /// Notes that `peer` owes an answer by `due`, or later if a link must first be opened for it.
-    pub fn expect(&mut self, peer: PeerId, member: &Member, due: Time, hopped: bool) {
+    pub fn expect(&mut self, now: Time, peer: PeerId, member: &Member, due: Time, hopped: bool) {
         let handshake = self.round_trip(member.site).unwrap_or(UNMEASURED) * HANDSHAKE_ROUND_TRIPS;
         let record = self.peer(peer, member);
+        let on_trial = record.next_trial.as_mut().map(|next| *next = now + TRIAL_GAP).is_some();
         let due = if hopped || due < record.linked_until { due } else { due + handshake };
         record.due = record.due.min(due);
+        if on_trial {
+            self.trials_until = now + TRIAL_GAP;
+        }
         let site = self.site(member.site);
         let (first, first_peer) = site.first_due;
         if first_peer != peer {
@@ -321,7 +333,7 @@ impl Health {
         });
         let limit = 4 * (self.lag + self.deviation) + Duration::from_millis(4);
         let record = self.peer(peer, member);
-        (record.due, record.heard) = (Time::NEVER, now);
+        (record.due, record.heard, record.next_trial) = (Time::NEVER, now, None);
         let was_linked = now < record.linked_until;
         // A peer that wakes answers all the pings of its pause, which says nothing about load.
         if let Some(lag) = lag.filter(|_| was_linked && !is_pong).map(|lag| lag.min(limit)) {
@@ -382,6 +394,17 @@ impl Health {
 
     /// Notes that the link to `peer` failed. Returns whether this router has ever used it.
     pub fn broke(&mut self, now: Time, peer: PeerId) -> bool {
-        self.peers.get_mut(&peer).map(|record| record.due = record.due.min(now)).is_some()
+        let Some(record) = self.peers.get_mut(&peer) else { return false };
+        record.due = record.due.min(now);
+        if record.detour.is_none() {
+            record.next_trial.get_or_insert(now);
+        }
+        true
+    }
+
+    /// Whether the link to `peer` has failed, and another request is already trying a new one.
+    /// Any more would only wait on that link, and arrive all together.
+    pub fn is_on_trial(&self, now: Time, peer: PeerId) -> bool {
+        now < self.trials_until && self.peers.get(&peer).is_some_and(|it| Some(now) < it.next_trial)
     }
 }

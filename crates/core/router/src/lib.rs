@@ -6,6 +6,7 @@
 
 extern crate alloc;
 
+mod allowance;
 mod client;
 mod health;
 mod heat;

@@ -1,6 +1,7 @@
 //! The table of unfinished operations, and their timers.
 
 use crate::Tuning;
+use crate::allowance::Allowance;
 use crate::health::{Health, PING};
 use crate::heat::{Bulk, Heat};
 use crate::keeper::Keeper;
@@ -58,6 +59,7 @@ pub struct Router {
     worried_until: Time,
     majority: bool,
     health: Health,
+    allowance: Allowance,
     heat: Heat,
     bulk: Bulk,
     keeper: Option<Keeper>,
@@ -83,6 +85,7 @@ impl Router {
             worried_until: Time(0),
             majority: true,
             health: Health::default(),
+            allowance: Allowance::default(),
             heat: Heat::default(),
             bulk: Bulk::default(),
             keeper: tuning.keep_links.map(|period| Keeper::new(period, rng.u64() as u32)),
@@ -131,7 +134,7 @@ impl Router {
             let least = if self.bulk.is_bulky(hash, peers) { self.tuning.hot_reads } else { 0 };
             self.heat.touch(cx.now, hash).max(least)
         });
-        let (expires, contacts) = (cx.now + self.tuning.budget, Contacts::new(id));
+        let (expires, contacts) = (cx.now + self.tuning.budget, Contacts::new(id, cx.now));
         self.ops.insert(
             id,
             Box::new(Op { caller: op, expires, wake: Time::NEVER, bytes, task, contacts }),
@@ -313,6 +316,7 @@ impl Router {
         id: u64,
         pass: impl FnOnce(&mut Task, &mut Run) -> Option<Outcome>,
     ) {
+        let crowd = self.ops.len();
         let Some(op) = self.ops.get_mut(&id) else { return };
         let mut wake = op.expires;
         if let Some(view) = &self.view {
@@ -324,6 +328,8 @@ impl Router {
                 counters: &mut self.counters,
                 contacts: &mut op.contacts,
                 kept_back: &mut self.kept_back,
+                allowance: &mut self.allowance,
+                crowd,
                 id,
                 wake,
                 worried: false,
@@ -351,6 +357,9 @@ impl Router {
     fn finish(&mut self, id: u64, outcome: Outcome) {
         if let Some(op) = self.ops.remove(&id) {
             self.bytes -= op.bytes;
+            if outcome.is_ok() {
+                self.allowance.give_back(op.contacts.taken);
+            }
             self.kept_back -= usize::from(op.contacts.claim.waits > 0);
             self.outcomes.push_back((op.caller, outcome));
         }

@@ -1,6 +1,7 @@
 //! What one operation has asked of whom, and what came back.
 
 use super::overload::Claim;
+use crate::allowance::Allowance;
 use crate::health::{Health, Rank, WIDE_AREA};
 use crate::{Counters, Tuning};
 use arrayvec::ArrayVec;
@@ -22,6 +23,15 @@ const WORK: Duration = Duration::from_millis(250);
 
 /// How much longer a request is waited for when it is known to be in a queue.
 const QUEUE_PATIENCE: Duration = Duration::from_millis(750);
+
+/// An operation that is older is part of a backlog, and all its requests need the allowance.
+const FRESH: Duration = Duration::from_secs(1);
+
+/// An operation that may not ask yet looks again within this time, and longer for each other
+/// operation that the router has, so that a backlog does not keep the caller busy.
+const LOOK_AGAIN: Duration = Duration::from_millis(20);
+const LOOK_AGAIN_PER_OPERATION: Duration = Duration::from_micros(50);
+const LONGEST_LOOK_AGAIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Heard {
@@ -65,6 +75,9 @@ pub(crate) struct Contacts {
     /// The last obstacle, to name if time runs out.
     pub refusal: Option<Refusal>,
     pub claim: Claim,
+    fresh_until: Time,
+    /// What it has taken of the router's allowance.
+    pub taken: u8,
 }
 
 fn attempt_of(op: OpId) -> u8 {
@@ -72,8 +85,8 @@ fn attempt_of(op: OpId) -> u8 {
 }
 
 impl Contacts {
-    pub fn new(id: u64) -> Contacts {
-        Contacts { claim: Claim::new(id), ..Contacts::default() }
+    pub fn new(id: u64, now: Time) -> Contacts {
+        Contacts { claim: Claim::new(id), fresh_until: now + FRESH, ..Contacts::default() }
     }
 
     /// Whether some peer has done its part, or may have.
@@ -159,6 +172,9 @@ pub(crate) struct Run<'a, 'b> {
     pub contacts: &'a mut Contacts,
     /// How many of the router's operations have had to wait for an overloaded peer.
     pub kept_back: &'a mut usize,
+    pub allowance: &'a mut Allowance,
+    /// How many operations the router has.
+    pub crowd: usize,
     pub id: u64,
     /// When the operation wants its next pass.
     pub wake: Time,
@@ -241,6 +257,27 @@ impl Run<'_, '_> {
 
     /// Whether to ask `peer` now about a slot that is in `epoch`.
     pub fn may_ask(&mut self, peer: PeerId, epoch: ViewVersion) -> bool {
+        if !self.is_due(peer, epoch) {
+            return false;
+        }
+        let now = self.cx.now;
+        let is_rationed = self.needs_allowance(peer) && !self.allowance.has_some(now);
+        if !is_rationed && !self.health.is_on_trial(now, peer) {
+            return true;
+        }
+        self.cx.mark(if is_rationed { "router-rations" } else { "router-awaits-trial" });
+        let crowd = LOOK_AGAIN_PER_OPERATION * self.crowd as u32;
+        let wait = (LOOK_AGAIN + crowd).min(LONGEST_LOOK_AGAIN);
+        self.wake = self.wake.min(now + self.cx.rng.between(wait / 4, wait));
+        false
+    }
+
+    fn needs_allowance(&self, peer: PeerId) -> bool {
+        self.cx.now > self.contacts.fresh_until
+            || matches!(self.contacts.heard(peer), Some(Heard::Nothing | Heard::Failure))
+    }
+
+    fn is_due(&mut self, peer: PeerId, epoch: ViewVersion) -> bool {
         let Some(contact) = self.contacts.of(peer) else { return true };
         let again = contact.again;
         let renewed = match contact.heard {
@@ -281,6 +318,10 @@ impl Run<'_, '_> {
     pub fn ask(&mut self, peer: PeerId, epoch: ViewVersion, mut ask: Ask, body: Bytes) {
         let Some(member) = self.view.member(peer) else { return };
         let (now, attempt) = (self.cx.now, self.contacts.attempts);
+        if self.needs_allowance(peer) {
+            self.allowance.take(now);
+            self.contacts.taken = self.contacts.taken.saturating_add(1);
+        }
         self.contacts.attempts = LAST_ATTEMPT.min(attempt + 1);
         let writes = matches!(ask, Ask::Put { .. } | Ask::Call { .. } | Ask::Order(_));
         let as_owner = matches!(ask, Ask::Call { .. } | Ask::Query { .. });
@@ -309,7 +350,7 @@ impl Run<'_, '_> {
         } else {
             None
         };
-        self.health.expect(peer, member, overdue, door.is_some());
+        self.health.expect(now, peer, member, overdue, door.is_some());
         let waits = if door.is_some() { u32::from(is_cut_off) } else { 1 + u32::from(repeated) };
         let again = overdue + self.tuning.resend * waits;
         self.contacts.forget(peer);

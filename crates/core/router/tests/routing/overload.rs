@@ -2,9 +2,10 @@
 
 use crate::caller::Caller;
 use selvedge_router::Tuning;
+use selvedge_types::net::LinkEvent;
 use selvedge_types::operation::{Done, Failure, Operation};
 use selvedge_types::request::Say;
-use selvedge_types::{Bytes, Duration};
+use selvedge_types::{Bytes, Duration, PeerId};
 
 fn put(number: usize) -> Operation {
     Operation::Put { bytes: Bytes::copy_from_slice(&number.to_le_bytes()), fence: None }
@@ -35,6 +36,36 @@ fn requests_below_the_bar_wait_while_few_do_and_are_otherwise_refused_unsent() {
     }
     caller.wait(200);
     assert_eq!(caller.drain().len(), 3 * room);
+}
+
+#[test]
+fn a_backlog_is_repeated_sparingly_and_drains_as_fast_as_it_is_served() {
+    let mut caller = Caller::warm(3, 3, 1);
+    (0..3000).for_each(|number| caller.submit(put(number)));
+    assert_eq!(caller.drain().len(), 9000);
+    caller.wait(4000);
+    assert!((256..256 + 4000 / 5).contains(&caller.drain().len()));
+
+    let mut done = 0;
+    for _ in 0..400 {
+        caller.wait(10);
+        caller.drain().iter().for_each(|sent| caller.answer(sent, Say::Stored));
+        done += std::iter::from_fn(|| caller.outcome()).filter(Result::is_ok).count();
+    }
+    assert_eq!(done, 3000);
+}
+
+#[test]
+fn one_request_tries_a_failed_link_and_the_rest_follow_its_answer() {
+    let (mut caller, peer) = (told(0, 0), PeerId(1));
+    let to = caller.view.endpoint(peer).unwrap();
+    caller.act(|router, cx| router.on_link(cx, to, LinkEvent::Broken));
+    (1..=20).for_each(|number| caller.submit(put(number)));
+    let trials: Vec<_> = caller.drain().into_iter().filter(|sent| sent.to == peer).collect();
+    assert_eq!(trials.len(), 1);
+    caller.answer(&trials[0], Say::Stored);
+    caller.wait(25);
+    assert!(caller.sent::<19>().iter().all(|sent| sent.to == peer));
 }
 
 #[test]
