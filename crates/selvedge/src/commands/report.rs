@@ -20,7 +20,7 @@ pub struct Args {
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "0s")]
     clock_error: Duration,
     /// The most by which two hosts' clocks drifted apart during the load
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "2ms")]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "5ms")]
     clock_drift: Duration,
     /// Write the slowest 2% of each kind of request to this file, as CSV
     #[arg(long, value_name = "FILE")]
