@@ -30,7 +30,9 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
     let sound = track(|conditions| {
         let has_leavers = conditions.peers.iter().any(|peer| peer.process == Process::Leaving);
         let is_clear = conditions.cuts.iter().all(|cut| cut.from.is_none() && !has_leavers)
-            && !conditions.peers.iter().any(|peer| peer.impairment.hinders());
+            && !conditions.peers.iter().any(|peer| {
+                peer.impairment.hinders() || (peer.process == Process::Leaving && peer.doubted)
+            });
         conditions.serving(|peer| is_clear && !peer.doubted)
     });
 

@@ -46,6 +46,15 @@ impl Conditions {
 
     pub fn apply(&mut self, action: &Action) {
         match *action {
+            // A leaver that is restarted goes on leaving.
+            Action::Kill(peer)
+            | Action::PowerLoss(peer)
+            | Action::Stop(peer)
+            | Action::Start { peer, .. }
+                if self.peers[peer].process == Process::Leaving =>
+            {
+                self.peers[peer].doubted = true;
+            }
             Action::Kill(peer) | Action::PowerLoss(peer) => {
                 self.peers[peer].process = Process::Dead
             }

@@ -39,7 +39,7 @@ impl Outlook {
     /// Whether the connected peers are a majority without as many of the unadmitted as agreement
     /// may have to doubt. One whose disk is damaged has no vote until it is admitted.
     pub fn can_agree(&self, view: &View) -> bool {
-        if self.lost.is_empty() {
+        if self.lost.is_empty() || self.connected.is_empty() {
             return !self.connected.is_empty();
         }
         let is_unadmitted = |node: &NodeId| self.unadmitted.binary_search(node).is_ok();

@@ -6,7 +6,7 @@
 use super::MARKS;
 use super::draw::{ms, within};
 use crate::Settings;
-use crate::world::MOMENTS;
+use crate::world::{ADOPTING, MOMENTS};
 use selvedge_scenario::FaultKind::{self, *};
 use selvedge_scenario::{Amount, Fault, Phase, Scenario, Span, Who};
 use selvedge_types::{Duration, Rng};
@@ -57,6 +57,10 @@ pub fn add(rng: &mut Rng, scenario: &mut Scenario, settings: &mut Settings) {
         4 => {
             let minority = within(plan.rng, 1, (peers - 1) / 2);
             (settings.operator, fewest) = (plan.lose(Who::Peers(minority)), peers);
+        }
+        9 if peers >= 5 && plan.rng.one_in(3) => {
+            plan.lose_in_turn(victim);
+            fewest = peers;
         }
         9 if plan.rng.one_in(2) => {
             plan.restart_far_from_a_loss(victim);
@@ -218,6 +222,14 @@ impl Plan<'_> {
         });
     }
 
+    fn crash_during_a_handover(&mut self, at: Duration) {
+        let kind = self.rng.pick(&[Kill, PowerLoss, Stop]);
+        let mark = self.rng.pick(&["move-ready", "slots-dropped", "planner-remove", ADOPTING]);
+        self.push(kind, Who::Marked, |plan, fault| {
+            (fault.at, fault.lasts, fault.on_mark) = (at, Some(plan.span()), Some(mark.into()));
+        });
+    }
+
     fn change_roster(&mut self, spared: usize, fewest: usize) {
         let peers = self.scenario.fabric.peers;
         let mut leavers: Vec<_> = (0..peers).filter(|&peer| peer != spared).collect();
@@ -225,7 +237,13 @@ impl Plan<'_> {
         leavers.truncate(peers - fewest);
         for _ in 0..within(self.rng, 1, 3) {
             match leavers.pop().filter(|_| self.rng.one_in(2)) {
-                Some(peer) => self.push(Leave, Who::Peer(peer), |_, _| {}),
+                Some(peer) => {
+                    let at = self.time();
+                    self.scenario.faults.push(Fault::new(at, Leave, Who::Peer(peer)));
+                    if self.rng.one_in(2) {
+                        self.crash_during_a_handover(at);
+                    }
+                }
                 None => {
                     let count = within(self.rng, 1, 3);
                     self.push(Join, Who::Peers(count), |_, _| {});

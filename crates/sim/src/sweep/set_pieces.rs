@@ -150,8 +150,6 @@ impl Plan<'_> {
 
     /// A peer is lost or wiped, and long before or after that others crash. No operator is needed.
     pub fn restart_far_from_a_loss(&mut self, victim: usize) {
-        // The other faults fall before this, and some last 13 s.
-        let far = self.scenario.duration + SETTLE + ms(14_000);
         let mut loss =
             Fault::new(ms(0), self.rng.pick(&[Kill, PowerLoss, Wipe]), Who::Peer(victim));
         loss.lasts = (loss.kind == Wipe).then(|| ms(300).into());
@@ -159,9 +157,24 @@ impl Plan<'_> {
         let mut crash = Fault::new(ms(0), self.rng.pick(&[Kill, PowerLoss]), who);
         crash.lasts = Some(ms(self.rng.pick(&[10, 2000])).into());
         let (early, mut late) = if self.rng.one_in(2) { (loss, crash) } else { (crash, loss) };
-        late.at = far;
+        late.at = self.after_a_quiet_time();
         self.scenario.faults.push(early);
         self.finale = Some(late);
+    }
+
+    /// A peer is lost and replaced, and long after that another is.
+    pub fn lose_in_turn(&mut self, victim: usize) {
+        self.scenario.fabric.grace = Some(ms(2000));
+        let at = ms(self.rng.below(self.scenario.duration.as_millis() as u64));
+        let mut kind = || self.rng.pick(&[Kill, PowerLoss, Partition]);
+        let (first, second) = (kind(), kind());
+        self.scenario.faults.push(Fault::new(at, first, Who::Peer(victim)));
+        self.finale = Some(Fault::new(self.after_a_quiet_time(), second, Who::HottestOwner));
+    }
+
+    /// The other faults begin within the load as it is now, and some last 13 s.
+    fn after_a_quiet_time(&self) -> Duration {
+        self.scenario.duration + ms(14_000) + SETTLE
     }
 
     /// Makes the load one of this mix and rate, and at least this long.

@@ -44,6 +44,8 @@ struct Link {
     boot: u32,
     /// When each lane is free to send.
     free_at: [Nanos; 3],
+    /// When the process hands it its last frame so far.
+    handed_at: Nanos,
     /// When each lane's last frame arrives.
     arrives_at: [Nanos; 3],
     stall: Option<Box<Stall>>,
@@ -146,9 +148,11 @@ impl Links {
 
     /// About how many bytes wait to be sent to `to`.
     pub fn unsent(&self, to: NodeId, now: Nanos) -> usize {
-        let free_at =
-            self.open.get(&to).into_iter().flat_map(|link| link.free_at).fold(now, Nanos::max);
-        ((free_at - now) * 1000 / WIDE_AREA_NANOS_PER_KB) as usize
+        let Some(link) = self.open.get(&to) else { return 0 };
+        // The time for which a frame waits for the CPU stands for no bytes.
+        let from = now.max(link.handed_at);
+        ((link.free_at.into_iter().fold(from, Nanos::max) - from) * 1000 / WIDE_AREA_NANOS_PER_KB)
+            as usize
     }
 
     /// The other end closed the link. Returns whether there was one.
@@ -255,7 +259,7 @@ impl Link {
             *card = wire.now.max(*card) + size * 8000 / u64::from(wire.host.card_mbit_s);
             sent = sent.max(*card);
         }
-        self.free_at[lane] = sent;
+        (self.free_at[lane], self.handed_at) = (sent, wire.now);
         let at = (sent + latency + wire.post.jitter(latency, wire.rng)).max(self.arrives_at[lane]);
         self.arrives_at[lane] = at;
         wire.post.send(

@@ -54,7 +54,7 @@ const LONGEST_WINDOW: Nanos = 5 * MILLISECOND;
 /// A window that follows one with fewer events than this is not worth waking threads for.
 const EVENTS_WORTH_THREADS: u64 = 100;
 
-const ADOPTING: &str = "adopting-view";
+pub const ADOPTING: &str = "adopting-view";
 pub const ACTIVATING: &str = "activating";
 
 /// What the simulator sees a peer doing, from outside. Faults can be aimed at these as at marks.

@@ -255,7 +255,10 @@ impl Director {
             }
             (FaultKind::Stop, _) => return self.end(peer, Action::Stop(peer), Disk::Kept),
             (FaultKind::Leave, _) if is_up => {
-                return self.end(peer, Action::Leave(peer), Disk::Kept);
+                self.end(peer, Action::Leave(peer), Disk::Kept);
+                // It is not held down, so a crash that is aimed at it ends with a restart.
+                self.holds[peer].down -= 1;
+                return None;
             }
             (FaultKind::Pause, _) if is_up => {
                 self.holds[peer].paused += 1;

@@ -76,7 +76,8 @@ impl Director {
                 holders.into_iter().flatten().take(count).collect()
             }
         };
-        peers.retain(|peer| members.binary_search(peer).is_ok());
+        // Only a mark shows that a peer which was told to leave is still there.
+        peers.retain(|peer| who == Who::Marked || members.binary_search(peer).is_ok());
         peers
     }
 }
