@@ -51,7 +51,7 @@ def print_machine(rows: list[dict[str, float]]) -> None:
 
 
 def print_views(folder: Path, start: float) -> None:
-    """For each view: when the first, the median and the last peer adopted it, and its roles."""
+    """For each view: when one, half and 90% of the peers had it, and when its roles ran."""
     adopted, activated = defaultdict(list), defaultdict(list)
     changes, warnings = dict[int, str](), Counter[str]()
     for home in folder.glob("fabric/*/events"):
@@ -67,14 +67,14 @@ def print_views(folder: Path, start: float) -> None:
             changes[int(version)] = re.sub('[":]', "", changed)
         warnings.update(re.sub(r"\d+", "N", w)[:90] for w in re.findall(r"WARN (.*)", log))
 
-    def spread(times: list[float]) -> str:
+    def spread(times: list[float], last: float) -> str:
         times.sort()
-        picks = (times[round(share * (len(times) - 1))] for share in (0, 0.5, 0.99, 1))
-        return f"{len(times)}@" + "/".join(f"{at:.1f}" for at in picks)
+        picks = (times[round(share * (len(times) - 1))] for share in (0, 0.5, last))
+        return "/".join(f"{at:.1f}" for at in picks)
 
     for view in sorted(adopted):
-        roles = f"roles {spread(activated[view])}" if activated[view] else ""
-        print(f"v{view}", spread(adopted[view]), changes.get(view, ""), roles)
+        roles = activated[view] and f"{len(activated[view])} roles {spread(activated[view], 1)}"
+        print(f"v{view}", spread(adopted[view], 0.9), changes.get(view, ""), roles or "")
     for warning, count in warnings.most_common(4):
         print(count, warning)
 
@@ -115,7 +115,7 @@ def run(args: argparse.Namespace) -> None:
     command += ["--keep", folder / "run"]
     perf = ["perf", "record", "-qagF", "49", "-k", "realtime", "-o", str(folder / "perf.data")]
     helpers = [subprocess.Popen([*perf, "-B", "-N"])] if args.perf else []
-    rows, start = list[dict[str, float]](), time.time()
+    rows, notes, start = list[dict[str, float]](), list[str](), time.time()
     try:
         with (folder / "report.json").open("w") as output:
             runner = subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE, text=True)
@@ -126,15 +126,16 @@ def run(args: argparse.Namespace) -> None:
                 threading.Thread(target=sample, args=task, daemon=True).start()
                 helpers += [subprocess.Popen(["sha1sum", "/dev/zero"]) for _ in range(args.hogs)]
             elif not line.startswith(("founding", "reading")):
-                print(line.strip())
+                notes.append(line.strip())
         runner.wait()
     finally:
         for helper in helpers:
             helper.send_signal(signal.SIGTERM)
             helper.wait()
     (folder / "start").write_text(str(start))
-    print_machine(rows)
     print_views(folder / "run", start)
+    print_machine(rows)
+    print(*notes)
     shutil.rmtree(folder / "run")
     report = json.loads((folder / "report.json").read_text())
     seconds = zip(*report["p99_ms_by_second"].values(), strict=True)
