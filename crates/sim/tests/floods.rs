@@ -1,15 +1,13 @@
-//! Roles that flood each other past the outbox's limit still drain, on whole peers.
+//! Roles that flood each other past the limits on effects and async calls still drain, on whole peers.
 
-use selvedge_role::{Context, Registry, role};
+use selvedge_role::{Call, Context, Flow, Registry, Result, Tuning, role};
 use selvedge_sim::{Scenario, Simulator, User, Verdict, Workload};
 use selvedge_types::{Duration, Rng};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 const SHOUTS: u32 = 1100;
-
-/// The simulator skips `check` when it excuses a slot, and the test would then prove nothing.
-static WAS_CHECKED: AtomicBool = AtomicBool::new(false);
 
 #[derive(Default, Serialize, Deserialize)]
 struct Echo {
@@ -27,12 +25,34 @@ impl Echo {
         }
     }
 
+    /// Begins `count` async calls, each of which waits for a call that queues behind them all.
+    pub fn summon(&mut self, cx: &mut Context, to: String, count: u32) {
+        self.heard += 1;
+        for _ in 0..count {
+            cx.send(Echo::at(&to).visit(cx.name().into(), 2));
+        }
+    }
+
+    async fn visit(cx: Flow<'_, Self>, from: String, depth: u32) -> Result {
+        if depth > 0 {
+            cx.call(Echo::at(from).visit(cx.name().into(), depth - 1)).await?;
+        }
+        cx.step("hear", |me, _| {
+            me.heard += 1;
+            Ok(())
+        })
+    }
+
     pub fn heard(&self) -> u64 {
         self.heard
     }
 }
 
-struct Canyon;
+struct Canyon {
+    begin: fn(EchoRef, String) -> Call<()>,
+    /// The simulator skips `check` when it excuses a slot, and the test would then prove nothing.
+    was_checked: Arc<AtomicBool>,
+}
 
 impl Workload for Canyon {
     type Record = ();
@@ -40,7 +60,7 @@ impl Workload for Canyon {
     async fn run(&self, user: User) -> Verdict {
         if user.site() == 0 {
             let shout =
-                |(from, to): (&str, &str)| user.call(Echo::at(from).shout(to.into(), SHOUTS, 1));
+                |(from, to): (&str, &str)| user.call((self.begin)(Echo::at(from), to.into()));
             for answer in [("a", "b"), ("b", "a"), ("self", "self")].map(shout) {
                 answer.await?;
             }
@@ -57,15 +77,27 @@ impl Workload for Canyon {
                 "{name}"
             );
         }
-        WAS_CHECKED.store(true, Relaxed);
+        self.was_checked.store(true, Relaxed);
         Ok(())
     }
 }
 
 #[test]
 fn full_roles_in_a_cycle_drain_through_failovers() {
-    let outbox = |seed: u64| selvedge_peer::Tuning::draw(&mut Rng::new(seed)).roles.outbox;
-    let tuning = (0..).find(|&seed| 4 * outbox(seed) < SHOUTS.into()).unwrap();
+    assert_drains(|limits| limits.outbox, |echo, to| echo.shout(to, SHOUTS, 1));
+}
+
+#[test]
+fn roles_full_of_async_calls_drain_through_failovers() {
+    assert_drains(|limits| limits.outbox.max(limits.flows), |echo, to| echo.summon(to, SHOUTS));
+}
+
+fn assert_drains(limit: fn(Tuning) -> u64, begin: fn(EchoRef, String) -> Call<()>) {
+    let is_tight = |&seed: &u64| {
+        4 * limit(selvedge_peer::Tuning::draw(&mut Rng::new(seed)).roles) < SHOUTS.into()
+    };
+    let (tuning, was_checked) = ((0..).find(is_tight).unwrap(), Arc::<AtomicBool>::default());
+    let canyon = Canyon { begin, was_checked: was_checked.clone() };
     let scenario = format!(
         "name = 'x'
         duration = '8s'
@@ -73,8 +105,8 @@ fn full_roles_in_a_cycle_drain_through_failovers() {
         fault = [{{ at = '1s', kind = 'kill', who = 'next:1', lasts = '1s', every = '3s' }}]
         sim = {{ tuning = {tuning} }}"
     );
-    let simulator = Simulator::new(Registry::stock().with_role::<Echo>()).workload(Canyon);
+    let simulator = Simulator::new(Registry::stock().with_role::<Echo>()).workload(canyon);
     let report = simulator.run(&Scenario::parse(&scenario).unwrap(), 1).unwrap().report;
-    assert!(report.ok && WAS_CHECKED.load(Relaxed), "{report}");
+    assert!(report.ok && was_checked.load(Relaxed), "{report}");
     assert!(report.generation_changes > 0, "no role failed over");
 }
