@@ -281,6 +281,8 @@ impl Holding {
         let (owners, mut around) = self.owners();
         owners.flush(cx, &mut around);
         self.pulls.flush(cx, &self.shelf);
+        let is_recovering = || !self.contact.majority || self.owners.counts().1 > 0;
+        self.levelling.take_turns(cx, &self.shelf, is_recovering);
         self.levelling.flush(cx, &self.shelf, &mut self.asks);
         self.shelf.flush(cx);
         let stalled = cx.now >= self.stall_deadline();

@@ -24,20 +24,21 @@ impl Agenda {
         self.slots.entry(fellow).or_default().insert(slot);
     }
 
-    /// What there is to ask of `fellow`, out of turn.
-    pub fn take(&mut self, fellow: PeerId) -> BTreeSet<SlotId> {
-        self.slots.remove(&fellow).unwrap_or_default()
+    /// What there is to ask of `fellow`, in its turn or out of it. That puts the next off by `gap`.
+    pub fn take(&mut self, now: Time, gap: Duration, fellow: PeerId) -> BTreeSet<SlotId> {
+        let Some(slots) = self.slots.remove(&fellow) else { return BTreeSet::new() };
+        let saved = (gap * BURST).as_nanos() as u64;
+        self.paid = self.paid.max(Time(now.0.saturating_sub(saved))) + gap;
+        slots
     }
 
-    /// Whose turn it is, if one is due. Turns are `gap` apart.
-    pub fn turn(&mut self, now: Time, gap: Duration, me: PeerId) -> Option<PeerId> {
+    /// Whose turn it is, if one is due.
+    pub fn turn(&mut self, now: Time, me: PeerId) -> Option<PeerId> {
         if now < self.deadline() {
             return None;
         }
         let later = self.slots.range(self.next.unwrap_or(me)..).next();
         let (&fellow, _) = later.or(self.slots.first_key_value())?;
-        let saved = (gap * BURST).as_nanos() as u64;
-        self.paid = self.paid.max(Time(now.0.saturating_sub(saved))) + gap;
         self.next = Some(PeerId(fellow.0.wrapping_add(1)));
         Some(fellow)
     }
@@ -59,8 +60,8 @@ mod tests {
         let (start, mut turns) = (Time(1_000_000_000), Vec::new());
         while turns.len() < 20 {
             let now = agenda.deadline().max(start);
-            let fellow = agenda.turn(now, gap, PeerId(15)).unwrap();
-            assert_eq!(agenda.take(fellow).len(), 1);
+            let fellow = agenda.turn(now, PeerId(15)).unwrap();
+            assert_eq!(agenda.take(now, gap, fellow).len(), 1);
             agenda.add(PeerId(15), SlotId(15));
             turns.push((fellow.0, now - start));
         }

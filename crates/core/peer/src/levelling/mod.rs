@@ -36,6 +36,7 @@ const STEP: Duration = Duration::from_millis(2);
 /// for each peer that is down, and within the limit, since the crowd is what has to be spread out.
 const WAIT_PER_DOWN_PEER: Duration = Duration::from_millis(40);
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
+const RECOVERY_SLOWDOWN: u32 = 10;
 
 /// How far the peer has got with one other member.
 enum Progress {
@@ -200,8 +201,11 @@ impl Levelling {
         }
     }
 
-    fn ask_all(&mut self, cx: &Cx, shelf: &Shelf, fellow: PeerId) {
-        self.agenda.take(fellow).into_iter().for_each(|slot| self.ask(cx, shelf, fellow, slot));
+    fn ask_all(&mut self, cx: &Cx, shelf: &Shelf, fellow: PeerId, gap: Duration) {
+        self.agenda
+            .take(cx.now, gap, fellow)
+            .into_iter()
+            .for_each(|slot| self.ask(cx, shelf, fellow, slot));
     }
 
     pub fn on_message(
@@ -222,7 +226,7 @@ impl Levelling {
                     }
                 }
                 // The link is open now, and the questions share a packet with the answers.
-                self.ask_all(cx, shelf, from);
+                self.ask_all(cx, shelf, from, shelf.tuning.question_gap);
             }
             LevellingMessage::Tell(reports) => {
                 for report in reports {
@@ -375,11 +379,19 @@ impl Levelling {
             .collect()
     }
 
-    pub fn flush(&mut self, cx: &mut Cx, shelf: &Shelf, asks: &mut Asks) {
-        let (gap, me) = (shelf.tuning.question_gap, shelf.me.unwrap_or(PeerId(0)));
-        while let Some(fellow) = self.agenda.turn(cx.now, gap, me) {
-            self.ask_all(cx, shelf, fellow);
+    /// Asks the fellows whose turn has come. `is_recovering` says whether the peer lacks a proof of
+    /// majority contact or has roles to activate, which are what the processors are needed for.
+    pub fn take_turns(&mut self, cx: &Cx, shelf: &Shelf, is_recovering: impl FnOnce() -> bool) {
+        if cx.now < self.agenda.deadline() {
+            return;
         }
+        let gap = shelf.tuning.question_gap * if is_recovering() { RECOVERY_SLOWDOWN } else { 1 };
+        while let Some(fellow) = self.agenda.turn(cx.now, shelf.me.unwrap_or(PeerId(0))) {
+            self.ask_all(cx, shelf, fellow, gap);
+        }
+    }
+
+    pub fn flush(&mut self, cx: &mut Cx, shelf: &Shelf, asks: &mut Asks) {
         // An emptied map keeps a node, which `pop_first` would fetch after every batch.
         while !self.questions.is_empty()
             && let Some((peer, questions)) = self.questions.pop_first()
