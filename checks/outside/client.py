@@ -8,8 +8,8 @@ from http.client import HTTPConnection, HTTPException
 from typing import Any
 
 from .blake3 import blake3
+from .fabric import Fabric
 from .history import BROKEN, HUNG, UNSENT, History, Request, Sighting
-from .network import Host
 
 # A gateway gives up after 10 s, and no peer is paused for longer than 15 s.
 PATIENT_S = 30.0
@@ -19,11 +19,9 @@ _LARGEST_HASHED = 2048
 class Client:
     """For one thread. It keeps a connection to each peer that it has used, and never retries."""
 
-    def __init__(
-        self, hosts: list[Host], token: str, history: History, patience: float = PATIENT_S
-    ) -> None:
-        self._links = [HTTPConnection(h.address, h.http, timeout=patience) for h in hosts]
-        self._token, self._history = token, history
+    def __init__(self, fabric: Fabric, history: History, patience: float = PATIENT_S) -> None:
+        self._links = [HTTPConnection(h.address, h.http, timeout=patience) for h in fabric.hosts]
+        self._fabric, self._history = fabric, history
         # Spaces after an append's JSON make it heavy to carry, and leave the lists small.
         self.padding = 0
         self._silence = HUNG if patience >= PATIENT_S else BROKEN
@@ -110,7 +108,7 @@ class Client:
     def _exchange(
         self, peer: int, method: str, path: str, body: bytes | None, headers: dict[str, str]
     ) -> tuple[int, str, bytes]:
-        link = self._links[peer]
+        link, authorization = self._links[peer], {"Authorization": f"Bearer {self._fabric.token}"}
         try:
             if link.sock is None:
                 link.connect()
@@ -118,7 +116,7 @@ class Client:
             link.close()
             return UNSENT, "", b""
         try:
-            link.request(method, path, body, {"Authorization": f"Bearer {self._token}", **headers})
+            link.request(method, path, body, authorization | headers)
             response = link.getresponse()
             return response.status, response.getheader("Selvedge-Generation", ""), response.read()
         except (OSError, HTTPException) as error:

@@ -63,7 +63,7 @@ class Fabric:
         self.couriers = [f"courier/{n}" for n in range(_COURIERS * couriers)]
         # Sites are of equal size where possible, and there are enough to spread every slot.
         self.sites = len(hosts) if count < 9 else 3 if count == 9 else 5
-        self._binary, self._folder, self._history = binary, folder, history
+        self.binary, self._folder, self._history = binary, folder, history
         self._running: dict[int, subprocess.Popen[bytes]] = {}
         self._joiners = 0
         founders = [
@@ -76,7 +76,17 @@ class Fabric:
         self._identities = {n: self._identity(f"p{n}", n) for n in self.peers}
         for n, founder in self._identities.items():
             shutil.move(folder / f"fabric/hosts/p{n}/data/{founder.name}", founder.data)
-        self.token: str = tomllib.loads((folder / "fabric/admin.toml").read_text())["token"]
+        self.admin_file = folder / "fabric/admin.toml"
+        self.take_token()
+
+    def take_token(self) -> None:
+        """Has every client use the authority's newest token."""
+        self.token: str = tomllib.loads(self.admin_file.read_text())["token"]
+
+    def authority(self, *words: str) -> None:
+        """Runs one of the operator's commands that need the authority's folder."""
+        self.note(" ".join(words))
+        command(str(self.binary), *words, f"--dir={self._folder / 'fabric'}")
 
     def name(self, peer: int) -> str:
         """Returns the peer's name in the fabric."""
@@ -111,7 +121,7 @@ class Fabric:
             ]
             with (self._folder / f"{self.name(peer)}.log").open("ab") as log:
                 self._running[peer] = subprocess.Popen(
-                    [*host.enter, *TIED, self._binary, "peer", *words],
+                    [*host.enter, *TIED, self.binary, "peer", *words],
                     stdin=subprocess.DEVNULL,
                     stdout=log,
                     stderr=log,
@@ -123,7 +133,7 @@ class Fabric:
         """Starts a peer with a new name on the spare host."""
         self._joiners += 1
         host = f"j{self._joiners}"
-        command(str(self._binary), "issue", f"--dir={self._folder / 'fabric'}", f"--host={host}")
+        self.authority("issue", f"--host={host}")
         return self._start_spare(self._identity(host, self._spare()))
 
     def start_twin(self, peer: int, *, empty: bool) -> int:

@@ -52,7 +52,7 @@ class Load:
 
         def visit(rng: random.Random) -> None:
             peer, wait_s = rng.choice(gateways), rng.uniform(0, spread_s)
-            with closing(Client(self._fabric.hosts, self._fabric.token, self._history)) as client:
+            with closing(Client(self._fabric, self._history)) as client:
                 client.padding = padding
                 while not over.wait(wait_s):
                     # No retry follows, so whatever was refused must never be seen.
@@ -91,7 +91,7 @@ class Load:
         patience: float,
         think_s: float,
     ) -> None:
-        client = Client(self._fabric.hosts, self._fabric.token, self._history, patience)
+        client = Client(self._fabric, self._history, patience)
         with closing(client):
             while not self._over.wait(rng.expovariate(1 / think_s)):
                 if peer in self._fabric.peers:

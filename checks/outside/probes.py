@@ -3,11 +3,13 @@
 import random
 import time
 from collections.abc import Callable, Iterable
+from contextlib import AbstractContextManager
 from typing import Any
 
+from . import native
 from .client import Client
 from .fabric import Fabric
-from .history import History, Survey
+from .history import History, Request, Survey
 from .judge.couriers import rung_by, sent_by
 from .judge.views import RECOVERY_S
 
@@ -24,7 +26,7 @@ class Probes:
     """Runs on the main thread, between and during faults."""
 
     def __init__(self, fabric: Fabric, history: History, seed: int) -> None:
-        self.client = Client(fabric.hosts, fabric.token, history)
+        self.client = Client(fabric, history)
         self._fabric, self._history = fabric, history
         self._rng = random.Random(f"{seed}/probes")
         self._seeded: list[str] = []
@@ -87,13 +89,14 @@ class Probes:
                 self.client.get(peer, name, "minority-serves")
 
     def majority_goes_on(self, majority: list[int]) -> None:
-        """Writes to each list that has two holders among the majority."""
-        roles = [
-            role
-            for role in self._fabric.roles
-            if len(set(self.holders(majority[0], f"roles/{role}")) & set(majority)) >= 2
-        ]
-        self.write(majority, roles, "majority-goes-on")
+        """Writes to each list that has two holders among the majority, and natively to a few."""
+        roles = self._held_by(majority)
+        with self._natively(majority, roles[:2], "majority-goes-on"):
+            self.write(majority, roles, "majority-goes-on")
+
+    def tempting(self, minority: list[int]) -> AbstractContextManager[None]:
+        """Has native clients behind the cut try the lists that have a quorum there."""
+        return self._natively(minority, self._held_by(minority)[:4], "")
 
     def read_back(self, peers: list[int], promise: str) -> None:
         """Reads every list in full, every acknowledged chunk, and every refused one."""
@@ -134,6 +137,24 @@ class Probes:
             peer, value = self._rng.choice(peers), self._rng.randbytes(12).hex()
             if not self.client.append(peer, role, value, keyed=False, owed=promise).ok:
                 return
+
+    def _held_by(self, side: list[int]) -> list[str]:
+        return [
+            role
+            for role in self._fabric.roles
+            if len(set(self.holders(side[0], f"roles/{role}")) & set(side)) >= 2
+        ]
+
+    def _natively(
+        self, side: list[int], roles: list[str], promise: str
+    ) -> AbstractContextManager[None]:
+        appends = [
+            Request("append", self._rng.choice(side), 0, target=role, owed=promise)
+            for role in roles
+        ]
+        for append in appends:
+            append.value = self._rng.randbytes(12).hex()
+        return native.appending(self._fabric, self._history, appends)
 
     def _whole(self, peers: list[int], role: str, promise: str, kind: str) -> list[str] | None:
         values: list[str] = []

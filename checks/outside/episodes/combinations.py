@@ -92,6 +92,22 @@ def _torn_copy(on: Stage) -> None:
         on.return_rolled_back(victim)
 
 
+def _rotation(on: Stage) -> None:
+    """Rotates the key and the tokens as docs/security.md says, with a storm in each round."""
+    for words in (["rotate"], ["rotate", "--finish"]):
+        on.fabric.authority(*words)
+        for site in range(on.fabric.sites):
+            peers = [peer for peer in on.peers if peer % on.fabric.sites == site]
+            for peer in peers:
+                on.fabric.authority("issue", f"--host={on.fabric.name(peer).removesuffix('-0')}")
+            on.fabric.stop(*peers)
+            on.fabric.start(*peers)
+            if site == 1:
+                on.rage(on.peers)
+            on.probes.recover()
+        on.fabric.take_token()
+
+
 def _refusals(on: Stage) -> None:
     """A crowd waits for a majority, which returns just as the gateways give up."""
     gateways = on.minority()
@@ -122,6 +138,7 @@ EPISODES: dict[str, Episode] = {
     "catch-up": _catch_up,
     "rot": _rot,
     "torn-copy": _torn_copy,
+    "rotation": _rotation,
     "refusals": _refusals,
     "overload": _overload,
 }

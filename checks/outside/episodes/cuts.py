@@ -23,7 +23,8 @@ def _isolate(on: Stage, *, one_way: bool) -> None:
     with on.cut_off(minority, one_way=one_way):
         on.sleep(3.2, 4)
         on.probes.minority_serves(minority)
-        on.sleep(*on.rng.choice([(3, 4), PAST_GIVING_UP_S]))
+        with on.probes.tempting(minority):
+            on.sleep(*on.rng.choice([(3, 4), PAST_GIVING_UP_S]))
         on.probes.majority_goes_on(on.others(*minority))
         on.probes.minority_serves(minority)
 
@@ -57,6 +58,20 @@ def _holes(on: Stage, *, reset: bool = False) -> None:
 def _rejecting_holes(on: Stage) -> None:
     """A firewall answers for the peers that it hides, so that they seem to have crashed."""
     _holes(on, reset=True)
+
+
+def _crumbling(on: Stage) -> None:
+    """Peers that carry detours die and pause while slots move, and the holes stay."""
+    [drained] = on.some(1)
+    on.cut_at_random()
+    on.sleep(*_UNTIL_DETOURS_S)
+    on.order(on.rng.choice(on.peers), drained, "drain")
+    on.rage(on.peers, cuts=False)
+    on.sleep(2, 8)
+    on.cut([])
+    on.probes.recover()
+    on.order(drained, drained, "undrain")
+    on.probes.recover(at_least_s=UNTIL_MOVES_S)
 
 
 def _bridge(on: Stage) -> None:
@@ -137,7 +152,8 @@ def _cut_pause(on: Stage) -> None:
     with on.cut_off(minority, one_way=on.rng.random() < 0.3):
         on.sleep(*on.rng.choice([(2, 3.2), (6, 8)]))
         on.fabric.resume(*minority)
-        on.sleep(4, 6)
+        with on.probes.tempting(minority):
+            on.sleep(4, 6)
 
 
 def _cut_stop(on: Stage) -> None:
@@ -189,6 +205,7 @@ EPISODES: dict[str, Episode] = {
     "partial": _partial,
     "holes": _holes,
     "rejecting-holes": _rejecting_holes,
+    "crumbling": _crumbling,
     "bridge": _bridge,
     "lone-owner": _lone_owner,
     "flapping": _flapping,

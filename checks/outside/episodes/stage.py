@@ -147,12 +147,12 @@ class Stage:
         if heal:
             self.cut([])
 
-    def rage(self, victims: list[int], *, kills: bool = True) -> None:
+    def rage(self, victims: list[int], *, kills: bool = True, cuts: bool = True) -> None:
         """Overlaps kills, pauses and cuts, with no time to recover between them."""
         undo: dict[int, Callable[[int], None]] = {}
         for _ in range(16):
             peer, draw = self.rng.choice(victims), self.rng.random()
-            if self.router and draw < 0.25:
+            if cuts and self.router and draw < 0.25:
                 self.cut_at_random()
             elif undo and (peer in undo or draw < 0.5):
                 peer = self.rng.choice(list(undo))
@@ -164,7 +164,8 @@ class Stage:
                 self.fabric.pause(peer)
                 undo[peer] = self.fabric.resume
             self.sleep(0, 0.6)
-        self.cut([])
+        if cuts:
+            self.cut([])
         for peer, action in undo.items():
             action(peer)
 

@@ -2,7 +2,7 @@
 
 from contextlib import ExitStack
 
-from .stage import PAST_GIVING_UP_S, Episode, Stage, between
+from .stage import PAST_GIVING_UP_S, UNTIL_MOVES_S, Episode, Stage, between
 
 
 def _lose_power(on: Stage, victims: list[int]) -> None:
@@ -81,8 +81,24 @@ def _slow_syncs(on: Stage) -> None:
     _lose_power(on, victims)
 
 
+def _moving_house(on: Stage) -> None:
+    """Disks fill and the power fails while slots move off a peer, and while they move back."""
+    [drained] = on.some(1)
+    for order in ("drain", "undrain"):
+        on.order(drained, drained, order)
+        on.probes.until_moving(drained)
+        for _ in range(3):
+            [victim] = on.some(1)
+            with on.fabric.disk(victim).full():
+                on.sleep(0, 1)
+            _lose_power(on, on.some(on.rng.choice([2, len(on.peers)])))
+            on.sleep(0.3, 1.5)
+        on.probes.recover(at_least_s=UNTIL_MOVES_S)
+
+
 EPISODES: dict[str, Episode] = {
     "power-loss": _power_loss,
+    "moving-house": _moving_house,
     "blackout": _blackout,
     "full-disk": _full_disk,
     "full-disks": _full_disks,

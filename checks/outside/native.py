@@ -1,0 +1,43 @@
+"""Appends by the program's native client, which goes straight to the holders.
+
+A gateway that has no majority refuses a write by itself, so only these show what holders do.
+"""
+
+import json
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from .fabric import Fabric
+from .history import BROKEN, History, Request
+from .processes import TIED
+
+
+@contextmanager
+def appending(fabric: Fabric, history: History, requests: list[Request]) -> Iterator[None]:
+    """Makes each append from its peer's host. At the end, it waits only for those that are owed."""
+    calls = []
+    for request in requests:
+        host = fabric.hosts[request.peer]
+        words = ["call", request.target, "append", json.dumps({"value": request.value}), "--json"]
+        words += [f"--client={fabric.admin_file}", f"--seed={host.address}:{host.port}"]
+        request.start = time.monotonic()
+        calls.append(
+            subprocess.Popen(
+                [*host.enter, *TIED, fabric.binary, *words],
+                stdout=subprocess.PIPE,
+                stderr=subprocess.DEVNULL,
+            )
+        )
+    yield
+    for request, call in zip(requests, calls, strict=True):
+        if not request.owed:
+            call.kill()
+        output, _ = call.communicate()
+        request.end, request.status = time.monotonic(), BROKEN
+        if call.returncode == 0:
+            reply = json.loads(output)
+            request.status, request.answer = 200, reply["result"]
+            request.generation = reply["generation"]
+        history.requests.append(request)
