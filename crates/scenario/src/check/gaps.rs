@@ -53,8 +53,17 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
         let mut now =
             history().flat_map(|(from, to, holders)| no_quorum(&holders, &live, from, to));
         // A slot that lost a quorum of its earlier holders is incomplete, whoever holds it now.
-        let mut ever =
+        let ever =
             history().flat_map(|(from, _, holders)| no_quorum(&holders, &sound, from, Time::NEVER));
+        // Two holders that were replaced at once handed nothing over, and it waits for both.
+        let refills =
+            history().zip(history().skip(1)).filter_map(|((.., mut old), (at, _, new))| {
+                old.retain(|peer| !new.contains(peer));
+                (old.len() > 1).then_some((at, old))
+            });
+        let missing = refills.flat_map(|(at, old)| old.into_iter().map(move |peer| (at, peer)));
+        let mut ever =
+            ever.chain(missing.flat_map(|(at, peer)| no_quorum(&[peer], &sound, at, Time::NEVER)));
         let gap = longest(&mut now).map(|(from, to)| to - from).unwrap_or_default();
         verdict.longest_role_gap = verdict.longest_role_gap.max(gap);
         // An incomplete slot waits for its lost holder, even when the other has come back.

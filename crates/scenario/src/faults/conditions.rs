@@ -33,6 +33,7 @@ pub(crate) struct Machine {
 pub(crate) struct Conditions {
     pub peers: Vec<Machine>,
     pub cuts: Vec<Cut>,
+    founders: usize,
     /// The side that each site's clients are on.
     client_sides: Vec<usize>,
 }
@@ -41,7 +42,12 @@ impl Conditions {
     pub fn new(topology: &Topology) -> Conditions {
         let machine = |peer| Machine { site: topology.site_of(peer), ..Machine::default() };
         let peers = (0..topology.founders()).map(machine).collect();
-        Conditions { peers, cuts: Vec::new(), client_sides: vec![0; topology.sites()] }
+        Conditions {
+            founders: topology.founders(),
+            peers,
+            cuts: Vec::new(),
+            client_sides: vec![0; topology.sites()],
+        }
     }
 
     pub fn apply(&mut self, action: &Action) {
@@ -134,12 +140,18 @@ impl Conditions {
     /// For each peer, whether nothing keeps it from the majority's views.
     pub fn connected(&self) -> Vec<bool> {
         let connected = self.serving(|machine| !machine.impairment.hinders());
-        // One peer that no partial cut touches can carry frames for all the others.
+        // One peer that no partial cut touches can carry frames for all the others. They may never
+        // hear of a joiner.
+        let is_whole = self.cuts.iter().all(|cut| cut.from.is_none());
         let is_bridge = |peer: usize| {
             let places = [Place::Peer(peer), Place::Clients(self.peers[peer].site)];
             connected[peer] && !places.into_iter().any(|place| self.is_partly_cut(place))
         };
-        if (0..connected.len()).any(is_bridge) { connected } else { vec![false; connected.len()] }
+        if is_whole || (0..self.founders).any(is_bridge) {
+            connected
+        } else {
+            vec![false; connected.len()]
+        }
     }
 
     pub fn is_partly_cut(&self, place: Place) -> bool {
