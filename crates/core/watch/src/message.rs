@@ -39,6 +39,8 @@ pub enum WatchMessage {
     Pong(Stamp),
     /// Asks a relay for a proof with a lead of at most `max_lead`.
     Prove { stamp: Stamp, max_lead: Duration },
+    /// Asks any peer for such a proof, when it has one. It does no work to get one.
+    Borrow { stamp: Stamp, max_lead: Duration },
     /// More than half of `roster` answered a challenge.
     Proven { stamp: Stamp, lead: Duration, roster: Roster, newest: ViewVersion },
     /// The relay is running, but has no such proof yet.

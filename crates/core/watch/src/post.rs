@@ -41,11 +41,6 @@ impl Post {
         self.view.groups().len() > FEW_GROUPS
     }
 
-    /// Whether silence more likely means overload than a failure.
-    pub fn is_strained(&self) -> bool {
-        self.allowance() > self.tuning.hedge
-    }
-
     /// How long a relay may take before another is asked too.
     pub fn hedge(&self) -> Duration {
         self.tuning.hedge + self.allowance()
@@ -98,8 +93,21 @@ pub(crate) fn group(view: &View, peer: PeerId) -> &[PeerId] {
     view.group_of(peer).map_or(&[], |(index, _)| &view.groups()[index])
 }
 
-/// The members of `group` in the order in which they serve as its relay.
+/// The members of `group` in the order in which they serve as its relay. Peers with nearby ids may
+/// share a machine, so the order takes long strides, of a length that visits every member.
 pub(crate) fn relays<'a>(view: &'a View, group: &'a [PeerId]) -> impl Iterator<Item = PeerId> + 'a {
-    let with = move |up| group.iter().copied().filter(move |&peer| view.is_up(peer) == up);
+    let size = group.len();
+    let stride = golden_stride(size as u64) as usize;
+    let order = move || (0..size).map(move |turn| group[turn * stride % size]);
+    let with = move |up| order().filter(move |&peer| view.is_up(peer) == up);
     with(true).chain(with(false))
+}
+
+/// A stride that visits every place in a ring of `size`, and spreads any few steps evenly over it.
+pub(crate) fn golden_stride(size: u64) -> u64 {
+    (size * 382 / 1000..=size).find(|&stride| gcd(stride, size) == 1).unwrap_or(1)
+}
+
+fn gcd(a: u64, b: u64) -> u64 {
+    if b == 0 { a } else { gcd(b, a % b) }
 }

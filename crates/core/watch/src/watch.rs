@@ -1,9 +1,9 @@
 //! The state machine, which routes each input to the parts that it concerns.
 
-use crate::contact::{Holder, Poller, Prover, Question, Silent};
+use crate::contact::{Desk, Holder, Poller, Prover, Question};
 use crate::detect::{Duties, Judge, Observer, Parole, Sentry, judges};
 use crate::post::{Post, group};
-use crate::{Roster, Tuning, WatchMessage};
+use crate::{Tuning, WatchMessage};
 use alloc::{boxed::Box, collections::BTreeSet, sync::Arc, vec::Vec};
 use core::mem;
 use selvedge_types::net::{Endpoint, Envelope, LinkEvent, WireError};
@@ -44,7 +44,7 @@ struct Listed {
     holder: Holder,
     prover: Prover,
     poller: Poller,
-    silent: Silent,
+    desk: Desk,
     observer: Observer,
     parole: Parole,
     sentries: Vec<Sentry>,
@@ -176,7 +176,7 @@ impl Listed {
             holder: Holder::default(),
             prover: Prover::default(),
             poller: Poller::default(),
-            silent: Silent::default(),
+            desk: Desk::default(),
             observer: Observer::default(),
             parole: Parole::default(),
             sentries: Vec::new(),
@@ -201,6 +201,8 @@ impl Listed {
             cx.mark("watch-own-stall");
             let span = late + late.min(STALL * 6);
             self.observer.discount(cx.now, span);
+            self.holder.discount(cx.now, span);
+            self.prover.discount(cx.now, span);
             self.sentries.iter_mut().for_each(|sentry| sentry.discount(span));
         }
         input(self, cx);
@@ -218,12 +220,11 @@ impl Listed {
 
     fn on_view(&mut self, cx: &mut Cx, view: Arc<View>) {
         let post = &mut self.post;
-        if Roster::of(&view) != Roster::of(&post.view) {
-            self.prover.on_new_roster();
-        }
-        post.view = view;
+        let old = mem::replace(&mut post.view, view);
+        self.desk.on_view(post);
+        self.prover.on_view(cx, post, &mut self.desk, &old);
         let duties = Duties::of(post);
-        self.holder.on_view(post, cx.now);
+        self.holder.on_view(post, &old, cx.now);
         let lost_neighbour =
             self.observer.neighbours().any(|old| !duties.neighbours.contains(&old));
         self.parole.on_view(cx, post, &mut self.holder, lost_neighbour);
@@ -266,7 +267,7 @@ impl Listed {
 
     fn on_message(&mut self, cx: &mut Cx, from: Endpoint, peer: PeerId, message: WatchMessage) {
         let (post, now) = (&mut self.post, cx.now);
-        let question = |stamp, max_lead| Question { from, stamp, arrived: now, max_lead };
+        let question = |stamp, max_lead| Question { from, peer, stamp, arrived: now, max_lead };
         match message {
             WatchMessage::Beat => self.observer.on_life(peer, now),
             WatchMessage::Ping(stamp) => post.reply(cx, from, WatchMessage::Pong(stamp)),
@@ -274,7 +275,7 @@ impl Listed {
                 let Some(asked) = post.read(stamp, now) else { return };
                 self.observer.on_life(peer, now);
                 self.poller.on_pong(cx, post, peer, asked);
-                self.prover.on_pong(cx, post, peer, asked);
+                self.prover.on_pong(cx, post, &mut self.desk, peer, asked);
                 for sentry in &mut self.sentries {
                     if post.view.member(peer).is_some_and(|member| member.site == sentry.site) {
                         sentry.on_pong(peer, asked, now);
@@ -282,26 +283,28 @@ impl Listed {
                 }
             }
             WatchMessage::Prove { stamp, max_lead } => {
-                self.prover.on_prove(cx, post, question(stamp, max_lead));
+                self.prover.on_prove(cx, post, &mut self.desk, question(stamp, max_lead));
+            }
+            WatchMessage::Borrow { stamp, max_lead } => {
+                self.desk.take(cx, post, question(stamp, max_lead));
             }
             WatchMessage::Proven { stamp, lead, roster, newest } => {
                 post.newest = post.newest.max(newest);
-                self.silent.heard(peer);
                 let Some(asked) = post.read(stamp, now) else { return };
+                self.holder.heard(now, peer, Some(asked));
                 let had_majority = self.holder.has_majority(now);
-                if self.holder.on_proven(cx, post, asked, lead, roster) {
+                if self.holder.on_proven(cx, post, &mut self.desk, (asked, lead), roster) {
                     self.on_proof(cx, had_majority);
                 }
             }
-            WatchMessage::Unproven => self.silent.heard(peer),
+            WatchMessage::Unproven => self.holder.heard(now, peer, None),
             WatchMessage::Count { stamp, max_lead } => {
                 self.poller.on_count(cx, post, question(stamp, max_lead));
             }
             WatchMessage::Counted { stamp, lead, peers, newest } => {
                 post.newest = post.newest.max(newest);
-                self.silent.heard(peer);
                 let Some(asked) = post.read(stamp, now) else { return };
-                self.prover.on_counted(cx, post, peer, (asked, lead), &peers);
+                self.prover.on_counted(cx, post, &mut self.desk, peer, (asked, lead), &peers);
             }
             WatchMessage::Accuse(accused) => {
                 let is_last = self.observer.is_last(post);
@@ -319,7 +322,6 @@ impl Listed {
 
     fn on_proof(&mut self, cx: &mut Cx, had_majority: bool) {
         self.new_proof = true;
-        self.silent.allow_for(&self.post, Some(Duration::ZERO));
         if !had_majority {
             // The silence that this peer saw while it was cut off says nothing about the others.
             self.observer.discount(cx.now, Duration::MAX);
@@ -335,8 +337,8 @@ impl Listed {
         for sentry in &mut self.sentries {
             sentry.tick(cx, post, &mut self.holder);
         }
-        self.holder.tick(cx, post, &mut self.silent);
-        self.prover.tick(cx, post, &mut self.silent);
+        self.holder.tick(cx, post, self.observer.neighbours());
+        self.prover.tick(cx, post, &mut self.desk, self.holder.lenience(post));
         self.poller.tick(cx, post);
         self.observer.tick(cx, post, self.holder.has_majority(cx.now));
         if self.warm.1 <= cx.now {

@@ -171,7 +171,6 @@ impl Activation {
                     self.phase = Phase::Running;
                     self.start(cx, around, shared);
                 } else {
-                    around.asks.proof |= !around.contact.majority;
                     shared.unproven.insert(role.clone());
                 }
             }

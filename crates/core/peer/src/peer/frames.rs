@@ -166,7 +166,6 @@ impl Parts {
                 let refusal = if epoch > holding.shelf.view.version() && !held {
                     Refusal::CatchingUp
                 } else if writes && !holding.contact.majority {
-                    holding.asks.proof |= may_wait;
                     Refusal::NoMajority
                 } else {
                     self.counters.count(&ask);

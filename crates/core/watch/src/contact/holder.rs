@@ -1,18 +1,20 @@
 //! Holds this peer's proof, and renews it in time.
 
-use super::{PROOF_LIFE, Silent, before};
-use crate::post::{Post, group, relays};
+use super::lenders::Lenders;
+use super::pace::Pace;
+use super::relays::Relays;
+use super::{Desk, PROOF_LIFE, before, evidence};
+use crate::post::{Post, golden_stride, group, relays};
 use crate::{Roster, WatchMessage};
-use alloc::{vec, vec::Vec};
+use alloc::vec::Vec;
 use selvedge_types::{Cx, Duration, PeerId, Time};
+use selvedge_view::View;
 
-/// After this many tries the peer is probably cut off, and asks less often.
-const QUICK_TRIES: u32 = 6;
-
-/// A peer that becomes a relay opens links to every group. In a large fabric it asks the relays of
-/// this many other groups instead, and now and then that of any group.
-const OTHER_GROUPS: usize = 4;
-const ANY_GROUP_EVERY: u32 = 8;
+/// What a peer of a large fabric adds to its patience until its first proof. Haste is for keeping
+/// a proof, and at a founding further relays would only add their links to the rush.
+const FIRST_LENIENCE: Duration = Duration::from_secs(3);
+/// How many other groups' provers a peer turns to.
+const OTHER_GROUPS: usize = 2;
 
 #[derive(Clone, Default)]
 pub(crate) struct Holder {
@@ -20,9 +22,13 @@ pub(crate) struct Holder {
     proven: Option<Time>,
     /// The latest call for a fresh proof that is not yet met.
     wanted: Option<Time>,
+    /// Since when it has been asking for a better proof, if it is.
+    trying: Option<Time>,
     next_ask: Time,
-    last_ask: Option<Time>,
-    tries: u32,
+    /// Of the questions for fresh proofs.
+    pace: Pace,
+    relays: Relays,
+    lenders: Lenders,
     /// The planted bug by which a proof holds for ever.
     never_lapses: bool,
 }
@@ -40,109 +46,138 @@ impl Holder {
         self.next_ask
     }
 
+    /// The extra time that relays get from this peer.
+    pub fn lenience(&self, post: &Post) -> Duration {
+        if self.proven.is_none() && post.is_large() { FIRST_LENIENCE } else { Duration::ZERO }
+    }
+
     pub fn want(&mut self, post: &Post, now: Time) {
         self.wanted = Some(now);
-        if self.tries <= QUICK_TRIES {
-            let paced = self.last_ask.map_or(now, |last| last + post.spacing() / 2);
-            self.next_ask = self.next_ask.min(paced);
+        if !self.is_stranded(post, now) {
+            self.next_ask = self.next_ask.min(self.pace.next());
         }
+    }
+
+    /// Whether it has no proof and is getting none. A fresh proof has every peer pinged, so such a
+    /// peer asks for an ordinary one first. Otherwise one lapse would bring on the next.
+    fn is_stranded(&self, post: &Post, now: Time) -> bool {
+        !self.has_majority(now) && self.trying.is_some_and(|since| now - since >= post.hedge())
     }
 
     /// A new view may be all that an unproven peer was waiting for.
-    pub fn on_view(&mut self, post: &Post, now: Time) {
+    pub fn on_view(&mut self, post: &Post, old: &View, now: Time) {
+        self.relays.on_view(now, old, &post.view);
         if !self.has_majority(now) {
-            let paced = self.last_ask.map_or(now, |last| last + post.hedge() / 2);
-            self.next_ask = self.next_ask.min(paced);
+            self.next_ask = self.next_ask.min(now + post.spacing());
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Cx, post: &mut Post, silent: &mut Silent) {
-        if cx.now < self.next_ask {
+    /// Leaves out `span`, in which this peer was stalled.
+    pub fn discount(&mut self, now: Time, span: Duration) {
+        self.relays.discount(now, span);
+        self.trying = self.trying.map(|since| (since + span).min(now));
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx, post: &mut Post, neighbours: impl Iterator<Item = PeerId>) {
+        let now = cx.now;
+        if now < self.next_ask {
             return;
         }
         self.never_lapses = cx.bug("watch-no-lapse");
-        silent.allow_for(
-            post,
-            self.proven
-                .map(|_| post.tuning.hedge * 3 * self.tries.saturating_sub(QUICK_TRIES * 3 / 2)),
-        );
-        let Post { view, tuning, me, .. } = &*post;
-        let direct = view.roster_len() <= tuning.direct_roster
-            || (self.wanted.is_some() && view.roster_len() <= tuning.direct_fresh_roster);
-        let group = group(view, *me);
-        let waited = self.last_ask.is_some_and(|last| cx.now - last >= tuning.hedge);
-        self.tries = if waited { self.tries.saturating_add(1) } else { self.tries.max(1) };
-        let mut chosen =
-            if direct { vec![*me] } else { silent.choose(post, group, cx.now, self.tries > 1) };
-        if chosen.is_empty() && post.is_large() {
-            cx.mark("watch-relay-of-other-group");
-            chosen = self.other_relays(cx, post, silent);
+        let (hedge, stamp) = (post.hedge(), post.stamp(now));
+        self.next_ask = now + hedge + post.tuning.hedge / 8;
+        let wanted = self.wanted.filter(|_| !self.is_stranded(post, now));
+        if wanted.is_some() {
+            self.pace.started(now, post);
         }
-        if chosen.is_empty() || cx.rare("watch-own-relay") {
-            cx.mark("watch-no-relay");
-            chosen = vec![*me];
-        } else if !direct
-            && self.tries > 2
-            && !post.is_strained()
-            && (self.proven.is_some() || self.tries > QUICK_TRIES * 2 || !post.is_large())
-        {
-            // A relay that answers but proves nothing may be the only one that is cut off.
-            let other = relays(view, group).nth(self.tries as usize % 3);
-            chosen.extend(other.filter(|other| !chosen.contains(other)));
+        let waited = now - *self.trying.get_or_insert(now);
+        // A renewal gives the relay time to get round a late group, as lenders bridge the wait.
+        let patience = hedge * if wanted.is_some() { 1 } else { 2 } + self.lenience(post);
+        let since_wanted = now - wanted.unwrap_or_default();
+
+        let max_lead = since_wanted.min(post.tuning.proof_reuse);
+        for relay in self.choose(cx, post, wanted.is_some() || waited > patience, patience) {
+            self.relays.asked(cx, relay);
+            post.send(cx, relay, WatchMessage::Prove { stamp, max_lead });
         }
 
-        let max_lead = (cx.now - self.wanted.unwrap_or_default()).min(tuning.proof_reuse);
-        // Just long enough for a relay that is itself hedging to say so.
-        let patience = tuning.hedge * if self.tries <= QUICK_TRIES { 9 } else { 24 } / 8;
-        let patience = patience + post.allowance();
-        self.last_ask = Some(cx.now);
-        self.next_ask = cx.now + patience;
-        for relay in chosen {
-            silent.asked(post, relay, cx.now);
-            post.send(cx, relay, WatchMessage::Prove { stamp: post.stamp(cx.now), max_lead });
+        let age = now - self.proven.unwrap_or_default();
+        let better = age.min(PROOF_LIFE).saturating_sub(post.tuning.hedge * 2);
+        let max_lead = if age < post.tuning.renew { since_wanted.min(better) } else { better };
+        let has_proof = self.has_majority(now);
+        for lender in self.lenders.choose(cx, post, neighbours, (waited, patience), has_proof) {
+            cx.mark("watch-proof-borrowed");
+            post.send(cx, lender, WatchMessage::Borrow { stamp, max_lead });
         }
     }
 
-    /// One relay each of two groups, out of the same few for all peers of this group.
-    fn other_relays(&self, cx: &mut Cx, post: &Post, silent: &Silent) -> Vec<PeerId> {
-        let (groups, now) = (post.view.groups(), cx.now);
-        if self.tries.is_multiple_of(ANY_GROUP_EVERY) {
-            let group = &groups[cx.rng.below(groups.len() as u64) as usize];
-            return relays(&post.view, group).take(1).collect();
+    /// In a small fabric a peer can ping everyone itself, and does when it is `pressed`.
+    fn choose(&self, cx: &mut Cx, post: &Post, pressed: bool, patience: Duration) -> Vec<PeerId> {
+        let Post { view, tuning, me, .. } = post;
+        let most = if pressed { tuning.direct_fresh_roster } else { 0 }.max(tuning.direct_roster);
+        if view.roster_len() <= most || cx.rare("watch-own-relay") {
+            return [*me].into();
         }
-        let home = post.view.group_of(post.me).map_or(0, |(home, _)| home);
-        let relay = |turn: usize| {
-            let step = (1 + turn % OTHER_GROUPS) * groups.len() / (OTHER_GROUPS + 1);
-            let group = &groups[(home + step) % groups.len()];
-            silent.choose(post, group, now, false).pop().or(group.first().copied())
-        };
-        (0..2).filter_map(|each| relay(self.tries as usize % OTHER_GROUPS * 2 + each)).collect()
+        self.relays.choose(cx, post, provers(view, *me), patience)
     }
 
-    /// Takes a relay's answer to the question put at `asked`. True if the proof is the newest.
+    /// Notes that `relay` is running, and that it answered the question put at `asked`, if any.
+    pub fn heard(&mut self, now: Time, relay: PeerId, asked: Option<Time>) {
+        self.relays.heard(now, relay, asked);
+    }
+
+    /// Takes an answer to the question put at `asked`. True if the proof is the newest.
     pub fn on_proven(
         &mut self,
         cx: &mut Cx,
-        post: &Post,
-        asked: Time,
-        lead: Duration,
+        post: &mut Post,
+        desk: &mut Desk,
+        (asked, lead): (Time, Duration),
         roster: Roster,
     ) -> bool {
+        let now = cx.now;
         if roster < Roster::of(&post.view) {
             cx.mark("watch-proof-of-old-roster");
             return false;
         }
-        let since = if cx.bug("watch-proof-from-arrival") { cx.now } else { before(asked, lead) };
-        // The clock has no reading for a time before its origin, and rounding up would err young.
-        if lead > asked - Time(0) || self.proven > Some(since) {
-            return false;
-        }
-        self.proven = Some(since);
+        let since =
+            if cx.bug("watch-proof-from-arrival") { Some(now) } else { evidence(asked, lead) };
+        let Some(since) = since.filter(|_| since >= self.proven) else { return false };
+        let was_stranded = self.is_stranded(post, now);
+        let is_news = self.proven.replace(since) < Some(since);
+        desk.offer(cx, post, since, roster);
         self.wanted = self.wanted.filter(|&wanted| wanted > since);
-        self.tries = 0;
-        if self.wanted.is_none() {
-            self.next_ask = (since + post.tuning.renew).max(cx.now + post.spacing());
+        if since + post.tuning.renew > now {
+            self.trying = self.wanted.and(self.trying.max(self.wanted));
+            if self.wanted.is_none() {
+                self.next_ask = (since + post.tuning.renew).max(now + post.spacing());
+            }
+        } else if is_news && !was_stranded {
+            // Proofs are coming, though slowly, and more lenders would not have newer ones.
+            self.trying = self.trying.max(Some(before(now, post.hedge())));
+        }
+        if was_stranded && self.wanted.is_some() {
+            self.next_ask = self.next_ask.min(self.pace.next());
         }
         true
     }
+}
+
+/// A group's first relay polls it, so the second makes its proofs, which halves the load.
+fn prover_of(view: &View, group: &[PeerId]) -> Option<PeerId> {
+    relays(view, group).take(2).filter(|&relay| view.is_up(relay)).last()
+}
+
+/// Whom `me` asks for proofs, in order. A new prover asks every group, so the provers of two other
+/// groups, who are at work anyway, go before the rest of its own.
+fn provers(view: &View, me: PeerId) -> impl Iterator<Item = PeerId> {
+    let (groups, own) = (view.groups(), group(view, me));
+    let first = prover_of(view, own);
+    let home = view.group_of(me).map_or(0, |(home, _)| home);
+    let stride = golden_stride(groups.len() as u64) as usize;
+    let others = (1..groups.len()).map(move |turn| &groups[(home + turn * stride) % groups.len()]);
+    let others = others.filter_map(|group| prover_of(view, group)).take(OTHER_GROUPS);
+    // The poller is busy enough, so it comes last.
+    let rest = relays(view, own).skip(1).chain(relays(view, own).take(1));
+    first.into_iter().chain(others).chain(rest.filter(move |&relay| Some(relay) != first))
 }

@@ -4,22 +4,30 @@
 //! relay of every group for a count, and each of those has its [`Poller`] ping its group. Every
 //! question says how old the evidence may be, so routine renewals share cached work, and a fresh
 //! proof is the same question with an age of zero. Any peer will serve as a relay when asked:
-//! there is no election, and an asker that gets no answer just asks the next.
+//! there is no election, and an asker that is kept waiting just asks the next.
+//!
+//! A holder whose relay is late also borrows from other peers' [`Desk`]s. That makes no new work,
+//! and carries any one prover's proof to all who can reach it, in however many steps.
+//!
+//! Trouble must not add load where it began, so whoever is late gets fewer questions.
 
+mod desk;
 mod holder;
+mod lenders;
 mod pace;
 mod poller;
 mod prover;
-mod silent;
+mod relays;
+mod tally;
 
+pub(crate) use desk::Desk;
 pub(crate) use holder::Holder;
 pub(crate) use poller::Poller;
 pub(crate) use prover::Prover;
-pub(crate) use silent::Silent;
 
 use crate::Stamp;
 use selvedge_types::net::Endpoint;
-use selvedge_types::{Duration, Time};
+use selvedge_types::{Duration, PeerId, Time};
 
 /// How long a proof holds: the promised 3 s, less a margin for clocks that run slow.
 pub(crate) const PROOF_LIFE: Duration = Duration::from_millis(2800);
@@ -27,10 +35,14 @@ pub(crate) const PROOF_LIFE: Duration = Duration::from_millis(2800);
 /// The most questions that wait at a relay. Askers repeat what is dropped.
 const MAX_WAITING: usize = 4096;
 
-/// A question to a relay.
+/// A question to a relay or a lender.
+///
+/// Evidence may pass through many peers, and round in a circle. Each adds a fifteenth to the age
+/// that it measured, so that a slow clock can't make the evidence younger on the way.
 #[derive(Clone, Copy)]
 pub(crate) struct Question {
     pub from: Endpoint,
+    pub peer: PeerId,
     pub stamp: Stamp,
     pub arrived: Time,
     pub max_lead: Duration,
@@ -39,11 +51,22 @@ pub(crate) struct Question {
 impl Question {
     /// Evidence that began at this time or later will do.
     fn floor(&self) -> Time {
-        before(self.arrived, self.max_lead)
+        before(self.arrived, self.max_lead.min(PROOF_LIFE) * 15 / 16)
+    }
+
+    /// The lead to report for evidence that began at `since`.
+    fn lead(&self, since: Time) -> Duration {
+        (self.arrived - since) * 16 / 15
     }
 }
 
 /// `span` before `time`, or the clock's origin.
 fn before(time: Time, span: Duration) -> Time {
     Time(time.0.saturating_sub(u64::try_from(span.as_nanos()).unwrap_or(u64::MAX)))
+}
+
+/// When the evidence in an answer began. The clock has no reading for a time before its origin,
+/// and rounding up would err young.
+fn evidence(asked: Time, lead: Duration) -> Option<Time> {
+    (lead <= asked - Time(0)).then(|| before(asked, lead))
 }

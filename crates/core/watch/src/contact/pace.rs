@@ -1,4 +1,4 @@
-//! Limits how often a relay starts work that many peers must answer.
+//! Limits how often a peer starts work for fresh proofs, which every peer must answer.
 
 use super::before;
 use crate::post::Post;
@@ -7,7 +7,7 @@ use selvedge_types::Time;
 /// Starts that may follow each other at the shortest spacing, as after a failover.
 const BURST: u32 = 8;
 /// How many times longer the spacing is under steady demand.
-const SLOWDOWN: u32 = 4;
+const SLOWDOWN: u32 = 8;
 
 #[derive(Clone, Default)]
 pub(super) struct Pace {

@@ -1,16 +1,17 @@
 //! A relay's count of its own group.
 
 use super::pace::Pace;
-use super::{MAX_WAITING, Question};
+use super::{MAX_WAITING, PROOF_LIFE, Question};
 use crate::WatchMessage;
 use crate::post::{Post, group};
 use alloc::{collections::VecDeque, vec::Vec};
 use selvedge_types::{Cx, Duration, PeerId, Time};
 
-/// A poll reports once its up members have answered. So that a paused member delays nobody, it
-/// also reports at this age, and then at ages that grow fourfold.
+/// A poll reports once its up members have answered. So that a paused member delays nobody, it also
+/// reports soon after half of them have, but not before this age.
 const FIRST_REPORT: Duration = Duration::from_millis(10);
-const LAST_REPORT: Duration = Duration::from_millis(640);
+/// Fewer than that are reported at this age or later, since every report goes to every asker.
+const STRAGGLERS: Duration = Duration::from_millis(120);
 const MAX_POLLS: usize = 16;
 
 #[derive(Clone)]
@@ -28,7 +29,7 @@ struct Poll {
 impl Poll {
     fn tell(&self, cx: &mut Cx, post: &mut Post, asker: &Question, peers: &[PeerId]) {
         if !peers.is_empty() {
-            let (stamp, lead) = (asker.stamp, asker.arrived - self.began);
+            let (stamp, lead) = (asker.stamp, asker.lead(self.began));
             let (peers, newest) = (peers.into(), post.newest);
             post.reply(cx, asker.from, WatchMessage::Counted { stamp, lead, peers, newest });
         }
@@ -38,7 +39,7 @@ impl Poll {
         for asker in &self.askers {
             self.tell(cx, post, asker, &self.answered[self.reported..]);
         }
-        self.reported = self.answered.len();
+        (self.reported, self.next_report) = (self.answered.len(), Time::NEVER);
     }
 }
 
@@ -47,12 +48,17 @@ pub(crate) struct Poller {
     polls: VecDeque<Poll>,
     /// Questions that need a poll newer than any so far.
     waiting: Vec<Question>,
+    /// When that poll begins.
+    next_poll: Option<Time>,
+    /// How long the last poll took to hear half of the group.
+    usual: Duration,
+    /// Of the polls for fresh proofs. The others are few, because each serves for a while.
     pace: Pace,
 }
 
 impl Poller {
     pub fn deadline(&self) -> Time {
-        let start = if self.waiting.is_empty() { Time::NEVER } else { self.pace.next() };
+        let start = self.next_poll.unwrap_or(Time::NEVER);
         self.polls.iter().map(|poll| poll.next_report).fold(start, Time::min)
     }
 
@@ -60,54 +66,61 @@ impl Poller {
         match self.polls.back_mut().filter(|poll| poll.began > question.floor()) {
             Some(poll) => {
                 poll.tell(cx, post, &question, &poll.answered[..poll.reported]);
-                if poll.next_report != Time::NEVER && poll.askers.len() < MAX_WAITING {
+                if poll.reported < poll.size && poll.askers.len() < MAX_WAITING {
                     poll.askers.push(question);
                 }
             }
             None if self.waiting.len() < MAX_WAITING && !cx.rare("watch-poller-full") => {
-                self.waiting.push(question)
+                self.waiting.push(question);
+                // A slow network gets fewer polls.
+                let rest = (self.usual * 2).min(post.tuning.hedge * 3);
+                let rested = self.polls.back().map_or(cx.now, |poll| poll.began + rest);
+                self.next_poll = Some(self.pace.next().max(rested));
             }
             None => cx.mark("watch-too-many-counts"),
         }
     }
 
     pub fn on_pong(&mut self, cx: &mut Cx, post: &mut Post, peer: PeerId, asked: Time) {
-        let mut open = self.polls.iter_mut().filter(|poll| poll.next_report != Time::NEVER);
-        let Some(poll) = open.find(|poll| poll.began == asked) else { return };
+        let Some(poll) = self.polls.iter_mut().find(|poll| poll.began == asked) else { return };
         let group_of = |peer| post.view.group_of(peer).map(|(group, _)| group);
         if group_of(peer) != group_of(post.me) || poll.answered.contains(&peer) {
             return;
         }
         poll.answered.push(peer);
-        if poll.answered.len() >= poll.size {
-            poll.next_report = Time::NEVER;
-            poll.report(cx, post);
-        } else if poll.answered.len() == poll.up {
-            poll.report(cx, post);
+        let age = cx.now - poll.began;
+        if poll.answered.len() == poll.up / 2 + 1 {
+            self.usual = age;
         }
+        if [poll.up, poll.size].contains(&poll.answered.len()) {
+            return poll.report(cx, post);
+        }
+        let due = if (poll.answered.len() - poll.reported) * 2 > poll.up {
+            (age + (age / 2).min(STRAGGLERS)).max(FIRST_REPORT)
+        } else {
+            (age.max(self.usual) * 2).max(STRAGGLERS)
+        };
+        poll.next_report = poll.next_report.min(poll.began + due + post.strain.lag());
     }
 
     pub fn tick(&mut self, cx: &mut Cx, post: &mut Post) {
         for poll in &mut self.polls {
             if poll.next_report <= cx.now {
                 poll.report(cx, post);
-                let age = cx.now - poll.began;
-                poll.next_report =
-                    if age < LAST_REPORT { poll.began + age * 4 } else { Time::NEVER };
             }
         }
-        while self.polls.len() > 1 && self.polls[0].next_report == Time::NEVER {
-            self.polls.pop_front();
-        }
-        if !self.waiting.is_empty() && self.pace.next() <= cx.now {
+        if self.next_poll.take_if(|at| *at <= cx.now).is_some() {
             self.begin(cx, post);
         }
     }
 
     fn begin(&mut self, cx: &mut Cx, post: &mut Post) {
-        self.pace.started(cx.now, post);
+        if self.waiting.iter().any(|question| question.max_lead < post.tuning.hedge) {
+            self.pace.started(cx.now, post);
+        }
         let view = post.view.clone();
         let group = group(&view, post.me);
+        self.polls.retain(|poll| poll.reported < poll.size && cx.now - poll.began < PROOF_LIFE);
         if self.polls.len() == MAX_POLLS {
             self.polls.pop_front();
         }
@@ -118,7 +131,7 @@ impl Poller {
             up: group.iter().filter(|&&peer| view.is_up(peer)).count(),
             size: group.len(),
             askers: core::mem::take(&mut self.waiting),
-            next_report: cx.now + FIRST_REPORT + post.strain.lag(),
+            next_report: Time::NEVER,
         });
         // Members that are down count too, as they do when views are agreed.
         post.ping(cx, group.iter().copied());

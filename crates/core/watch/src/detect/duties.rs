@@ -1,6 +1,6 @@
 //! Who watches whom. Each peer works out only its own part, without a pass over the roster.
 
-use crate::post::{Post, group, relays};
+use crate::post::{Post, golden_stride, group, relays};
 use alloc::vec::Vec;
 use selvedge_types::{PeerId, Rng, SiteId};
 use selvedge_view::View;
@@ -41,7 +41,7 @@ fn neighbours(view: &View, me: PeerId) -> Vec<PeerId> {
     }
     let ids = view.id_limit() as u64;
     // Long strides leave the site. The first visits every id, so the graph is connected.
-    let first = (ids * 382 / 1000..).find(|&stride| gcd(stride, ids) == 1).unwrap_or(1);
+    let first = golden_stride(ids);
     let second = (ids * 171 / 1000).max(2);
     let mut found = Vec::with_capacity(4);
     for stride in [first, ids - first, second, ids - second] {
@@ -50,10 +50,6 @@ fn neighbours(view: &View, me: PeerId) -> Vec<PeerId> {
         found.extend(nearest.filter(|peer| !found.contains(peer)));
     }
     found
-}
-
-fn gcd(a: u64, b: u64) -> u64 {
-    if b == 0 { a } else { gcd(b, a % b) }
 }
 
 /// The last up members of a site, which are not its relays, each watch one of the next sites.

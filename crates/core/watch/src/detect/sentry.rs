@@ -49,8 +49,12 @@ pub(crate) struct Sentry {
     next_patrol: Time,
     /// When the pings newer than any answered one were sent.
     unanswered: VecDeque<Time>,
+    /// When the newest answered ping was sent.
+    answered: Time,
     /// The smoothed round trip and its mean deviation.
     round_trip: Option<(Duration, Duration)>,
+    /// When an answer last ended a challenge.
+    rested: Time,
     phase: Phase,
     phase_ends: Time,
     /// False from an accusation until the site is heard again. If the site's peers return
@@ -66,7 +70,9 @@ impl Sentry {
             turn: 0,
             next_patrol: now,
             unanswered: VecDeque::new(),
+            answered: now,
             round_trip: None,
+            rested: now,
             phase: Phase::Calm,
             phase_ends: Time::NEVER,
             armed,
@@ -98,7 +104,8 @@ impl Sentry {
         if let Some((_, owes)) = self.panel.iter_mut().find(|(member, _)| *member == peer) {
             *owes = false;
         }
-        if self.unanswered.contains(&asked) {
+        if asked >= self.answered && self.panel.iter().any(|(member, _)| *member == peer) {
+            self.answered = asked + Duration::from_nanos(1);
             let sample = (now - asked).min(FIRST_TIMEOUT * 2);
             self.round_trip =
                 Some(self.round_trip.map_or((sample, sample / 4), |(mean, spread)| {
@@ -109,8 +116,10 @@ impl Sentry {
         self.unanswered.retain(|&sent| sent > asked && (calm || now - sent < FIRST_TIMEOUT));
         self.armed = true;
         self.phase = Phase::Calm;
-        self.phase_ends =
-            self.unanswered.front().map_or(Time::NEVER, |&sent| sent + self.timeout());
+        // On a path that has slowed, every answer would otherwise bring on the next challenge.
+        self.rested = if calm { self.rested } else { now };
+        let ends = |&sent: &Time| sent.max(self.rested) + self.timeout();
+        self.phase_ends = self.unanswered.front().map_or(Time::NEVER, ends);
     }
 
     pub fn on_proof(&mut self, cx: &mut Cx, post: &mut Post, since: Time) {

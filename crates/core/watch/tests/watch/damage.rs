@@ -28,7 +28,8 @@ pub enum Damage {
 /// What a damaged fabric did.
 #[derive(Debug)]
 pub struct Outcome {
-    pub lapses: u64,
+    /// In the first 5 s, and later.
+    pub lapses: (u64, u64),
     /// The share of their time that running peers had no proof, in percent.
     pub unproven: f64,
     /// Messages a second: in all, and of the busiest peer.
@@ -95,8 +96,11 @@ impl Fabric {
         }
         self.nodes.iter_mut().for_each(|node| node.messages = 0);
         (self.lapses, self.unproven) = (0, Duration::ZERO);
-        let peers = self.nodes.len();
+        let (peers, mut at_first) = (self.nodes.len(), 0);
         for tenth in 0..seconds * 10 {
+            if tenth == 50 {
+                at_first = std::mem::take(&mut self.lapses);
+            }
             if tenth % 50 == 0 {
                 self.pause_some(pauses);
             }
@@ -110,7 +114,7 @@ impl Fabric {
         }
         let messages = || self.nodes.iter().map(|node| node.messages);
         Outcome {
-            lapses: self.lapses,
+            lapses: (at_first, self.lapses),
             unproven: self.unproven.as_secs_f64() * 100.0 / (peers as u64 * seconds) as f64,
             messages: (messages().sum::<u64>() / 2 / seconds, messages().max().unwrap() / seconds),
             links_a_peer: self.links.len() / peers,

@@ -299,7 +299,7 @@ impl Fabric {
                 node.last_majority = self.now;
             }
             let awake = node.health == Health::Running && node.paused_until + WAKING < self.now;
-            let lapsed = awake && !has_majority;
+            let lapsed = awake && !has_majority && !self.machines.is_jammed(peer);
             self.lapses += u64::from(lapsed && !node.lapsed);
             self.unproven += SAMPLE * u32::from(lapsed);
             node.lapsed = lapsed;

@@ -1,8 +1,9 @@
 //! Prints the figures that the journal quotes, in modelled time:
 //! `cargo test --release -p selvedge-watch -- --ignored --nocapture`.
 
-use crate::damage::{Damage::*, Outcome};
+use crate::damage::{Damage, Damage::*, Outcome};
 use crate::fabric::{Fabric, ms, sites};
+use rayon::prelude::*;
 use selvedge_types::Duration;
 use selvedge_watch::Tuning;
 use std::fmt::Debug;
@@ -104,16 +105,18 @@ fn damage() {
         &[Demand(20), Jammed(25), Slow(400), Holes(5), SlowFirstContact],
     ];
     for (peers, shape) in [(400, vec![50; 8]), (4000, sites(4000, 60, 300))] {
-        for damages in cases {
+        let measure = |damages: &[Damage]| {
             let mut fabric = Fabric::new(&shape, 1);
             let Outcome { lapses, unproven, messages: (all, most), links_a_peer } =
-                fabric.suffer(damages, 30);
+                fabric.suffer(damages, 20);
             let fresh = millis(fabric.proof_times.drain(..));
-            println!(
-                "{peers} {damages:?}: {lapses} lapses, {unproven:.2}% unproven, {all} messages/s, \
+            format!(
+                "{peers} {damages:?}: {lapses:?} lapses, {unproven:.2}% unproven, {all} messages/s, \
                  busiest {most}, {links_a_peer} links a peer; fresh proofs: {fresh}"
-            );
-        }
+            )
+        };
+        let lines: Vec<String> = cases.into_par_iter().map(measure).collect();
+        println!("{}", lines.join("\n"));
     }
 }
 

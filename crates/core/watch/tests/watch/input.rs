@@ -19,6 +19,7 @@ fn nonsense_and_answers_to_another_process_prove_nothing() {
             let messages = [
                 WatchMessage::Pong(stamp),
                 WatchMessage::Prove { stamp, max_lead: lead },
+                WatchMessage::Borrow { stamp, max_lead: lead },
                 WatchMessage::Proven { stamp, lead, roster, newest: Default::default() },
                 WatchMessage::Count { stamp, max_lead: lead },
                 WatchMessage::Counted {

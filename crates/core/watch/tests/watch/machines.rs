@@ -22,6 +22,11 @@ pub struct Machines {
 }
 
 impl Machines {
+    /// Whether `peer`'s own machine is too slow for it to be in reach of anyone in time.
+    pub fn is_jammed(&self, peer: usize) -> bool {
+        self.slow.get(&(peer / PEERS_EACH)).is_some_and(|&added| added >= ms(1000))
+    }
+
     /// What slow machines add to every frame between two peers.
     pub fn lag(&self, from: usize, to: usize) -> Duration {
         let ends = [from / PEERS_EACH, to / PEERS_EACH];

@@ -1,0 +1,67 @@
+//! Hands this peer's best proof to those who ask, now or when it has one that is new enough.
+
+use super::{MAX_WAITING, PROOF_LIFE, Question};
+use crate::post::Post;
+use crate::{Roster, WatchMessage};
+use alloc::{collections::BTreeSet, collections::VecDeque};
+use selvedge_types::{Cx, Time};
+
+#[derive(Clone, Default)]
+pub(crate) struct Desk {
+    /// When the newest proof began, and the roster that it was counted in.
+    best: Option<(Time, Roster)>,
+    /// In order of arrival.
+    waiting: VecDeque<Question>,
+}
+
+impl Desk {
+    /// A majority of one roster need not be a majority of the next.
+    pub fn on_view(&mut self, post: &Post) {
+        self.best.take_if(|(_, roster)| *roster < Roster::of(&post.view));
+    }
+
+    pub fn since(&self) -> Option<Time> {
+        self.best.map(|(since, _)| since)
+    }
+
+    pub fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// Answers `question` or keeps it. True if it is kept.
+    pub fn take(&mut self, cx: &mut Cx, post: &mut Post, question: Question) -> bool {
+        if let Some(best) = self.best.filter(|&(since, _)| since > question.floor()) {
+            answer(cx, post, &question, best);
+            return false;
+        }
+        while self.waiting.pop_front_if(|old| cx.now - old.arrived >= PROOF_LIFE).is_some() {}
+        if self.waiting.len() == MAX_WAITING || cx.rare("watch-prover-full") {
+            cx.mark("watch-too-many-proofs");
+            return false;
+        }
+        self.waiting.push_back(question);
+        true
+    }
+
+    /// Takes a proof. True if it answered some question.
+    pub fn offer(&mut self, cx: &mut Cx, post: &mut Post, since: Time, roster: Roster) -> bool {
+        if self.since() >= Some(since) {
+            return false;
+        }
+        self.best = Some((since, roster));
+        // An asker's last question dates the proof best, so its earlier ones need no answer.
+        let mut answered = BTreeSet::new();
+        for question in self.waiting.iter().rev().filter(|question| question.floor() <= since) {
+            if answered.insert(question.peer) {
+                answer(cx, post, question, (since, roster));
+            }
+        }
+        self.waiting.retain(|question| question.floor() > since);
+        !answered.is_empty()
+    }
+}
+
+fn answer(cx: &mut Cx, post: &mut Post, question: &Question, (since, roster): (Time, Roster)) {
+    let (stamp, lead, newest) = (question.stamp, question.lead(since), post.newest);
+    post.reply(cx, question.from, WatchMessage::Proven { stamp, lead, roster, newest });
+}

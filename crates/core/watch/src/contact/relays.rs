@@ -1,0 +1,151 @@
+//! Chooses relays by how promptly they have answered.
+
+use crate::post::Post;
+use alloc::vec::Vec;
+use selvedge_types::{Cx, Duration, PeerId, Table, Time};
+use selvedge_view::View;
+
+/// How many relays of a group are tried in haste. Every relay in use costs links and messages, so
+/// a further one is tried only in place of one that gives no sign of life.
+const WINDOW: usize = 3;
+/// When all of those are this many hedges late, one more is tried.
+const HOPELESS: u32 = 8;
+/// How many may ever be tried.
+const CANDIDATES: usize = 12;
+/// How often a relay that was passed over gets a question as well, so that askers converge on the
+/// first that works. They go by the wall clock, so that their questions share its work.
+const RETRY_MS: u64 = 4000;
+/// The same in a small fabric, when none of a group gives a sign of life.
+const QUICK_RETRY_MS: u64 = 800;
+/// How long an unused relay is remembered.
+const MEMORY: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Default)]
+struct Record {
+    asked: Time,
+    asked_wall_ms: u64,
+    /// The oldest question since its last answer, and since when the delay is held against it.
+    owing: Option<(Time, Time)>,
+    /// The newest question that it answered.
+    answered: Option<Time>,
+    /// When it last gave a sign of life.
+    alive: Time,
+    /// How long its last two answers took.
+    took: [Duration; 2],
+}
+
+impl Record {
+    fn waited(&self, now: Time) -> Duration {
+        self.owing.map_or(Duration::ZERO, |(_, since)| now - since)
+    }
+
+    /// How long an answer may be expected to take. One late answer is a pause, which is over.
+    fn delay(&self, now: Time) -> Duration {
+        self.waited(now).max(self.took[0].min(self.took[1]))
+    }
+
+    /// Whether it is late, and was asked so lately that another question would only add load.
+    fn is_burdened(&self, now: Time, hedge: Duration) -> bool {
+        let waited = self.waited(now);
+        let is_late = waited > hedge || self.delay(now) > hedge * 2;
+        is_late && now - self.asked < (self.delay(now) / 2).clamp(hedge, hedge * 2)
+    }
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Relays {
+    records: Table<PeerId, Record>,
+}
+
+impl Relays {
+    /// Forgets those that went down or came up, since their record is of other times.
+    pub fn on_view(&mut self, now: Time, old: &View, new: &View) {
+        self.records.retain(|&relay, record| {
+            old.is_up(relay) == new.is_up(relay) && now - record.asked < MEMORY
+        });
+    }
+
+    /// Leaves `span`, in which this peer could not have heard anyone, out of the relays' delays.
+    pub fn discount(&mut self, now: Time, span: Duration) {
+        for (_, since) in self.records.values_mut().filter_map(|record| record.owing.as_mut()) {
+            *since = (*since + span).min(now);
+        }
+    }
+
+    pub fn asked(&mut self, cx: &Cx, relay: PeerId) {
+        let record = self.records.entry(relay).or_default();
+        (record.asked, record.asked_wall_ms) = (cx.now, cx.wall_ms);
+        record.owing.get_or_insert((cx.now, cx.now));
+    }
+
+    /// Notes a sign of life, which may be the answer to the question put at `asked`.
+    pub fn heard(&mut self, now: Time, relay: PeerId, asked: Option<Time>) {
+        let Some(record) = self.records.get_mut(&relay) else { return };
+        (record.alive, record.answered) = (now, record.answered.max(asked));
+        if let Some(asked) = asked
+            && let Some((_, since)) = record.owing.take_if(|(oldest, _)| *oldest <= asked)
+        {
+            record.took = [now - asked.max(since), record.took[0]];
+        }
+    }
+
+    /// Whether `relay` has an unanswered question from `since` or later, or has answered one.
+    pub fn was_asked(&self, relay: PeerId, since: Time) -> bool {
+        self.records.get(&relay).is_some_and(|record| record.asked >= since)
+    }
+
+    /// Whether `relay` answered a question from `since` or later, and said no more after `until`.
+    pub fn is_done(&self, relay: PeerId, since: Time, until: Time) -> bool {
+        let record = self.records.get(&relay);
+        record.is_some_and(|record| record.answered >= Some(since) && record.alive <= until)
+    }
+
+    /// The delay that a third of the relays asked since `since` keep within.
+    pub fn usual_delay(&self, now: Time, since: Time) -> Duration {
+        let recent = self.records.values().filter(|record| record.asked >= since);
+        let mut delays: Vec<_> = recent.map(|it| it.waited(now).max(it.took[0])).collect();
+        delays.sort_unstable();
+        delays.get(delays.len() / 3).copied().unwrap_or_default()
+    }
+
+    /// Whom to ask now: the first candidate that answers within `patience` or is untried, and
+    /// failing that the first that is not much slower than the others. Those that were passed over
+    /// are added when their turn has come.
+    pub fn choose(
+        &self,
+        cx: &Cx,
+        post: &Post,
+        candidates: impl Iterator<Item = PeerId>,
+        patience: Duration,
+    ) -> Vec<PeerId> {
+        let (now, hedge) = (cx.now, post.hedge());
+        let (mut passed, mut living, mut best) = (Vec::new(), Vec::new(), None);
+        for (rank, relay) in (1..).zip(candidates.take(CANDIDATES)) {
+            let late = self.records.get(&relay).filter(|record| record.delay(now) > patience);
+            let Some(record) = late else {
+                best = Some(relay);
+                break;
+            };
+            passed.push((relay, record.asked_wall_ms));
+            if record.waited(now).min(now - record.alive) < (patience + hedge * 4) * rank {
+                living.push((relay, record.delay(now)));
+            }
+            let is_hopeless = living.iter().all(|&(_, delay)| delay > patience + hedge * HOPELESS);
+            if living.len() >= WINDOW + usize::from(is_hopeless) {
+                break;
+            }
+        }
+        let least = living.iter().map(|&(_, delay)| delay).min().unwrap_or_default();
+        let best = best.or(living.iter().find(|(_, delay)| *delay <= least * 2).map(|it| it.0));
+        let period = if best.is_some() || post.is_large() { RETRY_MS } else { QUICK_RETRY_MS };
+        let best = best.or(passed.first().map(|&(relay, _)| relay));
+        // Each relay's turns begin at its own moment, or all groups would try theirs together.
+        let turn = |relay: PeerId, ms: u64| ms.wrapping_add(u64::from(relay.0) * 617) / period;
+        passed.retain(|&(relay, ms)| {
+            Some(relay) != best && turn(relay, ms) != turn(relay, cx.wall_ms)
+        });
+        let burdened =
+            |relay| self.records.get(&relay).is_some_and(|it| it.is_burdened(now, hedge));
+        best.into_iter().chain(passed.iter().map(|it| it.0)).filter(|&it| !burdened(it)).collect()
+    }
+}

@@ -1,0 +1,56 @@
+//! When each peer was last known to answer, and so since when a majority has.
+//!
+//! Evidence is kept by peer and not by round, so that every answer counts, however late it is and
+//! whichever relay brings it, and a new roster needs only a recount.
+
+use alloc::vec::Vec;
+use selvedge_types::{PeerId, Time};
+use selvedge_view::View;
+
+#[derive(Clone, Default)]
+pub(super) struct Tally {
+    /// For each id in the roster, when the newest challenge that it answered was made.
+    heard: Vec<Option<Time>>,
+    /// The last result.
+    since: Option<Time>,
+    /// How many peers have answered a later challenge than that.
+    newer: usize,
+}
+
+impl Tally {
+    /// Fits the tally to the roster of `view`.
+    pub fn recount(&mut self, view: &View) {
+        self.heard.resize(view.id_limit(), None);
+        for (id, heard) in (0..).zip(&mut self.heard) {
+            heard.take_if(|_| view.group_of(PeerId(id)).is_none());
+        }
+        (self.since, self.newer) = (None, self.heard.iter().flatten().count());
+    }
+
+    pub fn note(&mut self, view: &View, peer: PeerId, at: Time) {
+        if let Some(heard) = self.heard.get_mut(peer.0 as usize)
+            && *heard < Some(at)
+            && view.group_of(peer).is_some()
+        {
+            self.newer += usize::from(*heard <= self.since && self.since < Some(at));
+            *heard = Some(at);
+        }
+    }
+
+    pub fn has_heard(&self, peer: PeerId, since: Time) -> bool {
+        self.heard.get(peer.0 as usize).is_some_and(|&heard| heard >= Some(since))
+    }
+
+    /// The latest time since which more than half of `roster` peers have answered, if it has moved.
+    pub fn advance(&mut self, roster: usize) -> Option<Time> {
+        if self.newer * 2 <= roster {
+            return None;
+        }
+        let newer = self.heard.iter().filter(|&&heard| heard > self.since);
+        let mut times: Vec<Time> = newer.flatten().copied().collect();
+        let (later, &mut since, _) = times.select_nth_unstable_by(roster / 2, |a, b| b.cmp(a));
+        self.newer = later.iter().filter(|&&at| at > since).count();
+        self.since = Some(since);
+        self.since
+    }
+}
