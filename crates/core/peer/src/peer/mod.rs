@@ -298,7 +298,9 @@ impl Parts {
             self.router.tick(cx);
         }
         if let Some(view) = self.membership.view().filter(|_| cx.now >= self.detours.deadline()) {
-            self.detours.tick(cx, view, self.membership.me(), self.membership.allowance());
+            // A process that waits to be admitted needs its detours checked too.
+            let me = view.find(&self.identity.name);
+            self.detours.tick(cx, view, me, self.membership.allowance());
         }
         self.holding.iter_mut().for_each(|holding| holding.tick(cx));
         while let Some(arrival) = self.parking.take_overdue(cx.now) {

@@ -111,9 +111,11 @@ impl Moves {
             } else {
                 // A slow move keeps repairs away only from the peers that it is waiting for.
                 let is_slow = running.started + round.interval() * 4 <= round.now;
-                // Holders that stay are soon ready, however large the slot. If none is, it is
+                // Holders that stay are soon ready, however large the slot. If one is not, it is
                 // waiting for a lost holder or an operator, and must not starve other moves.
-                if is_slow && running.ready.is_empty() {
+                let staying: Holders =
+                    next.iter().copied().filter(|it| row.holders.contains(it)).collect();
+                if is_slow && (running.ready.is_empty() || !running.is_ready(view, &staying)) {
                     continue;
                 }
                 slow += usize::from(is_slow);
