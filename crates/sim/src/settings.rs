@@ -72,7 +72,7 @@ pub struct HostSettings {
     pub disk_mb_s: u32,
     /// For how long a sync keeps the disk from other work.
     pub sync_busy_us: u32,
-    /// How many such cores a site's clients have. Without it they need no CPU.
+    /// How many such cores the clients of a site of mean size have. Without it they need no CPU.
     pub client_cores: Option<u32>,
     /// Clients open a link to every peer in this time before the load, as `selvedge load` does.
     pub keep_links_s: Option<u32>,

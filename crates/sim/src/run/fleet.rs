@@ -50,8 +50,11 @@ pub fn lay_out(
     let places = (0..peers).map(|peer| topology.site_of(peer)).chain(0..count);
     let mut racks = Racks::new(&settings.host, places.clone().take(peers), count);
     let mut place = |(id, site): (NodeId, usize)| {
-        let (host, fresh) =
-            if (id as usize) < peers { racks.seat_peer(site, rng) } else { racks.seat_client() };
+        let (host, fresh) = if (id as usize) < peers {
+            racks.seat_peer(site, rng)
+        } else {
+            racks.seat_client(site)
+        };
         let wings = split.iter().find(|wings| wings[0] == site && (id as usize) < peers);
         let wing = wings.map_or(site, |wings| wings[1 + host % 2]);
         let Site { nodes, local, .. } = &mut sites[wing];

@@ -39,10 +39,13 @@ impl<'a> Racks<'a> {
     }
 
     /// A client stands for all of a site's users, so their cores are one that is faster.
-    pub fn seat_client(&self) -> (usize, Option<Hardware>) {
-        let [low, high] = self.settings.slowness_percent;
-        let slowness = self.settings.client_cores.map_or(0, |cores| (low + high) / 2 / cores);
-        (0, Some(Hardware::new(0, slowness.into())))
+    pub fn seat_client(&self, site: usize) -> (usize, Option<Hardware>) {
+        let [low, high] = self.settings.slowness_percent.map(u64::from);
+        let mean_site = self.sites.iter().map(|site| site.0).sum::<usize>() / self.sites.len();
+        let of = |cores| {
+            (low + high) / 2 * mean_site as u64 / (u64::from(cores) * self.sites[site].0 as u64)
+        };
+        (0, Some(Hardware::new(0, self.settings.client_cores.map_or(0, of))))
     }
 }
 

@@ -34,7 +34,7 @@ const ROUNDS_PER_MEMBER: usize = 40;
 const STEP: Duration = Duration::from_millis(2);
 /// When peers go down, trusted holders let the roles fail over first. They wait for up to this long
 /// for each peer that is down, and within the limit, since the crowd is what has to be spread out.
-const WAIT_PER_DOWN_PEER: Duration = Duration::from_millis(40);
+const WAIT_PER_DOWN_PEER: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 const RECOVERY_SLOWDOWN: u32 = 10;
 
@@ -112,7 +112,7 @@ impl Levelling {
             } else if self.begin_at == Time::NEVER {
                 let down = (shelf.view.roster_len() - shelf.view.up_count()) as u32;
                 let wait = (WAIT_PER_DOWN_PEER * down).min(LONGEST_WAIT);
-                self.begin_at = cx.now + cx.rng.between(wait / 4, wait);
+                self.begin_at = cx.now + cx.rng.between(wait / 3, wait);
             }
         } else {
             self.audit_later(cx, shelf, slot);
