@@ -134,21 +134,28 @@ impl Net {
 
     /// Learns every slot, and says whether that worked.
     fn learn(&mut self, at: usize, source: u32) -> bool {
-        let slots = self.view.slot_count();
+        let mut slots = (0..self.view.slot_count()).map(SlotId).collect();
+        self.learn_rest(at, source, &mut slots)
+    }
+
+    /// Learns `slots`, leaves in it those that failed, and says whether none did.
+    fn learn_rest(&mut self, at: usize, source: u32, slots: &mut Vec<SlotId>) -> bool {
         let Node { bench, chunks, notices } = &mut self.nodes[at];
         notices.clear();
-        for slot in (0..slots).map(SlotId) {
-            chunks.learn(&mut bench.cx(), slot, PeerId(source), self.view.slot(slot).epoch, 0);
+        for &slot in slots.iter() {
+            let epoch = self.view.slot(slot).epoch;
+            chunks.learn(&mut bench.cx(), slot, PeerId(source), epoch, slot.0.into());
         }
         for _ in 0..10_000 {
             self.run(SECOND / 100);
             let ended = self.nodes[at].notices.iter().filter_map(|notice| match notice {
-                Notice::Learned { ok, .. } => Some(*ok),
+                Notice::Learned { ticket, ok } => Some((SlotId(*ticket as u32), *ok)),
                 _ => None,
             });
             let ended: Vec<_> = ended.collect();
-            if ended.len() == slots as usize {
-                return !ended.contains(&false);
+            if ended.len() == slots.len() {
+                *slots = ended.iter().filter(|(_, ok)| !ok).map(|(slot, _)| *slot).collect();
+                return slots.is_empty();
             }
         }
         panic!("a learn never ended");
@@ -186,7 +193,9 @@ fn holders_end_up_with_every_chunk_despite_loss_and_restarts() {
         }
         net.loss = Some(20);
         for (at, source) in [(0, 1), (0, 2), (1, 0), (2, 0)] {
-            assert!((0..200).any(|_| net.learn(at, source)), "seed {seed}");
+            // Only the slots that failed are tried again, as levelling does.
+            let mut slots = (0..net.view.slot_count()).map(SlotId).collect();
+            assert!((0..20).any(|_| net.learn_rest(at, source, &mut slots)), "seed {seed}");
             net.restart(at);
             net.run(SECOND / 100);
         }

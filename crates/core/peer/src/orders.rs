@@ -41,7 +41,7 @@ impl Orders {
 
     /// The order that is still needed for `me` to leave. It waits until the view has the peer up,
     /// because the removal of a peer that is down is never refused for costing a copy.
-    pub fn to_leave(&mut self, cx: &mut Cx, view: &View, me: PeerId) -> Option<Order> {
+    pub fn order_to_leave(&mut self, cx: &mut Cx, view: &View, me: PeerId) -> Option<Order> {
         let member = view.member(me).filter(|member| self.is_leaving && member.is_up())?;
         let order = Order::Remove(member.name.clone());
         match view.has_order(&order) {

@@ -257,7 +257,7 @@ impl Parts {
 
     fn ask_to_leave(&mut self, cx: &mut Cx) {
         if let Some((view, me)) = self.membership.view().zip(self.membership.me())
-            && let Some(order) = self.orders.to_leave(cx, view, me)
+            && let Some(order) = self.orders.order_to_leave(cx, view, me)
         {
             self.membership.wish(cx, Wish::Order(order));
         }
