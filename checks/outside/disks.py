@@ -60,6 +60,8 @@ class Disk:
                         os.posix_fallocate(file.fileno(), filler.stat().st_size, step)
         yield
         filler.unlink()
+        # Otherwise a power loss could bring the filler back.
+        command("sync", str(self.path))
 
     def _mount(self) -> None:
         command("mount", "-oloop,discard,noinit_itable", str(self._image), str(self.path))
