@@ -9,7 +9,9 @@ use selvedge_types::disk::{DiskOp, DiskRequest};
 use selvedge_types::operation::OutsideEffect;
 use selvedge_types::{Duration, Event, OpId, Time};
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::task::Context;
+use tokio::sync::Semaphore;
 
 /// The most commands taken in one round, so that the gateway can't starve the links.
 const COMMANDS_PER_ROUND: usize = 1024;
@@ -17,6 +19,8 @@ const COMMANDS_PER_ROUND: usize = 1024;
 const READ_BYTES_PER_ROUND: u64 = 8 << 20;
 /// After reading this much, it is sent while it is still in the processor's cache.
 const READ_BYTES_PER_WRITE: u64 = 512 << 10;
+/// The most calls of outside resources that run at once, each on a thread.
+const RESOURCE_THREADS: usize = 16;
 
 pub struct EventLoop {
     host: Host,
@@ -24,8 +28,11 @@ pub struct EventLoop {
     handle: PeerHandle,
     registry: Registry,
     arrivals: Vec<Arrival>,
-    /// Reads that the core has asked for, and that the page cache may answer.
-    reads: VecDeque<DiskRequest>,
+    /// Reads that the core has asked for, and that the page cache may answer, each with the time
+    /// at which the frames of its round arrived.
+    reads: VecDeque<(Time, DiskRequest)>,
+    arrived: Time,
+    resource_threads: Arc<Semaphore>,
     next_tick: Time,
     /// How long the last round took. No socket was read meanwhile, so that is how long the oldest
     /// of the next round's frames may have waited in the kernel.
@@ -43,6 +50,8 @@ impl EventLoop {
             registry,
             arrivals,
             reads,
+            arrived: Time(0),
+            resource_threads: Arc::new(Semaphore::new(RESOURCE_THREADS)),
             next_tick: Time::NEVER,
             last_round: Duration::ZERO,
             ending: None,
@@ -51,7 +60,9 @@ impl EventLoop {
 
     pub fn round(&mut self, cx: &mut Context) -> Next<Result<()>> {
         let began = self.host.clock.now().time;
-        let arrived = Time(began.0.saturating_sub(self.last_round.as_nanos() as u64));
+        self.arrived = Time(began.0.saturating_sub(self.last_round.as_nanos() as u64));
+        // Reads left from earlier rounds wait for the processor, so admission must see them too.
+        let arrived = self.reads.front().map_or(self.arrived, |&(arrived, _)| arrived);
         let commands_left = self.take_inputs(cx, arrived);
         self.dispatch();
         self.read();
@@ -113,7 +124,7 @@ impl EventLoop {
     fn read(&mut self) {
         let (mut total, mut written) = (0, 0);
         while total < READ_BYTES_PER_ROUND
-            && let Some(request) = self.reads.pop_front()
+            && let Some((_, request)) = self.reads.pop_front()
         {
             if let DiskOp::Read { len, .. } = request.op {
                 total += u64::from(len).max(4096);
@@ -135,7 +146,7 @@ impl EventLoop {
         let Host { peer, out, links, disk, logbook, .. } = &mut self.host;
         for request in out.disk.drain(..) {
             match &request.op {
-                DiskOp::Read { .. } => self.reads.push_back(request),
+                DiskOp::Read { .. } => self.reads.push_back((self.arrived, request)),
                 _ => disk.start_on_thread(request),
             }
         }
@@ -160,7 +171,12 @@ impl EventLoop {
         out.sends.drain(..).for_each(|outgoing| links.send(outgoing));
         out.outcomes.drain(..).for_each(|(op, outcome)| self.mailbox.finish(op, outcome));
         for (op, effect) in out.outside.drain(..) {
-            tokio::spawn(apply(self.registry.clone(), self.handle.clone(), op, effect));
+            let thread = self.resource_threads.clone().acquire_owned();
+            let applied = apply(self.registry.clone(), self.handle.clone(), op, effect);
+            tokio::spawn(async move {
+                let _held = thread.await;
+                applied.await
+            });
         }
     }
 }

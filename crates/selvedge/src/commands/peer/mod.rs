@@ -20,8 +20,6 @@ use tracing::level_filters::LevelFilter;
 const DRAIN: Duration = Duration::from_secs(5);
 /// How long an orderly stop may take in all. A disk that hangs must not hold the process.
 const STOP: Duration = Duration::from_secs(60);
-/// Threads are started only while outside resources are being called.
-const RESOURCE_THREADS: usize = 16;
 
 /// Run one peer.
 ///
@@ -50,10 +48,7 @@ pub fn run(mut args: Args, program: &Program) -> Result<ExitCode> {
     rustix::thread::disable_transparent_huge_pages(true)?;
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .max_blocking_threads(RESOURCE_THREADS)
-        .enable_all()
-        .build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let code = runtime.block_on(serve(args, program));
     runtime.shutdown_background();
     code
