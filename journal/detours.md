@@ -67,3 +67,19 @@ a reply was dropped on paper. It costs a lookup for each frame, and can't tell a
 
 A detour can reorder frames, which a link never did while it lasted. No protocol relied on that order for safety, as far as
 sweeps show: a redial could already do the same.
+
+## Firewalls that refuse
+
+The live checker then made its holes with TCP resets in place of dropped packets, and got 888 views in 36 s from 40
+peers. A refused dial had been proof of a crash, so it ended any search, and two of them made a verdict. The simulator
+had no such cut, and now has `cuts_refuse`. A refusal now starts a search, and the question was how many
+accusers may convict without waiting for it. Fewer must repeat themselves, 0.4 s later for each one short.
+
+| Accusers for a verdict at once | Views, 30% of 120 peers cut from 45% | Failed | Roles back after a kill, `crashes.toml`, three seeds |
+|---|---|---|---|
+| 2, and no search | 129 | 601 | 345 to 395 ms |
+| **3** | 31 | 0 | 404 to 498 ms |
+| 4 | 23 | 0 | 449 to 550 ms |
+
+With four, the views came in the cut's first 2.3 s and then only to hand roles back. Crashes are far commoner than such
+firewalls, so three it is, and a kill costs about 80 ms more than it did.

@@ -27,6 +27,8 @@ pub struct Settings {
     pub drift_ppm: u32,
     /// Whether a power cut may keep a later unsynced sector and lose an earlier one.
     pub reordered_writes: bool,
+    /// Whether a cut resets links and refuses dials, as some firewalls do, or drops packets.
+    pub cuts_refuse: bool,
     /// How many courier roles test messages, timers and fenced writes.
     pub couriers: u32,
     /// Whether a test role migrates to a second version, which peers get when they restart.
@@ -109,6 +111,7 @@ impl Default for Settings {
             sync_us: 1000,
             jitter_percent: 4,
             drift_ppm: 100,
+            cuts_refuse: false,
             reordered_writes: false,
             couriers: 0,
             upgrade: false,

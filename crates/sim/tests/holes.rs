@@ -1,15 +1,17 @@
 //! Peers that can't reach each other, but share a neighbour, carry on as if they could.
 
 use selvedge_role::Registry;
+use selvedge_scenario::Report;
 use selvedge_sim::{Scenario, Simulator};
 
-/// Cuts links for 20 s, which is four times as long as a verdict takes.
-fn is_unnoticed(fabric: &str, cut: &str) {
+/// Cuts links for 20 s, which is four times as long as a verdict takes. No request may fail.
+fn run(fabric: &str, cut: &str, refuses: bool) -> Vec<Report> {
     let scenario = format!(
         "name = 'holes'
         duration = '25s'
         fabric = {{ {fabric}, roles = 100, slots = 1024, wan_rtt = ['10ms', '120ms'] }}
         fault = [{{ at = '2s', kind = 'partition', lasts = '20s', {cut} }}]
+        sim = {{ cuts_refuse = {refuses} }}
         [load]
         rate = 200
         preload_chunks = 50
@@ -17,12 +19,25 @@ fn is_unnoticed(fabric: &str, cut: &str) {
         chunk_sizes = {{ 4KiB = 1 }}"
     );
     let scenario = Scenario::parse(&scenario).unwrap();
-    for seed in 1..=3 {
+    let run = |seed| {
         let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
         let kinds = || report.requests.values().chain(report.stranded.values());
         let (sent, failed) = kinds().fold((0, 0), |sum, it| (sum.0 + it.sent, sum.1 + it.failed));
-        assert!(report.ok && sent > 4000, "{report}");
-        assert_eq!((report.views, report.generation_changes, failed), (0, 0, 0), "{report}");
+        assert!(report.ok && sent > 4000 && failed == 0, "{report}");
+        report
+    };
+    (1..=3).map(run).collect()
+}
+
+fn is_unnoticed(fabric: &str, cut: &str) {
+    for report in run(fabric, cut, false) {
+        assert_eq!((report.views, report.generation_changes), (0, 0), "{report}");
+    }
+    // A firewall that refuses looks like a crash, so its first moments may bring verdicts. Each
+    // role then fails over and is handed back at most twice.
+    for report in run(fabric, cut, true) {
+        assert!(report.most_generation_changes <= 4, "{report}");
+        assert!(report.longest_role_gap_ms < 3000.0, "{report}");
     }
 }
 

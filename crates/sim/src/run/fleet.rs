@@ -72,6 +72,7 @@ pub fn lay_out(
     let latency =
         |pair| (nanos(topology.round_trip(pair / count, pair % count)) / 2).max(LOCAL_LATENCY);
     let net = Conditions {
+        cuts_refuse: settings.cuts_refuse,
         hosts: (0..).zip(places).map(&mut place).collect(),
         peers: peers as u32,
         cuts: Vec::new(),

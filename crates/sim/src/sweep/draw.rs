@@ -32,6 +32,7 @@ pub fn draw(seed: u64) -> Scenario {
     };
     mischief::add(rng, &mut scenario, &mut settings);
     settings.host = hosts(rng);
+    settings.cuts_refuse = rng.one_in(5);
     settings.store_in(&mut scenario);
     scenario
 }

@@ -77,6 +77,7 @@ pub struct Conditions {
     /// Nodes below this are peers, those that join later included.
     pub peers: u32,
     pub cuts: Vec<Cut>,
+    pub cuts_refuse: bool,
     pub sites: u32,
     /// One way, by pair of sites.
     pub latencies: Vec<Nanos>,

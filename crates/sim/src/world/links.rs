@@ -176,6 +176,9 @@ impl Link {
     fn try_path(&mut self, wire: &mut Wire, to: NodeId) -> Result<(), Option<LinkEvent>> {
         let (net, me) = (wire.net, wire.me);
         let host = net.host(to);
+        if net.cuts_refuse && net.is_cut(me, to) {
+            return Err(Some(if self.boot == 0 { LinkEvent::Refused } else { LinkEvent::Broken }));
+        }
         if !net.passes(me, to, wire.rng) {
             return Err(None);
         }

@@ -22,6 +22,8 @@ const LAST_WAIT: Duration = Duration::from_millis(1500);
 const RECHECK: Duration = Duration::from_secs(2);
 /// The rest after a search that found nothing. It doubles up to four times.
 const REST: Duration = Duration::from_secs(1);
+/// A refused dial mostly means a crash, and a view will have said so in this time.
+const CRASH_NEWS: Duration = Duration::from_secs(1);
 /// A peer that is cut off from everyone must not answer that with a flood.
 const MOST_SEARCHES: usize = 16;
 
@@ -32,6 +34,8 @@ struct Path {
     /// A frame for the member from this time on begins a search.
     check_at: Time,
     failures: u8,
+    /// Whether its last dial was refused, by its own host or by a firewall on the way.
+    is_refused: bool,
 }
 
 struct Search {
@@ -84,12 +88,15 @@ impl Detours {
         for path in self.paths.values_mut().filter(|path| path.via == Some(address)) {
             path.check_at = cx.now;
         }
-        if event == LinkEvent::Refused {
-            self.forget(address);
-            return true;
-        }
         if let Some(peer) = view.peer_at(to).filter(|&peer| view.is_up(peer)) {
-            self.path(cx.now, address, peer);
+            let path = self.path(cx.now, address, peer);
+            if event == LinkEvent::Refused
+                && !core::mem::replace(&mut path.is_refused, true)
+                && path.via.is_none()
+            {
+                path.check_at = cx.now + CRASH_NEWS;
+                self.searches.remove(&address);
+            }
         }
         self.paths.get(&address).is_none_or(|path| path.via.is_none())
     }
@@ -97,7 +104,10 @@ impl Detours {
     /// `peer` is late with an answer that can't wait for its link to be given up.
     pub fn on_unanswered(&mut self, cx: &Cx, view: &View, peer: PeerId) {
         if let Some(member) = view.member(peer).filter(|member| member.is_up()) {
-            self.path(cx.now, member.address, peer);
+            let path = self.path(cx.now, member.address, peer);
+            if path.via.is_none() && path.failures == 0 {
+                path.check_at = cx.now;
+            }
             self.search_if_due(cx.now, member.address);
         }
     }
@@ -113,7 +123,8 @@ impl Detours {
         match message {
             DetourMessage::Probe => send(cx, from, None, &DetourMessage::Echo),
             DetourMessage::Echo => {
-                if self.forget(from).is_some_and(|path| path.via.is_some()) {
+                self.searches.remove(&from);
+                if self.paths.remove(&from).is_some_and(|path| path.via.is_some()) {
                     cx.mark("detour-ends");
                     while self.mended.pop_front_if(|(until, _)| *until <= cx.now).is_some() {}
                     self.mended.push_back((cx.now + 2 * RECHECK, from));
@@ -220,6 +231,7 @@ impl Detours {
             // A detour is longer than a link, and one that works should not be searched past.
             let wait = match search.steps {
                 1 if path.via.is_some() => 2 * STEP,
+                1 if path.is_refused => Duration::ZERO,
                 STEPS => LAST_WAIT,
                 _ => STEP,
             };
@@ -233,12 +245,13 @@ impl Detours {
     }
 
     fn path(&mut self, now: Time, to: SocketAddr, peer: PeerId) -> &mut Path {
-        self.paths.entry(to).or_insert(Path { peer, via: None, check_at: now, failures: 0 })
-    }
-
-    fn forget(&mut self, to: SocketAddr) -> Option<Path> {
-        self.searches.remove(&to);
-        self.paths.remove(&to)
+        self.paths.entry(to).or_insert(Path {
+            peer,
+            via: None,
+            check_at: now,
+            failures: 0,
+            is_refused: false,
+        })
     }
 
     fn search_if_due(&mut self, now: Time, to: SocketAddr) {

@@ -10,6 +10,9 @@ use selvedge_view::Cause;
 const STANDS: Duration = Duration::from_millis(1200);
 /// How often a verdict is given again while no view reflects it.
 const RESTATE: Duration = Duration::from_millis(500);
+/// Everyone who watches a peer sees it crash at once. Refusals that fewer than this many see may
+/// come from a firewall, so each accuser short of it gives the others one repeat to find a detour.
+const CRASH_WITNESSES: usize = 3;
 const MAX_ACCUSERS: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,6 +26,8 @@ enum Accused {
 struct Accusation {
     by: PeerId,
     at: Time,
+    /// When this accuser began.
+    first: Time,
     as_of: ViewVersion,
 }
 
@@ -55,8 +60,14 @@ impl Judge {
         if !view.is_up(peer) || view.member(peer).is_none_or(|member| member.since != since) {
             return false;
         }
-        let accusation = Accusation { by, at: cx.now, as_of: since };
-        let accusers = self.record(post, Accused::Peer(peer, since), accusation).len();
+        let accusation = Accusation { by, at: cx.now, first: cx.now, as_of: since };
+        let case = self.record(post, Accused::Peer(peer, since), accusation);
+        let short = match cause {
+            Cause::Refused => CRASH_WITNESSES.min(view.up_count() - 1).saturating_sub(case.len()),
+            _ => 0,
+        };
+        let wait = (post.tuning.repeat * short as u32).saturating_sub(post.tuning.repeat / 4);
+        let accusers = case.iter().filter(|each| each.at - each.first >= wait).count();
         let proven = accusers >= 2 || (by == post.me && (is_last || view.up_count() <= 2));
         if proven {
             self.convict(cx, post, peer, cause);
@@ -76,7 +87,7 @@ impl Judge {
         if usize::from(site.0) >= view.site_count() {
             return;
         }
-        let accusation = Accusation { by, at: cx.now, as_of };
+        let accusation = Accusation { by, at: cx.now, first: cx.now, as_of };
         let credible = self.record(post, Accused::Site(site), accusation);
         let mut versions: Vec<ViewVersion> = credible.iter().map(|each| each.as_of).collect();
         versions.sort_unstable();
@@ -92,14 +103,17 @@ impl Judge {
 
     /// Files an accusation, and returns those that stand in its case. Of two parties that accuse
     /// each other, the first to be convicted is not heard.
-    fn record(&mut self, post: &Post, accused: Accused, new: Accusation) -> Vec<Accusation> {
-        let stands = |at: Time| new.at - at < STANDS;
+    fn record(&mut self, post: &Post, accused: Accused, mut new: Accusation) -> Vec<Accusation> {
+        let now = new.at;
+        let stands = |at: Time| now - at < STANDS;
         if self.next_sweep <= new.at {
             self.next_sweep = new.at + STANDS;
             self.cases.retain(|_, case| case.iter().any(|old| stands(old.at)));
             self.convicted.retain(|_, at| stands(*at));
         }
         let case = self.cases.entry(accused).or_default();
+        let earlier = case.iter().find(|old| old.by == new.by && stands(old.at));
+        new.first = earlier.map_or(now, |old| old.first);
         case.retain(|old| old.by != new.by && stands(old.at));
         if case.len() == MAX_ACCUSERS {
             case.remove(0);

@@ -136,7 +136,13 @@ impl Observer {
                     subject.refused = true;
                     subject.next_accusation = cx.now;
                     self.next_check = cx.now;
+                    self.unanswered.push(peer);
                 }
+            }
+            // A link was open after all, or a detour has been found.
+            Some(subject) if subject.refused && event == LinkEvent::Broken => {
+                (subject.refused, subject.redials) = (false, 0);
+                self.suspect(cx, post, peer);
             }
             _ => self.suspect(cx, post, peer),
         }
@@ -232,7 +238,7 @@ impl Observer {
                 subject.pinged = true;
                 post.ping(cx, [peer]);
             }
-            if !subject.refused && subject.due(post) < cx.now + DETOUR_LEAD {
+            if subject.due(post) < cx.now + DETOUR_LEAD {
                 self.unanswered.push(peer);
             }
             verdict_near |= subject.accusations == 0 && subject.due(post) < self.next_beat;
