@@ -85,17 +85,19 @@ fn minority_test<'a>(case: &Case<'_>, cut: &'a Cut, to: Time) -> impl Fn(Place) 
 }
 
 /// For the outside of `cut` and then its inside: when a peer there was paused or hindered, or
-/// another cut parted two of them.
+/// another cut parted two of them. A one-way cut lets answers through, so there both sides count.
 fn slowed_sides(case: &Case<'_>, cut: &Cut) -> Vec<Spans> {
     let is_slow = |peer: &Machine| peer.process == Process::Paused || peer.impairment.hinders();
     let is_slowed = |conditions: &Conditions, inside: bool| {
         let peers = conditions.peers.iter().enumerate().map(|(peer, it)| (Place::Peer(peer), it));
-        let side = || peers.clone().filter(|(place, _)| cut.group.contains(place) == inside);
+        let is_heard = |place: &Place| cut.one_way || cut.group.contains(place) == inside;
+        let side = || peers.clone().filter(|(place, _)| is_heard(place));
         let parts = |other: &Cut| {
             let within = side().find(|(place, _)| other.group.contains(place));
             within.is_some_and(|(one, _)| side().any(|(place, _)| other.blocks(one, place)))
         };
-        side().any(|(_, peer)| is_slow(peer)) || conditions.cuts.iter().any(parts)
+        side().any(|(_, peer)| is_slow(peer))
+            || conditions.cuts.iter().filter(|other| other.id != cut.id).any(parts)
     };
     let sides =
         |conditions: &Conditions| [false, true].map(|it| is_slowed(conditions, it)).to_vec();

@@ -14,7 +14,10 @@ impl Runner<'_> {
     /// The twin must give up. If it displaced the peer, that would, which the run counts as a crash.
     pub(super) fn start_twin(&mut self) -> Result<(), Halted> {
         let (outlook, view) = (self.outlook(), self.checkers.chain.newest().clone());
-        let is_calm = outlook.lost.is_empty() && outlook.leaving.is_empty();
+        // A process that the proposer can't reach is rightly replaced.
+        let is_calm = outlook.lost.is_empty()
+            && outlook.leaving.is_empty()
+            && self.world.shared.net.cuts.is_empty();
         let Some(twin) = self.twin().filter(|_| is_calm && !outlook.connected.is_empty()) else {
             return Ok(());
         };
