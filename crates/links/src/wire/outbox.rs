@@ -4,8 +4,9 @@ use super::{LANES, LENGTHS_BYTES, SIGNAL_LANE, Signal};
 use selvedge_types::net::{Frame, Lane};
 use std::collections::VecDeque;
 
-/// The most of one frame that is sent before the lanes are looked at again.
-const PIECE_BYTES: usize = 256 << 10;
+/// The most of one frame that is sent before the lanes are looked at again. The odd
+/// kilobyte keeps the head of a 256 KiB chunk from costing a write and a packet of its own.
+const PIECE_BYTES: usize = 257 << 10;
 
 /// A piece's bytes are copied beside their header below this size, and passed on by reference
 /// from it up.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 /// Smaller buffers cost too little to be worth keeping.
 const SMALLEST_BYTES: usize = 16 << 10;
-const MOST_BUFFERS: usize = 16;
+const MOST_BUFFERS: usize = 32;
 const MOST_BYTES: usize = 4 << 20;
 const KEPT_FOR: Duration = Duration::from_secs(1);
 

@@ -22,6 +22,8 @@ pub struct Gate {
     /// The index and size of each uncommitted record.
     records: VecDeque<(u64, u64)>,
     pub uncommitted_bytes: u64,
+    /// When the newest record was made.
+    pub recorded: Time,
     /// Answers, each with the index that must commit first.
     answers: VecDeque<(u64, Caller, Say)>,
     /// Replies for replicas to pass on, once this peer has their records on disk.
@@ -72,7 +74,8 @@ impl Gate {
         (has >= pos && self.has(member) < Some(pos)).then(|| now - at)
     }
 
-    pub fn add_record(&mut self, index: u64, size: u64) {
+    pub fn add_record(&mut self, now: Time, index: u64, size: u64) {
+        self.recorded = now;
         self.records.push_back((index, size));
         self.uncommitted_bytes += size;
     }

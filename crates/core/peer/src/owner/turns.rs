@@ -166,7 +166,7 @@ impl Activation {
             }
             let pos = Pos { generation: self.generation, index: last.index + 1 };
             let record = Record::new(pos, &turn.writes);
-            self.gate.add_record(pos.index, record.size());
+            self.gate.add_record(cx.now, pos.index, record.size());
             let keep_after = self.gate.commit.min(self.gate.sent);
             shelf.replicas.patch(&self.role, last, vec![record], keep_after);
             last = pos;
@@ -231,10 +231,12 @@ impl Activation {
             members.filter_map(|&peer| Some((peer, shared.round_trips.get(&peer)?.0)))
         };
         let Some(nearest) = replicas().map(|(_, round_trip)| round_trip).min() else { return pos };
+        // A read waits for a record that is already on its way. One that is late may stay so.
+        let commit = nearest.checked_sub(cx.now - self.gate.recorded).unwrap_or(nearest);
         for (replica, round_trip) in replicas() {
             let sooner = |last: Duration| {
                 nearest > WORTH_A_MESSAGE
-                    && round_trip / 2 + last + WORTH_A_MESSAGE < nearest + direct
+                    && round_trip / 2 + last + WORTH_A_MESSAGE < commit + direct
             };
             if to_caller(replica).is_some_and(sooner) || cx.rare("owner-hands-over") {
                 let (Caller { to, op }, generation) = (caller, *generation);
