@@ -11,6 +11,7 @@ mod faults;
 mod mailbox;
 mod pace;
 mod pool;
+mod socket;
 mod stream;
 mod trust;
 mod wake;

@@ -27,7 +27,7 @@ pub type Dial = Pin<Box<dyn Future<Output = io::Result<TcpStream>> + Send>>;
 /// Starts to connect when first polled.
 pub fn dial(address: SocketAddr) -> Dial {
     Box::pin(async move {
-        let socket = TcpStream::connect(address).await?;
+        let socket = crate::socket::open(address)?.connect(address).await?;
         // TCP can connect a socket to itself if nothing listens on a port in the ephemeral range.
         if socket.local_addr()? == address {
             return Err(ErrorKind::ConnectionRefused.into());

@@ -23,7 +23,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::Context;
 use std::time::{Duration, Instant};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
 /// Something that came from the network.
@@ -151,7 +151,7 @@ pub struct Links {
 /// Binds a port that can be bound again as soon as its process dies.
 pub fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
     let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        let socket = crate::socket::open(address)?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         socket.listen(4096)

@@ -1,0 +1,36 @@
+//! New TCP sockets, for both dialling and listening.
+
+use nix::sys::socket::setsockopt;
+use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
+use selvedge_types::MAX_CHUNK_BYTES;
+use std::io;
+use std::net::SocketAddr;
+use tokio::net::TcpSocket;
+
+sockopt_impl!(ReceiveLowWater, Both, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
+
+/// A socket for `address` whose first receive window has room for any chunk.
+///
+/// Linux begins with 64 KiB and doubles that each round trip, and most links of a large fabric
+/// seldom carry a large chunk. Raising the low-water mark for a moment widens the window for good.
+/// `SO_RCVBUF` would too, but it ends the kernel's own tuning, at a limit that is often 208 KiB.
+pub fn open(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    setsockopt(&socket, ReceiveLowWater, &MAX_CHUNK_BYTES)?;
+    setsockopt(&socket, ReceiveLowWater, &1)?;
+    Ok(socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use nix::sys::socket::getsockopt;
+
+    #[test]
+    fn the_buffer_grows_and_one_byte_still_wakes_the_reader() {
+        let socket = open(([127, 0, 0, 1], 0).into()).unwrap();
+        let usual = TcpSocket::new_v4().unwrap().recv_buffer_size().unwrap();
+        assert!(socket.recv_buffer_size().unwrap() >= usual.max(1 << 20));
+        assert_eq!(getsockopt(&socket, ReceiveLowWater), Ok(1));
+    }
+}
