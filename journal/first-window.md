@@ -13,7 +13,7 @@ of which the first ten hold 600 kB. The limit was the *receiver's* first window 
 ## Options
 
 One connection between two plain sockets, through a tunnel device that delays each packet by 60 ms, on Linux 7.3. After three small
-exchanges it sends one chunk, and waits for a byte in reply. Times are of one run, in ms; 120 is the least possible.
+exchanges it sends one chunk, and waits for a byte in reply. Each time is of one run, in ms; 120 is the least possible.
 
 | Packet size | Sender | Receiver | 64 KiB | 256 KiB | 1 MiB | 256 KiB again, after 3 s |
 |---|---|---|---|---|---|---|
@@ -38,4 +38,4 @@ shows only with large packets, or once the operator raises `initcwnd`**, and [th
 says so. Under BBR a link pays this once. Under Cubic it pays after every idle spell.
 
 Sending large chunks through one busy [door](reaching-peers.md) in each site would keep a few links warm on any network.
-It was not built: a tenth of the chunks, with two thirds of the bytes, would pass through one more peer.
+It was not built: a tenth of the chunks, with three fifths of the bytes, would pass through one more peer.
