@@ -56,6 +56,8 @@ pub struct HostSettings {
     pub peers: u32,
     /// The cores of a host. One peer uses one at a time.
     pub cores: u32,
+    /// Puts all hosts and clients on one machine, with this many cores and one such disk.
+    pub machine_cores: Option<u32>,
     /// Each host draws from this range how long its cores take, as a share of the usual.
     pub slowness_percent: [u32; 2],
     /// CPU at each end for a packet: the frames that one batch sends on one link.
@@ -85,6 +87,7 @@ impl Default for HostSettings {
         HostSettings {
             peers: 1,
             cores: 1,
+            machine_cores: None,
             slowness_percent: [100, 100],
             packet_us: 0,
             megabyte_us: 0,
@@ -141,6 +144,7 @@ impl Settings {
             ("couriers", settings.couriers, 0..=10_000),
             ("host.peers", host.peers, 1..=20_000),
             ("host.cores", host.cores, 1..=1024),
+            ("host.machine_cores", host.machine_cores.unwrap_or(1), 1..=1024),
             ("host.slowness_percent[0]", fastest, 1..=10_000),
             ("host.slowness_percent[1]", slowest, fastest..=10_000),
             ("host.packet_us", host.packet_us, 0..=100_000),

@@ -37,6 +37,18 @@ fn peers_queue_for_the_cores_of_their_host() {
 }
 
 #[test]
+fn sites_queue_for_the_cores_of_one_machine() {
+    let on = |cores, threads| {
+        let host = format!("machine_cores = {cores}, packet_us = 600");
+        run(&scenario("peers = 12, sites = 3", &host), threads)
+    };
+    let (crowded, roomy) = (on(2, 1), on(12, 1));
+    assert!(crowded.busy_percent_by_second[0] > 4 * roomy.busy_percent_by_second[0]);
+    assert!(crowded.report.calm_p99_ms > roomy.report.calm_p99_ms);
+    assert_eq!(crowded.report.trace_hash, on(2, 2).report.trace_hash);
+}
+
+#[test]
 fn threads_change_nothing_when_a_split_site_shares_hosts() {
     let host = "peers = 7, cores = 2, slowness_percent = [100, 200], packet_us = 20, \
                 handshake_us = 300, first_window_kb = 2, sync_busy_us = 100, client_cores = 1";

@@ -81,8 +81,7 @@ pub fn lay_out(
     };
     let clients = (0..count).map(|site| format!("client-{site}").into());
     let names = Names((0..peers).map(peer_name).chain(clients).collect());
-    let shared =
-        Shared { net, settings, names, armed: Vec::new(), generations: Default::default() };
+    let shared = Shared { net, settings, names, ..Shared::default() };
     World::new(sites, split.into_iter().map(Wings::new).collect(), shared, threads)
 }
 

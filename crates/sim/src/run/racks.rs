@@ -1,7 +1,7 @@
 //! Puts each site's peers on hosts.
 
 use crate::HostSettings;
-use crate::world::{Hardware, Nanos, SECOND, USAGE_STEP, World};
+use crate::world::{Hardware, Nanos, SECOND, World};
 use selvedge_types::Rng;
 
 pub struct Racks<'a> {
@@ -52,11 +52,15 @@ impl<'a> Racks<'a> {
 /// How busy the shared cores were in each of the `seconds` from `start`.
 pub fn busy_percent(world: &World, start: Nanos, seconds: u64) -> Vec<u64> {
     let hosts = || world.sites.iter().flat_map(|site| &site.local.hardware);
-    let cores = hosts().map(Hardware::shared_cores).sum::<usize>() as u64;
+    let (cores, usages) = match world.shared.settings.host.machine_cores {
+        Some(cores) => (cores.into(), vec![&world.shared.commons.usage]),
+        None => {
+            let cores = hosts().map(Hardware::shared_cores).sum::<usize>();
+            (cores as u64, hosts().map(|host| &host.usage).collect())
+        }
+    };
     let busy = |second| {
-        let first = ((start + second * SECOND) / USAGE_STEP) as usize;
-        let steps = (SECOND / USAGE_STEP) as usize;
-        let used: Nanos = hosts().flat_map(|host| host.usage.iter().skip(first).take(steps)).sum();
+        let used: Nanos = usages.iter().map(|it| it.in_second_from(start + second * SECOND)).sum();
         (used * 100).checked_div(cores * SECOND)
     };
     (0..seconds).map_while(busy).collect()

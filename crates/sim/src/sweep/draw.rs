@@ -116,6 +116,7 @@ fn hosts(rng: &mut Rng) -> HostSettings {
         sync_busy_us: rng.pick(&[0, 500]),
         client_cores: rng.pick(&[None, Some(1)]),
         keep_links_s: rng.pick(&[None, None, Some(2)]),
+        machine_cores: rng.pick(&[None, None, None, Some(8)]),
     }
 }
 

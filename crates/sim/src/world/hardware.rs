@@ -3,12 +3,28 @@
 //! Processes take turns at the cores, a batch of inputs each, in the order in which they asked.
 //! A host lies within one site, so its state needs no lock.
 
-use super::clock::{MILLISECOND, Nanos};
+use super::clock::{MILLISECOND, Nanos, SECOND};
 use super::conditions::NodeId;
 use std::collections::VecDeque;
 
 /// The use of the cores is recorded in steps of this length.
-pub const USAGE_STEP: Nanos = 100 * MILLISECOND;
+const USAGE_STEP: Nanos = 100 * MILLISECOND;
+
+/// The CPU time of the batches that began in each step.
+#[derive(Default)]
+pub struct Usage(Vec<Nanos>);
+
+impl Usage {
+    pub fn add(&mut self, now: Nanos, used: Nanos) {
+        let step = (now / USAGE_STEP) as usize;
+        self.0.resize(self.0.len().max(step + 1), 0);
+        self.0[step] += used;
+    }
+
+    pub fn in_second_from(&self, start: Nanos) -> Nanos {
+        self.0.iter().skip((start / USAGE_STEP) as usize).take((SECOND / USAGE_STEP) as usize).sum()
+    }
+}
 
 pub struct Hardware {
     /// How long its cores take over a job, as a percentage of the usual.
@@ -23,8 +39,7 @@ pub struct Hardware {
     pub card_free_at: [Nanos; 3],
     /// When the disk will have done what is queued.
     pub disk_free_at: Nanos,
-    /// The CPU time of the batches that began in each [`USAGE_STEP`].
-    pub usage: Vec<Nanos>,
+    pub usage: Usage,
 }
 
 impl Hardware {
@@ -36,7 +51,7 @@ impl Hardware {
             is_called: false,
             card_free_at: [0; 3],
             disk_free_at: 0,
-            usage: Vec::new(),
+            usage: Usage::default(),
         }
     }
 
@@ -57,9 +72,7 @@ impl Hardware {
     pub fn occupy(&mut self, now: Nanos, until: Nanos) {
         let Some(core) = self.cores.iter_mut().min() else { return };
         *core = now.max(*core) + (until - now);
-        let step = (now / USAGE_STEP) as usize;
-        self.usage.resize(self.usage.len().max(step + 1), 0);
-        self.usage[step] += until - now;
+        self.usage.add(now, until - now);
     }
 
     pub fn join_queue(&mut self, node: NodeId, boot: u32) {
@@ -99,6 +112,6 @@ mod tests {
         host.occupy(30, 90);
         assert_eq!(host.call(30), Some(50));
         assert_eq!(host.next(50), Some((3, 1)));
-        assert_eq!((host.call(50), host.usage[0]), (None, 140));
+        assert_eq!((host.call(50), host.usage.in_second_from(0)), (None, 140));
     }
 }

@@ -6,6 +6,7 @@
 //! same on any number of threads. A large site is split further, into [`Wings`].
 
 mod clock;
+mod commons;
 mod conditions;
 mod crew;
 mod disk;
@@ -27,7 +28,7 @@ pub use clock::{Clock, MILLISECOND, NEVER, Nanos, SECOND, nanos};
 pub use conditions::{Conditions, Cut, Host, LOCAL_LATENCY, Life, NodeId, address, node_at};
 pub use disk::Disk;
 pub use files::Files;
-pub use hardware::{Hardware, USAGE_STEP};
+pub use hardware::Hardware;
 pub use node::Node;
 pub use post::{Happening, Post};
 pub use process::Machine;
@@ -37,6 +38,7 @@ pub use wings::Wings;
 
 use crate::trace::Names;
 use crate::{Error, Settings};
+use commons::{Commons, Effort};
 use crew::{Crew, Work};
 use post::{Packet, Slip};
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
@@ -89,6 +91,7 @@ pub struct Shared {
     pub net: Conditions,
     pub settings: Settings,
     pub names: Names,
+    pub commons: Commons,
     /// The marks at which a fault is waiting to strike.
     pub armed: Vec<String>,
     /// The highest generation that each role is known to have activated.
@@ -246,6 +249,11 @@ impl World {
         self.recent_events = self.sites.iter().map(|site| site.events).sum();
         self.events += self.recent_events;
         self.now = end;
+        if let Some(cores) = self.shared.settings.host.machine_cores {
+            let each = self.sites.iter_mut().map(|site| take(&mut site.local.effort));
+            let add = |a: Effort, b: Effort| Effort { cpu: a.cpu + b.cpu, disk: a.disk + b.disk };
+            self.shared.commons.charge(cores, start, end, each.fold(Effort::default(), add));
+        }
     }
 
     /// Moves what the sites have seen to `all`, in order of time and then of site.

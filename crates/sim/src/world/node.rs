@@ -256,6 +256,8 @@ impl Node {
 
     fn carry_out(&mut self, local: &mut Local, shared: &Shared) {
         let Some(process) = &mut self.process else { return };
+        let wait = shared.commons.wait;
+        process.busy_until += wait.cpu;
         let (id, at) = (self.id, process.busy_until);
         let mut out = std::mem::take(&mut local.out);
         let mut marks = std::mem::take(&mut local.marks_hit);
@@ -271,7 +273,10 @@ impl Node {
 
         for request in out.disk.drain(..) {
             let device = &mut local.hardware[self.hardware].disk_free_at;
-            let (done, op) = self.disk.start(at, device, request, &shared.settings, &mut local.rng);
+            let (begin, settings) = (at + wait.disk, &shared.settings);
+            let queued_until = begin.max(*device);
+            let (done, op) = self.disk.start(begin, device, request, settings, &mut local.rng);
+            local.effort.disk += *device - queued_until;
             local.post.send(&shared.net, done, id, self.boot, Happening::Disk(op));
         }
         for send in out.sends.drain(..) {
@@ -286,7 +291,9 @@ impl Node {
                 process.busy_until = wire.now;
             }
         }
-        self.cpu += process.busy_until - local.now;
+        let used = process.busy_until - local.now - wait.cpu;
+        self.cpu += used;
+        local.effort.cpu += used;
         local.hardware[self.hardware].occupy(local.now, process.busy_until);
         for (op, effect) in out.outside.drain(..) {
             local.see(id, Seen::Outside(op, Box::new(effect)));

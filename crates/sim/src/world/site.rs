@@ -3,6 +3,7 @@
 //! Within a window a site touches nothing outside itself, so sites can run on any threads.
 
 use super::clock::{NEVER, Nanos};
+use super::commons::Effort;
 use super::conditions::NodeId;
 use super::hardware::Hardware;
 use super::node::Node;
@@ -58,6 +59,8 @@ pub struct Local {
     pub rng: Rng,
     pub post: Post,
     pub hardware: Vec<Hardware>,
+    /// What its nodes have asked of their cores and disks, until the world takes that.
+    pub effort: Effort,
     pub recorder: Recorder,
     pub sightings: Vec<Sighting>,
     pub marks: Table<&'static str, u64>,
@@ -78,6 +81,7 @@ impl Local {
             rng,
             post,
             hardware: Vec::new(),
+            effort: Effort::default(),
             recorder,
             sightings: Vec::new(),
             marks: Table::default(),
