@@ -40,7 +40,14 @@ pub fn add(rng: &mut Rng, scenario: &mut Scenario, settings: &mut Settings) {
     let mut fewest = 1;
     // These two change the sites, which the other faults go on to name.
     match plan.rng.below(24) {
-        0 | 3 if (5..=9).contains(&peers) => plan.strand_writers(),
+        0 | 3 if (5..=9).contains(&peers) => {
+            plan.strand_writers();
+            // Any other fault or role is likely to upset this one's order of events.
+            if plan.rng.one_in(3) {
+                (settings.couriers, settings.upgrade, plan.scenario.fabric.roles) = (0, false, 1);
+                return;
+            }
+        }
         1 | 2 if (5..=20).contains(&peers) => plan.test_the_window(),
         4 | 5 if (3..=5).contains(&peers) => plan.retire_among_the_unsettled(victim),
         _ => {}

@@ -59,11 +59,11 @@ impl Plan<'_> {
         }
     }
 
-    /// An owner is cut from its replicas, and logs turns that can't commit. Its successor dies as
+    /// An owner is cut from the other peers, and logs turns that can't commit. Its successor dies as
     /// it takes over, so the third holder must choose between a longer log and a newer one.
     pub fn strand_writers(&mut self) {
         let fabric = &mut self.scenario.fabric;
-        (fabric.sites, fabric.largest_site) = (fabric.sites.min(2), None);
+        (fabric.sites, fabric.largest_site, fabric.wan_rtt) = (2, None, Some(ms(60).into()));
         self.focus(ms(13_000), Mix { role_write: 1.0, ..Mix::default() }, 40.0);
         let fault = |at, kind, who, lasts| Fault {
             lasts: Some(ms(lasts).into()),
@@ -71,9 +71,15 @@ impl Plan<'_> {
         };
         let (cut, kill) = (
             fault(1000, Partition, Who::HottestOwner, 11_000),
-            fault(2000, Kill, Who::Marked, 7000),
+            fault(2000, Kill, Who::Marked, 9000),
         );
-        self.scenario.faults.push(Fault { from: Some(Who::Holders(3)), ..cut });
+        // One cut for each peer leaves the owner its clients, and no detour.
+        for peer in 0..self.scenario.fabric.peers {
+            self.scenario.faults.push(Fault { from: Some(Who::Peer(peer)), ..cut.clone() });
+        }
+        // New calls would make the successor's log the longer one.
+        self.scenario.phases.push(Phase { at: ms(1500), rate: Some(0.0), ..Phase::default() });
+        self.scenario.phases.push(Phase { at: ms(8000), rate: Some(10.0), ..Phase::default() });
         self.scenario.faults.push(Fault { on_mark: Some(ACTIVATING.into()), ..kill });
     }
 
