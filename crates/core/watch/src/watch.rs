@@ -273,7 +273,7 @@ impl Listed {
             WatchMessage::Ping(stamp) => post.reply(cx, from, WatchMessage::Pong(stamp)),
             WatchMessage::Pong(stamp) => {
                 let Some(asked) = post.read(stamp, now) else { return };
-                self.observer.on_life(peer, now);
+                self.observer.on_pong(peer, now);
                 self.poller.on_pong(cx, post, peer, asked);
                 self.prover.on_pong(cx, post, &mut self.desk, peer, asked);
                 for sentry in &mut self.sentries {
@@ -291,13 +291,12 @@ impl Listed {
             WatchMessage::Proven { stamp, lead, roster, newest } => {
                 post.newest = post.newest.max(newest);
                 let Some(asked) = post.read(stamp, now) else { return };
-                self.holder.heard(now, peer, Some(asked));
                 let had_majority = self.holder.has_majority(now);
-                if self.holder.on_proven(cx, post, &mut self.desk, (asked, lead), roster) {
+                if self.holder.on_proven(cx, post, &mut self.desk, peer, (asked, lead), roster) {
                     self.on_proof(cx, had_majority);
                 }
             }
-            WatchMessage::Unproven => self.holder.heard(now, peer, None),
+            WatchMessage::Unproven => self.holder.on_unproven(now, peer),
             WatchMessage::Count { stamp, max_lead } => {
                 self.poller.on_count(cx, post, question(stamp, max_lead));
             }

@@ -2,7 +2,7 @@
 
 use super::lenders::Lenders;
 use super::pace::Pace;
-use super::relays::Relays;
+use super::relays::{Patience, Relays};
 use super::{Desk, PROOF_LIFE, before, evidence};
 use crate::post::{Post, golden_stride, group, relays};
 use crate::{Roster, WatchMessage};
@@ -96,7 +96,9 @@ impl Holder {
         let since_wanted = now - wanted.unwrap_or_default();
 
         let max_lead = since_wanted.min(post.tuning.proof_reuse);
-        for relay in self.choose(cx, post, wanted.is_some() || waited > patience, patience) {
+        let pressed = wanted.is_some() || waited > patience;
+        let patience_left = if pressed { hedge + self.lenience(post) } else { patience };
+        for relay in self.choose(cx, post, pressed, patience_left) {
             self.relays.asked(cx, relay);
             post.send(cx, relay, WatchMessage::Prove { stamp, max_lead });
         }
@@ -118,12 +120,12 @@ impl Holder {
         if view.roster_len() <= most || cx.rare("watch-own-relay") {
             return [*me].into();
         }
-        self.relays.choose(cx, post, provers(view, *me), patience)
+        self.relays.choose(cx, post, provers(view, *me), Patience::wary(post, patience))
     }
 
-    /// Notes that `relay` is running, and that it answered the question put at `asked`, if any.
-    pub fn heard(&mut self, now: Time, relay: PeerId, asked: Option<Time>) {
-        self.relays.heard(now, relay, asked);
+    /// Notes that `relay` is running, though it has no proof.
+    pub fn on_unproven(&mut self, now: Time, relay: PeerId) {
+        self.relays.heard(now, relay, None);
     }
 
     /// Takes an answer to the question put at `asked`. True if the proof is the newest.
@@ -132,10 +134,12 @@ impl Holder {
         cx: &mut Cx,
         post: &mut Post,
         desk: &mut Desk,
+        from: PeerId,
         (asked, lead): (Time, Duration),
         roster: Roster,
     ) -> bool {
         let now = cx.now;
+        self.relays.heard(now, from, Some(asked));
         if roster < Roster::of(&post.view) {
             cx.mark("watch-proof-of-old-roster");
             return false;
@@ -145,6 +149,9 @@ impl Holder {
         let Some(since) = since.filter(|_| since >= self.proven) else { return false };
         let was_stranded = self.is_stranded(post, now);
         let is_news = self.proven.replace(since) < Some(since);
+        if is_news {
+            self.lenders.helper = Some(from).filter(|_| !self.relays.was_asked(from, asked));
+        }
         desk.offer(cx, post, since, roster);
         self.wanted = self.wanted.filter(|&wanted| wanted > since);
         if since + post.tuning.renew > now {

@@ -1,6 +1,7 @@
 //! Chooses whom to borrow a proof from while the relays are late.
 
-use crate::post::{Post, group};
+use super::PROOF_LIFE;
+use crate::post::{Post, group, relays};
 use alloc::vec::Vec;
 use selvedge_types::{Cx, Duration, PeerId, Time};
 
@@ -11,15 +12,18 @@ const STRANGER_EVERY: u32 = 16;
 
 #[derive(Clone, Default)]
 pub(super) struct Lenders {
+    /// Who gave the newest proof, unless a relay did.
+    pub helper: Option<PeerId>,
     next_neighbours: Time,
     next_others: Time,
+    next_last_call: Time,
     /// How often the others were asked since this peer last had a proof.
     in_vain: u32,
 }
 
 impl Lenders {
     /// Neighbours come first: their links are open, they are mostly in other sites, and each has
-    /// only a few to serve. Two members of the group follow, and in the end anyone.
+    /// only a few to serve. Members of the group follow, and in the end anyone.
     pub fn choose(
         &mut self,
         cx: &mut Cx,
@@ -32,17 +36,11 @@ impl Lenders {
         let rest = post.tuning.hedge * REST + post.allowance();
         if waited >= hedge && self.next_neighbours <= cx.now {
             self.next_neighbours = cx.now + rest;
-            chosen.extend(neighbours);
+            chosen.extend(neighbours.chain(self.helper));
         }
         if waited >= patience + hedge && self.next_others <= cx.now {
             self.next_others = cx.now + rest;
-            let group = group(&post.view, post.me);
-            let place = group.iter().position(|&peer| peer == post.me).unwrap_or(0);
-            // They choose this peer too, so that each pair needs one link.
-            let step = group.len() * 2 / 7 + 1;
-            let mates = [place + step, place + group.len() * 2 - step];
-            chosen.extend(mates.iter().filter_map(|at| group.get(at.checked_rem(group.len())?)));
-
+            chosen.extend(mates(post, 2));
             self.in_vain = if has_proof { 0 } else { self.in_vain.wrapping_add(1) };
             let turn = self.in_vain;
             let is_due =
@@ -51,7 +49,27 @@ impl Lenders {
                 chosen.push(cx.rng.pick(post.view.succession()));
             }
         }
+        if has_proof && waited >= patience + hedge * 2 && self.next_last_call <= cx.now {
+            // The proof is about to lapse. The poller is busy, but its link is open.
+            self.next_last_call = cx.now + PROOF_LIFE;
+            chosen.extend(
+                relays(&post.view, group(&post.view, post.me)).take(1).chain(mates(post, 3)),
+            );
+            chosen.push(cx.rng.pick(post.view.succession()));
+        }
+        chosen.sort_unstable();
+        chosen.dedup();
         chosen.retain(|&peer| peer != post.me);
         chosen
     }
+}
+
+/// The members some `sevenths` of the way round the group, in both directions. They choose this
+/// peer too, so that each pair needs one link.
+fn mates(post: &Post, sevenths: usize) -> impl Iterator<Item = PeerId> {
+    let group = group(&post.view, post.me);
+    let place = group.iter().position(|&peer| peer == post.me).unwrap_or(0);
+    let step = group.len() * sevenths / 7 + 1;
+    let places = [place + step, place + group.len().saturating_sub(step)];
+    places.into_iter().filter_map(|at| group.get(at.checked_rem(group.len())?).copied())
 }

@@ -10,7 +10,7 @@ use selvedge_types::{Cx, Duration, PeerId, Time};
 /// A poll reports once its up members have answered. So that a paused member delays nobody, it also
 /// reports soon after half of them have, but not before this age.
 const FIRST_REPORT: Duration = Duration::from_millis(10);
-/// Fewer than that are reported at this age or later, since every report goes to every asker.
+/// Those that a report left out follow at this age or later, since every report goes to every asker.
 const STRAGGLERS: Duration = Duration::from_millis(120);
 const MAX_POLLS: usize = 16;
 
@@ -98,7 +98,8 @@ impl Poller {
         let due = if (poll.answered.len() - poll.reported) * 2 > poll.up {
             (age + (age / 2).min(STRAGGLERS)).max(FIRST_REPORT)
         } else {
-            (age.max(self.usual) * 2).max(STRAGGLERS)
+            let least = if poll.reported == 0 { FIRST_REPORT * 2 } else { STRAGGLERS };
+            (age.max(self.usual) * 2).max(least)
         };
         poll.next_report = poll.next_report.min(poll.began + due + post.strain.lag());
     }

@@ -1,7 +1,7 @@
 //! A relay's rounds, which ask the groups for counts until those make a majority.
 
 use super::pace::Pace;
-use super::relays::Relays;
+use super::relays::{Patience, Relays};
 use super::tally::Tally;
 use super::{Desk, PROOF_LIFE, Question, before, evidence};
 use crate::post::{Post, relays};
@@ -154,7 +154,7 @@ impl Prover {
             round.retries += 1;
             self.stalls = self.stalls.saturating_add(1);
             // More rounds would not finish sooner, and may be what holds this one up.
-            let rest = self.relays.usual_delay(cx.now, before(cx.now, PROOF_LIFE)) / 2;
+            let rest = self.relays.usual_delay(post, cx.now) / 2;
             self.not_before =
                 round.began + rest.min(PROOF_LIFE / 2).max(post.hedge() * ROUND_HEDGES);
             if round.retries < ROUND_HEDGES {
@@ -193,9 +193,13 @@ impl Prover {
         }
         let (stamp, max_lead) = (post.stamp(cx.now), cx.now - need.floor);
         // When most relays are late, the next ones would be too, and their polls would add to it.
-        let usual = self.relays.usual_delay(cx.now, before(cx.now, PROOF_LIFE));
+        let usual = self.relays.usual_delay(post, cx.now);
         let is_slow = usual * 2 > hedge;
-        let patience = (usual * 3).min(hedge * MOST_HEDGES).max(hedge - hedge / 16) + lenience;
+        let answer = (usual * 3).min(hedge * MOST_HEDGES).max(hedge - hedge / 16) + lenience;
+        let patience = match is_slow || !lenience.is_zero() {
+            true => Patience::wary(post, answer),
+            false => Patience::brisk(answer, if self.stalls > 1 { 3 } else { 1 }),
+        };
         for group in view.groups().iter().filter(|group| group.iter().any(lacks)) {
             // Dialling a dead site is wasted, unless a majority can't be had without it.
             let may_serve = |&relay: &PeerId| self.stalls > 0 || view.is_up(relay);

@@ -1,5 +1,6 @@
 //! Chooses relays by how promptly they have answered.
 
+use super::PROOF_LIFE;
 use crate::post::Post;
 use alloc::vec::Vec;
 use selvedge_types::{Cx, Duration, PeerId, Table, Time};
@@ -19,6 +20,29 @@ const RETRY_MS: u64 = 4000;
 const QUICK_RETRY_MS: u64 = 800;
 /// How long an unused relay is remembered.
 const MEMORY: Duration = Duration::from_secs(60);
+
+/// How readily an asker turns to other relays.
+#[derive(Clone, Copy)]
+pub(super) struct Patience {
+    /// How long a relay may take before the next is asked.
+    answer: Duration,
+    /// How much longer, times its rank, it may be silent before it leaves the window.
+    silence: Duration,
+    /// How many untried relays are asked at once.
+    guesses: usize,
+}
+
+impl Patience {
+    /// For when silence may mean a slow network or an overload.
+    pub fn wary(post: &Post, answer: Duration) -> Patience {
+        Patience { answer, silence: answer + post.hedge() * 3, guesses: 1 }
+    }
+
+    /// For when others answer promptly, so that silence means a pause or a cut.
+    pub fn brisk(answer: Duration, guesses: usize) -> Patience {
+        Patience { answer, silence: Duration::ZERO, guesses }
+    }
+}
 
 #[derive(Clone, Default)]
 struct Record {
@@ -89,7 +113,7 @@ impl Relays {
         }
     }
 
-    /// Whether `relay` has an unanswered question from `since` or later, or has answered one.
+    /// Whether `relay` was asked at `since` or later.
     pub fn was_asked(&self, relay: PeerId, since: Time) -> bool {
         self.records.get(&relay).is_some_and(|record| record.asked >= since)
     }
@@ -100,52 +124,61 @@ impl Relays {
         record.is_some_and(|record| record.answered >= Some(since) && record.alive <= until)
     }
 
-    /// The delay that a third of the relays asked since `since` keep within.
-    pub fn usual_delay(&self, now: Time, since: Time) -> Duration {
-        let recent = self.records.values().filter(|record| record.asked >= since);
+    /// The delay that the relays of a third of the groups have lately kept within. However many
+    /// dead ones were tried, they don't make the network look slow.
+    pub fn usual_delay(&self, post: &Post, now: Time) -> Duration {
+        let recent = self.records.values().filter(|record| now - record.asked < PROOF_LIFE);
         let mut delays: Vec<_> = recent.map(|it| it.waited(now).max(it.took[0])).collect();
         delays.sort_unstable();
-        delays.get(delays.len() / 3).copied().unwrap_or_default()
+        delays.get(delays.len().min(post.view.groups().len()) / 3).copied().unwrap_or_default()
     }
 
-    /// Whom to ask now: the first candidate that answers within `patience` or is untried, and
-    /// failing that the first that is not much slower than the others. Those that were passed over
-    /// are added when their turn has come.
+    /// Whom to ask now: the first candidate that answers in time or is untried, and failing that
+    /// the first that is not much slower than the others. Those that were passed over are added
+    /// when their turn has come.
     pub fn choose(
         &self,
         cx: &Cx,
         post: &Post,
         candidates: impl Iterator<Item = PeerId>,
-        patience: Duration,
+        Patience { answer, silence, guesses }: Patience,
     ) -> Vec<PeerId> {
         let (now, hedge) = (cx.now, post.hedge());
-        let (mut passed, mut living, mut best) = (Vec::new(), Vec::new(), None);
+        let (mut chosen, mut passed, mut living) = (Vec::new(), Vec::new(), Vec::new());
         for (rank, relay) in (1..).zip(candidates.take(CANDIDATES)) {
-            let late = self.records.get(&relay).filter(|record| record.delay(now) > patience);
-            let Some(record) = late else {
-                best = Some(relay);
-                break;
+            let record = self.records.get(&relay);
+            let Some(record) = record.filter(|record| record.delay(now) > answer) else {
+                chosen.push(relay);
+                if passed.is_empty() || record.is_some() || chosen.len() >= guesses {
+                    break;
+                }
+                continue;
             };
             passed.push((relay, record.asked_wall_ms));
-            if record.waited(now).min(now - record.alive) < (patience + hedge * 4) * rank {
+            if record.waited(now).min(now - record.alive) <= answer + silence * rank {
                 living.push((relay, record.delay(now)));
             }
-            let is_hopeless = living.iter().all(|&(_, delay)| delay > patience + hedge * HOPELESS);
+            let is_hopeless = living.iter().all(|&(_, delay)| delay > answer + hedge * HOPELESS);
             if living.len() >= WINDOW + usize::from(is_hopeless) {
                 break;
             }
         }
-        let least = living.iter().map(|&(_, delay)| delay).min().unwrap_or_default();
-        let best = best.or(living.iter().find(|(_, delay)| *delay <= least * 2).map(|it| it.0));
-        let period = if best.is_some() || post.is_large() { RETRY_MS } else { QUICK_RETRY_MS };
-        let best = best.or(passed.first().map(|&(relay, _)| relay));
+        let is_dead = chosen.is_empty() && living.is_empty();
+        if chosen.is_empty() {
+            let least = living.iter().map(|&(_, delay)| delay).min().unwrap_or_default();
+            let best = living.iter().find(|(_, delay)| *delay <= least * 2).map(|it| it.0);
+            chosen.extend(best.or(passed.first().map(|it| it.0)));
+        }
         // Each relay's turns begin at its own moment, or all groups would try theirs together.
+        let period = if is_dead && !post.is_large() { QUICK_RETRY_MS } else { RETRY_MS };
         let turn = |relay: PeerId, ms: u64| ms.wrapping_add(u64::from(relay.0) * 617) / period;
-        passed.retain(|&(relay, ms)| {
-            Some(relay) != best && turn(relay, ms) != turn(relay, cx.wall_ms)
-        });
-        let burdened =
-            |relay| self.records.get(&relay).is_some_and(|it| it.is_burdened(now, hedge));
-        best.into_iter().chain(passed.iter().map(|it| it.0)).filter(|&it| !burdened(it)).collect()
+        for (relay, asked_ms) in passed {
+            if turn(relay, asked_ms) != turn(relay, cx.wall_ms) && !chosen.contains(&relay) {
+                chosen.push(relay);
+            }
+        }
+        chosen
+            .retain(|relay| !self.records.get(relay).is_some_and(|it| it.is_burdened(now, hedge)));
+        chosen
     }
 }

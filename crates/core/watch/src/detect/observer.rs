@@ -148,6 +148,14 @@ impl Observer {
         }
     }
 
+    /// An answer to a poll or a patrol is left out. It would put off the verdict by the time that
+    /// the next beat is allowed, which is counted from the last beat.
+    pub fn on_pong(&mut self, peer: PeerId, now: Time) {
+        if self.subjects.get(&peer).is_some_and(|subject| subject.pinged) {
+            self.on_life(peer, now);
+        }
+    }
+
     /// `peer` runs, and hears this peer.
     pub fn on_life(&mut self, peer: PeerId, now: Time) {
         match self.subjects.get_mut(&peer) {

@@ -43,7 +43,11 @@ fn the_majority_keeps_its_proof_when_a_third_is_cut_off() {
         let side = if seed % 2 == 0 { whole_sites } else { fabric.some(33) };
         fabric.isolate(&side, true, true);
         fabric.run(ms(15_000));
-        assert_eq!(fabric.lapses, side.len() as u64, "{seed}");
+        for (peer, node) in fabric.nodes.iter().enumerate() {
+            let is_cut_off = side.contains(&peer);
+            assert_eq!(node.lapses > 0, is_cut_off, "{seed} {peer}");
+            assert_eq!(fabric.has_majority(peer), !is_cut_off, "{seed} {peer}");
+        }
     }
 }
 
@@ -95,4 +99,22 @@ fn a_machine_that_starves_every_peer_causes_few_new_links_and_no_verdict() {
     fabric.starvation = ms(0);
     fabric.run(ms(5000));
     assert!((0..fabric.nodes.len()).all(|peer| fabric.has_majority(peer)));
+}
+
+#[test]
+fn the_smallest_majority_soon_has_its_proofs_however_it_is_scattered() {
+    for (seed, shape) in
+        [vec![3; 3], vec![10; 4], vec![1; 60], sites(200, 20, 15)].iter().enumerate()
+    {
+        let mut fabric = Fabric::new(shape, seed as u64);
+        let mut side = fabric.some(100);
+        side.truncate(side.len() / 2 + 1);
+        fabric.isolate(&side, true, true);
+        fabric.run(ms(8000));
+        for _ in 0..20 {
+            fabric.run(ms(200));
+            let is_right = |peer| fabric.has_majority(peer) == side.contains(&peer);
+            assert!((0..fabric.nodes.len()).all(is_right), "{shape:?}");
+        }
+    }
 }

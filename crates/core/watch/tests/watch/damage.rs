@@ -1,8 +1,9 @@
 //! Damaged networks, on which every peer can still reach a majority.
 
-use crate::fabric::{Fabric, ms};
+use crate::fabric::{Fabric, admission, ms};
 use crate::machines::PEERS_EACH;
-use selvedge_types::{Duration, Rng};
+use selvedge_types::{Duration, Incarnation, PeerId, Rng};
+use selvedge_view::{Cause, Edit};
 
 /// One way to damage a fabric.
 #[derive(Clone, Copy, Debug)]
@@ -13,6 +14,12 @@ pub enum Damage {
     HalfConnected(usize),
     /// This percentage of the busiest peers' machines delay each frame by a second.
     Jammed(usize),
+    /// This percentage of the busiest peers' machines run their peers for only 50 ms in 500.
+    Starved(usize),
+    /// Three times a second, a view marks all peers of a site down, though they run.
+    SitesMarkedDown,
+    /// Three times a second, a view adds a peer to the roster.
+    Joins,
     /// The first frame between two machines waits for up to 3 s.
     SlowFirstContact,
     /// Every round trip takes up to this many more milliseconds, and at least half as many.
@@ -58,10 +65,31 @@ impl Fabric {
         self.cut = Box::new(move |from, to| before(from, to) || parted(from, to));
     }
 
+    fn change_view(&mut self, damage: Damage) {
+        let mut any_site = || self.rng.below(self.view.site_count() as u64) as usize;
+        match damage {
+            Damage::Joins => {
+                let edit = admission(self.view.id_limit(), any_site());
+                self.propose(edit);
+            }
+            Damage::SitesMarkedDown => {
+                let site = any_site();
+                for peer in self.site(site).into_iter().map(|peer| PeerId(peer as u32)) {
+                    self.propose(Edit::Down {
+                        peer,
+                        incarnation: Incarnation(1),
+                        cause: Cause::Silent,
+                    });
+                }
+            }
+            _ => {}
+        }
+    }
+
     /// Runs calmly until the links that are kept warm are open, and then damaged for `seconds`.
     pub fn suffer(&mut self, damages: &[Damage], seconds: u64) -> Outcome {
         self.run(ms(5000));
-        let (mut pauses, mut demand) = (0, 0);
+        let (mut pauses, mut demand, mut starved) = (0, 0, Vec::new());
         for &damage in damages {
             match damage {
                 Damage::Holes(percent) => self.also_cut(move |from, to| {
@@ -82,6 +110,8 @@ impl Fabric {
                         self.machines.slow.insert(machine, ms(1000));
                     }
                 }
+                Damage::Starved(percent) => starved = self.busiest_machines(percent),
+                Damage::SitesMarkedDown | Damage::Joins => {}
                 Damage::SlowFirstContact => self.machines.first_contact = ms(3000),
                 Damage::Slow(most) => {
                     for machine in 0..self.nodes.len().div_ceil(PEERS_EACH) {
@@ -103,6 +133,15 @@ impl Fabric {
             }
             if tenth % 50 == 0 {
                 self.pause_some(pauses);
+            }
+            for &machine in
+                starved.iter().filter(|&machine| (machine + tenth as usize).is_multiple_of(5))
+            {
+                let on_it = (machine * PEERS_EACH..peers).take(PEERS_EACH);
+                on_it.for_each(|peer| self.pause(peer, ms(450)));
+            }
+            if tenth % 3 == 0 {
+                damages.iter().for_each(|&damage| self.change_view(damage));
             }
             for peer in (0..peers).filter(|_| demand > 0) {
                 if !self.has_majority(peer) || self.rng.below(peers as u64 * 10) < demand {

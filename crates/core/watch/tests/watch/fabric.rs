@@ -47,6 +47,8 @@ pub struct Node {
     tick_at: Time,
     wanted: Option<Time>,
     lapsed: bool,
+    /// How often it lost its majority.
+    pub lapses: u64,
     /// Messages sent and received.
     pub messages: u64,
     /// When it last had a majority.
@@ -97,6 +99,27 @@ fn address(peer: usize) -> SocketAddr {
     ([127, 0, 0, 1], peer as u16 + 1).into()
 }
 
+fn applicant(peer: usize, site: usize) -> Applicant {
+    Applicant {
+        name: format!("peer-{peer}").into(),
+        site: format!("site-{site}").into(),
+        address: address(peer),
+        weight: 1,
+        kinds: Vec::new(),
+    }
+}
+
+/// Admits a peer. One that is beyond the fabric's nodes never answers.
+pub fn admission(peer: usize, site: usize) -> Edit {
+    Edit::Admit {
+        applicant: Box::new(applicant(peer, site)),
+        incarnation: Incarnation(1),
+        predecessor: None,
+        standing: Standing::Trusted,
+        rules: RULES,
+    }
+}
+
 /// The sizes of `sites` sites with `peers` peers, the first having `largest`.
 pub fn sites(peers: usize, sites: usize, largest: usize) -> Vec<usize> {
     let rest = (1..sites).map(|site| (peers - largest + site - 1) / (sites - 1));
@@ -113,23 +136,10 @@ impl Fabric {
         let mut rng = Rng::new(seed);
         let homes: Vec<usize> =
             sizes.iter().enumerate().flat_map(|(site, &size)| vec![site; size]).collect();
-        let applicant = |peer: usize| Applicant {
-            name: format!("peer-{peer}").into(),
-            site: format!("site-{}", homes[peer]).into(),
-            address: address(peer),
-            weight: 1,
-            kinds: Vec::new(),
-        };
-        let members = (0..homes.len()).map(applicant).collect();
+        let members = (0..homes.len()).map(|peer| applicant(peer, homes[peer])).collect();
         let (fabric, grace) = (FabricId(1), Grace::default());
         let founded = View::found(Founding { fabric, slots: 16, members, declared: vec![], grace });
-        let admit = |peer| Edit::Admit {
-            applicant: Box::new(applicant(peer)),
-            incarnation: Incarnation(1),
-            predecessor: None,
-            standing: Standing::Trusted,
-            rules: RULES,
-        };
+        let admit = |peer| admission(peer, homes[peer]);
         let view = Arc::new(founded.unwrap().prepare((0..homes.len()).map(admit).collect()).1);
 
         let mut one_way = vec![vec![Duration::from_micros(250); sizes.len()]; sizes.len()];
@@ -148,6 +158,7 @@ impl Fabric {
             tick_at: Time::NEVER,
             wanted: None,
             lapsed: false,
+            lapses: 0,
             messages: 0,
             last_majority: Time(0),
         };
@@ -175,7 +186,7 @@ impl Fabric {
         fabric.announce();
         let warm_up = fabric.rng.between(ms(5000), ms(6000));
         fabric.run(warm_up);
-        fabric.nodes.iter_mut().for_each(|node| node.messages = 0);
+        fabric.nodes.iter_mut().for_each(|node| (node.messages, node.lapses) = (0, 0));
         (fabric.lapses, fabric.bytes) = (0, 0);
         fabric
     }
@@ -301,6 +312,7 @@ impl Fabric {
             let awake = node.health == Health::Running && node.paused_until + WAKING < self.now;
             let lapsed = awake && !has_majority && !self.machines.is_jammed(peer);
             self.lapses += u64::from(lapsed && !node.lapsed);
+            node.lapses += u64::from(lapsed && !node.lapsed);
             self.unproven += SAMPLE * u32::from(lapsed);
             node.lapsed = lapsed;
             let id = PeerId(peer as u32);
@@ -310,7 +322,7 @@ impl Fabric {
         }
     }
 
-    fn propose(&mut self, edit: Edit) {
+    pub fn propose(&mut self, edit: Edit) {
         self.edits.push(edit);
         self.decide_at = self.decide_at.min(self.now + AGREEMENT);
     }
@@ -415,6 +427,9 @@ impl Fabric {
 
     fn send(&mut self, from: usize, to: usize, frame: Frame) {
         self.bytes += frame.size() as u64;
+        if to >= self.nodes.len() {
+            return;
+        }
         let delay = self.delay(from, to);
         if (self.cut)(from, to) {
             return;

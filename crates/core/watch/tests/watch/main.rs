@@ -2,6 +2,7 @@
 
 mod contact;
 mod damage;
+mod damaged;
 mod detection;
 mod fabric;
 mod figures;
