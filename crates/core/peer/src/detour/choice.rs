@@ -1,5 +1,6 @@
 //! Whom to try as the go-between.
 
+use alloc::collections::BTreeSet;
 use arrayvec::ArrayVec;
 use selvedge_types::{PeerId, Rng};
 use selvedge_view::View;
@@ -7,9 +8,55 @@ use selvedge_view::View;
 /// How many of its own slots a peer looks through for one that it shares with the target.
 const SLOTS_SEARCHED: usize = 256;
 
+/// In a larger roster, two members picked at random seldom have a link.
+const SMALL_ROSTER: usize = 512;
+
+/// How far a search has come.
+#[derive(Clone, Copy)]
+pub struct Turn {
+    /// From 1.
+    pub step: u8,
+    /// Whether more than silence speaks for a cut.
+    pub is_sure: bool,
+}
+
+/// The peers to try in one step. `known` are peers that `me` is known to reach: a go-between that
+/// is in use, and any other.
+///
+/// Silence mostly means a pause or an overload, which thousands of peers then see together. In a
+/// large fabric each stranger costs two handshakes, so a first search keeps to standing links.
+pub fn go_betweens(
+    view: &View,
+    (me, target): (PeerId, PeerId),
+    known: [Option<PeerId>; 2],
+    Turn { step, is_sure }: Turn,
+    rng: &mut Rng,
+) -> ArrayVec<PeerId, 3> {
+    if view.roster_len() > SMALL_ROSTER && !is_sure {
+        let is_fit = |peer: &PeerId| *peer != me && *peer != target && view.is_up(*peer);
+        let mutual = mutual_fellows(view, me, target).filter(is_fit).nth(usize::from(step) - 1);
+        let other = match step {
+            1 => known[0],
+            2 => None,
+            _ => known[1],
+        };
+        return mutual.into_iter().chain(other.filter(is_fit)).collect();
+    }
+    let candidates = candidates(view, (me, target), known, rng);
+    let (skipped, count) = if step == 1 { (0, 2) } else { (candidates.len().saturating_sub(3), 3) };
+    candidates.into_iter().skip(skipped).take(count).collect()
+}
+
+/// The peers that share a slot with each of two others.
+fn mutual_fellows(view: &View, one: PeerId, other: PeerId) -> impl Iterator<Item = PeerId> {
+    let fellows = |peer| -> BTreeSet<_> {
+        view.slots_of(peer).take(SLOTS_SEARCHED).flat_map(|slot| view.slot(slot).holders).collect()
+    };
+    (&fellows(one) & &fellows(other)).into_iter()
+}
+
 /// Up peers other than the two ends, those first that are likeliest to have both links open.
-/// `known` are peers that `me` is known to reach.
-pub fn candidates(
+fn candidates(
     view: &View,
     (me, target): (PeerId, PeerId),
     known: [Option<PeerId>; 2],

@@ -8,6 +8,7 @@ mod choice;
 mod message;
 
 use alloc::collections::{BTreeMap, VecDeque};
+use choice::Turn;
 pub use message::DetourMessage;
 use selvedge_types::net::{Endpoint, Frame, Lane, LinkEvent, Outgoing, Protocol, SocketAddr};
 use selvedge_types::{Bytes, Cx, Duration, PeerId, Time};
@@ -220,10 +221,10 @@ impl Detours {
                 send(cx, to, None, &DetourMessage::Probe);
                 path.via.into_iter().for_each(|via| send(cx, to, Some(via), &DetourMessage::Probe));
             } else {
-                let candidates = choice::candidates(view, (me, path.peer), known, cx.rng);
-                let skipped = candidates.len().saturating_sub(3);
-                let tried = if search.steps == 1 { 0..2 } else { skipped..skipped + 3 };
-                for via in tried.filter_map(|index| view.member(*candidates.get(index)?)) {
+                let is_sure = path.failures > 0 || path.is_refused || path.via.is_some();
+                let turn = Turn { step: search.steps, is_sure };
+                let tried = choice::go_betweens(view, (me, path.peer), known, turn, cx.rng);
+                for via in tried.into_iter().filter_map(|peer| view.member(peer)) {
                     send(cx, to, Some(via.address), &DetourMessage::Probe);
                 }
             }
