@@ -106,7 +106,11 @@ impl Holding {
     pub fn admit(&mut self, cx: &mut Cx, me: PeerId, standing: Standing, first: bool) {
         let entered = self.shelf.admit(cx, me, standing, first);
         self.enter(cx, &entered, false);
-        self.levelling.audit_now(cx);
+        if first {
+            self.levelling.introduce(cx, &self.shelf);
+        } else {
+            self.levelling.audit_now(cx);
+        }
     }
 
     pub fn on_view(&mut self, cx: &mut Cx, view: Arc<View>, skipped: bool) {
@@ -282,7 +286,7 @@ impl Holding {
         owners.flush(cx, &mut around);
         self.pulls.flush(cx, &self.shelf);
         let is_recovering = || !self.contact.majority || self.owners.counts().1 > 0;
-        self.levelling.take_turns(cx, &self.shelf, is_recovering);
+        self.levelling.take_turns(cx, &mut self.shelf, is_recovering);
         self.levelling.flush(cx, &self.shelf, &mut self.asks);
         self.shelf.flush(cx);
         let stalled = cx.now >= self.stall_deadline();

@@ -8,6 +8,7 @@
 
 mod agenda;
 mod enough;
+mod introductions;
 mod report;
 
 use crate::holding::Asks;
@@ -18,6 +19,7 @@ use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{boxed::Box, vec::Vec};
 use arrayvec::ArrayVec;
 use enough::{Claim, is_enough};
+use introductions::Introductions;
 pub use report::LevellingMessage;
 use report::{Question, Report};
 use selvedge_store::Lsn;
@@ -69,6 +71,7 @@ pub struct Levelling {
     /// Questions wait for the end of the batch, so that each pair of peers shares a message.
     questions: BTreeMap<PeerId, Vec<Question>>,
     agenda: Agenda,
+    introductions: Option<Introductions>,
     /// Slots whose copies may differ, and when to compare them.
     unaudited: BTreeSet<SlotId>,
     audit_at: Time,
@@ -90,6 +93,7 @@ impl Levelling {
             begin_at: Time::NEVER,
             questions: BTreeMap::new(),
             agenda: Agenda::default(),
+            introductions: None,
             unaudited: BTreeSet::new(),
             audit_at: Time::NEVER,
             written: BTreeSet::new(),
@@ -144,6 +148,15 @@ impl Levelling {
     /// The peer was away, so it should look for what it missed without delay.
     pub fn audit_now(&mut self, cx: &Cx) {
         self.audit_at = cx.now;
+    }
+
+    /// The peer is new. It may have missed something too, but more likely all others are new as well.
+    pub fn introduce(&mut self, cx: &mut Cx, shelf: &Shelf) {
+        self.introductions = Introductions::plan(cx, shelf);
+        match self.introductions {
+            Some(_) => self.unaudited.clear(),
+            None => self.audit_now(cx),
+        }
     }
 
     fn begin(&mut self, cx: &mut Cx, shelf: &mut Shelf, slot: SlotId) {
@@ -381,11 +394,25 @@ impl Levelling {
 
     /// Asks the fellows whose turn has come. `is_recovering` says whether the peer lacks a proof of
     /// majority contact or has roles to activate, which are what the processors are needed for.
-    pub fn take_turns(&mut self, cx: &Cx, shelf: &Shelf, is_recovering: impl FnOnce() -> bool) {
-        if cx.now < self.agenda.deadline() {
+    pub fn take_turns(
+        &mut self,
+        cx: &mut Cx,
+        shelf: &mut Shelf,
+        is_recovering: impl FnOnce() -> bool,
+    ) {
+        if cx.now < self.next_turn() {
             return;
         }
-        let gap = shelf.tuning.question_gap * if is_recovering() { RECOVERY_SLOWDOWN } else { 1 };
+        let is_recovering = is_recovering();
+        if let Some(slot) =
+            self.introductions.as_mut().and_then(|it| it.turn(cx.now, is_recovering))
+        {
+            if !self.rounds.contains_key(&slot) {
+                self.begin(cx, shelf, slot);
+            }
+            self.introductions.take_if(|introductions| introductions.is_over());
+        }
+        let gap = shelf.tuning.question_gap * if is_recovering { RECOVERY_SLOWDOWN } else { 1 };
         while let Some(fellow) = self.agenda.turn(cx.now, shelf.me.unwrap_or(PeerId(0))) {
             self.ask_all(cx, shelf, fellow, gap);
         }
@@ -477,7 +504,12 @@ impl Levelling {
     }
 
     pub fn deadline(&self) -> Time {
-        self.retry_at.min(self.audit_at).min(self.begin_at).min(self.agenda.deadline())
+        self.retry_at.min(self.audit_at).min(self.begin_at).min(self.next_turn())
+    }
+
+    fn next_turn(&self) -> Time {
+        let introduction = self.introductions.as_ref().map_or(Time::NEVER, Introductions::deadline);
+        self.agenda.deadline().min(introduction)
     }
 }
 

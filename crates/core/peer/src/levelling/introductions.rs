@@ -1,0 +1,56 @@
+//! A new peer's first comparison of each of its slots, which opens the links to its fellow holders.
+//!
+//! When a large fabric is founded, every peer has a hundred links to open. All at once, the
+//! handshakes would keep the processors from the proofs and the roles. So they are spread out.
+
+use crate::shelf::Shelf;
+use alloc::vec::Vec;
+use selvedge_types::{Cx, Duration, SlotId, Time};
+
+/// Up to this many members, a peer has too few fellows for their links to matter.
+const SMALL_ROSTER: usize = 128;
+/// How long the introductions take, for each member of the roster and at most.
+const SPAN_PER_MEMBER: Duration = Duration::from_millis(10);
+const LONGEST_SPAN: Duration = Duration::from_secs(60);
+
+pub struct Introductions {
+    /// The next is the last.
+    slots: Vec<SlotId>,
+    gap: Duration,
+    next_at: Time,
+}
+
+impl Introductions {
+    /// `None` if the slots may as well be compared at once.
+    pub fn plan(cx: &mut Cx, shelf: &Shelf) -> Option<Introductions> {
+        let members = shelf.view.roster_len();
+        if members <= SMALL_ROSTER && !cx.rare("level-introduces") {
+            return None;
+        }
+        let mut slots: Vec<_> = shelf.slots.iter().map(|(slot, _)| slot).collect();
+        // In one order, fellows would dial each other together. A failover needs its link first.
+        cx.rng.shuffle(&mut slots);
+        slots.sort_by_key(|&slot| shelf.view.declared_in(slot).next().is_some());
+        let span = SPAN_PER_MEMBER.saturating_mul(members as u32).min(LONGEST_SPAN);
+        let gap = span.checked_div(slots.len() as u32)?;
+        Some(Introductions { slots, gap, next_at: cx.now + cx.rng.between(gap / 2, gap) })
+    }
+
+    /// The next slot to compare, unless the processors have more pressing work.
+    pub fn turn(&mut self, now: Time, is_recovering: bool) -> Option<SlotId> {
+        if now < self.next_at {
+            return None;
+        }
+        let wait = if is_recovering { self.gap.max(Duration::from_millis(500)) } else { self.gap };
+        self.next_at = now + wait;
+        self.slots.pop_if(|_| !is_recovering)
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.next_at
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.slots.is_empty()
+    }
+}
