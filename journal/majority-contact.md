@@ -54,11 +54,11 @@ hurrying when asked: at 100 ms it was already at more than twice the message bud
 
 ## Where this departs from the starting design
 
-- **One working relay a group, not five.** Its models needed five, because with two fixed relays
-  both were sometimes paused. Here any peer serves when asked, and an asker turns to the next after
-  200 ms, so the spares cost nothing until they are needed.
-- **Names, not counts.** A group answers with its peers' ids, about two bytes each, and the asker sets
-  bits. Two relays, two views or a repeated answer can't count a peer twice. A finished proof names its
+- **Two working relays a group, not five.** Its models needed five, because with two fixed relays
+  both were sometimes paused. Here any peer serves when asked, and an asker that is kept waiting turns to the
+  next, so the spares cost nothing until they are needed.
+- **Names, not counts.** A group answers with its peers' ids, about two bytes each, and the asker notes
+  each. Two relays, two views or a repeated answer can't count a peer twice. A finished proof names its
   roster, and a peer with a later roster refuses it.
 - **Ages are relative to the question's arrival.** The asker subtracts them from the time at which it
   asked, so no clocks are compared and transit only makes evidence older.
@@ -66,3 +66,5 @@ hurrying when asked: at 100 ms it was already at more than twice the message bud
 The first version renewed at an age of 1.5 s and waited 300 ms for each relay. With a random third of
 200 peers cut off, one run in ten had two lapses on the majority side. Renewing at 1.4 s and waiting
 225 ms removed them, for 5% more messages.
+
+That version collapsed on 1,000 machines. [Lapsed proofs](lapsed-proofs.md) has why, and what replaced its hedging.

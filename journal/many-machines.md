@@ -64,7 +64,7 @@ None of this is fixed.
 
 - **Majority contact lapsed under load.** It was the cause of 69% of the failures at 150,000 requests a second, and writes
   began to fail 6 s before the site did. At 15,000 a second, with a fifth of the peers pausing, 1% of chunk writes failed.
-  Our guess is that relays on starved or half-connected machines hold up proofs for many peers. It was not traced.
+  Our guess was that relays on starved or half-connected machines held up proofs. [The records show](lapsed-proofs.md) a storm that fed itself.
 - **Roles stayed without an owner for minutes.** A peer that most observers can reach stays up, though it can't reach
   its fellow holders. Giving up such a slot is meant to cover this, and did not do so quickly enough.
 - **Views did not stop.** Peers went down, came up and were unsettled at about one view a second.
