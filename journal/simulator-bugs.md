@@ -3,9 +3,6 @@
 A seed number means something only for the commit that it ran on, so the cases are kept as shrunk scenarios in
 `scenarios/regressions/`. The two that lost data also have unit tests, which do not depend on a schedule.
 
-At bbf7ac8, seeds 0 to 99,999 all pass: 1.15 billion messages, in 429 s on 32 shared cores. The last fixes were made
-against failures in that same range, so fresh seeds may still find about one in 25,000, as that range first did.
-
 ## Lost data
 
 Both needed one damaged disk, a second holder that was only away, and a move. The first 10,000 seeds showed neither.
@@ -97,16 +94,44 @@ Seeds 8,000,000 to 8,099,999 then failed three times, with no wrong answer:
 
 After those fixes, seeds 9,000,000 to 9,099,999 all passed, at `1909f51`.
 
+## Found by widening what is drawn
+
+A live run found a removal that cost a copy ([declaring losses](declaring-losses.md#should-remove-go-below-three-peers)) after 100,000
+fresh seeds had passed. So the question became what the sweep never did, or never judged. It gave no order but `declare-lost` and no fault
+outlasted 13 s. Every hole in the network healed, no leaver crashed, no role migrated, and no weight changed. It also excused too much:
+
+| Excuse | What it could hide | Now |
+|---|---|---|
+| A slot may wait after one loss and any restart of another holder | Any stall in a seed that had both | Only while that holder has not caught up, and with no 30 s of quiet between the two |
+| The operator declares the lost peer lost whenever `status` waits | A wait that the fabric should end by itself | It acts only where the wait is allowed |
+| Every peer that ever restarted has a doubted vote | Stuck views | Only a process that no view has admitted |
+| A fence's quorum is judged by the newest view | Late vouches by the holders of an earlier epoch | By the epoch in which they vouched |
+
+With all that, about one seed in 15,000 failed. Two were bugs of the product, and neither gave a wrong answer:
+
+| Failure | Cause | Fix |
+|---|---|---|
+| Of three peers one restarts and one stops. No view is agreed again, even by the operator's order. | The restarted process had taken a detour through the one that stopped. Only a listed process rechecked its detours, and it needed that very view to be listed. | Any member rechecks them (`detour-through-a-dead-peer.toml`). |
+| Healthy slots stay off their targets. | Moves that waited for a lost holder took no room only if no holder was ready. One had been, before another restarted. | They take none unless all that stay are ready (`half-ready-moves-starve-others.toml`). |
+
+One was the model's: a link reported the time that its frames waited for the CPU as unsent bytes, so a slow peer refused every read.
+The rest were checkers that did not know a refused leave, a bridge that nobody has heard of, or whom a refilled slot waits for.
+
+Detours also healed the set piece for `longest-log-wins`, which 1,000 seeds then missed. Cutting the owner off a moment later caught it in 0 of 32
+aimed runs: its callers retried at the successor, whose log was then never the shorter. Cutting it from each peer but not from its clients, and resting
+the writes, caught 0 of 32 in one site, where levelling mends the old log first, and 30 of 32 over a 60 ms round trip.
+
 ## False alarms
 
 - A run could end milliseconds after repair made room for a joiner, which then seemed not to converge. Runs now wait
   for recovery again after the audit.
 - A fenced write's answer can wait on a failing journal until the slot has moved and its chunks are dropped. It was
-  true when it was made, so an answer from an older view is no longer compared with the disk.
+  true when it was made, so it is not compared with the disk if the slot has moved since. At first any newer view was excuse enough.
 - A peer says that it has caught up before its disk records that. Damaging the next disk at that instant, with a power
   cut, made two blank disks. The next damage now waits half a second, and for the disk to be idle.
 - An activation had its proof, waited out one cut, and committed inside a second. The check of the minority already
-  allowed for pauses there, and now also for a second cut.
+  allowed for pauses there, and now also for a second cut. At first a pause or cut anywhere counted; it must be one that the owner could feel.
 - In an incomplete slot, a write that a cut had delayed reached the survivor just before a move ended, and the move
-  seemed to have skipped it. The missing holders had it all along, so a chunk on one of their disks is not demanded.
+  seemed to have skipped it. The missing holders had it all along, so a chunk on one of their disks is not demanded. That excused
+  nearly every chunk of such a slot, so it now holds only for one that no running holder had when the move began.
 - A view that admitted a restarted peer was known only to a minority that was then cut off. The rest rightly waited.

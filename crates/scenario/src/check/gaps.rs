@@ -55,15 +55,16 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
         // A slot that lost a quorum of its earlier holders is incomplete, whoever holds it now.
         let ever =
             history().flat_map(|(from, _, holders)| no_quorum(&holders, &sound, from, Time::NEVER));
-        // Two holders that were replaced at once handed nothing over, and it waits for both.
-        let refills =
-            history().zip(history().skip(1)).filter_map(|((.., mut old), (at, _, new))| {
-                old.retain(|peer| !new.contains(peer));
-                (old.len() > 1).then_some((at, old))
-            });
-        let missing = refills.flat_map(|(at, old)| old.into_iter().map(move |peer| (at, peer)));
-        let mut ever =
-            ever.chain(missing.flat_map(|(at, peer)| no_quorum(&[peer], &sound, at, Time::NEVER)));
+        // Two holders that were replaced at once handed nothing over. It waits for both, and for any
+        // other that is replaced while it is away meanwhile.
+        let (mut missing, mut is_refilled) = (Vec::new(), false);
+        for ((.., mut old), (at, _, new)) in history().zip(history().skip(1)) {
+            old.retain(|peer| !new.contains(peer));
+            is_refilled |= old.len() > 1;
+            let replaced = old.into_iter().filter(|_| is_refilled);
+            missing.extend(replaced.flat_map(|peer| no_quorum(&[peer], &sound, at, Time::NEVER)));
+        }
+        let mut ever = ever.chain(missing);
         let gap = longest(&mut now).map(|(from, to)| to - from).unwrap_or_default();
         verdict.longest_role_gap = verdict.longest_role_gap.max(gap);
         // An incomplete slot waits for its lost holder, even when the other has come back.
