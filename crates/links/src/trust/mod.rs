@@ -1,6 +1,7 @@
 //! Who may join a fabric and who may use it.
 
 mod authority;
+pub(crate) mod cipher;
 mod credentials;
 mod file;
 pub(crate) mod tls;
