@@ -55,6 +55,9 @@ struct Site {
     doors: [Option<PeerId>; 2],
     round_trip: Option<Duration>,
     measured: Time,
+    /// When it first answered, for as long as every timed request was sent before then. Those
+    /// waited for a handshake, and a site that seems far for that reason would not be asked again.
+    rough_since: Option<Time>,
     next_ping: Time,
     /// The earliest answer that the site owes, and the earliest that another peer of it owes.
     first_due: (Time, PeerId),
@@ -65,6 +68,7 @@ const NEW_SITE: Site = Site {
     doors: [None; 2],
     round_trip: None,
     measured: Time(0),
+    rough_since: Some(Time::NEVER),
     next_ping: Time(0),
     first_due: (Time::NEVER, PeerId(0)),
     second_due: Time::NEVER,
@@ -176,7 +180,7 @@ impl Health {
         let pingable = member.is_up() && record.is_none_or(|record| record.next_ping <= now);
         let site = self.site(member.site);
         let site_silent = site.second_due <= now;
-        let unsure = site_silent || site.round_trip.is_none() || now - site.measured > STALE;
+        let unsure = site_silent || site.rough_since.is_some() || now - site.measured > STALE;
         let guess = if at_home { Duration::ZERO } else { UNMEASURED };
         let trips = if reached { 1 } else { 1 + HANDSHAKE_ROUND_TRIPS };
         let time = site.round_trip.unwrap_or(guess) * trips + lag;
@@ -328,6 +332,8 @@ impl Health {
             // rises slowly.
             let known = site.round_trip.unwrap_or(took).min(took);
             let step = (took - known).min(known / 4) / 32;
+            site.rough_since =
+                site.rough_since.map(|first| first.min(now)).filter(|&first| now <= first + took);
             (site.round_trip, site.measured) = (Some(known + step), now);
             took - known
         });
