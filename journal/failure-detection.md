@@ -81,6 +81,12 @@ peers, the first version still made 31 views in the 30 s after it should have se
 4. A peer that hears but is not heard could ask to return on a proof from before the cut. Now it
    needs one begun after it learned of the verdict.
 
+Waiting for neighbours had a price that only a live run of 4,000 peers showed. When a cut of a third of the sites healed,
+the 1,254 peers had a majority again within 1 s, and took 4.7 s to come back. Each view gave those who were left new
+neighbours to dial. Dropping the wait after every first verdict made more churn behind half-connected relays, and failed
+that test. Dropping it only after a verdict on the whole site did not. Simulated, seed 1, 99% are then back
+1.4 s after the heal, against 3.0 s.
+
 A beat means "I have lately heard you", and a peer that has not sends a ping, which is no sign of life.
 That is all that catches a peer which is heard but does not hear.
 

@@ -4,6 +4,7 @@ use super::Observer;
 use crate::contact::Holder;
 use crate::post::Post;
 use selvedge_types::{Cx, Duration, Time};
+use selvedge_view::{Cause, State};
 
 /// A second verdict this soon after a return is taken to have the same cause.
 const PROBATION: Duration = Duration::from_secs(60);
@@ -45,10 +46,13 @@ impl Parole {
 
     /// Whether it has reached a majority since the verdict, and too few neighbours miss it for
     /// another. One is enough if a judge agrees, which this peer can tell only from a relapse.
+    /// A verdict on its whole site was not its neighbours', so a first one does not wait for them.
     pub fn is_granted(&self, post: &Post, holder: &Holder, observer: &Observer, now: Time) -> bool {
+        let state = post.view.member(post.me).map(|member| member.state);
+        let was_with_site = !self.relapsed && state == Some(State::Down(Cause::SiteSilent));
         holder.has_majority(now)
             && holder.proven_since() >= self.down_since
-            && observer.missed(post, now) <= usize::from(!self.relapsed)
+            && (was_with_site || observer.missed(post, now) <= usize::from(!self.relapsed))
             && now >= self.not_before
     }
 }
