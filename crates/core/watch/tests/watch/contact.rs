@@ -41,11 +41,14 @@ fn the_majority_keeps_its_proof_when_a_third_is_cut_off() {
         let mut fabric = Fabric::new(&sites(200, 20, 15), seed);
         let whole_sites = (0..6).flat_map(|site| fabric.site(site)).collect();
         let side = if seed % 2 == 0 { whole_sites } else { fabric.some(33) };
+        let began = fabric.now;
         fabric.isolate(&side, true, true);
         fabric.run(ms(15_000));
         for (peer, node) in fabric.nodes.iter().enumerate() {
             let is_cut_off = side.contains(&peer);
             assert_eq!(node.lapses > 0, is_cut_off, "{seed} {peer}");
+            // A cut-off peer may borrow a proof and lapse again, but only inside the window.
+            assert_eq!(node.last_majority - began < ms(3000), is_cut_off, "{seed} {peer}");
             assert_eq!(fabric.has_majority(peer), !is_cut_off, "{seed} {peer}");
         }
     }
