@@ -35,6 +35,8 @@ pub struct Settings {
     pub upgrade: bool,
     /// Whether the run ends by starting a second process under a running peer's name.
     pub twin: bool,
+    /// Running peers' disks are copied this often, so that `old_disk` takes back only a moment.
+    pub copy_every_ms: Option<u32>,
     /// Each peer that joins or restarts draws a weight up to this.
     pub heaviest: u16,
     /// Whether an operator declares a peer lost when the fabric waits for it, and it is the only
@@ -119,6 +121,7 @@ impl Default for Settings {
             couriers: 0,
             upgrade: false,
             twin: false,
+            copy_every_ms: None,
             heaviest: 1,
             operator: false,
             fullest_percent: None,

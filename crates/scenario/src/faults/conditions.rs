@@ -60,6 +60,8 @@ impl Conditions {
                 if self.peers[peer].process == Process::Leaving =>
             {
                 self.peers[peer].doubted = true;
+                self.peers[peer].damaged |=
+                    matches!(action, Action::Start { disk: Disk::Old | Disk::Empty, .. });
             }
             Action::Kill(peer) | Action::PowerLoss(peer) => {
                 self.peers[peer].process = Process::Dead

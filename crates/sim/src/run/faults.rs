@@ -1,17 +1,19 @@
 //! Carries out the director's actions.
 
 use super::Runner;
-use crate::world::{Cut, Files, Happening, Life, NodeId, nanos};
+use crate::world::{Cut, Files, Happening, Life, MILLISECOND, Nanos, NodeId, nanos};
 use selvedge_peer::Input;
 use selvedge_scenario::{Action, Amount, Disk, Impairment, Place};
-use selvedge_types::Table;
+use selvedge_types::{Table, Time};
 use std::collections::BTreeSet;
 
 /// What faults have left to be done later.
 #[derive(Default)]
 pub struct Aftermath {
     /// Each peer's disk at the last copy.
-    copies: Vec<Files>,
+    copies: Table<NodeId, Files>,
+    /// When the next copies are due, if they are made again and again.
+    pub copy_at: Option<Nanos>,
     /// Peers to start once they have stopped.
     restarts: Table<NodeId, Disk>,
     /// Peers whose processes have ended since the checkers last heard.
@@ -44,11 +46,7 @@ impl Runner<'_> {
             Action::Resume(peer) => self.pause(peer as NodeId, false),
             Action::Start { peer, disk } => self.restart(peer as NodeId, disk),
             Action::Join { peer, .. } => self.start(peer as NodeId),
-            Action::CopyDisks => {
-                let peers = 0..self.world.shared.net.peers;
-                self.aftermath.copies =
-                    peers.map(|peer| self.world.node(peer).disk.files.clone()).collect();
-            }
+            Action::CopyDisks => self.copy_disks(),
             Action::Cut(cut) => self.cut(&cut),
             Action::Heal(id) => {
                 self.world.shared.net.cuts.retain(|cut| cut.id != id);
@@ -65,6 +63,23 @@ impl Runner<'_> {
                 action.order().into_iter().for_each(|order| self.order(peer as NodeId, &order));
             }
         }
+    }
+
+    /// A dead peer keeps the copy that it has, or its rollback would take back nothing.
+    pub(super) fn copy_disks(&mut self) {
+        for id in 0..self.world.shared.net.peers {
+            let node = self.world.node(id);
+            if node.process.is_some() || !self.aftermath.copies.contains_key(&id) {
+                self.aftermath.copies.insert(id, node.disk.files.clone());
+            }
+        }
+        let every = self.world.shared.settings.copy_every_ms.filter(|_| self.has_faults_to_come());
+        self.aftermath.copy_at =
+            every.map(|every| self.world.now + Nanos::from(every.max(1)) * MILLISECOND);
+    }
+
+    fn has_faults_to_come(&self) -> bool {
+        self.director.as_ref().is_some_and(|director| director.deadline() != Time::NEVER)
     }
 
     pub(super) fn start(&mut self, node: NodeId) {
@@ -101,7 +116,7 @@ impl Runner<'_> {
             return;
         }
         if disk != Disk::Kept {
-            let copy = self.aftermath.copies.get(id as usize).filter(|_| disk == Disk::Old);
+            let copy = self.aftermath.copies.get(&id).filter(|_| disk == Disk::Old);
             let files = copy.cloned().unwrap_or_default();
             self.world.with(id, |node, _, _| node.disk.files = files);
             self.checkers.chunks.damaged.push(id);

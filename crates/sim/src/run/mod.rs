@@ -164,6 +164,9 @@ impl Runner<'_> {
         loop {
             self.observe();
             self.direct();
+            if self.aftermath.copy_at.is_some_and(|at| at <= self.world.now) {
+                self.copy_disks();
+            }
             let world = &mut self.world;
             self.trace.collect(world.now, &mut world.sites, &world.shared.names);
             let idling = u64::from(world.shared.net.peers) * (world.now / SECOND + 1) * 2000;
@@ -178,7 +181,7 @@ impl Runner<'_> {
                 return Ok(());
             }
             let fault = self.director.as_ref().map_or(NEVER, |director| director.deadline().0);
-            world.advance(end.min(fault));
+            world.advance(end.min(fault).min(self.aftermath.copy_at.unwrap_or(NEVER)));
         }
     }
 

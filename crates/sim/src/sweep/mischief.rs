@@ -78,6 +78,9 @@ pub fn add(rng: &mut Rng, scenario: &mut Scenario, settings: &mut Settings) {
         10 => plan.push(DeclareLost, Who::Peer(victim), |_, _| {}),
         _ => {}
     }
+    if plan.scenario.faults.iter().any(|fault| fault.kind == OldDisk) && plan.rng.one_in(2) {
+        settings.copy_every_ms = Some(plan.rng.pick(&[30, 200, 1000]));
+    }
     if plan.rng.one_in(3) {
         plan.change_roster(victim, fewest);
     }
@@ -189,6 +192,14 @@ impl Plan<'_> {
     fn damage(&mut self, victim: usize) -> bool {
         if self.scenario.fabric.peers == 3 && self.rng.one_in(3) {
             self.change_sides(victim);
+            return true;
+        }
+        if self.rng.one_in(3) {
+            // Whoever is at the worst moment is struck, be it a joiner or a leaver.
+            let kind = self.rng.pick(&[Wipe, OldDisk, OldDisk]);
+            self.push(kind, Who::Marked, |plan, fault| {
+                (fault.lasts, fault.on_mark) = (Some(plan.span()), plan.moment());
+            });
             return true;
         }
         for _ in 0..within(self.rng, 1, 2) {
