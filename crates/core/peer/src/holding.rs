@@ -6,6 +6,7 @@ use crate::owner::{Around, Owners, Work};
 use crate::replication::{self, Exports, Pulls, ReplicationMessage, Step};
 use crate::serving::Serving;
 use crate::shelf::Shelf;
+use crate::stall::Stall;
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_chunks::Notice;
 use selvedge_role::Registry;
@@ -79,7 +80,7 @@ pub struct Holding {
     pulls: Pulls,
     exports: Exports,
     serving: Serving,
-    stalled: bool,
+    stall: Stall,
 }
 
 impl Holding {
@@ -93,7 +94,7 @@ impl Holding {
             pulls: Pulls::new(),
             exports: Exports::default(),
             serving: Serving::new(tuning.holding.cache_bytes),
-            stalled: false,
+            stall: Stall::default(),
         }
     }
 
@@ -289,18 +290,11 @@ impl Holding {
         self.levelling.take_turns(cx, &mut self.shelf, is_recovering);
         self.levelling.flush(cx, &self.shelf, &mut self.asks);
         self.shelf.flush(cx);
-        let stalled = cx.now >= self.stall_deadline();
-        if stalled != self.stalled && (stalled || self.shelf.stalled_since().is_none()) {
+        let (since, limit) = (self.shelf.stalled_since(), self.shelf.tuning.stall_limit);
+        if let Some(stalled) = self.stall.look(cx.now, since, limit) {
             cx.mark("disk-stalls");
-            self.stalled = stalled;
             self.asks.wishes.push(Wish::Stalled(stalled));
         }
-    }
-
-    fn stall_deadline(&self) -> Time {
-        self.shelf
-            .stalled_since()
-            .map_or(Time::NEVER, |since| since + self.shelf.tuning.stall_limit)
     }
 
     pub fn tick(&mut self, cx: &mut Cx) {
@@ -313,7 +307,7 @@ impl Holding {
     }
 
     pub fn deadline(&self) -> Time {
-        let stall = if self.stalled { Time::NEVER } else { self.stall_deadline() };
+        let stall = self.stall.deadline(self.shelf.stalled_since(), self.shelf.tuning.stall_limit);
         let machines =
             self.pulls.deadline().min(self.levelling.deadline()).min(self.owners.deadline());
         machines.min(self.shelf.deadline()).min(stall)

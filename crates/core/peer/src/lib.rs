@@ -33,6 +33,7 @@ mod peer;
 mod replication;
 mod serving;
 mod shelf;
+mod stall;
 mod status;
 mod tuning;
 
