@@ -22,7 +22,8 @@ def counters(folder: Path) -> dict[str, float]:
     """What the whole machine has done since it booted."""
     device = folder.stat().st_dev
     disk = Path(f"/sys/dev/block/{device >> 8}:{device & 255}/stat").read_text().split()
-    snmp = [w for w in map(str.split, Path("/proc/net/snmp").open()) if w[0] == "Tcp:"]
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    snmp = [line.split() for line in lines if line.startswith("Tcp:")]
     tcp = dict(zip(*snmp, strict=True))
     busy, ticks = machine_ticks()
     return {

@@ -14,6 +14,7 @@ mod contact;
 mod detect;
 mod message;
 mod post;
+mod rush;
 mod strain;
 mod tuning;
 mod watch;

@@ -1,5 +1,6 @@
 //! What every part of the watch needs in order to act: its place in the view, and a way to send.
 
+use crate::rush::Rush;
 use crate::strain::Strain;
 use crate::{Stamp, Tuning, WatchMessage};
 use alloc::{collections::VecDeque, sync::Arc};
@@ -17,6 +18,7 @@ pub(crate) struct Post {
     pub me: PeerId,
     pub tuning: Tuning,
     pub strain: Strain,
+    pub rush: Option<Rush>,
     /// The newest view that any peer it has heard from, or heard of in a count, had.
     pub newest: ViewVersion,
     /// Messages to itself, so that a peer can be its own relay or judge with no special case.
@@ -28,12 +30,14 @@ pub(crate) struct Post {
 impl Post {
     pub fn new(cx: &mut Cx, view: Arc<View>, me: PeerId, tuning: Tuning) -> Post {
         let (strain, newest, loopback) = Default::default();
-        Post { view, me, tuning, strain, newest, loopback, salt: cx.rng.u64() }
+        let rush =
+            Rush::on_admission(cx.now, &view, me).filter(|_| view.groups().len() > FEW_GROUPS);
+        Post { view, me, tuning, strain, rush, newest, loopback, salt: cx.rng.u64() }
     }
 
     /// What overload may add to an exchange, which takes up to eight hops with its handshakes.
     pub fn allowance(&self) -> Duration {
-        self.strain.lag() * 8
+        (self.strain.lag() * 8).max(self.rush.map_or(Duration::ZERO, |rush| rush.allowance))
     }
 
     /// Whether every new relay costs so many links that they must be taken on sparingly.

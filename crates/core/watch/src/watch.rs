@@ -333,6 +333,10 @@ impl Listed {
 
     fn tick(&mut self, cx: &mut Cx) {
         let post = &mut self.post;
+        post.rush = post.rush.and_then(|rush| {
+            let hears_all = self.observer.missed(post, cx.now) == 0;
+            rush.advance(cx.now, hears_all && self.holder.has_majority(cx.now))
+        });
         for sentry in &mut self.sentries {
             sentry.tick(cx, post, &mut self.holder);
         }
