@@ -10,6 +10,7 @@ import subprocess
 import threading
 import time
 from collections import Counter, defaultdict
+from itertools import pairwise
 from pathlib import Path
 
 from one_machine import fields, machine_ticks
@@ -44,7 +45,7 @@ def sample(folder: Path, start: float, seconds: int, rows: list[dict[str, float]
 
 
 def print_machine(rows: list[dict[str, float]]) -> None:
-    steps = [{key: b[key] - a[key] for key in a} for a, b in zip(rows, rows[1:], strict=False)]
+    steps = [{key: b[key] - a[key] for key in a} for a, b in pairwise(rows)]
     for step in steps:
         step["busy%"] *= 100 / max(step.pop("ticks"), 1)
     for key in steps[0] if steps else ():
@@ -53,7 +54,7 @@ def print_machine(rows: list[dict[str, float]]) -> None:
 
 def print_views(folder: Path, start: float) -> None:
     """For each view: when one, half and 90% of the peers had it, and when its roles ran."""
-    adopted, activated = defaultdict(list), defaultdict(list)
+    adopted, activated = (defaultdict[int, list[float]](list) for _ in range(2))
     changes, warnings = dict[int, str](), Counter[str]()
     for home in folder.glob("fabric/*/events"):
         view = 0
@@ -120,6 +121,9 @@ def run(args: argparse.Namespace) -> None:
     try:
         with (folder / "report.json").open("w") as output:
             runner = subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE, text=True)
+        alarm = threading.Timer(args.patience, runner.terminate)
+        alarm.daemon = True
+        alarm.start()
         for line in runner.stderr or ():
             if loading := re.match(r"loading for (\d+)", line):
                 start = time.time() + LEAD
@@ -138,7 +142,9 @@ def run(args: argparse.Namespace) -> None:
     print_machine(rows)
     print(*notes)
     shutil.rmtree(folder / "run")
-    report = json.loads((folder / "report.json").read_text())
+    report = json.loads((folder / "report.json").read_text() or "null")
+    if not report:
+        raise SystemExit("the run did not finish")
     seconds = zip(*report["p99_ms_by_second"].values(), strict=True)
     print("p99/10ms", *(round(max(p99 or 0 for p99 in second) / 10) for second in seconds))
     sums = {k: sum(kind[k] for kind in report["requests"].values()) for k in ("sent", "failed")}
@@ -156,6 +162,7 @@ def main() -> None:
     parser.add_argument("--no-faults", action="store_true")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--program", default="target/release/selvedge")
+    parser.add_argument("--patience", type=float, default=600, help="seconds for the whole run")
     parser.add_argument("--hogs", type=int, default=0, help="busy processes beside the load")
     parser.add_argument("--perf", action="store_true", help="sample the machine's stacks")
     parser.add_argument("--profile", metavar="FROM:TO", help="show these seconds of the samples")
