@@ -83,8 +83,8 @@ None of this is fixed.
 | 4,000 peers, site loss: time without an owner | 0.79 s | 134 s |
 
 The simulator is right about what happens, and too hopeful about how long recovery takes. Its peers don't share a core with
-four others and a tunnel, its links are wider, and its round trips were drawn apart from the live ones. Its model has not been
-corrected: one run at each size can't tell which of these to change.
+four others and a tunnel, its links are wider, and its round trips were drawn apart from the live ones. Its model was
+[corrected later](host-model.md), and then showed [why the tail rose](storm-tail.md).
 
 The failure on 1,000 machines does show from a seed, once the network has holes. In `scenarios/partial-cuts.toml`, five groups
 of 5% of 400 peers each lose their links to a quarter of the others for 50 s. At `616924c`, seeds 1 and 2 gave 282 and 319 views,

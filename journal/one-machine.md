@@ -93,8 +93,8 @@ machine stayed saturated to the end of the run, so overload can still feed on it
 Stalls in more than 16 sites at once now move no role, which has not been measured live. Three times slower pacing of fresh proofs was tried
 too, and dropped because it lapsed proofs in the modelled pause storm.
 
-The simulator still has no processor or disk that peers share, so it can't show any of this. Only the
-watch's own model has gained starvation.
+The simulator had no processor or disk that peers share, so it could show none of this. It
+[has them now](host-model.md).
 
 ## The pause storm
 

@@ -63,4 +63,4 @@ On three peers one view changes all 65,536 slots, and levelling them at once hel
 resumed after 0.47 to 0.53 s. Trusted holders now begin their rounds in steps, after the roles. A fixed
 step of 128 slots was wrong for larger fabrics, where each step costs a message to every fellow holder:
 `chunk-writes.toml`, with 60 peers, went from 413,000 messages to 582,000. The step now grows with the
-roster.
+roster. That left large fabrics unpaced, which [raised the tail on real machines](storm-tail.md).

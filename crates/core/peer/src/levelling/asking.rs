@@ -1,0 +1,181 @@
+//! When rounds begin, and when their questions are asked and asked again.
+
+use super::introductions::Introductions;
+use super::report::Question;
+use super::{Levelling, Progress, Round, is_moving, must_level};
+use crate::holding::Asks;
+use crate::replication::Pulls;
+use crate::shelf::Shelf;
+use alloc::{boxed::Box, vec::Vec};
+use arrayvec::ArrayVec;
+use selvedge_types::{Cx, Duration, PeerId, SlotId, Time};
+
+/// Rounds that no request waits for begin in steps, of this many for each member of the roster. In
+/// a small fabric one view changes every slot, and levelling them all at once would hold up the
+/// roles that must fail over. Each step costs a message to each fellow holder, so larger fabrics
+/// take fewer.
+const ROUNDS_PER_MEMBER: usize = 40;
+const STEP: Duration = Duration::from_millis(2);
+/// How many times further apart the turns are while the peer recovers.
+const RECOVERY_SLOWDOWN: u32 = 10;
+
+impl Levelling {
+    pub(super) fn begin(&mut self, cx: &mut Cx, shelf: &mut Shelf, slot: SlotId) {
+        let (Some(me), Some(held)) = (shelf.me, shelf.slots.get(slot)) else { return };
+        if !held.config.up.contains(&me) {
+            return;
+        }
+        let others = held.config.up.iter().filter(|&&peer| peer != me);
+        let sources: ArrayVec<_, 3> = others.map(|&peer| (peer, Progress::Listed)).collect();
+        let has_roles = shelf.replicas.contents(slot).is_some_and(|it| !it.roles.is_empty());
+        let is_urgent = is_moving(shelf, slot) || has_roles && shelf.vouching(slot).is_none();
+        let retry_at = cx.now + 2 * shelf.tuning.resend;
+        self.retry_at = self.retry_at.min(retry_at);
+        self.rounds.insert(slot, Box::new(Round { sources, retry_at, retries: 0, is_urgent }));
+        self.dispatch(cx, shelf, slot);
+        self.review(cx, shelf, slot);
+    }
+
+    /// Something waits for this peer to be trusted with the slot, if it is not yet.
+    pub fn hurry(&mut self, cx: &mut Cx, shelf: &Shelf, slot: SlotId) {
+        let Some(round) = self.rounds.get_mut(&slot) else { return };
+        if !round.is_urgent && shelf.vouching(slot).is_none() {
+            cx.mark("level-hurried");
+            round.is_urgent = true;
+            self.dispatch(cx, shelf, slot);
+        }
+    }
+
+    /// Puts the round's listed questions on the agenda, or if it is urgent, asks them.
+    fn dispatch(&mut self, cx: &Cx, shelf: &Shelf, slot: SlotId) {
+        let Some(round) = self.rounds.get(&slot) else { return };
+        let listed = round.sources.iter().filter(|(_, it)| matches!(it, Progress::Listed));
+        let is_urgent = round.is_urgent;
+        for fellow in listed.map(|&(fellow, _)| fellow).collect::<ArrayVec<_, 3>>() {
+            if is_urgent {
+                self.ask(cx, shelf, fellow, slot);
+            } else {
+                self.agenda.add(fellow, slot);
+            }
+        }
+    }
+
+    /// Asks `fellow` about the slot, if that is still listed.
+    fn ask(&mut self, cx: &Cx, shelf: &Shelf, fellow: PeerId, slot: SlotId) {
+        let (Some(held), Some(round)) = (shelf.slots.get(slot), self.rounds.get_mut(&slot)) else {
+            return;
+        };
+        if let Some((_, progress @ Progress::Listed)) =
+            round.sources.iter_mut().find(|(peer, _)| *peer == fellow)
+        {
+            *progress = Progress::Asked;
+            round.retry_at = cx.now + shelf.tuning.resend * (2 << round.retries.min(2));
+            self.retry_at = self.retry_at.min(round.retry_at);
+            self.questions.entry(fellow).or_default().push(Question::about(shelf, slot, held));
+        }
+    }
+
+    pub(super) fn ask_all(&mut self, cx: &Cx, shelf: &Shelf, fellow: PeerId, gap: Duration) {
+        self.agenda
+            .take(cx.now, gap, fellow)
+            .into_iter()
+            .for_each(|slot| self.ask(cx, shelf, fellow, slot));
+    }
+
+    /// Asks the fellows whose turn has come. `is_recovering` says whether the peer lacks a proof of
+    /// majority contact or has roles to activate, which are what the processors are needed for.
+    pub fn take_turns(
+        &mut self,
+        cx: &mut Cx,
+        shelf: &mut Shelf,
+        is_recovering: impl FnOnce() -> bool,
+    ) {
+        if cx.now < self.next_turn() {
+            return;
+        }
+        let is_recovering = is_recovering();
+        if let Some(slot) =
+            self.introductions.as_mut().and_then(|it| it.turn(cx.now, is_recovering))
+        {
+            if !self.rounds.contains_key(&slot) {
+                self.begin(cx, shelf, slot);
+            }
+            self.introductions.take_if(|introductions| introductions.is_over());
+        }
+        let gap = shelf.tuning.question_gap * if is_recovering { RECOVERY_SLOWDOWN } else { 1 };
+        while let Some(fellow) = self.agenda.turn(cx.now, shelf.me.unwrap_or(PeerId(0))) {
+            self.ask_all(cx, shelf, fellow, gap);
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx, shelf: &mut Shelf, pulls: &mut Pulls, asks: &mut Asks) {
+        if cx.now >= self.retry_at {
+            let due = self.rounds.iter().filter(|(_, round)| round.retry_at <= cx.now);
+            for slot in due.map(|(&slot, _)| slot).collect::<Vec<_>>() {
+                asks.unanswered.extend(self.blockers(shelf, slot));
+                self.retry(cx, shelf, pulls, slot);
+            }
+            let next = self.rounds.values().map(|round| round.retry_at).min();
+            self.retry_at =
+                next.map_or(Time::NEVER, |next| next.max(cx.now + Duration::from_millis(100)));
+        }
+        if cx.now >= self.audit_at {
+            self.audit_at = Time::NEVER;
+            self.unbegun.append(&mut self.unaudited);
+            self.unbegun.append(&mut self.written);
+            self.begin_at = cx.now;
+        }
+        if cx.now >= self.begin_at {
+            for _ in 0..ROUNDS_PER_MEMBER * shelf.view.roster_len() {
+                match self.unbegun.pop_first() {
+                    Some(slot) if self.rounds.contains_key(&slot) => {
+                        self.audit_later(cx, shelf, slot)
+                    }
+                    Some(slot) => self.begin(cx, shelf, slot),
+                    None => break,
+                }
+            }
+            self.begin_at = if self.unbegun.is_empty() { Time::NEVER } else { cx.now + STEP };
+        }
+    }
+
+    fn retry(&mut self, cx: &mut Cx, shelf: &mut Shelf, pulls: &mut Pulls, slot: SlotId) {
+        let (Some(_), Some(round)) = (shelf.slots.get(slot), self.rounds.get_mut(&slot)) else {
+            self.rounds.remove(&slot);
+            return;
+        };
+        if round.retries >= 3 && !must_level(shelf, slot) {
+            self.rounds.remove(&slot);
+            return self.audit_later(cx, shelf, slot);
+        }
+        let is_listed = |(_, progress): &(_, Progress)| matches!(progress, Progress::Listed);
+        round.retries += u32::from(!round.sources.iter().any(is_listed));
+        round.retry_at = cx.now + shelf.tuning.resend * (2 << round.retries.min(2));
+        // If every answer is in and they aren't enough, only different answers can help.
+        let stuck =
+            round.sources.iter().all(|(_, progress)| matches!(progress, Progress::Taken(_)));
+        for (peer, progress) in &mut round.sources {
+            match progress {
+                Progress::Taking { logs, .. } => {
+                    logs.iter().for_each(|(role, last)| pulls.queue(role, *peer, *last));
+                }
+                Progress::Taken(_) if !stuck => {}
+                _ => *progress = Progress::Listed,
+            }
+        }
+        self.dispatch(cx, shelf, slot);
+        if stuck {
+            cx.mark("level-waits-for-holder");
+        }
+        self.review(cx, shelf, slot);
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.retry_at.min(self.audit_at).min(self.begin_at).min(self.next_turn())
+    }
+
+    fn next_turn(&self) -> Time {
+        let introduction = self.introductions.as_ref().map_or(Time::NEVER, Introductions::deadline);
+        self.agenda.deadline().min(introduction)
+    }
+}
