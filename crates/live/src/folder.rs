@@ -44,10 +44,11 @@ impl DataFolder {
 
 /// A founder's first folder may have been copied here, and copying syncs nothing.
 fn sync_if_unused(folder: &Path) -> Result<()> {
-    let entries: Vec<_> =
-        fs::read_dir(folder)?.take(FOUNDING_FILES + 1).collect::<Result<_, _>>()?;
-    if entries.len() == FOUNDING_FILES {
-        for path in entries.iter().map(|it| it.path()).chain([folder.into(), folder.join("..")]) {
+    // A mount point also has `lost+found`, which only root may open.
+    let files = fs::read_dir(folder)?.flatten().map(|it| it.path()).filter(|path| path.is_file());
+    let files: Vec<_> = files.take(FOUNDING_FILES + 1).collect();
+    if files.len() == FOUNDING_FILES {
+        for path in files.into_iter().chain([folder.into(), folder.join("..")]) {
             File::open(path)?.sync_all()?;
         }
     }
@@ -105,4 +106,19 @@ fn write_synced(path: &Path, parts: &[Bytes]) -> std::io::Result<()> {
     let mut file = File::create(path)?;
     parts.iter().try_for_each(|part| file.write_all(part))?;
     file.sync_data()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A mount point has `lost+found`, which only root may open. Nobody can open a dangling link.
+    #[test]
+    fn an_entry_that_is_not_the_peers_file_does_not_keep_it_down() {
+        let folder = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink("nowhere", folder.path().join("lost+found")).unwrap();
+        for _ in 0..2 {
+            DataFolder::open(folder.path(), FabricId(1), "a").unwrap();
+        }
+    }
 }
