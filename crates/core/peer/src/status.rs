@@ -105,7 +105,7 @@ pub struct Status {
     pub peers: usize,
     /// Those of them that are up.
     pub peers_up: usize,
-    /// The peers that it has no working link to, and reaches through a third.
+    /// The peers that it has no working link to, and has lately reached through a third.
     pub detours: usize,
     /// The peers whose votes a stuck view waits for.
     pub view_waits_for: Vec<SmolStr>,
@@ -185,7 +185,7 @@ impl Parts {
             id: identity.name.clone(),
             site: identity.site.clone(),
             majority: membership.has_majority(now),
-            detours: self.detours.count(),
+            detours: self.detours.count(now),
             shedding_percent: (u32::from(self.admission.bar()) * 100).div_ceil(1 << 16),
             counters: self.counters,
             ..Status::default()

@@ -6,6 +6,8 @@
 
 mod choice;
 mod message;
+#[cfg(test)]
+mod tests;
 
 use alloc::collections::{BTreeMap, VecDeque};
 use choice::Turn;
@@ -25,6 +27,8 @@ const RECHECK: Duration = Duration::from_secs(2);
 const REST: Duration = Duration::from_secs(1);
 /// A refused dial mostly means a crash, and a view will have said so in this time.
 const CRASH_NEWS: Duration = Duration::from_secs(1);
+/// A detour is checked only while it is used, so after this long unused its link may have healed.
+const IDLE: Duration = Duration::from_secs(10);
 /// A peer that is cut off from everyone must not answer that with a flood.
 const MOST_SEARCHES: usize = 16;
 
@@ -34,6 +38,8 @@ struct Path {
     via: Option<SocketAddr>,
     /// A frame for the member from this time on begins a search.
     check_at: Time,
+    /// When a frame was last sent to the member.
+    used: Time,
     failures: u8,
     /// Whether its last dial was refused, by its own host or by a firewall on the way.
     is_refused: bool,
@@ -66,9 +72,9 @@ pub enum Outcome {
 }
 
 impl Detours {
-    /// How many members are reached through a go-between.
-    pub fn count(&self) -> usize {
-        self.paths.values().filter(|path| path.via.is_some()).count()
+    /// How many members have lately been sent frames through a go-between.
+    pub fn count(&self, now: Time) -> usize {
+        self.paths.values().filter(|path| path.via.is_some() && now - path.used < IDLE).count()
     }
 
     pub fn on_view(&mut self, cx: &Cx, view: &View) {
@@ -159,7 +165,10 @@ impl Detours {
         if envelope.protocol != Protocol::Detour {
             // The answer must find its way back.
             if !self.mended.iter().any(|&(until, mended)| mended == from && cx.now < until) {
-                self.path(cx.now, from, peer).via.get_or_insert(via);
+                let path = self.path(cx.now, from, peer);
+                path.via.get_or_insert(via);
+                // That ends any rest after a search that found nothing.
+                path.check_at = path.check_at.min(cx.now + RECHECK);
             }
             return Outcome::Arrived(origin, frame);
         }
@@ -188,12 +197,13 @@ impl Detours {
         for index in first..cx.out.sends.len() {
             let send = &mut cx.out.sends[index];
             let Endpoint::Peer(to) = send.to else { continue };
-            let Some(via) = self.paths.get(&to).map(|path| path.via) else { continue };
+            let Some(path) = self.paths.get_mut(&to) else { continue };
             let Ok(envelope) = send.frame.open() else { continue };
             if envelope.protocol == Protocol::Detour {
                 continue;
             }
-            if let Some(via) = via {
+            path.used = cx.now;
+            if let Some(via) = path.via {
                 let Frame { head, body } = core::mem::take(&mut send.frame);
                 let pass = DetourMessage::Pass { to, lane: send.lane, head };
                 (send.to, send.frame) = (Endpoint::Peer(via), Frame::new(cx.sender, &pass, body));
@@ -250,6 +260,7 @@ impl Detours {
             peer,
             via: None,
             check_at: now,
+            used: now,
             failures: 0,
             is_refused: false,
         })

@@ -1,0 +1,154 @@
+//! The life of a detour, apart from the protocols that use it.
+
+mod mesh;
+
+use super::{DetourMessage, MOST_SEARCHES, Outcome};
+use alloc::{collections::BTreeSet, vec, vec::Vec};
+use mesh::{Mesh, address};
+use selvedge_types::net::{Frame, Lane, Sender};
+use selvedge_types::{Bytes, Rng, Time};
+
+/// Peers 0 and 1 talk to each other, and have found a way round their cut link.
+fn with_a_detour(size: usize) -> Mesh {
+    let mut mesh = Mesh::new(size, 1);
+    mesh.talking = vec![(0, 1), (1, 0)];
+    mesh.cut(0, 1);
+    mesh.run(5000);
+    assert_eq!(mesh.run(100).carried.len(), 2);
+    mesh
+}
+
+/// Whether every talker's frames take its own link, with no probe and no timer.
+fn is_calm(mesh: &mut Mesh) -> bool {
+    let traffic = mesh.run(20_000);
+    traffic.direct == BTreeSet::from_iter(mesh.talking.clone())
+        && traffic.overhead == 0
+        && mesh.peers.iter().all(|peer| peer.deadline() == Time::NEVER)
+        && (0..mesh.peers.len()).all(|peer| mesh.reported(peer) == 0)
+}
+
+#[test]
+fn both_ends_return_to_a_healed_link_and_stay_on_it() {
+    // The two ends check at their own moments, and either may be first.
+    for delay in (0..2200).step_by(100) {
+        let mut mesh = with_a_detour(3);
+        mesh.run(delay);
+        mesh.heal(0, 1);
+        mesh.run(2300);
+        assert!(is_calm(&mut mesh), "healed after {delay} ms");
+    }
+}
+
+#[test]
+fn a_detour_that_nothing_uses_is_not_reported_and_ends_at_its_next_use() {
+    let mut mesh = with_a_detour(3);
+    assert_eq!([0, 1, 2].map(|peer| mesh.reported(peer)), [1, 1, 0]);
+    let talking = core::mem::take(&mut mesh.talking);
+    mesh.run(1000);
+    mesh.heal(0, 1);
+    mesh.run(1000);
+    assert!(is_calm(&mut mesh));
+    mesh.talking = talking;
+    mesh.run(200);
+    assert!(is_calm(&mut mesh));
+}
+
+#[test]
+fn a_go_between_that_loses_either_leg_is_replaced() {
+    for end in [0, 1] {
+        let mut mesh = with_a_detour(5);
+        let via = mesh.via((0, 1)).unwrap();
+        mesh.cut(via, end);
+        mesh.run(3200);
+        assert_eq!(mesh.run(100).carried.len(), 2);
+        assert!(mesh.via((0, 1)) != Some(via) && mesh.via((1, 0)) != Some(via));
+    }
+}
+
+#[test]
+fn a_go_between_that_is_marked_down_is_dropped_at_once() {
+    let mut mesh = with_a_detour(5);
+    let via = mesh.via((0, 1)).unwrap();
+    (0..5).for_each(|other| mesh.cut(via, other));
+    mesh.mark_down(via);
+    assert_eq!(mesh.via((0, 1)), None);
+    mesh.run(1000);
+    assert_eq!(mesh.run(100).carried.len(), 2);
+}
+
+#[test]
+fn a_detour_adopted_during_a_long_rest_is_checked_like_any_other() {
+    for delay in (0..18_000).step_by(1000) {
+        let mut mesh = Mesh::new(3, 1);
+        mesh.talking = vec![(0, 1)];
+        mesh.cut(0, 1);
+        mesh.cut(2, 1);
+        mesh.run(60_000 + delay);
+        // Peer 1 has not been searching, so it finds the way that opens, and peer 0 adopts it.
+        mesh.heal(2, 1);
+        mesh.talking.push((1, 0));
+        mesh.run(5000);
+        assert_eq!(mesh.run(100).carried.len(), 2);
+        mesh.heal(0, 1);
+        mesh.run(4600);
+        assert!(is_calm(&mut mesh), "healed after {delay} ms");
+    }
+}
+
+#[test]
+fn a_peer_that_is_cut_off_from_all_searches_little_and_forgets_those_that_go_down() {
+    let mut mesh = Mesh::new(41, 1);
+    mesh.talking = (1..41).map(|other| (0, other)).collect();
+    (1..41).for_each(|other| mesh.cut(0, other));
+    for _ in 0..600 {
+        mesh.run(100);
+        assert!(mesh.peers[0].searches.len() <= MOST_SEARCHES);
+    }
+    // A search is nine probes, and each member has at most three in this time.
+    assert!((40 * 2..=40 * 3 * 9).contains(&mesh.run(48_000).overhead));
+    (1..41).for_each(|other| mesh.mark_down(other));
+    assert!(mesh.peers[0].paths.is_empty() && mesh.peers[0].searches.is_empty());
+}
+
+#[test]
+fn nothing_is_carried_to_a_stranger_or_from_one_or_over_a_second_go_between() {
+    let mut mesh = Mesh::new(3, 1);
+    let head_of = |message| Frame::new(Sender::default(), &message, Bytes::new()).head;
+    let pass = |to, head| DetourMessage::Pass { to: address(to), lane: Lane::Data, head };
+    let passed = |from, head| DetourMessage::Passed { from: address(from), head };
+    let probe = || head_of(DetourMessage::Probe);
+    let nested = [pass(2, probe()), passed(2, probe())].map(|inner| passed(2, head_of(inner)));
+    for message in [pass(9, probe()), passed(9, probe())].into_iter().chain(nested) {
+        let outcome =
+            mesh.at(0, |it, cx, view| it.on_message(cx, view, address(1), (message, Bytes::new())));
+        assert!(matches!(outcome, Outcome::Nothing));
+    }
+    assert!(is_calm(&mut mesh));
+}
+
+#[test]
+fn any_run_of_cuts_is_bridged_while_it_can_be_and_forgotten_once_it_heals() {
+    for seed in 0..100 {
+        let (mut mesh, mut rng) = (Mesh::new(5, seed), Rng::new(seed));
+        let pairs = (0..5).flat_map(|one| (0..5).map(move |other| (one, other)));
+        let pairs: Vec<_> = pairs.filter(|(one, other)| one != other).collect();
+        for _ in 0..30 {
+            mesh.talking = pairs.iter().copied().filter(|_| rng.one_in(3)).collect();
+            let (one, other) = rng.pick(&pairs);
+            if rng.one_in(3) {
+                mesh.heal(one, other)
+            } else {
+                mesh.cut(one, other)
+            }
+            mesh.run(rng.below(6000));
+        }
+        (0..4).for_each(|other| mesh.heal(4, other));
+        mesh.run(60_000);
+        let traffic = mesh.run(100);
+        let arrived = &traffic.direct | &traffic.carried;
+        assert_eq!(arrived, BTreeSet::from_iter(mesh.talking.clone()), "seed {seed}");
+        mesh.heal_all();
+        mesh.run(5000);
+        assert!(is_calm(&mut mesh), "seed {seed}");
+    }
+}
