@@ -16,6 +16,9 @@ manual alone, in another language, before its author had read the source.
 | Cleaning up | Namespaces without names, and children that the kernel kills with the checker. After SIGKILL, all ten children were dead. | Named namespaces and a handler, which SIGKILL skips. |
 | Staying within the limits | Episodes, with full recovery between them. One episode overlaps faults, and another builds the worst rollback by hand. | Wholly random faults. A wipe and a crash in one slot rightly wait for an operator, so the checker would need the product's own rule to know what to excuse. |
 | Naming chunks | A small BLAKE3 of its own, for chunks up to 2 KiB. | Trusting the returned hash. A refused write returns none, so "503 means not done" could not be checked. |
+| Power loss | An ext4 image for each peer, shut down without a flush as file systems' own crash tests do. The same image gives real ENOSPC, and `strace` fails or delays the real sync calls. | SIGKILL alone, which keeps unsynced writes, so no bug in a sync could show. Freezing a file system to stall it: a checker that was killed meanwhile would leave its peers stuck in the kernel. |
+| Seeing what leaves a role | A role that answers as a list does and passes each value on in four ways. The lists' checks then give its true order for free, and each output is compared with that. | A resource that keeps its fence under a file lock. A paused peer would hold the lock, so the resource only logs arrivals and the judge applies the fence. |
+| Judging availability | Spans in which no request may fail, only for faults that the manual says are hidden. | A limit on latency or on a share of failures, which a busy machine breaks. |
 
 ## Can it fail?
 
@@ -31,11 +34,32 @@ peers and 100 s.
 | `router-skips-witnesses` | `linearizable` and `generations`, once each |
 | `commit-without-quorum` | `linearizable` and `appends-kept`, once each |
 | `watch-no-lapse` | `minority-writes`, 27 times, and `minority-knows` |
-| `write-without-majority` | Not caught (nor in a second run of only minority cuts) |
-| `member-minority-decides` | Not caught (nor in a second run of cuts and storms) |
 
-Three of the seven showed in a single request, so one clean run says little about such bugs. The
+Three of those seven showed in a single request, so one clean run says little about such bugs. The
 simulator's sweep remains the bug finder, and this is the check that the live build is the same system.
+
+With real disks and couriers, twelve bugs got 60 s each of the episodes that should show them.
+Two of them had been missed in the first trial.
+
+| Planted bug | Episodes | Caught by |
+|---|---|---|
+| `journal-skips-sync` | `blackout` | Seven checks; `appends-kept` 3,799 times |
+| `ack-before-journal-sync` | `slow-syncs`, `blackout` | Seven checks; `appends-kept` 31 times, `fenced-chunks` 9 times |
+| `segment-skips-sync` | `blackout` | `chunks-kept`, 3,328 times |
+| `segment-ignores-failed-sync` | `failing-syncs`, `blackout` | `chunks-kept`, 124 times |
+| `outbox-not-resent` | `kill`, `storm` | `messages`, `timers`, `outside-effects` and `owed` |
+| `role-repeats-letter` | `kill`, `storm`, `deposed` | `messages` 146 times, and `timers` |
+| `role-forgets-call-id` | `kill` | `at-most-once`, 274 times |
+| `member-minority-decides`, missed before | `cut-stop`, `cut-orders` | `minority-views` 300 times, and `one-placement` |
+| `write-without-majority`, missed before | `minority`, `cut-pause` | `minority-writes`, 3 times, once native clients were added |
+| `put-ignores-fence` | `deposed` | Not caught |
+| `watch-proof-from-arrival` | `cut-pause` | Not caught |
+| `planner-finishes-move-early` | `mid-move`, `bury` | Not caught |
+
+`write-without-majority` had hidden behind the gateway, which refuses a write by itself when it has no
+majority, so no holder was ever asked. `put-ignores-fence` can't show here: a deposed owner sends only
+chunks that were committed, and the new owner stores the same bytes. So a holder's refusal of a stale
+chunk write rests on the simulator alone.
 
 ## What it found
 
@@ -64,11 +88,20 @@ simulator's sweep remains the bug finder, and this is the check that the live bu
    test for roles still activating by themselves, since that flag was what had shown the bug above.
 6. **`up` left the foreground** once each of its first processes had been killed, although all had
    been started again. And `run`, `sim` and `sweep` printed no JSON for bad input.
-7. **A removal cost a copy, and still can.** Two of three peers had each been out and had not settled
+7. **A removal cost a copy.** Two of three peers had each been out and had not settled
    again when a fourth joined and the third was removed. Only the joiner took slots, so the planner
    treated the removal as the fabric shrinking: about 44,000 slots fell to two holders with four peers
-   up, and the removal had not ended 60 s later. The planner should keep the leaver while a running
-   peer is yet to settle. That is not built, and the guarantees state the limit.
+   up, and the removal had not ended 60 s later. That took two lucky seeds. The episode `unsettled`
+   makes it happen on purpose: it failed at b7e1ae2, and has passed since peers stand in (08c3bf7).
+8. **A copied folder was trusted to be on disk.** The first real power loss left two founders with an
+   empty first journal. The checker had copied their folders into place without a sync, as an operator
+   does, and the peers had run on them for 20 s. Both came back blank, and 19,591 slots waited for an
+   operator. The first guess was the full disk just before; comparing the files before and after the
+   loss showed otherwise. A peer now syncs that file when it starts, and the checker still does not.
+9. **A firewall that rejects.** Detours made silent holes invisible: at 40 peers, 0 views and no failed
+   request. With TCP resets in place of drops, live peers looked crashed. There were 888 views in 36 s,
+   and requests failed for the whole cut. Since 3343157 the same episode takes 0 to 9 views and fails
+   no request. The simulator had only ever dropped frames.
 
 It saw no wrong answer and no lost write from a normal build.
 
@@ -82,9 +115,14 @@ It saw no wrong answer and no lost write from a normal build.
   Padding their appends to 900 KB drew 1,779 in one episode, 687 of them "the peer is overloaded".
 - It failed again, 506 times, when a peer restarted behind a cut and was first seen at version 0,
   before it had read view 26 from its disk. Views that the minority had shown before now count as known.
+  Neither form of the check looked at views decided in the cut's first 3 s. Now the minority may be at
+  most one view ahead of what the other side says next.
+- Four runs ended with peers that never recovered. The checker had filled their disks and removed the
+  filler, and the power loss that followed undid the removal.
 - `replace` first expected a fabric of four to recover by itself with one peer dead for good and two
   restarted. The manual says that views wait then, and `status` named the dead peer. The episode now
-  declares it lost, and still demands recovery and that nothing is lost.
+  declares it lost, and still demands recovery and that nothing is lost. That left no episode in which a
+  dead peer must be removed without that order, so `bury` was added.
 - "A minority gets no new view" failed 838 times in one run. The cut dropped only what the minority
   sent, and open TCP connections went on delivering the majority's decisions. For that kind of cut,
   the check now demands that the majority has the view too.
