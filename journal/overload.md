@@ -61,6 +61,22 @@ the harder cases: 7,180 against 5,740 a second at ten times the capacity, and 9,
 120 slow peers.
 
 What limits it is dead time. Requests sent before callers knew of the bar are already in the queue,
-and refusing them takes the time that serving them would have needed. The live run, at 85% of its
-peak, misses the aim of 90%. There a read that the disk's limit refuses is asked of all three
-holders, since that limit is not published as a bar. We suspect that, and have not profiled it.
+and refusing them takes the time that serving them would have needed.
+
+## Live peers hid their queue
+
+The first live run served 85% of its peak, on a core that other programs also used. On an idle machine that
+figure did not come back, but another fault showed: under half of the chunk reads were served, and up to 92% of the
+role requests. Reads from the page cache wait in the event loop, 8 MiB to a round, and admission saw only how long
+frames had waited. So the disk's limit refused them, at each of three holders in turn, and the bar stayed low.
+Now a frame counts as having waited as long as the oldest such read.
+
+Four peers on one core of an idle EPYC VM, three runs, with the rows side by side in each:
+
+| Offered a second | Served | p99 of the served, s | Share served: chunk reads, role requests | Largest peer, MB |
+|---|---|---|---|---|
+| 38,000 | 34,586, 35,721, 36,332 | 0.33, 0.31, 0.30 | | 58 to 62 |
+| 64,000, before | 32,101, 34,009, 36,082 | 1.41, 1.21, 1.55 | 45 to 48%, 66 to 92% | 87 to 126 |
+| **64,000, after** | 32,485, 35,107, 36,826 | 0.51, 0.48, 0.46 | 53 to 60%, 50 to 57% | 64 to 65 |
+
+The guess was that the refused reads cost throughput. They cost 1 to 3%, and what they did harm was latency and fairness.

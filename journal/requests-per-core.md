@@ -136,10 +136,66 @@ It is a real trade. Dropping the pages gives 20 to 40% more throughput, and cost
 Reads of 4 KiB came out at 57,700 against the baseline's 75,900, with overlapping ranges. Admission
 was added to that path in between, but its cost was not isolated.
 
-The missed aims, and what limits each:
+The sections below follow those misses up. Their figures are from the quiet machine, in three rounds of
+2 s runs with the variants in turn. [A page of its own](cost-of-waking.md) follows up the main job.
 
-| Miss | Limit |
-|---|---|
-| 1 MiB writes, 0.99 times SeaweedFS for each core | Each of three copies is decrypted and hashed, which SeaweedFS does not do |
-| Throughput and p99 of 1 MiB reads on three peers | Three event loops use three cores; eight peers pass nginx's throughput |
-| Throughput and p99 of 64 KiB and 1 MiB writes | One append is in flight for each peer. The disk is the suspect: in an earlier run, three and eight peers both stopped near 750 MiB a second, as SeaweedFS did |
+## Small reads all went to one peer
+
+Admission was the wrong suspect. For each core, 4 KiB reads were no worse than the baseline's. But in many runs the three
+peers used only 1.3 cores. A client's first answer from a site waits for the handshake, so the site seems several
+times as far as it is. The client then reads from the seed, whose link was open, and does not time the others again for 10 s.
+Now it times a site again until it has an answer to a request that was sent after the site's first answer.
+
+| Nine runs each | Reads a second | For each core-second | Runs on at most 1.5 cores |
+|---|---|---|---|
+| Baseline | 182,000 (153,000–209,000) | 78,200 (65,700–86,400) | 0 |
+| Before | 129,000 (119,000–189,000) | 83,100 (60,800–96,800) | 5 |
+| **After** | 175,000 (160,000–231,000) | 80,300 (65,400–88,600) | 0 |
+
+One peer that takes everything has larger batches, so the fault looked like a gain for each core. The main job's
+simulated storm p99 moved by under 0.3 ms on four seeds. Which change since the baseline exposed the fault was not traced.
+
+## Threads that help to send
+
+One loop can't send more than about 1,100 MiB a second. A pool that sends over 128 MiB a second now lends a link with
+512 KiB waiting to another thread, which encrypts and writes for one turn. The loop writes for itself when the
+helpers are taken, and a process with one core has none.
+
+| 1 MiB reads | A second | For each core-second | p99, ms |
+|---|---|---|---|
+| No helper | 2,928, 3,354, 3,369 | 982, 1,146, 1,147 | 49, 42, 42 |
+| Two | 4,103, 4,421, 4,634 | 692, 725, 733 | 30, 32, 29 |
+| Three | 4,393, 4,420, 4,432 | 673, 685, 660 | 30, 25, 26 |
+| **Two, and ring's AES-GCM** | 5,054, 5,039, 5,131 | 797, 809, 824 | 25, 25, 24 |
+
+It is a trade: a third more throughput for a third less on each core, probably because the bytes move between cores' caches.
+It stayed because a peer below 128 MiB a second pays nothing, and the main job's peers send about 3.
+
+## The cipher's library
+
+The quiet machine's profile had `_aesni_ctr32_ghash_6x`, where the busy one's had AVX-512 code. aws-lc has no vector AES
+for AVX2 alone, and ring has.
+
+| For each core-second | aws-lc | ring |
+|---|---|---|
+| Read, 64 KiB | 15,560, 15,439, 15,367 | 18,855, 19,504, 20,699 |
+| Write, 64 KiB | 2,878, 3,174, 3,123 | 3,205, 3,234, 3,194 |
+| Write, 1 MiB | 206, 219, 203 | 240, 243, 244 |
+| Read, 1 MiB, on the busy Xeon | 755, 810 | 641, 734 |
+
+So the processor chooses. Those runs used rustls's `ring` feature, but with two providers compiled in, rustls panics
+wherever a user's program relies on its default one. The links therefore plug ring's cipher into the stock suite themselves,
+and a test has each library read the other's records.
+
+## Large writes are at the disk's limit
+
+| Writes a second (and a core-second) | 64 KiB | 1 MiB |
+|---|---|---|
+| **Direct, 2 MiB at a time** | 6,927 (3,332), 6,276 (3,116), 6,509 (3,163) | 627 (253), 635 (228), 644 (246) |
+| 10 MiB at a time | 6,495 (3,079), 5,970 (3,137), 6,237 (3,242) | 576 (230), 511 (238), 508 (245) |
+| 512 KiB at a time | 6,784 (3,031), 6,489 (2,944), 6,799 (3,029) | 628 (233), 506 (206), 573 (232) |
+| Through the page cache | 3,737 (1,156), 7,363 (2,551), 8,510 (2,988) | 336 (100), 532 (150), 600 (187) |
+
+Cheaper decryption lowered the peers' CPU and left the throughput where it was, at 1.9 GiB a second to the one disk.
+So helpers for receiving were not built. The page cache's figures rise from round to round, which fits the guess
+that its cost lies in first touching the VM's memory.
