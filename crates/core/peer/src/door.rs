@@ -1,4 +1,4 @@
-//! Passes requests to other peers of this site, for callers that have no link to them.
+//! Passes requests on for callers that have no link to their target, or whose link is cut.
 //!
 //! A door decides nothing. The answer goes back with its own sender and epoch, so the caller
 //! judges it as if it had come directly.

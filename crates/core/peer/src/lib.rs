@@ -12,7 +12,8 @@
 //! | `owner` | Activating roles, running their turns and gating their outputs |
 //! | `admission` | How much of the offered load the peer takes |
 //! | `detour` | Reaching a member through a third, when the link to it is cut |
-//! | `door` | Passing requests on within the site |
+//! | `door` | Passing requests on for callers that have no link to their target |
+//! | `stall` | Noticing that the disk has stalled |
 //! | `serving` | A holder's side of chunk requests |
 #![no_std]
 

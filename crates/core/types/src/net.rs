@@ -106,7 +106,7 @@ pub enum Protocol {
     Levelling,
     /// Comparing and fetching chunks.
     Mending,
-    /// Requests and answers that pass through another peer of the target's site.
+    /// Requests and answers that pass through another peer, mostly one of the target's site.
     Hop,
     /// Frames between two peers that can't reach each other, carried by a third.
     Detour,

@@ -155,8 +155,8 @@ pub enum Refusal {
     Invalid(String),
 }
 
-/// A request or answer on its way through a *door*: a peer of the target's site to which the
-/// caller has a link. The frame's body is the request's or the answer's.
+/// A request or answer on its way through a *door*: a peer to which the caller has a link, and
+/// mostly one of the target's site. The frame's body is the request's or the answer's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Hop {

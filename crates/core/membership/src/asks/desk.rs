@@ -230,7 +230,7 @@ impl Desk {
         !self.fresh.is_empty()
     }
 
-    /// Whether everything that is to be handed on is this peer's own, and can take a detour.
+    /// Whether everything that is to be handed on is this peer's own, and can go by way of a gatherer.
     pub fn is_leisurely(&self) -> bool {
         let mut fresh = self.fresh.iter().filter_map(|key| self.entries.get(key));
         fresh.all(|entry| entry.expires == Time::NEVER && !entry.dated.ask.is_urgent())

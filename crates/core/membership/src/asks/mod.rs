@@ -16,7 +16,8 @@ use selvedge_types::{Incarnation, PeerId, Standing, ViewVersion};
 use selvedge_view::{Applicant, Cause, Edit, Member, State, View, Wish};
 use serde::{Deserialize, Serialize};
 
-/// One thing for a view to do.
+/// One thing for a view to do. It is not an [`Edit`], because any peer may ask for these, while
+/// most edits are the planner's alone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Ask {

@@ -32,8 +32,8 @@ pub fn go_betweens(
     Turn { step, is_sure }: Turn,
     rng: &mut Rng,
 ) -> ArrayVec<PeerId, 3> {
+    let is_fit = |peer: &PeerId| *peer != me && *peer != target && view.is_up(*peer);
     if view.roster_len() > SMALL_ROSTER && !is_sure {
-        let is_fit = |peer: &PeerId| *peer != me && *peer != target && view.is_up(*peer);
         let mutual = mutual_fellows(view, me, target).filter(is_fit).nth(usize::from(step) - 1);
         let other = match step {
             1 => known[0],
@@ -42,7 +42,7 @@ pub fn go_betweens(
         };
         return mutual.into_iter().chain(other.filter(is_fit)).collect();
     }
-    let candidates = candidates(view, (me, target), known, rng);
+    let candidates = candidates(view, (me, target), known, is_fit, rng);
     let (skipped, count) = if step == 1 { (0, 2) } else { (candidates.len().saturating_sub(3), 3) };
     candidates.into_iter().skip(skipped).take(count).collect()
 }
@@ -55,14 +55,14 @@ fn mutual_fellows(view: &View, one: PeerId, other: PeerId) -> impl Iterator<Item
     (&fellows(one) & &fellows(other)).into_iter()
 }
 
-/// Up peers other than the two ends, those first that are likeliest to have both links open.
+/// Fit peers, those first that are likeliest to have both links open.
 fn candidates(
     view: &View,
     (me, target): (PeerId, PeerId),
     known: [Option<PeerId>; 2],
+    is_fit: impl Fn(&PeerId) -> bool + Copy,
     rng: &mut Rng,
 ) -> ArrayVec<PeerId, 5> {
-    let is_fit = |peer: &PeerId| *peer != me && *peer != target && view.is_up(*peer);
     let slots = view.slots_of(me).take(SLOTS_SEARCHED).map(|slot| view.slot(slot));
     let mut shared = slots.filter(|slot| slot.holders.contains(&target));
     let fellow = shared.find_map(|slot| slot.holders.iter().copied().find(is_fit));

@@ -1,6 +1,6 @@
-//! What one operation has asked of whom, and what came back.
+//! Whom an operation may ask now, and how its request is sent.
 
-use super::overload::Claim;
+use super::{ATTEMPT_BITS, Contact, Contacts, Heard, LAST_ATTEMPT, attempt_of};
 use crate::allowance::Allowance;
 use crate::health::{Health, Rank, WIDE_AREA};
 use crate::{Counters, Tuning};
@@ -12,155 +12,17 @@ use selvedge_types::{
 };
 use selvedge_view::View;
 
-/// The low bits of a request's id count the operation's requests.
-pub(crate) const ATTEMPT_BITS: u32 = 7;
-
-/// Every request from this one on shares its number, so none of them can be ruled out.
-const LAST_ATTEMPT: u8 = (1 << ATTEMPT_BITS) - 1;
-
 /// What is allowed for the fsyncs and the replication behind a slow request.
 const WORK: Duration = Duration::from_millis(250);
 
 /// How much longer a request is waited for when it is known to be in a queue.
 const QUEUE_PATIENCE: Duration = Duration::from_millis(750);
 
-/// An operation that is older is part of a backlog, and all its requests need the allowance.
-const FRESH: Duration = Duration::from_secs(1);
-
 /// An operation that may not ask yet looks again within this time, and longer for each other
 /// operation that the router has, so that a backlog does not keep the caller busy.
 const LOOK_AGAIN: Duration = Duration::from_millis(20);
 const LOOK_AGAIN_PER_OPERATION: Duration = Duration::from_micros(50);
 const LONGEST_LOOK_AGAIN: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Heard {
-    Nothing,
-    /// A refusal, a bad chunk or a broken link.
-    Failure,
-    /// Its part of a quorum: absent, stored, or sealed at most so far.
-    Vouched {
-        epoch: ViewVersion,
-        sealed: Generation,
-    },
-}
-
-#[derive(Clone, Debug)]
-struct Contact {
-    peer: PeerId,
-    /// The peer whose link the request went by: this one, or a door.
-    link: PeerId,
-    /// The view in which it was last asked.
-    view: ViewVersion,
-    /// Whether it was last asked as the owner.
-    as_owner: bool,
-    as_witness: bool,
-    attempt: u8,
-    tries: u8,
-    sent: Time,
-    overdue: Time,
-    /// When it may be asked again.
-    again: Time,
-    /// Whether it answered that it is busy, and the operation has not waited since.
-    busy: bool,
-    heard: Heard,
-}
-
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Contacts {
-    list: ArrayVec<Contact, 5>,
-    attempts: u8,
-    /// One bit for each request that may have changed something, and was not refused.
-    may_have_run: u128,
-    /// The last obstacle, to name if time runs out.
-    pub refusal: Option<Refusal>,
-    pub claim: Claim,
-    fresh_until: Time,
-    /// What it has taken of the router's allowance.
-    pub taken: u8,
-}
-
-fn attempt_of(op: OpId) -> u8 {
-    op.0 as u8 & LAST_ATTEMPT
-}
-
-impl Contacts {
-    pub fn new(id: u64, now: Time) -> Contacts {
-        Contacts { claim: Claim::new(id), fresh_until: now + FRESH, ..Contacts::default() }
-    }
-
-    /// Whether some peer has done its part, or may have.
-    pub fn is_under_way(&self) -> bool {
-        let vouched = |contact: &Contact| {
-            matches!(contact.heard, Heard::Vouched { .. }) && !contact.as_witness
-        };
-        !self.nothing_can_have_run() || self.list.iter().any(vouched)
-    }
-
-    pub fn forget_busy(&mut self) {
-        self.list.iter_mut().for_each(|contact| contact.busy = false);
-    }
-
-    pub fn note_busy(&mut self, peer: PeerId) {
-        self.claim.met_busy = true;
-        self.of_mut(peer).into_iter().for_each(|contact| contact.busy = true);
-    }
-
-    fn of(&self, peer: PeerId) -> Option<&Contact> {
-        self.list.iter().find(|contact| contact.peer == peer)
-    }
-
-    fn of_mut(&mut self, peer: PeerId) -> Option<&mut Contact> {
-        self.list.iter_mut().find(|contact| contact.peer == peer)
-    }
-
-    pub fn is_untried(&self) -> bool {
-        self.attempts == 0
-    }
-
-    pub fn nothing_can_have_run(&self) -> bool {
-        self.may_have_run == 0
-    }
-
-    pub fn rule_out(&mut self, op: OpId) {
-        if attempt_of(op) < LAST_ATTEMPT {
-            self.may_have_run &= !(1 << attempt_of(op));
-        }
-    }
-
-    pub fn forget(&mut self, peer: PeerId) {
-        self.list.retain(|contact| contact.peer != peer);
-    }
-
-    pub fn heard(&self, peer: PeerId) -> Option<Heard> {
-        self.of(peer).map(|contact| contact.heard)
-    }
-
-    /// When the request with this id was sent to `peer`, if it is the last one that was.
-    pub fn sent(&self, peer: PeerId, op: OpId) -> Option<Time> {
-        let contact = self.of(peer).filter(|contact| contact.attempt == attempt_of(op))?;
-        (contact.attempt < LAST_ATTEMPT).then_some(contact.sent)
-    }
-
-    /// Gives up waiting for the peers in the sorted list `broken`. Returns whether there were any.
-    pub fn on_broken(&mut self, now: Time, broken: &[PeerId], tuning: &Tuning) -> bool {
-        let mut any = false;
-        for contact in self.list.iter_mut().filter(|contact| contact.heard == Heard::Nothing) {
-            if broken.binary_search(&contact.link).is_ok() {
-                contact.fail(now, tuning, Duration::ZERO);
-                any = true;
-            }
-        }
-        any
-    }
-}
-
-impl Contact {
-    fn fail(&mut self, now: Time, tuning: &Tuning, at_least: Duration) {
-        let backoff = tuning.backoff * (1 << self.tries.saturating_sub(1).min(6));
-        (self.heard, self.again) = (Heard::Failure, now + backoff.max(at_least));
-    }
-}
 
 /// One pass over one operation.
 pub(crate) struct Run<'a, 'b> {

@@ -3,6 +3,8 @@
 //! There are no timers. A peer is silent while it owes an answer that is overdue, and a site is
 //! while two of its peers are and none has been heard since. Any answer ends that.
 
+mod doors;
+
 use alloc::vec::Vec;
 use selvedge_types::net::Lane;
 use selvedge_types::request::{Ask, Request};
@@ -40,13 +42,7 @@ const HANDSHAKE_ROUND_TRIPS: u32 = 2;
 /// A link that has brought nothing for this long may have been closed.
 const LINK_LIFE: Duration = Duration::from_secs(120);
 
-/// A peer that is asked this often within `STALE` gets a link of its own.
-const USES_WORTH_A_LINK: u8 = 3;
-
-/// A peer whose answer is this long overdue is asked through a door.
-const CUT_AFTER: Duration = Duration::from_millis(750);
-
-/// Shorter round trips are not worth a detour.
+/// Shorter round trips are not worth a hop or a handover.
 pub(crate) const WIDE_AREA: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Debug)]
@@ -83,7 +79,7 @@ struct Peer {
     /// How often a link to it has been missed, and since when.
     uses: (u8, Time),
     /// The door that reached it when its own link did not.
-    detour: Option<PeerId>,
+    rescuer: Option<PeerId>,
     /// While its link has failed and it has not answered since: when it may be sent a request.
     next_trial: Option<Time>,
     heard: Time,
@@ -133,7 +129,7 @@ impl Health {
             since,
             linked_until: Time(0),
             uses: (0, Time(0)),
-            detour: None,
+            rescuer: None,
             next_trial: None,
             heard: Time(0),
             due: never,
@@ -176,7 +172,7 @@ impl Health {
         let lag = record.filter(|r| now - r.measured < GRUDGE).map_or(Duration::ZERO, |r| r.lag);
         let linked = record.is_some_and(|record| now < record.linked_until);
         let reached = linked || self.door(cx, view, member.site).is_some();
-        let silent_link = silent || record.is_some_and(|record| record.detour.is_some());
+        let silent_link = silent || record.is_some_and(|record| record.rescuer.is_some());
         let pingable = member.is_up() && record.is_none_or(|record| record.next_ping <= now);
         let site = self.site(member.site);
         let site_silent = site.second_due <= now;
@@ -190,90 +186,6 @@ impl Health {
             self.ping(cx, peer, member);
         }
         rank
-    }
-
-    /// A healthy peer of a distant site to which a link is open.
-    fn door(&self, cx: &Cx, view: &View, site: SiteId) -> Option<PeerId> {
-        let site =
-            self.sites.get(usize::from(site.0)).filter(|it| it.round_trip >= Some(WIDE_AREA))?;
-        site.doors.into_iter().flatten().find(|&door| self.is_open(cx.now, view, door))
-    }
-
-    fn is_open(&self, now: Time, view: &View, door: PeerId) -> bool {
-        let is_open =
-            |record: &Peer| now < record.linked_until.min(record.due) && record.bar.0 == 0;
-        view.is_up(door) && self.peers.get(&door).is_some_and(is_open)
-    }
-
-    /// Whether the link to `peer` may be cut, so that only a door can reach it.
-    pub fn is_cut_off(&self, now: Time, peer: PeerId) -> bool {
-        self.peers.get(&peer).is_some_and(|it| it.detour.is_some() || now - it.due > CUT_AFTER)
-    }
-
-    /// A door to a peer that is cut off: the one that last reached it, or one of its own site.
-    /// A whole site may be cut off, so it is any other once such a door has `failed`.
-    pub fn rescue(&self, cx: &mut Cx, view: &View, peer: PeerId, failed: bool) -> Option<PeerId> {
-        let (now, start) = (cx.now, cx.rng.below(self.sites.len().max(1) as u64) as usize);
-        let is_open = |door: &PeerId| *door != peer && self.is_open(now, view, *door);
-        let known = self.peers.get(&peer).and_then(|it| it.detour).filter(|_| !failed);
-        let own = view.member(peer).and_then(|member| self.sites.get(usize::from(member.site.0)));
-        let (before, after) = self.sites.split_at(start);
-        let sites = own.filter(|_| !failed).into_iter().chain(after).chain(before);
-        let mut doors = sites.flat_map(|site| site.doors).flatten().filter(is_open);
-        // A link that has brought nothing since this one fell silent may be cut as well.
-        let is_proven = |door: &PeerId| self.peers[door].linked_until + CUT_AFTER > now + LINK_LIFE;
-        known.filter(is_open).or_else(|| doors.clone().find(is_proven)).or_else(|| doors.next())
-    }
-
-    /// Notes that `door` reached `peer`. If that one's own link is silent, requests go on using it.
-    pub fn reached_through(&mut self, now: Time, peer: PeerId, door: PeerId) {
-        let is_cut_off = self.is_cut_off(now, peer);
-        if let Some(record) = self.peers.get_mut(&peer).filter(|_| is_cut_off) {
-            (record.detour, record.linked_until) = (Some(door), Time(0));
-        }
-    }
-
-    /// The door through which to ask `peer`, unless a link to it is open. The door then owes an
-    /// answer by `due` too, so that one that has stopped is soon passed over.
-    pub fn route(
-        &mut self,
-        cx: &mut Cx,
-        view: &View,
-        (peer, member): (PeerId, &Member),
-        due: Time,
-    ) -> Option<PeerId> {
-        let now = cx.now;
-        if now < self.peer(peer, member).linked_until && !cx.rare("router-hops") {
-            return None;
-        }
-        let door = self.door(cx, view, member.site).filter(|&door| door != peer)?;
-        self.peers.get_mut(&door).into_iter().for_each(|door| door.due = door.due.min(due));
-        self.want_link(cx, view, peer);
-        Some(door)
-    }
-
-    /// Counts a use that a link to `peer` would have had, and opens one for a peer in steady use.
-    pub fn want_link(&mut self, cx: &mut Cx, view: &View, peer: PeerId) {
-        let Some(member) = view.member(peer) else { return };
-        let (now, record) = (cx.now, self.peer(peer, member));
-        if now >= record.linked_until {
-            let (uses, since) = record.uses;
-            record.uses =
-                if now - since > STALE { (1, now) } else { (uses.saturating_add(1), since) };
-            if record.uses.0 == USES_WORTH_A_LINK {
-                self.ping(cx, peer, member);
-            }
-        }
-    }
-
-    /// Notes that a frame came on the link to `peer`.
-    pub fn linked(&mut self, now: Time, peer: PeerId, member: &Member) {
-        let record = self.peer(peer, member);
-        (record.linked_until, record.detour) = (now + LINK_LIFE, None);
-        let doors = &mut self.site(member.site).doors;
-        if doors[0] != Some(peer) {
-            *doors = [Some(peer), doors[0]];
-        }
     }
 
     /// Pings `peer` if it is up and has not answered anything for `quiet`.
@@ -402,7 +314,7 @@ impl Health {
     pub fn broke(&mut self, now: Time, peer: PeerId) -> bool {
         let Some(record) = self.peers.get_mut(&peer) else { return false };
         record.due = record.due.min(now);
-        if record.detour.is_none() {
+        if record.rescuer.is_none() {
             record.next_trial.get_or_insert(now);
         }
         true
