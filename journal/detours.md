@@ -83,3 +83,10 @@ accusers may convict without waiting for it. Fewer must repeat themselves, 0.4 s
 
 With four, the views came in the cut's first 2.3 s and then only to hand roles back. Crashes are far commoner than such
 firewalls, so three it is, and a kill costs about 80 ms more than it did.
+
+## What tests of the module alone found
+
+Whole-fabric tests count failed requests and views, and missed two faults that cost neither. A detour is checked only when
+a frame uses it, so an idle one stayed in the status for good after its link had healed. A timer could have ended it, but
+forgetting a detour whose link is still cut costs the next frame 4 to 5 s. So it is kept, and only left out of the count. And a
+detour adopted from the other end kept the rest that a failed search had set, so it went unchecked for up to 16 s.
