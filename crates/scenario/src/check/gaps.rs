@@ -30,10 +30,15 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
     let sound = track(|conditions| {
         let has_leavers = conditions.peers.iter().any(|peer| peer.process == Process::Leaving);
         let is_clear = conditions.cuts.iter().all(|cut| cut.from.is_none() && !has_leavers)
-            && !conditions.peers.iter().any(|peer| {
-                peer.impairment.hinders() || (peer.process == Process::Leaving && peer.doubted)
-            });
-        conditions.serving(|peer| is_clear && !peer.doubted)
+            && !conditions.peers.iter().any(|peer| peer.impairment.hinders());
+        let mut sound = conditions.serving(|peer| is_clear && !peer.doubted);
+        // A leaver that has crashed may still be in the roster, without a vote that counts.
+        let roster =
+            conditions.peers.iter().filter(|it| it.process != Process::Leaving || it.doubted);
+        if sound.iter().filter(|&&sound| sound).count() * 2 <= roster.count() {
+            sound.fill(false);
+        }
+        sound
     });
 
     let evidence = case.evidence;
@@ -55,16 +60,9 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
         // A slot that lost a quorum of its earlier holders is incomplete, whoever holds it now.
         let ever =
             history().flat_map(|(from, _, holders)| no_quorum(&holders, &sound, from, Time::NEVER));
-        // Two holders that were replaced at once handed nothing over. It waits for both, and for any
-        // other that is replaced while it is away meanwhile.
-        let (mut missing, mut is_refilled) = (Vec::new(), false);
-        for ((.., mut old), (at, _, new)) in history().zip(history().skip(1)) {
-            old.retain(|peer| !new.contains(peer));
-            is_refilled |= old.len() > 1;
-            let replaced = old.into_iter().filter(|_| is_refilled);
-            missing.extend(replaced.flat_map(|peer| no_quorum(&[peer], &sound, at, Time::NEVER)));
-        }
-        let mut ever = ever.chain(missing);
+        let awaited = missing(history(), &live).into_iter();
+        let mut ever =
+            ever.chain(awaited.flat_map(|(peer, from, to)| no_quorum(&[peer], &sound, from, to)));
         let gap = longest(&mut now).map(|(from, to)| to - from).unwrap_or_default();
         verdict.longest_role_gap = verdict.longest_role_gap.max(gap);
         // An incomplete slot waits for its lost holder, even when the other has come back.
@@ -78,6 +76,29 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
             verdict.broke(Promise::Liveness, detail);
         }
     }
+}
+
+/// The holders that a slot waited for, each from when until it was a holder again. Two that are
+/// replaced at once handed nothing over, nor did one that was away while the slot waited.
+fn missing(
+    mut history: impl Iterator<Item = (Time, Time, Vec<usize>)>,
+    live: &[Spans],
+) -> Vec<(usize, Time, Time)> {
+    let mut missing: Vec<(usize, Time, Time)> = Vec::new();
+    let Some((mut since, _, mut old)) = history.next() else { return missing };
+    for (at, _, new) in history {
+        old.retain(|peer| !new.contains(peer));
+        let was_waiting = missing.iter().any(|&(.., to)| to == Time::NEVER);
+        if old.len() < 2 {
+            old.retain(|&peer| was_waiting && !no_quorum(&[peer], live, since, at).is_empty());
+        }
+        for (_, _, to) in missing.iter_mut().filter(|(peer, ..)| new.contains(peer)) {
+            *to = at.min(*to);
+        }
+        missing.extend(old.into_iter().map(|peer| (peer, at, Time::NEVER)));
+        (since, old) = (at, new);
+    }
+    missing
 }
 
 /// When, from `from` up to `to`, no majority of `holders` were within their `spans`.

@@ -8,13 +8,26 @@ use super::{Action, Conditions, Disk, Timeline};
 use crate::check::Spans;
 use crate::{SETTLE, Topology};
 use selvedge_types::Time;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The peers that restarted with no [`SETTLE`] of quiet between that and some peer's loss.
 pub(crate) fn restarted_near_a_loss(topology: &Topology, timeline: &Timeline) -> BTreeSet<usize> {
     let mut troubles: Vec<_> = timeline.iter().map(|&(at, _)| (at, at + SETTLE)).collect();
     let (mut losses, mut last) = (Vec::new(), Conditions::new(topology));
-    timeline.iter().for_each(|(_, action)| last.apply(action));
+    let mut ended = BTreeMap::new();
+    for &(at, ref action) in timeline {
+        last.apply(action);
+        // A leaver never counts as connected, so only this shows how long it was away.
+        match *action {
+            Action::Kill(peer) | Action::PowerLoss(peer) | Action::Stop(peer) => {
+                ended.entry(peer).or_insert(at);
+            }
+            Action::Start { peer, .. } => {
+                troubles.extend(ended.remove(&peer).map(|from| (from, at)))
+            }
+            _ => {}
+        }
+    }
     for (peer, connected) in
         Spans::track(topology, timeline, Conditions::connected).iter().enumerate()
     {

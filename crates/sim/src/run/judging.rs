@@ -64,8 +64,13 @@ impl Runner<'_> {
                     .for_each(|director| director.marked(now, mark, node as usize));
             }
             Seen::Fatal(reason) => {
-                let name = self.world.shared.names.of(node);
-                if !self.checkers.chain.newest().was_removed(name) && self.twin() != Some(node) {
+                // A leaver that has restarted may be the first to see the view that removes it.
+                let view = self.checkers.chain.newest();
+                let member =
+                    view.find(self.world.shared.names.of(node)).and_then(|it| view.member(it));
+                let is_removed = member.is_some_and(|it| it.leaving || !it.is_listed())
+                    && reason.contains("was removed");
+                if !is_removed && self.twin() != Some(node) {
                     return Err((Promise::NoCrash, format!("it gave up: {reason}")));
                 }
             }

@@ -130,11 +130,27 @@ impl Runner<'_> {
         let obstacle = |run: &mut Self| unrecovered(&run.world, &run.checkers, &run.outlook());
         let limit = RECOVERY_LIMIT + if self.operator.is_some() { RECOVERY_LIMIT } else { 0 };
         if let Some(obstacle) = self.wait(limit, obstacle)?
+            && !self.forget_stranded_views()
             && self.outlook().can_agree(self.checkers.chain.newest())
         {
             self.wreck(format!("the faults have ended, but {obstacle}"))?;
         }
         Ok(())
+    }
+
+    /// All who knew the newest views may have crashed before recording them. If the view that they
+    /// came back to can decide nothing, the fabric is judged by that one. Returns whether it is so.
+    fn forget_stranded_views(&mut self) -> bool {
+        let (outlook, chain) = (self.outlook(), &mut self.checkers.chain);
+        let held = outlook.connected.iter().map(|&node| chain.held_by(node)).max();
+        let view = held.and_then(|version| chain.views.get(&version)).cloned();
+        let Some(view) = view.filter(|view| view != chain.newest() && !outlook.can_agree(view))
+        else {
+            return false;
+        };
+        chain.views.retain(|&version, _| version <= view.version());
+        self.evidence.placements.record(Time(self.world.now), &*view);
+        true
     }
 
     pub(super) fn outlook(&self) -> Outlook {

@@ -102,15 +102,17 @@ impl Moves {
             self.balanced &= row.next().is_none() && row.missing().is_empty();
             let Some(next) = row.next() else { continue };
             let running = self.running(round.now, slot, row);
+            let is_slow = running.started + round.interval() * 4 <= round.now;
             if running.is_ready(view, next) || cx.bug("planner-finishes-move-early") {
                 round.edits.push(Edit::FinishMove { slot, placed: row.placed });
                 finished.insert(slot, next);
-            } else if is_stuck(round, roster, row, running.started) || cx.rare("planner-cancel") {
+            } else if is_stuck(round, roster, row, running.started)
+                || (!is_slow && cx.rare("planner-cancel"))
+            {
                 cx.mark("planner-cancel-move");
                 round.edits.push(Edit::CancelMove(slot));
             } else {
                 // A slow move keeps repairs away only from the peers that it is waiting for.
-                let is_slow = running.started + round.interval() * 4 <= round.now;
                 // Holders that stay are soon ready, however large the slot. If one is not, it is
                 // waiting for a lost holder or an operator, and must not starve other moves.
                 let staying: Holders =
