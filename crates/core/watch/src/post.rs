@@ -37,7 +37,7 @@ impl Post {
 
     /// What overload may add to an exchange, which takes up to eight hops with its handshakes.
     pub fn allowance(&self) -> Duration {
-        (self.strain.lag() * 8).max(self.rush.map_or(Duration::ZERO, |rush| rush.allowance))
+        (self.strain.lag() * 8).max(self.rush.map_or(Duration::ZERO, |rush| rush.allowance()))
     }
 
     /// Whether every new relay costs so many links that they must be taken on sparingly.

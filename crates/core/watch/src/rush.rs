@@ -3,7 +3,8 @@
 //! Every link is new then, and on shared processors their handshakes can take seconds. Each peer
 //! sleeps most of that time and is woken promptly, so its own timers don't show the overload. A
 //! hedge opens more links, and a verdict makes a view. So until the fabric has answered steadily
-//! for a while, timeouts grow with the time that has passed.
+//! for a while, timeouts grow with the time that has passed. Prompt answers bound that, since those
+//! who are silent then are more likely dead.
 
 use selvedge_types::{Duration, PeerId, Time};
 use selvedge_view::View;
@@ -11,6 +12,9 @@ use selvedge_view::View;
 /// For each member, the first allowance, and how long all must go well for the rush to be over.
 const FIRST_PER_MEMBER: Duration = Duration::from_micros(100);
 const CALM_PER_MEMBER: Duration = Duration::from_millis(1);
+/// The allowance is at most this many times the delay of the slowest answer.
+const ANSWERS: u32 = 3;
+const MOST_PER_MEMBER: Duration = Duration::from_millis(2);
 const MOST: Duration = Duration::from_secs(4);
 /// Trouble that lasts longer has another cause.
 const LONGEST: Duration = Duration::from_secs(60);
@@ -20,7 +24,7 @@ pub(crate) struct Rush {
     began: Time,
     troubled: Time,
     members: u32,
-    pub allowance: Duration,
+    slowest: Option<Duration>,
 }
 
 impl Rush {
@@ -29,8 +33,7 @@ impl Rush {
         let since = view.member(me)?.since;
         let company = view.members().filter(|(_, other)| other.is_up() && other.since >= since);
         let members = view.roster_len() as u32;
-        let allowance = (FIRST_PER_MEMBER * members).min(MOST);
-        let rush = Rush { began: now, troubled: now, members, allowance };
+        let rush = Rush { began: now, troubled: now, members, slowest: None };
         (company.count() * 4 > view.roster_len()).then_some(rush)
     }
 
@@ -38,8 +41,40 @@ impl Rush {
     /// contact and hears all its neighbours.
     pub fn advance(self, now: Time, is_well: bool) -> Option<Rush> {
         let (troubled, age) = (if is_well { self.troubled } else { now }, now - self.began);
-        let allowance = self.allowance.max(troubled - self.began).min(MOST);
         let lasts = now - troubled < CALM_PER_MEMBER * self.members && age < LONGEST;
-        lasts.then_some(Rush { troubled, allowance, ..self })
+        lasts.then_some(Rush { troubled, ..self })
+    }
+
+    pub fn on_answer(&mut self, delay: Duration) {
+        self.slowest = self.slowest.max(Some(delay));
+    }
+
+    pub fn allowance(&self) -> Duration {
+        let grown = (FIRST_PER_MEMBER * self.members).max(self.troubled - self.began);
+        let most = (MOST_PER_MEMBER * self.members).min(MOST);
+        grown.min(most).min(self.slowest.map_or(MOST, |slowest| slowest * ANSWERS))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(seconds: u64) -> Time {
+        Time(0) + Duration::from_secs(seconds)
+    }
+
+    #[test]
+    fn the_allowance_follows_the_trouble_and_ends_with_it() {
+        let rush = Rush { began: at(0), troubled: at(0), members: 4000, slowest: None };
+        let mut rush = rush.advance(at(2), false).unwrap();
+        assert_eq!(rush.allowance(), Duration::from_secs(2));
+        rush = rush.advance(at(10), false).unwrap();
+        assert_eq!(rush.allowance(), MOST);
+        rush.on_answer(Duration::from_millis(100));
+        assert_eq!(rush.allowance(), Duration::from_millis(300));
+        assert!(rush.advance(at(13), true).is_some());
+        assert!(rush.advance(at(14), true).is_none());
+        assert!(rush.advance(at(60), false).is_none());
     }
 }

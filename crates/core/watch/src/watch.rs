@@ -273,6 +273,7 @@ impl Listed {
             WatchMessage::Ping(stamp) => post.reply(cx, from, WatchMessage::Pong(stamp)),
             WatchMessage::Pong(stamp) => {
                 let Some(asked) = post.read(stamp, now) else { return };
+                post.rush.iter_mut().for_each(|rush| rush.on_answer(now - asked));
                 self.observer.on_pong(peer, now);
                 self.poller.on_pong(cx, post, peer, asked);
                 self.prover.on_pong(cx, post, &mut self.desk, peer, asked);
