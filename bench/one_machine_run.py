@@ -112,6 +112,8 @@ def run(args: argparse.Namespace) -> None:
         text = re.sub(rf"(?m)^{key} = .*", f"{key} = {value}", text)
     if args.no_faults:
         text = text.split("[[fault]]")[0]
+    for at, rate in (phase.split("=") for phase in args.phases):
+        text += f'[[phase]]\nat = "{at}"\nrate = {rate}\n'
     (folder / "scenario.toml").write_text(text)
     command = [args.program, "run", folder / "scenario.toml", "--json", f"--seed={args.seed}"]
     command += ["--keep", folder / "run"]
@@ -159,6 +161,7 @@ def main() -> None:
     parser.add_argument("dir", type=Path, help="a new folder, or for --profile an earlier run's")
     parser.add_argument("--scenario", type=Path, default=Path("scenarios/lanternway.toml"))
     parser.add_argument("--set", nargs="*", default=[], metavar="KEY=VALUE", help="scenario keys")
+    parser.add_argument("--phases", nargs="*", default=[], metavar="AT=RATE", help="later rates")
     parser.add_argument("--no-faults", action="store_true")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--program", default="target/release/selvedge")

@@ -11,10 +11,13 @@ use selvedge_live::{Cut, Faults, Happened, PeerFaults};
 use selvedge_scenario::{Action, Disk, Place, Seen, Sighting, Workload, site_name};
 use selvedge_types::{Duration, Rng, Time};
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::{ops::Range, path::PathBuf};
 
 /// How long a peer gets to drop its unsynced bytes, before it is killed with them.
 const POWERING_OFF: Duration = Duration::from_secs(5);
+
+/// Reading more peers' news in one tick would make the faults late, and so the pauses longer.
+const HEARD_AT_ONCE: usize = 64;
 
 #[derive(Default)]
 struct Machine {
@@ -40,6 +43,8 @@ pub struct Stage {
     /// The peers that must read the faults again, and whether the clients must.
     stale: (BTreeSet<usize>, bool),
     next_poll: Time,
+    /// The peers that the present poll has yet to reach.
+    unheard: Range<usize>,
     rng: Rng,
 }
 
@@ -68,6 +73,7 @@ impl Stage {
             cuts: BTreeMap::new(),
             stale: Default::default(),
             next_poll: Time(0),
+            unheard: 0..0,
             rng: Rng::new(workload.seed()),
         })
     }
@@ -153,14 +159,16 @@ impl Stage {
         }
         self.restore_power(ended.iter().map(|&(peer, _)| peer))?;
         ended.into_iter().try_for_each(|(peer, disk)| self.restart(peer, disk))?;
-        if now() >= self.next_poll {
-            self.hear_all()?;
+        if now() >= self.next_poll && self.unheard.is_empty() {
+            self.next_poll = now() + self.fleet.poll_interval();
+            self.unheard = 0..self.machines.len();
         }
-        Ok(())
+        let turn = self.unheard.start..self.unheard.end.min(self.unheard.start + HEARD_AT_ONCE);
+        self.unheard.start = turn.end;
+        turn.into_iter().try_for_each(|peer| self.hear(peer))
     }
 
     pub fn hear_all(&mut self) -> Result<()> {
-        self.next_poll = now() + self.fleet.poll_interval();
         (0..self.machines.len()).try_for_each(|peer| self.hear(peer))
     }
 
