@@ -8,7 +8,7 @@ mod transfer;
 
 use crate::Pace;
 use crate::faults::{Faults, Shaper};
-use crate::trust::{ClientCredentials, Credentials, TokenDigests, cipher, tls};
+use crate::trust::{ClientCredentials, Credentials, TokenDigests, tls};
 use crate::wake::{Key, ReadyList};
 use crate::wire::{Hello, Who};
 use anyhow::Context as _;
@@ -168,7 +168,7 @@ impl Links {
         listener: TcpListener,
         limits: Limits,
     ) -> anyhow::Result<Links> {
-        let (dial, accept) = tls::peer(credentials, cipher::suite())?;
+        let (dial, accept) = tls::peer(credentials)?;
         let door = Door { listener, config: accept, tokens: credentials.tokens.clone() };
         let who = Who::Peer { name: credentials.name.clone(), address };
         Ok(Links::new(who, Some(site), dial, Some(door), limits))

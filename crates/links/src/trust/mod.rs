@@ -1,7 +1,6 @@
 //! Who may join a fabric and who may use it.
 
 mod authority;
-pub(crate) mod cipher;
 mod credentials;
 mod file;
 pub(crate) mod tls;

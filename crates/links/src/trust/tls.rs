@@ -1,15 +1,13 @@
 //! TLS 1.3 under a fabric's authority.
 
-use super::{ClientCredentials, Credentials, cipher};
+use super::{ClientCredentials, Credentials};
 use anyhow::{Context, Result};
 use rustls::client::{Resumption, verify_server_name};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject};
 use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
-use rustls::{
-    ClientConfig, ConfigBuilder, Connection, RootCertStore, ServerConfig, SupportedCipherSuite,
-};
+use rustls::{ClientConfig, ConfigBuilder, Connection, RootCertStore, ServerConfig};
 use std::{sync::Arc, time::Duration};
 
 /// Every peer's certificate has this name, since a dialler knows only an address.
@@ -32,29 +30,24 @@ pub fn is_peer(tls: &Connection, name: &str) -> bool {
 
 /// How a native client dials.
 pub fn client(credentials: &ClientCredentials) -> Result<Arc<ClientConfig>> {
-    Ok(finish(dialler(&credentials.authority, cipher::suite())?.with_no_client_auth()))
+    Ok(finish(dialler(&credentials.authority)?.with_no_client_auth()))
 }
 
 /// How a peer dials and accepts.
-pub fn peer(
-    credentials: &Credentials,
-    suite: SupportedCipherSuite,
-) -> Result<(Arc<ClientConfig>, Arc<ServerConfig>)> {
+pub fn peer(credentials: &Credentials) -> Result<(Arc<ClientConfig>, Arc<ServerConfig>)> {
     let chain =
         certificates(&credentials.certificate).context("the peer's certificate is damaged")?;
     let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())
         .context("the peer's key is damaged")?;
-    let dial = dialler(&credentials.authority, suite)?
-        .with_client_auth_cert(chain.clone(), key.clone_key())?;
+    let dial =
+        dialler(&credentials.authority)?.with_client_auth_cert(chain.clone(), key.clone_key())?;
     // A client has no certificate, and must show a token in its hello instead.
-    let verifier = WebPkiClientVerifier::builder_with_provider(
-        roots(&credentials.authority)?,
-        provider(suite),
-    )
-    .allow_unauthenticated()
-    .clear_root_hint_subjects()
-    .build()?;
-    let mut accept = ServerConfig::builder_with_details(provider(suite), Arc::new(FixedTime))
+    let verifier =
+        WebPkiClientVerifier::builder_with_provider(roots(&credentials.authority)?, provider())
+            .allow_unauthenticated()
+            .clear_root_hint_subjects()
+            .build()?;
+    let mut accept = ServerConfig::builder_with_details(provider(), Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(verifier)
         .with_single_cert(chain, key)?;
@@ -65,9 +58,8 @@ pub fn peer(
 
 fn dialler(
     authority: &str,
-    suite: SupportedCipherSuite,
 ) -> Result<ConfigBuilder<ClientConfig, rustls::client::WantsClientCert>> {
-    Ok(ClientConfig::builder_with_details(provider(suite), Arc::new(FixedTime))
+    Ok(ClientConfig::builder_with_details(provider(), Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_root_certificates(roots(authority)?))
 }
@@ -93,9 +85,9 @@ fn certificates(pem: &str) -> Option<Vec<CertificateDer<'static>>> {
     (!all.is_empty()).then_some(all)
 }
 
-fn provider(suite: SupportedCipherSuite) -> Arc<CryptoProvider> {
+fn provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider {
-        cipher_suites: vec![suite],
+        cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
         kx_groups: vec![aws_lc_rs::kx_group::X25519],
         ..aws_lc_rs::default_provider()
     })
