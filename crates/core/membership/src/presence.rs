@@ -33,6 +33,8 @@ pub(crate) struct Presence {
     /// The last word on the disk, which holds however many views there are.
     pub is_stalled: bool,
     pub ending: Ending,
+    /// Set while this process adopts a view of its own deciding, which nobody else knows yet.
+    pub is_deciding: bool,
 }
 
 impl Presence {
@@ -48,6 +50,7 @@ impl Presence {
             was_admitted: false,
             is_stalled: false,
             ending: Ending::No,
+            is_deciding: false,
         }
     }
 
@@ -63,7 +66,8 @@ impl Presence {
         let is_mine = member.is_some_and(|member| member.incarnation == Some(self.incarnation));
         self.is_listed = is_mine && member.is_some_and(|member| member.is_listed());
         let Some(member) = member else { return Ok(()) };
-        if !member.is_listed() && !is_mine {
+        // One that has just decided its own removal must stay to tell the others.
+        if !member.is_listed() && !is_mine && !self.is_deciding {
             return Err(format!("peer {name:?} was removed from the fabric, for good"));
         }
         if self.was_admitted && !is_mine {

@@ -60,7 +60,7 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
         // A slot that lost a quorum of its earlier holders is incomplete, whoever holds it now.
         let ever =
             history().flat_map(|(from, _, holders)| no_quorum(&holders, &sound, from, Time::NEVER));
-        let awaited = missing(history(), &live).into_iter();
+        let awaited = missing(history(), &sound).into_iter();
         let mut ever =
             ever.chain(awaited.flat_map(|(peer, from, to)| no_quorum(&[peer], &sound, from, to)));
         let gap = longest(&mut now).map(|(from, to)| to - from).unwrap_or_default();
@@ -78,19 +78,20 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
     }
 }
 
-/// The holders that a slot waited for, each from when until it was a holder again. Two that are
-/// replaced at once handed nothing over, nor did one that was away while the slot waited.
+/// The holders that a slot waited for, each from when until it was a holder again. One that was
+/// away handed nothing over if a second was replaced with it, or the slot was waiting already.
 fn missing(
     mut history: impl Iterator<Item = (Time, Time, Vec<usize>)>,
-    live: &[Spans],
+    sound: &[Spans],
 ) -> Vec<(usize, Time, Time)> {
     let mut missing: Vec<(usize, Time, Time)> = Vec::new();
     let Some((mut since, _, mut old)) = history.next() else { return missing };
     for (at, _, new) in history {
         old.retain(|peer| !new.contains(peer));
         let was_waiting = missing.iter().any(|&(.., to)| to == Time::NEVER);
-        if old.len() < 2 {
-            old.retain(|&peer| was_waiting && !no_quorum(&[peer], live, since, at).is_empty());
+        old.retain(|&peer| !no_quorum(&[peer], sound, since, at).is_empty());
+        if old.len() < 2 && !was_waiting {
+            old.clear();
         }
         for (_, _, to) in missing.iter_mut().filter(|(peer, ..)| new.contains(peer)) {
             *to = at.min(*to);

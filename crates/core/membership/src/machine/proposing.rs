@@ -98,7 +98,9 @@ impl Membership {
             .members()
             .filter_map(|(peer, _)| self.courier.is_suspect(base, &self.desk, peer).then_some(peer))
             .collect();
+        self.presence.is_deciding = true;
         self.learn(cx, change.clone());
+        self.presence.is_deciding = false;
         let Some(view) = self.view.clone().filter(|view| view.version() > base.version()) else {
             return;
         };
