@@ -109,3 +109,19 @@ down", and Paxos would make it finish that once the cut heals. Only a ballot's o
 votes, so an owner may withdraw a value that it chose freely and has not learned. It does so after
 1 s without a quorum, and the model covers it. Another proposer that finds the value must still
 finish it, and those peers then come back up by themselves.
+
+## Forgiving the dead
+
+Each view made a petitioner forgive every silent rank. In `the-dead-hold-the-first-ranks.toml`, 44 of 140 peers are dead, listed
+as up and first in rank, and a patient search takes about 30 s to pass them. The first view admitted only those who had got
+through, and then everyone searched again. The test's eight seeds passed, but others missed its time limit.
+
+| After a view, in a large roster with a long run of silent ranks | Failing of seeds 1 to 40 | Of 1 to 200 |
+|---|---|---|
+| Forgive all | 4 | 18 |
+| Keep those that the view did not change, but for the proposer | 3 | Not run |
+| **Also keep them for 30 s after the last ask is met** | 1 | 4 |
+
+The second did little, because the view's maker had nothing left to ask, and so forgot, just before the rest reached it. In the
+one remaining failure that I looked at, no view came for 45 s. My guess is that the petitions ended at a peer which had yet to
+make the search itself. A petition could say whom its sender found silent; that is not built.

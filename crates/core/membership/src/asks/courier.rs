@@ -6,8 +6,8 @@ use crate::Tuning;
 use crate::wire::MembershipMessage;
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
-use selvedge_types::net::{LinkEvent, SocketAddr};
-use selvedge_types::{Cx, PeerId, Time};
+use selvedge_types::net::{Endpoint, LinkEvent, SocketAddr};
+use selvedge_types::{Cx, Duration, PeerId, Time, ViewVersion};
 use selvedge_view::View;
 
 const ASKS_PER_PETITION: usize = 4096;
@@ -22,6 +22,9 @@ const PATIENT_DOUBLINGS: u32 = 3;
 
 /// This many unreachable ranks suggest that the view's addresses are out of date.
 const MANY_SILENT: usize = 32;
+
+/// Those whom a view left out reach its maker within this time, and it need not search again.
+const MEMORY: Duration = Duration::from_secs(30);
 
 /// How many peers a proposer that gets no quorum asks to try as well.
 const HELPERS: usize = 2;
@@ -43,6 +46,8 @@ pub(crate) struct Courier {
     /// Addresses that have failed to answer since there were last no asks.
     silent: BTreeSet<SocketAddr>,
     silences: u32,
+    /// While there are no asks: many that were silent before, and until when that counts.
+    dead: Option<(BTreeSet<SocketAddr>, Time)>,
     errand: Option<Errand>,
     petitions: u64,
     /// Picks the gatherer of a peer that has no id yet.
@@ -65,6 +70,7 @@ impl Courier {
             draw,
             silent: BTreeSet::new(),
             silences: 0,
+            dead: None,
             errand: None,
             petitions: 0,
             leader: None,
@@ -87,9 +93,16 @@ impl Courier {
 
     /// Whether nobody has answered for a while.
     pub fn is_lost(&self) -> bool {
-        self.silences > PATIENT_DOUBLINGS
-            || self.silent.len() > MANY_SILENT
-            || (self.leads && !self.silent.is_empty())
+        self.is_among_the_dead() || (self.leads && !self.silent.is_empty())
+    }
+
+    /// Whether so many ranks have been silent, and none merely late, that they are probably dead.
+    fn is_among_the_dead(&self) -> bool {
+        self.silences > PATIENT_DOUBLINGS || self.silent.len() > MANY_SILENT
+    }
+
+    fn remembers(&self, view: &View) -> bool {
+        view.roster_len() > LARGE_ROSTER && self.is_among_the_dead()
     }
 
     pub fn is_suspect(&self, view: &View, desk: &Desk, peer: PeerId) -> bool {
@@ -103,10 +116,20 @@ impl Courier {
         self.is_stale = true;
     }
 
-    /// Starts over with a new view's succession.
-    pub fn on_view(&mut self) {
-        self.forgive();
-        self.leads = false;
+    /// Starts over with the succession of `view`, which follows the version `before`.
+    ///
+    /// In a large roster it takes half a minute to get past dozens of dead ranks, and they keep
+    /// their places until a verdict. So a view that says nothing new of them forgives only the first.
+    pub fn on_view(&mut self, view: &View, before: ViewVersion) {
+        let remembers = self.remembers(view);
+        let is_unchanged = |peer| {
+            view.proposer() != Some(peer)
+                && view.member(peer).is_some_and(|it| it.is_up() && it.since <= before)
+        };
+        let stays = |at: &SocketAddr| view.peer_at(Endpoint::Peer(*at)).is_some_and(is_unchanged);
+        self.silent.retain(|at| remembers && stays(at));
+        self.dead.iter_mut().for_each(|(dead, _)| dead.retain(stays));
+        (self.is_stale, self.leads) = (true, false);
         self.missing.clear();
     }
 
@@ -145,9 +168,14 @@ impl Courier {
     ) {
         if desk.is_empty() {
             if self.repeat_at != Time::NEVER {
-                *self = Courier { petitions: self.petitions, ..Courier::new(self.draw) };
+                let dead = (self.remembers(view))
+                    .then(|| (core::mem::take(&mut self.silent), cx.now + MEMORY));
+                *self = Courier { petitions: self.petitions, dead, ..Courier::new(self.draw) };
             }
             return;
+        }
+        if let Some((dead, _)) = self.dead.take().filter(|(_, until)| cx.now < *until) {
+            self.silent = dead;
         }
         if let Some(errand) = self.errand.take_if(|errand| errand.deadline <= cx.now) {
             cx.mark("member-petition-unanswered");
@@ -216,7 +244,7 @@ impl Courier {
         let is_gathered = ranks.len() > tuning.direct_roster
             && earlier(gatherers).count() == gatherers
             && desk.is_leisurely();
-        // Each view forgives the silent, so without the count a cut link would be tried for ever.
+        // A view mostly forgives the silent, so without the count a cut link would be tried for ever.
         let draw = me.map_or(self.draw, |me| me.0 as usize).wrapping_add(self.silences as usize);
         let start = if is_gathered { draw % gatherers } else { 0 };
         let turn = ranks[start..gatherers].iter().chain(&ranks[..start]).chain(&ranks[gatherers..]);
@@ -258,5 +286,67 @@ impl Courier {
         for member in able.into_iter().take(HELPERS).filter_map(|&peer| view.member(peer)) {
             petition.send(cx, member.address);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::asks::{Ask, Dated, Origin};
+    use alloc::{boxed::Box, format, vec};
+    use selvedge_types::{FabricId, Incarnation, Outputs, Probe, Rng, Standing};
+    use selvedge_view::{Applicant, Founding, Grace, RULES};
+
+    fn applicant(id: u16) -> Applicant {
+        let (name, address) = (format!("p{id}").into(), ([127, 0, 0, 1], id).into());
+        Applicant { name, site: "s".into(), address, weight: 1, kinds: vec![] }
+    }
+
+    fn admit(id: u16, start: u64) -> Ask {
+        Ask::Admit {
+            applicant: Box::new(applicant(id)),
+            incarnation: Incarnation(start),
+            predecessor: (start > 1).then(|| Incarnation(start - 1)),
+            standing: Standing::Doubted,
+            rules: RULES,
+        }
+    }
+
+    fn after(view: &View, asks: impl IntoIterator<Item = Ask>) -> View {
+        view.prepare(asks.into_iter().filter_map(|ask| ask.edit(view)).collect()).1
+    }
+
+    /// How long rank 50 takes to lead for `ask`, if no earlier rank answers.
+    fn search(courier: &mut Courier, view: &View, start: Time, ask: Ask) -> Duration {
+        let (mut rng, probe, mut out) = (Rng::new(1), Probe::default(), Outputs::default());
+        let (sender, rng, out) = (Default::default(), &mut rng, &mut out);
+        let cx = &mut Cx { now: start, wall_ms: 0, sender, rng, probe: &probe, out };
+        let (mut desk, tuning, me) = (Desk::new(), Tuning::default(), Some(PeerId(50)));
+        courier.run(cx, view, me, &mut desk, &tuning);
+        desk.add(start, view, Dated { view: view.version(), ask }, Origin::Own, &tuning);
+        loop {
+            courier.run(cx, view, me, &mut desk, &tuning);
+            if courier.leads() {
+                return cx.now - start;
+            }
+            cx.now = courier.deadline();
+        }
+    }
+
+    #[test]
+    fn a_long_run_of_dead_ranks_is_not_searched_again_after_each_view() {
+        let (members, grace) = ((0..140).map(applicant).collect(), Grace::default());
+        let founding = Founding { fabric: FabricId(1), slots: 8, members, declared: vec![], grace };
+        let view = after(&View::found(founding).unwrap(), (0..140).map(|id| admit(id, 1)));
+        let mut courier = Courier::new(0);
+        let first = search(&mut courier, &view, Time(0), admit(100, 2));
+        assert!(first > Duration::from_secs(25));
+
+        let next = after(&view, [admit(100, 2), admit(7, 2)]);
+        courier.on_view(&next, view.version());
+        let is_suspect = |id| courier.is_suspect(&next, &Desk::new(), PeerId(id));
+        assert_eq!([0, 7, 8].map(is_suspect), [false, false, true]);
+        let second = search(&mut courier, &next, Time(0) + first, admit(101, 2));
+        assert!(second < Duration::from_secs(1));
     }
 }

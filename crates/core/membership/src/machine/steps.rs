@@ -93,14 +93,14 @@ impl Membership {
         if let Err(cause) = self.presence.on_view(&view, &mut self.notices) {
             return self.halt(cx, cause);
         }
-        let me = self.me();
+        let (me, before) = (self.me(), self.version());
         cx.sender = Sender { peer: me, view: view.version(), ..cx.sender };
         cx.emit(Event::ViewAdopted { version: view.version(), digest: view.digest() });
         (self.view, self.adopted_at, self.work_at) = (Some(view.clone()), Some(cx.now), Time(0));
         (self.voter, self.relay, self.lead) = (Voter::default(), Relay::default(), Lead::default());
         self.help_until = Time(0);
         self.desk.on_view(cx.now, &view);
-        self.courier.on_view();
+        self.courier.on_view(&view, before);
         self.roll_calls.tidy(cx.now, &self.tuning);
         if me.is_none() || view.proposer() != me {
             self.planner = None;
