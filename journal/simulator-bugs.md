@@ -107,15 +107,18 @@ outlasted 13 s. Every hole in the network healed, no leaver crashed, no role mig
 | Every peer that ever restarted has a doubted vote | Stuck views | Only a process that no view has admitted |
 | A fence's quorum is judged by the newest view | Late vouches by the holders of an earlier epoch | By the epoch in which they vouched |
 
-With all that, about one seed in 15,000 failed. Two were bugs of the product, and neither gave a wrong answer:
+With all that, about one seed in 20,000 failed. Three were bugs of the product, and none gave a wrong answer:
 
 | Failure | Cause | Fix |
 |---|---|---|
 | Of three peers one restarts and one stops. No view is agreed again, even by the operator's order. | The restarted process had taken a detour through the one that stopped. Only a listed process rechecked its detours, and it needed that very view to be listed. | Any member rechecks them (`detour-through-a-dead-peer.toml`). |
 | Healthy slots stay off their targets. | Moves that waited for a lost holder took no room only if no holder was ready. One had been, before another restarted. | They take none unless all that stay are ready (`half-ready-moves-starve-others.toml`). |
+| One of four peers leaves, it and another crash, and views wait for an operator. | The restarted leaver finished the vote on its own removal, and exited as it adopted that view, which nobody else knew. Only a listed process stayed to hand it on. | So does one that decided the view (`leaver-decides-its-own-removal.toml`). |
 
 One was the model's: a link reported the time that its frames waited for the CPU as unsent bytes, so a slow peer refused every read.
-The rest were checkers that did not know a refused leave, a bridge that nobody has heard of, or whom a refilled slot waits for.
+One is a limit that remains: only a peer that is up carries detours, so a hole whose one bridge has restarted can stop the view that would admit it.
+The rest were the sweep's own, such as checkers that did not know a refused leave, or whom a refilled slot waits for. The first excuse for the latter
+was too wide, which a unit test of the checker showed.
 
 Detours also healed the set piece for `longest-log-wins`, which 1,000 seeds then missed. Cutting the owner off a moment later caught it in 0 of 32
 aimed runs: its callers retried at the successor, whose log was then never the shorter. Cutting it from each peer but not from its clients, and resting

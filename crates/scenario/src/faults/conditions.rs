@@ -143,11 +143,13 @@ impl Conditions {
     pub fn connected(&self) -> Vec<bool> {
         let connected = self.serving(|machine| !machine.impairment.hinders());
         // One peer that no partial cut touches can carry frames for all the others. They may never
-        // hear of a joiner.
+        // hear of a joiner, and one that has restarted carries nothing until a view admits it.
         let is_whole = self.cuts.iter().all(|cut| cut.from.is_none());
         let is_bridge = |peer: usize| {
             let places = [Place::Peer(peer), Place::Clients(self.peers[peer].site)];
-            connected[peer] && !places.into_iter().any(|place| self.is_partly_cut(place))
+            connected[peer]
+                && !self.peers[peer].doubted
+                && !places.into_iter().any(|place| self.is_partly_cut(place))
         };
         if is_whole || (0..self.founders).any(is_bridge) {
             connected
