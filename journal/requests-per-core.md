@@ -164,11 +164,11 @@ helpers are taken, and a process with one core has none.
 | 1 MiB reads | A second | For each core-second | p99, ms |
 |---|---|---|---|
 | No helper | 2,928, 3,354, 3,369 | 982, 1,146, 1,147 | 49, 42, 42 |
-| Two | 4,103, 4,421, 4,634 | 692, 725, 733 | 30, 32, 29 |
+| **Two** | 4,103, 4,421, 4,634 | 692, 725, 733 | 30, 32, 29 |
 | Three | 4,393, 4,420, 4,432 | 673, 685, 660 | 30, 25, 26 |
-| **Two, and ring's AES-GCM** | 5,054, 5,039, 5,131 | 797, 809, 824 | 25, 25, 24 |
+| Two, and ring's AES-GCM | 5,054, 5,039, 5,131 | 797, 809, 824 | 25, 25, 24 |
 
-It is a trade: a third more throughput for a third less on each core, probably because the bytes move between cores' caches.
+It is a trade: a third more throughput for about a third less on each core, probably because the bytes move between cores' caches.
 It stayed because a peer below 128 MiB a second pays nothing, and the main job's peers send about 3.
 
 ## The cipher's library
@@ -183,11 +183,14 @@ for AVX2 alone, and ring has.
 | Write, 1 MiB | 206, 219, 203 | 240, 243, 244 |
 | Read, 1 MiB, on the busy Xeon | 755, 810 | 641, 734 |
 
-So the processor chooses. Those runs used rustls's `ring` feature, but with two providers compiled in, rustls panics
-wherever a user's program relies on its default one. The links therefore plug ring's cipher into the stock suite themselves,
-and a test has each library read the other's records.
+Those runs used rustls's `ring` feature. With two providers compiled in, rustls panics wherever a user's program
+relies on its default one. So `91bb4af` plugged ring's cipher into the stock suite by hand, and chose by the processor.
+**It was taken out again.** It meant owning a piece of TLS's record protection, and a path that only some machines
+run, which a quarter on some processors does not pay for. ring alone, in place of aws-lc, was not measured.
 
 ## Large writes are at the disk's limit
+
+These runs, and those of small reads, had ring's cipher. The baseline's did not.
 
 | Writes a second (and a core-second) | 64 KiB | 1 MiB |
 |---|---|---|
