@@ -125,3 +125,16 @@ through, and then everyone searched again. The test's eight seeds passed, but ot
 The second did little, because the view's maker had nothing left to ask, and so forgot, just before the rest reached it. In the
 one remaining failure that I looked at, no view came for 45 s. My guess is that the petitions ended at a peer which had yet to
 make the search itself. A petition could say whom its sender found silent; that is not built.
+
+## Getting past dead ranks
+
+A large roster tries at most eight silent ranks in 3.6 s, since silence there mostly means overload. With 44 of 140
+peers dead in the first ranks, 18 of 200 seeds had not recovered within a minute, and the regression's eight seeds had passed by luck.
+
+| Change | Seeds that fail, of 200 | The dead are marked down, median and most |
+|---|---|---|
+| A view no longer forgives the silent that it did not change | 4 | 41 s, over 67 s |
+| Also, each host that takes no dial lets four more ranks be tried at once | 0, and 0 of 400 | 36 s, 50 s |
+
+An overloaded host still takes a dial, so the second does not add to an overload. It is capped by the roster's size,
+and changes nothing above 2,048 members.

@@ -20,6 +20,11 @@ const MOST_DOUBLINGS: u32 = 6;
 pub(crate) const LARGE_ROSTER: usize = 128;
 const PATIENT_DOUBLINGS: u32 = 3;
 
+/// An overloaded host still takes a dial, so each that did not lets this many more ranks be tried
+/// at once, as long as the whole roster together would make no more dials than the limit.
+const RANKS_PER_DARK_HOST: usize = 4;
+const MOST_DIALS: usize = 16_384;
+
 /// This many unreachable ranks suggest that the view's addresses are out of date.
 const MANY_SILENT: usize = 32;
 
@@ -46,6 +51,8 @@ pub(crate) struct Courier {
     /// Addresses that have failed to answer since there were last no asks.
     silent: BTreeSet<SocketAddr>,
     silences: u32,
+    /// How many of the silent could not even be dialled, since a petition was last taken.
+    dark: usize,
     /// While there are no asks: many that were silent before, and until when that counts.
     dead: Option<(BTreeSet<SocketAddr>, Time)>,
     errand: Option<Errand>,
@@ -70,6 +77,7 @@ impl Courier {
             draw,
             silent: BTreeSet::new(),
             silences: 0,
+            dark: 0,
             dead: None,
             errand: None,
             petitions: 0,
@@ -143,13 +151,16 @@ impl Courier {
 
     pub fn on_taken(&mut self, id: u64, missing: Vec<PeerId>) {
         // Even a late answer shows that ranks are slow and not dead, so no more are tried at once.
-        self.silences = self.silences.min(PATIENT_DOUBLINGS);
+        (self.silences, self.dark) = (self.silences.min(PATIENT_DOUBLINGS), 0);
         if self.errand.take_if(|errand| errand.id == id).is_some() {
             (self.silences, self.leads, self.missing) = (0, false, missing);
         }
     }
 
     pub fn on_unreachable(&mut self, now: Time, address: SocketAddr, event: LinkEvent) {
+        let was_tried = self.silent.contains(&address)
+            || self.errand.as_ref().is_some_and(|errand| errand.greeted.contains(&address));
+        self.dark = self.dark.saturating_add(usize::from(was_tried && event == LinkEvent::Broken));
         if let Some(errand) = self.errand.as_mut().filter(|errand| errand.to == address)
             && (event == LinkEvent::Refused || !errand.is_patient)
         {
@@ -261,11 +272,13 @@ impl Courier {
             }
         };
         let deadline = cx.now + tuning.patience * (1 << waits);
+        let most = (MOST_DIALS / ranks.len()).min(1 << MOST_DOUBLINGS);
+        let count = self.dark.saturating_mul(RANKS_PER_DARK_HOST).min(most).max(1 << width);
         let mut addresses = turn
             .take_while(|&&peer| Some(peer) != me)
             .filter(|&&peer| !self.is_suspect(view, desk, peer))
             .filter_map(|&peer| Some(view.member(peer)?.address))
-            .take(1 << width);
+            .take(count);
         let Some(to) = addresses.next() else { return };
         let greeted: Vec<_> = addresses.collect();
         greeted.iter().for_each(|&address| MembershipMessage::Hello.send(cx, address));
