@@ -87,3 +87,19 @@ Seed 1 on the default model, at `d70f502` and then at `2cd8d10` or `0d88313`.
 | `crashes.toml`: without an owner | 0.35 s | 0.38 s |
 | `overload.toml`: requests served | 271,500 | 268,800 |
 | `rolling-restart.toml`: storm p99 | 139 ms | 139 ms |
+
+## Small hot chunks
+
+On 1,000 one-core machines, 418,000 chunk reads were refused as overloaded. About seven holders were swamped, mostly by 4 KiB
+chunks, while the rest idled. Reading the router gave two causes, and we added a third measure.
+
+- A read was kept back for its holders' bars before its cache was chosen. So caches stopped helping just when they were needed.
+- A chunk's share was counted in bytes, though a read's packets cost as much as 32 KiB. A small chunk needed 2% of all reads to be cached.
+- A chunk that is read a third time while a holder has a bar now goes through a cache, whatever its share.
+
+`scenarios/hot-holders.toml` has packets about twice as costly as the fit. With all three changes, its p99 went from 959 to 246 ms, and
+refusals from 3,825 to 354 of 1.26 million. The first three seconds are still slow, while callers learn which chunks are hot.
+The three were not measured apart, nor live.
+
+With packets of 400 µs and five peers to a core, or 500 µs and one, some peer was still views behind 60 s after the load, before
+and after the changes. We did not trace that.

@@ -46,8 +46,11 @@ const BULK_CELLS: usize = 4096;
 /// A chunk is bulky once its share of the bytes is that of this many peers: twice its holders'.
 const PEERS_WORTH: u64 = 6;
 
+/// A read costs its holder about as much as this many more bytes would, for the packets.
+const READ_BYTES: u32 = 32 << 10;
+
 /// Fewer reads than this may be chance, and a cache would only add a hop.
-const LEAST_READS: u16 = 3;
+pub(crate) const LEAST_READS: u16 = 3;
 
 /// Which chunks draw a large share of the bytes that this caller reads. In a large fabric, a large
 /// chunk swamps its holders long before it has many of the reads.
@@ -75,6 +78,7 @@ impl Bulk {
 
     /// Counts a chunk that has been read.
     pub fn add(&mut self, now: Time, hash: &Hash, bytes: u32) {
+        let bytes = bytes.saturating_add(READ_BYTES);
         self.cells.resize(BULK_CELLS, Cell::default());
         let periods = (now - self.halved).as_secs() / BULK_PERIOD.1.as_secs();
         if self.reads >= BULK_PERIOD.0 || periods > 0 {

@@ -1,6 +1,7 @@
 //! Reading a chunk: the nearest healthy holder, then the next, until one has it or a quorum lacks it.
 
 use super::Run;
+use crate::heat::LEAST_READS;
 use selvedge_types::net::Lane;
 use selvedge_types::operation::{Done, Outcome};
 use selvedge_types::request::{Ask, Refusal, Request};
@@ -26,7 +27,6 @@ impl Get {
         let first = run.contacts.is_untried();
         if first {
             run.health.count_read();
-            self.cache = self.choose_cache(run);
             if let Some(cache) = self.cache.take_if(|cache| config.has_member(*cache)) {
                 run.ask(cache, config.epoch, Ask::Get(self.hash), Bytes::new());
                 return None;
@@ -68,8 +68,14 @@ impl Get {
     }
 
     /// One of a few nearby peers that every caller at this site picks for this chunk.
-    fn choose_cache(&self, run: &mut Run) -> Option<PeerId> {
-        let warmth = u64::from(self.heat / run.tuning.hot_reads.max(1));
+    pub fn choose_cache(&self, run: &mut Run) -> Option<PeerId> {
+        // Holders that are overloaded are spared any chunk that is read again and again.
+        let now = run.cx.now;
+        let spares = self.heat >= LEAST_READS && run.health.knows_of_bars(now) && {
+            let holders = run.view.slot(self.hash.slot(run.view.slot_count())).up;
+            holders.iter().any(|&peer| run.health.was_overloaded(now, peer))
+        };
+        let warmth = u64::from(self.heat / run.tuning.hot_reads.max(1)).max(spares.into());
         if warmth == 0 || run.view.roster_len() < CACHING_ROSTER {
             return None;
         }

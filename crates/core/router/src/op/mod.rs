@@ -89,6 +89,12 @@ impl Task {
 
     /// Sends what is missing. Returns the outcome if there is one by now.
     pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
+        // This comes first, since a read that has a cache does not depend on its holders' bars.
+        if let Task::Get(get) = self
+            && run.contacts.is_untried()
+        {
+            get.cache = get.choose_cache(run);
+        }
         match overload::admit(self, run) {
             Ok(true) => {}
             Ok(false) => return None,

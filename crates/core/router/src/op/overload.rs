@@ -76,8 +76,10 @@ fn is_shut_out(task: &Task, run: &mut Run) -> bool {
     let role = match task {
         Task::Get(get) => {
             let up = view.slot(get.hash.slot(view.slot_count())).up;
+            let has_failed =
+                |cache| run.contacts.heard(cache).is_some_and(|it| it != Heard::Nothing);
             return up.iter().any(|&peer| run.would_refuse(peer))
-                && get.cache.is_none_or(|cache| run.contacts.heard(cache) != Some(Heard::Nothing))
+                && get.cache.is_none_or(has_failed)
                 && up.iter().all(|&peer| run.would_refuse(peer) || run.is_lost_on(peer));
         }
         Task::Put(put) => {

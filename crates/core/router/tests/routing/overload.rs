@@ -4,8 +4,8 @@ use crate::caller::Caller;
 use selvedge_router::Tuning;
 use selvedge_types::net::LinkEvent;
 use selvedge_types::operation::{Done, Failure, Operation};
-use selvedge_types::request::Say;
-use selvedge_types::{Bytes, Duration, PeerId};
+use selvedge_types::request::{Ask, Say};
+use selvedge_types::{Bytes, Duration, Hash, PeerId};
 
 fn put(number: usize) -> Operation {
     Operation::Put { bytes: Bytes::copy_from_slice(&number.to_le_bytes()), fence: None }
@@ -66,6 +66,17 @@ fn one_request_tries_a_failed_link_and_the_rest_follow_its_answer() {
     caller.answer(&trials[0], Say::Stored);
     caller.wait(25);
     assert!(caller.sent::<19>().iter().all(|sent| sent.to == peer));
+}
+
+#[test]
+fn a_chunk_whose_holders_refuse_everything_is_read_through_a_cache() {
+    let mut caller = Caller::warm(90, 3, 1);
+    caller.bar = u16::MAX;
+    caller.submit(put(0));
+    caller.sent::<3>().iter().for_each(|sent| caller.answer(sent, Say::Stored));
+    (0..10).for_each(|_| caller.submit(Operation::Get(Hash::of(b"popular"))));
+    let sent = caller.drain();
+    assert!(sent.len() >= 5 && sent.iter().all(|it| matches!(it.request.ask, Ask::GetCached(_))));
 }
 
 #[test]
