@@ -213,10 +213,12 @@ impl<'a> Case<'a> {
     }
 
     /// Whether a write quorum of `slot` is gone. Nothing less excuses an unreadable chunk, since
-    /// serving one takes neither a new view nor a trusted disk.
+    /// serving one takes neither a new view nor a trusted disk. But holders that were replaced
+    /// while away stay gone until a view takes them back.
     pub fn has_lost_quorum(&self, slot: SlotId) -> bool {
         let (lost, fewest) = self.losses(slot, &self.conditions.connected());
-        lost.len() * 2 > fewest
+        let is_incomplete = self.evidence.placements.incomplete.binary_search(&slot).is_ok();
+        lost.len() * 2 > fewest || (is_incomplete && !self.connected.contains(&true))
     }
 
     /// Whether the run ends with more taken from `slot` than the promises allow for, so that its
