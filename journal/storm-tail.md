@@ -88,6 +88,11 @@ Seed 1 on the default model, at `d70f502` and then at `2cd8d10` or `0d88313`.
 | `overload.toml`: requests served | 271,500 | 268,800 |
 | `rolling-restart.toml`: storm p99 | 139 ms | 139 ms |
 
+Live, `lanternway-small.toml` ran on a machine busy with other work, in development builds, with its data in memory. In turn,
+`e0b0680` gave 146 ms calm and 145 ms in the storm, `d70f502` gave 155 and 158, and `e0b0680` again 215 and 226 as the other work grew.
+No request failed. In five earlier pairs on a saturated machine, p99s ran from 146 ms to 10 s, and the newer build's storm
+was the worse in three. So these runs can't resolve a small difference.
+
 ## Small hot chunks
 
 On 1,000 one-core machines, 418,000 chunk reads were refused as overloaded. About seven holders were swamped, mostly by 4 KiB
