@@ -73,6 +73,25 @@ class Load:
         for done in visits:
             done.result()
 
+    @contextmanager
+    def rush(self, gateways: list[int], name: str) -> Iterator[None]:
+        """Adds clients that read one chunk so often that peers begin to cache it."""
+        over = threading.Event()
+
+        def read(peer: int) -> None:
+            with closing(Client(self._fabric, self._history)) as client:
+                while not over.wait(0.01):
+                    client.get(peer, name)
+
+        with ThreadPoolExecutor(2 * len(gateways)) as pool:
+            readers = [pool.submit(read, peer) for peer in gateways * 2]
+            try:
+                yield
+            finally:
+                over.set()
+        for done in readers:
+            done.result()
+
     def stop(self) -> None:
         """Lets no new request begin."""
         self._over.set()

@@ -1,5 +1,6 @@
 """Episodes in which faults overlap each other, or a crowd of clients."""
 
+from ..blake3 import blake3
 from .stage import Episode, Stage
 
 
@@ -108,6 +109,22 @@ def _rotation(on: Stage) -> None:
         on.fabric.take_token()
 
 
+def _hot_chunk(on: Stage) -> None:
+    """A chunk is popular before it exists. It is then stored, and any one peer dies or pauses."""
+    data = on.rng.randbytes(2000)
+    victim, *gateways = on.rng.sample(on.peers, 3)
+    fault, undo = on.rng.choice(
+        [(on.fabric.kill, on.fabric.start), (on.fabric.pause, on.fabric.resume)]
+    )
+    with on.load.rush(gateways, blake3(data)), on.unnoticed("a chunk is hot", gateways):
+        on.sleep(2, 3)
+        on.probes.client.put(victim, data, "recovery")
+        on.sleep(2, 3)
+        fault(victim)
+        on.sleep(11, 12)
+    undo(victim)
+
+
 def _refusals(on: Stage) -> None:
     """A crowd waits for a majority, which returns just as the gateways give up."""
     gateways = on.minority()
@@ -139,6 +156,7 @@ EPISODES: dict[str, Episode] = {
     "rot": _rot,
     "torn-copy": _torn_copy,
     "rotation": _rotation,
+    "hot-chunk": _hot_chunk,
     "refusals": _refusals,
     "overload": _overload,
 }
