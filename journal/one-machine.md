@@ -90,13 +90,13 @@ profile had no peak, and the site's roles were back after about 5 s. By then hun
 sync take 3 s, so their roles moved too, and each such view cost everyone again. At 8,000 a second the
 machine stayed saturated to the end of the run, so overload can still feed on itself here.
 
-Stalls in more than 16 sites at once now move no role, which has not been measured live. Three times slower pacing of fresh proofs was tried
+Stalls in more than 16 sites at once now move no role. Three times slower pacing of fresh proofs was tried
 too, and dropped because it lapsed proofs in the modelled pause storm.
 
 The simulator had no processor or disk that peers share, so it could show none of this. It
 [has them now](host-model.md).
 
-## The pause storm
+## The first pause storm
 
 A view costs this machine seconds of saturation, so one false verdict in a pause storm could have fed
 itself as the site restart did. It was run once, at `616924c`, with 4,000 peers and 2,000 requests a second.
@@ -108,3 +108,100 @@ longest role gap was 4.04 s. Chunk reads, which any holder can answer, had a p99
 
 The founding took 54.7 s, against 50 s at `db2f8fb`. The site restart was not repeated, so its figures
 above predate the change to stalls.
+
+## What a view change really cost
+
+The guess was fsyncs and levelling: 4,000 votes, 4,000 records of the decision, and 14,700 slots to level.
+The profile said only that the machine was moving small frames. Writing to links took 29% and reading them 23%,
+the whole core 11% and syncs 4%. So a temporary counter sorted the frames that peers sent by kind, and charged each
+dial to the frame that caused it. This is `5ba4f49` at 4,000 requests a second, in thousands:
+
+| Frames | Calm, a second | In each of the 5 s after the view |
+|---|---|---|
+| Pings and pongs of polls | 12 | 105 to 225 |
+| Counts, asked and given | 8 | 112 to 199 |
+| Proofs, asked, given and put off | 6 | 23 to 42 |
+| Levelling | 0 | 54, once |
+| Calls to vote, votes and the decision | 0 | 21, once |
+
+So the guess was wrong. Proofs of majority contact were about 85% of the storm. 910 activations each wanted a
+fresh proof, late answers brought in more relays, and every group was polled up to 28 times a second. The simulator had
+hidden it, since there the first round succeeds. The proofs were rewritten to keep one round in flight, in `1c64b31`.
+
+| Commit | What had changed | Rate | Longest gap | The median role was back after | Views |
+|---|---|---|---|---|---|
+| `d6611b4` | | 2,000 | 6.5 s | 5.2 s | 16 |
+| `d6611b4` | | 8,000 | 14.4 s | 12.0 s | 17 |
+| `3b39eb1` | Paced levelling, fewer fsyncs | 2,000 | 10.7 s | 1.6 s | 8 |
+| `89aca24` | The proofs, and the founding below | 8,000 | 1.66 s | 1.5 s | 10 |
+
+The first two ran under `perf` and without link-time optimisation, and the last with the counter. The third shows
+that removing the suspected costs was no cure. The first roles came back sooner, and the storm then lasted longer.
+
+**Fewer fsyncs were still worth having.** A decided view and a levelled slot are records that nothing waits for.
+They now ride with the next commit, or go after 2 to 6 s in a fabric of 4,000. Votes and seals are synced as before.
+While the site returned, disk writes fell from 20,000 to 25,000 a second to 11,000 to 17,000. The price is
+a longer window in which a power cut loses those records, which costs a repeated decision or a wait, and no answer.
+
+**Half of the return's views were the runner's.** It saved the fault file once for each restart, behind the
+busy disk, so the returns meant for 3 s took 11 s and 14 views. With one save for each batch they took 7.
+
+## Founding broke again
+
+Detours and the new proofs both react to a late answer by trying other peers, and on one machine each
+new link is a handshake on the same processors.
+
+| Commit | Founding, in a fresh VM and then again | What the counter showed |
+|---|---|---|
+| `d5f1105` | Nothing in 60 s; 117 s | Levelling dialled 18,000 times a second |
+| `b0c1784` | No end to the run in 240 s; 39 s, with over 200 false verdicts | Searches for detours dialled 6,700 times a second, and the watch up to 9,000 |
+| `89aca24` | 31 s, with a few peers still marked down; 23 s, with none | Detours and hedges dialled next to nothing |
+
+A fresh VM is slower, probably because its host has yet to supply the memory: clearing pages led its profile.
+Later runs touched 80 GB first.
+
+| Option | Outcome |
+|---|---|
+| **Spread a new peer's first comparisons over 40 s**, role slots first | Kept. They open 200,000 links that nothing needs yet |
+| Skip those comparisons | Not built. A failover would pay for the handshake, and a detour would find no standing links |
+| **Try first the peers that share a slot with both ends of a detour** | Kept. Two peers of 4,000 have two such fellows on average. In a pause storm, searches went from 7,000 dials a second to too few to list |
+| Take late answers as the sign of overload | Not built. A peer that resumes from a pause answers late too, and slower hedging would then lapse proofs |
+| A fixed long timeout at founding | Not built. A question that reaches a relay before its view is dropped, so every founding would wait it out |
+| **Timeouts that grow with the time since a mass start**, until the proof and the neighbours are steady | Kept, as `rush.rs` |
+
+The first version of the last could not tell slow from dead. In a simulated restart of 140 peers with 44 dead, the
+verdicts took 27 s where they had taken 14, and a regression scenario failed. The allowance is now also bounded by three
+times the slowest answer and by the roster's size, which gives 13 s.
+
+## Pauses on busy processors
+
+At 15,000 requests a second and `d5f1105`, the pause storm overloaded the machine for good, and 20,841 of 420,000
+requests failed. A handback left over from a bad founding set it off, and searches for detours to peers that were
+only paused kept it going. Later runs at lower rates found two more faults:
+
+- A peer that was paused for 3 s in the middle of a write took its disk for stalled, and gave up its roles.
+  It now leaves its own pause out.
+- With 16 busy processes and 8,000 requests a second, six peers were marked down. A pause of 4 s leaves the detector
+  350 ms, and the runner read 4,000 files between two signals. It now reads 64. The next two runs had no view, with the
+  machine up to 100% busy, but they ran at 4,000 a second in a warmed VM. So the runner is a suspect, and not convicted.
+
+## Memory
+
+Decoding a view built every list twice, and the allocator kept the first copy. Decoding straight into the pages took
+a lone peer of 4,000 from 8.7 to 7.0 MB of its own. In the whole fabric an ordinary peer went from 11.9 to 8.4 MB, along with
+other changes, and from 23.9 to 20.6 MB resident.
+
+| Tried on the lone peer | Resident | Outcome |
+|---|---|---|
+| The development build | 19.2 MB | |
+| Purging free pages at once | 19.0 MB | Dropped |
+| A release build with fat link-time optimisation and one codegen unit | 16.4 MB | Dropped. It still misses 15 MB with no links at all, and the build took 3.4 minutes on a busy machine |
+
+Ordering the program's functions so that a peer maps fewer shared pages might reach the figure. It would free no memory, so it was not built.
+
+## What is left
+
+A returning site takes eight or nine views back to back, and each is 4,000 synced votes on one disk. Requests take 2 to 4 s
+for those 10 s. In one run of three, 27 peers' writes passed the 3 s limit, the rule for scattered stalls did not
+catch them, and 57 roles moved. The next thing to try is a rest after each view that is not urgent, as long as that view's vote took.
+It would lengthen the time to one view, which is at 2.4 to 3.6 s of the 5 s allowed.
