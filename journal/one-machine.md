@@ -120,7 +120,7 @@ dial to the frame that caused it. This is `5ba4f49` at 4,000 requests a second, 
 |---|---|---|
 | Pings and pongs of polls | 12 | 105 to 225 |
 | Counts, asked and given | 8 | 112 to 199 |
-| Proofs, asked, given and put off | 6 | 23 to 42 |
+| Proofs, asked, given and put off | 6 | 20 to 42 |
 | Levelling | 0 | 54, once |
 | Calls to vote, votes and the decision | 0 | 21, once |
 
@@ -140,7 +140,7 @@ that removing the suspected costs was no cure. The first roles came back sooner,
 
 **Fewer fsyncs were still worth having.** A decided view and a levelled slot are records that nothing waits for.
 They now ride with the next commit, or go after 2 to 6 s in a fabric of 4,000. Votes and seals are synced as before.
-While the site returned, disk writes fell from 20,000 to 25,000 a second to 11,000 to 17,000. The price is
+While the site returned, disk writes fell from 20,000 to 25,000 a second to 11,000 to 17,000, with paced levelling in the same step. The price is
 a longer window in which a power cut loses those records, which costs a repeated decision or a wait, and no answer.
 
 **Half of the return's views were the runner's.** It saved the fault file once for each restart, behind the
@@ -164,7 +164,7 @@ Later runs touched 80 GB first.
 |---|---|
 | **Spread a new peer's first comparisons over 40 s**, role slots first | Kept. They open 200,000 links that nothing needs yet |
 | Skip those comparisons | Not built. A failover would pay for the handshake, and a detour would find no standing links |
-| **Try first the peers that share a slot with both ends of a detour** | Kept. Two peers of 4,000 have two such fellows on average. In a pause storm, searches went from 7,000 dials a second to too few to list |
+| **Try first the peers that share a slot with both ends of a detour** | Kept. Two peers of 4,000 have two such fellows on average. In a pause storm, searches went from 7,000 dials a second at 15,000 requests to under 100 at 10,000 |
 | Take late answers as the sign of overload | Not built. A peer that resumes from a pause answers late too, and slower hedging would then lapse proofs |
 | A fixed long timeout at founding | Not built. A question that reaches a relay before its view is dropped, so every founding would wait it out |
 | **Timeouts that grow with the time since a mass start**, until the proof and the neighbours are steady | Kept, as `rush.rs` |
@@ -175,8 +175,8 @@ times the slowest answer and by the roster's size, which gives 13 s.
 
 ## Pauses on busy processors
 
-At 15,000 requests a second and `d5f1105`, the pause storm overloaded the machine for good, and 20,841 of 420,000
-requests failed. A handback left over from a bad founding set it off, and searches for detours to peers that were
+At 15,000 requests a second and `d5f1105`, the pause storm overloaded the machine to the end of the run, and 20,841 of 420,000
+requests failed. A handback left over from a bad founding seems to have set it off, and searches for detours to peers that were
 only paused kept it going. Later runs at lower rates found two more faults:
 
 - A peer that was paused for 3 s in the middle of a write took its disk for stalled, and gave up its roles.
