@@ -193,10 +193,11 @@ impl Runner<'_> {
         let view = self.checkers.chain.newest().clone();
         while let Some(action) = self.director.as_mut().and_then(|d| d.poll(now, &*view)) {
             self.carry_out(action);
+            // A resumed process runs at once, and the next action may end it.
+            self.observe();
         }
         let awaited = self.director.iter().flat_map(Director::awaited);
         self.world.shared.armed = awaited.map(Into::into).collect();
-        self.observe();
     }
 
     fn conclude(mut self, is_whole: bool) -> Result<Run, Error> {
