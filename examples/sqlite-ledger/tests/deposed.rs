@@ -32,6 +32,14 @@ fn the_database_refuses_an_owner_that_slept_through_its_replacement() {
     assert_eq!(book(5), old);
     eventually("the second effect", || fabric.log(owner).contains("brings booking 2"));
     fabric.signal(owner, "STOP");
+    // On a busy machine a thread may run on after the signal, and would take the lock.
+    let threads = format!("/proc/{}/task", fabric.peer(owner)["pid"]);
+    eventually("the pause", || {
+        std::fs::read_dir(&threads).unwrap().all(|thread| {
+            let status = std::fs::read_to_string(thread.unwrap().path().join("status"));
+            status.is_ok_and(|status| status.contains("T (stopped)"))
+        })
+    });
     database.execute_batch("ROLLBACK").unwrap();
 
     eventually("a new owner", || fabric.json(&["peers", "--down"])["peers"][0].is_object());
@@ -39,6 +47,7 @@ fn the_database_refuses_an_owner_that_slept_through_its_replacement() {
     assert!(new > old);
     eventually("the new owner's bookings", || bookings().len() == 3);
 
+    assert_eq!(bookings()[1], (15, new), "the owner applied its effect before it stopped");
     fabric.signal(owner, "CONT");
     eventually("the refusal", || fabric.log(owner).contains(&format!("refused generation {old}")));
     assert_eq!(bookings(), [(10, old), (15, new), (16, new)]);
