@@ -19,7 +19,7 @@ each owner's group from its number.
 - **Groups fell one by one, and hardly any came back.** One of the 64 kept its proofs to the end, so a majority
   could be counted throughout.
 - **The processors were not the limit.** From 6 to 14 s the median relay's machine was 59% busy and the median
-  other one 54%. None was over 75%.
+  other one 54%. None was over 75%. [A later run](many-machines.md#1000-machines-again) put this in doubt: such a machine is full at about 70%, and the rest shows as stolen time.
 - **The relays' machines jammed.** From 10 to 15 s, a quarter of the owners among a group's first five peers had a
   median read of over 0.84 s, and a tenth of over 3.9 s. For the next five peers those figures were 0.12 and 0.15 s.
   The records don't show what jammed first. We suspect the machine's tunnel.

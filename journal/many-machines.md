@@ -1,8 +1,8 @@
 # Going from one machine to 1,000
 
-The simulator passed `lanternway.toml`, which says nothing of real disks and networks. We went up in
-steps of 12, 104 and 1,000 one-core machines, at the same load for each peer. The figures and the method are in
-[docs/scale.md](../docs/scale.md). The last step failed, and most of this page is about why.
+The simulator passed `lanternway.toml`, which says nothing of real disks and networks. We went up twice, at the same load
+for each peer. The first attempt, in steps of 12, 104 and 1,000 one-core machines, failed at the last. [The second](#the-second-attempt) added the missing step,
+and passed there. [docs/scale.md](../docs/scale.md) has its figures and the method.
 
 ## 12 machines: the tools broke
 
@@ -56,11 +56,9 @@ We read the clients' records with a scratch program, since `report` prints only 
 | A request saw less than one that had ended | Every conflict is between two machines, and none within one client. The same two requests conflict in two runs 165 s apart. One fixed offset for each machine explains all of a run's conflicts, with a spread of 33, 58, 60 and 73 ms in the four runs. We had allowed 50 ms. The offsets are inferred: the clocks were not measured. |
 | Acknowledged writes were not read back | 1,059, 699 and 2,774 in the first three runs. They are values in lists that stayed unavailable for 25 s, and 33 chunks that did. None was called absent. The machines are gone, so they can't be shown to have survived. |
 
-The first is a false alarm that `report` still has: it should not count on the preload of a client whose record is missing.
+The first was a false alarm: `report` should not count on the preload of a client whose record is missing.
 
 ### What the fabric did badly
-
-None of this is fixed.
 
 - **Majority contact lapsed under load.** It was the cause of 69% of the failures at 150,000 requests a second, and writes
   began to fail 6 s before the site did. At 15,000 a second, with a fifth of the peers pausing, 1% of chunk writes failed.
@@ -91,3 +89,66 @@ of 5% of 400 peers each lose their links to a quarter of the others for 50 s. At
 47 and 48 s without an owner, and about 1% of all requests failed. No answer was wrong and no write was lost. Most failures were
 "too few of the slot's holders are up", so peers that only some observers can't reach are being marked down, and come back, again
 and again. That is where to start.
+
+## The second attempt
+
+### First, tools that can prove something
+
+The first run could not say whether a write was lost, so the tools came before any machine.
+
+| Problem | Options | Choice |
+|---|---|---|
+| A missing record made 39,206 false alarms, and only a warning | Have each record list its preloaded hashes, 6.4 MB a run; or work out the missing client's share | The second. The report now fails with `evidence`, since exit code 0 would claim what was not checked |
+| 191 of 255 clients quit over a late preload | Go on preloading under the load, with a time for each acknowledgement; or stop at the start time | Stop, and list the rest as never acknowledged. On 1,000 machines this saved 57 clients of one run |
+| A list unavailable for 25 s was lost for good | Wait longer; or make the read-back repeatable | Both. The record is saved with everything unread, and each read-back strikes items off |
+| Clocks were assumed within 50 ms, and were up to 73 ms apart | A wider allowance; measured offsets; measured bounds with a fitted offset | The last |
+
+A reading of a peer's clock is only good to a round trip, which was 82 to 122 ms here. Allowing that between every pair of requests would be sound, but weaker
+than the 50 ms it replaced. Using the midpoint would be strict but unsound, since the two ways may differ. So the check asks whether *one* offset for each host, within its bounds,
+explains all of the run's requests. That is a system of difference constraints, and relaxation solves it. What is left is drift: twelve machines drifted up to 4 ms from another in
+two minutes, so 5 ms is allowed. No run has raised a linearizability flag since.
+
+### 12, 24 and 104 machines
+
+The first run failed because one peer never started: its port was taken, and we had not read `host`'s output. The checker named that peer.
+At `a1d85a3`, 40 peers still missed the storm target, with 132 and 234 ms. With [levelling paced](storm-tail.md), 400 peers had 182 and 181 ms.
+
+The same 400 peers cost about as much on 24 three-core machines as on 104 one-core ones: 3,460 and 3,270 requests for each core-second. A machine with 17 peers and a client was 31% busy. So
+255 such machines could hold everything, and up to 256 the provider keeps every link open.
+
+### 255 machines: the step that was skipped
+
+It passed at the first try, at `1c64b31`: no failure in 9 million requests, and 0.71 s without an owner. Founding took 3 s. It showed two faults that no smaller run had made plain.
+
+- **The p99 was 388 ms, calm or not.** It was all large chunk writes on links that had never carried one. [Widening the first window](first-window.md) mended that.
+- **After a cut healed, roles waited 4.7 s.** The cut peers had their proofs within a second, but were readmitted over six views.
+
+At `46cbf15`, on other machines, the p99 was 145 ms calm and 144 ms in the storm. After the cut healed, 94% of the peers were back within 1.4 s, and the longest wait for an owner in that run was 3.09 s.
+The peers' CPU was half as much again as before, 73 cores against 49. The clients' rose alike and the tunnels' by a tenth, so some of it is the machines. One run of each can't rule out a regression.
+
+### 1,000 machines again
+
+We expected holes in the network to be the danger again, and pinged between all pairs to tell the provider's faults from ours. The holes were there before any peer ran: 1,056 of 471,446 pings were lost,
+and two machines lacked about half of their links. Our 40 pings a second from each machine kept a million tunnels open, and may have caused some; we cut them to 10 before the load. [Detours](detours.md) and the
+[new proofs](lapsed-proofs.md) coped. At 15,000 requests a second and with peers pausing, no request failed and no peer was marked down, where the first attempt had 1.4% of failures and 65 views.
+
+At 150,000 it failed for a reason that we had dismissed after the test on 104 machines.
+
+| Seconds 2 to 14 | 104 machines | 255 machines, at `1c64b31` | 1,000 machines |
+|---|---|---|---|
+| Median machine busy | 25% | 38% of three cores | 62% |
+| Requests for each core-second of the peers | 3,270 | 3,040 | 1,540 |
+| Lost pings | 0 | 0 | 1.2% |
+
+Each machine did about the work that it had among 104, at two and a half times the cost, and we don't know how much of that is the tunnel's and how much the cost of 1.3 million seldom used links. These machines also never show more than about 75% busy: the rest
+appears as stolen time. The holders of the hottest keys stood at 67% busy and 33% stolen, and the hot peer itself got 2 to 7% of the core. The first attempt's machines reached the same 66 and 32%, which we had read as having room to spare.
+
+| What failed | Evidence |
+|---|---|
+| Three hot roles | `list/0`, `list/3` and `list/9` were 35,706 of the sample's 36,036 failed role reads. Single peers were marked silent and came back, about one a second |
+| Hot small chunks | Seven peers counted 131,000 to 464,000 reads each, retries included. The mean was 2,200 |
+
+Hot chunks now go to caches sooner, which only the simulator has shown to help. The hot roles are not mended. Refusing a request does not help when receiving it is the cost, so the callers would have to send less, and a saturated owner should not be replaced by a holder that will fare no better.
+
+Three faults were our own. The site came back 6 s late, because commands were slow to reach the machines. We started the pause storm and the cut on a fixed schedule, so some events were gathered too late for their reports, and we did not keep the peers' events to run those reports again.
+And twice we loaded a fabric with 16 peers a core while it was still founding, which took up to 46 s there, and so measured the founding instead of the packet size.
