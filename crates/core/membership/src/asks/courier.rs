@@ -67,6 +67,8 @@ pub(crate) struct Courier {
     leads: bool,
     repeat_at: Time,
     repeats: u32,
+    /// What overload may add to an exchange.
+    pub allowance: Duration,
     /// Whose votes the view waits for, according to whoever last took this peer's asks.
     pub missing: Vec<PeerId>,
 }
@@ -86,6 +88,7 @@ impl Courier {
             leads: false,
             repeat_at: Time::NEVER,
             repeats: 0,
+            allowance: Duration::ZERO,
             missing: Vec::new(),
         }
     }
@@ -271,7 +274,10 @@ impl Courier {
                 (self.silences.min(if is_large { PATIENT_DOUBLINGS } else { MOST_DOUBLINGS }), 0)
             }
         };
-        let deadline = cx.now + tuning.patience * (1 << waits);
+        // A small roster's patience does not double, so overload would have it greet every rank.
+        let may_wait = !is_large && !desk.for_views().any(|dated| dated.ask.is_urgent());
+        let allowance = if may_wait { self.allowance } else { Duration::ZERO };
+        let deadline = cx.now + tuning.patience * (1 << waits) + allowance;
         let most = (MOST_DIALS / ranks.len()).min(1 << MOST_DOUBLINGS);
         let count = self.dark.saturating_mul(RANKS_PER_DARK_HOST).min(most).max(1 << width);
         let mut addresses = turn

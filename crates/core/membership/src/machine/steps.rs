@@ -147,6 +147,7 @@ impl Membership {
             self.desk.sweep(cx.now);
             self.explain_wait(cx, &view);
             due = due.min(self.seek_return(cx, &view)).min(self.bid_farewell(cx, &view));
+            self.courier.allowance = self.watch.allowance();
             self.courier.run(cx, &view, self.presence.id, &mut self.desk, &self.tuning);
             due = due.min(self.propose(cx, &view)).min(self.press_decisions(cx));
             due = due.min(self.relay.deadline()).min(self.desk.sweep_at);
