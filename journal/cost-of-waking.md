@@ -111,3 +111,10 @@ use up the waker and leave the next result waiting. It had about 0.5% to gain.
 
 The cost is about 90 µs for each switch, and two of the five switches are for frames that the protocols need. What
 lowers it is load: one build took 360 to 490 µs while the busy machine was saturated, and 590 to 700 while it was not.
+
+## The end result is a loss
+
+`46cbf15` and `c25b401` ran the whole main job in turn on the quiet machine. The peers took 267, 272 and 252 s of CPU against
+244, 251 and 239. So the frames saved here are outweighed by something among the many changes in between, which was
+not found. Busy peers' reads of 64 KiB also fell, from 19,300 to 14,900 a core-second. One suspect there is the helpers that
+[send for a busy loop](requests-per-core.md#threads-that-help-to-send). The next step is to bisect, with fabrics side by side.
