@@ -94,7 +94,8 @@ impl Chunks {
             let chunks = self.acknowledged.get(&slot).into_iter().flatten();
             for (hash, body, _) in chunks.filter(|(.., version)| *version < old.placed) {
                 if let Some(peer) = new.holders.iter().find(|peer| has(peer, body) == Some(false))
-                    && old.up.iter().any(|peer| is_source(peer, hash, body))
+                    // One that the slot goes on to wait for keeps its copy, and hands it over later.
+                    && old.up.iter().any(|it| !new.missing.contains(it) && is_source(it, hash, body))
                     // A late frame may bring a source a chunk for which the slot still waits.
                     && !(self.awaited.get(&slot).is_some_and(|awaited| awaited.contains(hash))
                         && new.missing.iter().any(|peer| has(peer, body) == Some(true)))
