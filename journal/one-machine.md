@@ -182,14 +182,14 @@ only paused kept it going. Later runs at lower rates found two more faults:
 - A peer that was paused for 3 s in the middle of a write took its disk for stalled, and gave up its roles.
   It now leaves its own pause out.
 - With 16 busy processes and 8,000 requests a second, six peers were marked down. A pause of 4 s leaves the detector
-  350 ms, and the runner read 4,000 files between two signals. It now reads 64. The next two runs had no view, with the
-  machine up to 100% busy, but they ran at 4,000 a second in a warmed VM. So the runner is a suspect, and not convicted.
+  350 ms, and the runner read 4,000 files between two signals. It now reads 64. The next three runs had no view, one of
+  them with the same load and one with the machine 100% busy. But their VMs were warmed too, so the runner is a suspect, and not convicted.
 
 ## Memory
 
 Decoding a view built every list twice, and the allocator kept the first copy. Decoding straight into the pages took
-a lone peer of 4,000 from 8.7 to 7.0 MB of its own. In the whole fabric an ordinary peer went from 11.9 to 8.4 MB, along with
-other changes, and from 23.9 to 20.6 MB resident.
+a lone peer of 4,000 from 8.7 to 7.0 MB of its own. In the whole fabric an ordinary peer went from 11.9 to 8.0 MB, along with
+other changes, and from 23.9 to 20.3 MB resident.
 
 | Tried on the lone peer | Resident | Outcome |
 |---|---|---|
