@@ -33,7 +33,12 @@ pub(crate) fn restarted_near_a_loss(topology: &Topology, timeline: &Timeline) ->
     {
         let absences = connected.iter().zip(connected.iter().skip(1));
         troubles.extend(absences.map(|((_, left), (back, _))| (left, back)));
-        let gone_at = connected.iter().last().map(|(_, to)| to).filter(|&to| to != Time::NEVER);
+        // A joiner may be lost without ever having counted as connected.
+        let joins =
+            |action: &Action| matches!(action, Action::Join { peer: it, .. } if *it == peer);
+        let joined_at = || timeline.iter().find(|(_, action)| joins(action)).map(|&(at, _)| at);
+        let gone_at = connected.iter().last().map(|(_, to)| to).or_else(joined_at);
+        let gone_at = gone_at.filter(|&to| to != Time::NEVER);
         losses.extend(
             gone_at.filter(|_| !last.is_leaving_in_reach(peer)).map(|at| (at, at + SETTLE)),
         );

@@ -91,14 +91,17 @@ impl Chunks {
                     || world.node(node_of(before, *peer)).peer().is_some_and(|it| it.holds(hash));
                 has(peer, body) == Some(true) && (old.missing.is_empty() || holds())
             };
+            // A missing holder hands a chunk over later if no running holder had it when the move
+            // began, or if it went missing by this very move. A source may have got it meanwhile.
+            let is_owed_by = |peer: &PeerId, hash: &Hash, body: &[u8]| {
+                let was_awaited = self.awaited.get(&slot).is_some_and(|it| it.contains(hash));
+                (was_awaited || !old.missing.contains(peer)) && has(peer, body) == Some(true)
+            };
             let chunks = self.acknowledged.get(&slot).into_iter().flatten();
             for (hash, body, _) in chunks.filter(|(.., version)| *version < old.placed) {
                 if let Some(peer) = new.holders.iter().find(|peer| has(peer, body) == Some(false))
-                    // One that the slot goes on to wait for keeps its copy, and hands it over later.
-                    && old.up.iter().any(|it| !new.missing.contains(it) && is_source(it, hash, body))
-                    // A late frame may bring a source a chunk for which the slot still waits.
-                    && !(self.awaited.get(&slot).is_some_and(|awaited| awaited.contains(hash))
-                        && new.missing.iter().any(|peer| has(peer, body) == Some(true)))
+                    && old.up.iter().any(|peer| is_source(peer, hash, body))
+                    && !new.missing.iter().any(|peer| is_owed_by(peer, hash, body))
                 {
                     let (version, node) = (after.version(), node_of(before, *peer));
                     let detail = format!(
