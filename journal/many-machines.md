@@ -126,6 +126,15 @@ It passed at the first try, at `1c64b31`: no failure in 9 million requests, and 
 At `46cbf15`, on other machines, the p99 was 145 ms calm and 144 ms in the storm. After the cut healed, 94% of the peers were back within 1.4 s, and the longest wait for an owner in that run was 3.09 s.
 The peers' CPU was half as much again as before, 73 cores against 49. The clients' rose alike and the tunnels' by a tenth, so some of it is the machines. One run of each can't rule out a regression.
 
+So we ran `1c64b31` and `8faf223` in turn on one set of 12 machines, each time with 40 fresh peers and 30 s of calm load at 1,500 requests a second.
+
+| Requests for each core-second of the peers | `1c64b31` | `8faf223` | Change in the mean |
+|---|---|---|---|
+| Seconds 2 to 14 | 2,993, 2,734, 2,836, 2,702 | 2,699, 2,785, 2,686, 2,810 | -2.5% |
+| Seconds 18 to 30 | 3,061, 3,111, 2,961, 2,844 | 2,853, 2,836, 2,863, 3,086 | -2.8% |
+
+One build's runs differ by up to 11%, so a loss of a few percent may or may not be real. A loss of a third would have shown, unless it needs thousands of peers.
+
 ### 1,000 machines again
 
 We expected holes in the network to be the danger again, and pinged between all pairs to tell the provider's faults from ours. The holes were there before any peer ran: 1,056 of 471,446 pings were lost,
