@@ -30,7 +30,7 @@ const STALE: Duration = Duration::from_secs(10);
 const GRUDGE: Duration = Duration::from_secs(1);
 
 /// For how long a peer's bar is believed. After that a request is sent, if only to be refused.
-const BAR_LIFE: Duration = Duration::from_millis(500);
+pub(crate) const BAR_LIFE: Duration = Duration::from_millis(500);
 
 /// A queue is hedged against for at most one read in so many, after a burst of `HEDGE_BURST`.
 const READS_PER_HEDGE: u32 = 32;

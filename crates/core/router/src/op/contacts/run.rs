@@ -2,7 +2,7 @@
 
 use super::{ATTEMPT_BITS, Contact, Contacts, Heard, LAST_ATTEMPT, attempt_of};
 use crate::allowance::Allowance;
-use crate::health::{Health, Rank, WIDE_AREA};
+use crate::health::{BAR_LIFE, Health, Rank, WIDE_AREA};
 use crate::{Counters, Tuning};
 use arrayvec::ArrayVec;
 use selvedge_types::net::{Endpoint, Lane};
@@ -94,7 +94,8 @@ impl Run<'_, '_> {
     pub fn would_refuse(&self, peer: PeerId) -> bool {
         match self.contacts.of(peer) {
             Some(contact) if contact.heard == Heard::Nothing => false,
-            Some(contact) if contact.busy => true,
+            // The refusal lapses, or waiting for a silent peer would keep this one from being asked.
+            Some(contact) if contact.busy && self.cx.now < contact.again + BAR_LIFE => true,
             _ => self.health.bars(self.cx.now, peer, self.contacts.claim.priority),
         }
     }
