@@ -124,6 +124,10 @@ Detours also healed the set piece for `longest-log-wins`, which 1,000 seeds then
 aimed runs: its callers retried at the successor, whose log was then never the shorter. Cutting it from each peer but not from its clients, and resting
 the writes, caught 0 of 32 in one site, where levelling mends the old log first, and 30 of 32 over a 60 ms round trip.
 
+Four fresh ranges of 100,000 followed, which [the manual](../docs/simulator.md#fresh-seeds) lists. Narrower excuses have a price: three of
+the first seven failures were the checkers' or the simulator's own, and a fourth probably is. The move check took two tries, because the first
+only discounted the holder that went missing, and the incoming holder had just fetched one chunk from it.
+
 ## False alarms
 
 - A run could end milliseconds after repair made room for a joiner, which then seemed not to converge. Runs now wait
