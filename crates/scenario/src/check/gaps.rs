@@ -40,6 +40,7 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
         }
         sound
     });
+    let damaged = track(|conditions| conditions.peers.iter().map(|peer| peer.damaged).collect());
 
     let evidence = case.evidence;
     for (role, tenures) in (0..).zip(tenures(case)) {
@@ -60,7 +61,7 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
         // A slot that lost a quorum of its earlier holders is incomplete, whoever holds it now.
         let ever =
             history().flat_map(|(from, _, holders)| no_quorum(&holders, &sound, from, Time::NEVER));
-        let awaited = missing(history(), &sound).into_iter();
+        let awaited = missing(history(), &sound, &damaged).into_iter();
         let mut ever =
             ever.chain(awaited.flat_map(|(peer, from, to)| no_quorum(&[peer], &sound, from, to)));
         let gap = longest(&mut now).map(|(from, to)| to - from).unwrap_or_default();
@@ -78,11 +79,13 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
     }
 }
 
-/// The holders that a slot waited for, each from when until it was a holder again. One that was
-/// away handed nothing over if a second was replaced with it, or the slot was waiting already.
+/// The holders that a slot waited for, each from when until it was a holder again with its disk.
+/// One that was away handed nothing over if a second was replaced with it, or the slot was waiting
+/// already.
 fn missing(
     mut history: impl Iterator<Item = (Time, Time, Vec<usize>)>,
     sound: &[Spans],
+    damaged: &[Spans],
 ) -> Vec<(usize, Time, Time)> {
     let mut missing: Vec<(usize, Time, Time)> = Vec::new();
     let Some((mut since, _, mut old)) = history.next() else { return missing };
@@ -93,7 +96,10 @@ fn missing(
         if old.len() < 2 && !was_waiting {
             old.clear();
         }
-        for (_, _, to) in missing.iter_mut().filter(|(peer, ..)| new.contains(peer)) {
+        let is_back = |peer: usize| {
+            new.contains(&peer) && !damaged.get(peer).is_some_and(|it| it.contains(at))
+        };
+        for (_, _, to) in missing.iter_mut().filter(|(peer, ..)| is_back(*peer)) {
             *to = at.min(*to);
         }
         missing.extend(old.into_iter().map(|peer| (peer, at, Time::NEVER)));

@@ -61,6 +61,10 @@ impl Spans {
         overlapping.map(move |span| (span.0.max(from), span.1.min(to)))
     }
 
+    pub fn contains(&self, at: Time) -> bool {
+        self.touches(at, Time(at.0 + 1))
+    }
+
     pub fn touches(&self, from: Time, to: Time) -> bool {
         self.within(from, to).next().is_some()
     }

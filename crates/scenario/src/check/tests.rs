@@ -363,6 +363,24 @@ fn a_slot_refilled_after_two_losses_may_stay_without_an_owner() {
 }
 
 #[test]
+fn a_missing_holder_ends_the_wait_only_if_it_comes_back_with_its_disk() {
+    let after = |disk| {
+        let mut run = Run::new();
+        run.act(2000, Action::Kill(0));
+        run.act(2000, Action::Pause(1));
+        run.evidence.placements.record(ms(5000), &OneSlot([2, 3, 4]));
+        run.act(6000, Action::Start { peer: 0, disk });
+        run.act(6000, Action::Resume(1));
+        (0..5).for_each(|peer| run.adopt(7000, peer, 2));
+        run.evidence.placements.record(ms(8000), &OneSlot([0, 2, 3]));
+        run.evidence.placements.record(ms(9000), &OneSlot([0, 1, 2]));
+        run
+    };
+    after(Disk::Kept).breaks(Promise::Liveness, "no owner from 7.000 s");
+    after(Disk::Empty).passes();
+}
+
+#[test]
 fn an_owner_acts_until_its_orderly_stop_is_over() {
     let mut run = Run::new();
     run.act(2000, Action::Stop(0));

@@ -79,6 +79,7 @@ pub fn unrecovered(world: &World, checkers: &Checkers, outlook: &Outlook) -> Opt
         let mut held = outlook.connected.iter().map(|&node| checkers.chain.held_by(node));
         return held.any(|held| held != version).then(|| "peers hold different views".into());
     }
+    let is_up = |node| view.find(world.shared.names.of(node)).is_some_and(|peer| view.is_up(peer));
     for &node in &outlook.connected {
         let name = world.shared.names.of(node);
         let held = checkers.chain.held_by(node);
@@ -91,7 +92,7 @@ pub fn unrecovered(world: &World, checkers: &Checkers, outlook: &Outlook) -> Opt
         if is_joiner && roster > 1 && view.up_count() * 2 <= roster + 1 {
             continue;
         }
-        if !view.find(name).is_some_and(|peer| view.is_up(peer)) {
+        if !is_up(node) {
             return Some(format!("{name} is running, and view {version} does not have it up"));
         }
     }
@@ -115,7 +116,13 @@ pub fn unrecovered(world: &World, checkers: &Checkers, outlook: &Outlook) -> Opt
         ));
     }
     outlook.connected.iter().find_map(|&node| {
-        let mut waiting = world.status(node)?.waiting.into_iter();
+        let status = world.status(node)?;
+        if is_up(node) && !status.admitted {
+            return Some(format!(
+                "peer-{node} is running, and view {version} lists another process"
+            ));
+        }
+        let mut waiting = status.waiting.into_iter();
         let stuck = waiting.find(|waiting| outlook.must_work(view, &view.slot(waiting.slot)))?;
         Some(format!("peer-{node} has not caught up: {stuck:?}, {:?}", view.slot(stuck.slot)))
     })

@@ -21,12 +21,8 @@ impl Runner<'_> {
         let Some(twin) = self.twin().filter(|_| is_calm && !outlook.connected.is_empty()) else {
             return Ok(());
         };
-        let name = self.rng.pick(&outlook.connected);
-        // Of two processes that both ask to succeed a dead one, either may win.
-        if !self.world.status(name).is_some_and(|status| status.admitted) {
-            return Ok(());
-        }
         self.begin("twin");
+        let name = self.rng.pick(&outlook.connected);
         self.fleet.start_as(&mut self.world, twin, name, &view);
         let runs = |run: &mut Self| {
             let process = run.world.node(twin).process.as_ref();
