@@ -98,6 +98,16 @@ were a torn index file with no segment beside it: once because the segment was r
 (seed 293) because the segment had never been synced. Reading the peer's side found a third fault:
 sealing a damaged segment erased the evidence before the peer had recorded it.
 
+A later reading by a non-author found three more, each shown by a test before it was fixed. No sweep could have:
+the simulator's reads never fail, and the first needs rot between two particular restarts.
+
+- Sealing also erased a torn end, which after an orderly stop is the only sign of rot in the last list. If that
+  process ended before it was admitted, the next one spent the stop token and was trusted without those names.
+  The evidence is now kept until admission.
+- A journal that could not read a file used its batch numbers again. A later start that could read it took the
+  newer batches for repeats, and dropped durable records without a word. Numbers now jump past an unread file.
+- One failed read of a journal file blanked the peer. It is now tried three times, as a segment's is.
+
 Two bugs first planted here (hiding damage, and taking a silent holder for one with no body) were
 not caught by sweeps of 389 seeds. A sweep damages one disk, and both need a second loss to matter. Ordinary
 tests check those two behaviours, and the planted ones are now an ignored failed sync and a trusted page cache.
@@ -105,5 +115,5 @@ tests check those two behaviours, and the planted ones are now an ignored failed
 ## Known limits
 
 - Deleting both files of a segment is not noticed. Only the doubt that follows a crash covers it.
-- A journal can't open on a full disk, since it must write its last block again. Segments can.
+- After a crash a journal can't open on a full disk, since it must write its last block again. Segments can.
 - Compaction and the scrubber go in order of name, not of place, which would be slow on a spinning disk.

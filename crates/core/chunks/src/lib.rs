@@ -200,7 +200,8 @@ impl Chunks {
         self.holder.store.was_torn()
     }
 
-    /// Says that the user has durably recorded the damage. Until then every start reports it.
+    /// Says that no later start needs to hear of the damage or the torn end. Until then every
+    /// start reports them, and no space is reclaimed.
     pub fn accept_damage(&mut self, cx: &mut Cx) {
         self.holder.store.accept_damage(cx);
     }

@@ -32,6 +32,9 @@ pub const PLANTED: &[&str] = &[
     "segment-trusts-page-cache",
 ];
 
+/// How often a start tries a read before it calls the file damaged.
+const READ_TRIES: u8 = 3;
+
 /// Why a file operation did not give what was asked for.
 fn cause(result: Result<DiskReply, DiskError>) -> String {
     result.map_or_else(|error| error.to_string(), |_| "the disk gave another kind of reply".into())

@@ -6,6 +6,7 @@ use selvedge_types::{Duration, Rng};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tuning {
     /// A journal starts a new file past this size. Replay reads one whole file at a time.
+    /// At most 256 MiB.
     pub journal_file_bytes: u64,
     /// One group commit takes no more once it has this many bytes. At most 64 MiB.
     pub batch_bytes: usize,

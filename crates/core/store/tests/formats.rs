@@ -63,7 +63,7 @@ fn format_1_opens() {
     }
     let mut journal = journal(&mut rig.bench);
     let record = |text: &'static str| JournalNotice::Record(text.into());
-    let opened = JournalNotice::Opened { empty: false, clean: true, damaged: false };
+    let opened = JournalNotice::Opened { empty: false, damaged: false };
     assert_eq!(run(&mut rig.bench, &mut journal), [record("one"), record("two"), opened]);
     assert!(!rig.reopen() && !rig.store.was_torn());
     assert!((0..5).all(|number| rig.reads_back(number)));

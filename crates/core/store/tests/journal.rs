@@ -9,7 +9,6 @@ use selvedge_types::{Bytes, Event, Time};
 struct Found {
     records: Vec<Bytes>,
     empty: bool,
-    clean: bool,
     damaged: bool,
 }
 
@@ -32,8 +31,8 @@ fn open(bench: &mut Bench, tuning: &Tuning) -> (Journal, Found) {
     loop {
         match journal.poll().expect("the journal opens") {
             JournalNotice::Record(record) => records.push(record),
-            JournalNotice::Opened { empty, clean, damaged } => {
-                return (journal, Found { records, empty, clean, damaged });
+            JournalNotice::Opened { empty, damaged } => {
+                return (journal, Found { records, empty, damaged });
             }
             JournalNotice::Durable => panic!("nothing was appended"),
         }
@@ -143,7 +142,7 @@ fn rot_after_a_clean_end_is_never_silent() {
         bench.disk.rot("");
         let (mut journal, found) = open(&mut bench, &tuning);
         let all: Vec<_> = (0..20).map(record).collect();
-        assert!(all.starts_with(&found.records) && !found.clean, "seed {seed}");
+        assert!(all.starts_with(&found.records), "seed {seed}");
         assert_eq!(found.damaged, found.records.len() < 20, "seed {seed}");
 
         // Later records follow the survivors, and the damage shows until a checkpoint.
@@ -175,16 +174,14 @@ fn a_missing_file_is_damage() {
 }
 
 #[test]
-fn a_clean_end_counts_once() {
+fn a_closed_journal_opens_on_a_full_disk() {
     let mut bench = Bench::new(1);
     let records = vec![record(7), Bytes::new(), record(1)];
     let (name, parts) = Journal::file_of("test", &records);
     assert!(parts.iter().any(|part| part.as_ptr() == records[0].as_ptr()));
     bench.disk.insert(&name, &parts);
-    for clean in [true, false] {
-        let expected = Found { records: records.clone(), clean, ..Found::default() };
-        assert_eq!(open(&mut bench, &Tuning::default()).1, expected);
-    }
+    bench.disk.full = true;
+    assert_eq!(open(&mut bench, &Tuning::default()).1, Found { records, ..Found::default() });
 }
 
 #[test]
@@ -221,4 +218,31 @@ fn a_later_format_stops_the_peer_and_is_left_alone() {
     settle(&mut bench, &mut journal);
     assert!(matches!(&bench.out.events[..], [Event::Fatal(why)] if why.contains("format 2")));
     assert_eq!((journal.poll(), bench.disk.files().count()), (None, 1));
+}
+
+#[test]
+fn one_failed_read_is_not_damage() {
+    let (mut bench, tuning) = (Bench::new(1), Tuning::default());
+    let (mut journal, _) = open(&mut bench, &tuning);
+    write(&mut bench, &mut journal, 0..3);
+    bench.disk.failing_reads = 1;
+    let records = (0..3).map(record).collect();
+    assert_eq!(open(&mut bench, &tuning).1, Found { records, ..Found::default() });
+}
+
+#[test]
+fn a_file_that_can_be_read_again_never_hides_what_was_written_without_it() {
+    for later in 11..20 {
+        let (mut bench, tuning) = (Bench::new(1), Tuning::default());
+        let (mut journal, _) = open(&mut bench, &tuning);
+        write(&mut bench, &mut journal, 0..3);
+        bench.disk.failing_reads = u32::MAX;
+        let (mut journal, found) = open(&mut bench, &tuning);
+        assert!(found.damaged && found.records.is_empty());
+        bench.disk.failing_reads = 0;
+        write(&mut bench, &mut journal, 10..later);
+        let (_, found) = open(&mut bench, &tuning);
+        assert!(found.damaged, "{} records were lost unnoticed", later - 10);
+        assert_eq!(found.records, [0, 1, 2].map(record));
+    }
 }

@@ -68,6 +68,7 @@ fn acknowledged_chunks_survive_crashes_failures_drops_and_compaction() {
                 rig.bench.crash();
             }
             assert!(!rig.reopen(), "seed {seed} reported damage");
+            rig.store.accept_damage(&mut rig.bench.cx());
             for &number in held.union(&wanted) {
                 assert_ne!(rig.lookup(number), Presence::Absent, "seed {seed}");
             }
@@ -127,6 +128,26 @@ fn a_bad_list_before_a_good_one_is_damage_and_costs_only_its_own_names() {
         rig.wait(MINUTE);
         assert!(!rig.reopen());
         assert!((2..5).all(|number| rig.reads_back(number)));
+    }
+}
+
+/// After an orderly stop such a tail is rot, and a process may end before it has acted on that.
+#[test]
+fn a_bad_last_list_is_reported_by_every_start_until_it_is_accepted() {
+    for kept in [0, 2] {
+        let mut rig = Rig::new(1, Tuning::default());
+        assert!((0..kept).all(|number| rig.keep(number)));
+        let offset = rig.bench.disk.bytes();
+        assert!(rig.keep(9));
+        rig.bench.disk.flip("chunks-000000001.seg", offset + 45);
+        for _ in 0..2 {
+            assert!(!rig.reopen() && rig.store.was_torn());
+            assert_eq!(rig.lookup(9), Presence::Absent);
+            rig.wait(MINUTE);
+        }
+        rig.store.accept_damage(&mut rig.bench.cx());
+        rig.wait(MINUTE);
+        assert!(!rig.reopen() && !rig.store.was_torn());
     }
 }
 

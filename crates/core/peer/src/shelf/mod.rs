@@ -117,6 +117,9 @@ impl Shelf {
         }
         if self.chunks_opened == Some(Standing::Blank) {
             self.blank_at = Some(self.replicas.journal.last());
+        } else {
+            // A torn end only overrules a stop token, and this admission has spent that.
+            self.chunks.accept_damage(cx);
         }
         // The journal stays damaged until it has been written again.
         if self.roles_opened == Some(Standing::Blank) {

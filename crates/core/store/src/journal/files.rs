@@ -35,6 +35,7 @@ pub(super) struct Files {
     untidy: bool,
     marking: Option<Start>,
     reading: Option<u64>,
+    failed_reads: u8,
     /// The file that takes the next write, and its durable size.
     open: u64,
     open_name: SmolStr,
@@ -52,6 +53,7 @@ impl Files {
             untidy: false,
             marking: None,
             reading: None,
+            failed_reads: 0,
             open: 0,
             open_name: SmolStr::default(),
             open_bytes: 0,
@@ -102,11 +104,22 @@ impl Files {
     /// Starts to read the next file, if there is one.
     pub fn read_next(&mut self, cx: &mut Cx) -> bool {
         let from = File::Log(self.reading.map_or(self.start.file, |file| file + 1));
-        let Some((&File::Log(file), &size)) = self.sizes.range(from..).next() else { return false };
-        self.reading = Some(file);
-        let len = u32::try_from(size).unwrap_or(u32::MAX);
-        self.ask(cx, Job::Read, DiskOp::Read { file: self.reading().1, offset: 0, len });
+        let Some((&File::Log(file), _)) = self.sizes.range(from..).next() else { return false };
+        (self.reading, self.failed_reads) = (Some(file), 0);
+        self.read(cx);
         true
+    }
+
+    /// Starts a failed read again, unless it has been tried often enough.
+    pub fn read_again(&mut self, cx: &mut Cx) -> bool {
+        self.failed_reads += 1;
+        (self.failed_reads < crate::READ_TRIES).then(|| self.read(cx)).is_some()
+    }
+
+    fn read(&self, cx: &mut Cx) {
+        let (number, file) = self.reading();
+        let len = u32::try_from(self.sizes[&File::Log(number)]).unwrap_or(u32::MAX);
+        self.ask(cx, Job::Read, DiskOp::Read { file, offset: 0, len });
     }
 
     pub fn reading(&self) -> (u64, SmolStr) {

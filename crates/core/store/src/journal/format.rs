@@ -57,6 +57,11 @@ pub(super) fn is_sane(number: u64) -> bool {
     number < 1 << 62
 }
 
+/// A number above that of any batch in `file` or before it, since no file has room for 2^24.
+pub(super) fn past(file: u64) -> u64 {
+    (file + 1).min(1 << 37) << 24
+}
+
 pub(super) fn site(file: u64, offset: u64) -> Site {
     Site { magic: *b"SvJ", file, offset }
 }

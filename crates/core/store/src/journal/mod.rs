@@ -28,8 +28,6 @@ pub enum JournalNotice {
     Opened {
         /// There was no record.
         empty: bool,
-        /// The last process closed the journal, and nothing is missing.
-        clean: bool,
         /// Records that were durable are gone. Replay gave those before the first one lost, then
         /// any appended since the damage was first reported. Every start reports it again until
         /// a checkpoint ends.
@@ -174,7 +172,8 @@ impl Journal {
         self.push(Item::EndCheckpoint);
     }
 
-    /// Appends the mark of a clean end, which counts as a record. A later append undoes it.
+    /// Appends the mark of a clean end, which counts as a record. It proves that the batch before
+    /// it was durable, so rot there is reported and the next start has nothing to write again.
     pub fn close(&mut self) {
         self.push(Item::Close);
     }
@@ -292,9 +291,13 @@ impl Journal {
                 return;
             }
             self.empty &= self.notices.len() == before;
+        } else if self.files.read_again(cx) {
+            return;
         } else {
             cx.warn(format!("can't read {name}: {}", crate::cause(result)));
             replay.damaged = true;
+            // A later start may read the file, and must not take new batches for repeats of its.
+            replay.highest = replay.highest.max(format::past(file));
         }
         self.read_next(cx);
     }
@@ -303,7 +306,7 @@ impl Journal {
         if self.files.read_next(cx) {
             return;
         }
-        let Some(Replay { last, highest, unproven, clean, damaged }) = self.replay.take() else {
+        let Some(Replay { last, highest, unproven, damaged }) = self.replay.take() else {
             return;
         };
         (self.head, self.highest) = (last, highest);
@@ -311,10 +314,10 @@ impl Journal {
             cx.mark("journal-damaged");
             cx.warn(format!("the {} journal has lost records", self.files.prefix()));
         }
-        let opened = JournalNotice::Opened { empty: self.empty, clean: clean && !damaged, damaged };
+        let opened = JournalNotice::Opened { empty: self.empty, damaged };
         // The last batch may be only in the page cache, even after a sync that failed, so it is
-        // written again rather than synced. After a clean end, an empty batch cancels the mark.
-        match unproven.or_else(|| clean.then(|| self.chain(&[]))) {
+        // written again rather than synced.
+        match unproven {
             Some(batch) => {
                 self.opened = Some(opened);
                 self.commit = Some(self.commit_of(batch, cx.now));

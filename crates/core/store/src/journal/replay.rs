@@ -15,7 +15,6 @@ pub(super) struct Replay {
     pub highest: u64,
     /// The last batch replayed, while nothing proves that it was ever synced.
     pub unproven: Option<Batch>,
-    pub clean: bool,
     pub damaged: bool,
 }
 
@@ -30,7 +29,6 @@ impl Replay {
     ) -> bool {
         let mut at = 0;
         while let Some(rest) = bytes.get(at..).filter(|rest| !rest.is_empty()) {
-            self.clean = false;
             let Some((skipped, header)) = Header::find(rest, format::site(file, at as u64)) else {
                 cx.mark("journal-torn-tail");
                 break;
@@ -59,7 +57,6 @@ impl Replay {
         }
         self.highest = self.highest.max(number);
         if number == previous && number == self.last {
-            self.clean = true;
             self.unproven = None;
         } else if number <= self.last {
             cx.mark("journal-batch-repeated");

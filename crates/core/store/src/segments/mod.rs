@@ -155,7 +155,8 @@ impl<T> Segments<T> {
         self.torn
     }
 
-    /// Says that the user has durably recorded the damage. Until then every start reports it.
+    /// Says that no later start needs to hear of the damage or the torn end. Until then every
+    /// start reports them, and no space is reclaimed.
     pub fn accept_damage(&mut self, cx: &mut Cx) {
         if core::mem::take(&mut self.keeps_evidence) {
             self.upkeep.review_by(cx.now);
@@ -364,7 +365,7 @@ impl<T> Segments<T> {
             cx.warn("a damaged segment has lost the names of some chunks".into());
         }
         self.opening = Some(recovery.damaged);
-        (self.torn, self.keeps_evidence) = (recovery.torn, recovery.damaged);
+        (self.torn, self.keeps_evidence) = (recovery.torn, recovery.torn || recovery.damaged);
         self.writer.segment = recovery.highest + 1;
         self.holdings = recovery.finish(self.slots);
         self.upkeep.salvage_by(cx.now);

@@ -12,9 +12,6 @@ use selvedge_types::{Cx, Hash, SmolStr};
 /// How many segments are read at once.
 const AT_ONCE: usize = 8;
 
-/// How often a failing read is tried.
-const TRIES: u8 = 3;
-
 /// The reading of one segment.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Scan {
@@ -124,7 +121,7 @@ impl Recovery {
                     Seal::Due(scan.proven.iter().copied().chain(names).collect())
                 }
             },
-            _ if scan.failures + 1 < TRIES => {
+            _ if scan.failures + 1 < crate::READ_TRIES => {
                 return Scan { failures: scan.failures + 1, ..scan }.read(cx, jobs);
             }
             _ if scan.index_size.is_some() => return self.without_index(cx, jobs, scan),
