@@ -61,6 +61,9 @@ majority, so no holder was ever asked. `put-ignores-fence` can't show here: a de
 chunks that were committed, and the new owner stores the same bytes. So a holder's refusal of a stale
 chunk write rests on the simulator alone.
 
+The later checks were each made to fail on live peers by changing the checker's side: pauses of over 5 s
+broke `no-verdict`, a fresh key in place of a reused one broke `guards`, and a limit of 6 s broke `deadline`.
+
 ## What it found
 
 1. **A drain cost a copy.** Draining one of three peers left every slot with two holders, so the
@@ -102,6 +105,8 @@ chunk write rests on the simulator alone.
    request. With TCP resets in place of drops, live peers looked crashed. There were 888 views in 36 s,
    and requests failed for the whole cut. Since 3343157 the same episode takes 0 to 9 views and fails
    no request. The simulator had only ever dropped frames.
+10. **A removed peer that never learnt of it.** Started from a folder that was older than its removal, it ran for
+    ever. Every member refused its links, so it could not fetch the view that would have ended it. The episode is `ghost`.
 
 It saw no wrong answer and no lost write from a normal build.
 
@@ -113,7 +118,10 @@ It saw no wrong answer and no lost write from a normal build.
 - Overload was hard to make. Stopping peers for 99% of the time, and then giving them the scraps of
   one core, drew no refusal from 500 clients: clients that wait for each answer make no growing queue.
   Padding their appends to 900 KB drew 1,779 in one episode, 687 of them "the peer is overloaded".
-- It failed again, 506 times, when a peer restarted behind a cut and was first seen at version 0,
+- `hot-role` first reported requests with no answer for 30 s. They had gone to the starved holders' own gateways. One peer
+  was printing the backtrace of a courier's panic, on 1% of a core, and another was taking a file of several MiB. Backtraces are now off,
+  and that episode alone lets a starved gateway hang. At 9% of a core the holders had failed no request at all, so they get less.
+- `minority-views` failed 506 times when a peer restarted behind a cut and was first seen at version 0,
   before it had read view 26 from its disk. Views that the minority had shown before now count as known.
   Neither form of the check looked at views decided in the cut's first 3 s. Now the minority may be at
   most one view ahead of what the other side says next.

@@ -14,6 +14,10 @@ from .history import BROKEN, HUNG, UNSENT, History, Request, Sighting
 # A gateway gives up after 10 s, and no peer is paused for longer than 15 s.
 PATIENT_S = 30.0
 _LARGEST_HASHED = 2048
+# A courier rejects, or panics at, a value that begins so.
+DOOMS = {"reject-": 409, "panic-": 500}
+# Each value of this list is sent with ballast, which the history leaves out.
+HEAVY, _BALLAST = "list/heavy", "." * 900_000
 
 
 class Client:
@@ -58,7 +62,9 @@ class Client:
         """Appends a value, which is also the key if there is one."""
         request = Request("append", peer, 0, target=role, value=value, owed=owed)
         request.keyed, request.retry = keyed, retry
-        body = json.dumps({"value": value}).encode() + b" " * self.padding
+        request.doom = next((code for word, code in DOOMS.items() if value.startswith(word)), 0)
+        body = json.dumps({"value": value + _BALLAST * (role == HEAVY)}).encode()
+        body += b" " * self.padding
         self._record(request, "POST", f"/v1/roles/{role}/append", body)
         if role.startswith("courier/"):
             # A courier answers only once it has stored the value, so the call is a put as well.
@@ -74,6 +80,8 @@ class Client:
         request = Request(kind, peer, 0, target=role, first=first, owed=owed)
         body = json.dumps({} if first is None else {"from": first}).encode()
         self._record(request, "POST", f"/v1/roles/{role}/read", body)
+        if role == HEAVY and request.ok:
+            request.answer["values"] = [v.removesuffix(_BALLAST) for v in request.answer["values"]]
         return request
 
     def look(self, peer: int, subject: str) -> dict[str, Any]:
@@ -91,13 +99,21 @@ class Client:
         """Gives an operator's order about the peer called `name`, and returns the status."""
         return self._exchange(peer, "POST", f"/v1/peers/{name}/{order}", b"", {})[0]
 
+    def trespass(self, peer: int, path: str, headers: dict[str, str], due: int) -> None:
+        """Posts what must be turned down with the status `due`."""
+        status = self._exchange(peer, "POST", path, b'{"value": "trespass"}', headers)[0]
+        if status != due:
+            self._history.let_through.append(
+                f"peer {peer} answered {path} with {status}, not {due}"
+            )
+
     def _record(self, request: Request, method: str, path: str, body: bytes | None) -> None:
         headers = {"Idempotency-Key": request.value} if request.keyed else {}
         request.start = time.monotonic()
-        request.status, generation, answer = self._exchange(
-            request.peer, method, path, body, headers
-        )
+        request.status, head, answer = self._exchange(request.peer, method, path, body, headers)
         request.end = time.monotonic()
+        request.retry_after = "retry-after" in head
+        generation = head.get("selvedge-generation", "")
         request.generation = int(generation) if generation.isdecimal() else None
         if request.kind == "get" and request.ok:
             request.value = _digest(answer)
@@ -107,21 +123,22 @@ class Client:
 
     def _exchange(
         self, peer: int, method: str, path: str, body: bytes | None, headers: dict[str, str]
-    ) -> tuple[int, str, bytes]:
+    ) -> tuple[int, dict[str, str], bytes]:
         link, authorization = self._links[peer], {"Authorization": f"Bearer {self._fabric.token}"}
         try:
             if link.sock is None:
                 link.connect()
         except OSError:
             link.close()
-            return UNSENT, "", b""
+            return UNSENT, {}, b""
         try:
             link.request(method, path, body, authorization | headers)
             response = link.getresponse()
-            return response.status, response.getheader("Selvedge-Generation", ""), response.read()
+            head = {name.lower(): value for name, value in response.getheaders()}
+            return response.status, head, response.read()
         except (OSError, HTTPException) as error:
             link.close()
-            return self._silence if isinstance(error, TimeoutError) else BROKEN, "", b""
+            return self._silence if isinstance(error, TimeoutError) else BROKEN, {}, b""
 
 
 def _digest(data: bytes) -> str:

@@ -16,7 +16,7 @@ from pathlib import Path
 from .disks import Disk
 from .history import Effect, History
 from .network import Host
-from .processes import TIED, SetupError, command
+from .processes import TIED, SetupError, command, confine
 
 STOP_LIMIT_S = 30
 # Short enough for one episode to outlast, and longer than the others' faults.
@@ -96,6 +96,10 @@ class Fabric:
         """Reverses `name`."""
         return {self.name(peer): peer for peer in self.peers}[name]
 
+    def site(self, peer: int) -> list[int]:
+        """Returns the peers of this one's site."""
+        return [p for p in self.peers if self._identities[p].site == self._identities[peer].site]
+
     def disk(self, peer: int) -> Disk:
         """Returns the file system that has the peer's folder."""
         return self._disks[peer]
@@ -108,6 +112,9 @@ class Fabric:
     def start(self, *peers: int) -> None:
         """Starts peers that are not running."""
         self.note(f"start {peers}")
+        # Couriers panic on purpose, and a backtrace would hold up the event loop.
+        environment = os.environ | {"RUST_BACKTRACE": "0"}
+        environment["COURIERS_LEDGER"] = str(self._folder / "ledger")
         for peer in peers:
             host, identity = self.hosts[peer], self._identities[peer]
             words = [
@@ -125,7 +132,7 @@ class Fabric:
                     stdin=subprocess.DEVNULL,
                     stdout=log,
                     stderr=log,
-                    env=os.environ | {"COURIERS_LEDGER": str(self._folder / "ledger")},
+                    env=environment,
                     start_new_session=True,
                 )
 
@@ -144,6 +151,12 @@ class Fabric:
             shutil.copytree(first.data, data)
             _sync(data)
         return self._start_spare(_Identity(first.name, first.site, first.credentials, data))
+
+    def start_ghost(self, peer: int) -> None:
+        """Starts a removed peer that has ended again, from the last copy of its folder."""
+        self._running.pop(peer).wait()
+        self.roll_back(peer)
+        self.start(peer)
 
     def forget(self, peer: int) -> None:
         """Makes the host of a peer that has ended for good the spare one."""
@@ -183,28 +196,28 @@ class Fabric:
         self._signal(peers, signal.SIGCONT)
 
     @contextmanager
-    def starve(self, *peers: int) -> Iterator[None]:
-        """Leaves them the scraps of one busy core. Only root could undo that, so they restart."""
-        self.note(f"starve {peers}")
-        core = {random.SystemRandom().choice(sorted(os.sched_getaffinity(0)))}
+    def starve(self, *peers: int, nice: int = 19) -> Iterator[None]:
+        """Leaves them the scraps of one busy core: each gets about 1.5%, or 3% at `nice` 15."""
+        self.note(f"starve {peers} at nice {nice}")
+        cores = os.sched_getaffinity(0)
+        core = {random.SystemRandom().choice(sorted(cores))}
         spin = [*TIED, "sh", "-c", "while :; do :; done"]
         with subprocess.Popen(spin, start_new_session=True) as hog:
             try:
                 os.sched_setaffinity(hog.pid, core)
                 for peer in peers:
-                    process = Path(f"/proc/{self._running[peer].pid}")
-                    # Some kernels share a core among sessions first, and each peer has its own.
-                    with suppress(OSError):
-                        (process / "autogroup").write_text("19")
-                    for thread in (process / "task").iterdir():
-                        with suppress(ProcessLookupError):
-                            os.sched_setaffinity(int(thread.name), core)
-                            os.setpriority(os.PRIO_PROCESS, int(thread.name), 19)
+                    confine(self._running[peer].pid, core, nice)
                 yield
             finally:
                 hog.kill()
-        self.kill(*peers)
-        self.start(*peers)
+        self.note(f"feed {peers}")
+        try:
+            for peer in peers:
+                confine(self._running[peer].pid, cores, os.nice(0))
+        except PermissionError:
+            # Only root may raise a priority.
+            self.kill(*peers)
+            self.start(*peers)
 
     @contextmanager
     def tampering(self, peers: list[int], how: str) -> Iterator[None]:

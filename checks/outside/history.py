@@ -8,7 +8,7 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
 
-FORMAT = 2
+FORMAT = 3
 
 # What a request can end with, other than an HTTP status.
 UNSENT = 0  # No connection was made, so the peer never saw the request.
@@ -35,6 +35,8 @@ class Request:
     answer: dict[str, Any] = field(default_factory=dict)
     generation: int | None = None
     owed: str = ""  # The promise by which this request has to succeed, if any.
+    doom: int = 0  # The status of a courier's turn that fails on purpose, after all its writes.
+    retry_after: bool = False  # The answer had that header.
 
     @property
     def ok(self) -> bool:
@@ -44,7 +46,7 @@ class Request:
     @property
     def refused(self) -> bool:
         """Whether it certainly took no effect."""
-        return self.status in (UNSENT, 503)
+        return self.status in (UNSENT, 503) or bool(self.doom)
 
 
 @dataclass
@@ -70,12 +72,16 @@ class Cut:
 
 @dataclass
 class Spell:
-    """A time during which a fault is within what the fabric must hide from these gateways."""
+    """A span of time that concerns these gateways."""
 
     why: str
     gateways: list[int]
     start: float
     end: float
+
+    def covers(self, asked: Request | Sighting) -> bool:
+        """Whether one of the gateways was asked, and answered, within the span."""
+        return asked.peer in self.gateways and self.start < asked.start and asked.end < self.end
 
 
 @dataclass
@@ -106,9 +112,16 @@ class History:
     sightings: list[Sighting] = field(default_factory=list)
     cuts: list[Cut] = field(default_factory=list)
     surveys: list[Survey] = field(default_factory=list)
+    # The times during which the fabric must hide its faults from these gateways.
     spells: list[Spell] = field(default_factory=list)
+    # The times during which these peers may see nobody marked down.
+    truces: list[Spell] = field(default_factory=list)
+    # The times during which these peers had too little CPU to answer even their own HTTP clients.
+    famines: list[Spell] = field(default_factory=list)
     effects: list[Effect] = field(default_factory=list)
     crashes: list[str] = field(default_factory=list)
+    # What the fabric had to turn down, and did not.
+    let_through: list[str] = field(default_factory=list)
     log: list[str] = field(default_factory=list)
     # The lists, as read in full after all writing had ended.
     final: dict[str, list[str]] = field(default_factory=dict)
@@ -130,6 +143,7 @@ class History:
         if not isinstance(data, dict) or data.pop("format", None) != FORMAT:
             raise ValueError(f"{path} is not a history of format {FORMAT}")
         kinds = {"requests": Request, "sightings": Sighting, "cuts": Cut, "surveys": Survey}
-        for name, kind in (kinds | {"spells": Spell, "effects": Effect}).items():
+        spans = dict.fromkeys(("spells", "truces", "famines"), Spell)
+        for name, kind in (kinds | spans | {"effects": Effect}).items():
             data[name] = [kind(**item) for item in data[name]]
         return History(**data)

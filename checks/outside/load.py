@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing, contextmanager
 
-from .client import PATIENT_S, Client
+from .client import DOOMS, PATIENT_S, Client
 from .fabric import Fabric
 from .history import History
 from .judge.couriers import sent_by
@@ -46,7 +46,9 @@ class Load:
                 self._threads.append(self._pool.submit(self._repeat, peer, rng, *job))
 
     @contextmanager
-    def crowd(self, gateways: list[int], spread_s: float, padding: int = 0) -> Iterator[None]:
+    def crowd(
+        self, gateways: list[int], spread_s: float, padding: int = 0, role: str = ""
+    ) -> Iterator[None]:
         """Adds hundreds of patient clients that hardly pause. They arrive over `spread_s`."""
         over = threading.Event()
 
@@ -58,7 +60,9 @@ class Load:
                     # No retry follows, so whatever was refused must never be seen.
                     draw, value = rng.random(), rng.randbytes(12).hex()
                     if draw < 0.7:
-                        client.append(peer, self._role(rng), value, keyed=draw < 0.3)
+                        client.append(peer, role or self._role(rng), value, keyed=draw < 0.3)
+                    elif role:
+                        client.read(peer, role, None)
                     else:
                         client.put(peer, value.encode())
                     wait_s = rng.uniform(0, 0.3)
@@ -134,6 +138,8 @@ class Load:
 
     def _append(self, client: Client, peer: int, rng: random.Random) -> None:
         role, value, keyed = self._role(rng), rng.randbytes(12).hex(), rng.random() < 0.5
+        if role in self._fabric.couriers and rng.random() < 0.05:
+            value = rng.choice(list(DOOMS)) + value
         for attempt in range(_TRIES):
             request = client.append(peer, role, value, keyed=keyed, retry=attempt > 0)
             if request.chunk:

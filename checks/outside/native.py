@@ -1,4 +1,4 @@
-"""Appends by the program's native client, which goes straight to the holders.
+"""Requests by the program's native client, which goes straight to the holders.
 
 A gateway that has no majority refuses a write by itself, so only these show what holders do.
 """
@@ -11,7 +11,35 @@ from contextlib import contextmanager
 
 from .fabric import Fabric
 from .history import BROKEN, History, Request
-from .processes import TIED
+from .processes import TIED, SetupError
+
+_FLOOD = """name = "flood"
+duration = "120s"
+fabric = { peers = 3, sites = 1, roles = 1 }
+load = { rate = 20000, mix = { role_read = 1 } }
+"""
+
+
+@contextmanager
+def flooding(fabric: Fabric) -> Iterator[None]:
+    """Reads the first list in an open loop, far faster than Python can. Nothing is recorded."""
+    scenario, record = (fabric.admin_file.with_name(f"flood.{end}") for end in ("toml", "load"))
+    record.unlink(missing_ok=True)
+    scenario.write_text(_FLOOD)
+    peers = ",".join(f"{fabric.hosts[p].address}:{fabric.hosts[p].port}" for p in fabric.peers)
+    words = ["load", str(scenario), f"--credentials={fabric.admin_file}", f"--peer={peers}"]
+    words += [f"--start={int(time.time()) + 2}", f"--out={record}"]
+    fabric.note("flood")
+    with (
+        scenario.with_suffix(".log").open("ab") as log,
+        subprocess.Popen([*TIED, fabric.binary, *words], stdout=log, stderr=log) as flood,
+    ):
+        try:
+            yield
+            if flood.poll() is not None:
+                raise SetupError(f"`load` ended early, with {flood.returncode}")
+        finally:
+            flood.kill()
 
 
 @contextmanager

@@ -10,7 +10,7 @@ from . import native
 from .client import Client
 from .fabric import Fabric
 from .history import History, Request, Survey
-from .judge.couriers import rung_by, sent_by
+from .judge.couriers import called_by, rung_by, sent_by
 from .judge.views import RECOVERY_S
 
 _SEEDED_CHUNKS = 40
@@ -30,6 +30,7 @@ class Probes:
         self._fabric, self._history = fabric, history
         self._rng = random.Random(f"{seed}/probes")
         self._seeded: list[str] = []
+        self._keyed: list[Request] = []
 
     def recover(self, at_least_s: float = 0) -> None:
         """Waits until all peers are whole and agree, and then writes to every list."""
@@ -53,6 +54,7 @@ class Probes:
             time.sleep(0.25)
         self._fabric.note(f"recovered after {now - since:.1f} s, in view {views[0]}")
         self.write(self._fabric.peers, self._fabric.roles + self._fabric.couriers, "recovery")
+        self._repeat_keys()
 
     def readiness(self, peer: int) -> Callable[[], bool]:
         """Returns a test of whether a peer says that it is ready."""
@@ -111,7 +113,7 @@ class Probes:
         carried: set[str] = set()
         for courier in self._fabric.couriers:
             carried.update(due := self._history.final.get(courier, []))
-            for role in (sent_by(courier), rung_by(courier)):
+            for role in (sent_by(courier), rung_by(courier), called_by(courier)):
                 self._history.echoes[role] = self._echoes(peers, role, len(due), promise)
         # A courier that took a value owes its chunk, whatever the caller was told.
         owed = {append.chunk for append in self._history.of("append") if append.value in carried}
@@ -137,6 +139,19 @@ class Probes:
             peer, value = self._rng.choice(peers), self._rng.randbytes(12).hex()
             if not self.client.append(peer, role, value, keyed=False, owed=promise).ok:
                 return
+
+    def _repeat_keys(self) -> None:
+        """Sends calls from before earlier episodes again, and their keys with another value."""
+        for old in self._rng.sample(self._keyed, min(8, len(self._keyed))):
+            peer, role = self._rng.choice(self._fabric.peers), old.target
+            self.client.append(peer, role, old.value, keyed=True, retry=True, owed="recovery")
+            self.client.trespass(
+                peer, f"/v1/roles/{role}/append", {"Idempotency-Key": old.value}, 422
+            )
+        for role in self._fabric.roles[:4] + self._fabric.couriers[:1]:
+            peer, value = self._rng.choice(self._fabric.peers), self._rng.randbytes(12).hex()
+            if (new := self.client.append(peer, role, value, keyed=True, owed="recovery")).ok:
+                self._keyed.append(new)
 
     def _held_by(self, side: list[int]) -> list[str]:
         return [

@@ -3,6 +3,8 @@
 import ctypes
 import os
 import subprocess
+from contextlib import suppress
+from pathlib import Path
 
 # The kernel kills the child when the thread that started it ends, even by SIGKILL. So only the main
 # thread may start one.
@@ -18,6 +20,17 @@ def unshare(flag: int, kind: str) -> None:
     if ctypes.CDLL(None, use_errno=True).unshare(flag) != 0:
         cause = os.strerror(ctypes.get_errno())
         raise SetupError(f"can't make a {kind} namespace ({cause}); try --no-namespaces")
+
+
+def confine(pid: int, cores: set[int], nice: int) -> None:
+    """Sets where, and how nicely, all of a process's threads run."""
+    # Some kernels share a core among sessions first, and each peer has its own.
+    with suppress(OSError):
+        Path(f"/proc/{pid}/autogroup").write_text(str(nice))
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread.name), cores)
+            os.setpriority(os.PRIO_PROCESS, int(thread.name), nice)
 
 
 def command(*words: str, stdin: str = "") -> None:

@@ -1,6 +1,10 @@
 """Episodes in which faults overlap each other, or a crowd of clients."""
 
+from contextlib import ExitStack
+
+from .. import native
 from ..blake3 import blake3
+from ..client import HEAVY
 from .stage import Episode, Stage
 
 
@@ -12,8 +16,7 @@ def _twin(on: Stage) -> None:
     twin = on.fabric.start_twin(owner, empty=on.rng.random() < 0.3)
     on.sleep(7, 11)
     on.fabric.resume(owner)
-    on.until("one twin ended", lambda: bool({owner, twin} & set(on.fabric.exited())))
-    on.fabric.forget(owner if owner in on.fabric.exited() else twin)
+    on.outlive(owner, twin)
 
 
 def _deposed(on: Stage) -> None:
@@ -95,6 +98,7 @@ def _torn_copy(on: Stage) -> None:
 
 def _rotation(on: Stage) -> None:
     """Rotates the key and the tokens as docs/security.md says, with a storm in each round."""
+    retired = {"Authorization": f"Bearer {on.fabric.token}"}
     for words in (["rotate"], ["rotate", "--finish"]):
         on.fabric.authority(*words)
         for site in range(on.fabric.sites):
@@ -107,36 +111,30 @@ def _rotation(on: Stage) -> None:
                 on.rage(on.peers)
             on.probes.recover()
         on.fabric.take_token()
+    for peer in on.peers:
+        on.probes.client.trespass(peer, "/v1/chunks", retired, 401)
 
 
 def _hot_chunk(on: Stage) -> None:
     """A chunk is popular before it exists. It is then stored, and any one peer dies or pauses."""
     data = on.rng.randbytes(2000)
     victim, *gateways = on.rng.sample(on.peers, 3)
-    fault, undo = on.rng.choice(
-        [(on.fabric.kill, on.fabric.start), (on.fabric.pause, on.fabric.resume)]
-    )
     with on.load.rush(gateways, blake3(data)), on.unnoticed("a chunk is hot", gateways):
         on.sleep(2, 3)
         on.probes.client.put(victim, data, "recovery")
         on.sleep(2, 3)
-        fault(victim)
-        on.sleep(11, 12)
-    undo(victim)
+        with on.away(victim):
+            on.sleep(11, 12)
 
 
 def _refusals(on: Stage) -> None:
     """A crowd waits for a majority, which returns just as the gateways give up."""
     gateways = on.minority()
-    away = on.others(*gateways)
-    fault, undo = on.rng.choice(
-        [(on.fabric.kill, on.fabric.start), (on.fabric.pause, on.fabric.resume)]
-    )
-    fault(*away)
-    on.sleep(0, 3.5)
-    with on.load.crowd(gateways, spread_s=2):
-        on.sleep(10.5, 11.5)
-        undo(*away)
+    with ExitStack() as crowd:
+        with on.away(*on.others(*gateways)):
+            on.sleep(0, 3.5)
+            crowd.enter_context(on.load.crowd(gateways, spread_s=2))
+            on.sleep(10.5, 11.5)
         on.sleep(0.5, 1)
 
 
@@ -146,6 +144,39 @@ def _overload(on: Stage) -> None:
     starved = [peer for peer in on.hot_holders() if peer != gateway]
     with on.fabric.starve(*starved), on.load.crowd([gateway], spread_s=1, padding=900_000):
         on.sleep(8, 10)
+
+
+def _hot_role(on: Stage) -> None:
+    """One role gets far more than its starved holders can serve. Then other faults strike them."""
+    role = on.fabric.roles[0]
+    holders = on.probes.holders(on.peers[0], f"roles/{role}")
+    with (
+        native.flooding(on.fabric),
+        on.famished(holders),
+        on.fabric.starve(*holders, nice=on.rng.choice([15, 19])),
+        on.load.crowd(on.others(*holders) or holders, spread_s=2, role=role),
+    ):
+        on.sleep(6, 8)
+        with on.away(holders[0]):
+            on.sleep(6, 8)
+        on.sleep(1, 3)
+        with on.cut_off([holders[1]]) if on.router else on.away(holders[1]):
+            on.sleep(6, 8)
+        on.sleep(2, 4)
+
+
+def _heavy(on: Stage) -> None:
+    """Each holder of a role with 70 MB of state is wiped in turn, and dies while it copies."""
+    on.probes.write(on.peers, [HEAVY] * 80, "recovery")
+    for wiped in on.probes.holders(on.peers[0], f"roles/{HEAVY}"):
+        on.return_wiped(wiped)
+        for _ in range(3):
+            on.sleep(0.1, 0.7)
+            on.probes.write(on.others(wiped), [HEAVY], "one-holder-wiped")
+            on.fabric.kill(wiped)
+            on.fabric.start(wiped)
+        on.probes.recover()
+        on.probes.write(on.peers, [HEAVY], "recovery")
 
 
 EPISODES: dict[str, Episode] = {
@@ -159,4 +190,6 @@ EPISODES: dict[str, Episode] = {
     "hot-chunk": _hot_chunk,
     "refusals": _refusals,
     "overload": _overload,
+    "hot-role": _hot_role,
+    "heavy": _heavy,
 }

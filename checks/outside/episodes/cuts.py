@@ -48,10 +48,12 @@ def _holes(on: Stage, *, reset: bool = False) -> None:
     pairs = list(itertools.combinations(on.peers, 2))
     holes = on.rng.sample(pairs, on.rng.randint(1, max(1, len(pairs) // 4)))
     holes += [(b, a) for a, b in holes]
-    on.cut(holes, reset=reset)
-    on.sleep(*_UNTIL_DETOURS_S)
-    with on.unnoticed("holes have detours", on.peers if _has_detours(on.peers, holes) else []):
-        on.sleep(GRACE_S, GRACE_S + 4)
+    why, spared = "holes have detours", on.peers if _has_detours(on.peers, holes) else []
+    with on.unsuspected(why, [] if reset else spared):
+        on.cut(holes, reset=reset)
+        on.sleep(*_UNTIL_DETOURS_S)
+        with on.unnoticed(why, spared):
+            on.sleep(GRACE_S, GRACE_S + 4)
     on.cut([])
 
 
@@ -81,12 +83,8 @@ def _bridge(on: Stage) -> None:
     on.sleep(*_UNTIL_DETOURS_S)
     with on.unnoticed("a bridge carries detours", on.peers):
         on.sleep(12, 14)
-    fault, undo = on.rng.choice(
-        [(on.fabric.kill, on.fabric.start), (on.fabric.pause, on.fabric.resume)]
-    )
-    fault(bridge)
-    on.sleep(0, 5)
-    undo(bridge)
+    with on.away(bridge):
+        on.sleep(0, 5)
     on.sleep(2, 5)
     on.cut([])
 
@@ -173,7 +171,7 @@ def _cut_orders(on: Stage) -> None:
         on.sleep(3.2, 4)
         for peer in on.others(*minority)[:2]:
             if on.order(minority[0], peer, "declare-lost") == 200:
-                on.history.crashes.append(f"the minority {minority} took an order")
+                on.history.let_through.append(f"the minority {minority} took an order")
         on.sleep(1, 2)
 
 
@@ -199,6 +197,33 @@ def _stale_quorum(on: Stage) -> None:
     on.fabric.resume(informed)
 
 
+def _cut_twin(on: Stage) -> None:
+    """An owner runs on behind a cut, while a copy of it takes its name on the other side."""
+    owner = on.hot_holders()[0]
+    with on.cut_off([owner], one_way=on.rng.random() < 0.3):
+        on.sleep(0, 1)
+        on.fabric.pause(owner)
+        twin = on.fabric.start_twin(owner, empty=on.rng.random() < 0.3)
+        on.fabric.resume(owner)
+        on.sleep(8, 12)
+    on.outlive(owner, twin)
+
+
+def _cut_move(on: Stage) -> None:
+    """A peer is cut off in the middle of its drain, rolled back there, and then undrained."""
+    drained = on.hot_holders()[0]
+    gateway = on.rng.choice(on.others(drained))
+    on.copy_disk(drained)
+    on.order(gateway, drained, "drain")
+    on.probes.until_moving(gateway)
+    with on.cut_off([drained], one_way=on.rng.random() < 0.3):
+        on.sleep(1, 7)
+        on.return_rolled_back(drained)
+        on.sleep(1, 7)
+        on.until("the undrain was taken", lambda: on.order(gateway, drained, "undrain") == 200)
+    on.probes.recover(at_least_s=UNTIL_MOVES_S)
+
+
 EPISODES: dict[str, Episode] = {
     "minority": _minority,
     "one-way": _one_way,
@@ -215,6 +240,8 @@ EPISODES: dict[str, Episode] = {
     "cut-pause": _cut_pause,
     "cut-stop": _cut_stop,
     "cut-orders": _cut_orders,
+    "cut-twin": _cut_twin,
+    "cut-move": _cut_move,
     "exile": _exile,
     "stale-quorum": _stale_quorum,
 }

@@ -38,7 +38,7 @@ def _mid_move(on: Stage) -> None:
     on.probes.recover(at_least_s=UNTIL_MOVES_S)
     leaver = on.rng.choice(on.peers)
     victim = on.rng.choice(on.others(leaver))
-    _remove(on, joiner, leaver)
+    _insist(on, joiner, leaver, "remove")
     on.probes.until_moving(victim)
     on.return_wiped(victim)
     _see_off(on, leaver)
@@ -53,7 +53,7 @@ def _replace(on: Stage) -> None:
     on.probes.recover()
     if dead := on.rng.random() < 0.3:
         on.fabric.kill(leaver)
-    _remove(on, joiner, leaver)
+    _insist(on, joiner, leaver, "remove")
     on.sleep(0, 2)
     on.rage(on.others(leaver))
     if dead:
@@ -70,7 +70,7 @@ def _bury(on: Stage) -> None:
     joiner = on.fabric.join()
     on.probes.recover(at_least_s=on.rng.choice([0, UNTIL_MOVES_S]))
     on.fabric.kill(leaver)
-    _remove(on, joiner, leaver)
+    _insist(on, joiner, leaver, "remove")
     on.rage(on.others(leaver), kills=False)
     _see_off(on, leaver, dead=True)
 
@@ -85,7 +85,7 @@ def _unsettled(on: Stage) -> None:
         on.probes.recover()
     joiner = on.fabric.join()
     on.probes.recover()
-    _remove(on, joiner, leaver)
+    _insist(on, joiner, leaver, "remove")
     _see_off(on, leaver)
 
 
@@ -99,16 +99,44 @@ def _declare(on: Stage) -> None:
     on.until("the order was taken", lambda: on.order(crashed, wiped, "declare-lost") == 200)
 
 
-def _remove(on: Stage, through: int, leaver: int) -> None:
+def _dither(on: Stage) -> None:
+    """An operator drains and undrains a role's holders faster than slots move, amid pauses."""
+    holders = on.hot_holders()
+    for _ in range(12):
+        about, paused = on.rng.choice(holders), on.rng.choice(on.peers)
+        on.order(about, about, on.rng.choice(["drain", "undrain"]))
+        on.sleep(0, 0.5)
+        on.fabric.pause(paused)
+        on.sleep(0, on.rng.choice([0.3, 0.3, 0.3, 7]))
+        on.fabric.resume(paused)
+    for peer in holders:
+        _insist(on, peer, peer, "undrain")
+    on.probes.recover(at_least_s=UNTIL_MOVES_S)
+
+
+def _ghost(on: Stage) -> None:
+    """A removed owner starts again from a copy of its old folder, as its old fellows restart."""
+    leaver, *fellows = on.hot_holders()
+    on.copy_disk(leaver)
+    _insist(on, on.fabric.join(), leaver, "remove")
+    on.until(f"peer {leaver} left", lambda: leaver in on.fabric.exited())
+    on.fabric.kill(*fellows)
+    on.fabric.start_ghost(leaver)
+    on.sleep(0, 4)
+    on.fabric.start(*fellows)
+    _see_off(on, leaver)
+
+
+def _insist(on: Stage, through: int, about: int, order: str) -> None:
     """An order may be refused while too few peers take slots, but not for ever."""
 
     def taken() -> bool:
-        if on.order(through, leaver, "remove") == 200:
+        if on.order(through, about, order) == 200:
             return True
         on.sleep(1, 1)
         return False
 
-    on.until(f"the removal of peer {leaver} was taken", taken)
+    on.until(f"`{order}` of peer {about} was taken", taken)
 
 
 def _see_off(on: Stage, leaver: int, *, dead: bool = False) -> None:
@@ -125,5 +153,7 @@ EPISODES: dict[str, Episode] = {
     "replace": _replace,
     "bury": _bury,
     "unsettled": _unsettled,
+    "dither": _dither,
+    "ghost": _ghost,
     "declare": _declare,
 }

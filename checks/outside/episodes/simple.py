@@ -21,13 +21,19 @@ def _pause(on: Stage) -> None:
 def _one_away(on: Stage) -> None:
     """One peer dies or falls silent, for longer than a gateway retries."""
     [victim] = on.some(1)
-    fault, undo = on.rng.choice(
-        [(on.fabric.kill, on.fabric.start), (on.fabric.pause, on.fabric.resume)]
-    )
-    with on.unnoticed("one peer is away", on.others(victim)):
-        fault(victim)
+    with on.unnoticed("one peer is away", on.others(victim)), on.away(victim):
         on.sleep(12, 14)
-    undo(victim)
+
+
+def _hiccups(on: Stage) -> None:
+    """A fifth of the peers pause for a few seconds, again and again. Nobody may be marked down."""
+    with on.unsuspected("short pauses", on.peers), on.unnoticed("short pauses", on.peers):
+        for _ in range(5):
+            victims = on.some(max(1, len(on.peers) // 5))
+            on.fabric.pause(*victims)
+            on.sleep(2, 3.8)
+            on.fabric.resume(*victims)
+            on.sleep(1.2, 2)
 
 
 def _stop(on: Stage) -> None:
@@ -93,6 +99,7 @@ def _storm(on: Stage) -> None:
 EPISODES: dict[str, Episode] = {
     "kill": _kill,
     "pause": _pause,
+    "hiccups": _hiccups,
     "one-away": _one_away,
     "stop": _stop,
     "rolling": _rolling,

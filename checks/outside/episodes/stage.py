@@ -4,7 +4,7 @@ import itertools
 import random
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
 
 from ..fabric import Fabric
@@ -24,6 +24,13 @@ def between(these: Iterable[int], those: Iterable[int]) -> list[Pair]:
     """Returns the pairs of a cut that goes both ways."""
     outward = list(itertools.product(these, those))
     return outward + [(b, a) for a, b in outward]
+
+
+@contextmanager
+def _spell(spells: list[Spell], why: str, gateways: list[int]) -> Iterator[None]:
+    start = time.monotonic()
+    yield
+    spells.append(Spell(why, gateways, start, time.monotonic()))
 
 
 @dataclass
@@ -113,11 +120,31 @@ class Stage:
         self.fabric.start(peer)
 
     @contextmanager
-    def unnoticed(self, why: str, gateways: list[int]) -> Iterator[None]:
-        """Requires that these gateways fail no request meanwhile."""
-        start = time.monotonic()
+    def away(self, *peers: int) -> Iterator[None]:
+        """Keeps them dead or paused."""
+        fault, undo = self.rng.choice(
+            [(self.fabric.kill, self.fabric.start), (self.fabric.pause, self.fabric.resume)]
+        )
+        fault(*peers)
         yield
-        self.history.spells.append(Spell(why, gateways, start, time.monotonic()))
+        undo(*peers)
+
+    def outlive(self, first: int, twin: int) -> None:
+        """Waits for one of two processes with one name to end."""
+        self.until("one twin ended", lambda: bool({first, twin} & set(self.fabric.exited())))
+        self.fabric.forget(first if first in self.fabric.exited() else twin)
+
+    def unnoticed(self, why: str, gateways: list[int]) -> AbstractContextManager[None]:
+        """Requires that these gateways fail no request meanwhile."""
+        return _spell(self.history.spells, why, gateways)
+
+    def unsuspected(self, why: str, gateways: list[int]) -> AbstractContextManager[None]:
+        """Requires that these peers see nobody marked down meanwhile."""
+        return _spell(self.history.truces, why, gateways)
+
+    def famished(self, gateways: list[int]) -> AbstractContextManager[None]:
+        """Lets these gateways leave their own clients waiting meanwhile."""
+        return _spell(self.history.famines, "a famine", gateways)
 
     def cut(self, pairs: list[Pair], *, reset: bool = False, percent: int = 100) -> None:
         """Replaces the last cut."""
@@ -137,7 +164,7 @@ class Stage:
         self, minority: list[int], *, one_way: bool = False, heal: bool = True
     ) -> Iterator[None]:
         """Cuts a minority from the rest, and records that for the judges."""
-        both = between(minority, self.others(*minority))
+        both = between(minority, [n for n in range(len(self.fabric.hosts)) if n not in minority])
         outward, inward = both[: len(both) // 2], both[len(both) // 2 :]
         pairs = self.rng.choice([outward, inward]) if one_way else both
         self.cut(pairs)

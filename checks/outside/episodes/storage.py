@@ -5,7 +5,7 @@ from contextlib import ExitStack
 from .stage import PAST_GIVING_UP_S, UNTIL_MOVES_S, Episode, Stage, between
 
 
-def _lose_power(on: Stage, victims: list[int]) -> None:
+def _lose_power(on: Stage, victims: list[int], dark_s: tuple[float, float] | None = None) -> None:
     """The cut comes first, so that nobody hears of their end."""
     on.cut(between(victims, on.others(*victims)))
     on.fabric.kill(*victims)
@@ -14,13 +14,31 @@ def _lose_power(on: Stage, victims: list[int]) -> None:
     for victim in victims:
         on.fabric.disk(victim).remount()
     on.fabric.note(f"power loss {victims}")
-    on.sleep(0, on.rng.choice([1, 7]))
+    on.sleep(*dark_s or (0, on.rng.choice([1, 7])))
     on.cut([])
     on.fabric.start(*victims)
 
 
 def _power_loss(on: Stage) -> None:
     _lose_power(on, on.some(len(on.peers) - 1))
+
+
+def _site_loss(on: Stage) -> None:
+    """A site loses power, which no other site may notice. One that is too large loses one peer."""
+    site = on.fabric.site(on.hot_holders()[0])
+    victims = site if 4 * len(site) <= len(on.peers) else site[:1]
+    with on.unnoticed("a site lost power", on.others(*victims)):
+        _lose_power(on, victims, dark_s=(12, 15))
+        on.sleep(*PAST_GIVING_UP_S)
+
+
+def _new_disks(on: Stage) -> None:
+    """Each holder in turn gets an empty disk, and loses power once it says that it is refilled."""
+    for holder in on.hot_holders():
+        on.return_wiped(holder)
+        on.probes.recover()
+        _lose_power(on, on.rng.choice([[holder], on.peers]), dark_s=(0, 0))
+        on.probes.recover()
 
 
 def _blackout(on: Stage) -> None:
@@ -98,6 +116,8 @@ def _moving_house(on: Stage) -> None:
 
 EPISODES: dict[str, Episode] = {
     "power-loss": _power_loss,
+    "site-loss": _site_loss,
+    "new-disks": _new_disks,
     "moving-house": _moving_house,
     "blackout": _blackout,
     "full-disk": _full_disk,

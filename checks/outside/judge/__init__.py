@@ -14,10 +14,12 @@ CHECKS = {
     "refused-chunks": chunks.refused_chunks,
     "messages": couriers.messages,
     "timers": couriers.timers,
+    "role-calls": couriers.calls,
     "fenced-chunks": couriers.fenced_chunks,
     "outside-effects": couriers.outside_effects,
     "one-placement": views.one_placement,
     "one-view": views.one_view,
+    "no-verdict": views.no_verdict,
     "recovery": views.recovery,
     "minority-writes": minority.writes,
     "minority-knows": minority.knows,
@@ -25,6 +27,8 @@ CHECKS = {
     "owed": service.owed,
     "unnoticed": service.unnoticed,
     "answers": service.answers,
+    "deadline": service.deadline,
+    "guards": service.guards,
     "crashes": service.crashes,
 }
 

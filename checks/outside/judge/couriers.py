@@ -1,6 +1,6 @@
 """Checks of what leaves a role. Each is compared with the courier's own final list."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from ..history import History
 
@@ -19,9 +19,12 @@ def messages(history: History) -> Iterator[str]:
 
 def timers(history: History) -> Iterator[str]:
     """Each committed turn's timer fires once, and no other does."""
-    for role, values in _couriers(history):
-        if (got := sorted(history.echoes.get(rung_by(role), []))) != sorted(values):
-            yield f"the timers of {role} {_difference(sorted(values), got)}"
+    return _once_each(history, rung_by)
+
+
+def calls(history: History) -> Iterator[str]:
+    """Each committed turn's call to another role runs once, and no other does."""
+    return _once_each(history, called_by)
 
 
 def fenced_chunks(history: History) -> Iterator[str]:
@@ -57,6 +60,17 @@ def sent_by(courier: str) -> str:
 def rung_by(courier: str) -> str:
     """Names the list that hears of a courier's timers."""
     return courier.replace("courier/", "list/rung-")
+
+
+def called_by(courier: str) -> str:
+    """Names the list that a courier calls."""
+    return courier.replace("courier/", "list/called-")
+
+
+def _once_each(history: History, echo: Callable[[str], str]) -> Iterator[str]:
+    for role, values in _couriers(history):
+        if (got := sorted(history.echoes.get(echo(role), []))) != sorted(values):
+            yield f"the sorted values of {echo(role)} {_difference(sorted(values), got)}"
 
 
 def _couriers(history: History) -> list[tuple[str, list[str]]]:

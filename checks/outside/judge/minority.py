@@ -16,11 +16,12 @@ def writes(history: History) -> Iterator[str]:
 
 
 def knows(history: History) -> Iterator[str]:
-    """After those 3 s it claims no majority, and none of its roles gets a new generation."""
+    """After those 3 s it claims no majority or readiness, and no role gets a new generation."""
     for cut in history.cuts:
         for sighting in history.sightings:
-            if sighting.answer.get("majority") and _inside(cut, sighting):
-                yield f"it claims a majority during {cut}: {sighting}"
+            claims = sighting.answer.get("majority") or sighting.answer.get("ready")
+            if claims and _inside(cut, sighting):
+                yield f"it claims a majority or readiness during {cut}: {sighting}"
         generations: dict[str, int | None] = {}
         for read in history.of("read"):
             if read.ok and _inside(cut, read):

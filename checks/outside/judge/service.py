@@ -1,8 +1,13 @@
 """Checks that the fabric answers, and in the documented way."""
 
+import itertools
 from collections.abc import Iterator
+from dataclasses import replace
 
 from ..history import BROKEN, HUNG, UNSENT, History
+
+# A gateway gives up after 10 s. The rest is for carrying the request and its answer.
+_DEADLINE_S = 12
 
 
 def owed(history: History) -> Iterator[str]:
@@ -17,8 +22,7 @@ def unnoticed(history: History) -> Iterator[str]:
     failed = [request for request in history.requests if request.status in (503, 504)]
     for spell in history.spells:
         for request in failed:
-            inside = spell.start < request.start and request.end < spell.end
-            if inside and request.peer in spell.gateways:
+            if spell.covers(request):
                 yield f"{request.start - spell.start:.2f} s after {spell.why}: {request}"
 
 
@@ -27,14 +31,35 @@ def answers(history: History) -> Iterator[str]:
     for request in history.requests:
         errors = (404, 503, 504) if request.kind == "get" else (503, 504)
         if request.status == HUNG:
-            yield f"no answer: {request}"
+            # The client gave up while its own gateway was still starved.
+            if not any(f.covers(replace(request, start=request.end)) for f in history.famines):
+                yield f"no answer: {request}"
         elif request.ok:
             if request.kind in ("append", "read") and request.generation is None:
                 yield f"no generation: {request}"
         elif request.status not in (UNSENT, BROKEN):
-            documented = request.status in errors and request.answer.get("cause")
-            if not documented:
+            documented = request.status in (*errors, request.doom) and request.answer.get("cause")
+            if not documented or (request.status == 503 and not request.retry_after):
                 yield f"not a documented answer: {request}"
+
+
+def deadline(history: History) -> Iterator[str]:
+    """A gateway that runs gives a request up in time. A file is many requests."""
+    for request in history.requests:
+        if request.end - request.start > _DEADLINE_S and request.status > 0 and not request.file:
+            # A paused or starved gateway can't, so only the time counts in which it was answering.
+            awake = sorted(
+                seen.end
+                for seen in history.sightings
+                if seen.peer == request.peer and request.start < seen.start < seen.end < request.end
+            )
+            if sum(b - a for a, b in itertools.pairwise(awake) if b - a < 1) > _DEADLINE_S:
+                yield f"it took {request.end - request.start:.1f} s: {request}"
+
+
+def guards(history: History) -> Iterator[str]:
+    """A reused key, a retired token and an order to a minority are turned down."""
+    return iter(history.let_through)
 
 
 def crashes(history: History) -> Iterator[str]:

@@ -43,6 +43,16 @@ def one_view(history: History) -> Iterator[str]:
             newest = max(view or 0 for view in survey.views)
 
 
+def no_verdict(history: History) -> Iterator[str]:
+    """Short pauses, and holes that have detours, get nobody marked down."""
+    statuses = [sighting for sighting in history.sightings if sighting.subject == "status"]
+    for truce in history.truces:
+        for seen in statuses:
+            if truce.covers(seen) and seen.answer["peers_up"] < seen.answer["peers"]:
+                yield f"{seen.start - truce.start:.2f} s after {truce.why}: {seen}"
+                break
+
+
 def recovery(history: History) -> Iterator[str]:
     """Within 60 s of the last fault every peer is up, ready and has all that it should hold."""
     for surveys in _calms(history):

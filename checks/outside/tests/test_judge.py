@@ -39,7 +39,8 @@ def get(start: float, value: str = "bytes") -> Request:
 
 def failed(request: Request, status: int) -> Request:
     """Returns the request as it would be recorded had it failed."""
-    return replace(request, status=status, answer={"cause": "because"}, generation=None)
+    answer = {"cause": "because"}
+    return replace(request, status=status, answer=answer, generation=None, retry_after=True)
 
 
 def history(*requests: Request, final: str | None = None) -> History:
@@ -122,6 +123,13 @@ class Lists(Case):
         self.expect(history(refused, final="a"), "refused-appends")
         self.expect(history(refused, append(2, "a", 0, retry=True), final="a"))
 
+    def test_a_failed_turn_that_was_not_undone(self) -> None:
+        for status in (409, 504):
+            doomed = failed(append(0, "a", 0, doom=409), status)
+            self.expect(history(doomed, final="a"), "refused-appends")
+            self.expect(history(doomed, final=""))
+        self.expect(history(failed(append(0, "a", 0), 409)), "answers")
+
     def test_a_generation_that_falls(self) -> None:
         self.expect(history(read(0, "", 2), read(2, "", 1)), "generations")
         self.expect(history(read(0, "", 2), read(0.5, "", 1)))
@@ -153,7 +161,7 @@ def carried(values: str = "ab", **changes: Any) -> History:
     """Returns a history in which a courier took "a" and "b", and passed `values` on."""
     requests = [append(2 * n, v, n, target=COURIER) for n, v in enumerate("ab")]
     effects = [Effect(COURIER, 1, n, value) for n, value in enumerate(values, 1)]
-    echoes = {"list/sent-0": list(values), "list/rung-0": list(values)}
+    echoes = {f"list/{how}-0": list(values) for how in ("sent", "rung", "called")}
     record = History(requests, final={COURIER: list("ab")}, echoes=echoes, effects=effects)
     return replace(record, **changes)
 
@@ -162,9 +170,9 @@ class Couriers(Case):
     def test_lost_repeated_and_uncommitted_outputs(self) -> None:
         self.expect(carried())
         for values in ("a", "abb", "abc", "ac"):
-            self.expect(carried(values), "messages", "timers", "outside-effects")
+            self.expect(carried(values), "messages", "timers", "role-calls", "outside-effects")
 
-    def test_only_timers_may_overtake(self) -> None:
+    def test_only_timers_and_calls_may_overtake(self) -> None:
         self.expect(carried("ba"), "messages", "outside-effects")
 
     def test_a_message_that_was_seen_for_a_while(self) -> None:
@@ -209,6 +217,12 @@ class Views(Case):
         self.expect(surveyed({1: [1, 1], 31: [1, None]}), "one-view")
         self.expect(surveyed({1: [1, 1], 31: [1, 2], 32: [2, 2]}))
 
+    def test_a_verdict_during_a_truce(self) -> None:
+        for at, up, broken in ((2, 2, True), (2, 3, False), (6, 2, False)):
+            record = seen("status", {"view": 1, "peers": 3, "peers_up": up}, at=at)
+            record.truces.append(Spell("short pauses", [0], 1, 5))
+            self.expect(record, *["no-verdict"] * broken)
+
     def test_no_recovery(self) -> None:
         early = Survey(0, 29, [1], ["not ready"])
         self.expect(History(surveys=[early, replace(early, end=61)]), "recovery")
@@ -225,6 +239,7 @@ class Minorities(Case):
 
     def test_a_claim_of_majority(self) -> None:
         self.expect(seen("status", {"view": 1, "majority": True}, at=14), "minority-knows")
+        self.expect(seen("status", {"view": 1, "ready": True}, at=14), "minority-knows")
         self.expect(seen("status", {"view": 1, "majority": True}, at=12))
 
     def test_a_new_view(self) -> None:
@@ -279,9 +294,26 @@ class Service(Case):
         for status in (UNSENT, BROKEN, 503, 504):
             self.expect(history(failed(put(0), status)))
 
+    def test_only_a_gateway_that_is_still_starved_may_hang(self) -> None:
+        for at, peer, broken in ((2, 0, False), (2, 1, True), (4.5, 0, True)):
+            record = history(failed(replace(put(at), peer=peer), HUNG))
+            record.famines.append(Spell("a famine", [0], 1, 5))
+            self.expect(record, *["answers"] * broken)
+
     def test_missing_parts_of_an_answer(self) -> None:
         self.expect(history(replace(put(0), status=503, answer={})), "answers")
         self.expect(history(append(0, "a", 0, generation=None)), "answers")
+        self.expect(history(replace(failed(put(0), 503), retry_after=False)), "answers")
+
+    def test_a_late_answer_from_a_gateway_that_ran(self) -> None:
+        for took, paused, broken in ((14, 0, True), (11, 0, False), (14, 4, False)):
+            times = [n / 2 for n in range(2 * paused, 40)]
+            sightings = [Sighting(0, at, at + 0.1, "status", {"view": 1}) for at in times]
+            record = History([replace(failed(put(0), 504), end=took)], sightings)
+            self.expect(record, *["deadline"] * broken)
+
+    def test_something_let_through(self) -> None:
+        self.expect(History(let_through=["peer 0 answered with 201, not 401"]), "guards")
 
     def test_a_failure_that_the_fabric_had_to_hide(self) -> None:
         for at, peer, broken in ((2, 0, True), (2, 1, False), (0.5, 0, False), (4.5, 0, False)):
@@ -293,7 +325,7 @@ class Service(Case):
         self.expect(History(crashes=["peer 0 exited with 101"]), "crashes")
 
     def test_a_saved_history_comes_back_the_same(self) -> None:
-        record = carried(cuts=[CUT], spells=[Spell("why", [0], 1, 5)])
+        record = carried(cuts=[CUT], spells=[Spell("a", [0], 1, 5)], truces=[Spell("b", [], 1, 2)])
         with tempfile.TemporaryDirectory() as folder:
             record.save(Path(folder, "history.json"))
             self.assertEqual(History.load(Path(folder, "history.json")), record)

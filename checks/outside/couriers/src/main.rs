@@ -1,10 +1,10 @@
 //! The stock program with one more role, whose every kind of effect the outside checker can see.
 //!
-//! A courier answers as a `list` does. It also passes each value on in four ways: as a message, by
-//! a timer, as a fenced chunk, and to an outside resource.
+//! A courier answers as a `list` does. It also passes each value on in five ways: as a message, by
+//! a timer, in a call, as a fenced chunk, and to an outside resource.
 
 use selvedge::{Context, Duration, Flow, Hash, Json, List, Map, OutsideEffect, Page, Program};
-use selvedge::{Result, reject, role};
+use selvedge::{Result, ensure, reject, role};
 use serde::{Deserialize, Serialize};
 use std::{fs::File, io::Write};
 
@@ -26,16 +26,21 @@ const PAGE_VALUES: usize = 1000;
 impl Courier {
     pub async fn append(cx: Flow<'_, Self>, value: String) -> Result<Receipt> {
         let json = serde_json::value::to_raw_value(&value).map_err(reject)?;
-        let index = cx.step("take", |me, cx| {
+        let (index, name) = cx.step("take", |me, cx| {
             VALUES.insert(cx, &me.length, &json);
             cx.send(List::at(format!("sent-{}", cx.name())).append(json.clone()));
             cx.send_outside("ledger", &value);
             let ring = Courier::at(cx.name()).ring(json.clone());
             cx.set_timer(&me.length.to_string(), Duration::from_millis(700), ring);
             me.length += 1;
-            Ok(me.length - 1)
+            // These fail last, so that the turn has everything to undo.
+            ensure!(!value.starts_with("reject-"), "it was asked to reject");
+            assert!(!value.starts_with("panic-"), "it was asked to panic");
+            Ok((me.length - 1, cx.name().to_owned()))
         })?;
+        let call = cx.call(List::at(format!("called-{name}")).append(json));
         let hash: Hash = cx.put(value.into_bytes()).await?;
+        call.await?;
         Ok(Receipt { index, hash: hash.to_string() })
     }
 
