@@ -321,30 +321,3 @@ async fn the_fault_switch_delays_a_clients_frames_and_keeps_their_order() {
     assert!(began.elapsed() >= Duration::from_millis(20));
     until(&mut client, &mut b, |_, b| b.numbers() == [0, 1, 2]).await;
 }
-
-#[tokio::test]
-async fn frames_that_helpers_write_arrive_whole_and_in_order() {
-    for seed in 0..10 {
-        let (mut rng, authority) = (Rng::new(seed), Authority::generate().unwrap());
-        let limits = Limits { stream_bytes: 0, ..Limits::default() };
-        let [mut a, mut b] =
-            ["a", "b"].map(|name| End::at(&authority.issue(name).unwrap(), any_port(), limits));
-        let sizes: Vec<_> = (0..40).map(|_| rng.pick(&[0, 5000, 600_000, 3 << 20])).collect();
-        for (number, &size) in (0..).zip(&sizes) {
-            a.send(b.address, number, size);
-            b.send(a.address, number, size);
-            if rng.one_in(2) { &mut a } else { &mut b }.turn().await;
-        }
-        let is_done =
-            |end: &End| end.numbers().len() == 40 && end.links.traffic().queued_bytes == 0;
-        until(&mut a, &mut b, |a, b| is_done(a) && is_done(b)).await;
-        for end in [a, b] {
-            assert_eq!(end.numbers(), Vec::from_iter(0..40), "seed {seed}");
-            for (arrival, &size) in end.arrivals.iter().zip(&sizes) {
-                assert!(
-                    matches!(arrival, Arrival::Frame { frame, .. } if frame.body == vec![7; size])
-                );
-            }
-        }
-    }
-}

@@ -1,6 +1,5 @@
 //! What the pool knows about one link.
 
-use super::helpers::Loan;
 use crate::faults::Path;
 use crate::stream::{Dial, Stream};
 use crate::wake::Key;
@@ -17,8 +16,6 @@ pub enum Socket {
     Open(Box<Stream>),
     /// Lent to the code that is reading from it.
     Lent,
-    /// Another thread is writing to it.
-    Away(Loan),
 }
 
 /// What the other end's hello proved.
@@ -114,10 +111,7 @@ impl Link {
 
     /// Whether this end may have sent anything but its side of the handshake.
     pub fn has_spoken(&self) -> bool {
-        match &self.socket {
-            Socket::Open(stream) => !stream.tls.is_handshaking(),
-            socket => matches!(socket, Socket::Away(_)),
-        }
+        matches!(&self.socket, Socket::Open(stream) if !stream.tls.is_handshaking())
     }
 
     pub fn site(&self) -> Option<&SmolStr> {

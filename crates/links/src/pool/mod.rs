@@ -1,12 +1,10 @@
 //! All the links of one peer or client.
 
 mod greet;
-mod helpers;
 mod lifecycle;
 mod link;
 mod transfer;
 
-use crate::Pace;
 use crate::faults::{Faults, Shaper};
 use crate::trust::{ClientCredentials, Credentials, TokenDigests, tls};
 use crate::wake::{Key, ReadyList};
@@ -24,7 +22,6 @@ use std::sync::Arc;
 use std::task::Context;
 use std::time::{Duration, Instant};
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
 
 /// Something that came from the network.
 #[derive(Debug)]
@@ -51,10 +48,6 @@ pub struct Limits {
     pub lane_bytes: usize,
     /// The most that may wait in all links. Beyond that only short queues take frames.
     pub queued_bytes: usize,
-    /// While more than this is sent a second, other threads help to encrypt and write it.
-    pub stream_bytes: usize,
-    /// The most threads that do so.
-    pub helpers: usize,
 }
 
 impl Default for Limits {
@@ -65,8 +58,6 @@ impl Default for Limits {
             idle: Duration::from_secs(600),
             lane_bytes: 128 << 20,
             queued_bytes: 512 << 20,
-            stream_bytes: 128 << 20,
-            helpers: 2,
         }
     }
 }
@@ -140,10 +131,6 @@ pub struct Links {
     /// Buffers that all links share, so that an idle link has none.
     read_buffer: Vec<u8>,
     stage: Vec<u8>,
-    /// How fast frames are being sent, and whether that calls for helpers.
-    pace: Pace,
-    is_streaming: bool,
-    helpers: Arc<Semaphore>,
     shaper: Option<Shaper>,
     traffic: Traffic,
 }
@@ -211,9 +198,6 @@ impl Links {
             now,
             read_buffer: vec![0; transfer::READ_BYTES],
             stage: Vec::new(),
-            pace: Pace::new(now, limits.stream_bytes),
-            is_streaming: false,
-            helpers: Arc::new(Semaphore::new(limits.helpers)),
             shaper: None,
             traffic: Traffic::default(),
         }
@@ -269,7 +253,6 @@ impl Links {
         }
         self.traffic.frames_sent += 1;
         self.traffic.bytes_sent += frame.size() as u64;
-        self.is_streaming = self.pace.count(self.now, frame.size());
         let before = link.outbox.bytes();
         link.outbox.push(lane, frame);
         self.traffic.queued_bytes += link.outbox.bytes() - before;

@@ -14,7 +14,7 @@ use std::task::{Context, Poll};
 /// The size of one read.
 pub const READ_BYTES: usize = 128 << 10;
 /// How many reads, and how many writes, one link gets before the others have their turn.
-pub const TURNS: usize = 8;
+const TURNS: usize = 8;
 /// A client's requests are left unread while this much waits to be sent to it.
 const THROTTLE_BYTES: usize = 64 << 20;
 
@@ -35,10 +35,6 @@ impl Links {
                 }
             },
             Socket::Open(stream) => self.read(key, cx, stream),
-            Socket::Away(mut loan) => self.recall(key, &mut loan).and_then(|back| match back {
-                Some(stream) => self.read(key, cx, stream),
-                None => Ok(Socket::Away(loan)),
-            }),
             resting => Ok(resting),
         };
         match result {
@@ -158,10 +154,6 @@ impl Links {
         let held = ahead.is_some_and(|ahead| self.links.contains_key(ahead));
         let Some(link) = self.links.get_mut(key) else { return };
         link.dirty = false;
-        if !held && self.lend(key) {
-            return;
-        }
-        let link = &mut self.links[key];
         let Socket::Open(stream) = &mut link.socket else { return };
         let cx = &mut Context::from_waker(&link.waker);
         for _ in 0..TURNS {

@@ -20,9 +20,7 @@ struct Queue {
     frames: VecDeque<Frame>,
     /// How much of the first frame's head and body has gone.
     sent: usize,
-    /// What the frames hold, and the part of it that is in frames on loan.
     bytes: usize,
-    lent: usize,
 }
 
 /// One link's queues.
@@ -50,27 +48,6 @@ impl Outbox {
     /// Takes over the frames of a link that has sent none. This one must have none either.
     pub fn inherit(&mut self, other: &mut Outbox) {
         self.lanes[1..].swap_with_slice(&mut other.lanes[1..]);
-    }
-
-    /// Gives out every frame. They count as queued until [`Outbox::take_back`], and nothing may be
-    /// cut from this outbox meanwhile.
-    pub fn lend(&mut self) -> Outbox {
-        let lend = |queue: &mut Queue| {
-            let bytes = queue.bytes;
-            std::mem::replace(queue, Queue { bytes, lent: bytes, ..Queue::default() })
-        };
-        Outbox { lanes: self.lanes.each_mut().map(lend) }
-    }
-
-    /// Puts what is left of a loan ahead of the newer frames. Returns how far `bytes` has fallen.
-    pub fn take_back(&mut self, left: Outbox) -> usize {
-        let before = self.bytes();
-        for (queue, mut left) in self.lanes.iter_mut().zip(left.lanes) {
-            left.frames.append(&mut queue.frames);
-            left.bytes += queue.bytes - queue.lent;
-            *queue = left;
-        }
-        before - self.bytes()
     }
 
     /// The memory that `lane` holds.

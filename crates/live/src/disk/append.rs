@@ -4,17 +4,42 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use selvedge_types::Bytes;
 use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice, Write};
+use std::time::Instant;
 
 /// Beyond this much a second, appends go straight to the disk. Filling new pages of the cache would
 /// be their largest cost, and would push out chunks that are being read. Below it they are cached,
 /// since new chunks are soon read.
-pub const STREAM_BYTES: usize = 32 << 20;
+const STREAM_BYTES: usize = 32 << 20;
 /// Smaller appends are not worth a wait of their own.
 const DIRECT_BYTES: usize = 256 << 10;
 /// The most that one direct write takes.
 const STAGE_BYTES: usize = 2 << 20;
 /// A direct write's address, offset and length are multiples of this.
 const ALIGNMENT: usize = 4096;
+
+/// How much has been appended lately.
+pub struct Pace {
+    second: Instant,
+    /// In the second that began then, and in the one before.
+    bytes: [usize; 2],
+}
+
+impl Pace {
+    pub fn new(now: Instant) -> Pace {
+        Pace { second: now, bytes: [0; 2] }
+    }
+
+    /// Counts an append, and says whether it should go past the cache.
+    pub fn is_streaming(&mut self, now: Instant, bytes: usize) -> bool {
+        match (now - self.second).as_secs() {
+            0 => {}
+            1 => *self = Pace { second: now, bytes: [0, self.bytes[0]] },
+            _ => *self = Pace::new(now),
+        }
+        self.bytes[0] += bytes;
+        self.bytes.iter().any(|&bytes| bytes > STREAM_BYTES)
+    }
+}
 
 /// A file that is open for appending.
 pub struct Appender {
@@ -90,7 +115,17 @@ fn gather<'a>(slices: &mut &mut [IoSlice], count: usize, stage: &'a mut Vec<u8>)
 #[cfg(test)]
 mod tests {
     use super::*;
-    use selvedge_types::Rng;
+    use selvedge_types::{Duration, Rng};
+
+    #[test]
+    fn only_a_fast_stream_goes_past_the_cache() {
+        let start = Instant::now();
+        let mut pace = Pace::new(start);
+        let mut at = |ms, bytes| pace.is_streaming(start + Duration::from_millis(ms), bytes);
+        assert!(!at(0, STREAM_BYTES) && !at(1000, STREAM_BYTES));
+        assert!(at(1500, 1) && at(2500, 1));
+        assert!(!at(3500, 1));
+    }
 
     #[test]
     fn direct_and_cached_appends_of_any_shape_read_back_in_order() {

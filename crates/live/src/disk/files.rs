@@ -1,8 +1,7 @@
 //! The file operations themselves, as a disk thread runs them.
 
-use super::append::{Appender, STREAM_BYTES};
+use super::append::{Appender, Pace};
 use lru::LruCache;
-use selvedge_links::Pace;
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
 use selvedge_types::{Bytes, Rng, SmolStr};
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,7 +53,7 @@ impl Files {
             open: LruCache::new(OPEN_FOR_APPEND),
             unsynced: BTreeMap::new(),
             poisoned: BTreeSet::new(),
-            pace: Pace::new(Instant::now(), STREAM_BYTES),
+            pace: Pace::new(Instant::now()),
             switch,
             rng: Rng::new(seed),
         })
@@ -125,7 +124,7 @@ impl Files {
         }
         let appender = &mut appending(&mut self.open, &self.path, name)?.appender;
         self.unsynced.entry(name.clone()).or_insert(appender.length);
-        appender.append(parts, self.pace.count(Instant::now(), bytes) && sync)?;
+        appender.append(parts, self.pace.is_streaming(Instant::now(), bytes) && sync)?;
         if sync { self.sync(name) } else { Ok(()) }
     }
 
