@@ -28,6 +28,10 @@ struct Search {
 pub(crate) struct Fetcher {
     /// Where the pass over the wanted names is, if one is running.
     cursor: Option<(SlotId, Option<Hash>)>,
+    /// The slots that go before the rest of the pass, last first, and how far each has come.
+    pressing: Vec<(SlotId, Option<Hash>)>,
+    /// Whether those must be worked out again.
+    has_news: bool,
     next_pass: Time,
     /// How many passes in a row have had no news to act on.
     idle_passes: u32,
@@ -50,6 +54,8 @@ impl Fetcher {
     pub fn new() -> Fetcher {
         Fetcher {
             cursor: None,
+            pressing: Vec::new(),
+            has_news: false,
             next_pass: Time::NEVER,
             idle_passes: 0,
             resume_at: Time::NEVER,
@@ -71,7 +77,7 @@ impl Fetcher {
     /// There may be new wants, or new sources.
     pub fn wake(&mut self, now: Time, holder: &Holder) {
         if holder.store.next_unfilled(SlotId(0)).is_some() {
-            (self.next_pass, self.idle_passes) = (now, 0);
+            (self.next_pass, self.idle_passes, self.has_news) = (now, 0, true);
         }
     }
 
@@ -88,7 +94,7 @@ impl Fetcher {
         }
         if self.cursor.is_none() && cx.now >= self.next_pass {
             (self.cursor, self.next_pass) = (Some((SlotId(0), None)), Time::NEVER);
-            self.resume_at = cx.now;
+            (self.resume_at, self.has_news) = (cx.now, true);
         }
         if self.cursor.is_some() && cx.now >= self.resume_at {
             self.resume_at = self.advance(cx, holder);
@@ -120,40 +126,51 @@ impl Fetcher {
         } else if !holder.store.has_room(cx.now) {
             return cx.now + holder.tuning.pause;
         }
+        if core::mem::take(&mut self.has_news) {
+            self.pressing = holder.pressing().into_iter().rev().map(|slot| (slot, None)).collect();
+        }
         for _ in 0..STRIDE {
             if self.searches.len() as u64 >= window {
                 return Time::NEVER;
             }
-            let Some((from, after)) = self.cursor else { break };
-            let Some(slot) = holder.store.next_unfilled(from) else {
+            let is_pressing = !self.pressing.is_empty();
+            let next = |(from, after)| Some((holder.store.next_unfilled(from)?, after));
+            let Some((slot, after)) = self.pressing.pop().or_else(|| self.cursor.and_then(next))
+            else {
                 self.end_pass(cx.now, holder);
                 return Time::NEVER;
             };
-            let me = holder.seat.as_ref().map(|(_, me)| *me);
-            let config =
-                holder.config(slot).filter(|config| me.is_some_and(|me| config.has_member(me)));
-            let name = holder.store.wanted(slot, after).next();
-            self.cursor = Some((SlotId(slot.0 + 1), None));
-            if let (Some(config), Some(name)) = (config, name) {
-                self.cursor = Some((slot, Some(name)));
-                if !self.searches.contains_key(&name) && !holder.store.is_writing(&name) {
-                    let others = config.up.iter().filter(|&&peer| Some(peer) != me);
-                    let mut sources: Vec<_> = others.filter_map(|&p| holder.endpoint(p)).collect();
-                    cx.rng.shuffle(&mut sources);
-                    sources.sort_by_key(|&source| Some(source) != self.silent);
-                    let is_final =
-                        all_can_answer(&config) && holder.awaited(slot, &config).is_empty();
-                    let hopeless_in = is_final.then_some(config.epoch);
-                    self.ask(
-                        cx,
-                        holder,
-                        name,
-                        Search { sources, deadline: Time::NEVER, hopeless_in },
-                    );
-                }
+            let name = self.search_after(cx, holder, slot, after);
+            match (is_pressing, name) {
+                (true, _) => self.pressing.extend(name.map(|_| (slot, name))),
+                (false, Some(_)) => self.cursor = Some((slot, name)),
+                (false, None) => self.cursor = Some((SlotId(slot.0 + 1), None)),
             }
         }
         cx.now + holder.tuning.pause
+    }
+
+    /// Begins the search for the slot's next wanted name, unless it is under way, and returns it.
+    fn search_after(
+        &mut self,
+        cx: &mut Cx,
+        holder: &mut Holder,
+        slot: SlotId,
+        after: Option<Hash>,
+    ) -> Option<Hash> {
+        let me = holder.seat.as_ref()?.1;
+        let config = holder.config(slot).filter(|config| config.has_member(me))?;
+        let name = holder.store.wanted(slot, after).next()?;
+        if !self.searches.contains_key(&name) && !holder.store.is_writing(&name) {
+            let others = config.up.iter().filter(|&&peer| peer != me);
+            let mut sources: Vec<_> = others.filter_map(|&peer| holder.endpoint(peer)).collect();
+            cx.rng.shuffle(&mut sources);
+            sources.sort_by_key(|&source| Some(source) != self.silent);
+            let is_final = all_can_answer(&config) && holder.awaited(slot, &config).is_empty();
+            let hopeless_in = is_final.then_some(config.epoch);
+            self.ask(cx, holder, name, Search { sources, deadline: Time::NEVER, hopeless_in });
+        }
+        Some(name)
     }
 
     fn end_pass(&mut self, now: Time, holder: &Holder) {

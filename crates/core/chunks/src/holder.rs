@@ -68,6 +68,16 @@ impl Holder {
         config.holders.iter().copied().filter(may_return).collect()
     }
 
+    /// The unfilled slots that run no role until a move has ended, those with declared roles first.
+    pub fn pressing(&self) -> Vec<SlotId> {
+        let Some((view, _)) = &self.seat else { return Vec::new() };
+        let is_unfilled = |&slot: &SlotId| self.store.next_unfilled(slot) == Some(slot);
+        let mut slots: Vec<_> = view.unusual_slots().filter(is_unfilled).collect();
+        slots.retain(|&slot| !view.slot(slot).missing.is_empty());
+        slots.sort_by_cached_key(|&slot| view.declared_in(slot).next().is_none());
+        slots
+    }
+
     pub fn endpoint(&self, peer: PeerId) -> Option<Endpoint> {
         self.seat.as_ref()?.0.endpoint(peer)
     }

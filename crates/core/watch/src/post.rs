@@ -35,9 +35,9 @@ impl Post {
         Post { view, me, tuning, strain, rush, newest, loopback, salt: cx.rng.u64() }
     }
 
-    /// What overload may add to an exchange, which takes up to eight hops with its handshakes.
+    /// What overload may add to an exchange.
     pub fn allowance(&self) -> Duration {
-        (self.strain.lag() * 8).max(self.rush.map_or(Duration::ZERO, |rush| rush.allowance()))
+        self.strain.allowance().max(self.rush.map_or(Duration::ZERO, |rush| rush.allowance()))
     }
 
     /// Whether every new relay costs so many links that they must be taken on sparingly.

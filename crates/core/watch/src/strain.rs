@@ -29,6 +29,11 @@ impl Strain {
         self.lag = late.min(was_late).saturating_sub(USUAL).min(MOST).max(worn);
     }
 
+    /// What that adds to an exchange, which takes up to eight hops with its handshakes.
+    pub fn allowance(&self) -> Duration {
+        self.lag * 8
+    }
+
     /// How long a message may wait for the CPU at each hop.
     pub fn lag(&self) -> Duration {
         self.lag

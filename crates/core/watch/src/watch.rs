@@ -3,6 +3,7 @@
 use crate::contact::{Desk, Holder, Poller, Prover, Question};
 use crate::detect::{Duties, Judge, Observer, Parole, Sentry, judges};
 use crate::post::{Post, group};
+use crate::strain::Strain;
 use crate::{Tuning, WatchMessage};
 use alloc::{boxed::Box, collections::BTreeSet, sync::Arc, vec::Vec};
 use core::mem;
@@ -36,6 +37,8 @@ pub struct Watch {
     tuning: Tuning,
     /// Present while the view lists this process, up or down.
     listed: Option<Box<Listed>>,
+    /// The strain until then.
+    strain: Strain,
 }
 
 #[derive(Clone)]
@@ -63,7 +66,7 @@ struct Listed {
 impl Watch {
     /// A watch that does nothing until a view lists its peer.
     pub fn new(tuning: Tuning) -> Watch {
-        Watch { tuning, listed: None }
+        Watch { tuning, listed: None, strain: Strain::default() }
     }
 
     /// Takes a new view. `me` is set while that view lists this very process, up or down.
@@ -71,7 +74,9 @@ impl Watch {
         self.listed.take_if(|listed| Some(listed.post.me) != me);
         let Some(me) = me else { return };
         let listed = self.listed.get_or_insert_with(|| {
-            Box::new(Listed::new(Post::new(cx, view.clone(), me, self.tuning.clone()), cx.now))
+            let mut post = Post::new(cx, view.clone(), me, self.tuning.clone());
+            post.strain = mem::take(&mut self.strain);
+            Box::new(Listed::new(post, cx.now))
         });
         listed.step(cx, |listed, cx| listed.on_view(cx, view));
     }
@@ -112,6 +117,13 @@ impl Watch {
         }
     }
 
+    /// Notes how `late` one of the owner's timers fired. The watch has none until it is listed.
+    pub fn on_timer(&mut self, now: Time, late: Duration) {
+        if self.listed.is_none() {
+            self.strain.on_timer(now, late);
+        }
+    }
+
     /// Runs what is due.
     pub fn tick(&mut self, cx: &mut Cx) {
         if let Some(listed) = &mut self.listed {
@@ -140,7 +152,7 @@ impl Watch {
 
     /// What this machine's overload may add to an exchange with another peer.
     pub fn allowance(&self) -> Duration {
-        self.listed.as_ref().map_or(Duration::ZERO, |listed| listed.post.allowance())
+        self.listed.as_ref().map_or(self.strain.allowance(), |listed| listed.post.allowance())
     }
 
     /// Whether more than half of the roster was in two-way reach within the last 3 s.

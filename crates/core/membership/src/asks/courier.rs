@@ -6,30 +6,25 @@ use crate::Tuning;
 use crate::wire::MembershipMessage;
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
-use selvedge_types::net::{Endpoint, LinkEvent, SocketAddr};
-use selvedge_types::{Cx, Duration, PeerId, Time, ViewVersion};
+use selvedge_types::net::{LinkEvent, SocketAddr};
+use selvedge_types::{Cx, Duration, PeerId, Time};
 use selvedge_view::View;
 
 const ASKS_PER_PETITION: usize = 4096;
 
-/// After each silence twice as many ranks are tried at once, up to two to the power of this.
-const MOST_DOUBLINGS: u32 = 6;
+/// Every rank that is tried costs a handshake, and in a large roster silence mostly means overload.
+/// So patience doubles with each silence, up to this much for each member, and this often at most.
+const PATIENCE_PER_MEMBER: Duration = Duration::from_millis(8);
+const MOST_DOUBLINGS: u32 = 3;
 
-/// In a larger roster, silence more likely means overload than a long run of dead ranks, and
-/// every rank tried costs a handshake. So the patience doubles first, and then few are tried at once.
-pub(crate) const LARGE_ROSTER: usize = 128;
-const PATIENT_DOUBLINGS: u32 = 3;
-
-/// An overloaded host still takes a dial, so each that did not lets this many more ranks be tried
-/// at once, as long as the whole roster together would make no more dials than the limit.
+/// An overloaded host still takes a dial, so only those that did not let more ranks be tried at
+/// once: this many for each, up to a limit for one peer and another for the whole roster.
 const RANKS_PER_DARK_HOST: usize = 4;
+const MOST_RANKS: usize = 64;
 const MOST_DIALS: usize = 16_384;
 
 /// This many unreachable ranks suggest that the view's addresses are out of date.
 const MANY_SILENT: usize = 32;
-
-/// Those whom a view left out reach its maker within this time, and it need not search again.
-const MEMORY: Duration = Duration::from_secs(30);
 
 /// How many peers a proposer that gets no quorum asks to try as well.
 const HELPERS: usize = 2;
@@ -41,8 +36,8 @@ struct Errand {
     /// Later ranks that were greeted at the same time, and have not answered.
     greeted: Vec<SocketAddr>,
     deadline: Time,
-    /// Whether it may wait out its deadline even if the link breaks.
-    is_patient: bool,
+    /// Otherwise it waits out its deadline even if the link breaks.
+    is_urgent: bool,
     is_refused: bool,
 }
 
@@ -53,8 +48,6 @@ pub(crate) struct Courier {
     silences: u32,
     /// How many of the silent could not even be dialled, since a petition was last taken.
     dark: usize,
-    /// While there are no asks: many that were silent before, and until when that counts.
-    dead: Option<(BTreeSet<SocketAddr>, Time)>,
     errand: Option<Errand>,
     petitions: u64,
     /// Picks the gatherer of a peer that has no id yet.
@@ -67,8 +60,6 @@ pub(crate) struct Courier {
     leads: bool,
     repeat_at: Time,
     repeats: u32,
-    /// What overload may add to an exchange.
-    pub allowance: Duration,
     /// Whose votes the view waits for, according to whoever last took this peer's asks.
     pub missing: Vec<PeerId>,
 }
@@ -80,7 +71,6 @@ impl Courier {
             silent: BTreeSet::new(),
             silences: 0,
             dark: 0,
-            dead: None,
             errand: None,
             petitions: 0,
             leader: None,
@@ -88,7 +78,6 @@ impl Courier {
             leads: false,
             repeat_at: Time::NEVER,
             repeats: 0,
-            allowance: Duration::ZERO,
             missing: Vec::new(),
         }
     }
@@ -104,16 +93,9 @@ impl Courier {
 
     /// Whether nobody has answered for a while.
     pub fn is_lost(&self) -> bool {
-        self.is_among_the_dead() || (self.leads && !self.silent.is_empty())
-    }
-
-    /// Whether so many ranks have been silent, and none merely late, that they are probably dead.
-    fn is_among_the_dead(&self) -> bool {
-        self.silences > PATIENT_DOUBLINGS || self.silent.len() > MANY_SILENT
-    }
-
-    fn remembers(&self, view: &View) -> bool {
-        view.roster_len() > LARGE_ROSTER && self.is_among_the_dead()
+        self.silences > MOST_DOUBLINGS
+            || self.silent.len() > MANY_SILENT
+            || (self.leads && !self.silent.is_empty())
     }
 
     pub fn is_suspect(&self, view: &View, desk: &Desk, peer: PeerId) -> bool {
@@ -127,20 +109,10 @@ impl Courier {
         self.is_stale = true;
     }
 
-    /// Starts over with the succession of `view`, which follows the version `before`.
-    ///
-    /// In a large roster it takes half a minute to get past dozens of dead ranks, and they keep
-    /// their places until a verdict. So a view that says nothing new of them forgives only the first.
-    pub fn on_view(&mut self, view: &View, before: ViewVersion) {
-        let remembers = self.remembers(view);
-        let is_unchanged = |peer| {
-            view.proposer() != Some(peer)
-                && view.member(peer).is_some_and(|it| it.is_up() && it.since <= before)
-        };
-        let stays = |at: &SocketAddr| view.peer_at(Endpoint::Peer(*at)).is_some_and(is_unchanged);
-        self.silent.retain(|at| remembers && stays(at));
-        self.dead.iter_mut().for_each(|(dead, _)| dead.retain(stays));
-        (self.is_stale, self.leads) = (true, false);
+    /// Starts over with the succession of a new view.
+    pub fn on_view(&mut self) {
+        self.forgive();
+        self.leads = false;
         self.missing.clear();
     }
 
@@ -154,7 +126,7 @@ impl Courier {
 
     pub fn on_taken(&mut self, id: u64, missing: Vec<PeerId>) {
         // Even a late answer shows that ranks are slow and not dead, so no more are tried at once.
-        (self.silences, self.dark) = (self.silences.min(PATIENT_DOUBLINGS), 0);
+        (self.silences, self.dark) = (self.silences.min(MOST_DOUBLINGS), 0);
         if self.errand.take_if(|errand| errand.id == id).is_some() {
             (self.silences, self.leads, self.missing) = (0, false, missing);
         }
@@ -165,13 +137,14 @@ impl Courier {
             || self.errand.as_ref().is_some_and(|errand| errand.greeted.contains(&address));
         self.dark = self.dark.saturating_add(usize::from(was_tried && event == LinkEvent::Broken));
         if let Some(errand) = self.errand.as_mut().filter(|errand| errand.to == address)
-            && (event == LinkEvent::Refused || !errand.is_patient)
+            && (event == LinkEvent::Refused || errand.is_urgent)
         {
             errand.greeted.clear();
             (errand.deadline, errand.is_refused) = (now, event == LinkEvent::Refused);
         }
     }
 
+    /// Hands on what is due. Overload may add `allowance` to an exchange.
     pub fn run(
         &mut self,
         cx: &mut Cx,
@@ -179,17 +152,13 @@ impl Courier {
         me: Option<PeerId>,
         desk: &mut Desk,
         tuning: &Tuning,
+        allowance: Duration,
     ) {
         if desk.is_empty() {
             if self.repeat_at != Time::NEVER {
-                let dead = (self.remembers(view))
-                    .then(|| (core::mem::take(&mut self.silent), cx.now + MEMORY));
-                *self = Courier { petitions: self.petitions, dead, ..Courier::new(self.draw) };
+                *self = Courier { petitions: self.petitions, ..Courier::new(self.draw) };
             }
             return;
-        }
-        if let Some((dead, _)) = self.dead.take().filter(|(_, until)| cx.now < *until) {
-            self.silent = dead;
         }
         if let Some(errand) = self.errand.take_if(|errand| errand.deadline <= cx.now) {
             cx.mark("member-petition-unanswered");
@@ -212,7 +181,7 @@ impl Courier {
             self.repeat_at = cx.now + tuning.repeat;
         }
         if core::mem::take(&mut self.is_stale) || desk.has_fresh() {
-            self.deliver(cx, view, me, desk, tuning);
+            self.deliver(cx, view, me, desk, tuning, allowance);
         }
     }
 
@@ -223,6 +192,7 @@ impl Courier {
         me: Option<PeerId>,
         desk: &mut Desk,
         tuning: &Tuning,
+        allowance: Duration,
     ) {
         let ranks = view.succession();
         let will_do = |peer: PeerId| Some(peer) == me || !self.is_suspect(view, desk, peer);
@@ -233,10 +203,8 @@ impl Courier {
             return self.silent.clear();
         };
         // A verdict must not wait behind a petition that is in no hurry.
-        if self.errand.as_ref().is_some_and(|errand| errand.is_patient)
-            && desk.arrivals.is_some_and(|arrivals| arrivals.is_urgent)
-            && desk.for_views().any(|dated| dated.ask.is_urgent())
-        {
+        let is_urgent = desk.is_urgent();
+        if is_urgent && self.errand.as_ref().is_some_and(|errand| !errand.is_urgent) {
             self.errand = None;
             desk.refresh_all();
         }
@@ -263,35 +231,36 @@ impl Courier {
         let start = if is_gathered { draw % gatherers } else { 0 };
         let turn = ranks[start..gatherers].iter().chain(&ranks[..start]).chain(&ranks[gatherers..]);
 
-        let is_large = ranks.len() > LARGE_ROSTER;
-        let is_patient = desk.is_patient(view);
-        let (width, waits) = match is_patient {
-            true => (
-                self.silences.saturating_sub(PATIENT_DOUBLINGS).min(PATIENT_DOUBLINGS),
-                (self.silences + 1).min(PATIENT_DOUBLINGS),
-            ),
-            false => {
-                (self.silences.min(if is_large { PATIENT_DOUBLINGS } else { MOST_DOUBLINGS }), 0)
-            }
-        };
-        // A small roster's patience does not double, so overload would have it greet every rank.
-        let may_wait = !is_large && !desk.for_views().any(|dated| dated.ask.is_urgent());
-        let allowance = if may_wait { self.allowance } else { Duration::ZERO };
-        let deadline = cx.now + tuning.patience * (1 << waits) + allowance;
-        let most = (MOST_DIALS / ranks.len()).min(1 << MOST_DOUBLINGS);
-        let count = self.dark.saturating_mul(RANKS_PER_DARK_HOST).min(most).max(1 << width);
         let mut addresses = turn
             .take_while(|&&peer| Some(peer) != me)
             .filter(|&&peer| !self.is_suspect(view, desk, peer))
             .filter_map(|&peer| Some(view.member(peer)?.address))
-            .take(count);
+            .take(self.width(ranks.len()));
         let Some(to) = addresses.next() else { return };
         let greeted: Vec<_> = addresses.collect();
         greeted.iter().for_each(|&address| MembershipMessage::Hello.send(cx, address));
         self.petitions += 1;
         let (id, asks) = (self.petitions, desk.take_fresh(ASKS_PER_PETITION));
         MembershipMessage::Petition { id, help: false, asks }.send(cx, to);
-        self.errand = Some(Errand { id, to, greeted, deadline, is_patient, is_refused: false });
+        let patience = if is_urgent {
+            tuning.patience
+        } else {
+            self.patience(ranks.len(), tuning) + allowance
+        };
+        let deadline = cx.now + patience;
+        self.errand = Some(Errand { id, to, greeted, deadline, is_urgent, is_refused: false });
+    }
+
+    /// How long a rank may take to answer a petition that is in no hurry.
+    fn patience(&self, roster: usize, tuning: &Tuning) -> Duration {
+        let doubled = tuning.patience * (2 << self.silences.min(MOST_DOUBLINGS - 1));
+        doubled.min(PATIENCE_PER_MEMBER * roster as u32).max(tuning.patience)
+    }
+
+    /// How many ranks are tried at once.
+    fn width(&self, roster: usize) -> usize {
+        let most = (MOST_DIALS / roster).min(MOST_RANKS);
+        self.dark.saturating_mul(RANKS_PER_DARK_HOST).min(most).max(1)
     }
 
     /// Asks some of the next ranks after `me` to propose, since they may reach more of the roster.
@@ -312,7 +281,8 @@ impl Courier {
 mod tests {
     use super::*;
     use crate::asks::{Ask, Dated, Origin};
-    use alloc::{boxed::Box, format, vec};
+    use alloc::{boxed::Box, collections::VecDeque, format, vec};
+    use selvedge_types::net::Endpoint;
     use selvedge_types::{FabricId, Incarnation, Outputs, Probe, Rng, Standing};
     use selvedge_view::{Applicant, Founding, Grace, RULES};
 
@@ -331,41 +301,37 @@ mod tests {
         }
     }
 
-    fn after(view: &View, asks: impl IntoIterator<Item = Ask>) -> View {
-        view.prepare(asks.into_iter().filter_map(|ask| ask.edit(view)).collect()).1
-    }
-
-    /// How long rank 50 takes to lead for `ask`, if no earlier rank answers.
-    fn search(courier: &mut Courier, view: &View, start: Time, ask: Ask) -> Duration {
+    /// How many ranks the last of 140 tries in 15 s if none answers. Dials fail after `dial_time`.
+    fn ranks_tried(dial_time: Duration) -> usize {
+        let (members, grace) = ((0..140).map(applicant).collect(), Grace::default());
+        let founding = Founding { fabric: FabricId(1), slots: 8, members, declared: vec![], grace };
+        let view = View::found(founding).unwrap();
+        let view = view.prepare((0..140).filter_map(|id| admit(id, 1).edit(&view)).collect()).1;
         let (mut rng, probe, mut out) = (Rng::new(1), Probe::default(), Outputs::default());
         let (sender, rng, out) = (Default::default(), &mut rng, &mut out);
-        let cx = &mut Cx { now: start, wall_ms: 0, sender, rng, probe: &probe, out };
-        let (mut desk, tuning, me) = (Desk::new(), Tuning::default(), Some(PeerId(50)));
-        courier.run(cx, view, me, &mut desk, &tuning);
-        desk.add(start, view, Dated { view: view.version(), ask }, Origin::Own, &tuning);
-        loop {
-            courier.run(cx, view, me, &mut desk, &tuning);
-            if courier.leads() {
-                return cx.now - start;
+        let cx = &mut Cx { now: Time(0), wall_ms: 0, sender, rng, probe: &probe, out };
+        let (mut courier, mut desk, tuning) = (Courier::new(0), Desk::new(), Tuning::default());
+        let dated = Dated { view: view.version(), ask: admit(139, 2) };
+        desk.add(cx.now, &view, dated, Origin::Own, &tuning);
+        let (mut dials, mut tried) = (VecDeque::new(), BTreeSet::new());
+        while cx.now < Time(0) + Duration::from_secs(15) {
+            while let Some((_, to)) = dials.pop_front_if(|(ends, _)| *ends <= cx.now) {
+                courier.on_unreachable(cx.now, to, LinkEvent::Broken);
             }
-            cx.now = courier.deadline();
+            courier.run(cx, &view, Some(PeerId(139)), &mut desk, &tuning, Duration::ZERO);
+            for send in cx.out.sends.drain(..) {
+                let Endpoint::Peer(to) = send.to else { unreachable!() };
+                dials.push_back((cx.now + dial_time, to));
+                tried.insert(to);
+            }
+            cx.now = cx.now + Duration::from_millis(10);
         }
+        tried.len()
     }
 
     #[test]
-    fn a_long_run_of_dead_ranks_is_not_searched_again_after_each_view() {
-        let (members, grace) = ((0..140).map(applicant).collect(), Grace::default());
-        let founding = Founding { fabric: FabricId(1), slots: 8, members, declared: vec![], grace };
-        let view = after(&View::found(founding).unwrap(), (0..140).map(|id| admit(id, 1)));
-        let mut courier = Courier::new(0);
-        let first = search(&mut courier, &view, Time(0), admit(100, 2));
-        assert!(first > Duration::from_secs(25));
-
-        let next = after(&view, [admit(100, 2), admit(7, 2)]);
-        courier.on_view(&next, view.version());
-        let is_suspect = |id| courier.is_suspect(&next, &Desk::new(), PeerId(id));
-        assert_eq!([0, 7, 8].map(is_suspect), [false, false, true]);
-        let second = search(&mut courier, &next, Time(0) + first, admit(101, 2));
-        assert!(second < Duration::from_secs(1));
+    fn slow_ranks_are_tried_one_by_one_and_dead_ones_by_the_dozen() {
+        assert_eq!(ranks_tried(Duration::from_secs(3600)), 14);
+        assert_eq!(ranks_tried(Duration::from_millis(3500)), 139);
     }
 }

@@ -163,8 +163,7 @@ impl Desk {
     /// Puts every ask before the proposer again.
     pub fn reconsider(&mut self, now: Time) {
         if self.for_views().next().is_some() {
-            let is_urgent = self.for_views().any(|dated| dated.ask.is_urgent());
-            self.note_arrival(now, false, is_urgent);
+            self.note_arrival(now, false, self.is_urgent());
         }
     }
 
@@ -183,10 +182,14 @@ impl Desk {
         entries.map(|(_, entry)| &entry.dated)
     }
 
+    /// Whether roles or an operator wait for any of the asks.
+    pub fn is_urgent(&self) -> bool {
+        self.for_views().any(|dated| dated.ask.is_urgent())
+    }
+
     /// Whether the roster is large and nothing is urgent, so that slowness is best waited out.
     pub fn is_patient(&self, view: &View) -> bool {
-        view.roster_len() > super::LARGE_ROSTER
-            && !self.for_views().any(|dated| dated.ask.is_urgent())
+        view.roster_len() > super::LARGE_ROSTER && !self.is_urgent()
     }
 
     /// Whether stalled peers are to give up their roles. Hundreds of disks stall together only

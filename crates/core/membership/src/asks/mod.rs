@@ -7,7 +7,7 @@ mod courier;
 mod desk;
 mod roll_call;
 
-pub(crate) use courier::{Courier, LARGE_ROSTER};
+pub(crate) use courier::Courier;
 pub(crate) use desk::{Desk, Origin};
 pub(crate) use roll_call::RollCalls;
 
@@ -15,6 +15,9 @@ use alloc::boxed::Box;
 use selvedge_types::{Incarnation, PeerId, Standing, ViewVersion};
 use selvedge_view::{Applicant, Cause, Edit, Member, State, View, Wish};
 use serde::{Deserialize, Serialize};
+
+/// In a larger roster, silence more likely means overload than death.
+pub(crate) const LARGE_ROSTER: usize = 128;
 
 /// One thing for a view to do. It is not an [`Edit`], because any peer may ask for these, while
 /// most edits are the planner's alone.

@@ -65,6 +65,8 @@ pub struct Membership {
     farewell_at: Time,
     /// When `work` is next due. Zero after any input that may have given it some.
     work_at: Time,
+    /// The same without such inputs, if the process is to wait for it.
+    timer: Time,
     has_start: bool,
     is_halted: bool,
     notices: VecDeque<Notice>,
@@ -106,6 +108,7 @@ impl Membership {
             return_at: Time(0),
             farewell_at: Time::NEVER,
             work_at: Time::NEVER,
+            timer: Time::NEVER,
             has_start: false,
             is_halted: false,
             notices: VecDeque::new(),

@@ -93,14 +93,14 @@ impl Membership {
         if let Err(cause) = self.presence.on_view(&view, &mut self.notices) {
             return self.halt(cx, cause);
         }
-        let (me, before) = (self.me(), self.version());
+        let me = self.me();
         cx.sender = Sender { peer: me, view: view.version(), ..cx.sender };
         cx.emit(Event::ViewAdopted { version: view.version(), digest: view.digest() });
         (self.view, self.adopted_at, self.work_at) = (Some(view.clone()), Some(cx.now), Time(0));
         (self.voter, self.relay, self.lead) = (Voter::default(), Relay::default(), Lead::default());
         self.help_until = Time(0);
         self.desk.on_view(cx.now, &view);
-        self.courier.on_view(&view, before);
+        self.courier.on_view();
         self.roll_calls.tidy(cx.now, &self.tuning);
         if me.is_none() || view.proposer() != me {
             self.planner = None;
@@ -133,6 +133,9 @@ impl Membership {
 
     /// Does whatever is due, and works out when something next will be.
     pub(super) fn work(&mut self, cx: &mut Cx) {
+        if self.timer <= cx.now {
+            self.watch.on_timer(cx.now, cx.now - self.timer);
+        }
         let next = self.next_version();
         let mut due = self.greet(cx);
         if let Some(view) = self.view.clone() {
@@ -147,8 +150,8 @@ impl Membership {
             self.desk.sweep(cx.now);
             self.explain_wait(cx, &view);
             due = due.min(self.seek_return(cx, &view)).min(self.bid_farewell(cx, &view));
-            self.courier.allowance = self.watch.allowance();
-            self.courier.run(cx, &view, self.presence.id, &mut self.desk, &self.tuning);
+            let (id, allowance) = (self.presence.id, self.watch.allowance());
+            self.courier.run(cx, &view, id, &mut self.desk, &self.tuning, allowance);
             due = due.min(self.propose(cx, &view)).min(self.press_decisions(cx));
             due = due.min(self.relay.deadline()).min(self.desk.sweep_at);
             due = due.min(self.courier.deadline());
@@ -157,6 +160,7 @@ impl Membership {
         // A new view is more work. Anything else that is due at once can wait for a tick.
         let soonest = Time(cx.now.0 + 1);
         self.work_at = if self.next_version() == next { due.max(soonest) } else { Time(0) };
+        self.timer = if self.work_at > soonest { self.work_at } else { Time::NEVER };
     }
 
     fn explain_wait(&mut self, cx: &mut Cx, view: &View) {

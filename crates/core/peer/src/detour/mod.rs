@@ -78,9 +78,13 @@ impl Detours {
     }
 
     pub fn on_view(&mut self, cx: &Cx, view: &View) {
-        let is_up = |at| view.peer_at(Endpoint::Peer(at)).is_some_and(|peer| view.is_up(peer));
+        // One that was down before it was found to carry frames still does.
+        let may_carry = |at| {
+            let member = view.peer_at(Endpoint::Peer(at)).and_then(|peer| view.member(peer));
+            member.is_some_and(|member| member.is_up() || member.since < view.version())
+        };
         self.paths.retain(|&to, path| {
-            if path.via.take_if(|via| !is_up(*via)).is_some() {
+            if path.via.take_if(|via| !may_carry(*via)).is_some() {
                 path.check_at = cx.now;
             }
             view.endpoint(path.peer) == Some(Endpoint::Peer(to))
@@ -232,7 +236,7 @@ impl Detours {
                 path.via.into_iter().for_each(|via| send(cx, to, Some(via), &DetourMessage::Probe));
             } else {
                 let is_sure = path.failures > 0 || path.is_refused || path.via.is_some();
-                let turn = Turn { step: search.steps, is_sure };
+                let turn = Turn { step: search.steps, is_sure, is_strained: allowance > STEP };
                 let tried = choice::go_betweens(view, (me, path.peer), known, turn, cx.rng);
                 for via in tried.into_iter().filter_map(|peer| view.member(peer)) {
                     send(cx, to, Some(via.address), &DetourMessage::Probe);

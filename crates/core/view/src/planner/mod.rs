@@ -15,6 +15,11 @@ use selvedge_types::{Cx, Duration, PeerId, Time};
 /// The most edits that may wait for the next plan. Wishes past it are repeated by their peers.
 const MAX_URGENT: usize = 1 << 14;
 
+/// A view that was slow to be decided shows an overload, and adopting it adds to that. So the next
+/// housekeeping follows after this many times its delay, up to a limit.
+const REST_PER_DELAY: u32 = 5;
+const LONGEST_REST: Duration = Duration::from_secs(10);
+
 /// Keep one only while proposing. Give it every view, and propose what [`Planner::plan`] returns
 /// whenever its deadline has come. An edit that is not decided is planned again.
 #[derive(Clone, Debug)]
@@ -27,17 +32,33 @@ pub struct Planner {
     due: Time,
     /// The earliest time for the next housekeeping view.
     allowed: Time,
+    /// When the last housekeeping was planned, until a view follows.
+    planned_at: Option<Time>,
+    /// How long the last two such views took. One that was late may have met a fault, which is over.
+    took: [Duration; 2],
 }
 
 impl Planner {
     /// A planner that has seen no view.
     pub fn new(tuning: Tuning) -> Planner {
-        let (roster, moves) = (Roster::default(), Moves::new(&tuning));
-        Planner { tuning, roster, moves, urgent: Vec::new(), due: Time::NEVER, allowed: Time(0) }
+        Planner {
+            tuning,
+            roster: Roster::default(),
+            moves: Moves::new(&tuning),
+            urgent: Vec::new(),
+            due: Time::NEVER,
+            allowed: Time(0),
+            planned_at: None,
+            took: Default::default(),
+        }
     }
 
     /// Notes an adopted view.
     pub fn on_view(&mut self, now: Time, view: &View) {
+        if let Some(at) = self.planned_at.take() {
+            self.took = [now - at, self.took[0]];
+            self.allowed = at + self.interval(view);
+        }
         self.roster.on_view(now, view);
         self.moves.on_view(now, view);
         self.due = self.due.min(now);
@@ -69,18 +90,28 @@ impl Planner {
         if self.due.max(self.allowed) > cx.now {
             return edits;
         }
+        self.planned_at = None;
         self.on_view(cx.now, view);
+        let (tuning, interval) = (&self.tuning, self.interval(view));
         let mut round =
-            Round { now: cx.now, view, tuning: &self.tuning, edits: Vec::new(), wake: Time::NEVER };
+            Round { now: cx.now, view, tuning, interval, edits: Vec::new(), wake: Time::NEVER };
         self.roster.plan(cx, &mut round);
         self.moves.plan(cx, &mut round, &self.roster);
         self.due = round.wake;
         if !round.edits.is_empty() {
-            self.allowed = cx.now + round.interval();
-            self.due = self.allowed;
+            self.allowed = cx.now + interval;
+            (self.due, self.planned_at) = (self.allowed, Some(cx.now));
         }
         edits.append(&mut round.edits);
         edits
+    }
+
+    /// Every peer works on every view, so larger fabrics make them less often, as do slower ones.
+    fn interval(&self, view: &View) -> Duration {
+        let Tuning { round_min, round_max, .. } = self.tuning;
+        let delay = self.took[0].min(self.took[1]).saturating_sub(round_min);
+        let peers = view.roster_len().min(4000) as u32;
+        (round_max * peers / 4000).max(round_min).max((delay * REST_PER_DELAY).min(LONGEST_REST))
     }
 }
 
@@ -89,6 +120,8 @@ struct Round<'a> {
     now: Time,
     view: &'a View,
     tuning: &'a Tuning,
+    /// The least time between two passes that make a view.
+    interval: Duration,
     edits: Vec<Edit>,
     wake: Time,
 }
@@ -100,11 +133,5 @@ impl Round<'_> {
             self.wake = self.wake.min(time);
         }
         time <= self.now
-    }
-
-    /// Every peer works on every view, so larger fabrics make them less often.
-    fn interval(&self) -> Duration {
-        let peers = self.view.roster_len().min(4000) as u32;
-        (self.tuning.round_max * peers / 4000).max(self.tuning.round_min)
     }
 }

@@ -102,7 +102,7 @@ impl Moves {
             self.balanced &= row.next().is_none() && row.missing().is_empty();
             let Some(next) = row.next() else { continue };
             let running = self.running(round.now, slot, row);
-            let is_slow = running.started + round.interval() * 4 <= round.now;
+            let is_slow = running.started + round.interval * 4 <= round.now;
             if running.is_ready(view, next) || cx.bug("planner-finishes-move-early") {
                 round.edits.push(Edit::FinishMove { slot, placed: row.placed });
                 finished.insert(slot, next);
@@ -126,7 +126,7 @@ impl Moves {
                     let awaited = next.contains(&peer) && !running.is_ready(view, &[peer]);
                     load.add(peer, repair && (awaited || !is_slow));
                 }
-                round.reached(running.started + round.interval() * 4);
+                round.reached(running.started + round.interval * 4);
             }
         }
         if finished.len() > slow && self.limited {

@@ -77,6 +77,18 @@ fn a_go_between_that_is_marked_down_is_dropped_at_once() {
 }
 
 #[test]
+fn a_peer_that_is_marked_down_carries_frames_if_no_other_can() {
+    let mut mesh = Mesh::new(5, 1);
+    mesh.talking = vec![(0, 1), (1, 0)];
+    [(0, 1), (0, 2), (1, 3)].into_iter().for_each(|(one, other)| mesh.cut(one, other));
+    mesh.mark_down(4);
+    mesh.run(10_000);
+    assert_eq!(mesh.run(100).carried.len(), 2);
+    mesh.mark_down(3);
+    assert_eq!(mesh.via((0, 1)), Some(4));
+}
+
+#[test]
 fn a_detour_adopted_during_a_long_rest_is_checked_like_any_other() {
     for delay in (0..18_000).step_by(1000) {
         let mut mesh = Mesh::new(3, 1);
