@@ -102,6 +102,7 @@ impl State {
                     self.handle(ClientInput::Frame { from, frame, unsent: self.links.unsent(from) })
                 }
                 Arrival::Link { to, event } => self.handle(ClientInput::Link { to, event }),
+                Arrival::Removed => {}
                 Arrival::Rejected { to, cause } => {
                     tracing::warn!(%to, cause, "a link was refused");
                     self.contact.send_modify(|contact| drop(contact.rejections.insert(to, cause)));

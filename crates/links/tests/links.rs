@@ -75,6 +75,10 @@ impl End {
         })
     }
 
+    fn was_told_of_removal(&self) -> bool {
+        self.arrivals.iter().any(|arrival| matches!(arrival, Arrival::Removed))
+    }
+
     fn open(&self) -> usize {
         self.links.traffic().links
     }
@@ -188,7 +192,18 @@ async fn a_removed_peer_loses_its_open_link_however_busy_it_keeps_it() {
         b.send(a.address, 2, 0);
         until(&mut a, &mut b, |_, b| b.rejection().is_some_and(|it| it.contains("removed"))).await;
         assert!(a.numbers().is_empty());
+        assert!(b.was_told_of_removal());
     }
+}
+
+#[tokio::test]
+async fn a_removed_peer_cannot_tell_a_member_that_it_was_removed() {
+    let (_, mut member, mut removed) = pair();
+    member.links.bar(|name| name == "b");
+    removed.links.bar(|name| name == "a");
+    member.send(removed.address, 0, 0);
+    until(&mut member, &mut removed, |member, _| member.rejection().is_some()).await;
+    assert!(!member.was_told_of_removal());
 }
 
 #[tokio::test]

@@ -68,7 +68,7 @@ impl Presence {
         let Some(member) = member else { return Ok(()) };
         // One that has just decided its own removal must stay to tell the others.
         if !member.is_listed() && !is_mine && !self.is_deciding {
-            return Err(format!("peer {name:?} was removed from the fabric, for good"));
+            return Err(self.removal());
         }
         if self.was_admitted && !is_mine {
             let (version, address) = (member.admitted, member.address);
@@ -84,6 +84,11 @@ impl Presence {
             notices.push_back(Notice::Admitted(member.standing));
         }
         Ok(())
+    }
+
+    /// What to tell people when this peer turns out to have been removed.
+    pub fn removal(&self) -> String {
+        format!("peer {:?} was removed from the fabric, for good", self.identity.name)
     }
 
     /// Whether `view` shows that this process has stopped or left.

@@ -1,17 +1,29 @@
 //! Checking a hello, and choosing between two links to one peer.
 
 use super::link::{Phase, Remote};
-use super::{Links, endpoint_of};
+use super::{Arrival, Links, endpoint_of};
 use crate::trust::tls;
 use crate::wake::Key;
 use crate::wire::{Hello, Signal, Who};
 use rustls::Connection;
 use selvedge_types::net::{Access, Endpoint, LinkEvent};
 
+/// Why the other end is not admitted.
+enum Bar {
+    Removed(String),
+    Other(String),
+}
+
 impl Links {
-    /// Admits the other end of a link, or says why not.
-    pub(super) fn greet(&mut self, key: Key, tls: &Connection, hello: Hello) -> Result<(), String> {
-        let access = self.check(key, tls, &hello)?;
+    /// Admits the other end of a link, or tells it why not.
+    pub(super) fn greet(&mut self, key: Key, tls: &Connection, hello: Hello) {
+        let access = match self.check(key, tls, &hello) {
+            Ok(access) => access,
+            Err(Bar::Other(cause)) => return self.refuse(key, cause),
+            Err(Bar::Removed(cause)) => {
+                return self.turn_away(key, &cause, &Signal::Removed(self.hello.clone()));
+            }
+        };
         let (greeted, claimed) = (self.happening(), endpoint_of(&hello));
         let link = &mut self.links[key];
         let endpoint = *link.endpoint.get_or_insert(claimed);
@@ -36,29 +48,39 @@ impl Links {
             self.route(key, endpoint, hello.instance);
         }
         self.failed.remove(&endpoint);
-        Ok(())
     }
 
-    fn check(&self, key: Key, tls: &Connection, hello: &Hello) -> Result<Access, String> {
+    /// Takes word of this peer's removal, but not from a client or from a peer that was removed.
+    pub(super) fn on_removed(&mut self, tls: &Connection, by: &Hello) {
+        if let Who::Peer { name, .. } = &by.who
+            && tls::is_peer(tls, name)
+            && !(self.is_removed)(name)
+        {
+            self.arrivals.push(Arrival::Removed);
+        }
+    }
+
+    fn check(&self, key: Key, tls: &Connection, hello: &Hello) -> Result<Access, Bar> {
         let link = &self.links[key];
+        let bar = |cause: &str| Bar::Other(cause.into());
         match &hello.who {
-            _ if link.remote.is_some() => Err("a second hello came on one link".into()),
+            _ if link.remote.is_some() => Err(bar("a second hello came on one link")),
             Who::Peer { name, .. } if !tls::is_peer(tls, name) => {
-                Err("the certificate is not that of the peer named in the hello".into())
+                Err(bar("the certificate is not that of the peer named in the hello"))
             }
             Who::Peer { name, .. } if (self.is_removed)(name) => {
-                Err(format!("the peer {name} was removed from the fabric"))
+                Err(Bar::Removed(format!("the peer {name} was removed from the fabric")))
             }
             Who::Peer { name, address } => match link.endpoint {
                 // Peers know each other by one address, so a second would split their traffic.
-                Some(Endpoint::Peer(dialled)) if dialled != *address && self.door.is_some() => {
-                    Err(format!("the peer {name} advertises {address}: use that, not {dialled}"))
-                }
+                Some(Endpoint::Peer(dialled)) if dialled != *address && self.door.is_some() => Err(
+                    bar(&format!("the peer {name} advertises {address}: use that, not {dialled}")),
+                ),
                 _ => Ok(Access::Peer),
             },
             Who::Client { token } => (self.door.as_ref().filter(|_| !link.dialled))
                 .and_then(|door| door.tokens.access(token.as_bytes()))
-                .ok_or_else(|| "the token is not one of this fabric's".into()),
+                .ok_or_else(|| bar("the token is not one of this fabric's")),
         }
     }
 

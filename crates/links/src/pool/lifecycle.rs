@@ -148,15 +148,20 @@ impl Links {
         self.touch(key);
     }
 
-    /// Tells the other end why it is turned away, and takes nothing more from it.
+    /// Tells the other end why it is turned away.
     pub(super) fn refuse(&mut self, key: Key, cause: String) {
-        self.note_rejection(key, &cause);
+        self.turn_away(key, &cause, &Signal::Refuse(cause.clone()));
+    }
+
+    /// Sends a last signal, and takes nothing more from the other end.
+    pub(super) fn turn_away(&mut self, key: Key, cause: &str, last: &Signal) {
+        self.note_rejection(key, cause);
         self.report(key, LinkEvent::Broken);
         self.unroute(key);
         let link = &mut self.links[key];
         self.traffic.queued_bytes -= link.outbox.bytes();
         link.outbox = Outbox::default();
-        link.outbox.signal(&Signal::Refuse(cause));
+        link.outbox.signal(last);
         link.phase = Phase::Refusing;
         self.set_deadline(key, Some(self.now + Duration::from_secs(1)));
         self.touch(key);

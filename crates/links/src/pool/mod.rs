@@ -33,6 +33,8 @@ pub enum Arrival {
     Link { to: Endpoint, event: LinkEvent },
     /// One end of a dial would not accept the other, for people. A `Link` event comes too.
     Rejected { to: SocketAddr, cause: String },
+    /// A member turned this peer away as removed from the fabric, for the core.
+    Removed,
 }
 
 /// The bounds on a pool.

@@ -103,9 +103,12 @@ impl Links {
                 Ok(None) => {}
                 Ok(Some(Received::Frame(frame))) => self.deliver(key, frame)?,
                 Ok(Some(Received::Signal(Signal::Hello(hello)))) => {
-                    if let Err(cause) = self.greet(key, &stream.tls, hello) {
-                        self.refuse(key, cause);
-                    }
+                    self.greet(key, &stream.tls, hello)
+                }
+                Ok(Some(Received::Signal(Signal::Removed(by)))) => {
+                    self.on_removed(&stream.tls, &by);
+                    let cause = "this peer was removed from the fabric";
+                    return Err(io::Error::new(ErrorKind::InvalidData, cause));
                 }
                 Ok(Some(Received::Signal(Signal::Refuse(cause)))) => {
                     return Err(io::Error::new(ErrorKind::InvalidData, cause));

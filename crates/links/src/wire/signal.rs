@@ -17,6 +17,9 @@ pub enum Signal {
     Refuse(String),
     /// No more frames will follow. The link closes once both ends have said so.
     Bye,
+    /// The link is about to be closed, as the receiver was removed from the fabric. The hello says
+    /// who claims so.
+    Removed(Hello),
 }
 
 /// Who is at one end.

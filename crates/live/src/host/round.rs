@@ -100,6 +100,7 @@ impl EventLoop {
                 }
                 Arrival::Link { to, event } => host.handle(Input::Link { to, event }),
                 Arrival::Rejected { to, cause } => tracing::warn!(%to, cause, "a link was refused"),
+                Arrival::Removed => host.handle(Input::Removed),
             }
         }
         while let Some(done) = host.disk.poll(cx) {

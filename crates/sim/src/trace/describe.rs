@@ -118,6 +118,7 @@ pub fn handler(names: &Names, input: &Input) -> String {
         Input::Outside { op, .. } => format!("outside answer {op}"),
         Input::Stop => "stop".into(),
         Input::Leave => "leave".into(),
+        Input::Removed => "removed".into(),
     }
 }
 

@@ -14,6 +14,20 @@ const LONGEST_FAREWELL: Duration = Duration::from_secs(60);
 const ASKED_AT_ONCE: usize = 3;
 
 impl Membership {
+    /// Takes a member's word that this peer was removed. Members open no link to such a peer, so
+    /// it can't fetch the view that says so. It ends as it would on adopting that view.
+    pub fn on_removed(&mut self, cx: &mut Cx) {
+        if self.is_halted || self.presence.ending != Ending::No {
+            return;
+        }
+        if self.presence.was_admitted {
+            cx.warn(self.presence.removal());
+            self.stop(cx);
+        } else {
+            self.halt(cx, self.presence.removal());
+        }
+    }
+
     /// `view` shows that this process has stopped or left.
     pub(super) fn on_released(&mut self, cx: &Cx, view: &View) {
         let member = self.presence.id.and_then(|id| view.member(id));

@@ -117,6 +117,20 @@ fn a_peer_leaves_for_good() {
 }
 
 #[test]
+fn a_peer_that_can_only_be_told_of_its_removal_ends() {
+    let mut world = World::running(8, 5, 1);
+    world.partition(&[4]);
+    world.with(4, |machine, cx| machine.on_removed(cx));
+    world.until(ms(5000), |world| world.hosts[4].machine.is_none());
+    assert_eq!(world.hosts[4].fatal, None);
+
+    world.start(4);
+    world.run(ms(1000));
+    world.with(4, |machine, cx| machine.on_removed(cx));
+    assert!(world.hosts[4].fatal.as_ref().unwrap().contains("removed"));
+}
+
+#[test]
 fn founders_that_hear_nothing_for_a_while_do_not_all_step_in() {
     let mut world = World::founded(9, 300, 10);
     (0..300).for_each(|host| world.partition(&[host]));

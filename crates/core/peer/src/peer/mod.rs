@@ -64,6 +64,8 @@ pub enum Input {
     /// Hand over every role and slot, and leave for good. Ends with [`Event::Stopped`], or with a
     /// warning if fewer than three peers would stay.
     Leave,
+    /// A member would not open a link, as this peer was removed from the fabric. Ends the process.
+    Removed,
 }
 
 /// One peer.
@@ -243,6 +245,7 @@ impl Parts {
                     .for_each(|it| it.on_effect(cx, op, result.clone().ok().map(Ok)));
             }
             Input::Stop => self.membership.stop(cx),
+            Input::Removed => self.membership.on_removed(cx),
             Input::Leave => {
                 self.orders.is_leaving = true;
                 self.ask_to_leave(cx);
