@@ -91,6 +91,8 @@ pub(crate) struct Lead {
     pub planned: Vec<Edit>,
     /// Since when this peer has wanted a quorum and not had one.
     pub waiting_since: Option<Time>,
+    /// The votes on the last call that went long without a quorum. They outlast a lost ballot.
+    pub too_few: Option<Votes>,
 }
 
 impl Lead {
@@ -112,7 +114,7 @@ impl Lead {
 
     /// Stops calling, because someone else is proposing.
     pub fn stand_down(&mut self) {
-        (self.fanout, self.waiting_since) = (None, None);
+        (self.fanout, self.waiting_since, self.too_few) = (None, None, None);
     }
 
     /// Notes that this peer is no longer the one to propose.
@@ -177,6 +179,9 @@ impl Lead {
     /// Moves the bid on, and returns the change once it is chosen.
     pub fn run(&mut self, cx: &mut Cx, office: &mut Office) -> Option<Bytes> {
         self.in_office_since.get_or_insert(cx.now);
+        if self.unanswered_since().is_some_and(|at| cx.now - at >= office.tuning.stuck_after) {
+            self.too_few = self.votes().cloned();
+        }
         let quorum = self.quorum(cx, office);
         let progress = self.proposer.as_ref().map(|proposer| proposer.progress(quorum));
         let is_due = self.deadline(office) <= cx.now;

@@ -307,7 +307,8 @@ impl Membership {
 
     fn missing_voters(&self, now: Time) -> impl Iterator<Item = PeerId> {
         let since = self.lead.waiting_since.filter(|&since| now - since >= self.tuning.stuck_after);
-        let own = since.and(self.view.as_ref()).zip(self.lead.votes());
+        let votes = self.lead.too_few.as_ref().or(self.lead.votes());
+        let own = since.and(self.view.as_ref()).zip(votes);
         let told = self.courier.missing.iter().copied().filter(move |_| own.is_none());
         let missing = own.into_iter().flat_map(|(view, votes)| {
             view.members().map(|(peer, _)| peer).filter(|&peer| !votes.has(peer))
