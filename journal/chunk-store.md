@@ -5,7 +5,7 @@
 80 TB in three copies on 4,000 peers is 60 GB and about a million chunks a peer. Such a peer must
 serve within 2 s of `kill -9` and spend at most 48 bytes a chunk on its index, while an empty one must
 cost almost nothing. Recovery has to run in the simulator, so it may use only the disk port: append,
-read, sync, rename and remove.
+read, sync and remove.
 
 All figures are from `cargo run --release -p selvedge-chunks --example measure`, which drives the real
 state machine on real files, with no network. The machine was a 32-core Xeon VM with ext4 on a virtual

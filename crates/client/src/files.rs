@@ -1,18 +1,12 @@
 //! Streams files to and from the fabric, several chunks at a time.
 
 use crate::Client;
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures_util::{TryStreamExt, stream};
-use selvedge_types::file::{self, ChunkList, PART_BYTES, Part};
-use selvedge_types::operation::{Done, Failure, Operation};
+use selvedge_types::file::{self, ChunkList, FileError, PART_BYTES, Part, WINDOW};
+use selvedge_types::operation::{Operation, Outcome};
 use selvedge_types::{Bytes, Hash};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-
-/// The most parts under way, which bounds the memory that a transfer takes.
-const WINDOW: usize = 16;
-
-/// A chunk that has failed so often ends the transfer. Each try is itself retried for a while.
-const TRIES: usize = 3;
 
 impl Client {
     /// Stores all of `source`, and gives the file's name and size. `progress` is told of the
@@ -50,39 +44,15 @@ impl Client {
 
     fn put_part(&self, chunk: Bytes) -> impl Future<Output = Result<Hash>> {
         let stored = self.persist(Operation::Put { bytes: chunk, fence: None });
-        async move {
-            match stored.await? {
-                Done::Stored(hash) => Ok(hash),
-                other => unreachable!("a write ended as {other:?}"),
-            }
-        }
+        async move { Ok(stored.await?.into_hash()?) }
     }
 
     fn get_part(&self, hash: Hash) -> impl Future<Output = Result<Bytes>> {
         let read = self.persist(Operation::Get(hash));
-        async move {
-            let chunk = if let Done::Chunk(chunk) = read.await? { Some(chunk) } else { None };
-            chunk.with_context(|| format!("the fabric lacks the file's chunk {hash}"))
-        }
+        async move { Ok(read.await?.into_chunk()?.ok_or(FileError::Missing(hash))?) }
     }
 
-    /// Starts at once. Chunk operations can be repeated safely, and a long transfer should
-    /// outlast a short outage.
-    fn persist(&self, operation: Operation) -> impl Future<Output = Result<Done, Failure>> {
-        let first = self.execute(operation.clone());
-        async move {
-            let mut outcome = first.await;
-            for _ in 1..TRIES {
-                match &outcome {
-                    Err(Failure::Refused { retry_after, .. }) => {
-                        tokio::time::sleep(*retry_after).await
-                    }
-                    Err(Failure::Unknown(_)) => {}
-                    _ => break,
-                }
-                outcome = self.execute(operation.clone()).await;
-            }
-            outcome
-        }
+    fn persist(&self, operation: Operation) -> impl Future<Output = Outcome> {
+        file::persist(operation, |operation| self.execute(operation), tokio::time::sleep)
     }
 }

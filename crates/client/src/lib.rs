@@ -119,19 +119,12 @@ impl Client {
 
     /// Reads a chunk. `None` means that it is certainly absent.
     pub async fn get(&self, hash: Hash) -> Result<Option<Bytes>, Failure> {
-        match self.execute(Operation::Get(hash)).await? {
-            Done::Chunk(bytes) => Ok(Some(bytes)),
-            Done::Absent => Ok(None),
-            other => unreachable!("a read ended as {other:?}"),
-        }
+        self.execute(Operation::Get(hash)).await?.into_chunk()
     }
 
     /// Stores a chunk on a quorum of its holders.
     pub async fn put(&self, bytes: Bytes) -> Result<Hash, Failure> {
-        match self.execute(Operation::Put { bytes, fence: None }).await? {
-            Done::Stored(hash) => Ok(hash),
-            other => unreachable!("a write ended as {other:?}"),
-        }
+        self.execute(Operation::Put { bytes, fence: None }).await?.into_hash()
     }
 
     /// Runs a method once. Calls with the same `key` count as one.
@@ -140,12 +133,12 @@ impl Client {
         invocation: Invocation,
         key: Option<SmolStr>,
     ) -> Result<Reply, Failure> {
-        self.execute(Operation::Call { invocation, key }).await.map(Reply::of)
+        self.execute(Operation::Call { invocation, key }).await.and_then(Reply::of)
     }
 
     /// Runs a read-only method, linearizably.
     pub async fn query(&self, invocation: Invocation) -> Result<Reply, Failure> {
-        self.execute(Operation::Query(invocation)).await.map(Reply::of)
+        self.execute(Operation::Query(invocation)).await.and_then(Reply::of)
     }
 
     /// Makes a typed call, such as `Counter::at("a").add(1)`.
@@ -170,10 +163,7 @@ impl Client {
 }
 
 impl Reply {
-    fn of(done: Done) -> Reply {
-        match done {
-            Done::Reply { generation, result } => Reply { generation, result },
-            other => unreachable!("a method ended as {other:?}"),
-        }
+    fn of(done: Done) -> Result<Reply, Failure> {
+        done.into_reply().map(|(generation, result)| Reply { generation, result })
     }
 }

@@ -5,7 +5,7 @@ use hyper::StatusCode;
 use hyper::header::{ALLOW, HeaderName, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE};
 use selvedge_types::Duration;
 use selvedge_types::file::FileError;
-use selvedge_types::operation::{Done, Failure, RoleError};
+use selvedge_types::operation::{Failure, RoleError};
 use serde_json::json;
 
 /// A request that failed.
@@ -50,11 +50,6 @@ impl Error {
         let cause = format!("this path takes {allowed}");
         Error::new(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", cause)
             .with(ALLOW, HeaderValue::from_static(allowed))
-    }
-
-    /// The core ended an operation in a way that belongs to another kind.
-    pub fn unexpected(done: &Done) -> Error {
-        Error::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", format!("unexpected {done:?}"))
     }
 
     pub fn into_reply(self) -> Reply {

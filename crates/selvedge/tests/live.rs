@@ -7,24 +7,13 @@ use serde_json::Value;
 use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Child, Command, Output};
-use std::time::{Duration, Instant, SystemTime};
-use support::assert_refused;
+use std::time::SystemTime;
+use support::{assert_refused, eventually};
 
 fn selvedge(folder: &Path, words: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_selvedge"));
     command.args(words.split(' ')).current_dir(folder).env("TMPDIR", folder);
     command
-}
-
-fn eventually<T>(what: &str, mut test: impl FnMut() -> Option<T>) -> T {
-    let began = Instant::now();
-    loop {
-        match test() {
-            Some(found) => return found,
-            None => assert!(began.elapsed() < Duration::from_secs(60), "never: {what}"),
-        }
-        std::thread::sleep(Duration::from_millis(20));
-    }
 }
 
 fn report(output: Output) -> Value {
@@ -40,8 +29,9 @@ impl Up {
     fn start(folder: &Path, flags: &str) -> Up {
         let mut up =
             Up(selvedge(folder, &format!("up --dir . {flags}")).spawn().unwrap(), Value::Null);
-        let text = eventually("it serves", || std::fs::read(folder.join("fabric.json")).ok());
-        up.1 = serde_json::from_slice(&text).unwrap();
+        let manifest = folder.join("fabric.json");
+        eventually("fabric.json", || manifest.exists());
+        up.1 = serde_json::from_slice(&std::fs::read(manifest).unwrap()).unwrap();
         up
     }
 
@@ -79,7 +69,7 @@ fn up_brings_back_the_same_fabric_and_leaves_no_orphan() {
     assert!(first.peers("http").iter().all(|address| TcpStream::connect(address).is_ok()));
     drop(second);
     for address in first.peers("http") {
-        eventually("the peer ends with `up`", || TcpStream::connect(&address).err());
+        eventually("the peer's end with `up`", || TcpStream::connect(&address).is_err());
     }
 }
 
@@ -89,7 +79,7 @@ fn up_stays_in_the_foreground_after_its_last_peer_has_died() {
     let mut up = Up::start(scratch.path(), "--peers 1");
     let peer = Pid::from_raw(up.1["peers"][0]["pid"].as_i64().unwrap() as i32).unwrap();
     kill_process(peer, Signal::KILL).unwrap();
-    eventually("`up` reaps it", || rustix::process::test_kill_process(peer).err());
+    eventually("its reaping by `up`", || rustix::process::test_kill_process(peer).is_err());
     assert_refused(&mut selvedge(scratch.path(), "up --dir ."), "another process is using it");
     kill_process(Pid::from_child(&up.0), Signal::TERM).unwrap();
     assert!(up.0.wait().unwrap().success());
@@ -130,64 +120,75 @@ fn a_scenario_too_large_for_the_machine_is_refused() {
     assert_refused(&mut selvedge(scratch.path(), "run x.toml"), "PB of disk");
 }
 
+/// A fabric of three peers, and the scenario `x.toml` for it.
+struct Loaded {
+    up: Up,
+    scratch: tempfile::TempDir,
+}
+
+impl Loaded {
+    fn start(duration: &str) -> Loaded {
+        let scratch = tempfile::tempdir().unwrap();
+        let text = format!(
+            "name = 'x'\nduration = '{duration}'\nfabric = {{ peers = 3, sites = 3, roles = 16 }}\n\
+            load = {{ rate = 300, preload_chunks = 30 }}"
+        );
+        std::fs::write(scratch.path().join("x.toml"), text).unwrap();
+        Loaded { up: Up::start(scratch.path(), "--peers 3"), scratch }
+    }
+
+    /// `load` or `read-back`, aimed at the fabric.
+    fn client(&self, command: &str, flags: &str) -> Command {
+        let peer = &self.up.peers("address")[0];
+        let reach = format!("x.toml --credentials fabric/write.toml --peer {peer}");
+        selvedge(self.scratch.path(), &format!("{command} {reach} {flags}"))
+    }
+
+    fn merge(&self, records: &str) -> Command {
+        let events = "--events fabric/peer-0/events fabric/peer-1/events fabric/peer-2/events";
+        selvedge(self.scratch.path(), &format!("report x.toml --json {events} --records {records}"))
+    }
+}
+
+fn seconds_from_now(seconds: u64) -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + seconds
+}
+
 #[test]
 fn shares_of_a_load_merge_into_one_report() {
-    let scratch = tempfile::tempdir().unwrap();
-    let folder = scratch.path();
-    let text = "name = 'x'\nduration = '2s'\nfabric = { peers = 3, sites = 3, roles = 16 }\n\
-        load = { rate = 300, preload_chunks = 30 }";
-    std::fs::write(folder.join("x.toml"), text).unwrap();
-    let up = Up::start(folder, "--peers 3");
-    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 10;
-    let peer = &up.peers("address")[0];
-    let load = format!("load x.toml --credentials fabric/write.toml --peer {peer} --start {start}");
+    let (fabric, start) = (Loaded::start("2s"), seconds_from_now(10));
     let shares = ["a --sites 0,1", "b --sites 2 --part 0/2", "c --sites 2 --part 1/2"];
-    let spawn =
-        |share| selvedge(folder, &format!("{load} --settle 11s --out {share}")).spawn().unwrap();
-    assert!(shares.map(spawn).iter_mut().all(|load| load.wait().unwrap().success()));
+    let flags = |share| format!("--start {start} --settle 11s --out {share}");
+    let mut loads = shares.map(|share| fabric.client("load", &flags(share)).spawn().unwrap());
+    assert!(loads.iter_mut().all(|load| load.wait().unwrap().success()));
 
-    let events = "--events fabric/peer-0/events fabric/peer-1/events fabric/peer-2/events";
-    let merge =
-        |records| selvedge(folder, &format!("report x.toml --json {events} --records {records}"));
-    let report = report(merge("a b c").output().unwrap());
+    let report = report(fabric.merge("a b c").output().unwrap());
     let kinds = report["requests"].as_object().unwrap().values();
     assert_eq!(kinds.map(|kind| kind["sent"].as_u64().unwrap()).sum::<u64>(), 600);
     assert_eq!(report["hosts"]["unmeasured_clocks"], 0);
     assert_eq!(report["hosts"]["clocks_apart_ms"], 0.0);
-    let partial = merge("a b").output().unwrap();
+    let partial = fabric.merge("a b").output().unwrap();
     let violations = &serde_json::from_slice::<Value>(&partial.stdout).unwrap()["violations"];
     assert_eq!((partial.status.code(), &violations[0]["promise"]), (Some(1), &"evidence".into()));
-    assert_refused(&mut merge("a b b"), "repeats a part of site 2");
-    assert_refused(&mut merge("a x.toml"), "not a record");
+    assert_refused(&mut fabric.merge("a b b"), "repeats a part of site 2");
+    assert_refused(&mut fabric.merge("a x.toml"), "not a record");
 }
 
 #[test]
 fn a_read_back_is_finished_elsewhere_and_a_missing_preload_is_not_called_lost() {
-    let scratch = tempfile::tempdir().unwrap();
-    let folder = scratch.path();
-    let text = "name = 'x'\nduration = '1s'\nfabric = { peers = 3, sites = 3, roles = 16 }\n\
-        load = { rate = 300, preload_chunks = 30 }";
-    std::fs::write(folder.join("x.toml"), text).unwrap();
-    let up = Up::start(folder, "--peers 3");
-    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
-    let reach = format!("x.toml --credentials fabric/write.toml --peer {}", up.peers("address")[0]);
+    let (fabric, start) = (Loaded::start("1s"), seconds_from_now(5));
     // Site 2's client never runs, and this one dies before its read-back.
-    let load = format!("load {reach} --start {start} --sites 0,1 --settle 1h --out a");
-    let mut load = selvedge(folder, &load).spawn().unwrap();
-    eventually("it saves", || folder.join("a").metadata().ok().filter(|file| file.len() > 0));
+    let flags = format!("--start {start} --sites 0,1 --settle 1h --out a");
+    let mut load = fabric.client("load", &flags).spawn().unwrap();
+    let record = fabric.scratch.path().join("a");
+    eventually("the record", || record.metadata().is_ok_and(|file| file.len() > 0));
     load.kill().and_then(|()| load.wait()).unwrap();
 
-    let events = "--events fabric/peer-0/events fabric/peer-1/events fabric/peer-2/events";
-    let merge = || {
-        let output =
-            selvedge(folder, &format!("report x.toml --json {events} --records a")).output();
-        serde_json::from_slice::<Value>(&output.unwrap().stdout).unwrap()
-    };
+    let merge =
+        || serde_json::from_slice::<Value>(&fabric.merge("a").output().unwrap().stdout).unwrap();
     let unread = merge();
     assert!(unread["acknowledged_lost"].as_u64() > Some(0), "{unread}");
-    assert!(
-        selvedge(folder, &format!("read-back {reach} --records a")).status().unwrap().success()
-    );
+    assert!(fabric.client("read-back", "--records a").status().unwrap().success());
     let read = merge();
     assert_eq!(
         (&read["acknowledged_lost"], &read["hosts"]["missing_clients"]),

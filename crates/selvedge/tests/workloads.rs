@@ -1,9 +1,11 @@
 //! What a workload can do in the simulator: wait for many things, and stand in for resources.
 
 use futures_util::future::join_all;
+use selvedge::file::PART_BYTES;
 use selvedge::sim::{Report, Scenario, User, Verdict, Workload};
 use selvedge::{
-    Admission, Bytes, Duration, FenceRecord, Flow, OutsideEffect, Program, Resource, Result, role,
+    Admission, Bytes, CallError, Duration, Failure, FenceRecord, Flow, Hash, OutsideEffect,
+    Program, Resource, Result, role,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Mutex;
@@ -32,6 +34,13 @@ impl Workload for Crowd {
             assert_eq!(user.get(hash).await.unwrap(), Some(bytes));
         });
         join_all(errands).await;
+        for size in [0, 2 * PART_BYTES + 1] {
+            let file: Vec<u8> = (0..size).map(|at| (at % 251) as u8).collect();
+            let name = user.put_file(&file).await?;
+            assert!(user.get_file(name).await? == file);
+        }
+        let absent = user.get_file(Hash::default()).await;
+        assert!(matches!(absent, Err(CallError::Fabric(Failure::Invalid(_)))), "{absent:?}");
         Ok(())
     }
 
@@ -42,7 +51,7 @@ impl Workload for Crowd {
 }
 
 #[test]
-fn hundreds_of_sleeps_and_requests_can_be_joined() {
+fn hundreds_of_sleeps_and_requests_can_be_joined_and_files_read_back() {
     let report = run(&Program::new().workload(Crowd), "", 1);
     assert!(report.ok, "{report}");
 }

@@ -154,11 +154,6 @@ impl Disk {
                     file.synced = Some(file.bytes.len());
                 }
             }
-            DiskOp::Rename { file, to } => {
-                let mut file = self.files.remove(&file).ok_or(DiskError::NotFound)?;
-                file.synced.get_or_insert(0);
-                self.files.insert(to, file);
-            }
             DiskOp::Remove { file } => self.remove(&file),
         }
         Ok(DiskReply::Done)
@@ -200,9 +195,9 @@ impl Bench {
     pub fn step(&mut self) -> Option<DiskDone> {
         let waiting = &mut self.out.disk;
         let drawn = waiting.get(self.rng.below(waiting.len() as u64) as usize)?;
-        let file = changed_file(&drawn.op);
+        let file = drawn.op.changed_file();
         let first = waiting.iter().position(|other| {
-            other == drawn || (file.is_some() && changed_file(&other.op) == file)
+            other == drawn || (file.is_some() && other.op.changed_file() == file)
         })?;
         Some(self.disk.run(waiting.remove(first)))
     }
@@ -212,7 +207,7 @@ impl Bench {
         let mut begun = Vec::new();
         for request in core::mem::take(&mut self.out).disk {
             // A file's later changes wait for the one that was interrupted.
-            if let Some(file) = changed_file(&request.op).filter(|file| !begun.contains(*file)) {
+            if let Some(file) = request.op.changed_file().filter(|file| !begun.contains(*file)) {
                 begun.push(file.clone());
                 self.disk.interrupt(request);
             }
@@ -223,14 +218,5 @@ impl Bench {
     pub fn crash(&mut self) {
         self.kill();
         self.disk.crash();
-    }
-}
-
-fn changed_file(op: &DiskOp) -> Option<&SmolStr> {
-    match op {
-        DiskOp::Append { file, .. } | DiskOp::Rename { file, .. } | DiskOp::Remove { file } => {
-            Some(file)
-        }
-        DiskOp::List { .. } | DiskOp::Read { .. } => None,
     }
 }

@@ -39,10 +39,18 @@ pub enum DiskOp {
     Append { file: SmolStr, parts: Vec<Bytes>, sync: bool },
     /// Reads up to `len` bytes; fewer only where the file ends.
     Read { file: SmolStr, offset: u64, len: u32 },
-    /// Durably and atomically renames a file, replacing `to`.
-    Rename { file: SmolStr, to: SmolStr },
     /// Durably removes a file, if it exists.
     Remove { file: SmolStr },
+}
+
+impl DiskOp {
+    /// The file that it changes. Such operations on one file run in the order given.
+    pub fn changed_file(&self) -> Option<&SmolStr> {
+        match self {
+            DiskOp::Append { file, .. } | DiskOp::Remove { file } => Some(file),
+            DiskOp::List { .. } | DiskOp::Read { .. } => None,
+        }
+    }
 }
 
 /// An operation to start.

@@ -99,6 +99,35 @@ pub enum Done {
     Report(Bytes),
 }
 
+/// Each kind of operation ends in its own way, and these read that.
+impl Done {
+    /// What a `Get` read. `None` means that the chunk is certainly absent.
+    pub fn into_chunk(self) -> Result<Option<Bytes>, Failure> {
+        match self {
+            Done::Chunk(bytes) => Ok(Some(bytes)),
+            Done::Absent => Ok(None),
+            _ => Err(mismatch("a read")),
+        }
+    }
+
+    /// What a `Put` stored.
+    pub fn into_hash(self) -> Result<Hash, Failure> {
+        if let Done::Stored(hash) = self { Ok(hash) } else { Err(mismatch("a write")) }
+    }
+
+    /// The generation that ran a `Call` or a `Query`, and what the method gave.
+    pub fn into_reply(self) -> Result<(Generation, Result<Bytes, RoleError>), Failure> {
+        match self {
+            Done::Reply { generation, result } => Ok((generation, result)),
+            _ => Err(mismatch("a call")),
+        }
+    }
+}
+
+fn mismatch(expected: &str) -> Failure {
+    Failure::Invalid(alloc::format!("the operation was not {expected}"))
+}
+
 /// Why a method gave no reply. Its changes to the role's state were undone.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 pub enum RoleError {

@@ -11,7 +11,7 @@ use hyper::header::{CACHE_CONTROL, ETAG, HeaderValue, IF_NONE_MATCH, X_CONTENT_T
 use hyper::http::request::Parts;
 use selvedge_live::PeerHandle;
 use selvedge_types::net::Access;
-use selvedge_types::operation::{Done, Operation};
+use selvedge_types::operation::Operation;
 use selvedge_types::{Bytes, Hash, MAX_CHUNK_BYTES};
 
 pub const OCTETS: &str = "application/octet-stream";
@@ -23,10 +23,7 @@ pub async fn put(gateway: &Gateway, granted: Granted, body: Incoming) -> Answer 
 }
 
 pub async fn store(peer: &PeerHandle, bytes: Bytes) -> Result<Hash, Error> {
-    match peer.execute(Operation::Put { bytes, fence: None }).await? {
-        Done::Stored(hash) => Ok(hash),
-        other => Err(Error::unexpected(&other)),
-    }
+    Ok(peer.execute(Operation::Put { bytes, fence: None }).await?.into_hash()?)
 }
 
 pub fn created(hash: Hash) -> Reply {
@@ -46,11 +43,8 @@ pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash) -> Answer {
 pub fn fetch(peer: &PeerHandle, hash: Hash) -> impl Future<Output = Result<Bytes, Error>> + use<> {
     let read = peer.execute(Operation::Get(hash));
     async move {
-        match read.await? {
-            Done::Chunk(bytes) => Ok(bytes),
-            Done::Absent => Err(Error::not_found(format!("the chunk {hash} is not in the fabric"))),
-            other => Err(Error::unexpected(&other)),
-        }
+        let chunk = read.await?.into_chunk()?;
+        chunk.ok_or_else(|| Error::not_found(format!("the chunk {hash} is not in the fabric")))
     }
 }
 

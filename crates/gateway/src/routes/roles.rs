@@ -8,7 +8,7 @@ use hyper::body::Incoming;
 use hyper::header::HeaderName;
 use hyper::http::request::Parts;
 use selvedge_types::net::Access;
-use selvedge_types::operation::{Done, Invocation, Operation};
+use selvedge_types::operation::{Invocation, Operation};
 use selvedge_types::{MAX_MESSAGE_BYTES, RoleId, SmolStr};
 
 const GENERATION: HeaderName = HeaderName::from_static("selvedge-generation");
@@ -33,17 +33,11 @@ pub async fn call(
     let invocation = Invocation { role, method: method.into(), args };
     let operation =
         if is_query { Operation::Query(invocation) } else { Operation::Call { invocation, key } };
-    match gateway.peer.execute(operation).await? {
-        Done::Reply { generation, result: Ok(result) } => {
-            let mut reply = reply::bytes(reply::JSON, result);
-            reply.headers_mut().insert(GENERATION, generation.0.into());
-            Ok(reply)
-        }
-        Done::Reply { generation, result: Err(error) } => {
-            Err(Error::from(error).with(GENERATION, generation.0))
-        }
-        other => Err(Error::unexpected(&other)),
-    }
+    let (generation, result) = gateway.peer.execute(operation).await?.into_reply()?;
+    let result = result.map_err(|error| Error::from(error).with(GENERATION, generation.0))?;
+    let mut reply = reply::bytes(reply::JSON, result);
+    reply.headers_mut().insert(GENERATION, generation.0.into());
+    Ok(reply)
 }
 
 fn idempotency_key(head: &Parts) -> Result<Option<SmolStr>, Error> {

@@ -67,7 +67,6 @@ impl Files {
             DiskOp::Read { file, offset, len } => {
                 self.read(file, *offset, *len).map(DiskReply::Data)
             }
-            DiskOp::Rename { file, to } => self.rename(file, to).map(done),
             DiskOp::Remove { file } => self.remove(file).map(done),
         });
         result.map_err(|error| match error.kind() {
@@ -147,29 +146,15 @@ impl Files {
         Ok(())
     }
 
-    fn rename(&mut self, name: &SmolStr, to: &SmolStr) -> io::Result<()> {
-        if self.unsynced.contains_key(name) {
-            self.sync(name)?;
-        }
-        fs::rename(self.path_of(name), self.path_of(to))?;
-        self.forget(name);
-        self.forget(to);
-        self.folder.sync_all()
-    }
-
     fn remove(&mut self, name: &SmolStr) -> io::Result<()> {
         match fs::remove_file(self.path_of(name)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             result => result?,
         }
-        self.forget(name);
-        self.folder.sync_all()
-    }
-
-    fn forget(&mut self, name: &SmolStr) {
         self.open.pop(name);
         self.unsynced.remove(name);
         self.poisoned.remove(name);
+        self.folder.sync_all()
     }
 }
 

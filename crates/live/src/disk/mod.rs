@@ -102,12 +102,8 @@ impl Disk {
     /// The next result, or `None` with the task's waker registered.
     pub fn poll(&mut self, cx: &mut Context) -> Option<DiskDone> {
         while let Poll::Ready(Some((op, done))) = self.finished.poll_recv(cx) {
-            match &op {
-                DiskOp::Remove { file } => self.cached.forget(file),
-                DiskOp::Rename { file, to } => {
-                    [file, to].into_iter().for_each(|name| self.cached.forget(name))
-                }
-                _ => {}
+            if let DiskOp::Remove { file } = &op {
+                self.cached.forget(file);
             }
             if self.delay.is_zero() && self.delayed.is_empty() {
                 return Some(done);

@@ -24,14 +24,17 @@ fn data(text: &'static str) -> Result<DiskReply, DiskError> {
 }
 
 #[tokio::test]
-async fn reads_follow_appends_renames_and_removals() {
+async fn reads_follow_appends_and_removals() {
     let folder = tempfile::tempdir().unwrap();
     let disk = &mut Disk::start(folder.path()).unwrap();
     run(disk, append("a", "old", true)).await.unwrap();
     run(disk, append("b", "newer", false)).await.unwrap();
     assert_eq!(run(disk, read("a", 0, 3)).await, data("old"));
     assert_eq!(run(disk, read("b", 3, 99)).await, data("er"));
-    run(disk, DiskOp::Rename { file: "b".into(), to: "a".into() }).await.unwrap();
+    for op in ["a", "b"].map(|file| DiskOp::Remove { file: file.into() }) {
+        run(disk, op).await.unwrap();
+    }
+    run(disk, append("a", "newer", true)).await.unwrap();
     assert_eq!(run(disk, read("a", 0, 3)).await, data("new"));
     let listed = run(disk, DiskOp::List { prefix: "".into() }).await;
     assert_eq!(listed, Ok(DiskReply::Files(vec![("a".into(), 5)])));

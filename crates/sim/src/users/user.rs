@@ -2,8 +2,10 @@
 
 use super::desk::Desk;
 use crate::world::nanos;
+use futures_util::{TryStreamExt, stream};
 use selvedge_role::{Call, CallError};
-use selvedge_types::operation::{Done, Failure, Operation, Outcome};
+use selvedge_types::file::{self, ChunkList, FileError, PART_BYTES};
+use selvedge_types::operation::{Failure, Operation, Outcome};
 use selvedge_types::{Bytes, Duration, Hash, Rng};
 use serde::de::DeserializeOwned;
 use std::future::poll_fn;
@@ -12,10 +14,6 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 /// A user of the fabric at one site. Each request is retried for up to ten seconds.
 #[derive(Clone)]
 pub struct User(Arc<Mutex<Desk>>);
-
-fn unexpected(done: Done) -> CallError {
-    Failure::Invalid(format!("the operation ended as {done:?}")).into()
-}
 
 impl User {
     pub(crate) fn new(site: u32, rng: Rng) -> User {
@@ -72,18 +70,37 @@ impl User {
 
     /// Stores a chunk.
     pub async fn put(&self, bytes: Bytes) -> Result<Hash, CallError> {
-        match self.execute(Operation::Put { bytes, fence: None }).await? {
-            Done::Stored(hash) => Ok(hash),
-            other => Err(unexpected(other)),
-        }
+        Ok(self.execute(Operation::Put { bytes, fence: None }).await?.into_hash()?)
     }
 
     /// Reads a chunk. `None` means that it is certainly absent.
     pub async fn get(&self, hash: Hash) -> Result<Option<Bytes>, CallError> {
-        match self.execute(Operation::Get(hash)).await? {
-            Done::Chunk(bytes) => Ok(Some(bytes)),
-            Done::Absent => Ok(None),
-            other => Err(unexpected(other)),
-        }
+        Ok(self.execute(Operation::Get(hash)).await?.into_chunk()?)
+    }
+
+    /// Stores a file as a live client does, and gives its name.
+    pub async fn put_file(&self, bytes: &[u8]) -> Result<Hash, CallError> {
+        let parts: Vec<_> = bytes.chunks(PART_BYTES).map(Bytes::copy_from_slice).map(Ok).collect();
+        let store = |bytes| {
+            let stored = self.persist(Operation::Put { bytes, fence: None });
+            async move { stored.await?.into_hash() }
+        };
+        Ok(file::write(stream::iter(parts), file::WINDOW, store, drop).await?.hash)
+    }
+
+    /// Reads a whole file as a live client does. One that is absent or malformed is
+    /// [`Failure::Invalid`].
+    pub async fn get_file(&self, name: Hash) -> Result<Vec<u8>, CallError> {
+        let fetch = |hash| {
+            let read = self.persist(Operation::Get(hash));
+            async move { Ok::<_, Failure>(read.await?.into_chunk()?.ok_or(FileError::Missing(hash))?) }
+        };
+        let root = ChunkList::decode(&fetch(name).await?).map_err(Failure::from)?;
+        let parts = file::read(&root, 0..root.bytes(), file::WINDOW, fetch);
+        Ok(parts.try_collect::<Vec<_>>().await?.concat())
+    }
+
+    fn persist(&self, operation: Operation) -> impl Future<Output = Outcome> + Send {
+        file::persist(operation, |operation| self.execute(operation), |span| self.sleep(span))
     }
 }

@@ -5,7 +5,7 @@ use super::files::Files;
 use crate::Settings;
 use selvedge_scenario::nominal_len;
 use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskReply, DiskRequest};
-use selvedge_types::{Bytes, Rng, SmolStr};
+use selvedge_types::{Bytes, Rng};
 
 const ACCESS: Nanos = 60 * MICROSECOND;
 
@@ -34,17 +34,8 @@ pub struct Disk {
     free_at: Nanos,
 }
 
-fn changed_files(op: &DiskOp) -> [Option<&SmolStr>; 2] {
-    match op {
-        DiskOp::List { .. } | DiskOp::Read { .. } => [None, None],
-        DiskOp::Append { file, .. } | DiskOp::Remove { file } => [Some(file), None],
-        DiskOp::Rename { file, to } => [Some(file), Some(to)],
-    }
-}
-
 fn must_follow(op: &DiskOp, earlier: &DiskOp) -> bool {
-    let earlier = changed_files(earlier);
-    changed_files(op).iter().any(|file| file.is_some() && earlier.contains(file))
+    op.changed_file().is_some_and(|file| earlier.changed_file() == Some(file))
 }
 
 impl Disk {
@@ -70,7 +61,7 @@ impl Disk {
                 (size.unwrap_or(0), false)
             }
             DiskOp::List { .. } => (0, false),
-            DiskOp::Rename { .. } | DiskOp::Remove { .. } => (0, true),
+            DiskOp::Remove { .. } => (0, true),
         };
         let flush = u64::from(syncs) * u64::from(settings.host.sync_busy_us) * MICROSECOND;
         let transfer = bytes as u64 * 1000 / u64::from(settings.host.disk_mb_s);
@@ -173,11 +164,6 @@ impl Disk {
                 if sync {
                     file.sync();
                 }
-            }
-            DiskOp::Rename { file, to } => {
-                let mut file = files.remove(&file).ok_or(DiskError::NotFound)?;
-                file.keep_name();
-                files.insert(to, file);
             }
             DiskOp::Remove { file } => drop(files.remove(&file)),
         }

@@ -57,11 +57,6 @@ impl File {
         self.synced = Some(self.len);
     }
 
-    /// Makes the name durable, but none of the contents.
-    pub fn keep_name(&mut self) {
-        self.synced.get_or_insert(0);
-    }
-
     pub fn fail_sync(&mut self) {
         self.unwritten.push(self.synced.unwrap_or(0)..self.len);
     }

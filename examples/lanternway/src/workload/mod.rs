@@ -5,7 +5,7 @@ mod invariants;
 
 use crate::roles::{Mesh, Release};
 use selvedge::sim::{User, Verdict, Workload};
-use selvedge::{CallError, Duration};
+use selvedge::{CallError, Duration, Failure};
 use std::collections::BTreeMap;
 
 /// Short enough for many assignments to run out in a run.
@@ -47,7 +47,9 @@ enum Setback {
 impl From<CallError> for Setback {
     fn from(error: CallError) -> Setback {
         match error {
-            CallError::Fabric(_) => Setback::Unavailable(error),
+            CallError::Fabric(Failure::Refused { .. } | Failure::Unknown(_)) => {
+                Setback::Unavailable(error)
+            }
             _ => Setback::Broken(format!("a call failed: {error}")),
         }
     }

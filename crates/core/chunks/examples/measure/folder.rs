@@ -112,7 +112,6 @@ impl Folder {
                     result => result?,
                 }
             }
-            DiskOp::Rename { .. } => return Err(io::ErrorKind::Unsupported.into()),
         }
         File::open(&self.path)?.sync_all()?;
         Ok(DiskReply::Done)

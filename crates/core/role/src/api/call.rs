@@ -4,7 +4,7 @@ use super::json;
 use crate::{Error, Result};
 use alloc::string::{String, ToString};
 use core::{fmt::Display, marker::PhantomData};
-use selvedge_types::operation::{Done, Failure, Invocation, Operation, Outcome};
+use selvedge_types::operation::{Failure, Invocation, Operation, Outcome};
 use selvedge_types::{RoleId, SmolStr};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -47,11 +47,9 @@ impl<T: DeserializeOwned> Call<T> {
 
     /// Reads the outcome of the operation that [`Call::into_operation`] gave.
     pub fn decode_outcome(outcome: Outcome) -> Result<T, CallError> {
-        match outcome? {
-            Done::Reply { result, .. } => Self::decode_reply(&result?)
-                .map_err(|unreadable| Failure::Unknown(unreadable.to_string()).into()),
-            _ => Err(Failure::Invalid("the operation was not a call".into()).into()),
-        }
+        let (_, result) = outcome?.into_reply()?;
+        Self::decode_reply(&result?)
+            .map_err(|unreadable| Failure::Unknown(unreadable.to_string()).into())
     }
 }
 

@@ -9,6 +9,7 @@ mod holdings;
 mod index;
 mod reading;
 mod recovery;
+mod scrub;
 mod span;
 mod upkeep;
 mod writing;

@@ -97,7 +97,7 @@ impl<T> Segments<T> {
                 let (file, count) = (File::Data.name(place.segment), self.rotten);
                 cx.warn(format!("chunk {name} in {file} is bad ({count} so far): {why}"));
             }
-            self.upkeep.found_rot(cx.now, self.holdings.counts.names);
+            self.upkeep.scrub.found_rot(cx.now, self.holdings.counts.names);
             self.notices.push_back(SegmentNotice::Rotten(name));
         }
     }

@@ -1,8 +1,9 @@
-//! Background work: sealing, removing, compacting, salvaging and scrubbing.
+//! Background work: sealing, removing, compacting and salvaging. It also drives the scrubber.
 
 use super::format::{self, File, Place};
 use super::holdings::Seal;
 use super::reading::Purpose;
+use super::scrub::Scrub;
 use super::writing::Write;
 use super::{Job, SegmentNotice, Segments};
 use crate::Pace;
@@ -23,14 +24,7 @@ const STRIDE: usize = 16_384;
 /// Each start leaves a small segment. They are merged once there are more than this.
 const SMALL_SEGMENTS: usize = 16;
 
-/// What a read costs besides its bytes.
-const SEEK: u64 = 4096;
-
-/// The least that the scrubber checks when it wakes.
-const SCRUB_BYTES: u64 = 4 << 20;
-
-/// How often it wakes after finding rot, and compaction between strides.
-const HURRY: Duration = Duration::from_millis(100);
+/// How long compaction rests between strides.
 const BREATH: Duration = Duration::from_millis(2);
 
 /// A walk over the names that need copying.
@@ -44,22 +38,10 @@ enum Pass {
     Ending,
 }
 
-#[derive(Clone, Debug, Default)]
-struct Scrub {
-    cursor: Option<Hash>,
-    reading: bool,
-    /// What is left of this wake's bytes and names.
-    bytes: u64,
-    names: u64,
-    /// How many more names are checked in a hurry. Rot seldom comes alone.
-    hurry: u64,
-}
-
 #[derive(Clone, Debug)]
 pub(super) struct Upkeep {
     review_at: Time,
     salvage_at: Time,
-    scrub_at: Time,
     resume_at: Time,
     /// Whether something finished that may let the work go on.
     stirred: bool,
@@ -67,7 +49,7 @@ pub(super) struct Upkeep {
     pace: Pace,
     copy_reads: usize,
     copy_bytes: u64,
-    scrub: Scrub,
+    pub scrub: Scrub,
 }
 
 impl Upkeep {
@@ -75,21 +57,20 @@ impl Upkeep {
         Upkeep {
             review_at: Time::NEVER,
             salvage_at: Time::NEVER,
-            scrub_at: Time::NEVER,
             resume_at: Time::NEVER,
             stirred: false,
             pass: Pass::Idle,
             pace: Pace::default(),
             copy_reads: 0,
             copy_bytes: 0,
-            scrub: Scrub::default(),
+            scrub: Scrub::new(),
         }
     }
 
     pub fn deadline(&self) -> Time {
         let salvage_at =
             if matches!(self.pass, Pass::Idle) { self.salvage_at } else { Time::NEVER };
-        self.review_at.min(salvage_at).min(self.scrub_at).min(self.resume_at)
+        self.review_at.min(salvage_at).min(self.scrub.deadline()).min(self.resume_at)
     }
 
     pub fn review_by(&mut self, at: Time) {
@@ -111,26 +92,14 @@ impl Upkeep {
     }
 
     pub fn scrubbed(&mut self) {
-        self.scrub.reading = false;
+        self.scrub.on_checked();
         self.stirred = true;
-    }
-
-    pub fn found_rot(&mut self, now: Time, names: u64) {
-        self.scrub.hurry = names;
-        self.scrub_at = self.scrub_at.min(now + HURRY);
     }
 }
 
 impl<T> Segments<T> {
     pub(super) fn keep_up(&mut self, cx: &mut Cx) {
-        if self.upkeep.scrub_at == Time::NEVER && self.holdings.counts.names > 0 {
-            // A random start means that frequent restarts starve no part of the store.
-            let mut start = Hash::default();
-            cx.rng.fill(&mut start.0);
-            self.upkeep.scrub.cursor = Some(start);
-            let every = self.tuning.scrub_every;
-            self.upkeep.scrub_at = cx.now + cx.rng.between(every / 2, every);
-        }
+        self.upkeep.scrub.begin(cx, &self.holdings, &self.tuning);
         if !core::mem::take(&mut self.upkeep.stirred) && cx.now < self.upkeep.deadline() {
             return;
         }
@@ -141,7 +110,9 @@ impl<T> Segments<T> {
             self.review(cx);
         }
         self.copy(cx);
-        self.scrub(cx);
+        if let Some((name, place)) = self.upkeep.scrub.next(cx.now, &self.holdings, &self.tuning) {
+            self.read_at(cx, name, place, Purpose::Scrub);
+        }
     }
 
     /// Decides what each segment needs.
@@ -196,7 +167,9 @@ impl<T> Segments<T> {
             sparse.extend(small);
         }
         if sparse.is_empty() || !matches!(self.upkeep.pass, Pass::Idle) {
-        } else if cx.now < self.writer.backoff.until {
+            return;
+        }
+        if cx.now < self.writer.backoff.until {
             self.upkeep.review_by(self.writer.backoff.until);
         } else {
             cx.mark("segment-compaction");
@@ -273,38 +246,5 @@ impl<T> Segments<T> {
             upkeep.pass = Pass::Ending;
         }
         next
-    }
-
-    /// Checks one body at a time, while this wake's allowance lasts.
-    fn scrub(&mut self, cx: &mut Cx) {
-        let (scrub, counts) = (&mut self.upkeep.scrub, &self.holdings.counts);
-        if cx.now >= self.upkeep.scrub_at {
-            let (bytes, per, every) = if scrub.hurry > 0 {
-                (self.tuning.upkeep_bytes_per_s, Duration::from_secs(1), HURRY)
-            } else {
-                (
-                    counts.live + counts.names * SEEK,
-                    self.tuning.scrub_period,
-                    self.tuning.scrub_every,
-                )
-            };
-            let share = (u128::from(bytes) * every.as_nanos() / per.as_nanos().max(1)) as u64;
-            scrub.bytes = if scrub.hurry > 0 { share } else { share.max(SCRUB_BYTES) };
-            scrub.names = counts.names;
-            self.upkeep.scrub_at = if counts.names > 0 { cx.now + every } else { Time::NEVER };
-        }
-        while !scrub.reading && scrub.bytes > 0 && scrub.names > 0 {
-            let index = self.holdings.index();
-            let next = index.after(scrub.cursor).next().or_else(|| index.after(None).next());
-            let Some(&entry) = next else { return };
-            scrub.cursor = Some(entry.name);
-            scrub.bytes = scrub.bytes.saturating_sub(entry.place().cost() + SEEK);
-            scrub.hurry = scrub.hurry.saturating_sub(1);
-            scrub.names -= 1;
-            if entry.place().body.is_some() {
-                scrub.reading = true;
-                return self.read_at(cx, entry.name, entry.place(), Purpose::Scrub);
-            }
-        }
     }
 }

@@ -6,10 +6,10 @@
 
 mod transfer;
 
-pub use transfer::{read, write};
+pub use transfer::{WINDOW, persist, read, write};
 
-use crate::{Bytes, Hash};
-use alloc::vec::Vec;
+use crate::{Bytes, Hash, operation::Failure};
+use alloc::{string::ToString, vec::Vec};
 use core::ops::Range;
 use serde::{Deserialize, Serialize};
 
@@ -43,7 +43,7 @@ pub struct ChunkList {
     pub parts: Vec<Part>,
 }
 
-/// Why a chunk does not belong to a file.
+/// Why a file can't be put together from its chunks.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FileError {
     /// It is some other chunk.
@@ -52,6 +52,15 @@ pub enum FileError {
     /// A list and one of its parts disagree.
     #[error("the file is malformed: chunk {0} is not what its list says")]
     Mismatch(Hash),
+    /// A list names a chunk that is certainly absent.
+    #[error("the fabric lacks the file's chunk {0}")]
+    Missing(Hash),
+}
+
+impl From<FileError> for Failure {
+    fn from(error: FileError) -> Failure {
+        Failure::Invalid(error.to_string())
+    }
 }
 
 impl ChunkList {

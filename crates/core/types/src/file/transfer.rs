@@ -1,11 +1,40 @@
 //! Streams a file to or from any store of chunks, several parts at a time.
 
 use super::{ChunkList, FileError, ListBuilder, Part, Walk};
-use crate::{Bytes, Hash};
+use crate::operation::{Failure, Operation, Outcome};
+use crate::{Bytes, Duration, Hash};
 use alloc::boxed::Box;
 use core::ops::Range;
 use core::task::{Poll, ready};
 use futures_util::stream::{self, FuturesOrdered, Stream, StreamExt, TryStreamExt};
+
+/// The most parts that a client has under way, which bounds the memory that a transfer takes.
+pub const WINDOW: usize = 16;
+
+/// A chunk that has failed so often ends the transfer. Each try is itself retried for a while.
+const TRIES: usize = 3;
+
+/// Starts a read or write of one chunk at once, and tries it again if it fails. Both can be
+/// repeated safely, and a long transfer should outlast a short outage.
+pub fn persist<Ended: Future<Output = Outcome>, Slept: Future<Output = ()>>(
+    operation: Operation,
+    execute: impl Fn(Operation) -> Ended,
+    sleep: impl Fn(Duration) -> Slept,
+) -> impl Future<Output = Outcome> {
+    let first = execute(operation.clone());
+    async move {
+        let mut outcome = first.await;
+        for _ in 1..TRIES {
+            match &outcome {
+                Err(Failure::Refused { retry_after, .. }) => sleep(*retry_after).await,
+                Err(Failure::Unknown(_)) => {}
+                _ => break,
+            }
+            outcome = execute(operation.clone()).await;
+        }
+        outcome
+    }
+}
 
 /// Stores a file, and gives its name and size. All of its `parts` but the last must have
 /// [`PART_BYTES`](super::PART_BYTES). At most `window` are under way, and `progress` is told the
