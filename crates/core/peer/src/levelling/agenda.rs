@@ -8,6 +8,9 @@ use selvedge_types::{Duration, PeerId, SlotId, Time};
 
 /// So many fellows may be asked together, which in a small fabric is all of them.
 const BURST: u32 = 8;
+/// A turn that is due waits this long for the peer to wake for something else. Waking costs more
+/// than the question does, and a burst makes up for the wait.
+const RIDE: Duration = Duration::from_millis(80);
 
 #[derive(Default)]
 pub struct Agenda {
@@ -34,7 +37,7 @@ impl Agenda {
 
     /// Whose turn it is, if one is due.
     pub fn turn(&mut self, now: Time, me: PeerId) -> Option<PeerId> {
-        if now < self.deadline() {
+        if now < self.next_turn() {
             return None;
         }
         let later = self.slots.range(self.next.unwrap_or(me)..).next();
@@ -43,8 +46,12 @@ impl Agenda {
         Some(fellow)
     }
 
-    pub fn deadline(&self) -> Time {
+    pub fn next_turn(&self) -> Time {
         if self.slots.is_empty() { Time::NEVER } else { self.paid }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.next_turn() + RIDE
     }
 }
 
@@ -59,7 +66,7 @@ mod tests {
         (0..20).for_each(|fellow| agenda.add(PeerId(fellow), SlotId(fellow)));
         let (start, mut turns) = (Time(1_000_000_000), Vec::new());
         while turns.len() < 20 {
-            let now = agenda.deadline().max(start);
+            let now = agenda.next_turn().max(start);
             let fellow = agenda.turn(now, PeerId(15)).unwrap();
             assert_eq!(agenda.take(now, gap, fellow).len(), 1);
             agenda.add(PeerId(15), SlotId(15));
@@ -67,5 +74,20 @@ mod tests {
         }
         assert!(turns.iter().map(|turn| turn.0).eq((15..20).chain(0..15)));
         assert_eq!((turns[8].1, turns[9].1, turns[19].1), (Duration::ZERO, gap, gap * 11));
+    }
+
+    #[test]
+    fn a_peer_that_wakes_only_for_turns_shares_its_wakes_and_keeps_the_pace() {
+        let (mut agenda, gap) = (Agenda::default(), Duration::from_millis(20));
+        (0..109).for_each(|fellow| agenda.add(PeerId(fellow), SlotId(fellow)));
+        let (start, mut wakes) = (Time(1_000_000_000), Vec::new());
+        while agenda.deadline() != Time::NEVER {
+            let now = agenda.deadline().max(start);
+            while let Some(fellow) = agenda.turn(now, PeerId(0)) {
+                agenda.take(now, gap, fellow);
+            }
+            wakes.push(now - start);
+        }
+        assert_eq!((wakes.len(), wakes[20]), (21, gap * 100));
     }
 }

@@ -90,7 +90,7 @@ impl Levelling {
         shelf: &mut Shelf,
         is_recovering: impl FnOnce() -> bool,
     ) {
-        if cx.now < self.next_turn() {
+        if cx.now < self.agenda.next_turn().min(self.next_introduction()) {
             return;
         }
         let is_recovering = is_recovering();
@@ -171,11 +171,11 @@ impl Levelling {
     }
 
     pub fn deadline(&self) -> Time {
-        self.retry_at.min(self.audit_at).min(self.begin_at).min(self.next_turn())
+        let turns = self.agenda.deadline().min(self.next_introduction());
+        self.retry_at.min(self.audit_at).min(self.begin_at).min(turns)
     }
 
-    fn next_turn(&self) -> Time {
-        let introduction = self.introductions.as_ref().map_or(Time::NEVER, Introductions::deadline);
-        self.agenda.deadline().min(introduction)
+    fn next_introduction(&self) -> Time {
+        self.introductions.as_ref().map_or(Time::NEVER, Introductions::deadline)
     }
 }

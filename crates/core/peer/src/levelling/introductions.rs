@@ -7,8 +7,9 @@ use crate::shelf::Shelf;
 use alloc::vec::Vec;
 use selvedge_types::{Cx, Duration, SlotId, Time};
 
-/// Up to this many members, a peer has too few fellows for their links to matter.
-const SMALL_ROSTER: usize = 128;
+/// Up to this many members, asking one fellow at a time spreads the links as thinly, and takes one
+/// message for all the slots that two peers share.
+const SMALL_ROSTER: usize = 512;
 /// How long the introductions take, for each member of the roster and at most.
 const SPAN_PER_MEMBER: Duration = Duration::from_millis(10);
 const LONGEST_SPAN: Duration = Duration::from_secs(60);
