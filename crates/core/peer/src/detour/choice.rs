@@ -22,36 +22,48 @@ pub struct Turn {
     pub is_strained: bool,
 }
 
-/// The peers to try in one step. `known` are peers that `me` is known to reach: a go-between that
-/// is in use, and any other.
-///
-/// Silence mostly means a pause or an overload, which thousands of peers then see together. In a
-/// large fabric each stranger costs two handshakes, so a first search keeps to standing links.
-/// So does any search on an overloaded machine, where those handshakes would make more peers late.
-pub fn go_betweens(
-    view: &View,
-    (me, target): (PeerId, PeerId),
-    known: [Option<PeerId>; 2],
-    Turn { step, is_sure, is_strained }: Turn,
-    rng: &mut Rng,
-) -> ArrayVec<PeerId, 4> {
-    let is_fit = |peer: &PeerId| *peer != me && *peer != target && view.is_up(*peer);
-    if is_strained || (view.roster_len() > SMALL_ROSTER && !is_sure) {
-        let mutual = mutual_fellows(view, me, target).filter(is_fit).nth(usize::from(step) - 1);
-        let other = match step {
-            1 => known[0],
-            2 => None,
-            _ => known[1],
-        };
-        return mutual.into_iter().chain(other.filter(is_fit)).collect();
+/// What one search keeps between its steps.
+#[derive(Default)]
+pub struct Choice {
+    /// A peer for each step that shares a slot with both ends, once a step has needed one.
+    mutual: Option<ArrayVec<PeerId, 3>>,
+}
+
+impl Choice {
+    /// The peers to try in one step. `known` are peers that `me` is known to reach: a go-between that
+    /// is in use, and any other.
+    ///
+    /// Silence mostly means a pause or an overload, which thousands of peers then see together. In a
+    /// large fabric each stranger costs two handshakes, so a first search keeps to standing links.
+    /// So does any search on an overloaded machine, where those handshakes would make more peers late.
+    pub fn go_betweens(
+        &mut self,
+        view: &View,
+        (me, target): (PeerId, PeerId),
+        known: [Option<PeerId>; 2],
+        Turn { step, is_sure, is_strained }: Turn,
+        rng: &mut Rng,
+    ) -> ArrayVec<PeerId, 4> {
+        let is_fit = |peer: &PeerId| *peer != me && *peer != target && view.is_up(*peer);
+        if is_strained || (view.roster_len() > SMALL_ROSTER && !is_sure) {
+            let find = || mutual_fellows(view, me, target).filter(is_fit).take(3).collect();
+            let mutual = self.mutual.get_or_insert_with(find).get(usize::from(step) - 1).copied();
+            let other = match step {
+                1 => known[0],
+                2 => None,
+                _ => known[1],
+            };
+            return mutual.into_iter().chain(other).filter(is_fit).collect();
+        }
+        let candidates = candidates(view, (me, target), known, is_fit, rng);
+        let (skipped, count) =
+            if step == 1 { (0, 2) } else { (candidates.len().saturating_sub(3), 3) };
+        // A peer that is marked down may still run, and without it there may be no view to say so.
+        let down = &view.succession()[view.up_count()..];
+        let fallen = (is_sure && step > 1 && !down.is_empty()).then(|| rng.pick(down));
+        let fallen = fallen.filter(|peer| *peer != me && *peer != target);
+        candidates.into_iter().skip(skipped).take(count).chain(fallen).collect()
     }
-    let candidates = candidates(view, (me, target), known, is_fit, rng);
-    let (skipped, count) = if step == 1 { (0, 2) } else { (candidates.len().saturating_sub(3), 3) };
-    // A peer that is marked down may still run, and without it there may be no view to say so.
-    let down = &view.succession()[view.up_count()..];
-    let fallen = (is_sure && step > 1 && !down.is_empty()).then(|| rng.pick(down));
-    let fallen = fallen.filter(|peer| *peer != me && *peer != target);
-    candidates.into_iter().skip(skipped).take(count).chain(fallen).collect()
 }
 
 /// The peers that share a slot with each of two others.

@@ -10,9 +10,11 @@ mod message;
 mod tests;
 
 use alloc::collections::{BTreeMap, VecDeque};
-use choice::Turn;
+use choice::{Choice, Turn};
 pub use message::DetourMessage;
-use selvedge_types::net::{Endpoint, Frame, Lane, LinkEvent, Outgoing, Protocol, SocketAddr};
+use selvedge_types::net::{
+    Endpoint, Frame, Lane, LinkEvent, Outgoing, Protocol, Sender, SocketAddr,
+};
 use selvedge_types::{Bytes, Cx, Duration, PeerId, Time};
 use selvedge_view::View;
 
@@ -48,6 +50,7 @@ struct Path {
 struct Search {
     steps: u8,
     next: Time,
+    choice: Choice,
 }
 
 #[derive(Default)]
@@ -208,9 +211,7 @@ impl Detours {
             }
             path.used = cx.now;
             if let Some(via) = path.via {
-                let Frame { head, body } = core::mem::take(&mut send.frame);
-                let pass = DetourMessage::Pass { to, lane: send.lane, head };
-                (send.to, send.frame) = (Endpoint::Peer(via), Frame::new(cx.sender, &pass, body));
+                *send = pass(cx.sender, (to, via), send.lane, core::mem::take(&mut send.frame));
             }
             self.search_if_due(cx.now, to);
         }
@@ -237,7 +238,7 @@ impl Detours {
             } else {
                 let is_sure = path.failures > 0 || path.is_refused || path.via.is_some();
                 let turn = Turn { step: search.steps, is_sure, is_strained: allowance > STEP };
-                let tried = choice::go_betweens(view, (me, path.peer), known, turn, cx.rng);
+                let tried = search.choice.go_betweens(view, (me, path.peer), known, turn, cx.rng);
                 for via in tried.into_iter().filter_map(|peer| view.member(peer)) {
                     send(cx, to, Some(via.address), &DetourMessage::Probe);
                 }
@@ -273,16 +274,30 @@ impl Detours {
     fn search_if_due(&mut self, now: Time, to: SocketAddr) {
         let is_due = self.paths.get(&to).is_some_and(|path| path.check_at <= now);
         if is_due && self.searches.len() < MOST_SEARCHES {
-            self.searches.entry(to).or_insert(Search { steps: 0, next: now });
+            self.searches.entry(to).or_insert(Search {
+                steps: 0,
+                next: now,
+                choice: Choice::default(),
+            });
         }
     }
 }
 
 fn send(cx: &mut Cx, to: SocketAddr, via: Option<SocketAddr>, message: &DetourMessage) {
-    let (lane, mut frame) = (Lane::Control, Frame::new(cx.sender, message, Bytes::new()));
-    if via.is_some() {
-        let pass = DetourMessage::Pass { to, lane, head: frame.head };
-        frame = Frame::new(cx.sender, &pass, Bytes::new());
-    }
-    cx.out.sends.push(Outgoing { to: Endpoint::Peer(via.unwrap_or(to)), lane, frame });
+    let (lane, frame) = (Lane::Control, Frame::new(cx.sender, message, Bytes::new()));
+    cx.out.sends.push(match via {
+        Some(via) => pass(cx.sender, (to, via), lane, frame),
+        None => Outgoing { to: Endpoint::Peer(to), lane, frame },
+    });
+}
+
+/// What asks `via` to pass a frame on to `to`.
+fn pass(
+    sender: Sender,
+    (to, via): (SocketAddr, SocketAddr),
+    lane: Lane,
+    Frame { head, body }: Frame,
+) -> Outgoing {
+    let frame = Frame::new(sender, &DetourMessage::Pass { to, lane, head }, body);
+    Outgoing { to: Endpoint::Peer(via), lane, frame }
 }
