@@ -1,5 +1,6 @@
 //! Adding bytes to the end of a file, through the page cache or past it.
 
+use super::stage::Stage;
 use rustix::fs::{OFlags, fcntl_setfl};
 use selvedge_types::Bytes;
 use std::fs::File;
@@ -12,25 +13,23 @@ use std::time::Instant;
 const STREAM_BYTES: usize = 32 << 20;
 /// Smaller appends are not worth a wait of their own.
 const DIRECT_BYTES: usize = 256 << 10;
-/// The most that one direct write takes.
-const STAGE_BYTES: usize = 2 << 20;
 /// A direct write's address, offset and length are multiples of this.
 const ALIGNMENT: usize = 4096;
 
-/// How much has been appended lately.
-pub struct Pace {
+/// Tells a fast stream of appends from ordinary ones.
+struct Pace {
     second: Instant,
     /// In the second that began then, and in the one before.
     bytes: [usize; 2],
 }
 
 impl Pace {
-    pub fn new(now: Instant) -> Pace {
+    fn new(now: Instant) -> Pace {
         Pace { second: now, bytes: [0; 2] }
     }
 
-    /// Counts an append, and says whether it should go past the cache.
-    pub fn is_streaming(&mut self, now: Instant, bytes: usize) -> bool {
+    /// Counts an append, and says whether this second or the last has been fast.
+    fn is_streaming(&mut self, now: Instant, bytes: usize) -> bool {
         match (now - self.second).as_secs() {
             0 => {}
             1 => *self = Pace { second: now, bytes: [0, self.bytes[0]] },
@@ -41,6 +40,31 @@ impl Pace {
     }
 }
 
+/// Decides which of one thread's appends go past the cache, and keeps a stage while any do.
+pub struct Bypass {
+    pace: Pace,
+    stage: Option<Stage>,
+}
+
+impl Bypass {
+    pub fn new(now: Instant) -> Bypass {
+        Bypass { pace: Pace::new(now), stage: None }
+    }
+
+    /// Counts an append of `bytes`, and gives the stage if it should go past the cache.
+    pub fn stage(&mut self, now: Instant, bytes: usize, sync: bool) -> Option<&mut Stage> {
+        if !self.pace.is_streaming(now, bytes) {
+            self.stage = None;
+            return None;
+        }
+        if !sync || bytes < DIRECT_BYTES {
+            return None;
+        }
+        self.stage = self.stage.take().or_else(|| Stage::new().ok());
+        self.stage.as_mut()
+    }
+}
+
 /// A file that is open for appending.
 pub struct Appender {
     pub file: File,
@@ -48,21 +72,21 @@ pub struct Appender {
 }
 
 impl Appender {
-    /// Appends `parts`. If `direct`, their whole pages go past the cache.
-    pub fn append(&mut self, parts: &[Bytes], direct: bool) -> io::Result<()> {
+    /// Appends `parts`. With a stage, their whole pages go past the cache.
+    pub fn append(&mut self, parts: &[Bytes], stage: Option<&mut Stage>) -> io::Result<()> {
         let parts = parts.iter().filter(|part| !part.is_empty());
         let mut slices: Vec<_> = parts.map(|part| IoSlice::new(part)).collect();
         let mut left: usize = slices.iter().map(|part| part.len()).sum();
         let mut rest = &mut slices[..];
-        if direct && left >= DIRECT_BYTES {
-            let mut stage = Vec::with_capacity(left.min(STAGE_BYTES) + ALIGNMENT);
+        if let Some(stage) = stage {
             let head = (self.length.next_multiple_of(ALIGNMENT as u64) - self.length) as usize;
-            self.write(&mut [IoSlice::new(gather(&mut rest, head, &mut stage))])?;
-            left -= head;
+            let head = stage.gather(&mut rest, head.min(left));
+            self.write(&mut [IoSlice::new(head)])?;
+            left -= head.len();
             while left >= ALIGNMENT {
-                let pages = left.min(STAGE_BYTES) / ALIGNMENT * ALIGNMENT;
-                self.write_direct(gather(&mut rest, pages, &mut stage))?;
-                left -= pages;
+                let pages = stage.gather(&mut rest, left / ALIGNMENT * ALIGNMENT);
+                self.write_direct(pages)?;
+                left -= pages.len();
             }
         }
         self.write(rest)
@@ -100,31 +124,24 @@ impl Appender {
     }
 }
 
-/// Moves the first `count` bytes of `slices` to an aligned address in `stage`, which has room.
-fn gather<'a>(slices: &mut &mut [IoSlice], count: usize, stage: &'a mut Vec<u8>) -> &'a [u8] {
-    let start = stage.as_ptr().addr().wrapping_neg() % ALIGNMENT;
-    stage.resize(start, 0);
-    while stage.len() < start + count {
-        let taken = slices[0].len().min(start + count - stage.len());
-        stage.extend_from_slice(&slices[0][..taken]);
-        IoSlice::advance_slices(slices, taken);
-    }
-    &stage[start..]
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::disk::stage::STAGE_BYTES;
     use selvedge_types::{Duration, Rng};
 
     #[test]
     fn only_a_fast_stream_goes_past_the_cache() {
         let start = Instant::now();
-        let mut pace = Pace::new(start);
-        let mut at = |ms, bytes| pace.is_streaming(start + Duration::from_millis(ms), bytes);
-        assert!(!at(0, STREAM_BYTES) && !at(1000, STREAM_BYTES));
-        assert!(at(1500, 1) && at(2500, 1));
-        assert!(!at(3500, 1));
+        let mut bypass = Bypass::new(start);
+        let mut at = |ms, bytes, sync| {
+            bypass.stage(start + Duration::from_millis(ms), bytes, sync).is_some()
+        };
+        assert!(!at(0, STREAM_BYTES, true) && !at(1000, STREAM_BYTES, true));
+        assert!(at(1500, DIRECT_BYTES, true) && at(2500, DIRECT_BYTES, true));
+        assert!(!at(2500, DIRECT_BYTES - 1, true) && !at(2500, DIRECT_BYTES, false));
+        assert!(!at(3500, DIRECT_BYTES, true));
+        assert!(bypass.stage.is_none());
     }
 
     #[test]
@@ -135,11 +152,13 @@ mod tests {
         let sizes = [0, 1, 40, ALIGNMENT - 1, ALIGNMENT, DIRECT_BYTES, STAGE_BYTES + 7];
         let mut shapes = vec![vec![DIRECT_BYTES], vec![STAGE_BYTES, ALIGNMENT]];
         shapes.extend((0..24).map(|count| (0..count % 5).map(|_| rng.pick(&sizes)).collect()));
+        let mut stage = Stage::new().unwrap();
         for shape in shapes {
             let mut parts: Vec<_> = shape.into_iter().map(|size| vec![0; size]).collect();
             parts.iter_mut().for_each(|part| rng.fill(part));
             expected.extend(parts.concat());
-            appender.append(&Vec::from_iter(parts.into_iter().map(Bytes::from)), true).unwrap();
+            let parts = Vec::from_iter(parts.into_iter().map(Bytes::from));
+            appender.append(&parts, Some(&mut stage)).unwrap();
             assert_eq!(appender.length, expected.len() as u64);
             assert!(std::fs::read(&named).unwrap() == expected);
         }

@@ -1,6 +1,6 @@
 //! The file operations themselves, as a disk thread runs them.
 
-use super::append::{Appender, Pace};
+use super::append::{Appender, Bypass};
 use lru::LruCache;
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
 use selvedge_types::{Bytes, Rng, SmolStr};
@@ -39,7 +39,7 @@ pub struct Files {
     unsynced: BTreeMap<SmolStr, u64>,
     /// After a failed sync the kernel may drop the pages and report success the next time.
     poisoned: BTreeSet<SmolStr>,
-    pace: Pace,
+    bypass: Bypass,
     switch: Arc<Switch>,
     /// Draws the syncs that the switch fails.
     rng: Rng,
@@ -53,7 +53,7 @@ impl Files {
             open: LruCache::new(OPEN_FOR_APPEND),
             unsynced: BTreeMap::new(),
             poisoned: BTreeSet::new(),
-            pace: Pace::new(Instant::now()),
+            bypass: Bypass::new(Instant::now()),
             switch,
             rng: Rng::new(seed),
         })
@@ -123,7 +123,7 @@ impl Files {
         }
         let appender = &mut appending(&mut self.open, &self.path, name)?.appender;
         self.unsynced.entry(name.clone()).or_insert(appender.length);
-        appender.append(parts, self.pace.is_streaming(Instant::now(), bytes) && sync)?;
+        appender.append(parts, self.bypass.stage(Instant::now(), bytes, sync))?;
         if sync { self.sync(name) } else { Ok(()) }
     }
 

@@ -4,6 +4,7 @@ mod append;
 mod buffers;
 mod cached;
 mod files;
+mod stage;
 #[cfg(test)]
 mod tests;
 
