@@ -9,6 +9,7 @@ use selvedge_live::{Authority, found_folder};
 use selvedge_scenario::{Scenario, peer_name};
 use selvedge_types::{Duration, SmolStr};
 use selvedge_view::{Applicant, DEFAULT_SLOTS, Founding, Grace, View};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -53,7 +54,9 @@ fn parse_host(text: &str) -> Result<FoundingHost> {
         _ => bail!("write NAME,SITE,HOST:PORT or NAME,SITE,HOST:PORT,PEERS"),
     };
     ensure!(peers > 0, "a host has at least one peer");
-    Ok(FoundingHost { name: name.into(), site: site.into(), address: resolve(address)?, peers })
+    let address = resolve(address)?;
+    ensure!(!address.ip().is_unspecified() && address.port() != 0, "others can't dial {address}");
+    Ok(FoundingHost { name: name.into(), site: site.into(), address, peers })
 }
 
 fn parse_roles(text: &str) -> Result<(SmolStr, u32)> {
@@ -103,6 +106,12 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
             founders.push((Bundle::of_host(dir, &host.name), credentials));
         }
         firsts.push(members[first].address);
+    }
+    let mut taken = BTreeMap::new();
+    for Applicant { name, address, .. } in &members {
+        if let Some(other) = taken.insert(address, name) {
+            bail!("{other} and {name} would both be at {address}: each peer takes the next port");
+        }
     }
     let (fabric, grace) = (authority.fabric(), args.grace.map_or_else(Grace::default, Grace::of));
     let founding = Founding { fabric, slots: args.slots, members, declared: args.roles, grace };

@@ -111,8 +111,9 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
          or --allow-plain-http"
     );
     let Settings { credentials, site, advertise, .. } = settings.clone();
-    // The peers of one host share a log, so every line names its own.
-    let _named = tracing::error_span!("peer", name = %credentials.name).entered();
+    // The peers of one host share a log, so every line names its own. In JSON, `name` is
+    // taken by the span's own name.
+    let _named = tracing::error_span!("peer", id = %credentials.name).entered();
     let Running { handle, mut task } = selvedge_live::start(settings)?;
     let gateway = Gateway::new(handle.clone(), credentials.tokens, program.registry().clone());
     let server = Server::start(gateway, selvedge_live::listen(http)?, tls);
