@@ -6,7 +6,8 @@ A role's author should write ordinary methods, and get state that survives failo
 Three things pulled against that. The core has no runtime to park a suspended function in. Any holder must be able to take the next
 turn from replicated bytes alone. And every write of a turn is applied and journalled on three peers, so a hot role pays for each one.
 
-Only the chosen designs were built. The others below were rejected by argument, and have no figures.
+Only the chosen designs, in bold in the tables, were built and measured. The others were rejected by argument alone, and have no figures.
+The one exception is [series of keys](#series-of-keys), where both sides ran.
 
 ## What a turn costs
 
@@ -74,6 +75,24 @@ A cap on remembered ids needs a count, and an exact count is a fourth write in e
 of 100 (the .01 and .03 in the table). An id is old only if both the owner's clock and the newest caller's say so, so one clock that jumps ahead wipes nothing.
 Errors are remembered too. Otherwise a delayed copy of a rejected call could succeed after its caller was told no.
 
+## Series of keys
+
+The Python client gave every call a random idempotency key, which a role keeps for a day. That was thought to make it slow.
+It did not, but it would fill a role's 1 GiB in a few hours, after which the role refuses everyone's writes.
+
+| Key | Median append, three runs | Role's growth for each append |
+|---|---|---|
+| None, so a retry may run twice | 2.08 to 2.19 ms | Not measured |
+| Random | 2.30 to 2.37 ms | 314 bytes |
+| **From a series** | 2.15 to 2.28 ms | 76 bytes, all of them the value's |
+
+Each run made 2,000 appends of each sort in turn, from one thread to five local peers, on a 32-core machine with a load average
+of about 55. The row without a key also skips the client's own encoding of arguments.
+
+A shorter memory for the client's own keys was not built: a late retry would then run twice, silently. In a series, a late copy of an
+earlier call is refused. The client leaves a series after an unknown outcome, so that the caller can still ask with that key.
+The sweep sends no such keys; the engine's and the Python client's tests cover them.
+
 ## Fields that an old build does not know
 
 A `#[serde(flatten)]` catch-all in every struct relies on the author having added it one release earlier. Merging the old JSON into the new
@@ -84,7 +103,7 @@ so a graft is kept only if it reads back as the new value. Array elements have n
 ## A full outbox
 
 Failing the turn would drop a one-way message because some other role was slow. The turn is put off instead: the caller is told to retry, and nothing is recorded.
-Roles get four times the room that clients get, so that work already inside can finish. Roles that flood each other past that in a cycle would still wait for ever.
+Roles get four times the room that clients get, so that work already inside can finish. [Cycles of full roles](cycles-of-full-roles.md) need a further rule.
 
 ## What went wrong
 

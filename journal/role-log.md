@@ -8,22 +8,22 @@ send whole. Three mechanisms would be three places to lose data.
 
 ## Options
 
+Only the last was built. The other three were weighed on paper, and the one figure among them is arithmetic.
+
 | Option | For | Against |
 |---|---|---|
 | Replicate commands, and run them on each replica | Small records | Role code must be deterministic across builds, which a weekly rolling upgrade breaks |
 | Replicate the whole state each turn | Simplest | A list of a million entries is 100 MB a write |
 | Replicate writes; replicas apply them at a commit index, as in Raft | Familiar | The owner needs a second, speculative copy; the commit index must be sent and kept |
-| Replicate writes; everyone applies at once and keeps undo records | One structure for owner and replica, and no commit index at replicas | Undo costs memory; a fork older than the tail needs an image |
-
-We chose the last. These were weighed on paper, and only the last was built.
+| **Replicate writes; everyone applies at once and keeps undo records** | One structure for owner and replica, and no commit index at replicas | Undo costs memory; a fork older than the tail needs an image |
 
 There is one rule for taking a log: it must join mine and end at a greater (generation, index). That
 is safe from any source at any time, because a log that ends at or after a committed record contains
 it. So the owner only pushes new records, and whoever finds a gap pulls. Adoption and levelling are
 the same pull.
 
-The tail is kept to half the state's size, within 16 KiB and 32 MiB. Past that an image is about as
-cheap as the records.
+The tail is kept to half the state's size, within 16 KiB and 32 MiB. Past that an image should be about as
+cheap as the records; these bounds were reasoned, not tuned.
 
 ## What we got wrong on the way
 
@@ -41,7 +41,7 @@ cheap as the records.
 ## What a turn costs
 
 The profile of role updates on three peers was flat, and mostly cache misses and allocation. Three
-changes followed, measured together with `selvedge bench native/role-update`, alternately on an idle
+changes followed. They were measured only together, so the share of each is not known. The method was `selvedge bench native/role-update`, alternately on an idle
 32-core AMD EPYC machine:
 
 | Commit | Updates per server core-second, three runs |

@@ -1,6 +1,8 @@
 """The Python client, against real peers."""
 
 import io
+import json
+import multiprocessing
 import random
 import signal
 import socket
@@ -8,6 +10,7 @@ import subprocess
 import sys
 import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
@@ -48,6 +51,43 @@ def test_a_call_whose_answer_is_lost_runs_once(fabric: Fabric, mute: str) -> Non
     again = client.call("list/0", "append", {"value": "b"}, key=unknown.value.key)
     assert again.value == {"index": 1}
     assert client.call("list/0", "read", {"from": 0}).value["values"] == ["a", "b"]
+
+
+def test_later_calls_leave_the_key_of_an_unknown_outcome_good(fabric: Fabric, mute: str) -> None:
+    client = Client([mute], fabric.token, patience=0)
+    keys = []
+    for value in range(3):
+        with pytest.raises(UnknownOutcomeError) as unknown:
+            client.call("list/0", "append", {"value": value})
+        keys.append(unknown.value.key)
+    direct = Client.local(fabric.folder)
+    for value, key in enumerate(keys):
+        assert direct.call("list/0", "append", {"value": value}, key=key).value == {"index": value}
+
+
+def test_threads_and_forks_never_share_a_key(fabric: Fabric) -> None:
+    client = Client.local(fabric.folder)
+
+    def append(_: int = 0) -> int:
+        return int(client.call("list/0", "append", {"value": "same"}).value["index"])
+
+    with ThreadPoolExecutor(4) as pool:
+        assert sorted(pool.map(append, range(100))) == list(range(100))
+    client.close()
+    child = multiprocessing.get_context("fork").Process(target=append)
+    child.start()
+    child.join()
+    assert append() == 101
+
+
+def test_a_role_keeps_one_key_for_many_calls(fabric: Fabric) -> None:
+    client = Client.local(fabric.folder)
+    for _ in range(200):
+        with pytest.raises(RequestError, match="bad_argument"):
+            client.call("list/0", "append")
+    explain = [PROGRAM, "explain", "list/0", "--json", f"--dir={fabric.folder}"]
+    holders = json.loads(subprocess.check_output(explain))["holders"]
+    assert max(holder["says"]["state_bytes"] for holder in holders) < 1000
 
 
 def test_a_gateways_refusal_says_nothing_of_an_earlier_attempt(fabric: Fabric, mute: str) -> None:

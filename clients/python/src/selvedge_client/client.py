@@ -3,8 +3,8 @@
 import json
 import os
 import time
-import uuid
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 from typing import IO, Any, Self, TypedDict, cast
@@ -13,6 +13,7 @@ from urllib.parse import quote
 from urllib3.exceptions import HTTPError
 
 from .errors import RefusedError, RequestError
+from .keys import Keys
 from .transport import Transport
 
 PIECE_BYTES = 1 << 18
@@ -52,6 +53,7 @@ class Client:
         patience: float = 30.0,
     ) -> None:
         self._transport = Transport(peers, token, ca_file, timeout, patience)
+        self._keys = Keys()
 
     @classmethod
     def local(cls, folder: str | os.PathLike[str] = "selvedge-data") -> Self:
@@ -93,10 +95,10 @@ class Client:
         """Runs a method of the role `KIND/NAME` once. Calls with the same `key` count as one."""
         # A key is only good for the same bytes, whatever order the arguments were given in.
         body = json.dumps(dict(sorted((arguments or {}).items())), allow_nan=False).encode()
-        key = uuid.uuid4().hex if key is None else key
-        headers = {"Content-Type": "application/json", "Idempotency-Key": key}
         path = f"/v1/roles/{_role_path(role)}/{_segment(method)}"
-        response = self._transport.request("POST", path, body, headers)
+        with self._keys.next() if key is None else nullcontext(key) as sent:
+            headers = {"Content-Type": "application/json", "Idempotency-Key": sent}
+            response = self._transport.request("POST", path, body, headers)
         return Reply(response.json(), int(response.headers["Selvedge-Generation"]))
 
     def put_file(self, file: IO[bytes]) -> str:

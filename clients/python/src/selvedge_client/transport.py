@@ -2,6 +2,7 @@
 
 import json
 import random
+import ssl
 import time
 from collections.abc import Mapping, Sequence
 from http import HTTPStatus
@@ -31,8 +32,10 @@ class Transport:
         self._peers = [peer.rstrip("/") for peer in peers]
         self._current = 0
         self._authorization = {"Authorization": f"Bearer {token}"}
+        # Reading the file now reports a bad one as such, and not as a peer's failure.
+        tls = None if ca_file is None else ssl.create_default_context(cafile=ca_file)
         self._pool = urllib3.PoolManager(
-            maxsize=16, ca_certs=ca_file, timeout=timeout, retries=False, blocksize=1 << 18
+            maxsize=16, ssl_context=tls, timeout=timeout, retries=False, blocksize=1 << 18
         )
 
     def close(self) -> None:
@@ -76,7 +79,7 @@ class Transport:
                 may_have_run |= error.code != "refused"
             except HTTPError as broken:
                 cause = f"{peer}: {broken}"
-                may_have_run |= not isinstance(broken, ConnectTimeoutError)
+                may_have_run |= not _was_never_sent(broken)
 
             # Patience runs from the first failure, or a long upload would get no second try.
             deadline = deadline or time.monotonic() + self.patience
@@ -89,6 +92,11 @@ class Transport:
             pause = min(2 * pause, LONGEST_PAUSE)
             if not isinstance(body, bytes | None):
                 body.seek(start)
+
+
+def _was_never_sent(error: HTTPError) -> bool:
+    is_untrusted = any(isinstance(cause, ssl.SSLCertVerificationError) for cause in error.args)
+    return is_untrusted or isinstance(error, ConnectTimeoutError)
 
 
 def _error_of(response: urllib3.BaseHTTPResponse) -> RequestError:

@@ -9,6 +9,7 @@ use super::undo::Stop;
 use crate::api::role::Handler;
 use crate::{Context, Error, Reply, Result, limits};
 use alloc::vec::Vec;
+use core::cmp::Ordering;
 use selvedge_types::request::{CallId, Refusal, check_key};
 use selvedge_types::{Bytes, Generation};
 use serde::{Deserialize, Serialize};
@@ -23,13 +24,23 @@ const ENTRY_OVERHEAD: u64 = 100;
 /// Forgetting waits until a batch has built up, since each round also writes the ledger.
 const FORGET_SLACK_MS: u64 = 5_000;
 
+/// Begins an idempotency key that ends in `:N`. Such a series has one entry, for its highest `N`.
+const SERIES: &str = "selvedge-series:";
+
 /// What is remembered of a call, before its result.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Seen {
     /// The generation that ended it, or `None` while it goes on.
     ended_in: Option<Generation>,
-    /// For an idempotency key, what was asked.
+    /// For an idempotency key, a hash of what was asked. In a series, the upper half is its `N`.
     request: Option<u64>,
+}
+
+impl Seen {
+    /// How the call `id` compares with this one, if they are of a series.
+    fn place_of(&self, id: &CallId) -> Option<Ordering> {
+        Some(series(id)?.1.cmp(&((self.request? >> 32) as u32)))
+    }
 }
 
 impl Runner<'_> {
@@ -42,10 +53,13 @@ impl Runner<'_> {
     ) -> Result<Option<Reply>, Refusal> {
         self.cx.cause = Cause::Client;
         let (role, generation, key) = (self.cx.env.role, self.cx.env.generation, locate(id));
-        let request = matches!(id, CallId::Key(_))
-            .then(|| xxh3_64_with_seed(args, xxh3_64(method.as_bytes())));
+        let request = matches!(id, CallId::Key(_)).then(|| {
+            let hash = xxh3_64_with_seed(args, xxh3_64(method.as_bytes()));
+            series(id).map_or(hash, |(_, number)| u64::from(number) << 32 | hash >> 32)
+        });
         let seen = self.cx.store.get(&key).and_then(layout::unpack::<Seen>);
         if let Some((seen, result)) = seen
+            && seen.place_of(id) != Some(Ordering::Greater)
             && !self.cx.env.probe.bug("role-forgets-call-id")
         {
             self.turn.mark = Some("role-call-repeated");
@@ -78,6 +92,7 @@ impl Runner<'_> {
         let (cx, key) = (&mut self.cx, locate(&id));
         if let Some(old) = cx.store.get(&key).cloned()
             && let Some((seen, _)) = layout::unpack::<Seen>(&old)
+            && seen.place_of(&id).is_none_or(Ordering::is_eq)
         {
             let new = layout::pack(&Seen { ended_in: Some(cx.env.generation), ..seen }, &result);
             if matches!(id, CallId::Session { .. }) {
@@ -112,7 +127,7 @@ impl Context<'_> {
         if let CallId::Session { stamp, .. } = id {
             self.ledger.session_units += units(&key, &record);
             self.forget_sessions(*stamp);
-        } else {
+        } else if self.store.get(&key).is_none() {
             let count = self.forget_keys();
             let arrival = layout::encode(&(self.env.wall_ms, &key));
             self.store.set(Space::KeyOrder.key(&[count + 1], &[]), arrival);
@@ -172,9 +187,20 @@ fn locate(id: &CallId) -> Bytes {
         CallId::Session { stamp, session, seq } => {
             Space::Sessions.key(&[*stamp, *session, *seq], &[])
         }
-        CallId::Key(key) => Space::Keys.key(&[], key.as_bytes()),
+        CallId::Key(key) => match series(id) {
+            // That byte is in no UTF-8, so no plain key has this place.
+            Some((name, _)) => Space::Keys.key(&[], &[&[u8::MAX], name.as_bytes()].concat()),
+            None => Space::Keys.key(&[], key.as_bytes()),
+        },
         CallId::Letter { from, .. } => Space::Senders.key(&[], from.role.as_str().as_bytes()),
     }
+}
+
+/// The name of the series that a call belongs to, and its number there.
+fn series(id: &CallId) -> Option<(&str, u32)> {
+    let CallId::Key(key) = id else { return None };
+    let (name, number) = key.strip_prefix(SERIES)?.rsplit_once(':')?;
+    Some((name, number.parse().ok()?))
 }
 
 /// An entry's size in units, rounded up or down by its key's hash. The sum is right on average,

@@ -29,7 +29,7 @@ pub struct Env<'a> {
     pub wall_ms: u64,
     /// Seeds the turn's randomness.
     pub seed: u64,
-    /// The length of all keys and values in the state.
+    /// The size of the state: its keys and values, and the peer's overhead for each entry.
     pub state_bytes: u64,
     /// The simulation's switches.
     pub probe: &'a Probe,

@@ -2,7 +2,8 @@
 
 use crate::world::{World, id};
 use selvedge_role::{
-    Call, Context, Error, Input, Json, List, Map, Registry, Result, Tuning, ensure, limits, role,
+    Call, Context, Error, Flow, Input, Json, List, Map, Registry, Result, Tuning, ensure, limits,
+    role,
 };
 use selvedge_types::request::{CallId, Refusal};
 use selvedge_types::{Bytes, Duration, Generation};
@@ -43,6 +44,10 @@ impl Counter {
 
     pub fn flood(&mut self, cx: &mut Context, letters: u64) {
         (0..letters).for_each(|_| cx.send(Counter::at("other").add(1)));
+    }
+
+    pub async fn nap(cx: Flow<'_, Self>) -> Result {
+        cx.sleep(Duration::from_secs(1)).await
     }
 
     pub fn spoil(&mut self) {
@@ -152,6 +157,45 @@ fn a_key_is_forgotten_only_when_old_and_outnumbered() {
     assert_eq!([add(&mut world, 6), add(&mut world, 7)], [7, 8]);
     assert_eq!(add(&mut world, 5), 8, "old, but among the newest");
     assert_eq!(add(&mut world, 0), 9);
+}
+
+fn in_series(name: u64, number: u64) -> CallId {
+    CallId::Key(format!("selvedge-series:{name}:{number}").into())
+}
+
+#[test]
+fn a_series_keeps_one_entry_and_runs_no_call_twice() {
+    let mut world = world(Tuning::default());
+    let mut add = |id: &CallId, amount| {
+        let (_, result) = world.send(id, Counter::at("a").add(amount)).unwrap().unwrap();
+        world.fail_over(&crate::world::id("counter/a"));
+        result.map(|total| Call::<u64>::decode_reply(&total).unwrap())
+    };
+    for (total, (number, name)) in (1..).zip((1..50).flat_map(|number| [(number, 0), (number, 1)]))
+    {
+        let call = in_series(name, number);
+        assert_eq!([add(&call, 1), add(&call, 1)], [Ok(total), Ok(total)]);
+        assert_eq!(add(&call, 2), Err(Error::KeyReused));
+        assert_eq!(add(&in_series(name, number - 1), 1), Err(Error::KeyReused));
+    }
+    assert_eq!(world.call(Counter::at("a").total()), Ok(98));
+    let entries = world.roles[&id("counter/a")].state.len();
+    assert_eq!(entries, 6, "a ledger, the value, and two for each series");
+}
+
+#[test]
+fn an_async_call_that_its_series_has_passed_leaves_the_later_answer_alone() {
+    let mut world = world(Tuning::default());
+    assert_eq!(world.send(&in_series(0, 1), Counter::at("a").nap()), None);
+    let later = world.send(&in_series(0, 2), Counter::at("a").add(7));
+    world.run(60_000);
+    assert_eq!(world.result(&in_series(0, 1)), Some(Ok(())));
+    assert_eq!(world.send(&in_series(0, 2), Counter::at("a").add(7)), later);
+
+    assert_eq!(world.send(&in_series(0, 3), Counter::at("a").nap()), None);
+    world.run(60_000);
+    let (_, result) = world.send(&in_series(0, 3), Counter::at("a").nap()).unwrap().unwrap();
+    assert_eq!(result, Ok("null".into()));
 }
 
 #[test]
