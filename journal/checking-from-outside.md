@@ -106,7 +106,8 @@ broke `no-verdict`, a fresh key in place of a reused one broke `guards`, and a l
    and requests failed for the whole cut. Since 3343157 the same episode takes 0 to 9 views and fails
    no request. The simulator had only ever dropped frames.
 10. **A removed peer that never learnt of it.** Started from a folder that was older than its removal, it ran for
-    ever. Every member refused its links, so it could not fetch the view that would have ended it. The episode is `ghost`.
+    ever. Every member refused its links, so it could not fetch the view that would have ended it. `ghost` and `outcast`
+    failed at 653d46c, and pass since 2b53247.
 
 It saw no wrong answer and no lost write from a normal build.
 

@@ -224,6 +224,21 @@ def _cut_move(on: Stage) -> None:
     on.probes.recover(at_least_s=UNTIL_MOVES_S)
 
 
+def _outcast(on: Stage) -> None:
+    """An owner is removed while it runs behind a cut. It must end once it hears the others."""
+    leaver = on.hot_holders()[0]
+    joiner = on.fabric.join()
+    on.probes.recover()
+    with on.cut_off([leaver], one_way=on.rng.random() < 0.3):
+        on.insist(joiner, leaver, "remove")
+        on.until(
+            f"peer {leaver} was removed",
+            lambda: on.probes.client.look(joiner, "status").get("peers") == len(on.peers) - 1,
+        )
+        on.sleep(0, 4)
+    on.see_off(leaver)
+
+
 EPISODES: dict[str, Episode] = {
     "minority": _minority,
     "one-way": _one_way,
@@ -242,6 +257,7 @@ EPISODES: dict[str, Episode] = {
     "cut-orders": _cut_orders,
     "cut-twin": _cut_twin,
     "cut-move": _cut_move,
+    "outcast": _outcast,
     "exile": _exile,
     "stale-quorum": _stale_quorum,
 }

@@ -38,10 +38,10 @@ def _mid_move(on: Stage) -> None:
     on.probes.recover(at_least_s=UNTIL_MOVES_S)
     leaver = on.rng.choice(on.peers)
     victim = on.rng.choice(on.others(leaver))
-    _insist(on, joiner, leaver, "remove")
+    on.insist(joiner, leaver, "remove")
     on.probes.until_moving(victim)
     on.return_wiped(victim)
-    _see_off(on, leaver)
+    on.see_off(leaver)
 
 
 def _replace(on: Stage) -> None:
@@ -53,7 +53,7 @@ def _replace(on: Stage) -> None:
     on.probes.recover()
     if dead := on.rng.random() < 0.3:
         on.fabric.kill(leaver)
-    _insist(on, joiner, leaver, "remove")
+    on.insist(joiner, leaver, "remove")
     on.sleep(0, 2)
     on.rage(on.others(leaver))
     if dead:
@@ -61,7 +61,7 @@ def _replace(on: Stage) -> None:
         # other disk is whole, so giving it up must lose nothing. `bury` gets no such help.
         on.until_answers(joiner)
         on.order(joiner, leaver, "declare-lost")
-    _see_off(on, leaver, dead=dead)
+    on.see_off(leaver, dead=dead)
 
 
 def _bury(on: Stage) -> None:
@@ -70,9 +70,9 @@ def _bury(on: Stage) -> None:
     joiner = on.fabric.join()
     on.probes.recover(at_least_s=on.rng.choice([0, UNTIL_MOVES_S]))
     on.fabric.kill(leaver)
-    _insist(on, joiner, leaver, "remove")
+    on.insist(joiner, leaver, "remove")
     on.rage(on.others(leaver), kills=False)
-    _see_off(on, leaver, dead=True)
+    on.see_off(leaver, dead=True)
 
 
 def _unsettled(on: Stage) -> None:
@@ -85,8 +85,8 @@ def _unsettled(on: Stage) -> None:
         on.probes.recover()
     joiner = on.fabric.join()
     on.probes.recover()
-    _insist(on, joiner, leaver, "remove")
-    _see_off(on, leaver)
+    on.insist(joiner, leaver, "remove")
+    on.see_off(leaver)
 
 
 def _declare(on: Stage) -> None:
@@ -110,7 +110,7 @@ def _dither(on: Stage) -> None:
         on.sleep(0, on.rng.choice([0.3, 0.3, 0.3, 7]))
         on.fabric.resume(paused)
     for peer in holders:
-        _insist(on, peer, peer, "undrain")
+        on.insist(peer, peer, "undrain")
     on.probes.recover(at_least_s=UNTIL_MOVES_S)
 
 
@@ -118,32 +118,14 @@ def _ghost(on: Stage) -> None:
     """A removed owner starts again from a copy of its old folder, as its old fellows restart."""
     leaver, *fellows = on.hot_holders()
     on.copy_disk(leaver)
-    _insist(on, on.fabric.join(), leaver, "remove")
+    on.insist(on.fabric.join(), leaver, "remove")
     on.until(f"peer {leaver} left", lambda: leaver in on.fabric.exited())
+    on.sleep(0, 2)
     on.fabric.kill(*fellows)
     on.fabric.start_ghost(leaver)
     on.sleep(0, 4)
     on.fabric.start(*fellows)
-    _see_off(on, leaver)
-
-
-def _insist(on: Stage, through: int, about: int, order: str) -> None:
-    """An order may be refused while too few peers take slots, but not for ever."""
-
-    def taken() -> bool:
-        if on.order(through, about, order) == 200:
-            return True
-        on.sleep(1, 1)
-        return False
-
-    on.until(f"`{order}` of peer {about} was taken", taken)
-
-
-def _see_off(on: Stage, leaver: int, *, dead: bool = False) -> None:
-    if not dead:
-        on.until(f"peer {leaver} left", lambda: leaver in on.fabric.exited())
-    on.fabric.forget(leaver)
-    on.probes.recover(at_least_s=UNTIL_MOVES_S)
+    on.see_off(leaver)
 
 
 EPISODES: dict[str, Episode] = {

@@ -96,6 +96,24 @@ class Stage:
         self.fabric.note(f"{order} {about}: {status}")
         return status
 
+    def insist(self, through: int, about: int, order: str) -> None:
+        """An order may be refused while too few peers take slots, but not for ever."""
+
+        def taken() -> bool:
+            if self.order(through, about, order) == 200:
+                return True
+            self.sleep(1, 1)
+            return False
+
+        self.until(f"`{order}` of peer {about} was taken", taken)
+
+    def see_off(self, leaver: int, *, dead: bool = False) -> None:
+        """Waits for a removed peer to end, and for the others to recover."""
+        if not dead:
+            self.until(f"peer {leaver} left", lambda: leaver in self.fabric.exited())
+        self.fabric.forget(leaver)
+        self.probes.recover(at_least_s=UNTIL_MOVES_S)
+
     def end(self, peer: int) -> None:
         """Kills a peer or stops it in order."""
         self.rng.choice([self.fabric.kill, self.fabric.stop])(peer)
