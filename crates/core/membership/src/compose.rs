@@ -4,7 +4,7 @@ use crate::asks::Ask;
 use crate::lead::Office;
 use alloc::vec::Vec;
 use selvedge_types::Cx;
-use selvedge_view::{Change, Edit, View};
+use selvedge_view::{Change, Edit, View, Wish};
 
 /// The most asks that one view takes, which keeps a change well within a frame.
 const ASKS_PER_VIEW: usize = 1 << 14;
@@ -41,7 +41,7 @@ pub(crate) fn compose(
     // If that many were down no quorum could say so, so the observers are the ones cut off.
     let verdicts = desk.for_views().filter(|dated| matches!(dated.ask, Ask::Down { .. }));
     let is_plausible = verdicts.count() * 2 < view.roster_len();
-    let heeds_stalls = desk.heeds_stalls(cx.now, view, tuning);
+    let stalls = desk.heeded_stalls(cx.now, view, tuning);
     let mut edits = Vec::new();
     for dated in desk.for_views().filter(|dated| dated.view <= view.version()) {
         let is_ready = match &dated.ask {
@@ -51,7 +51,7 @@ pub(crate) fn compose(
                 .and_then(|peer| view.member(peer))
                 .filter(|member| member.is_up() && member.address != applicant.address)
                 .is_none_or(|member| roll_calls.is_gone(cx, (member.address, *listed), tuning)),
-            ask if ask.is_stall() => heeds_stalls,
+            Ask::Wish { peer, wish: Wish::Stalled(true), .. } => stalls.contains(peer),
             ask if is_joiner(view, ask) => room.checked_sub(1).map(|left| room = left).is_some(),
             _ => true,
         };

@@ -1,7 +1,7 @@
 //! This peer as the proposer of the next version: when to bid, with what, and when to give way.
 
 use crate::Tuning;
-use crate::asks::{Ask, Courier, Desk, RollCalls};
+use crate::asks::{Arrivals, Ask, Courier, Desk, LARGE_ROSTER, RollCalls};
 use crate::compose::{compose, joiners, room_for_joiners};
 use crate::paxos::{Ballot, Call, PeerSet, Phase, Progress, Proposer, Quorum, Votes};
 use crate::tree::{Fanout, News, Terrain};
@@ -21,6 +21,9 @@ const LONGEST_DISK_GRACE: Duration = Duration::from_secs(16);
 /// For each member of a large roster, how long a later rank lets the first be slow before it bids.
 /// A rival holds few of the asks, and its ballot costs every member a write.
 const RESERVE_PER_MEMBER: Duration = Duration::from_micros(2500);
+
+/// How many spacings of views the first of many returning members may wait for the rest.
+const SPACINGS_FOR_RETURNS: u32 = 5;
 
 /// No real contest gets this far, and a garbled round must not make this peer's own overflow.
 const HIGHEST_ROUND_HEARD: u32 = u32::MAX / 2;
@@ -56,6 +59,33 @@ impl Office<'_> {
     fn reserve(&self) -> Duration {
         let members = u32::try_from(self.view.roster_len()).unwrap_or(u32::MAX);
         (RESERVE_PER_MEMBER * members).min(LONGEST_GRACE)
+    }
+
+    /// The least time between views that are not urgent.
+    fn spacing(&self) -> Duration {
+        let members = u32::try_from(self.view.roster_len()).unwrap_or(u32::MAX);
+        (self.tuning.spacing_per_member * members).min(self.tuning.batch_limit)
+    }
+
+    /// If a view costs much and no role waits for the next: how many members are down and have
+    /// not asked to come back. With more than a tenth down, many slots need them for a quorum.
+    fn at_leisure(&self) -> Option<usize> {
+        let (roster, up) = (self.view.roster_len(), self.view.up_count());
+        let is_sound = roster > LARGE_ROSTER && roster - up <= roster / 10;
+        Some((roster - up).saturating_sub(is_sound.then(|| self.desk.only_returns())??))
+    }
+
+    /// When a batch of asks that are not urgent ends. A site's peers come back over seconds, so
+    /// the more are still away, the longer the lull that it takes.
+    fn batch_end(&self, arrivals: Arrivals) -> Time {
+        let Tuning { batch_lull, batch_limit, .. } = *self.tuning;
+        let (spacing, away) = (self.spacing(), self.at_leisure());
+        let lull = away.map_or(Duration::ZERO, |away| spacing.min(batch_lull * away as u32));
+        let limit = away.map_or(Duration::ZERO, |_| spacing * SPACINGS_FOR_RETURNS);
+        let spaced = self.adopted_at.map_or(Time(0), |at| at + spacing);
+        (arrivals.last + lull.max(batch_lull))
+            .max(spaced)
+            .min(arrivals.first + limit.max(batch_limit))
     }
 
     fn on_terrain<T>(&self, act: impl FnOnce(&Terrain) -> T) -> T {
@@ -128,18 +158,10 @@ impl Lead {
         if let Some(fanout) = &self.fanout {
             return fanout.retry_at;
         }
-        let Office { tuning, view, .. } = office;
         let due = match office.desk.arrivals {
             _ if !self.planned.is_empty() => Time(0),
             Some(arrivals) if arrivals.is_urgent => Time(0),
-            Some(arrivals) => {
-                let members = u32::try_from(view.roster_len()).unwrap_or(u32::MAX);
-                let spacing = tuning.spacing_per_member * members;
-                let spaced = office.adopted_at.map_or(Time(0), |at| at + spacing);
-                (arrivals.last + tuning.batch_lull)
-                    .max(spaced)
-                    .min(arrivals.first + tuning.batch_limit)
-            }
+            Some(arrivals) => office.batch_end(arrivals),
             None => Time::NEVER,
         };
         // Only the first in rank, and only once, may cut into a rival's ballot that is moving.
@@ -147,7 +169,7 @@ impl Lead {
         let defers = has_rival && (office.is_helper || self.losses > 0);
         let quiet = office.called_at.filter(|_| defers).map(|at| at + self.grace(office));
         let due = due.max(self.not_before).max(quiet.unwrap_or_default());
-        if due == Time::NEVER || office.is_first_in_rank || !office.desk.is_patient(view) {
+        if due == Time::NEVER || office.is_first_in_rank || !office.desk.is_patient(office.view) {
             return due;
         }
         // A helper is called only after the first rank has had its time.

@@ -1,6 +1,6 @@
 //! The asks that this peer holds: its own, and those that it is to pass on or propose.
 
-use super::{Ask, Dated};
+use super::{Ask, Dated, LARGE_ROSTER};
 use crate::Tuning;
 use crate::wire::encode;
 use alloc::collections::{BTreeMap, BTreeSet};
@@ -66,6 +66,11 @@ struct Entry {
     dated: Dated,
     /// Never, for the peer's own.
     expires: Time,
+    /// When it first came, and when it was last repeated.
+    since: Time,
+    heard: Time,
+    /// [`Ask::is_return`] in the newest view.
+    is_return: bool,
 }
 
 /// New asks that a proposer has yet to look at.
@@ -83,14 +88,16 @@ pub(crate) struct Desk {
     fresh: BTreeSet<Key>,
     pub arrivals: Option<Arrivals>,
     pub sweep_at: Time,
-    /// When the stalls that are on the desk may be acted on.
-    stalls_at: Option<Time>,
+    /// When stalls were last open in more than one site, and when so many that they had one cause.
+    several_stalls_at: Time,
+    shared_stall_at: Time,
 }
 
 impl Desk {
     pub fn new() -> Desk {
-        let (entries, fresh) = Default::default();
-        Desk { entries, fresh, arrivals: None, sweep_at: Time::NEVER, stalls_at: None }
+        let (entries, fresh, several_stalls_at, shared_stall_at) = Default::default();
+        let sweep_at = Time::NEVER;
+        Desk { entries, fresh, arrivals: None, sweep_at, several_stalls_at, shared_stall_at }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -111,6 +118,7 @@ impl Desk {
         let held = self.entries.get(&key);
         let is_own = held.is_some_and(|held| held.expires == Time::NEVER);
         let is_new = held.is_none_or(|held| held.dated.ask != dated.ask);
+        let since = held.filter(|_| !is_new).map_or(now, |held| held.since);
         if held.is_some_and(|held| held.dated.view > dated.view)
             || (is_own && origin == Origin::Passing)
         {
@@ -126,7 +134,8 @@ impl Desk {
             self.note_arrival(now, is_new, dated.ask.is_urgent());
         }
         self.sweep_at = self.sweep_at.min(expires);
-        self.entries.insert(key, Entry { dated, expires });
+        let is_return = dated.ask.is_return(view);
+        self.entries.insert(key, Entry { dated, expires, since, heard: now, is_return });
     }
 
     /// Has the proposer look at the asks again.
@@ -146,9 +155,6 @@ impl Desk {
     fn retain(&mut self, keep: impl Fn(&Entry) -> bool) {
         self.entries.retain(|_, entry| keep(entry));
         self.fresh.retain(|key| self.entries.contains_key(key));
-        if self.stalls_at.is_some() && !self.for_views().any(|dated| dated.ask.is_stall()) {
-            self.stalls_at = None;
-        }
         if self.entries.is_empty() {
             (self.arrivals, self.sweep_at) = (None, Time::NEVER);
         }
@@ -157,6 +163,7 @@ impl Desk {
     /// Drops what `view` has met or made moot, and puts the rest before the proposer again.
     pub fn on_view(&mut self, now: Time, view: &View) {
         self.drop_if(|dated| !dated.is_open(view));
+        self.entries.values_mut().for_each(|it| it.is_return = it.dated.ask.is_return(view));
         self.reconsider(now);
     }
 
@@ -178,8 +185,16 @@ impl Desk {
 
     /// The asks that a proposer turns into edits, in order.
     pub fn for_views(&self) -> impl Iterator<Item = &Dated> {
-        let entries = self.entries.range(..Key::MoveReady(PeerId(0), SlotId(0)));
-        entries.map(|(_, entry)| &entry.dated)
+        self.entries_for_views().map(|entry| &entry.dated)
+    }
+
+    fn entries_for_views(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.range(..Key::MoveReady(PeerId(0), SlotId(0))).map(|(_, entry)| entry)
+    }
+
+    /// How many members ask to come back, unless anything else is asked for too.
+    pub fn only_returns(&self) -> Option<usize> {
+        self.entries_for_views().map(|entry| entry.is_return.then_some(1)).sum()
     }
 
     /// Whether roles or an operator wait for any of the asks.
@@ -189,31 +204,37 @@ impl Desk {
 
     /// Whether the roster is large and nothing is urgent, so that slowness is best waited out.
     pub fn is_patient(&self, view: &View) -> bool {
-        view.roster_len() > super::LARGE_ROSTER && !self.is_urgent()
+        view.roster_len() > LARGE_ROSTER && !self.is_urgent()
     }
 
-    /// Whether stalled peers are to give up their roles. Hundreds of disks stall together only
-    /// if they are one, and then no role has a better home. So a large roster first waits to see
-    /// how many there are, and after such a stall it waits for its asks to expire.
-    pub fn heeds_stalls(&mut self, now: Time, view: &View, tuning: &Tuning) -> bool {
-        let stalls = self.for_views().filter(|dated| dated.ask.is_stall()).count();
-        if stalls == 0 || view.roster_len() <= super::LARGE_ROSTER {
-            return true;
-        }
-        if stalls > super::LARGE_ROSTER.max(view.roster_len() / 10)
-            || self.stalls_are_scattered(view)
-        {
-            self.stalls_at = Some(now + tuning.repeat * 8);
-        }
-        *self.stalls_at.get_or_insert(now + tuning.repeat * 3 / 4) <= now
-    }
-
-    fn stalls_are_scattered(&self, view: &View) -> bool {
-        let site = |dated: &Dated| match dated.ask {
-            Ask::Wish { peer, .. } if dated.ask.is_stall() => Some(view.member(peer)?.site),
+    /// The peers that are to give up their roles for a stalled disk.
+    ///
+    /// A peer does not withdraw the ask when its write ends, so in a large roster only a repeat
+    /// shows that a stall lasts. Stalls in several sites probably have one cause, such as a shared
+    /// disk, and must last longer. Among hundreds, no role has a better home.
+    pub fn heeded_stalls(&mut self, now: Time, view: &View, tuning: &Tuning) -> BTreeSet<PeerId> {
+        let stall = |entry: &Entry| match entry.dated.ask {
+            Ask::Wish { peer, wish: Wish::Stalled(true), .. } => {
+                let heard = if entry.expires == Time::NEVER { now } else { entry.heard };
+                Some((peer, entry.since, heard))
+            }
             _ => None,
         };
-        self.for_views().filter_map(site).collect::<BTreeSet<_>>().len() > SCATTERED_SITES
+        let stalls: Vec<_> = self.entries_for_views().filter_map(stall).collect();
+        let sites = stalls.iter().filter_map(|&(peer, ..)| Some(view.member(peer)?.site));
+        let sites = sites.collect::<BTreeSet<_>>().len();
+        if sites > 1 {
+            self.several_stalls_at = now;
+        }
+        if sites > SCATTERED_SITES || stalls.len() > LARGE_ROSTER.max(view.roster_len() / 10) {
+            self.shared_stall_at = now;
+        }
+        let lasts = |&(_, since, heard): &(PeerId, Time, Time)| {
+            let is_alone = since > self.several_stalls_at.max(self.shared_stall_at);
+            let proof = if is_alone { tuning.repeat * 3 / 4 } else { tuning.repeat * 5 };
+            view.roster_len() <= LARGE_ROSTER || heard >= since.max(self.shared_stall_at) + proof
+        };
+        stalls.into_iter().filter(lasts).map(|(peer, ..)| peer).collect()
     }
 
     pub fn has_verdict_on(&self, peer: PeerId) -> bool {

@@ -8,7 +8,7 @@ mod desk;
 mod roll_call;
 
 pub(crate) use courier::Courier;
-pub(crate) use desk::{Desk, Origin};
+pub(crate) use desk::{Arrivals, Desk, Origin};
 pub(crate) use roll_call::RollCalls;
 
 use alloc::boxed::Box;
@@ -105,9 +105,14 @@ impl Ask {
         }
     }
 
-    /// Whether it says that a disk has stalled.
-    pub(crate) fn is_stall(&self) -> bool {
-        matches!(self, Ask::Wish { wish: Wish::Stalled(true), .. })
+    /// Whether it would bring back a member that `view` has down, whose roles are elsewhere by now.
+    pub(crate) fn is_return(&self, view: &View) -> bool {
+        let peer = match self {
+            Ask::Admit { applicant, .. } => view.find(&applicant.name),
+            Ask::Up { peer, .. } => Some(*peer),
+            _ => None,
+        };
+        peer.is_some_and(|peer| !view.is_up(peer))
     }
 
     /// Whether only the planner can act on it, in its own time.
