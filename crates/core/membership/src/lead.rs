@@ -90,7 +90,8 @@ impl Office<'_> {
 
     fn on_terrain<T>(&self, act: impl FnOnce(&Terrain) -> T) -> T {
         let is_suspect = |peer| self.courier.is_suspect(self.view, self.desk, peer);
-        act(&Terrain { tuning: self.tuning, proven: self.proven, is_suspect: &is_suspect })
+        let leisure = self.at_leisure().map_or(Duration::ZERO, |_| self.spacing() * 2);
+        act(&Terrain { tuning: self.tuning, proven: self.proven, is_suspect: &is_suspect, leisure })
     }
 }
 
@@ -353,7 +354,7 @@ impl Lead {
     }
 
     fn retry(&mut self, cx: &mut Cx, office: &mut Office) {
-        self.has_retried = true;
+        self.has_retried |= self.fanout.as_ref().is_none_or(|fanout| !fanout.is_unfolding());
         let patience = office.tuning.verdict_life / 2 * (1 << self.withdrawals.min(5));
         let is_offering = self.proposer.as_ref().is_some_and(|p| p.call().phase == Phase::Accept);
         if is_offering && self.has_verdicts && cx.now - self.called_at > patience {

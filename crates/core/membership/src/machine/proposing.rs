@@ -117,7 +117,7 @@ impl Membership {
             }
         }
         let is_suspect = |peer| silent.binary_search(&peer).is_ok();
-        let on = Terrain { tuning: &self.tuning, proven: &self.proven, is_suspect: &is_suspect };
+        let on = Terrain::brisk(&self.tuning, &self.proven, &is_suspect);
         self.spreads.drain(..self.spreads.len().saturating_sub(SPREADS - 1));
         self.spreads.push(Fanout::start(cx, view, News::Decided(version), change, &on));
         self.proven = Default::default();
@@ -125,7 +125,7 @@ impl Membership {
 
     /// Tries other relays for the groups that have not acknowledged a decision.
     pub(super) fn press_decisions(&mut self, cx: &mut Cx) -> Time {
-        let on = Terrain { tuning: &self.tuning, proven: &self.proven, is_suspect: &|_| false };
+        let on = Terrain::brisk(&self.tuning, &self.proven, &|_| false);
         for spread in self.spreads.iter_mut() {
             if spread.retry_at <= cx.now {
                 spread.retry(cx, &on, |_| false);

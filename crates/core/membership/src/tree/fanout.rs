@@ -42,6 +42,20 @@ pub(crate) struct Terrain<'a> {
     pub proven: &'a PeerSet,
     /// Whether there is a verdict on a peer, or it has failed to answer.
     pub is_suspect: &'a dyn Fn(PeerId) -> bool,
+    /// The time over which the groups may first be called, one after another. Members that share
+    /// a disk then don't all sync their votes at once, and the last need not vote at all.
+    pub leisure: Duration,
+}
+
+impl<'a> Terrain<'a> {
+    /// For news that goes to every group at once.
+    pub fn brisk(
+        tuning: &'a Tuning,
+        proven: &'a PeerSet,
+        is_suspect: &'a dyn Fn(PeerId) -> bool,
+    ) -> Terrain<'a> {
+        Terrain { tuning, proven, is_suspect, leisure: Duration::ZERO }
+    }
 }
 
 /// A group, or in a small fabric one member.
@@ -66,6 +80,8 @@ pub(crate) struct Fanout {
     branches: Vec<Branch>,
     is_direct: bool,
     rounds: u32,
+    /// How many branches the first round has yet to call.
+    uncalled: usize,
     began: Time,
     answers: usize,
     /// Twice what it took half of the groups to answer.
@@ -93,7 +109,7 @@ impl Fanout {
                 answering: None,
             }
         };
-        let branches = if is_direct {
+        let branches: Vec<_> = if is_direct {
             view.members().map(|(peer, _)| branch(&[peer])).collect()
         } else {
             view.groups().iter().map(|group| branch(group)).collect()
@@ -102,9 +118,10 @@ impl Fanout {
             view,
             news,
             body,
+            uncalled: branches.len(),
             branches,
             is_direct,
-            rounds: 0,
+            rounds: 1,
             began: cx.now,
             answers: 0,
             pace: None,
@@ -116,13 +133,19 @@ impl Fanout {
 
     /// Tries further relays for each branch that has a member who is not `accounted` for.
     pub fn retry(&mut self, cx: &mut Cx, on: &Terrain, accounted: impl Fn(PeerId) -> bool) {
-        self.rounds += 1;
-        if self.rounds > 1 {
+        let count = self.branches.len();
+        let turn = if self.is_unfolding() {
+            let first = count - self.uncalled;
+            self.uncalled = if on.leisure.is_zero() { 0 } else { self.uncalled - 1 };
+            first..count - self.uncalled
+        } else {
             cx.mark("member-relay-retried");
-        }
+            self.rounds += 1;
+            0..count
+        };
         let is_decision = matches!(self.news, News::Decided(_));
         let is_large = self.view.roster_len() > LARGE_ROSTER;
-        for at in 0..self.branches.len() {
+        for at in turn {
             let branch = &mut self.branches[at];
             branch.is_done |= branch.members.iter().all(|&peer| accounted(peer));
             if branch.is_done {
@@ -149,6 +172,10 @@ impl Fanout {
             branch.spare = branch.members.len() - width;
             (0..width).for_each(|_| self.send(cx, at));
         }
+        if self.is_unfolding() {
+            self.retry_at = cx.now + on.leisure / count as u32;
+            return;
+        }
         let is_last = is_decision && self.rounds >= DECISION_ROUNDS;
         let slowdown = if is_large {
             self.rounds.saturating_sub(2).clamp(1, 10)
@@ -159,6 +186,11 @@ impl Fanout {
         let pause = self.pace.filter(|_| self.rounds <= QUICK_ROUNDS).unwrap_or(pause).min(pause);
         let pause = pause + self.carriage();
         self.retry_at = if is_last { Time::NEVER } else { cx.now + pause };
+    }
+
+    /// Whether some groups have not been called yet.
+    pub fn is_unfolding(&self) -> bool {
+        self.uncalled > 0
     }
 
     fn send(&mut self, cx: &mut Cx, at: usize) {
