@@ -77,9 +77,9 @@ impl Moves {
     }
 
     fn running(&mut self, now: Time, slot: SlotId, row: &Row) -> &mut Running {
-        let fresh = || Running { placed: row.placed, started: now, ready: Vec::new() };
+        let fresh = || Running { placed: row.placed(), started: now, ready: Vec::new() };
         let running = self.running.entry(slot).or_insert_with(fresh);
-        if running.placed != row.placed {
+        if running.placed != row.placed() {
             *running = fresh();
         }
         running
@@ -104,7 +104,7 @@ impl Moves {
             let running = self.running(round.now, slot, row);
             let is_slow = running.started + round.interval * 4 <= round.now;
             if running.is_ready(view, next) || cx.bug("planner-finishes-move-early") {
-                round.edits.push(Edit::FinishMove { slot, placed: row.placed });
+                round.edits.push(Edit::FinishMove { slot, placed: row.placed() });
                 finished.insert(slot, next);
             } else if is_stuck(round, roster, row, running.started)
                 || (!is_slow && cx.rare("planner-cancel"))
@@ -116,12 +116,12 @@ impl Moves {
                 // Holders that stay are soon ready, however large the slot. If one is not, it is
                 // waiting for a lost holder or an operator, and must not starve other moves.
                 let staying: Holders =
-                    next.iter().copied().filter(|it| row.holders.contains(it)).collect();
+                    next.iter().copied().filter(|it| row.holders().contains(it)).collect();
                 if is_slow && (running.ready.is_empty() || !running.is_ready(view, &staying)) {
                     continue;
                 }
                 slow += usize::from(is_slow);
-                let repair = is_repair(view, &row.holders);
+                let repair = is_repair(view, &row.holders());
                 for peer in row.members() {
                     let awaited = next.contains(&peer) && !running.is_ready(view, &[peer]);
                     load.add(peer, repair && (awaited || !is_slow));
@@ -165,7 +165,7 @@ impl Moves {
         for ((slot, row), goal) in view.rows().zip(target.iter()) {
             let complete = row.missing().is_empty();
             let holders = match row.next() {
-                None => &row.holders,
+                None => &row.holders(),
                 Some(_) => {
                     balanced = false;
                     // A slot may go on to its next move in the view that ends its last.
@@ -187,7 +187,8 @@ impl Moves {
                 if !repair && self.unrest.is_some() && holders.iter().all(|&p| stays(view, p)) {
                     continue;
                 }
-                if repair { &mut repairs } else { &mut others }.push((slot, holders, next, repair));
+                let list = if repair { &mut repairs } else { &mut others };
+                list.push((slot, holders.clone(), next, repair));
             }
         }
         self.limited = false;
@@ -237,12 +238,12 @@ impl Load {
 /// A move narrows the slot's quorum, so one that can't end is given up.
 fn is_stuck(round: &mut Round, roster: &Roster, row: &Row, started: Time) -> bool {
     let (view, patience) = (round.view, round.tuning.move_patience);
-    let sources = row.holders.iter().filter(|&&peer| view.is_up(peer)).count();
+    let sources = row.holders().iter().filter(|&&peer| view.is_up(peer)).count();
     let needed = |peer: &PeerId| {
-        sources * 2 <= row.holders.len() || row.next().is_some_and(|next| next.contains(peer))
+        sources * 2 <= row.holders().len() || row.next().is_some_and(|next| next.contains(peer))
     };
     row.incoming().and_then(|peer| view.member(peer)).is_some_and(|m| !m.is_up() || m.stalled)
-        || row.holders.iter().filter(|peer| needed(peer)).any(|&peer| {
+        || row.holders().iter().filter(|peer| needed(peer)).any(|&peer| {
             let down_since = roster.down_since(view, peer);
             is_gone(view, peer) || down_since.is_some_and(|since| round.reached(since + patience))
         })

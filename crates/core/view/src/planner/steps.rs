@@ -29,7 +29,7 @@ pub(super) fn step(view: &View, row: &Row, holders: &Holders, goal: &Holders) ->
         !holders.contains(peer) && view.member(*peer).is_some_and(|m| m.is_up() && !m.stalled)
     };
     let mut next = holders.clone();
-    if let Some(rare) = row.rare.as_ref().filter(|rare| !rare.missing.is_empty()) {
+    if let Some(rare) = row.rare().filter(|rare| !rare.missing.is_empty()) {
         // Those with the old data stay in front, so that only a stand-in makes way.
         let kept_data = |peer: &PeerId| view.member(*peer).is_some_and(|m| m.wiped < rare.refilled);
         if let Some(back) = rare.missing.iter().copied().find(|p| usable(p) && kept_data(p)) {
@@ -87,14 +87,14 @@ pub(super) fn step(view: &View, row: &Row, holders: &Holders, goal: &Holders) ->
 /// New holders for a slot that has too few up for a move, once all those that are down are out.
 pub(super) fn refill(view: &View, row: &Row, goal: &Holders) -> Option<Holders> {
     let down =
-        || row.holders.iter().filter(|&&peer| !view.is_up(peer)).filter_map(|&p| view.member(p));
+        || row.holders().into_iter().filter_map(|peer| view.member(peer)).filter(|m| !m.is_up());
     if !down().all(|member| member.out)
         || row.missing().len() + down().filter(|m| !m.lost).count() > 3
     {
         return None;
     }
     let mut holders: Holders =
-        row.holders.iter().copied().filter(|&peer| view.is_up(peer)).collect();
+        row.holders().iter().copied().filter(|&peer| view.is_up(peer)).collect();
     for &peer in goal {
         if view.is_up(peer) && !holders.contains(&peer) && !holders.is_full() {
             holders.push(peer);

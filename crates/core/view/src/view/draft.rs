@@ -1,7 +1,7 @@
 //! Applying a change: a copy of the view that shares all it does not write.
 
 use super::snapshot::{encode, term};
-use super::{Body, Delta, Row, View};
+use super::{Body, Delta, Fields, Rare, Row, View};
 use crate::{ApplyError, Change, Edit, Member, RULES};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{sync::Arc, vec::Vec};
@@ -113,11 +113,13 @@ impl<'a> Draft<'a> {
     }
 
     /// Changes a slot that exists.
-    pub fn change_row(&mut self, slot: SlotId, change: impl FnOnce(&mut Row, &mut super::Rare)) {
+    pub fn change_row(&mut self, slot: SlotId, change: impl FnOnce(&mut Fields, &mut Rare)) {
         let row = self.body.rows.get_mut(slot.0);
-        let mut rare = row.rare.take().unwrap_or_default();
-        change(row, &mut rare);
-        row.rare = (*rare != super::Rare::default()).then_some(rare);
+        let mut fields = row.fields();
+        let mut rare = fields.rare.take().unwrap_or_default();
+        change(&mut fields, &mut rare);
+        fields.rare = (*rare != Rare::default()).then_some(rare);
+        *row = fields.into();
         self.slots.insert(slot);
     }
 
@@ -170,8 +172,8 @@ impl<'a> Draft<'a> {
             };
             let mut term = |row| term(slot.0, row, &mut scratch);
             body.sum = body.sum.wrapping_sub(term(old)).wrapping_add(term(new));
-            body.short_slots += usize::from(!new.holders.is_full());
-            body.short_slots -= usize::from(!old.holders.is_full());
+            body.short_slots += usize::from(!new.holders().is_full());
+            body.short_slots -= usize::from(!old.holders().is_full());
             for (one, other) in [(old, new), (new, old)] {
                 for peer in one.members().filter(|&peer| other.members().all(|own| own != peer)) {
                     toggled.entry(peer).or_default().push(slot);

@@ -1,6 +1,6 @@
 //! The first view of a fabric.
 
-use super::{Body, Declared, Header, Row, View};
+use super::{Body, Declared, Fields, Header, Row, View};
 use crate::{Applicant, Candidate, MAX_SLOTS, Member, RULES, target};
 use alloc::{format, string::String, sync::Arc, vec::Vec};
 use selvedge_types::{Duration, FabricId, Hash, PeerId, SiteId, SmolStr, ViewVersion};
@@ -74,7 +74,7 @@ fn found(founding: Founding) -> Result<View, String> {
         members.push(Member::new(founder, site, version));
         candidates.push(Candidate { peer, site, weight: founder.weight });
     }
-    let row = |holders| Row { holders, placed: version, rare: None };
+    let row = |holders| Row::from(Fields { holders, placed: version, rare: None });
     let rows = target(&candidates, slots).into_iter().map(row).collect();
     let (link, rules, proposer) = (Hash::default(), RULES, None);
     let header = Header { fabric, version, link, rules, grace, proposer, retargeted: version };

@@ -6,19 +6,22 @@ mod founding;
 mod layout;
 mod owner;
 mod roster_edits;
+mod row;
 mod slot_edits;
 mod snapshot;
 mod wishes;
 
 pub use founding::{Founding, FoundingError, Grace};
+pub(crate) use row::Row;
 pub use snapshot::DecodeError;
 
 use crate::{Candidate, Member, pages::Pages};
-use alloc::{boxed::Box, collections::BTreeSet, sync::Arc, vec::Vec};
+use alloc::{collections::BTreeSet, sync::Arc, vec::Vec};
 use core::fmt;
 use declared::Declared;
 use layout::Layout;
 use once_cell::race::OnceBox;
+use row::{Fields, Rare};
 use selvedge_types::net::Endpoint;
 use selvedge_types::{
     Bytes, FabricId, Hash, Holders, PeerId, RoleId, SiteId, SlotConfig, SlotId, SmolStr,
@@ -40,54 +43,6 @@ struct Header {
     retargeted: ViewVersion,
 }
 
-/// One slot.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Row {
-    pub holders: Holders,
-    pub placed: ViewVersion,
-    pub rare: Option<Box<Rare>>,
-}
-
-/// What most slots don't have.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Rare {
-    pub next: Option<Holders>,
-    pub missing: Holders,
-    /// The version that first made the slot incomplete, while it is.
-    pub refilled: ViewVersion,
-    pub floor: ViewVersion,
-    /// The version that last changed `missing` or `floor` by order.
-    pub ordered: ViewVersion,
-    pub yielded: Holders,
-}
-
-impl Row {
-    pub fn next(&self) -> Option<&Holders> {
-        self.rare.as_ref()?.next.as_ref()
-    }
-
-    pub fn missing(&self) -> &[PeerId] {
-        self.rare.as_ref().map_or(&[], |rare| &rare.missing)
-    }
-
-    pub fn yielded(&self) -> &[PeerId] {
-        self.rare.as_ref().map_or(&[], |rare| &rare.yielded)
-    }
-
-    pub fn incoming(&self) -> Option<PeerId> {
-        self.next()?.iter().copied().find(|peer| !self.holders.contains(peer))
-    }
-
-    pub fn members(&self) -> impl Iterator<Item = PeerId> + '_ {
-        self.holders.iter().copied().chain(self.incoming())
-    }
-
-    /// Whether the slot is in a state that the planner must end.
-    fn is_unusual(&self) -> bool {
-        self.next().is_some() || !self.missing().is_empty() || !self.yielded().is_empty()
-    }
-}
-
 /// What the change that made a view touched.
 #[derive(Debug, Default)]
 struct Delta {
@@ -96,7 +51,7 @@ struct Delta {
 }
 
 type Members = Pages<Member, 32>;
-type Rows = Pages<Row, 128>;
+type Rows = Pages<Row, 256>;
 
 /// The shared part of a view, which the next one starts from.
 #[derive(Clone)]
@@ -238,11 +193,11 @@ impl View {
     pub fn slot(&self, slot: SlotId) -> SlotConfig {
         let mut config = SlotConfig::default();
         let Some(row) = self.row(slot) else { return config };
-        config.holders.clone_from(&row.holders);
-        (config.placed, config.epoch) = (row.placed, row.placed);
-        if let Some(rare) = &row.rare {
+        config.holders = row.holders();
+        (config.placed, config.epoch) = (row.placed(), row.placed());
+        if let Some(rare) = row.rare() {
             (config.next, config.missing) = (rare.next.clone(), rare.missing.clone());
-            (config.floor, config.epoch) = (rare.floor, row.placed.max(rare.ordered));
+            (config.floor, config.epoch) = (rare.floor, row.placed().max(rare.ordered));
         }
         for (peer, member) in row.members().filter_map(|peer| Some((peer, self.member(peer)?))) {
             config.epoch = config.epoch.max(member.since);

@@ -19,6 +19,6 @@ impl View {
             let newness = if member.settled { ViewVersion(0) } else { member.since };
             Some((reluctance, newness, mix(point ^ mix(peer.0.into())), peer))
         };
-        row.holders.iter().filter_map(rank).min().map(|(.., peer)| peer)
+        row.holders().iter().filter_map(rank).min().map(|(.., peer)| peer)
     }
 }

@@ -27,7 +27,7 @@ impl Draft<'_> {
 
     pub fn yield_slot(&mut self, slot: SlotId, peer: PeerId) -> Applied {
         let row = self.row(slot)?;
-        require(row.holders.contains(&peer), "the peer is no holder")?;
+        require(row.holders().contains(&peer), "the peer is no holder")?;
         require(!row.yielded().contains(&peer), "the peer has yielded already")?;
         self.change_row(slot, |row, rare| {
             rare.yielded.retain(|other| row.holders.contains(other));
@@ -46,9 +46,9 @@ impl Draft<'_> {
         let row = self.row(slot)?;
         require(row.next().is_none(), "the slot is moving already")?;
         // If a holder is also missing, a move may change none, and only have them pool their data.
-        let pools = *next == row.holders && row.missing().iter().any(|peer| next.contains(peer));
-        require(pools || is_one_step(&row.holders, next), "a move changes exactly one holder")?;
-        require(self.most_up(&row.holders), "too few sources are up")?;
+        let pools = *next == row.holders() && row.missing().iter().any(|peer| next.contains(peer));
+        require(pools || is_one_step(&row.holders(), next), "a move changes exactly one holder")?;
+        require(self.most_up(&row.holders()), "too few sources are up")?;
         require(self.all_up(next), "a next holder is down")?;
         let version = self.version();
         self.change_row(slot, |row, rare| (row.placed, rare.next) = (version, Some(next.clone())));
@@ -57,13 +57,13 @@ impl Draft<'_> {
 
     pub fn finish_move(&mut self, slot: SlotId, placed: ViewVersion) -> Applied {
         let (row, version) = (self.row(slot)?, self.version());
-        let next = row.next().filter(|_| row.placed == placed && placed < version);
+        let next = row.next().filter(|_| row.placed() == placed && placed < version);
         let next = next.ok_or("no such move is running")?.clone();
         require(self.all_up(&next), "a next holder is down")?;
         // What a process said of its copy does not hold for one admitted in this very change.
         let same = |&peer: &PeerId| self.member(peer).is_ok_and(|m| m.admitted < version);
         require(next.iter().all(same), "a next holder has just restarted")?;
-        let refilled = row.rare.as_ref().map_or(ViewVersion(0), |rare| rare.refilled);
+        let refilled = row.rare().map_or(ViewVersion(0), |rare| rare.refilled);
         let kept_data = |peer: &PeerId| self.member(*peer).is_ok_and(|m| m.wiped < refilled);
         // The next holders have pooled their data. A missing one may be among them since a refill.
         let is_restored = |peer: &PeerId| next.contains(peer) && kept_data(peer);
@@ -72,7 +72,7 @@ impl Draft<'_> {
         // In an incomplete slot no quorum stands in for an outgoing holder that was away during
         // the move. It may be the survivor, from which nobody has copied yet.
         let was_away = |m: &Member| !m.lost && (!m.is_up() || m.since > placed);
-        if let Some(&peer) = row.holders.iter().find(|peer| !next.contains(peer))
+        if let Some(&peer) = row.holders().iter().find(|peer| !next.contains(peer))
             && !row.missing().is_empty()
             && self.member(peer).is_ok_and(was_away)
             && !missing.contains(&peer)
@@ -100,12 +100,12 @@ impl Draft<'_> {
     pub fn refill(&mut self, slot: SlotId, holders: &Holders) -> Applied {
         let (row, version) = (self.row(slot)?, self.version());
         require(row.next().is_none(), "the slot is moving")?;
-        require(!self.most_up(&row.holders), "the slot has enough sources for a move")?;
+        require(!self.most_up(&row.holders()), "the slot has enough sources for a move")?;
         let usable = !holders.is_empty() && are_distinct(holders) && self.all_up(holders);
         require(usable, "the new holders must be up")?;
         let mut missing: Holders = row.missing().iter().copied().collect();
         let was_complete = missing.is_empty();
-        for &peer in row.holders.iter().filter(|peer| !holders.contains(peer)) {
+        for &peer in row.holders().iter().filter(|peer| !holders.contains(peer)) {
             let member = self.member(peer)?;
             require(member.out && !member.is_up(), "only holders that are out are replaced")?;
             if !member.lost && !missing.contains(&peer) {

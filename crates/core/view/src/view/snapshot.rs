@@ -102,10 +102,10 @@ impl Body {
     ) -> Result<Body, String> {
         let known = |peer: &PeerId| (peer.0 as usize) < members.len();
         let sound = |row: &Row| {
-            !row.holders.is_empty()
-                && slot_edits::are_distinct(&row.holders)
+            !row.holders().is_empty()
+                && slot_edits::are_distinct(&row.holders())
                 && row.next().is_none_or(|next| {
-                    *next == row.holders || slot_edits::is_one_step(&row.holders, next)
+                    *next == row.holders() || slot_edits::is_one_step(&row.holders(), next)
                 })
                 && row.members().all(|peer| known(&peer))
                 && row.missing().iter().all(known)
@@ -150,7 +150,7 @@ impl Body {
             layout: Arc::default(),
             roster_len: members.iter().filter(|member| member.is_listed()).count(),
             up_count: members.iter().filter(|member| member.is_up()).count(),
-            short_slots: rows.iter().filter(|row| !row.holders.is_full()).count(),
+            short_slots: rows.iter().filter(|row| !row.holders().is_full()).count(),
             members,
             rows,
             sum,

@@ -19,12 +19,12 @@ impl View {
         };
         match *wish {
             Wish::MoveReady { slot, placed } => self.row(slot).is_none_or(|row| {
-                row.placed != placed || row.next().is_none_or(|next| !next.contains(&peer))
+                row.placed() != placed || row.next().is_none_or(|next| !next.contains(&peer))
             }),
             Wish::Stalled(stalled) => member.stalled == stalled,
             Wish::Yield { slot } => self
                 .row(slot)
-                .is_none_or(|row| !row.holders.contains(&peer) || row.yielded().contains(&peer)),
+                .is_none_or(|row| !row.holders().contains(&peer) || row.yielded().contains(&peer)),
             Wish::Stop { .. } => member.stop_token.is_some(),
             Wish::Order(ref order) => self.has_order(order) != Ok(false),
         }
@@ -49,7 +49,7 @@ impl Body {
     /// loss was accepted. Such a slot may wait again, and repeating the order then frees it.
     fn has_stale_floor(&self, peer: PeerId) -> bool {
         self.slots_of(peer).iter().filter_map(|slot| self.rows.get(slot.0)).any(|row| {
-            let floor = row.rare.as_ref().map(|rare| rare.floor).unwrap_or_default();
+            let floor = row.rare().map(|rare| rare.floor).unwrap_or_default();
             let members = || row.members().filter_map(|peer| self.members.get(peer.0));
             row.members().any(|member| member == peer)
                 && members().all(|member| member.is_up() || member.lost)

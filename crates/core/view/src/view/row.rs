@@ -1,0 +1,130 @@
+//! What a view records about one slot.
+
+use alloc::boxed::Box;
+use selvedge_types::{Holders, PeerId, ViewVersion};
+use serde::{Deserialize, Serialize, Serializer};
+
+/// One slot, as it is edited and encoded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Fields {
+    pub holders: Holders,
+    pub placed: ViewVersion,
+    pub rare: Option<Box<Rare>>,
+}
+
+/// What most slots don't have.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Rare {
+    pub next: Option<Holders>,
+    pub missing: Holders,
+    /// The version that first made the slot incomplete, while it is.
+    pub refilled: ViewVersion,
+    pub floor: ViewVersion,
+    /// The version that last changed `missing` or `floor` by order.
+    pub ordered: ViewVersion,
+    pub yielded: Holders,
+}
+
+/// One slot, as it is kept. The rows are the largest part of an idle peer's memory, so the usual
+/// one takes 16 bytes.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(from = "Fields")]
+pub(crate) enum Row {
+    Usual { holders: [u16; 3], placed: ViewVersion },
+    Other(Box<Fields>),
+}
+
+impl From<Fields> for Row {
+    fn from(fields: Fields) -> Row {
+        let narrow = |at: usize| u16::try_from(fields.holders.get(at)?.0).ok();
+        match ([0, 1, 2].map(narrow), &fields.rare) {
+            ([Some(a), Some(b), Some(c)], None) => {
+                Row::Usual { holders: [a, b, c], placed: fields.placed }
+            }
+            _ => Row::Other(Box::new(fields)),
+        }
+    }
+}
+
+impl Serialize for Row {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.fields().serialize(serializer)
+    }
+}
+
+impl Row {
+    pub fn fields(&self) -> Fields {
+        let rare = self.rare().cloned().map(Box::new);
+        Fields { holders: self.holders(), placed: self.placed(), rare }
+    }
+
+    #[inline]
+    pub fn holders(&self) -> Holders {
+        match self {
+            Row::Usual { holders, .. } => holders.map(|id| PeerId(id.into())).into(),
+            Row::Other(fields) => fields.holders.clone(),
+        }
+    }
+
+    #[inline]
+    pub fn placed(&self) -> ViewVersion {
+        match self {
+            Row::Usual { placed, .. } => *placed,
+            Row::Other(fields) => fields.placed,
+        }
+    }
+
+    #[inline]
+    pub fn rare(&self) -> Option<&Rare> {
+        match self {
+            Row::Usual { .. } => None,
+            Row::Other(fields) => fields.rare.as_deref(),
+        }
+    }
+
+    pub fn next(&self) -> Option<&Holders> {
+        self.rare()?.next.as_ref()
+    }
+
+    pub fn missing(&self) -> &[PeerId] {
+        self.rare().map_or(&[], |rare| &rare.missing)
+    }
+
+    pub fn yielded(&self) -> &[PeerId] {
+        self.rare().map_or(&[], |rare| &rare.yielded)
+    }
+
+    pub fn incoming(&self) -> Option<PeerId> {
+        self.next()?.iter().copied().find(|peer| !self.holders().contains(peer))
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = PeerId> + '_ {
+        self.holders().into_iter().chain(self.incoming())
+    }
+
+    /// Whether the slot is in a state that the planner must end.
+    pub(super) fn is_unusual(&self) -> bool {
+        self.next().is_some() || !self.missing().is_empty() || !self.yielded().is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_row_keeps_and_encodes_any_fields() {
+        assert_eq!(size_of::<Row>(), 16);
+        let floor = Some(Box::new(Rare { floor: ViewVersion(2), ..Rare::default() }));
+        for ids in [&[7][..], &[2, 1], &[3, 65_535, 0], &[3, 65_536, 0]] {
+            for rare in [None, floor.clone()] {
+                let holders: Holders = ids.iter().copied().map(PeerId).collect();
+                let fields = Fields { holders, placed: ViewVersion(1 << 52), rare };
+                let bytes = postcard::to_allocvec(&fields).unwrap();
+                let row: Row = postcard::from_bytes(&bytes).unwrap();
+                assert_eq!(postcard::to_allocvec(&row).unwrap(), bytes);
+                assert_eq!((row.holders(), row.rare()), (fields.holders, fields.rare.as_deref()));
+            }
+        }
+    }
+}
