@@ -67,25 +67,28 @@ impl Office<'_> {
         (self.tuning.spacing_per_member * members).min(self.tuning.batch_limit)
     }
 
-    /// If a view costs much and no role waits for the next: how many members are down and have
-    /// not asked to come back. With more than a tenth down, many slots need them for a quorum.
-    fn at_leisure(&self) -> Option<usize> {
-        let (roster, up) = (self.view.roster_len(), self.view.up_count());
-        let is_sound = roster > LARGE_ROSTER && roster - up <= roster / 10;
-        Some((roster - up).saturating_sub(is_sound.then(|| self.desk.only_returns())??))
+    fn down(&self) -> usize {
+        self.view.roster_len() - self.view.up_count()
     }
 
-    /// When a batch of asks that are not urgent ends. A site's peers come back over seconds, so
-    /// the more are still away, the longer the lull that it takes.
+    /// If a view costs much and no role waits for the next: how many members ask to come back.
+    /// With more than a tenth down, many slots need them for a quorum.
+    fn at_leisure(&self) -> Option<usize> {
+        let roster = self.view.roster_len();
+        (roster > LARGE_ROSTER && self.down() <= roster / 10).then(|| self.desk.only_returns())?
+    }
+
+    /// When a batch of asks that are not urgent ends.
     fn batch_end(&self, arrivals: Arrivals) -> Time {
-        let Tuning { batch_lull, batch_limit, .. } = *self.tuning;
-        let (spacing, away) = (self.spacing(), self.at_leisure());
-        let lull = away.map_or(Duration::ZERO, |away| spacing.min(batch_lull * away as u32));
-        let limit = away.map_or(Duration::ZERO, |_| spacing * SPACINGS_FOR_RETURNS);
+        let Tuning { batch_lull: mut lull, batch_limit: mut limit, .. } = *self.tuning;
+        let spacing = self.spacing();
+        // A site's peers come back over seconds, and one view can take them all.
+        if self.at_leisure().is_some_and(|returning| returning < self.down()) {
+            lull = spacing.min(lull * self.down() as u32).max(lull);
+            limit = limit.max(spacing * SPACINGS_FOR_RETURNS);
+        }
         let spaced = self.adopted_at.map_or(Time(0), |at| at + spacing);
-        (arrivals.last + lull.max(batch_lull))
-            .max(spaced)
-            .min(arrivals.first + limit.max(batch_limit))
+        (arrivals.last + lull).max(spaced).min(arrivals.first + limit)
     }
 
     fn on_terrain<T>(&self, act: impl FnOnce(&Terrain) -> T) -> T {

@@ -152,31 +152,3 @@ fn a_large_roster_founds_itself_on_very_slow_disks() {
     // A start takes five file operations, and each of at most three views two more.
     world.converge(ms(15_000 * 11));
 }
-
-#[test]
-fn a_stall_of_most_disks_at_once_changes_no_view_and_one_that_outlasts_it_does() {
-    let mut world = World::running(9, 200, 10);
-    let before = world.newest();
-    let report = |world: &mut World, hosts: std::ops::Range<usize>, stalled| {
-        for host in hosts {
-            world.with(host, |machine, cx| machine.wish(cx, Wish::Stalled(stalled)));
-        }
-    };
-    report(&mut world, 20..200, true);
-    world.run(ms(5000));
-    assert_eq!(world.newest(), before);
-    report(&mut world, 21..200, false);
-    world.until(ms(20_000), |world| world.view(0).member(PeerId(20)).unwrap().stalled);
-    assert_eq!(world.view(0).members().filter(|(_, member)| member.stalled).count(), 1);
-}
-
-#[test]
-fn stalls_that_begin_together_in_many_sites_change_no_view() {
-    let mut world = World::running(9, 200, 20);
-    let before = world.newest();
-    for host in 100..120 {
-        world.with(host, |machine, cx| machine.wish(cx, Wish::Stalled(true)));
-    }
-    world.run(ms(5000));
-    assert_eq!(world.newest(), before);
-}

@@ -6,5 +6,6 @@ mod failures;
 mod folders;
 mod lifecycle;
 mod measure;
+mod pace;
 mod schedules;
 mod world;
