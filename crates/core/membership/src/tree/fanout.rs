@@ -136,10 +136,7 @@ impl Fanout {
         let count = self.branches.len();
         let turn = if self.is_unfolding() {
             let first = count - self.uncalled;
-            let has_margin = matches!(self.news, News::Call { to_all: false, .. })
-                && self.view.roster_len() > LARGE_ROSTER;
-            let spared = if first == 0 && has_margin { count / 3 } else { 0 };
-            self.uncalled = if on.leisure.is_zero() { spared } else { self.uncalled - 1 };
+            self.uncalled = if on.leisure.is_zero() { 0 } else { self.uncalled - 1 };
             first..count - self.uncalled
         } else {
             cx.mark("member-relay-retried");
@@ -176,9 +173,7 @@ impl Fanout {
             (0..width).for_each(|_| self.send(cx, at));
         }
         if self.is_unfolding() {
-            let step = on.leisure / count as u32;
-            self.retry_at =
-                cx.now + if step.is_zero() { on.tuning.relay_patience * 2 } else { step };
+            self.retry_at = cx.now + on.leisure / count as u32;
             return;
         }
         let is_last = is_decision && self.rounds >= DECISION_ROUNDS;

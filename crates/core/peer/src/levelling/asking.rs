@@ -18,8 +18,6 @@ const ROUNDS_PER_MEMBER: usize = 40;
 const STEP: Duration = Duration::from_millis(2);
 /// How many times further apart the turns are while the peer recovers.
 const RECOVERY_SLOWDOWN: u32 = 10;
-/// The gap between questions grows by its usual length for this many members.
-const MEMBERS_PER_GAP: usize = 1000;
 
 impl Levelling {
     pub(super) fn begin(&mut self, cx: &mut Cx, shelf: &mut Shelf, slot: SlotId) {
@@ -104,7 +102,7 @@ impl Levelling {
             }
             self.introductions.take_if(|introductions| introductions.is_over());
         }
-        let gap = gap(shelf, is_recovering);
+        let gap = shelf.tuning.question_gap * if is_recovering { RECOVERY_SLOWDOWN } else { 1 };
         while let Some(fellow) = self.agenda.turn(cx.now, shelf.me.unwrap_or(PeerId(0))) {
             self.ask_all(cx, shelf, fellow, gap);
         }
@@ -180,13 +178,4 @@ impl Levelling {
     fn next_introduction(&self) -> Time {
         self.introductions.as_ref().map_or(Time::NEVER, Introductions::deadline)
     }
-}
-
-/// The time between questions to one fellow and the next. The larger the roster, the fewer fellows
-/// a peer has and the more peers restart together, so asking them all takes about as long.
-pub(super) fn gap(shelf: &Shelf, is_recovering: bool) -> Duration {
-    let crowd = (shelf.view.roster_len() / MEMBERS_PER_GAP) as u32;
-    let slowdown =
-        if is_recovering { RECOVERY_SLOWDOWN } else { crowd.clamp(1, RECOVERY_SLOWDOWN) };
-    shelf.tuning.question_gap * slowdown
 }
