@@ -159,6 +159,10 @@ impl Run {
             self.direct(&mut director, &mut workers)?;
         }
 
+        if !self.stage.longest_pause.is_zero() {
+            eprintln!("the longest pause lasted {:.2?}", self.stage.longest_pause);
+        }
+
         let (connected, give_up) = (director.connected_peers(), now() + SETTLE);
         while now() < give_up && !self.is_settled(&connected) {
             self.tick(Time::NEVER)?;

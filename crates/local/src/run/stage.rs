@@ -25,6 +25,7 @@ struct Machine {
     is_ending: bool,
     /// Its power was cut, and it has until this time to say that it is off.
     off_by: Option<Time>,
+    paused_at: Time,
     old_disk: Option<OldDisk>,
     /// The disk of a restart that was overtaken by another fault.
     owed_disk: Disk,
@@ -34,6 +35,8 @@ pub struct Stage {
     pub fleet: Fleet,
     pub chronicle: Chronicle,
     pub peak_rss_mb: f64,
+    /// On a busy machine the runner itself can be late, and so make a pause longer than it should be.
+    pub longest_pause: Duration,
     pub switch: PathBuf,
     machines: Vec<Machine>,
     /// Peers to start once their last process has ended.
@@ -66,6 +69,7 @@ impl Stage {
             fleet,
             chronicle: Chronicle::default(),
             peak_rss_mb: 0.0,
+            longest_pause: Duration::ZERO,
             switch,
             machines: (0..peers).map(|_| Machine::default()).collect(),
             restarts: BTreeMap::new(),
@@ -90,8 +94,14 @@ impl Stage {
                 // A paused process must run to drop its unsynced bytes.
                 self.end(peer, Signal::CONT);
             }
-            Action::Pause(peer) => self.fleet.signal(peer, Signal::STOP),
-            Action::Resume(peer) => self.fleet.signal(peer, Signal::CONT),
+            Action::Pause(peer) => {
+                self.machines[peer].paused_at = now();
+                self.fleet.signal(peer, Signal::STOP);
+            }
+            Action::Resume(peer) => {
+                self.fleet.signal(peer, Signal::CONT);
+                self.longest_pause = self.longest_pause.max(now() - self.machines[peer].paused_at);
+            }
             Action::Start { peer, disk } => {
                 let wanted = self.restarts.entry(peer).or_default();
                 *wanted = disk.max(*wanted);
