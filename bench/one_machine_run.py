@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import os
 import re
 import shutil
 import signal
@@ -129,6 +130,8 @@ def run(args: argparse.Namespace) -> None:
         for line in runner.stderr or ():
             if loading := re.match(r"loading for (\d+)", line):
                 start = time.time() + LEAD
+                if args.punctual:
+                    os.setpriority(os.PRIO_PROCESS, runner.pid, -20)
                 task = (folder, start, int(loading[1]), rows)
                 threading.Thread(target=sample, args=task, daemon=True).start()
                 helpers += [subprocess.Popen(["sha1sum", "/dev/zero"]) for _ in range(args.hogs)]
@@ -167,6 +170,8 @@ def main() -> None:
     parser.add_argument("--program", default="target/release/selvedge")
     parser.add_argument("--patience", type=float, default=600, help="seconds for the whole run")
     parser.add_argument("--hogs", type=int, default=0, help="busy processes beside the load")
+    punctual = "let the runner go first, so that it ends pauses on time (needs root; no restarts)"
+    parser.add_argument("--punctual", action="store_true", help=punctual)
     parser.add_argument("--perf", action="store_true", help="sample the machine's stacks")
     parser.add_argument("--profile", metavar="FROM:TO", help="show these seconds of the samples")
     parser.add_argument("--top", type=int, default=48, help="functions to show")
