@@ -187,14 +187,14 @@ impl Holding {
             Step::Handover(handover) => {
                 return replication::on_handover(cx, shelf, (from, &role, epoch), handover);
             }
-            Step::Pull { have, resume } => {
-                return exports.on_pull(cx, shelf, (from, role), (have, resume));
+            Step::Pull { have, resume, pages } => {
+                return exports.on_pull(cx, shelf, (from, role), (have, resume, pages));
             }
-            Step::Patch { after, records } => {
-                return pulls.on_patch(cx, shelf, (from, &role), (after, records));
+            Step::Patch { after, records, more } => {
+                return pulls.on_patch(cx, shelf, (from, &role), (after, records, more));
             }
-            Step::Page { pos, offset, last, pairs } => {
-                return pulls.on_page(cx, shelf, (from, &role), (pos, offset, last, pairs));
+            Step::Page { pos, offset, last, pairs, more } => {
+                return pulls.on_page(cx, shelf, (from, &role), (pos, offset, last, pairs, more));
             }
             Step::State { seal, last } => Some((seal, last)),
             Step::NotReady => None,

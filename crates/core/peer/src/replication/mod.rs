@@ -17,6 +17,9 @@ use selvedge_types::operation::RoleError;
 use selvedge_types::{Bytes, Generation, OpId, RoleId, ViewVersion};
 use serde::{Deserialize, Serialize};
 
+/// The longest burst of answers to one pull.
+const MOST_PAGES: u8 = 8;
+
 /// A message about one role's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicationMessage {
@@ -42,12 +45,13 @@ pub enum Step {
     State { seal: Generation, last: Pos },
     /// The replica runs, but can't vouch for anything yet.
     NotReady,
-    /// Asks for whatever is newer than the outlined log, or for more of the image at a place.
-    Pull { have: Outline, resume: Option<(Pos, u64)> },
+    /// Asks for whatever is newer than the outlined log, or for more of the image at a place, in a
+    /// burst of at most `pages` answers. All but the last of them say that `more` follow.
+    Pull { have: Outline, resume: Option<(Pos, u64)>, pages: u8 },
     /// Answers a pull. No records means that the source has nothing newer.
-    Patch { after: Pos, records: Vec<Record> },
+    Patch { after: Pos, records: Vec<Record>, more: bool },
     /// Answers a pull with part of an image, starting at the pair numbered `offset`.
-    Page { pos: Pos, offset: u64, last: bool, pairs: Vec<Pair> },
+    Page { pos: Pos, offset: u64, last: bool, pairs: Vec<Pair>, more: bool },
 }
 
 /// A reply for a replica to pass on once it has `pos` on disk too, which makes the quorum.

@@ -2,14 +2,15 @@
 //!
 //! Taking any newer log is safe: one that ends at or after a committed record contains it.
 
-use super::{ReplicationMessage, Step};
+use super::{MOST_PAGES, ReplicationMessage, Step};
 use crate::shelf::{Outline, Pair, Pos, Record, Shelf};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::{vec, vec::Vec};
 use selvedge_types::net::Lane;
 use selvedge_types::{Cx, PeerId, RoleId, Time, ViewVersion};
 
-/// Levelling starts no pull while this many run, which bounds the bytes in flight.
+/// Levelling starts no pull while this many run, and the pulls share about as many pages. That
+/// bounds the bytes in flight.
 const BUSY: usize = 64;
 
 struct Pull {
@@ -17,6 +18,24 @@ struct Pull {
     goal: Pos,
     expires: Time,
     image: Option<(Pos, Vec<Pair>)>,
+    burst: Burst,
+}
+
+/// The pages that one question asked for.
+struct Burst {
+    pages: u8,
+    asked_at: Time,
+    first_at: Option<Time>,
+}
+
+impl Burst {
+    /// How many to ask for next, now that the last has come. Bursts grow while the wait for the
+    /// first page is most of their time, so they fill a long link and don't queue on a slow one.
+    fn next_pages(&self, now: Time) -> u8 {
+        let first_at = self.first_at.unwrap_or(now);
+        let is_brief = now - first_at < first_at - self.asked_at;
+        if is_brief { (self.pages * 2).min(MOST_PAGES) } else { self.pages.div_ceil(2) }
+    }
 }
 
 pub struct Pulls {
@@ -41,8 +60,9 @@ impl Pulls {
             Some(pull) if pull.source == source => pull.goal = pull.goal.max(goal),
             Some(pull) if shelf.view.is_up(pull.source) => {}
             _ => {
-                self.running
-                    .insert(role.clone(), Pull { source, goal, expires: cx.now, image: None });
+                let burst = Burst { pages: 1, asked_at: cx.now, first_at: None };
+                let pull = Pull { source, goal, expires: cx.now, image: None, burst };
+                self.running.insert(role.clone(), pull);
                 self.ask(cx, shelf, role);
             }
         }
@@ -54,7 +74,10 @@ impl Pulls {
     }
 
     fn ask(&mut self, cx: &mut Cx, shelf: &Shelf, role: &RoleId) {
+        let share = u8::try_from(BUSY / self.running.len().max(1)).unwrap_or(u8::MAX).max(1);
         let Some(pull) = self.running.get_mut(role) else { return };
+        let pages = pull.burst.next_pages(cx.now).min(share);
+        pull.burst = Burst { pages, asked_at: cx.now, first_at: None };
         pull.expires = cx.now + shelf.tuning.pull_timeout;
         self.deadline = self.deadline.min(pull.expires);
         let have = match shelf.replicas.get(role) {
@@ -62,7 +85,7 @@ impl Pulls {
             None => Outline { base: 0, ends: vec![Pos::default()] },
         };
         let resume = pull.image.as_ref().map(|(pos, pairs)| (*pos, pairs.len() as u64));
-        let step = Step::Pull { have, resume };
+        let step = Step::Pull { have, resume, pages };
         let message = ReplicationMessage { role: role.clone(), epoch: ViewVersion(0), step };
         shelf.send(cx, pull.source, Lane::Data, &message);
     }
@@ -78,11 +101,11 @@ impl Pulls {
         cx: &mut Cx,
         shelf: &mut Shelf,
         (from, role): (PeerId, &RoleId),
-        (after, records): (Pos, Vec<Record>),
+        (after, records, more): (Pos, Vec<Record>, bool),
     ) {
         if self.expecting(shelf, from, role).is_some() {
             let progress = shelf.replicas.patch(role, after, records, u64::MAX);
-            self.proceed(cx, shelf, role, progress);
+            self.proceed(cx, shelf, role, (progress, more));
         }
     }
 
@@ -91,7 +114,7 @@ impl Pulls {
         cx: &mut Cx,
         shelf: &mut Shelf,
         (from, role): (PeerId, &RoleId),
-        (pos, offset, last, pairs): (Pos, u64, bool, Vec<Pair>),
+        (pos, offset, last, pairs, more): (Pos, u64, bool, Vec<Pair>, bool),
     ) {
         let Some(pull) = self.expecting(shelf, from, role) else { return };
         match &mut pull.image {
@@ -104,12 +127,22 @@ impl Pulls {
             cx.mark("replica-installs-image");
             shelf.replicas.install(role, pos, image);
         }
-        self.proceed(cx, shelf, role, true);
+        self.proceed(cx, shelf, role, (true, more));
     }
 
-    fn proceed(&mut self, cx: &mut Cx, shelf: &Shelf, role: &RoleId, progress: bool) {
-        let behind = |pull: &Pull| shelf.replicas.last_of(role) < pull.goal;
-        if progress && self.running.get(role).is_some_and(behind) {
+    fn proceed(
+        &mut self,
+        cx: &mut Cx,
+        shelf: &Shelf,
+        role: &RoleId,
+        (progress, more): (bool, bool),
+    ) {
+        let behind = self.running.get_mut(role).filter(|it| shelf.replicas.last_of(role) < it.goal);
+        let is_behind = behind.is_some();
+        if let Some(pull) = behind.filter(|_| more) {
+            pull.burst.first_at.get_or_insert(cx.now);
+            pull.expires = cx.now + shelf.tuning.pull_timeout;
+        } else if progress && is_behind {
             self.ask(cx, shelf, role);
         } else if let Some(pull) = self.running.remove(role) {
             self.ended.push_back((role.clone(), pull.source));

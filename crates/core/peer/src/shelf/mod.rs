@@ -13,7 +13,7 @@ use alloc::collections::VecDeque;
 use alloc::{sync::Arc, vec::Vec};
 use checkpoint::Checkpoint;
 use entry::Entry;
-pub use log::{Outline, Pair, page_len};
+pub use log::{Log, Outline, Pair, page_len};
 pub use record::{Pos, Record};
 use recovery::Recovery;
 pub use replicas::Replicas;

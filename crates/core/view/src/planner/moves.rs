@@ -10,6 +10,9 @@ use selvedge_types::{Cx, Holders, PeerId, SlotId, Time, ViewVersion};
 /// However busy the roster is, rebalancing waits for at most this many quiet times.
 const MAX_QUIET_TIMES: u32 = 30;
 
+/// The longest that a move may take is this many doublings of the timeout.
+const MAX_TIMEOUTS: u32 = 8;
+
 #[derive(Clone, Debug)]
 pub(super) struct Moves {
     /// What tells the target's inputs apart, and the target if it is still needed.
@@ -26,6 +29,9 @@ pub(super) struct Moves {
     window: u32,
     /// Whether the window held any move back in the last round.
     limited: bool,
+    /// How often moves have run out of time since the slots were last balanced. That doubles the
+    /// time, since a move that is given up loses what it had copied.
+    timeouts: u32,
 }
 
 #[derive(Clone, Debug)]
@@ -56,6 +62,7 @@ impl Moves {
             yielded: BTreeMap::new(),
             window: tuning.moves_per_peer.max(1),
             limited: false,
+            timeouts: 0,
         }
     }
 
@@ -92,6 +99,8 @@ impl Moves {
         let mut load = Load::new(view);
         let mut finished = BTreeMap::new();
         let mut slow = 0;
+        let timeout = round.tuning.move_timeout * (1 << self.timeouts.min(MAX_TIMEOUTS));
+        let mut has_timed_out = false;
         for (slot, row) in view.unusual_slots().filter_map(|slot| Some((slot, view.row(slot)?))) {
             if !row.yielded().is_empty() {
                 let since = *self.yielded.entry(slot).or_insert(round.now);
@@ -106,9 +115,10 @@ impl Moves {
             if running.is_ready(view, next) || cx.bug("planner-finishes-move-early") {
                 round.edits.push(Edit::FinishMove { slot, placed: row.placed() });
                 finished.insert(slot, next);
-            } else if is_stuck(round, roster, row, running.started)
-                || (!is_slow && cx.rare("planner-cancel"))
-            {
+            } else if round.reached(running.started + timeout) {
+                has_timed_out = true;
+                round.edits.push(Edit::CancelMove(slot));
+            } else if is_stuck(round, roster, row) || (!is_slow && cx.rare("planner-cancel")) {
                 cx.mark("planner-cancel-move");
                 round.edits.push(Edit::CancelMove(slot));
             } else {
@@ -129,6 +139,7 @@ impl Moves {
                 round.reached(running.started + round.interval * 4);
             }
         }
+        self.timeouts = self.timeouts.saturating_add(has_timed_out.into());
         if finished.len() > slow && self.limited {
             self.window = self.window.saturating_mul(4).min(round.tuning.moves_per_view.max(1));
         } else if slow > 3 * finished.len() {
@@ -207,7 +218,7 @@ impl Moves {
             }
         }
         if balanced {
-            (self.balanced, self.target) = (true, None);
+            (self.balanced, self.target, self.timeouts) = (true, None, 0);
             self.window = round.tuning.moves_per_peer.max(1);
         }
     }
@@ -236,7 +247,7 @@ impl Load {
 }
 
 /// A move narrows the slot's quorum, so one that can't end is given up.
-fn is_stuck(round: &mut Round, roster: &Roster, row: &Row, started: Time) -> bool {
+fn is_stuck(round: &mut Round, roster: &Roster, row: &Row) -> bool {
     let (view, patience) = (round.view, round.tuning.move_patience);
     let sources = row.holders().iter().filter(|&&peer| view.is_up(peer)).count();
     let needed = |peer: &PeerId| {
@@ -247,5 +258,4 @@ fn is_stuck(round: &mut Round, roster: &Roster, row: &Row, started: Time) -> boo
             let down_since = roster.down_since(view, peer);
             is_gone(view, peer) || down_since.is_some_and(|since| round.reached(since + patience))
         })
-        || round.reached(started + round.tuning.move_timeout)
 }

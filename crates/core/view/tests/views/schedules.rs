@@ -73,6 +73,21 @@ fn schedule_9_moves_to_a_dead_peer_are_cancelled() {
 }
 
 #[test]
+fn a_move_that_runs_out_of_time_gets_twice_as_long() {
+    let mut fabric = Fabric::new(3, 4, 1);
+    fabric.slow = vec![PeerId(3)];
+    fabric.grow_to(4);
+    fabric.order(Order::Drain, 0);
+    let mut attempts = Vec::new();
+    for _ in 0..40 {
+        fabric.run(3600);
+        attempts.push(fabric.view.slot(SlotId(0)).placed);
+    }
+    let hours: Vec<_> = attempts.chunk_by(PartialEq::eq).map(<[_]>::len).collect();
+    assert_eq!(hours, [6, 12, 22]);
+}
+
+#[test]
 fn schedule_9_moves_that_cannot_finish_starve_no_repair() {
     for joiners in [1, 5] {
         let mut fabric = Fabric::new(9, 14, 1024);
