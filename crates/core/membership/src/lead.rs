@@ -47,6 +47,8 @@ pub(crate) struct Office<'a> {
     pub contested_for: Duration,
     /// How long this peer's own disk took over its last write.
     pub disk_time: Duration,
+    /// What overload may add to an exchange.
+    pub allowance: Duration,
     /// When this peer adopted the view, unless it came from its disk.
     pub adopted_at: Option<Time>,
     pub desk: &'a mut Desk,
@@ -94,7 +96,13 @@ impl Office<'_> {
     fn on_terrain<T>(&self, act: impl FnOnce(&Terrain) -> T) -> T {
         let is_suspect = |peer| self.courier.is_suspect(self.view, self.desk, peer);
         let leisure = self.at_leisure().map_or(Duration::ZERO, |_| self.spacing() * 2);
-        act(&Terrain { tuning: self.tuning, proven: self.proven, is_suspect: &is_suspect, leisure })
+        act(&Terrain {
+            tuning: self.tuning,
+            proven: self.proven,
+            is_suspect: &is_suspect,
+            leisure,
+            allowance: self.allowance,
+        })
     }
 }
 
@@ -119,6 +127,8 @@ pub(crate) struct Lead {
     losses: u32,
     highest_round: u32,
     not_before: Time,
+    /// The highest ballot that a rival is known to have given up.
+    ceded: Option<Ballot>,
     /// Since when this peer has had the task of proposing.
     in_office_since: Option<Time>,
     /// The planner's edits for this version.
@@ -151,10 +161,18 @@ impl Lead {
         (self.fanout, self.waiting_since, self.too_few) = (None, None, None);
     }
 
-    /// Notes that this peer is no longer the one to propose.
-    pub fn leave_office(&mut self) {
+    /// Notes that this peer is no longer the one to propose. Returns its ballot, if it just was.
+    pub fn leave_office(&mut self) -> Option<Ballot> {
         self.stand_down();
-        self.in_office_since = None;
+        self.in_office_since.take().and(self.proposer.as_ref()).map(|it| it.call().ballot)
+    }
+
+    /// Notes that the owner of `ballot` has left office.
+    pub fn on_ceded(&mut self, ballot: Ballot) {
+        self.ceded = self.ceded.max(Some(ballot));
+        if ballot.round >= self.highest_round {
+            self.not_before = Time(0);
+        }
     }
 
     /// When [`Lead::run`] has something to do, unless votes or asks come first.
@@ -169,7 +187,8 @@ impl Lead {
             None => Time::NEVER,
         };
         // Only the first in rank, and only once, may cut into a rival's ballot that is moving.
-        let has_rival = office.promised.is_some_and(|ballot| ballot.owner != office.incarnation);
+        let has_rival = office.promised > self.ceded
+            && office.promised.is_some_and(|ballot| ballot.owner != office.incarnation);
         let defers = has_rival && (office.is_helper || self.losses > 0);
         let quiet = office.called_at.filter(|_| defers).map(|at| at + self.grace(office));
         let due = due.max(self.not_before).max(quiet.unwrap_or_default());
@@ -187,8 +206,9 @@ impl Lead {
         let Tuning { patience, relay_patience, .. } = *office.tuning;
         // A vote may wait for one write and then need its own, and the other disks may be as slow.
         let voting = (office.disk_time * 4).min(LONGEST_DISK_GRACE);
-        let usual =
-            (patience + relay_patience) * (1 << (self.losses / 2).min(MOST_DOUBLINGS)) + voting;
+        let usual = (patience + relay_patience) * (1 << (self.losses / 2).min(MOST_DOUBLINGS))
+            + voting
+            + office.allowance;
         // Thousands of overloaded voters may need any time, so it grows with the contest.
         if office.contested_for > usual && office.desk.is_patient(office.view) {
             office.contested_for.min(LONGEST_GRACE)

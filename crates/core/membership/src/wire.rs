@@ -66,6 +66,8 @@ pub enum MembershipMessage {
     Farewell,
     /// It is.
     Kept,
+    /// The sender has left the proposing to the receiver, which need not wait for this ballot.
+    Ceded { version: ViewVersion, ballot: Ballot },
 }
 
 impl Message for MembershipMessage {

@@ -7,6 +7,10 @@ use selvedge_view::View;
 /// The least time between steps, so that a large roster does not mean a busy timer.
 const LEAST_GAP: Duration = Duration::from_millis(20);
 
+/// A late step shows a machine that has no time for more handshakes, so a rest follows.
+const REST_PER_DELAY: u32 = 8;
+const LONGEST_REST: Duration = Duration::from_secs(8);
+
 /// A prime above any roster's size, so a pass meets every peer. Neighbours in the roster often
 /// share a host, and this spreads their handshakes over the pass.
 const STRIDE: u64 = 2_654_435_761;
@@ -40,6 +44,8 @@ impl Keeper {
             self.cursor = ((u64::from(self.cursor) + STRIDE) % u64::from(peers)) as u32;
             health.ping_if_quiet(cx, view, PeerId(self.cursor), self.period / 2);
         }
-        self.due = cx.now + each * batch;
+        let late = if self.due == Time(0) { Duration::ZERO } else { cx.now - self.due };
+        let rest = (late.saturating_sub(LEAST_GAP) * REST_PER_DELAY).min(LONGEST_REST);
+        self.due = cx.now + each * batch + rest;
     }
 }

@@ -91,6 +91,11 @@ impl Courier {
         self.leads
     }
 
+    /// Who is, as far as this peer knows.
+    pub fn leader(&self) -> Option<PeerId> {
+        self.leader
+    }
+
     /// Whether nobody has answered for a while.
     pub fn is_lost(&self) -> bool {
         self.silences > MOST_DOUBLINGS
@@ -242,19 +247,15 @@ impl Courier {
         self.petitions += 1;
         let (id, asks) = (self.petitions, desk.take_fresh(ASKS_PER_PETITION));
         MembershipMessage::Petition { id, help: false, asks }.send(cx, to);
-        let patience = if is_urgent {
-            tuning.patience
-        } else {
-            self.patience(ranks.len(), tuning) + allowance
-        };
-        let deadline = cx.now + patience;
+        let deadline = cx.now + self.patience(is_urgent, ranks.len(), tuning) + allowance;
         self.errand = Some(Errand { id, to, greeted, deadline, is_urgent, is_refused: false });
     }
 
-    /// How long a rank may take to answer a petition that is in no hurry.
-    fn patience(&self, roster: usize, tuning: &Tuning) -> Duration {
+    /// How long a rank may take to answer.
+    fn patience(&self, is_urgent: bool, roster: usize, tuning: &Tuning) -> Duration {
+        let most = if is_urgent { Duration::ZERO } else { PATIENCE_PER_MEMBER * roster as u32 };
         let doubled = tuning.patience * (2 << self.silences.min(MOST_DOUBLINGS - 1));
-        doubled.min(PATIENCE_PER_MEMBER * roster as u32).max(tuning.patience)
+        doubled.min(most).max(tuning.patience)
     }
 
     /// How many ranks are tried at once.

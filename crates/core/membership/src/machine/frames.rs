@@ -119,7 +119,10 @@ impl Membership {
                     self.proven.insert(relay);
                 }
             }
-            Message::Nudge => {}
+            Message::Ceded { version, ballot } if version == self.next_version() => {
+                self.lead.on_ceded(ballot);
+            }
+            Message::Nudge | Message::Ceded { .. } => {}
             Message::Farewell => self.on_farewell(cx, from, sender),
             Message::Kept => self.end_farewell(cx),
             Message::RollCall => Message::Present(self.presence.incarnation).send(cx, from),

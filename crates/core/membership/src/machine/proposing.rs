@@ -19,7 +19,10 @@ impl Membership {
         let id = self.presence.id.filter(|&id| view.member(id).is_some_and(|m| m.is_listed()));
         let is_first = self.planner.is_some() || self.courier.leads();
         let Some(id) = id.filter(|_| is_first || cx.now < self.help_until) else {
-            self.lead.leave_office();
+            let heir = self.courier.leader().and_then(|peer| view.member(peer));
+            if let Some((ballot, heir)) = self.lead.leave_office().zip(heir) {
+                Message::Ceded { version: self.next_version(), ballot }.send(cx, heir.address);
+            }
             return Time::NEVER;
         };
         let mut due = if is_first { self.plan(cx, view) } else { self.help_until };
@@ -34,6 +37,7 @@ impl Membership {
             is_first_in_rank: self.planner.is_some() || view.succession().first() == Some(&id),
             contested_for: self.voter.contested_for,
             disk_time: self.folder.journal.commit_time(),
+            allowance: self.watch.allowance(),
             adopted_at: self.adopted_at,
             desk: &mut self.desk,
             courier: &self.courier,
@@ -48,7 +52,8 @@ impl Membership {
         if let Some(since) = self.lead.unanswered_since().filter(|_| is_first) {
             // A large roster that is slow to vote is not helped by more proposers.
             let is_slow = self.desk.is_patient(view);
-            let wait = self.tuning.stuck_after * if is_slow { 5 } else { 1 };
+            let wait =
+                self.tuning.stuck_after * if is_slow { 5 } else { 1 } + self.watch.allowance();
             if cx.now - since.max(self.escalated_at) >= wait {
                 if self.escalated_at <= self.adopted_at.unwrap_or_default() {
                     self.warn_of_wait(cx, view);
@@ -117,7 +122,7 @@ impl Membership {
             }
         }
         let is_suspect = |peer| silent.binary_search(&peer).is_ok();
-        let on = Terrain::brisk(&self.tuning, &self.proven, &is_suspect);
+        let on = Terrain::brisk(&self.tuning, self.watch.allowance(), &self.proven, &is_suspect);
         self.spreads.drain(..self.spreads.len().saturating_sub(SPREADS - 1));
         self.spreads.push(Fanout::start(cx, view, News::Decided(version), change, &on));
         self.proven = Default::default();
@@ -125,7 +130,7 @@ impl Membership {
 
     /// Tries other relays for the groups that have not acknowledged a decision.
     pub(super) fn press_decisions(&mut self, cx: &mut Cx) -> Time {
-        let on = Terrain::brisk(&self.tuning, &self.proven, &|_| false);
+        let on = Terrain::brisk(&self.tuning, self.watch.allowance(), &self.proven, &|_| false);
         for spread in self.spreads.iter_mut() {
             if spread.retry_at <= cx.now {
                 spread.retry(cx, &on, |_| false);

@@ -38,6 +38,8 @@ pub(crate) enum News {
 /// What the proposer knows of the peers that it might pick.
 pub(crate) struct Terrain<'a> {
     pub tuning: &'a Tuning,
+    /// What overload may add to an exchange.
+    pub allowance: Duration,
     /// Relays that have answered lately.
     pub proven: &'a PeerSet,
     /// Whether there is a verdict on a peer, or it has failed to answer.
@@ -51,10 +53,11 @@ impl<'a> Terrain<'a> {
     /// For news that goes to every group at once.
     pub fn brisk(
         tuning: &'a Tuning,
+        allowance: Duration,
         proven: &'a PeerSet,
         is_suspect: &'a dyn Fn(PeerId) -> bool,
     ) -> Terrain<'a> {
-        Terrain { tuning, proven, is_suspect, leisure: Duration::ZERO }
+        Terrain { tuning, allowance, proven, is_suspect, leisure: Duration::ZERO }
     }
 }
 
@@ -184,7 +187,7 @@ impl Fanout {
         };
         let pause = on.tuning.relay_patience * slowdown;
         let pause = self.pace.filter(|_| self.rounds <= QUICK_ROUNDS).unwrap_or(pause).min(pause);
-        let pause = pause + self.carriage();
+        let pause = pause + self.carriage() + on.allowance;
         self.retry_at = if is_last { Time::NEVER } else { cx.now + pause };
     }
 

@@ -171,7 +171,7 @@ impl Holder {
 }
 
 /// A group's first relay polls it, so the second makes its proofs, which halves the load.
-fn prover_of(view: &View, group: &[PeerId]) -> Option<PeerId> {
+pub(super) fn prover_of(view: &View, group: &[PeerId]) -> Option<PeerId> {
     relays(view, group).take(2).filter(|&relay| view.is_up(relay)).last()
 }
 

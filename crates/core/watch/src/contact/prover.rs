@@ -1,10 +1,11 @@
 //! A relay's rounds, which ask the groups for counts until those make a majority.
 
+use super::holder::prover_of;
 use super::pace::Pace;
 use super::relays::{Patience, Relays};
 use super::tally::Tally;
 use super::{Desk, PROOF_LIFE, Question, before, evidence};
-use crate::post::{Post, relays};
+use crate::post::{Post, group, relays};
 use crate::{Roster, WatchMessage};
 use selvedge_types::{Cx, Duration, PeerId, Time};
 use selvedge_view::View;
@@ -81,6 +82,13 @@ impl Prover {
         self.publish(cx, post, desk);
         if !desk.take(cx, post, question) {
             return;
+        }
+        // A further prover needs a link to every group, which an overloaded machine can't afford.
+        if post.is_large()
+            && post.strain.allowance() > post.tuning.hedge
+            && prover_of(&post.view, group(&post.view, post.me)) != Some(post.me)
+        {
+            return post.reply(cx, question.from, WatchMessage::Unproven);
         }
         if self.stalls >= ROUND_HEDGES {
             post.reply(cx, question.from, WatchMessage::Unproven);
