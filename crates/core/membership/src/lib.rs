@@ -10,7 +10,6 @@
 extern crate alloc;
 
 mod asks;
-mod compose;
 mod folder;
 mod lead;
 mod machine;

@@ -5,7 +5,7 @@ use crate::folder::{Folder, Token};
 use crate::{Identity, Notice};
 use alloc::{boxed::Box, collections::VecDeque, format, string::String};
 use selvedge_types::{Cx, Hash, Incarnation, PeerId, Time};
-use selvedge_view::{RULES, View, Wish};
+use selvedge_view::{Member, RULES, View, Wish};
 
 /// How far an orderly stop has come.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -58,11 +58,26 @@ impl Presence {
         self.id.filter(|_| self.is_listed)
     }
 
+    /// The member with this peer's name.
+    pub fn member<'a>(&self, view: &'a View) -> Option<&'a Member> {
+        view.member(self.id?)
+    }
+
+    /// The same with its id, while it is on the roster and so may vote and propose.
+    pub fn voter<'a>(&self, view: &'a View) -> Option<(PeerId, &'a Member)> {
+        self.id.zip(self.member(view)).filter(|(_, member)| member.is_listed())
+    }
+
+    /// Whether the journal takes no more records.
+    pub fn is_closing(&self) -> bool {
+        matches!(self.ending, Ending::Closing(_) | Ending::Closed)
+    }
+
     /// Finds this peer in a new view. An error says why the process must exit.
     pub fn on_view(&mut self, view: &View, notices: &mut VecDeque<Notice>) -> Result<(), String> {
         let name = &self.identity.name;
         self.id = self.id.or_else(|| view.find(name));
-        let member = self.id.and_then(|id| view.member(id));
+        let member = self.member(view);
         let is_mine = member.is_some_and(|member| member.incarnation == Some(self.incarnation));
         self.is_listed = is_mine && member.is_some_and(|member| member.is_listed());
         let Some(member) = member else { return Ok(()) };
@@ -93,15 +108,14 @@ impl Presence {
 
     /// Whether `view` shows that this process has stopped or left.
     pub fn is_released(&self, view: &View) -> bool {
-        let member = self.id.and_then(|id| view.member(id));
-        member.is_some_and(|member| {
+        self.member(view).is_some_and(|member| {
             !member.is_listed() || (self.is_listed && member.stop_token.is_some())
         })
     }
 
     /// What this process wants of the view after `view`, whatever it has asked before.
     pub fn needs(&self, cx: &Cx, view: &View, folder: &Folder) -> Option<Ask> {
-        let (incarnation, member) = (self.incarnation, self.id.and_then(|id| view.member(id)));
+        let (incarnation, member) = (self.incarnation, self.member(view));
         match (self.me().zip(member), self.ending) {
             (None, Ending::No) if folder.has_start() && !self.was_admitted => Some(Ask::Admit {
                 applicant: Box::new(self.identity.applicant()),

@@ -1,5 +1,6 @@
 //! The asks that this peer holds: its own, and those that it is to pass on or propose.
 
+use super::stalls::{Stall, Stalls};
 use super::{Ask, Dated, LARGE_ROSTER};
 use crate::Tuning;
 use crate::wire::encode;
@@ -14,9 +15,6 @@ const CAPACITY: usize = 1 << 18;
 
 /// Wishes for the planner are many and patient, so they are repeated this much less often.
 pub(super) const PLANNER_SLOWDOWN: u32 = 4;
-
-/// Stalls that begin together in more sites than this have one cause, which is no disk of theirs.
-const SCATTERED_SITES: usize = 16;
 
 /// A later ask replaces an earlier one with the same key. Edits are made in this order, so a
 /// successor is admitted before a verdict on its predecessor, and joiners see who is really up.
@@ -88,16 +86,13 @@ pub(crate) struct Desk {
     fresh: BTreeSet<Key>,
     pub arrivals: Option<Arrivals>,
     pub sweep_at: Time,
-    /// When stalls were last open in more than one site, and when so many that they had one cause.
-    several_stalls_at: Time,
-    shared_stall_at: Time,
+    stalls: Stalls,
 }
 
 impl Desk {
     pub fn new() -> Desk {
-        let (entries, fresh, several_stalls_at, shared_stall_at) = Default::default();
-        let sweep_at = Time::NEVER;
-        Desk { entries, fresh, arrivals: None, sweep_at, several_stalls_at, shared_stall_at }
+        let (entries, fresh, stalls) = Default::default();
+        Desk { entries, fresh, arrivals: None, sweep_at: Time::NEVER, stalls }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -208,33 +203,16 @@ impl Desk {
     }
 
     /// The peers that are to give up their roles for a stalled disk.
-    ///
-    /// A peer does not withdraw the ask when its write ends, so in a large roster only a repeat
-    /// shows that a stall lasts. Stalls in several sites probably have one cause, such as a shared
-    /// disk, and must last longer. Among hundreds, no role has a better home.
     pub fn heeded_stalls(&mut self, now: Time, view: &View, tuning: &Tuning) -> BTreeSet<PeerId> {
         let stall = |entry: &Entry| match entry.dated.ask {
             Ask::Wish { peer, wish: Wish::Stalled(true), .. } => {
                 let heard = if entry.expires == Time::NEVER { now } else { entry.heard };
-                Some((peer, entry.since, heard))
+                Some(Stall { peer, since: entry.since, heard })
             }
             _ => None,
         };
         let stalls: Vec<_> = self.entries_for_views().filter_map(stall).collect();
-        let sites = stalls.iter().filter_map(|&(peer, ..)| Some(view.member(peer)?.site));
-        let sites = sites.collect::<BTreeSet<_>>().len();
-        if sites > 1 {
-            self.several_stalls_at = now;
-        }
-        if sites > SCATTERED_SITES || stalls.len() > LARGE_ROSTER.max(view.roster_len() / 10) {
-            self.shared_stall_at = now;
-        }
-        let lasts = |&(_, since, heard): &(PeerId, Time, Time)| {
-            let is_alone = since > self.several_stalls_at.max(self.shared_stall_at);
-            let proof = if is_alone { tuning.repeat * 3 / 4 } else { tuning.repeat * 5 };
-            view.roster_len() <= LARGE_ROSTER || heard >= since.max(self.shared_stall_at) + proof
-        };
-        stalls.into_iter().filter(lasts).map(|(peer, ..)| peer).collect()
+        self.stalls.heeded(now, view, tuning, stalls)
     }
 
     pub fn has_verdict_on(&self, peer: PeerId) -> bool {
@@ -271,15 +249,12 @@ impl Desk {
         self.fresh = self.entries.keys().cloned().collect();
     }
 
-    /// Has the peer's own asks handed on again. Returns whether it has any.
-    pub fn refresh_own(&mut self, with_planners: bool) -> bool {
-        let mut any = false;
+    /// Has the peer's own asks handed on again.
+    pub fn refresh_own(&mut self, with_planners: bool) {
         for (key, entry) in self.entries.iter().filter(|(_, entry)| entry.expires == Time::NEVER) {
-            any = true;
             if with_planners || !entry.dated.ask.is_for_planner() {
                 self.fresh.insert(key.clone());
             }
         }
-        any
     }
 }

@@ -6,6 +6,7 @@
 mod courier;
 mod desk;
 mod roll_call;
+mod stalls;
 
 pub(crate) use courier::Courier;
 pub(crate) use desk::{Arrivals, Desk, Origin};

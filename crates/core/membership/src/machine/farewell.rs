@@ -30,7 +30,7 @@ impl Membership {
 
     /// `view` shows that this process has stopped or left.
     pub(super) fn on_released(&mut self, cx: &Cx, view: &View) {
-        let member = self.presence.id.and_then(|id| view.member(id));
+        let member = self.presence.member(view);
         // A later view was voted on by members that had this one on disk.
         let is_news = member.is_some_and(|it| !it.is_listed() && it.since == view.version());
         (self.presence.ending, self.farewell_at) = match self.presence.ending {

@@ -13,9 +13,6 @@ use selvedge_types::{Bytes, Cx, Duration, Incarnation, Standing, Time, ViewVersi
 /// A peer tells those who can't know that they are behind at most this often.
 const NUDGE_EVERY: Duration = Duration::from_millis(5);
 
-/// After this many referrals have come to nothing, a newcomer fetches from the seed itself.
-const REFERRALS: usize = 3;
-
 /// How many of the members that a view waits for are named to those who petition.
 const MISSING_NAMED: usize = 16;
 
@@ -74,20 +71,8 @@ impl Membership {
     ) {
         match message {
             Message::Hello => self.welcome(cx, from),
-            Message::Welcome { fabric, .. } if fabric != self.presence.identity.fabric => {
-                if self.view.is_none() {
-                    self.halt(cx, format!("the seed at {from} belongs to another fabric"));
-                }
-                self.ahead = None;
-            }
-            Message::Welcome { source, .. } => {
-                self.courier.on_answer(from);
-                if self.view.is_none() && self.welcomes < REFERRALS {
-                    self.welcomes += 1;
-                    if source != self.presence.identity.address {
-                        self.ahead = Some((Endpoint::Peer(source), sender));
-                    }
-                }
+            Message::Welcome { fabric, source } => {
+                self.on_welcome(cx, (from, sender), fabric, source)
             }
             Message::Petition { id, help, asks } => self.on_petition(cx, from, id, help, asks),
             Message::Taken { id, missing } => {
@@ -135,20 +120,6 @@ impl Membership {
         }
     }
 
-    pub(super) fn next_version(&self) -> ViewVersion {
-        ViewVersion(self.version().0 + 1)
-    }
-
-    fn welcome(&mut self, cx: &mut Cx, newcomer: SocketAddr) {
-        let Some(view) = &self.view else { return };
-        let drawn = selvedge_types::PeerId(cx.rng.below(view.id_limit() as u64) as u32);
-        let source = view
-            .member(drawn)
-            .filter(|member| member.is_up() && view.roster_len() > self.tuning.direct_roster)
-            .map_or(self.presence.identity.address, |member| member.address);
-        Message::Welcome { fabric: view.fabric(), source }.send(cx, newcomer);
-    }
-
     fn on_petition(
         &mut self,
         cx: &mut Cx,
@@ -185,12 +156,12 @@ impl Membership {
             }
             return;
         }
-        let Some((view, id)) = self.view.as_ref().zip(self.presence.id) else { return };
-        let Some(member) = view.member(id).filter(|member| member.is_listed()) else { return };
+        let Some(view) = &self.view else { return };
+        let Some((id, member)) = self.presence.voter(view) else { return };
         if matches!(summons.hop, Hop::ToUp | Hop::ToAll) {
             return self.relay.take(cx, view, id, &summons);
         }
-        if matches!(self.presence.ending, Ending::Closing(_) | Ending::Closed) {
+        if self.presence.is_closing() {
             return;
         }
         let standing = match self.presence.is_listed {

@@ -1,19 +1,23 @@
 //! The machine that a peer holds, and its public face.
 
+mod adoption;
 mod farewell;
 mod frames;
+mod greeting;
 mod proposing;
-mod steps;
+mod stopping;
+mod work;
 
 use crate::asks::{Ask, Courier, Desk, Origin, RollCalls};
 use crate::folder::Folder;
 use crate::lead::Lead;
 use crate::paxos::PeerSet;
-use crate::presence::{Ending, Presence};
+use crate::presence::Presence;
 use crate::tree::{Fanout, Relay};
 use crate::voter::{Summons, Voter};
 use crate::{Identity, Notice, Tuning};
 use alloc::{collections::VecDeque, string::String, sync::Arc, vec::Vec};
+use greeting::Greetings;
 use selvedge_types::disk::DiskDone;
 use selvedge_types::net::{Endpoint, LinkEvent, Sender};
 use selvedge_types::{Cx, Duration, Event, PeerId, Time, ViewVersion};
@@ -52,10 +56,7 @@ pub struct Membership {
     help_until: Time,
     /// When this peer last gave its own earlier ranks and its helpers a chance.
     escalated_at: Time,
-    /// When the seeds are next greeted, and how often they have been.
-    greet_at: Time,
-    greetings: usize,
-    welcomes: usize,
+    greetings: Greetings,
     nudged_at: Time,
     /// When this process, if it is still not admitted, next says why.
     complain_at: Time,
@@ -100,11 +101,9 @@ impl Membership {
             proven: PeerSet::default(),
             help_until: Time(0),
             escalated_at: Time(0),
-            greet_at: Time::NEVER,
-            greetings: 0,
-            welcomes: 0,
+            greetings: Greetings::NOT_BEGUN,
             nudged_at: Time(0),
-            complain_at: cx.now + steps::COMPLAIN_EVERY,
+            complain_at: cx.now + work::COMPLAIN_EVERY,
             return_at: Time(0),
             farewell_at: Time::NEVER,
             work_at: Time::NEVER,
@@ -195,30 +194,6 @@ impl Membership {
         }
     }
 
-    /// Begins an orderly stop. [`Notice::MayStop`] follows.
-    pub fn stop(&mut self, cx: &mut Cx) {
-        self.end_farewell(cx);
-        if self.presence.ending == Ending::No {
-            let wait = self.me().map(|_| self.tuning.stop_patience).unwrap_or_default();
-            self.presence.ending = Ending::Asked(cx.now + wait);
-            self.drop_own(|ask| matches!(ask, Ask::Admit { .. } | Ask::Up { .. }));
-            self.ask_for_needs(cx);
-            self.work_at = Time(0);
-        }
-    }
-
-    /// Ends an orderly stop, once everything else that this peer vouched for is on disk. It
-    /// leaves the token that spares the next start from doubt. [`Notice::Closed`] follows.
-    pub fn close(&mut self, cx: &mut Cx) {
-        if !matches!(self.presence.ending, Ending::Closing(_) | Ending::Closed) {
-            if self.folder.is_open() && !self.is_halted {
-                self.folder.close(self.me().map(|_| self.presence.token));
-            }
-            self.presence.ending = Ending::Closing(cx.now + self.tuning.stop_patience);
-            self.work_at = Time(0);
-        }
-    }
-
     /// Notes the envelope of any frame.
     #[inline]
     pub fn heard(&mut self, cx: &mut Cx, from: Endpoint, sender: Sender) {
@@ -303,6 +278,10 @@ impl Membership {
     #[inline]
     fn version(&self) -> ViewVersion {
         self.view.as_ref().map_or(ViewVersion(0), |view| view.version())
+    }
+
+    fn next_version(&self) -> ViewVersion {
+        ViewVersion(self.version().0 + 1)
     }
 
     fn missing_voters(&self, now: Time) -> impl Iterator<Item = PeerId> {

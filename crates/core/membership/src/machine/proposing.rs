@@ -16,7 +16,7 @@ const SPREADS: usize = 4;
 impl Membership {
     /// Runs the proposer, if this peer is it.
     pub(super) fn propose(&mut self, cx: &mut Cx, view: &Arc<View>) -> Time {
-        let id = self.presence.id.filter(|&id| view.member(id).is_some_and(|m| m.is_listed()));
+        let id = self.presence.voter(view).map(|(id, _)| id);
         let is_first = self.planner.is_some() || self.courier.leads();
         let Some(id) = id.filter(|_| is_first || cx.now < self.help_until) else {
             let heir = self.courier.leader().and_then(|peer| view.member(peer));

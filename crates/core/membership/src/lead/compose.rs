@@ -1,7 +1,7 @@
 //! Turns the asks on a proposer's desk into a change.
 
+use super::Office;
 use crate::asks::Ask;
-use crate::lead::Office;
 use alloc::vec::Vec;
 use selvedge_types::Cx;
 use selvedge_view::{Change, Edit, View, Wish};
@@ -11,7 +11,7 @@ const ASKS_PER_VIEW: usize = 1 << 14;
 
 /// How many may join while `alive` members stay a majority without them. A view counts a member
 /// as up for seconds after it vanishes, so only those who have just voted are taken as alive.
-pub(crate) fn room_for_joiners(view: &View, alive: usize) -> usize {
+pub(super) fn room_for_joiners(view: &View, alive: usize) -> usize {
     match view.roster_len() {
         1 => 1,
         roster => (2 * alive).saturating_sub(roster + 1),
@@ -19,7 +19,7 @@ pub(crate) fn room_for_joiners(view: &View, alive: usize) -> usize {
 }
 
 /// How many are asking to join.
-pub(crate) fn joiners(office: &Office) -> usize {
+pub(super) fn joiners(office: &Office) -> usize {
     office.desk.for_views().filter(|dated| is_joiner(office.view, &dated.ask)).count()
 }
 
@@ -29,7 +29,7 @@ fn is_joiner(view: &View, ask: &Ask) -> bool {
 }
 
 /// The change that meets as many asks as the view allows, with at most `room` joiners.
-pub(crate) fn compose(
+pub(super) fn compose(
     cx: &mut Cx,
     office: &mut Office,
     planned: &[Edit],

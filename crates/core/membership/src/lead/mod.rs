@@ -1,110 +1,23 @@
-//! This peer as the proposer of the next version: when to bid, with what, and when to give way.
+//! This peer as the proposer of the next version: its bids, and giving way to others'.
 
-use crate::Tuning;
-use crate::asks::{Arrivals, Ask, Courier, Desk, LARGE_ROSTER, RollCalls};
-use crate::compose::{compose, joiners, room_for_joiners};
-use crate::paxos::{Ballot, Call, PeerSet, Phase, Progress, Proposer, Quorum, Votes};
-use crate::tree::{Fanout, News, Terrain};
+mod compose;
+mod office;
+mod waits;
+
+pub(crate) use office::Office;
+pub(crate) use waits::LONGEST_GRACE;
+
+use crate::asks::Ask;
+use crate::paxos::{Ballot, Call, Phase, Progress, Proposer, Quorum, Votes};
+use crate::tree::{Fanout, News};
 use crate::wire::Topic;
-use alloc::{sync::Arc, vec::Vec};
-use selvedge_types::{Bytes, Cx, Duration, Incarnation, PeerId, Time, ViewVersion};
-use selvedge_view::{Cause, Edit, View};
-
-/// The wait after being outbid doubles this often at most.
-const MOST_DOUBLINGS: u32 = 2;
-
-/// The longest that a large roster is given for one phase before another proposer tries.
-pub(crate) const LONGEST_GRACE: Duration = Duration::from_secs(60);
-
-/// The most that a slow disk adds to the time that a rival is given.
-const LONGEST_DISK_GRACE: Duration = Duration::from_secs(16);
-/// For each member of a large roster, how long a later rank lets the first be slow before it bids.
-/// A rival holds few of the asks, and its ballot costs every member a write.
-const RESERVE_PER_MEMBER: Duration = Duration::from_micros(2500);
-
-/// How many spacings of views the first of many returning members may wait for the rest.
-const SPACINGS_FOR_RETURNS: u32 = 5;
+use alloc::vec::Vec;
+use compose::{compose, joiners, room_for_joiners};
+use selvedge_types::{Bytes, Cx, Duration, PeerId, Time, ViewVersion};
+use selvedge_view::{Cause, Edit};
 
 /// No real contest gets this far, and a garbled round must not make this peer's own overflow.
 const HIGHEST_ROUND_HEARD: u32 = u32::MAX / 2;
-
-/// What the rest of the peer lends to the proposer.
-pub(crate) struct Office<'a> {
-    pub view: &'a Arc<View>,
-    pub tuning: &'a Tuning,
-    pub incarnation: Incarnation,
-    /// Set while the view lists this process.
-    pub me: Option<PeerId>,
-    /// The highest ballot that this peer has heard as an acceptor.
-    pub promised: Option<Ballot>,
-    /// When that acceptor last heard a new ballot or phase.
-    pub called_at: Option<Time>,
-    /// Whether this peer proposes only because an earlier rank asked for help.
-    pub is_helper: bool,
-    /// Whether no other member comes before this peer in the succession.
-    pub is_first_in_rank: bool,
-    /// How long the ballots that the acceptor has heard have been going on.
-    pub contested_for: Duration,
-    /// How long this peer's own disk took over its last write.
-    pub disk_time: Duration,
-    /// What overload may add to an exchange.
-    pub allowance: Duration,
-    /// When this peer adopted the view, unless it came from its disk.
-    pub adopted_at: Option<Time>,
-    pub desk: &'a mut Desk,
-    pub courier: &'a Courier,
-    pub roll_calls: &'a mut RollCalls,
-    pub proven: &'a PeerSet,
-}
-
-impl Office<'_> {
-    fn reserve(&self) -> Duration {
-        let members = u32::try_from(self.view.roster_len()).unwrap_or(u32::MAX);
-        (RESERVE_PER_MEMBER * members).min(LONGEST_GRACE)
-    }
-
-    /// The least time between views that are not urgent.
-    fn spacing(&self) -> Duration {
-        let members = u32::try_from(self.view.roster_len()).unwrap_or(u32::MAX);
-        (self.tuning.spacing_per_member * members).min(self.tuning.batch_limit)
-    }
-
-    fn down(&self) -> usize {
-        self.view.roster_len() - self.view.up_count()
-    }
-
-    /// If a view costs much and no role waits for the next: how many members ask to come back.
-    /// With more than a tenth down, many slots need them for a quorum.
-    fn at_leisure(&self) -> Option<usize> {
-        let roster = self.view.roster_len();
-        (roster > LARGE_ROSTER && self.down() <= roster / 10).then(|| self.desk.only_returns())?
-    }
-
-    /// When a batch of asks that are not urgent ends.
-    fn batch_end(&self, arrivals: Arrivals) -> Time {
-        let Tuning { batch_lull: mut lull, batch_limit: mut limit, .. } = *self.tuning;
-        let spacing = self.spacing();
-        // A site's peers come back over seconds, and one view can take them all.
-        if self.at_leisure().is_some_and(|returning| returning < self.down()) {
-            lull = spacing.min(lull * self.down() as u32).max(lull);
-            limit = limit.max(spacing * SPACINGS_FOR_RETURNS);
-        }
-        let spaced = self.adopted_at.map_or(Time(0), |at| at + spacing);
-        (arrivals.last + lull).max(spaced).min(arrivals.first + limit)
-    }
-
-    fn on_terrain<T>(&self, act: impl FnOnce(&Terrain) -> T) -> T {
-        let is_suspect = |peer| self.courier.is_suspect(self.view, self.desk, peer);
-        let leisure = self.at_leisure().map_or(Duration::ZERO, |_| self.spacing() * 2);
-        act(&Terrain {
-            tuning: self.tuning,
-            proven: self.proven,
-            is_suspect: &is_suspect,
-            leisure,
-            allowance: self.allowance,
-        })
-    }
-}
 
 /// The bids for one version.
 #[derive(Default)]
@@ -172,48 +85,6 @@ impl Lead {
         self.ceded = self.ceded.max(Some(ballot));
         if ballot.round >= self.highest_round {
             self.not_before = Time(0);
-        }
-    }
-
-    /// When [`Lead::run`] has something to do, unless votes or asks come first.
-    pub fn deadline(&self, office: &Office) -> Time {
-        if let Some(fanout) = &self.fanout {
-            return fanout.retry_at;
-        }
-        let due = match office.desk.arrivals {
-            _ if !self.planned.is_empty() => Time(0),
-            Some(arrivals) if arrivals.is_urgent => Time(0),
-            Some(arrivals) => office.batch_end(arrivals),
-            None => Time::NEVER,
-        };
-        // Only the first in rank, and only once, may cut into a rival's ballot that is moving.
-        let has_rival = office.promised > self.ceded
-            && office.promised.is_some_and(|ballot| ballot.owner != office.incarnation);
-        let defers = has_rival && (office.is_helper || self.losses > 0);
-        let quiet = office.called_at.filter(|_| defers).map(|at| at + self.grace(office));
-        let due = due.max(self.not_before).max(quiet.unwrap_or_default());
-        if due == Time::NEVER || office.is_first_in_rank || !office.desk.is_patient(office.view) {
-            return due;
-        }
-        // A helper is called only after the first rank has had its time.
-        let took_office = self.in_office_since.filter(|_| !office.is_helper);
-        let stirred = took_office.max(office.called_at.filter(|_| has_rival));
-        due.max(stirred.unwrap_or_default() + office.reserve())
-    }
-
-    /// How long one phase of a rival's ballot may take.
-    fn grace(&self, office: &Office) -> Duration {
-        let Tuning { patience, relay_patience, .. } = *office.tuning;
-        // A vote may wait for one write and then need its own, and the other disks may be as slow.
-        let voting = (office.disk_time * 4).min(LONGEST_DISK_GRACE);
-        let usual = (patience + relay_patience) * (1 << (self.losses / 2).min(MOST_DOUBLINGS))
-            + voting
-            + office.allowance;
-        // Thousands of overloaded voters may need any time, so it grows with the contest.
-        if office.contested_for > usual && office.desk.is_patient(office.view) {
-            office.contested_for.min(LONGEST_GRACE)
-        } else {
-            usual
         }
     }
 
@@ -303,30 +174,6 @@ impl Lead {
                 self.call(cx, office);
             }
         }
-    }
-
-    /// Whether the votes still to come would let more of the joiners in.
-    fn awaits_room(&self, now: Time, office: &Office) -> bool {
-        let alive = self.votes().map_or(0, Votes::count);
-        let room = room_for_joiners(office.view, alive);
-        let limit =
-            if room == 0 { office.tuning.stuck_after } else { office.tuning.relay_patience };
-        alive < office.view.up_count()
-            && room < self.joiners
-            && now - self.called_at < limit
-            && office.desk.arrivals.is_none_or(|arrivals| !arrivals.is_urgent)
-    }
-
-    /// Whether a large fabric is starting as a whole, and more of its peers keep asking to be
-    /// admitted. Those left out would each cost their fellow holders a levelling and a handback.
-    fn awaits_starters(&self, now: Time, office: &Office) -> bool {
-        let Office { view, desk, .. } = office;
-        let absent = view.roster_len() - view.up_count();
-        absent > view.up_count()
-            && desk.arrivals.is_some_and(|arrivals| now - arrivals.last < office.reserve() / 4)
-            && now - self.called_at < office.reserve() * 2
-            && desk.is_patient(view)
-            && desk.for_views().count() < absent
     }
 
     fn next_round(&mut self, office: &Office) -> u32 {

@@ -1,56 +1,24 @@
 //! What a peer keeps on disk about its identity, its view and its votes.
 
+mod record;
+
+pub(crate) use record::Token;
+pub use record::founding_files;
+
 use crate::paxos::Acceptor;
-use crate::wire::encode;
 use crate::{Identity, Tuning};
-use alloc::{format, string::String, sync::Arc, vec, vec::Vec};
+use alloc::{format, string::String, sync::Arc, vec::Vec};
+use record::{PREFIX, Record};
 use selvedge_store::{Journal, JournalNotice, Lsn};
 use selvedge_types::disk::Area;
 use selvedge_types::{Bytes, Cx, FabricId, Hash, Incarnation, SmolStr, Standing, ViewVersion};
 use selvedge_view::{Member, View, Views};
-use serde::{Deserialize, Serialize};
-
-const PREFIX: &str = "views";
-
-/// Starts every [`Record`]. A change follows the record that announces it, and a snapshot stands
-/// alone. Both are stored as they are, so that their bytes are shared and not copied.
-const MAGIC: &[u8] = b"member";
-const FORMAT: u8 = 1;
 
 /// A process that fails this often without being admitted finds its disk taken for an old one.
 const STARTS_KEPT: usize = 1024;
 
 /// A larger change is written at once, so that it does not add to the time of the next vote.
 const RIDING_BYTES: usize = 32 << 10;
-
-/// The secret that an orderly stop leaves on disk, and whose hash it leaves in the view.
-pub(crate) type Token = [u8; 32];
-
-#[derive(Serialize, Deserialize)]
-enum Record {
-    Owner {
-        fabric: FabricId,
-        name: SmolStr,
-    },
-    Started(Incarnation),
-    /// The change that makes the next view follows.
-    Changed,
-    /// The value that was accepted follows, if there is one.
-    Voted(ViewVersion, Acceptor),
-    Closed(Incarnation, Token),
-}
-
-impl Record {
-    fn encode(&self) -> Bytes {
-        encode(MAGIC, &(FORMAT, self))
-    }
-}
-
-/// The files of a founder's first data folder.
-pub fn founding_files(view: &View, name: &str) -> Vec<(SmolStr, Vec<Bytes>)> {
-    let owner = Record::Owner { fabric: view.fabric(), name: name.into() };
-    vec![Journal::file_of(PREFIX, &[owner.encode(), view.snapshot()])]
-}
 
 /// What the folder held at the start.
 #[derive(Default)]
@@ -128,11 +96,8 @@ impl Folder {
         let Some(recovered) = &mut self.recovered else { return Ok(()) };
         // An announcement that is followed by another record was cut short by a crash.
         let announced = self.announced.take();
-        let mut record = match bytes.strip_prefix(MAGIC) {
-            Some([FORMAT, record @ ..]) => postcard::from_bytes(record)
-                .map_err(|error| format!("the data folder has an unreadable record: {error}"))?,
-            Some(_) => return Err("the data folder was written by a later release".into()),
-            None => return self.replay_payload(views, announced, bytes),
+        let Some(mut record) = Record::decode(&bytes)? else {
+            return self.replay_payload(views, announced, bytes);
         };
         match record {
             Record::Owner { fabric, ref name } => {

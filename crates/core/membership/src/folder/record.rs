@@ -1,0 +1,56 @@
+//! The format of the journal of views.
+
+use crate::paxos::Acceptor;
+use crate::wire::encode;
+use alloc::{format, string::String, vec, vec::Vec};
+use selvedge_store::Journal;
+use selvedge_types::{Bytes, FabricId, Incarnation, SmolStr, ViewVersion};
+use selvedge_view::View;
+use serde::{Deserialize, Serialize};
+
+pub(super) const PREFIX: &str = "views";
+
+/// Starts every [`Record`]. A change follows the record that announces it, and a snapshot stands
+/// alone. Both are stored as they are, so that their bytes are shared and not copied.
+const MAGIC: &[u8] = b"member";
+const FORMAT: u8 = 1;
+
+/// The secret that an orderly stop leaves on disk, and whose hash it leaves in the view.
+pub(crate) type Token = [u8; 32];
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Record {
+    Owner {
+        fabric: FabricId,
+        name: SmolStr,
+    },
+    Started(Incarnation),
+    /// The change that makes the next view follows.
+    Changed,
+    /// The value that was accepted follows, if there is one.
+    Voted(ViewVersion, Acceptor),
+    Closed(Incarnation, Token),
+}
+
+impl Record {
+    pub fn encode(&self) -> Bytes {
+        encode(MAGIC, &(FORMAT, self))
+    }
+
+    /// `None` for a change or a snapshot.
+    pub fn decode(bytes: &[u8]) -> Result<Option<Record>, String> {
+        match bytes.strip_prefix(MAGIC) {
+            Some([FORMAT, record @ ..]) => postcard::from_bytes(record)
+                .map(Some)
+                .map_err(|error| format!("the data folder has an unreadable record: {error}")),
+            Some(_) => Err("the data folder was written by a later release".into()),
+            None => Ok(None),
+        }
+    }
+}
+
+/// The files of a founder's first data folder.
+pub fn founding_files(view: &View, name: &str) -> Vec<(SmolStr, Vec<Bytes>)> {
+    let owner = Record::Owner { fabric: view.fabric(), name: name.into() };
+    vec![Journal::file_of(PREFIX, &[owner.encode(), view.snapshot()])]
+}

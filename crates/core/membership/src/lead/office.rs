@@ -1,0 +1,97 @@
+//! What a proposer works with, and how it batches asks.
+
+use super::LONGEST_GRACE;
+use crate::Tuning;
+use crate::asks::{Arrivals, Courier, Desk, LARGE_ROSTER, RollCalls};
+use crate::paxos::{Ballot, PeerSet};
+use crate::tree::Terrain;
+use alloc::sync::Arc;
+use selvedge_types::{Duration, Incarnation, PeerId, Time};
+use selvedge_view::View;
+
+/// For each member of a large roster, how long a later rank lets the first be slow before it bids.
+/// A rival holds few of the asks, and its ballot costs every member a write.
+const RESERVE_PER_MEMBER: Duration = Duration::from_micros(2500);
+
+/// How many spacings of views the first of many returning members may wait for the rest.
+const SPACINGS_FOR_RETURNS: u32 = 5;
+
+/// What the rest of the peer lends to the proposer.
+pub(crate) struct Office<'a> {
+    pub view: &'a Arc<View>,
+    pub tuning: &'a Tuning,
+    pub incarnation: Incarnation,
+    /// Set while the view lists this process.
+    pub me: Option<PeerId>,
+    /// The highest ballot that this peer has heard as an acceptor.
+    pub promised: Option<Ballot>,
+    /// When that acceptor last heard a new ballot or phase.
+    pub called_at: Option<Time>,
+    /// Whether this peer proposes only because an earlier rank asked for help.
+    pub is_helper: bool,
+    /// Whether no other member comes before this peer in the succession.
+    pub is_first_in_rank: bool,
+    /// How long the ballots that the acceptor has heard have been going on.
+    pub contested_for: Duration,
+    /// How long this peer's own disk took over its last write.
+    pub disk_time: Duration,
+    /// What overload may add to an exchange.
+    pub allowance: Duration,
+    /// When this peer adopted the view, unless it came from its disk.
+    pub adopted_at: Option<Time>,
+    pub desk: &'a mut Desk,
+    pub courier: &'a Courier,
+    pub roll_calls: &'a mut RollCalls,
+    pub proven: &'a PeerSet,
+}
+
+impl Office<'_> {
+    fn members(&self) -> u32 {
+        u32::try_from(self.view.roster_len()).unwrap_or(u32::MAX)
+    }
+
+    pub(super) fn reserve(&self) -> Duration {
+        (RESERVE_PER_MEMBER * self.members()).min(LONGEST_GRACE)
+    }
+
+    /// The least time between views that are not urgent.
+    fn spacing(&self) -> Duration {
+        (self.tuning.spacing_per_member * self.members()).min(self.tuning.batch_limit)
+    }
+
+    fn down(&self) -> usize {
+        self.view.roster_len() - self.view.up_count()
+    }
+
+    /// If a view costs much and no role waits for the next: how many members ask to come back.
+    /// With more than a tenth down, many slots need them for a quorum.
+    fn at_leisure(&self) -> Option<usize> {
+        let roster = self.view.roster_len();
+        (roster > LARGE_ROSTER && self.down() <= roster / 10).then(|| self.desk.only_returns())?
+    }
+
+    /// When a batch of asks that are not urgent ends.
+    pub(super) fn batch_end(&self, arrivals: Arrivals) -> Time {
+        let Tuning { batch_lull: mut lull, batch_limit: mut limit, .. } = *self.tuning;
+        let spacing = self.spacing();
+        // A site's peers come back over seconds, and one view can take them all.
+        if self.at_leisure().is_some_and(|returning| returning < self.down()) {
+            lull = spacing.min(lull * self.down() as u32).max(lull);
+            limit = limit.max(spacing * SPACINGS_FOR_RETURNS);
+        }
+        let spaced = self.adopted_at.map_or(Time(0), |at| at + spacing);
+        (arrivals.last + lull).max(spaced).min(arrivals.first + limit)
+    }
+
+    pub(super) fn on_terrain<T>(&self, act: impl FnOnce(&Terrain) -> T) -> T {
+        let is_suspect = |peer| self.courier.is_suspect(self.view, self.desk, peer);
+        let leisure = self.at_leisure().map_or(Duration::ZERO, |_| self.spacing() * 2);
+        act(&Terrain {
+            tuning: self.tuning,
+            proven: self.proven,
+            is_suspect: &is_suspect,
+            leisure,
+            allowance: self.allowance,
+        })
+    }
+}

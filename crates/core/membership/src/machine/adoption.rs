@@ -1,0 +1,91 @@
+//! Adopting a view: from the disk, from another peer or from a decision.
+
+use super::Membership;
+use crate::Notice;
+use crate::folder::Recovered;
+use crate::lead::Lead;
+use crate::tree::Relay;
+use crate::voter::Voter;
+use alloc::{format, sync::Arc};
+use selvedge_types::net::Sender;
+use selvedge_types::{Bytes, Cx, Event, Time};
+use selvedge_view::{Followed, Planner, View};
+
+impl Membership {
+    pub(super) fn on_recovered(&mut self, cx: &mut Cx, recovered: Recovered) {
+        self.begin_greeting(cx);
+        let Some(view) = recovered.view else {
+            if self.presence.identity.seeds.is_empty() {
+                let cause = "the data folder holds no view, and there is no seed to get one from";
+                self.halt(cx, cause.into());
+            }
+            return;
+        };
+        self.follower.start_from(view.clone());
+        self.adopt(cx, view, true);
+        self.adopted_at = None;
+        if let Some((_, acceptor)) = recovered.vote.filter(|vote| vote.0 == self.next_version()) {
+            self.voter = Voter::resume(acceptor);
+        }
+    }
+
+    /// Adopts the follower's new views.
+    pub(super) fn follow(&mut self, cx: &mut Cx) {
+        while let Some(followed) = self.follower.poll().filter(|_| !self.is_halted) {
+            match followed {
+                Followed::View { view, change } => {
+                    let skipped = change.is_none();
+                    if !self.presence.is_closing() {
+                        self.folder.record_view(cx, &view, change);
+                    }
+                    self.adopt(cx, view, skipped);
+                }
+                Followed::Diverged(cause) => {
+                    let cause = format!(
+                        "this peer stops serving, as it disagrees with the fabric: {cause}"
+                    );
+                    self.halt(cx, cause);
+                }
+                Followed::Foreign { from, .. } => {
+                    cx.warn(format!("the process at {from:?} belongs to another fabric"));
+                }
+            }
+        }
+    }
+
+    /// Adopts the encoded change that was chosen for the next version.
+    pub(super) fn learn(&mut self, cx: &mut Cx, encoded: Bytes) {
+        self.follower.adopt(cx, encoded);
+        self.follow(cx);
+    }
+
+    fn adopt(&mut self, cx: &mut Cx, view: Arc<View>, skipped: bool) {
+        if let Err(cause) = self.presence.on_view(&view, &mut self.notices) {
+            return self.halt(cx, cause);
+        }
+        let me = self.me();
+        cx.sender = Sender { peer: me, view: view.version(), ..cx.sender };
+        cx.emit(Event::ViewAdopted { version: view.version(), digest: view.digest() });
+        (self.view, self.adopted_at, self.work_at) = (Some(view.clone()), Some(cx.now), Time(0));
+        (self.voter, self.relay, self.lead) = (Voter::default(), Relay::default(), Lead::default());
+        self.help_until = Time(0);
+        self.desk.on_view(cx.now, &view);
+        self.courier.on_view();
+        self.roll_calls.tidy(cx.now, &self.tuning);
+        if me.is_none() || view.proposer() != me {
+            self.planner = None;
+        } else {
+            let planner = self.planner.get_or_insert_with(|| {
+                self.desk.refresh_all();
+                Planner::new(self.tuning.view)
+            });
+            planner.on_view(cx.now, &view);
+        }
+        self.ask_for_needs(cx);
+        self.watch.on_view(cx, view.clone(), me);
+        if self.presence.is_released(&view) {
+            self.on_released(cx, &view);
+        }
+        self.notices.push_back(Notice::View { view, skipped });
+    }
+}

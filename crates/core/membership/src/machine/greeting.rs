@@ -1,0 +1,86 @@
+//! Finding the fabric through the seeds.
+
+use super::Membership;
+use crate::wire::MembershipMessage as Message;
+use alloc::format;
+use selvedge_types::net::{Endpoint, Sender, SocketAddr};
+use selvedge_types::{Cx, FabricId, PeerId, Time};
+
+/// A newcomer says that no seed answers after this many greetings, and then ever less often.
+const GREETINGS_BEFORE_WARNING: usize = 16;
+
+/// After this many referrals have come to nothing, a newcomer fetches from the seed itself.
+const REFERRALS: usize = 3;
+
+/// How far the greeting of seeds has come.
+pub(super) struct Greetings {
+    next: Time,
+    sent: usize,
+    referrals: usize,
+}
+
+impl Greetings {
+    pub const NOT_BEGUN: Greetings = Greetings { next: Time::NEVER, sent: 0, referrals: 0 };
+}
+
+impl Membership {
+    /// Lets greetings begin, once the folder is known to be this peer's.
+    pub(super) fn begin_greeting(&mut self, cx: &mut Cx) {
+        let identity = &mut self.presence.identity;
+        identity.seeds.retain(|&seed| seed != identity.address);
+        cx.rng.shuffle(&mut identity.seeds);
+        self.greetings.next = cx.now;
+    }
+
+    /// Greets a seed while this peer has no view, or nobody in its view answers.
+    pub(super) fn greet(&mut self, cx: &mut Cx) -> Time {
+        let (seeds, Greetings { next, sent, .. }) =
+            (&self.presence.identity.seeds, &mut self.greetings);
+        if seeds.is_empty() || (self.view.is_some() && !self.courier.is_lost()) {
+            return Time::NEVER;
+        }
+        if *next <= cx.now {
+            Message::Hello.send(cx, seeds[*sent % seeds.len()]);
+            *sent += 1;
+            let is_early = self.view.is_none() && *sent < GREETINGS_BEFORE_WARNING;
+            *next = cx.now + if is_early { self.tuning.patience / 2 } else { self.tuning.repeat };
+            if self.view.is_none() && !is_early && sent.is_power_of_two() {
+                cx.warn(format!("still waiting for a view from the seeds {seeds:?}"));
+            }
+        }
+        *next
+    }
+
+    pub(super) fn welcome(&mut self, cx: &mut Cx, newcomer: SocketAddr) {
+        let Some(view) = &self.view else { return };
+        let drawn = PeerId(cx.rng.below(view.id_limit() as u64) as u32);
+        let source = view
+            .member(drawn)
+            .filter(|member| member.is_up() && view.roster_len() > self.tuning.direct_roster)
+            .map_or(self.presence.identity.address, |member| member.address);
+        Message::Welcome { fabric: view.fabric(), source }.send(cx, newcomer);
+    }
+
+    pub(super) fn on_welcome(
+        &mut self,
+        cx: &mut Cx,
+        (from, sender): (SocketAddr, Sender),
+        fabric: FabricId,
+        source: SocketAddr,
+    ) {
+        if fabric != self.presence.identity.fabric {
+            if self.view.is_none() {
+                self.halt(cx, format!("the seed at {from} belongs to another fabric"));
+            }
+            self.ahead = None;
+            return;
+        }
+        self.courier.on_answer(from);
+        if self.view.is_none() && self.greetings.referrals < REFERRALS {
+            self.greetings.referrals += 1;
+            if source != self.presence.identity.address {
+                self.ahead = Some((Endpoint::Peer(source), sender));
+            }
+        }
+    }
+}

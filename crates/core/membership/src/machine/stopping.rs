@@ -1,0 +1,48 @@
+//! An orderly stop: first a view that shows it, and then the end of the journal.
+
+use super::Membership;
+use crate::Notice;
+use crate::asks::Ask;
+use crate::presence::Ending;
+use selvedge_types::{Cx, Time};
+
+impl Membership {
+    /// Begins an orderly stop. [`Notice::MayStop`] follows.
+    pub fn stop(&mut self, cx: &mut Cx) {
+        self.end_farewell(cx);
+        if self.presence.ending == Ending::No {
+            let wait = self.me().map(|_| self.tuning.stop_patience).unwrap_or_default();
+            self.presence.ending = Ending::Asked(cx.now + wait);
+            self.drop_own(|ask| matches!(ask, Ask::Admit { .. } | Ask::Up { .. }));
+            self.ask_for_needs(cx);
+            self.work_at = Time(0);
+        }
+    }
+
+    /// Ends an orderly stop, once everything else that this peer vouched for is on disk. It
+    /// leaves the token that spares the next start from doubt. [`Notice::Closed`] follows.
+    pub fn close(&mut self, cx: &mut Cx) {
+        if !self.presence.is_closing() {
+            if self.folder.is_open() && !self.is_halted {
+                self.folder.close(self.me().map(|_| self.presence.token));
+            }
+            self.presence.ending = Ending::Closing(cx.now + self.tuning.stop_patience);
+            self.work_at = Time(0);
+        }
+    }
+
+    /// Gives the notice that is due, or says when one will be.
+    pub(super) fn wind_down(&mut self, cx: &mut Cx) -> Time {
+        let (ending, notice) = match self.presence.ending {
+            Ending::Asked(until) if until <= cx.now => (Ending::Free, Notice::MayStop),
+            Ending::Closing(until) if until <= cx.now || self.folder.is_settled() => {
+                (Ending::Closed, Notice::Closed)
+            }
+            Ending::Asked(until) | Ending::Closing(until) => return until,
+            _ => return Time::NEVER,
+        };
+        self.presence.ending = ending;
+        self.notices.push_back(notice);
+        Time::NEVER
+    }
+}

@@ -1,0 +1,109 @@
+//! The work that follows any input.
+
+use super::Membership;
+use crate::Notice;
+use crate::asks::{Ask, Dated, Origin, may_come_up};
+use crate::presence::Ending;
+use alloc::format;
+use selvedge_types::{Cx, Duration, Time};
+use selvedge_view::View;
+
+/// How often a process that has a view, and is not admitted, says why.
+pub(super) const COMPLAIN_EVERY: Duration = Duration::from_secs(15);
+
+impl Membership {
+    /// Takes the notices of the follower and the failure detector.
+    #[inline]
+    pub(super) fn drain(&mut self, cx: &mut Cx) {
+        self.follow(cx);
+        while let Some(notice) = self.watch.poll().filter(|_| !self.is_halted) {
+            match notice {
+                selvedge_watch::Notice::Proof => self.notices.push_back(Notice::Proof),
+                selvedge_watch::Notice::Unanswered(peer) => {
+                    self.notices.push_back(Notice::Unanswered(peer));
+                }
+                selvedge_watch::Notice::Down { peers, cause } => {
+                    for (peer, incarnation) in peers {
+                        self.ask(cx, Ask::Down { peer, incarnation, cause }, Origin::Passing);
+                    }
+                }
+            }
+        }
+    }
+
+    pub(super) fn ask(&mut self, cx: &mut Cx, ask: Ask, origin: Origin) {
+        if let Some(view) = &self.view {
+            self.desk.add(cx.now, view, Dated { view: view.version(), ask }, origin, &self.tuning);
+            self.work_at = Time(0);
+        }
+    }
+
+    pub(super) fn ask_for_needs(&mut self, cx: &mut Cx) {
+        let need = self.view.as_ref().and_then(|view| self.presence.needs(cx, view, &self.folder));
+        need.into_iter().for_each(|ask| self.ask(cx, ask, Origin::Own));
+    }
+
+    /// Does whatever is due, and works out when something next will be.
+    pub(super) fn work(&mut self, cx: &mut Cx) {
+        if self.timer <= cx.now {
+            self.watch.on_timer(cx.now, cx.now - self.timer);
+        }
+        let next = self.next_version();
+        let mut due = self.greet(cx);
+        if let Some(view) = self.view.clone() {
+            if !self.presence.is_closing() {
+                self.folder.mend(&view, &self.voter.acceptor);
+            }
+            if let Some(summons) = self.early_call.take_if(|call| call.topic.version <= next) {
+                self.on_call(cx, summons);
+            }
+            self.voter.release(cx, self.folder.journal.durable());
+            self.relay.flush(cx);
+            self.desk.sweep(cx.now);
+            self.explain_wait(cx, &view);
+            due = due.min(self.seek_return(cx, &view)).min(self.bid_farewell(cx, &view));
+            let (id, allowance) = (self.presence.id, self.watch.allowance());
+            self.courier.run(cx, &view, id, &mut self.desk, &self.tuning, allowance);
+            due = due.min(self.propose(cx, &view)).min(self.press_decisions(cx));
+            due = due.min(self.relay.deadline()).min(self.desk.sweep_at);
+            due = due.min(self.courier.deadline());
+        }
+        due = due.min(self.wind_down(cx));
+        // A new view is more work. Anything else that is due at once can wait for a tick.
+        let soonest = Time(cx.now.0 + 1);
+        self.work_at = if self.next_version() == next { due.max(soonest) } else { Time(0) };
+        self.timer = if self.work_at > soonest { self.work_at } else { Time::NEVER };
+    }
+
+    fn explain_wait(&mut self, cx: &mut Cx, view: &View) {
+        if self.presence.was_admitted || cx.now < self.complain_at {
+            return;
+        }
+        self.complain_at = cx.now + COMPLAIN_EVERY;
+        let edit = self.presence.needs(cx, view, &self.folder).and_then(|ask| ask.edit(view));
+        let cause = match edit.map(|edit| view.check(&edit)) {
+            None => "its start is not on its disk",
+            Some(Err(cause)) => cause,
+            Some(Ok(())) => "too few members have voted",
+        };
+        cx.warn(format!("this peer is not admitted yet, because {cause}"));
+    }
+
+    /// Asks to come up while this process is marked down and its observers would let it stay.
+    fn seek_return(&mut self, cx: &mut Cx, view: &View) -> Time {
+        let me = self.me().filter(|&me| view.member(me).is_some_and(may_come_up));
+        let Some(peer) = me.filter(|_| self.presence.ending == Ending::No) else {
+            return Time::NEVER;
+        };
+        if self.return_at <= cx.now {
+            self.return_at = cx.now + self.tuning.patience / 4;
+            if self.watch.may_return(cx.now) {
+                let incarnation = self.presence.incarnation;
+                self.ask(cx, Ask::Up { peer, incarnation }, Origin::Own);
+            } else {
+                self.drop_own(|ask| matches!(ask, Ask::Up { .. }));
+            }
+        }
+        self.return_at
+    }
+}
