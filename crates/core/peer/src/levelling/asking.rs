@@ -18,6 +18,15 @@ const ROUNDS_PER_MEMBER: usize = 40;
 const STEP: Duration = Duration::from_millis(2);
 /// How many times further apart the turns are while the peer recovers.
 const RECOVERY_SLOWDOWN: u32 = 10;
+/// With fewer members than this the turns are closer together. Each fellow then shares thousands
+/// of slots, and the questions of many steps in one message would hold up the requests behind it.
+const FULL_GAP_ROSTER: u32 = 32;
+
+/// The time between one fellow's turn and the next.
+pub(super) fn gap(shelf: &Shelf) -> Duration {
+    let members = (shelf.view.roster_len() as u32).min(FULL_GAP_ROSTER);
+    shelf.tuning.question_gap * members / FULL_GAP_ROSTER
+}
 
 impl Levelling {
     pub(super) fn begin(&mut self, cx: &mut Cx, shelf: &mut Shelf, slot: SlotId) {
@@ -102,7 +111,7 @@ impl Levelling {
             }
             self.introductions.take_if(|introductions| introductions.is_over());
         }
-        let gap = shelf.tuning.question_gap * if is_recovering { RECOVERY_SLOWDOWN } else { 1 };
+        let gap = gap(shelf) * if is_recovering { RECOVERY_SLOWDOWN } else { 1 };
         while let Some(fellow) = self.agenda.turn(cx.now, shelf.me.unwrap_or(PeerId(0))) {
             self.ask_all(cx, shelf, fellow, gap);
         }

@@ -171,7 +171,7 @@ impl Levelling {
                     }
                 }
                 // The link is open now, and the questions share a packet with the answers.
-                self.ask_all(cx, shelf, from, shelf.tuning.question_gap);
+                self.ask_all(cx, shelf, from, asking::gap(shelf));
             }
             LevellingMessage::Tell(reports) => {
                 for report in reports {
