@@ -66,7 +66,7 @@ class Client:
         body = json.dumps({"value": value + _BALLAST * (role == HEAVY)}).encode()
         body += b" " * self.padding
         self._record(request, "POST", f"/v1/roles/{role}/append", body)
-        if role.startswith("courier/"):
+        if role.startswith("courier/") and request.status != 422:
             # A courier answers only once it has stored the value, so the call is a put as well.
             request.chunk = blake3(value.encode())
             put = replace(request, kind="put", target=request.chunk, value=_digest(value.encode()))

@@ -15,6 +15,9 @@ UNSENT = 0  # No connection was made, so the peer never saw the request.
 BROKEN = -1  # The connection broke, or the client gave up early on purpose.
 HUNG = -2  # A patient client got no answer.
 
+# A value that begins so is the key of a call in a series, and ends with `NAME:N`.
+SERIES = "selvedge-series:"
+
 
 @dataclass
 class Request:
@@ -46,7 +49,7 @@ class Request:
     @property
     def refused(self) -> bool:
         """Whether it certainly took no effect."""
-        return self.status in (UNSENT, 503) or bool(self.doom)
+        return self.status in (UNSENT, 422, 503) or bool(self.doom)
 
 
 @dataclass

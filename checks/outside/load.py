@@ -9,7 +9,7 @@ from contextlib import closing, contextmanager
 
 from .client import DOOMS, PATIENT_S, Client
 from .fabric import Fabric
-from .history import History
+from .history import SERIES, History
 from .judge.couriers import sent_by
 
 # How long each of a peer's clients waits. The hasty ones keep asking when a fault stalls the
@@ -126,8 +126,8 @@ class Load:
         client.look(peer, f"chunks/{f'{rng.randrange(8):x}' * 64}")
 
     def _request(self, client: Client, peer: int, rng: random.Random) -> None:
-        step = rng.choices([self._append, self._read, self._put, self._get], [35, 25, 15, 25])[0]
-        step(client, peer, rng)
+        steps = [self._append, self._series, self._read, self._put, self._get]
+        rng.choices(steps, [33, 2, 25, 15, 25])[0](client, peer, rng)
 
     def _role(self, rng: random.Random) -> str:
         """Favours the first lists, so that calls to them overlap."""
@@ -147,6 +147,18 @@ class Load:
             # A keyed call is sometimes repeated after it succeeded, as if its answer was lost.
             may_repeat = request.refused or (keyed and (not request.ok or rng.random() < 0.1))
             if not may_repeat or rng.random() < 0.25 or self._over.is_set():
+                return
+            peer = rng.choice(self._fabric.peers)
+
+    def _series(self, client: Client, peer: int, rng: random.Random) -> None:
+        """Goes on even after an unknown outcome, so that abandoned calls race their successors."""
+        role, name, highest = self._role(rng), rng.randbytes(8).hex(), 0
+        while highest < 6 and not self._over.is_set():
+            retry = highest > 0 and rng.random() < 0.4
+            highest += not retry
+            number = rng.randint(max(1, highest - 2), highest) if retry else highest
+            request = client.append(peer, role, f"{SERIES}{name}:{number}", keyed=True, retry=retry)
+            if request.status in (503, 504):
                 return
             peer = rng.choice(self._fabric.peers)
 

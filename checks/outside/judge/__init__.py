@@ -6,6 +6,7 @@ from . import chunks, couriers, lists, minority, service, views
 CHECKS = {
     "linearizable": lists.linearizable,
     "at-most-once": lists.at_most_once,
+    "series": lists.series,
     "appends-kept": lists.appends_kept,
     "refused-appends": lists.refused_appends,
     "generations": lists.generations,

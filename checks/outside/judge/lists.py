@@ -9,7 +9,7 @@ import itertools
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 
-from ..history import History, Request
+from ..history import SERIES, History, Request
 
 
 def linearizable(history: History) -> Iterator[str]:
@@ -47,6 +47,26 @@ def at_most_once(history: History) -> Iterator[str]:
         for value, count in Counter(value for _, value in places).items():
             if count > 1:
                 yield f"{value} is in {role} {count} times"
+
+
+def series(history: History) -> Iterator[str]:
+    """A series' calls run in rising order, and 422 is for those that a higher one has passed."""
+    for role, values in history.final.items():
+        last: dict[str, int] = {}
+        for name, number in (_in_series(value) for value in values if value.startswith(SERIES)):
+            if number < last.get(name, 0):
+                yield f"{name}:{number} ran in {role} after number {last[name]}"
+            last[name] = number
+    sent, answered = Counter[str](), Counter[str]()
+    # One client makes all the calls of a series, each after the last has ended.
+    for request in (r for r in history.of("append") if r.value.startswith(SERIES)):
+        name, number = _in_series(request.value)
+        if request.ok and number < answered[name]:
+            yield f"number {answered[name]} had been answered before {request}"
+        if request.status == 422 and number >= sent[name]:
+            yield f"no higher number can have run before {request}"
+        sent[name] = max(sent[name], number * (not request.refused))
+        answered[name] = max(answered[name], number * request.ok)
 
 
 def appends_kept(history: History) -> Iterator[str]:
@@ -98,6 +118,11 @@ def _by_role(history: History) -> Iterator[tuple[str, list[Request]]]:
     for request in history.of("append", "read"):
         roles[request.target].append(request)
     return iter(roles.items())
+
+
+def _in_series(value: str) -> tuple[str, int]:
+    name, _, number = value.rpartition(":")
+    return name, int(number)
 
 
 def _length(request: Request) -> int:

@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Iterator
 from dataclasses import replace
 
-from ..history import BROKEN, HUNG, UNSENT, History
+from ..history import BROKEN, HUNG, SERIES, UNSENT, History
 
 # A gateway gives up after 10 s. The rest is for carrying the request and its answer.
 _DEADLINE_S = 12
@@ -29,7 +29,8 @@ def unnoticed(history: History) -> Iterator[str]:
 def answers(history: History) -> Iterator[str]:
     """No request hangs, errors are as documented, and calls have a generation."""
     for request in history.requests:
-        errors = (404, 503, 504) if request.kind == "get" else (503, 504)
+        errors = [503, 504, request.doom, *[404] * (request.kind == "get")]
+        errors += [422] * request.value.startswith(SERIES)
         if request.status == HUNG:
             # The client gave up while its own gateway was still starved.
             if not any(f.covers(replace(request, start=request.end)) for f in history.famines):
@@ -38,7 +39,7 @@ def answers(history: History) -> Iterator[str]:
             if request.kind in ("append", "read") and request.generation is None:
                 yield f"no generation: {request}"
         elif request.status not in (UNSENT, BROKEN):
-            documented = request.status in (*errors, request.doom) and request.answer.get("cause")
+            documented = request.status in errors and request.answer.get("cause")
             if not documented or (request.status == 503 and not request.retry_after):
                 yield f"not a documented answer: {request}"
 

@@ -6,7 +6,19 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-from ..history import BROKEN, HUNG, UNSENT, Cut, Effect, History, Request, Sighting, Spell, Survey
+from ..history import (
+    BROKEN,
+    HUNG,
+    SERIES,
+    UNSENT,
+    Cut,
+    Effect,
+    History,
+    Request,
+    Sighting,
+    Spell,
+    Survey,
+)
 from ..judge import judge
 
 ROLE, COURIER = "list/0", "courier/0"
@@ -113,6 +125,20 @@ class Lists(Case):
         again = append(2, "a", 1, keyed=True, retry=True)
         self.expect(history(first, again, final="aa"), "at-most-once")
         self.expect(history(first, replace(again, answer={"index": 0}), final="a"))
+
+    def test_a_series_out_of_order(self) -> None:
+        one, two = f"{SERIES}s:1", f"{SERIES}s:2"
+        for final, broken in (([two, one], True), ([one, two], False), ([two], False)):
+            requests = [failed(append(0, one, 0), BROKEN), append(2, two, final.index(two))]
+            self.expect(History(requests, final={ROLE: final}), *["series"] * broken)
+
+    def test_only_a_call_that_its_series_has_passed_gets_422(self) -> None:
+        first, second = append(0, f"{SERIES}s:1", 0), append(2, f"{SERIES}s:2", 1)
+        again = replace(first, start=4, end=5, keyed=True, retry=True)
+        self.expect(history(first, second, again), "series")
+        self.expect(history(first, second, failed(again, 422)))
+        self.expect(history(first, failed(second, 503), failed(again, 422)), "series")
+        self.expect(history(failed(append(0, "a", 0), 422)), "answers")
 
     def test_a_lost_append(self) -> None:
         self.expect(history(append(0, "a", 0), final=""), "appends-kept")
