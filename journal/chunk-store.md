@@ -108,6 +108,16 @@ the simulator's reads never fail, and the first needs rot between two particular
   newer batches for repeats, and dropped durable records without a word. Numbers now jump past an unread file.
 - One failed read of a journal file blanked the peer. It is now tried three times, as a segment's is.
 
+The same kind of reading of the real file layer, which the simulator never runs, found two more.
+
+- Every error of a read reached the core as a fault of the file, even a lack of handles or of permission. At a
+  start that blanks the peer, whose checkpoint then removes the intact journal, and unlike rot, a wrong owner
+  or a crowd of connections can meet all holders at once. Reads now wait for a handle, and a listing fails, which
+  ends the process, if a file may not be read. More tries would only have moved the limit.
+- The folder's lock ended with the event loop, though a disk thread might still be in a stalled write. A batch
+  that landed under the next process would share a number with that one's first, and replay skips the second
+  of two. Each change now holds the lock until it has ended.
+
 Two bugs first planted here (hiding damage, and taking a silent holder for one with no body) were
 not caught by sweeps of 389 seeds. A sweep damages one disk, and both need a second loss to matter. Ordinary
 tests check those two behaviours, and the planted ones are now an ignored failed sync and a trusted page cache.

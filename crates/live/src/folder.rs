@@ -15,7 +15,7 @@ const FOUNDING_FILES: usize = 2;
 /// A data folder that this process has locked. The lock ends with the process.
 pub struct DataFolder {
     path: PathBuf,
-    _lock: File,
+    lock: File,
 }
 
 impl DataFolder {
@@ -31,7 +31,7 @@ impl DataFolder {
             }
             sync_if_unused(path)?;
             claim(path, fabric, name)?;
-            Ok(DataFolder { path: path.into(), _lock: lock })
+            Ok(DataFolder { path: path.into(), lock })
         };
         open().with_context(|| format!("can't use the data folder {}", path.display()))
     }
@@ -39,6 +39,13 @@ impl DataFolder {
     /// Where it is.
     pub fn path(&self) -> &Path {
         &self.path
+    }
+}
+
+impl Drop for DataFolder {
+    /// Closing would not do, since a child that is being started has a copy of the handle.
+    fn drop(&mut self) {
+        let _ = self.lock.unlock();
     }
 }
 

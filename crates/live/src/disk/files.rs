@@ -2,6 +2,7 @@
 
 use super::append::{Appender, Bypass};
 use lru::LruCache;
+use rustix::io::Errno;
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
 use selvedge_types::{Bytes, Rng, SmolStr};
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,9 +13,11 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 const OPEN_FOR_APPEND: NonZero<usize> = NonZero::new(8).unwrap();
+const SHORTAGE_WAIT: Duration = Duration::from_millis(50);
+const WAITS_PER_WARNING: u64 = 200;
 
 /// The disk's part of the fault switch.
 #[derive(Default)]
@@ -101,6 +104,11 @@ impl Files {
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
             if let Some(name) = entry.file_name().to_str().filter(|name| name.starts_with(prefix)) {
+                // The core would take a file that it may not read for a damaged one, and remove it.
+                if self.open_to_read(name).is_err_and(|it| it.kind() == ErrorKind::PermissionDenied)
+                {
+                    return Err(io::Error::other(format!("this user may not read {name}")));
+                }
                 files.push((name.into(), entry.metadata()?.len()));
             }
         }
@@ -108,8 +116,28 @@ impl Files {
         Ok(files)
     }
 
+    /// Waits out a shortage of handles or memory, since a failed read counts against the file.
+    fn open_to_read(&self, name: &str) -> io::Result<File> {
+        let is_shortage = |error: &io::Error| {
+            matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+        };
+        let mut waits = 0u64;
+        loop {
+            match File::open(self.path_of(name)) {
+                Err(error) if is_shortage(&error) => {
+                    if waits.is_multiple_of(WAITS_PER_WARNING) {
+                        tracing::warn!(%error, "waiting to open {name}");
+                    }
+                    waits += 1;
+                    std::thread::sleep(SHORTAGE_WAIT);
+                }
+                result => return result,
+            }
+        }
+    }
+
     fn read(&self, name: &str, offset: u64, len: u32) -> io::Result<Bytes> {
-        let file = File::open(self.path_of(name))?;
+        let file = self.open_to_read(name)?;
         let there = file.metadata()?.len().saturating_sub(offset);
         let mut bytes = vec![0; there.min(len.into()) as usize];
         file.read_exact_at(&mut bytes, offset)?;
@@ -134,7 +162,7 @@ impl Files {
             return Err(io::Error::other("an earlier sync of this file failed"));
         }
         if self.rng.below(1_000_000) < self.switch.failing_sync_ppm.load(SeqCst).into() {
-            return Err(rustix::io::Errno::IO.into());
+            return Err(Errno::IO.into());
         }
         open.appender.file.sync_data()?;
         if !open.named {

@@ -8,13 +8,13 @@ mod stage;
 #[cfg(test)]
 mod tests;
 
+use crate::folder::DataFolder;
 use cached::CachedReads;
 use files::{Files, Switch};
 use selvedge_links::{PeerFaults, random};
 use selvedge_types::disk::{Area, DiskDone, DiskOp, DiskReply, DiskRequest};
 use std::collections::VecDeque;
 use std::io;
-use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::task::{Context, Poll};
@@ -25,25 +25,29 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 /// allocated them.
 type Finished = (DiskOp, DiskDone);
 
+/// A change keeps the folder locked until it has ended, even if its peer has ended first.
+type Queued = (DiskRequest, Option<Arc<DataFolder>>);
+
 /// A disk thread. Its queue is as long as the core lets it be: each store bounds its own
 /// unfinished work.
 struct Worker {
-    requests: mpsc::Sender<DiskRequest>,
+    requests: mpsc::Sender<Queued>,
     files: Arc<Mutex<Files>>,
 }
 
 impl Worker {
     fn start(name: &str, files: Files, finished: UnboundedSender<Finished>) -> io::Result<Worker> {
-        let (requests, queue) = mpsc::channel::<DiskRequest>();
+        let (requests, queue) = mpsc::channel::<Queued>();
         let files = Arc::new(Mutex::new(files));
         let own = files.clone();
         std::thread::Builder::new().name(name.into()).spawn(move || {
             while let Ok(first) = queue.recv() {
                 // A read covers only finished appends, so it needn't wait behind a sync.
                 let mut batch: Vec<_> = [first].into_iter().chain(queue.try_iter()).collect();
-                batch.sort_by_key(|request| !matches!(request.op, DiskOp::Read { .. }));
-                for DiskRequest { tag, op } in batch {
+                batch.sort_by_key(|(request, _)| !matches!(request.op, DiskOp::Read { .. }));
+                for (DiskRequest { tag, op }, lock) in batch {
                     let result = own.lock().unwrap_or_else(PoisonError::into_inner).run(&op);
+                    drop(lock);
                     if finished.send((op, DiskDone { tag, result })).is_err() {
                         return;
                     }
@@ -56,6 +60,7 @@ impl Worker {
 
 /// One data folder's operations.
 pub struct Disk {
+    folder: Arc<DataFolder>,
     journals: Worker,
     chunks: Worker,
     finished: UnboundedReceiver<Finished>,
@@ -67,7 +72,8 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub fn start(path: &Path) -> io::Result<Disk> {
+    pub fn start(folder: DataFolder) -> io::Result<Disk> {
+        let path = folder.path();
         let (switch, (sender, finished)) = (Arc::<Switch>::default(), unbounded_channel());
         let worker =
             |name| Worker::start(name, Files::new(path, switch.clone(), random())?, sender.clone());
@@ -79,6 +85,7 @@ impl Disk {
             switch,
             delay: Duration::ZERO,
             delayed: VecDeque::new(),
+            folder: Arc::new(folder),
         })
     }
 
@@ -97,7 +104,11 @@ impl Disk {
     /// Starts an operation whose result [`Disk::poll`] will give.
     pub fn start_on_thread(&mut self, request: DiskRequest) {
         let worker = if request.tag.area == Area::Chunks { &self.chunks } else { &self.journals };
-        worker.requests.send(request).expect("a disk thread runs for as long as its queue is open");
+        let lock = request.op.changed_file().map(|_| self.folder.clone());
+        worker
+            .requests
+            .send((request, lock))
+            .expect("a disk thread runs for as long as its queue is open");
     }
 
     /// The next result, or `None` with the task's waker registered.

@@ -1,5 +1,14 @@
 use super::*;
+use rustix::fs::{CWD, Mode, mkfifoat};
+use rustix::process::{Resource, Rlimit, Uid, getrlimit, setrlimit};
+use selvedge_types::FabricId;
 use selvedge_types::disk::{DiskError, DiskTag};
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
+
+fn start(folder: &tempfile::TempDir) -> Disk {
+    Disk::start(DataFolder::open(folder.path(), FabricId(1), "a").unwrap()).unwrap()
+}
 
 async fn run(disk: &mut Disk, op: DiskOp) -> Result<DiskReply, DiskError> {
     let request = DiskRequest { tag: DiskTag { area: Area::Chunks, id: 0 }, op };
@@ -26,7 +35,7 @@ fn data(text: &'static str) -> Result<DiskReply, DiskError> {
 #[tokio::test]
 async fn reads_follow_appends_and_removals() {
     let folder = tempfile::tempdir().unwrap();
-    let disk = &mut Disk::start(folder.path()).unwrap();
+    let disk = &mut start(&folder);
     run(disk, append("a", "old", true)).await.unwrap();
     run(disk, append("b", "newer", false)).await.unwrap();
     assert_eq!(run(disk, read("a", 0, 3)).await, data("old"));
@@ -36,8 +45,10 @@ async fn reads_follow_appends_and_removals() {
     }
     run(disk, append("a", "newer", true)).await.unwrap();
     assert_eq!(run(disk, read("a", 0, 3)).await, data("new"));
-    let listed = run(disk, DiskOp::List { prefix: "".into() }).await;
-    assert_eq!(listed, Ok(DiskReply::Files(vec![("a".into(), 5)])));
+    for (prefix, files) in [("a", vec![("a".into(), 5)]), ("b", vec![])] {
+        let listed = run(disk, DiskOp::List { prefix: prefix.into() }).await;
+        assert_eq!(listed, Ok(DiskReply::Files(files)));
+    }
     run(disk, DiskOp::Remove { file: "a".into() }).await.unwrap();
     assert_eq!(run(disk, read("a", 0, 3)).await, Err(DiskError::NotFound));
 }
@@ -45,7 +56,7 @@ async fn reads_follow_appends_and_removals() {
 #[tokio::test]
 async fn a_power_cut_keeps_exactly_what_was_synced() {
     let folder = tempfile::tempdir().unwrap();
-    let disk = &mut Disk::start(folder.path()).unwrap();
+    let disk = &mut start(&folder);
     for op in [append("a", "kept", true), append("a", "lost", false), append("b", "lost", false)] {
         run(disk, op).await.unwrap();
     }
@@ -58,7 +69,7 @@ async fn a_power_cut_keeps_exactly_what_was_synced() {
 #[tokio::test]
 async fn a_failed_sync_is_never_retried_into_a_success() {
     let folder = tempfile::tempdir().unwrap();
-    let disk = &mut Disk::start(folder.path()).unwrap();
+    let disk = &mut start(&folder);
     disk.set_faults(&PeerFaults { failing_sync_ppm: 1_000_000, ..PeerFaults::default() });
     assert!(run(disk, append("a", "x", true)).await.is_err());
     disk.set_faults(&PeerFaults { disk_full: true, ..PeerFaults::default() });
@@ -75,4 +86,60 @@ fn the_switch_fails_its_share_of_the_syncs() {
     let mut files = Files::new(folder.path(), switch, 1).unwrap();
     let fails = |file: &u32| files.run(&append(&file.to_string(), "x", true)).is_err();
     assert!((65..=85).contains(&(0..100).filter(fails).count()));
+}
+
+/// The core takes a failed read for damage, and in the end removes what it could not read.
+#[test]
+fn a_read_waits_until_the_process_may_open_a_file() {
+    // The limit is the whole process's, so the test runs again in one of its own.
+    if std::env::var_os("SELVEDGE_TEST_ALONE").is_none() {
+        let mut again = std::process::Command::new(std::env::current_exe().unwrap());
+        again.arg("a_read_waits_until_the_process_may_open_a_file").env("SELVEDGE_TEST_ALONE", "1");
+        let output = again.output().unwrap();
+        return assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let mut files = Files::new(folder.path(), Arc::default(), 1).unwrap();
+    files.run(&append("a", "kept", true)).unwrap();
+    let usual = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..usual }).unwrap();
+    std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_millis(100));
+        setrlimit(Resource::Nofile, usual).unwrap();
+    });
+    assert_eq!(files.run(&read("a", 0, 4)), data("kept"));
+}
+
+#[test]
+fn a_file_that_the_user_may_not_read_fails_the_listing() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut files = Files::new(folder.path(), Arc::default(), 1).unwrap();
+    files.run(&append("a", "kept", true)).unwrap();
+    for (name, mode) in [(".", 0o777), ("a", 0)] {
+        std::fs::set_permissions(folder.path().join(name), Permissions::from_mode(mode)).unwrap();
+    }
+    let list = move || {
+        // Root may read anything. Anyone else is refused here, and has no need of it.
+        let _ = rustix::thread::set_thread_uid(Uid::from_raw(65_534));
+        ["a", "b"].map(|prefix| files.run(&DiskOp::List { prefix: prefix.into() }).is_ok())
+    };
+    assert_eq!(std::thread::spawn(list).join().unwrap(), [false, true]);
+}
+
+/// A late batch would take the number of the next process's first, which replay would then skip.
+#[test]
+fn the_folder_stays_locked_until_a_stalled_write_has_ended() {
+    let home = tempfile::tempdir().unwrap();
+    let open = || DataFolder::open(home.path(), FabricId(1), "a");
+    let (folder, pipe) = (open().unwrap(), home.path().join("stalls"));
+    mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
+    let mut disk = Disk::start(folder).unwrap();
+    let op = append("stalls", "late", false);
+    disk.start_on_thread(DiskRequest { tag: DiskTag { area: Area::Roles, id: 0 }, op });
+    drop(disk);
+    assert!(open().is_err());
+    assert_eq!(std::fs::read(&pipe).unwrap(), b"late");
+    while open().is_err() {
+        std::thread::yield_now();
+    }
 }

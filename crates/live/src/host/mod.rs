@@ -69,7 +69,6 @@ pub struct Host {
     logbook: Logbook,
     address: SocketAddr,
     fault_switch: Option<PathBuf>,
-    _folder: DataFolder,
 }
 
 /// Starts a peer as a task of the current tokio runtime.
@@ -86,7 +85,7 @@ pub fn start(settings: Settings) -> Result<Running> {
     let folder = DataFolder::open(&settings.dir, fabric, &name)?;
     let listener = selvedge_links::listen(settings.listen)?;
     let links = Links::of_peer(&credentials, site.clone(), address, listener, settings.limits)?;
-    let disk = Disk::start(folder.path()).context("can't start the disk threads")?;
+    let disk = Disk::start(folder).context("can't start the disk threads")?;
     let logbook = Logbook::open(settings.record.as_deref())?;
     let config = Config {
         identity: Identity { fabric, name, site, address, weight, kinds, seeds: settings.seeds },
@@ -99,18 +98,8 @@ pub fn start(settings: Settings) -> Result<Running> {
     let (clock, mut out) = (Clock::default(), Outputs::default());
     let peer = Peer::boot(clock.now(), config, &mut out);
     let fault_switch = settings.fault_switch;
-    let mut host = Host {
-        peer,
-        out,
-        unflushed: true,
-        clock,
-        links,
-        disk,
-        logbook,
-        address,
-        fault_switch,
-        _folder: folder,
-    };
+    let mut host =
+        Host { peer, out, unflushed: true, clock, links, disk, logbook, address, fault_switch };
     host.read_faults()?;
     let (handle, mailbox) = Mailbox::new();
     let mut event_loop = Box::new(EventLoop::new(host, mailbox, handle.clone(), registry));
