@@ -40,6 +40,14 @@ fabric sends none.
 doubted the second time. Its journal says "blank unless levelled since", and the view records the
 version of the last blank admission, which closes the gap before that record is durable.
 
+**A stop vouches only for its own list.** An orderly stop leaves a token in the views journal and a list of
+trusted slots in the role journal, and at first nothing tied the two together. A reading by a non-author found
+two ways to pair a new token with an old list, and a test of each lost an acknowledged append
+(`crates/core/peer/tests/wire/stops.rs`). In one, a backup taken after an orderly stop is restored, and its
+first process is stopped while it still loads the disk: it leaves a token and no list, so the next is trusted
+though the view had called the disk blank. In the other, the role journal's newest file is lost. Withholding
+the token until the disk is loaded would have closed only the first, so the list now names its incarnation.
+
 ## How it is checked
 
 `crates/core/peer/src/model` drives the real data planes and routers: one slot, four peers and two

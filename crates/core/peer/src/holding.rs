@@ -5,7 +5,7 @@ use crate::levelling::{Levelling, LevellingMessage};
 use crate::owner::{Around, Owners, Work};
 use crate::replication::{self, Exports, Pulls, ReplicationMessage, Step};
 use crate::serving::Serving;
-use crate::shelf::Shelf;
+use crate::shelf::{Admitted, Shelf};
 use crate::stall::Stall;
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_chunks::Notice;
@@ -13,7 +13,7 @@ use selvedge_role::Registry;
 use selvedge_types::net::{Endpoint, Lane};
 use selvedge_types::operation::{Done, Failure, Operation, Outcome, RoleError};
 use selvedge_types::request::{Answer, Ask, Refusal, Say};
-use selvedge_types::{Bytes, Cx, OpId, PeerId, SlotId, Standing, Time, ViewVersion};
+use selvedge_types::{Bytes, Cx, OpId, PeerId, SlotId, Time, ViewVersion};
 use selvedge_view::{View, Wish};
 
 /// Operations from this number up are the peer's own.
@@ -103,11 +103,11 @@ impl Holding {
         (owners, Around { shelf, pulls, asks, contact: *contact })
     }
 
-    /// Takes up the peer's slots. `first` says that this peer was never admitted before.
-    pub fn admit(&mut self, cx: &mut Cx, me: PeerId, standing: Standing, first: bool) {
-        let entered = self.shelf.admit(cx, me, standing, first);
+    /// Takes up the peer's slots.
+    pub fn admit(&mut self, cx: &mut Cx, me: PeerId, admitted: Admitted) {
+        let entered = self.shelf.admit(cx, me, admitted);
         self.enter(cx, &entered, false);
-        if first {
+        if admitted.is_first() {
             self.levelling.introduce(cx, &self.shelf);
         } else {
             self.levelling.audit_now(cx);

@@ -201,9 +201,9 @@ impl Folder {
         }
     }
 
-    /// Whether any earlier process left a stop token here.
-    pub fn has_stop_token(&self) -> bool {
-        self.closed.is_some()
+    /// The last process that left a stop token here.
+    pub fn stopped_by(&self) -> Option<Incarnation> {
+        self.closed.map(|(by, _)| by)
     }
 
     /// How far its votes can be believed before a view lists this process. A stop token does not

@@ -20,7 +20,7 @@ use alloc::{collections::VecDeque, string::String, sync::Arc, vec::Vec};
 use greeting::Greetings;
 use selvedge_types::disk::DiskDone;
 use selvedge_types::net::{Endpoint, LinkEvent, Sender};
-use selvedge_types::{Cx, Duration, Event, PeerId, Time, ViewVersion};
+use selvedge_types::{Cx, Duration, Event, Incarnation, PeerId, Time, ViewVersion};
 use selvedge_view::{Follower, Planner, View, Views, Wish};
 use selvedge_watch::Watch;
 
@@ -162,10 +162,10 @@ impl Membership {
         }
     }
 
-    /// Whether an earlier process left a stop token. A peer that is trusted without one has never
-    /// been admitted before.
-    pub fn has_stop_token(&self) -> bool {
-        self.folder.has_stop_token()
+    /// The last process that left a stop token. A peer that is trusted without one has never been
+    /// admitted before.
+    pub fn stopped_by(&self) -> Option<Incarnation> {
+        self.folder.stopped_by()
     }
 
     /// The members whose votes are missing, if this peer wants a view that has long had no quorum.

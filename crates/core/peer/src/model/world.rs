@@ -3,6 +3,7 @@
 use super::history::History;
 use super::{A, C, Channel, D, Step, X, Y};
 use crate::holding::{Caller, Contact, Holding};
+use crate::shelf::Admitted;
 use crate::{ReplicationMessage, Tuning};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{boxed::Box, format, sync::Arc, vec, vec::Vec};
@@ -44,7 +45,7 @@ enum Item {
 
 enum Machine {
     Dead,
-    Peer(Box<Holding>, Option<(Standing, bool)>),
+    Peer(Box<Holding>, Option<Admitted>),
     Client(Box<Router>),
 }
 
@@ -181,7 +182,7 @@ impl World {
             let mut holding = Holding::open(cx, it.view.clone(), registry, &tuning);
             holding.contact =
                 Contact { majority: true, behind: false, proven_since: Some(Time::NEVER) };
-            let admitted = Some((standing, standing == Standing::Trusted));
+            let admitted = Some(Admitted { standing, stopped_by: None });
             it.machine = Machine::Peer(Box::new(holding), admitted);
         });
     }
@@ -332,8 +333,8 @@ impl World {
         match &mut it.machine {
             Machine::Peer(holding, admitted) => {
                 holding.pump(cx);
-                if let Some((standing, first)) = admitted.take_if(|_| holding.shelf.is_open()) {
-                    holding.admit(cx, self.ids[node], standing, first);
+                if let Some(admitted) = admitted.take_if(|_| holding.shelf.is_open()) {
+                    holding.admit(cx, self.ids[node], admitted);
                 }
                 holding.flush(cx);
                 while holding.pump(cx) {

@@ -10,6 +10,7 @@ use crate::door::Door;
 use crate::holding::{Contact, Holding};
 use crate::orders::Orders;
 use crate::parking::{Arrival, Parking};
+use crate::shelf::Admitted;
 use crate::status::Counters;
 use alloc::{format, string::String, sync::Arc};
 use selvedge_membership::{Identity, Membership, Wish};
@@ -18,7 +19,7 @@ use selvedge_router::Router;
 use selvedge_types::disk::{Area, DiskDone};
 use selvedge_types::net::{Access, Endpoint, Frame, LinkEvent, Sender};
 use selvedge_types::operation::Operation;
-use selvedge_types::{Bytes, Cx, Duration, Event, Now, OpId, Outputs, Probe, Rng, Standing, Time};
+use selvedge_types::{Bytes, Cx, Duration, Event, Now, OpId, Outputs, Probe, Rng, Time};
 use selvedge_view::{View, Views};
 
 /// How long an orderly stop waits for the disk, and for operations that were submitted here.
@@ -95,7 +96,7 @@ pub(crate) struct Parts {
     /// Opened at the first view, which gives the number of slots.
     pub holding: Option<Holding>,
     /// How this process was admitted, until the disk is open and the data plane can be told.
-    admitted: Option<(Standing, bool)>,
+    admitted: Option<Admitted>,
     pub admission: Admission,
     door: Door,
     pub detours: Detours,

@@ -3,10 +3,11 @@
 use super::{CLOSE_LIMIT, Parts, Stage};
 use crate::holding::{FIRST_OWN_OP, Holding};
 use crate::parking::Arrival;
+use crate::shelf::Admitted;
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_membership::Notice;
+use selvedge_types::Cx;
 use selvedge_types::net::{Access, Endpoint};
-use selvedge_types::{Cx, Standing};
 use selvedge_view::View;
 
 impl Parts {
@@ -80,9 +81,9 @@ impl Parts {
             && self.stage == Stage::Running
             && self.membership.view().is_some_and(caught_up)
             && let Some(me) = self.membership.me()
-            && let Some((standing, first)) = self.admitted.take()
+            && let Some(admitted) = self.admitted.take()
         {
-            holding.admit(cx, me, standing, first);
+            holding.admit(cx, me, admitted);
             self.unpark(cx);
             return true;
         }
@@ -92,8 +93,8 @@ impl Parts {
     fn on_membership(&mut self, cx: &mut Cx, notice: Notice) {
         match notice {
             Notice::Admitted(standing) => {
-                let first = standing == Standing::Trusted && !self.membership.has_stop_token();
-                self.admitted = Some((standing, first));
+                self.admitted =
+                    Some(Admitted { standing, stopped_by: self.membership.stopped_by() });
             }
             Notice::View { view, skipped } => {
                 self.counters.views += 1;

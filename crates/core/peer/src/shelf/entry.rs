@@ -3,7 +3,7 @@
 use super::log::{Pair, Rewind};
 use super::record::{Pos, Record};
 use alloc::{borrow::Cow, format, string::String, vec::Vec};
-use selvedge_types::{Bytes, Fence, Generation, RoleId, SlotId, ViewVersion};
+use selvedge_types::{Bytes, Fence, Generation, Incarnation, RoleId, SlotId, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// The first byte of every record.
@@ -26,8 +26,8 @@ pub enum Entry<'a> {
     Levelled { slot: SlotId, epoch: ViewVersion },
     /// Replaces every `Levelled`. With `blank`, a slot that has none is known to have lost data.
     Marks { blank: bool, levelled: Vec<(SlotId, ViewVersion)> },
-    /// Ends an orderly stop, with the slots that were trusted and complete.
-    Closed { trusted: Vec<SlotId> },
+    /// Ends the orderly stop of the process `by`, with the slots that were trusted and complete.
+    Closed { by: Incarnation, trusted: Vec<SlotId> },
 }
 
 impl Entry<'_> {

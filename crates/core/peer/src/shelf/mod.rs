@@ -21,9 +21,26 @@ use selvedge_chunks::{Chunks, Presence};
 use selvedge_store::{Journal, JournalNotice, Lsn};
 use selvedge_types::disk::{Area, DiskDone};
 use selvedge_types::net::{Endpoint, Frame, Lane, Message, Outgoing};
-use selvedge_types::{Bytes, Cx, Event, Hash, PeerId, RoleId, SlotId, Standing, Time, ViewVersion};
+use selvedge_types::{
+    Bytes, Cx, Event, Hash, Incarnation, PeerId, RoleId, SlotId, Standing, Time, ViewVersion,
+};
 use selvedge_view::View;
 pub use slots::{Slot, Slots};
+
+/// What membership made of the data folder.
+#[derive(Clone, Copy)]
+pub struct Admitted {
+    pub standing: Standing,
+    /// The last process that left a stop token.
+    pub stopped_by: Option<Incarnation>,
+}
+
+impl Admitted {
+    /// Whether no earlier process of this peer was ever admitted.
+    pub fn is_first(self) -> bool {
+        self.standing == Standing::Trusted && self.stopped_by.is_none()
+    }
+}
 
 pub struct Shelf {
     pub tuning: HoldingTuning,
@@ -99,17 +116,11 @@ impl Shelf {
         }
     }
 
-    /// Takes up the peer's slots, once the disk is open. `admitted` is what membership made of
-    /// the data folder, and `first` says that no earlier process of this peer was ever admitted.
-    pub fn admit(
-        &mut self,
-        cx: &mut Cx,
-        me: PeerId,
-        admitted: Standing,
-        first: bool,
-    ) -> Vec<SlotId> {
+    /// Takes up the peer's slots, once the disk is open.
+    pub fn admit(&mut self, cx: &mut Cx, me: PeerId, admitted: Admitted) -> Vec<SlotId> {
         let disk = self.roles_opened.min(self.chunks_opened).unwrap_or(Standing::Blank);
-        let mut standing = if first { Standing::Trusted } else { admitted.min(disk) };
+        let first = admitted.is_first();
+        let mut standing = if first { Standing::Trusted } else { admitted.standing.min(disk) };
         if standing == Standing::Blank {
             cx.mark("slots-blank-disk");
             cx.warn("the data folder is empty, damaged or old; catching up from others".into());
@@ -132,7 +143,8 @@ impl Shelf {
         }
         self.me = Some(me);
         self.slots.found(self.replicas.slots.keys().copied().chain(self.chunks.occupied()));
-        let (closed, replicas) = (core::mem::take(&mut self.recovery).closed, &self.replicas);
+        let closed = core::mem::take(&mut self.recovery).left_trusted(admitted.stopped_by);
+        let replicas = &self.replicas;
         let changes = self.slots.adopt(&self.view, me, true, |slot| {
             if standing == Standing::Trusted && (first || bug || closed.contains(&slot)) {
                 Standing::Trusted
@@ -229,8 +241,8 @@ impl Shelf {
         let mut trusted: Vec<SlotId> = self.slots.iter().filter_map(complete).collect();
         trusted.sort_unstable();
         self.closing = true;
-        if self.me.take().is_some() {
-            self.replicas.write(&Entry::Closed { trusted });
+        if let Some(by) = self.me.take().and_then(|me| self.view.member(me)?.incarnation) {
+            self.replicas.write(&Entry::Closed { by, trusted });
             self.replicas.journal.close();
         }
     }

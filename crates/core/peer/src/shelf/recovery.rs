@@ -6,19 +6,28 @@ use super::replicas::Replicas;
 use alloc::collections::BTreeSet;
 use alloc::{string::String, vec::Vec};
 use selvedge_store::Lsn;
-use selvedge_types::SlotId;
+use selvedge_types::{Incarnation, SlotId};
 
 #[derive(Default)]
 pub struct Recovery {
     /// The pages of the image being read. An image's pages are always next to each other.
     image: Option<Vec<Pair>>,
-    /// The slots of a `Closed` entry, while that is the last one read.
-    pub closed: BTreeSet<SlotId>,
+    /// A `Closed` entry, while that is the last one read.
+    closed: Option<(Incarnation, BTreeSet<SlotId>)>,
 }
 
 impl Recovery {
+    /// The slots that the process `by` left trusted. Another's list may be from any time before:
+    /// a process that stops while it still loads the disk leaves a token, but no list.
+    pub fn left_trusted(self, by: Option<Incarnation>) -> BTreeSet<SlotId> {
+        self.closed
+            .filter(|closed| Some(closed.0) == by)
+            .map(|(_, slots)| slots)
+            .unwrap_or_default()
+    }
+
     pub fn replay(&mut self, replicas: &mut Replicas, record: &[u8]) -> Result<(), String> {
-        self.closed.clear();
+        self.closed = None;
         let earlier_pages = self.image.take();
         match Entry::decode(record)? {
             Entry::Seal { role, generation } => {
@@ -57,7 +66,9 @@ impl Recovery {
                 replicas.slots.entry(slot).or_default().levelled = epoch
             }
             Entry::Marks { blank, levelled } => replicas.set_marks(blank, levelled),
-            Entry::Closed { trusted } => self.closed = trusted.into_iter().collect(),
+            Entry::Closed { by, trusted } => {
+                self.closed = Some((by, trusted.into_iter().collect()))
+            }
         }
         Ok(())
     }

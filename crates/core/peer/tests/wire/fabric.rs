@@ -4,7 +4,7 @@ use selvedge_peer::{Config, Identity, Input, Peer, Pressure, Tuning, founding_fi
 use selvedge_role::Registry;
 use selvedge_router::{Client, ClientConfig, ClientInput};
 use selvedge_store::testing::Disk;
-use selvedge_types::disk::DiskRequest;
+use selvedge_types::disk::{Area, DiskRequest};
 use selvedge_types::net::{Access, Endpoint, Frame, SocketAddr};
 use selvedge_types::operation::{Invocation, Operation, Order, Outcome, Topic};
 use selvedge_types::*;
@@ -34,10 +34,12 @@ pub struct Fabric {
     pub fatal: Vec<String>,
     /// Whether the network loses a frame.
     pub loses: Box<dyn Fn(&Letter) -> bool>,
+    pub disks: Vec<Disk>,
+    /// The machine whose role logs and chunks take for ever to read.
+    pub loading: Option<usize>,
     /// The machine whose process has another name than the one it was founded with.
     renamed: Option<usize>,
     client: Option<Client>,
-    disks: Vec<Disk>,
     deadlines: [Time; PEERS + 1],
     letters: VecDeque<Letter>,
     requests: VecDeque<(usize, DiskRequest)>,
@@ -91,6 +93,7 @@ impl Fabric {
             loses: Box::new(|_| false),
             client: None,
             disks: vec![Disk::new(seed); PEERS],
+            loading: None,
             deadlines: [Time::NEVER; PEERS + 1],
             letters: VecDeque::new(),
             requests: VecDeque::new(),
@@ -165,7 +168,8 @@ impl Fabric {
             let letter = to.map(|to| Letter { from, to, frame: send.frame });
             self.letters.extend(letter.filter(|letter| !(self.loses)(letter)));
         }
-        self.requests.extend(out.disk.into_iter().map(|request| (from, request)));
+        let ends = |it: &DiskRequest| it.tag.area == Area::Views || self.loading != Some(from);
+        self.requests.extend(out.disk.into_iter().filter(ends).map(|request| (from, request)));
         self.outcomes.extend(out.outcomes);
         for event in out.events {
             if let Event::Fatal(cause) = event {
@@ -218,6 +222,14 @@ impl Fabric {
                 break;
             }
         }
+    }
+
+    pub fn wait(&mut self, seconds: usize) {
+        (0..seconds * 50).for_each(|_| self.step(&mut |_, _| {}));
+    }
+
+    pub fn outcome(&self, op: OpId) -> Option<&Outcome> {
+        self.outcomes.iter().find(|(id, _)| *id == op).map(|(_, outcome)| outcome)
     }
 
     /// Ten seconds of requests, restarts and moves, in which every protocol has work to do.

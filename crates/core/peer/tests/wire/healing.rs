@@ -3,38 +3,30 @@
 use super::fabric::{Fabric, PEERS};
 use selvedge_peer::Input;
 use selvedge_types::net::Protocol;
-use selvedge_types::operation::{Done, Operation, Order, Outcome};
+use selvedge_types::operation::{Done, Operation, Order};
 use selvedge_types::{Bytes, Hash, OpId};
-
-fn wait(fabric: &mut Fabric, seconds: usize) {
-    (0..seconds * 50).for_each(|_| fabric.step(&mut |_, _| {}));
-}
-
-fn outcome(fabric: &Fabric, op: OpId) -> Option<&Outcome> {
-    fabric.outcomes.iter().find(|(id, _)| *id == op).map(|(_, outcome)| outcome)
-}
 
 #[test]
 fn replaced_holders_that_have_yet_to_hear_of_it_deny_no_chunk() {
     let (mut fabric, bytes) = (Fabric::new(1), Bytes::from_static(b"stored during the cut"));
     let hash = Hash::of(&bytes);
-    wait(&mut fabric, 2);
+    fabric.wait(2);
     fabric.start(PEERS - 1);
-    wait(&mut fabric, 20);
+    fabric.wait(20);
     let view = fabric.peers[0].as_ref().unwrap().view().unwrap().clone();
     let holders = view.slot(hash.slot(view.slot_count())).holders;
     let [survivor, away @ ..] = [0, 1, 2].map(|place| holders[place].0 as usize);
 
     // The orders stand in for the grace time, after which the slot is refilled just the same.
     fabric.loses = Box::new(move |letter| away.contains(&letter.from) != away.contains(&letter.to));
-    wait(&mut fabric, 12);
+    fabric.wait(12);
     for node in away {
         fabric.submit(Operation::Order(Order::DeclareLost(format!("p{node}").into())));
     }
-    wait(&mut fabric, 10);
+    fabric.wait(10);
     let put = fabric.submit(Operation::Put { bytes: bytes.clone(), fence: None });
-    wait(&mut fabric, 2);
-    assert_eq!(outcome(&fabric, put), Some(&Ok(Done::Stored(hash))));
+    fabric.wait(2);
+    assert_eq!(fabric.outcome(put), Some(&Ok(Done::Stored(hash))));
 
     fabric.loses = Box::new(move |letter| {
         let protocol = letter.frame.open().unwrap().protocol;
@@ -42,11 +34,11 @@ fn replaced_holders_that_have_yet_to_hear_of_it_deny_no_chunk() {
             matches!(protocol, Protocol::Follow | Protocol::Membership) || letter.from == survivor;
         away.contains(&letter.to) && is_late
     });
-    wait(&mut fabric, 3);
+    fabric.wait(3);
     let get = OpId(1000);
     fabric.give(away[0], Input::Submit { op: get, operation: Operation::Get(hash) });
-    wait(&mut fabric, 1);
+    fabric.wait(1);
     fabric.loses = Box::new(|_| false);
-    wait(&mut fabric, 9);
-    assert_eq!(outcome(&fabric, get), Some(&Ok(Done::Chunk(bytes))));
+    fabric.wait(9);
+    assert_eq!(fabric.outcome(get), Some(&Ok(Done::Chunk(bytes))));
 }

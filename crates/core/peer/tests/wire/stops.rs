@@ -1,0 +1,77 @@
+//! An orderly stop vouches only for what that very process had loaded and closed.
+
+use super::fabric::{Fabric, list};
+use selvedge_peer::Input;
+use selvedge_store::testing::Disk;
+use selvedge_types::net::Protocol;
+use selvedge_types::operation::{Done, Operation};
+
+fn stop(fabric: &mut Fabric, node: usize) {
+    fabric.give(node, Input::Stop);
+    fabric.wait(2);
+}
+
+/// Two holders take an append. One loses it by `lose`, which gets its disk as an earlier orderly
+/// stop left it. That one and the third holder must then wait for the other.
+fn the_append_survives(lose: impl Fn(&mut Fabric, usize, Disk)) {
+    let mut fabric = Fabric::new(1);
+    fabric.wait(2);
+    let (view, role) = (fabric.peers[0].as_ref().unwrap().view().unwrap(), list("", "").role);
+    let owner = view.owner(&role).unwrap().0 as usize;
+    let holders = view.slot(role.slot(view.slot_count())).holders;
+    let others = Vec::from_iter(holders.iter().map(|it| it.0 as usize).filter(|&it| it != owner));
+    let (loser, behind) = (others[0], others[1]);
+    stop(&mut fabric, loser);
+    let earlier = fabric.disks[loser].clone();
+    fabric.start(loser);
+    fabric.wait(3);
+
+    fabric.loses = Box::new(move |letter| {
+        letter.to == behind && letter.frame.open().unwrap().protocol == Protocol::Replication
+    });
+    let invocation = list("append", r#"{"value":7}"#);
+    let append = fabric.submit(Operation::Call { invocation, key: None });
+    fabric.wait(1);
+    assert!(matches!(fabric.outcome(append), Some(Ok(Done::Reply { result: Ok(_), .. }))));
+
+    fabric.loses = Box::new(move |letter| {
+        letter.from == owner && letter.frame.open().unwrap().protocol == Protocol::Replication
+    });
+    lose(&mut fabric, loser, earlier);
+    fabric.start(loser);
+    fabric.wait(2);
+    fabric.loses = Box::new(move |letter| (letter.from == owner) != (letter.to == owner));
+    fabric.wait(15);
+    fabric.loses = Box::new(|_| false);
+    fabric.wait(15);
+    let read = fabric.submit(Operation::Query(list("read", r#"{"from":0}"#)));
+    fabric.wait(5);
+    let Some(Ok(Done::Reply { result: Ok(page), .. })) = fabric.outcome(read) else {
+        panic!("the list is unreadable: {:?}", fabric.outcome(read))
+    };
+    let page: serde_json::Value = serde_json::from_slice(page).unwrap();
+    assert_eq!(page["values"], serde_json::json!([7]));
+}
+
+#[test]
+fn a_restored_backup_is_not_trusted_because_a_process_stopped_while_loading_it() {
+    the_append_survives(|fabric, node, backup| {
+        (fabric.disks[node], fabric.loading) = (backup, Some(node));
+        fabric.start(node);
+        fabric.wait(2);
+        stop(fabric, node);
+        fabric.loading = None;
+    });
+}
+
+#[test]
+fn a_role_journal_that_ends_at_an_earlier_stop_is_not_trusted() {
+    the_append_survives(|fabric, node, earlier| {
+        stop(fabric, node);
+        let disk = &mut fabric.disks[node];
+        let is_new = |name: &str| earlier.files().all(|(old, _)| old != name);
+        let names = Vec::from_iter(disk.files().map(|(name, _)| name.clone()));
+        let lost = names.iter().filter(|name| name.starts_with("roles-") && is_new(name));
+        lost.for_each(|name| disk.remove(name));
+    });
+}
