@@ -64,6 +64,9 @@ pub struct HostSettings {
     pub slowness_percent: [u32; 2],
     /// CPU at each end for a packet: the frames that one batch sends on one link.
     pub packet_us: u32,
+    /// With this, a host pays for what arrives ahead of its processes, and loses the packets that
+    /// would wait longer. Without it, each process pays when it reads.
+    pub queue_ms: Option<u32>,
     /// CPU at each end for a megabyte, besides that of the peer itself.
     pub megabyte_us: u32,
     /// CPU at each end for opening a link.
@@ -92,6 +95,7 @@ impl Default for HostSettings {
             machine_cores: None,
             slowness_percent: [100, 100],
             packet_us: 0,
+            queue_ms: None,
             megabyte_us: 0,
             handshake_us: 0,
             view_us: 0,
@@ -151,6 +155,7 @@ impl Settings {
             ("host.slowness_percent[0]", fastest, 1..=10_000),
             ("host.slowness_percent[1]", slowest, fastest..=10_000),
             ("host.packet_us", host.packet_us, 0..=100_000),
+            ("host.queue_ms", host.queue_ms.unwrap_or(1), 1..=10_000),
             ("host.megabyte_us", host.megabyte_us, 0..=100_000),
             ("host.handshake_us", host.handshake_us, 0..=1_000_000),
             ("host.view_us", host.view_us, 0..=1_000_000),

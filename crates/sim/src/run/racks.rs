@@ -33,7 +33,8 @@ impl<'a> Racks<'a> {
         *seated += 1;
         let fresh = (self.newest[site].replace(host) != Some(host)).then(|| {
             let extra = if high > low { rng.below(u64::from(high - low) + 1) } else { 0 };
-            Hardware::new(if most > 1 { cores as usize } else { 0 }, u64::from(low) + extra)
+            let is_shared = most > 1 || self.settings.queue_ms.is_some();
+            Hardware::new(if is_shared { cores as usize } else { 0 }, u64::from(low) + extra)
         });
         (host, fresh)
     }

@@ -103,6 +103,7 @@ fn hosts(rng: &mut Rng) -> HostSettings {
         return HostSettings::default();
     }
     HostSettings {
+        queue_ms: None,
         peers: rng.pick(&[1, 2, 5, 12]),
         cores: rng.pick(&[1, 1, 2]),
         slowness_percent: [100, rng.pick(&[100, 200])],

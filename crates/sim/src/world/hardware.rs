@@ -5,6 +5,7 @@
 
 use super::clock::{MILLISECOND, Nanos, SECOND};
 use super::conditions::NodeId;
+use super::intake::Intake;
 use std::collections::VecDeque;
 
 /// The use of the cores is recorded in steps of this length.
@@ -39,6 +40,7 @@ pub struct Hardware {
     pub card_free_at: [Nanos; 3],
     /// When the disk will have done what is queued.
     pub disk_free_at: Nanos,
+    pub intake: Intake,
     pub usage: Usage,
 }
 
@@ -51,6 +53,7 @@ impl Hardware {
             is_called: false,
             card_free_at: [0; 3],
             disk_free_at: 0,
+            intake: Intake::default(),
             usage: Usage::default(),
         }
     }

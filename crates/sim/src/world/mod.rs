@@ -12,6 +12,7 @@ mod crew;
 mod disk;
 mod files;
 mod hardware;
+mod intake;
 mod links;
 mod node;
 pub mod panics;

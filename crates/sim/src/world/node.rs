@@ -4,6 +4,7 @@ use super::clock::{Clock, MICROSECOND, NEVER, Nanos};
 use super::conditions::NodeId;
 use super::disk::Disk;
 use super::hardware::Hardware;
+use super::intake::Loss;
 use super::links::{Wire, wire_size};
 use super::post::Happening;
 use super::process::{Machine, Process};
@@ -111,6 +112,75 @@ impl Node {
     }
 
     pub fn happen(&mut self, local: &mut Local, shared: &Shared, happening: Happening) {
+        let queue_ms = shared.settings.host.queue_ms.filter(|_| self.id < shared.net.peers);
+        match (queue_ms, happening) {
+            (Some(queue_ms), Happening::Frame { from, boot, toll, parcel }) => {
+                let frame = Happening::Frame { from, boot, toll: 0, parcel };
+                self.take_in(local, shared, queue_ms, (from, toll), frame);
+            }
+            (Some(queue_ms), reset @ Happening::Reset { from, .. }) => {
+                self.take_in(local, shared, queue_ms, (from, 0), reset);
+            }
+            (Some(queue_ms), Happening::Resent { from }) => {
+                self.take_in_again(local, shared, queue_ms, from);
+            }
+            (_, Happening::Taken { cost, content }) => {
+                local.hardware[self.hardware].occupy(local.now, local.now + cost);
+                content.into_iter().for_each(|content| self.feed(local, shared, *content));
+            }
+            (_, happening) => self.feed(local, shared, happening),
+        }
+    }
+
+    /// Puts what has come from `from` in the host's queue of packets, or loses it.
+    fn take_in(
+        &mut self,
+        local: &mut Local,
+        shared: &Shared,
+        queue_ms: u32,
+        (from, toll): (NodeId, u32),
+        content: Happening,
+    ) {
+        let Some(process) = &mut self.process else { return };
+        let Hardware { slowness, ref mut intake, .. } = local.hardware[self.hardware];
+        let (now, cost) = (local.now, u64::from(toll) * MICROSECOND * slowness / 100);
+        // A frame that shares the packet before it shares its fate.
+        let is_lost = toll >= shared.settings.host.packet_us && intake.is_full(now, queue_ms);
+        let content = if let Some(loss) = process.losses.get_mut(&from) {
+            loss.held.push(content);
+            None
+        } else if is_lost {
+            let mut loss = Loss::new(cost, 2 * shared.net.latency(from, self.id), content);
+            let at = now + loss.back_off();
+            process.losses.insert(from, loss);
+            return self.later(local, shared, at, Happening::Resent { from });
+        } else {
+            Some(Box::new(content))
+        };
+        if !is_lost {
+            let at = intake.push(now, cost);
+            self.later(local, shared, at, Happening::Taken { cost, content });
+        }
+    }
+
+    fn take_in_again(&mut self, local: &mut Local, shared: &Shared, queue_ms: u32, from: NodeId) {
+        let Some(process) = &mut self.process else { return };
+        let Some(mut loss) = process.losses.remove(&from) else { return };
+        let (now, intake) = (local.now, &mut local.hardware[self.hardware].intake);
+        if intake.is_full(now, queue_ms) {
+            let at = now + loss.back_off();
+            process.losses.insert(from, loss);
+            return self.later(local, shared, at, Happening::Resent { from });
+        }
+        let at = intake.push(now, loss.cost);
+        for content in loss.held {
+            let (cost, content) = (std::mem::take(&mut loss.cost), Some(Box::new(content)));
+            self.later(local, shared, at, Happening::Taken { cost, content });
+        }
+    }
+
+    /// Turns a happening into inputs of the process.
+    fn feed(&mut self, local: &mut Local, shared: &Shared, happening: Happening) {
         let (now, net) = (local.now, &shared.net);
         let Some(process) = &mut self.process else { return };
         let link = |to, event| Input::Link { to: net.endpoint(to), event };
@@ -153,6 +223,7 @@ impl Node {
                 }
             }
             Happening::Timer | Happening::Turn | Happening::Load => {}
+            Happening::Taken { .. } | Happening::Resent { .. } => {}
             Happening::Wake => process.waking = false,
             Happening::Input(input) => process.inbox.push_back(*input),
         }

@@ -14,6 +14,10 @@ pub enum Happening {
     Frame { from: NodeId, boot: u32, toll: u32, parcel: Parcel },
     /// This start of `from` closed its end of the link.
     Reset { from: NodeId, boot: u32 },
+    /// The host has spent `cost` on a packet, and its process may read what came in it.
+    Taken { cost: Nanos, content: Option<Box<Happening>> },
+    /// A packet that the host had no room for comes again.
+    Resent { from: NodeId },
     /// A stalled link tries again.
     Retransmit { to: NodeId },
     /// The disk operation with this id completes.

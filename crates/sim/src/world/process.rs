@@ -1,6 +1,7 @@
 //! A running peer or client: the real state machine, and its place in the CPU's queue.
 
 use super::clock::{NEVER, Nanos};
+use super::intake::Losses;
 use super::links::Links;
 use crate::check::Vouching;
 use selvedge_peer::{Input, Peer};
@@ -49,6 +50,7 @@ impl Machine {
 pub struct Process {
     pub machine: Machine,
     pub links: Links,
+    pub losses: Losses,
     /// What has arrived while it was busy or paused.
     pub inbox: VecDeque<Input>,
     pub busy_until: Nanos,
@@ -71,6 +73,7 @@ impl Process {
         Process {
             machine,
             links: Links::default(),
+            losses: Losses::default(),
             inbox: VecDeque::new(),
             busy_until: 0,
             paused: false,
