@@ -108,8 +108,8 @@ impl Admission {
         }
     }
 
-    pub fn on_frame(&mut self, now: Time, arrived: Time) {
-        self.wait = self.wait.min(now - arrived);
+    pub fn on_frame(&mut self, now: Time, wait: Duration) {
+        self.wait = self.wait.min(wait);
         // An event loop takes frames in batches, which under overload are many periods apart.
         let periods = (now - self.period_began).as_millis() / PERIOD.as_millis();
         if periods > 0 {
@@ -207,7 +207,7 @@ mod tests {
                 let now = self.now_ms * 1_000_000;
                 let arrived = now.saturating_sub(self.queued_us as u64 * 1000);
                 self.admission.on_step(Time(now));
-                self.admission.on_frame(Time(now), Time(arrived));
+                self.admission.on_frame(Time(now), Time(now) - Time(arrived));
                 *bar = self.admission.bar();
                 highest = highest.max(*bar);
             }

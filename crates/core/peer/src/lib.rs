@@ -20,6 +20,7 @@
 extern crate alloc;
 
 mod admission;
+mod crowd;
 mod describe;
 mod detour;
 mod door;

@@ -107,7 +107,8 @@ impl Client {
     }
 
     fn split<'a>(&'a mut self, now: Now, out: &'a mut Outputs) -> (Cx<'a>, &'a mut Core) {
-        let sender = Sender { peer: None, view: self.core.follower.version(), bar: 0 };
+        let sender =
+            Sender { peer: None, view: self.core.follower.version(), ..Default::default() };
         let (rng, probe) = (&mut self.rng, &self.probe);
         (Cx { now: now.time, wall_ms: now.wall_ms, sender, rng, probe, out }, &mut self.core)
     }

@@ -216,6 +216,7 @@ impl Router {
     }
 
     fn hear(&mut self, cx: &mut Cx, (peer, sender): (PeerId, Sender), answer: Answer, body: Bytes) {
+        self.health.set_gap(cx.now, peer, sender.gap_ms);
         let id = answer.op.0 >> ATTEMPT_BITS;
         self.step(cx, id, |task, run| task.hear(run, (peer, sender.peer.is_some()), answer, body));
         self.drop_dead_timers();
@@ -237,6 +238,7 @@ impl Router {
 
     /// Hedges, resends and gives up where it is time to.
     pub fn tick(&mut self, cx: &mut Cx) {
+        self.health.release(cx);
         if let Some((keeper, view)) = self.keeper.as_mut().zip(self.view.as_ref()) {
             keeper.tick(cx, view, &mut self.health);
         }
@@ -265,6 +267,7 @@ impl Router {
         let sweep = if self.broken.is_empty() { Time::NEVER } else { self.next_sweep };
         let keeper = self.keeper.as_ref().filter(|_| self.view.is_some());
         let upkeep = keeper.map_or(sweep, |keeper| sweep.min(keeper.deadline()));
+        let upkeep = upkeep.min(self.health.next_departure());
         self.timers.peek().map_or(upkeep, |top| upkeep.min(top.0.0))
     }
 
@@ -331,6 +334,7 @@ impl Router {
                 allowance: &mut self.allowance,
                 crowd,
                 id,
+                stores: matches!(op.task, Task::Put(_)),
                 wake,
                 worried: false,
                 majority: self.majority,

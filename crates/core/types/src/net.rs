@@ -5,7 +5,7 @@
 //! lasts. Any frame may be lost, with or without a [`LinkEvent`], and one that takes a detour may
 //! pass those sent before it.
 
-use crate::{ClientId, MAX_CHUNK_BYTES, PeerId, ViewVersion};
+use crate::{ClientId, Duration, MAX_CHUNK_BYTES, PeerId, ViewVersion};
 use alloc::vec::Vec;
 use bytes::Bytes;
 pub use core::net::SocketAddr;
@@ -127,7 +127,13 @@ pub struct Sender {
     pub view: ViewVersion,
     /// The least priority of a request that the sender serves. It is 0 unless it is overloaded.
     pub bar: u16,
+    /// The time that a caller should leave between its packets to the sender. It is 0 unless the
+    /// sender's machine is overloaded.
+    pub gap_ms: u16,
 }
+
+/// The most that a peer asks for as [`Sender::gap_ms`].
+pub const LONGEST_GAP: Duration = Duration::from_millis(800);
 
 /// Why a frame can't be read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -325,7 +325,11 @@ impl World {
     /// Gives a node an input, flushes it, and routes its outputs.
     fn run(&mut self, node: usize, input: impl FnOnce(&mut Node, &mut Cx)) {
         let (it, mut out, mut wishes) = (&mut self.nodes[node], Outputs::default(), Vec::new());
-        let sender = Sender { peer: self.ids.get(node).copied(), view: it.view.version(), bar: 0 };
+        let sender = Sender {
+            peer: self.ids.get(node).copied(),
+            view: it.view.version(),
+            ..Default::default()
+        };
         let (now, wall_ms) = (self.now, 1_000_000 + self.now.0 / 1_000_000);
         let cx =
             &mut Cx { now, wall_ms, sender, rng: &mut self.rng, probe: &self.probe, out: &mut out };

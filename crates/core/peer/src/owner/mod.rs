@@ -23,6 +23,9 @@ use selvedge_types::{
 };
 pub use turns::Work;
 
+/// How often records are sent in the gap that callers leave between their packets.
+const BATCHES_PER_GAP: u32 = 8;
+
 /// The rest of the peer, as an owner needs it.
 pub struct Around<'a> {
     pub shelf: &'a mut Shelf,
@@ -51,6 +54,8 @@ pub struct Owners {
     unborn: Table<SlotId, Vec<RoleId>>,
     /// An entry counts only while it equals its activation's `armed`.
     timers: BinaryHeap<Reverse<(Time, RoleId)>>,
+    /// No records are sent before this.
+    next_batch: Time,
     shared: Shared,
 }
 
@@ -59,7 +64,7 @@ impl Owners {
         let (unsent, syncing, unproven, round_trips, effects) = Default::default();
         let shared = Shared { registry, unsent, syncing, unproven, round_trips, effects };
         let (active, unborn, timers) = Default::default();
-        Owners { active, unborn, timers, shared }
+        Owners { active, unborn, timers, next_batch: Time(0), shared }
     }
 
     /// Gives the role's activation an input, if it has one, and sets its timer afterwards.
@@ -207,6 +212,14 @@ impl Owners {
     }
 
     pub fn flush(&mut self, cx: &mut Cx, around: &mut Around) {
+        if self.shared.unsent.is_empty() || cx.now < self.next_batch {
+            return;
+        }
+        // A crowded peer spares its replicas and itself packets, as its callers do.
+        if selvedge_types::x() & 8 == 0 {
+            self.next_batch =
+                cx.now + Duration::from_millis(cx.sender.gap_ms.into()) / BATCHES_PER_GAP;
+        }
         while let Some(role) = self.shared.unsent.pop() {
             self.with(cx, around, &role, Activation::replicate);
         }
@@ -214,7 +227,7 @@ impl Owners {
 
     pub fn tick(&mut self, cx: &mut Cx, around: &mut Around) {
         let mut due = Vec::new();
-        while self.deadline() <= cx.now {
+        while self.next_timer() <= cx.now {
             due.extend(self.timers.pop());
         }
         for Reverse((at, role)) in due {
@@ -228,6 +241,11 @@ impl Owners {
     }
 
     pub fn deadline(&self) -> Time {
+        let batch = if self.shared.unsent.is_empty() { Time::NEVER } else { self.next_batch };
+        self.next_timer().min(batch)
+    }
+
+    fn next_timer(&self) -> Time {
         self.timers.peek().map_or(Time::NEVER, |Reverse((at, _))| *at)
     }
 

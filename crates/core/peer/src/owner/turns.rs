@@ -222,7 +222,9 @@ impl Activation {
             let known = from_caller.iter().find(|(peer, _)| *peer == member);
             known.map(|(_, ms)| Duration::from_millis(u64::from(*ms)) / 2)
         };
-        let Some(direct) = to_caller(me).filter(|_| pos.index > self.gate.commit) else {
+        // A crowded owner can't spare the packets.
+        let is_worth_it = pos.index > self.gate.commit && cx.sender.gap_ms == 0;
+        let Some(direct) = to_caller(me).filter(|_| is_worth_it) else {
             return pos;
         };
         let replicas = || {

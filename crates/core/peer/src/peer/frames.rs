@@ -1,6 +1,7 @@
 //! Checks each frame that arrives, and gives it to its machine or holds it back.
 
 use super::Parts;
+use crate::crowd::Crowd;
 use crate::detour::Outcome;
 use crate::door::Door;
 use crate::holding::Caller;
@@ -52,12 +53,14 @@ impl Parts {
             |version| holding.as_ref().is_some_and(|(it, _)| it.shelf.view.version() >= version);
         match envelope.protocol {
             Protocol::Request => {
+                self.crowd.on_request(from);
                 return Ok(self.on_request(cx, arrival, envelope.message()?, may_wait));
             }
             Protocol::Answer => match envelope.message()? {
                 answer if Door::is_for_door(&answer) => {
                     self.door.on_answer(cx, (from, sender), answer, body)
                 }
+                answer if Crowd::is_echo(&answer) => self.crowd.on_echo(cx.now, from, answer.op),
                 answer => self.router.on_answer(cx, (from, arrival.unsent), sender, answer, body),
             },
             Protocol::Hop => self.on_hop(cx, arrival, sender, envelope.message()?),

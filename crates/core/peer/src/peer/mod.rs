@@ -5,6 +5,7 @@ mod notices;
 
 use crate::Tuning;
 use crate::admission::{Admission, Pressure};
+use crate::crowd::Crowd;
 use crate::detour::Detours;
 use crate::door::Door;
 use crate::holding::{Contact, Holding};
@@ -98,6 +99,7 @@ pub(crate) struct Parts {
     /// How this process was admitted, until the disk is open and the data plane can be told.
     admitted: Option<Admitted>,
     pub admission: Admission,
+    pub crowd: Crowd,
     door: Door,
     pub detours: Detours,
     parking: Parking,
@@ -129,6 +131,7 @@ impl Peer {
             router,
             holding: None,
             admitted: None,
+            crowd: Crowd::default(),
             door,
             detours: Detours::default(),
             parking: Parking::default(),
@@ -198,18 +201,7 @@ impl Parts {
     fn handle(&mut self, cx: &mut Cx, input: Input) {
         match input {
             Input::Frame { from, access, frame, pressure: Pressure { arrived, unsent } } => {
-                self.admission.on_frame(cx.now, arrived);
-                if core::mem::replace(&mut cx.sender.bar, self.admission.bar()) == 0
-                    && cx.sender.bar > 0
-                {
-                    let waited = (cx.now - arrived).as_millis();
-                    self.warn(
-                        cx,
-                        format!(
-                            "overloaded: frames wait {waited} ms, so some requests are refused"
-                        ),
-                    );
-                }
+                self.publish_load(cx, arrived);
                 self.counters.frames += 1;
                 if access == Access::Peer {
                     self.detours.last_heard = Some(from);
@@ -252,6 +244,30 @@ impl Parts {
                 self.ask_to_leave(cx);
             }
         }
+    }
+
+    /// Sets the gap and the bar that go out on every frame.
+    fn publish_load(&mut self, cx: &mut Cx, arrived: Time) {
+        if let Some(view) = self.membership.view() {
+            self.crowd.on_frame(cx, view, arrived);
+        }
+        let wait = (cx.now - arrived).max(self.crowd.stubborn_delay());
+        self.admission.on_frame(cx.now, wait);
+        let (bar, gap_ms) =
+            (self.admission.bar(), self.crowd.gap(cx.now - arrived).as_millis() as u16);
+        if bar > 0 && cx.sender.bar == 0 {
+            let waited = wait.as_millis();
+            self.warn(
+                cx,
+                format!("overloaded: frames wait {waited} ms, so some requests are refused"),
+            );
+        } else if gap_ms > 0 && cx.sender.gap_ms == 0 {
+            self.warn(
+                cx,
+                "overloaded by many callers, who are asked to space their packets".into(),
+            );
+        }
+        cx.sender = Sender { bar, gap_ms, ..cx.sender };
     }
 
     fn on_link(&mut self, cx: &mut Cx, to: Endpoint, event: LinkEvent) {

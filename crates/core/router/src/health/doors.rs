@@ -26,7 +26,9 @@ impl Health {
 
     /// Whether the link to `peer` may be cut, so that only a door can reach it.
     pub fn is_cut_off(&self, now: Time, peer: PeerId) -> bool {
-        self.peers.get(&peer).is_some_and(|it| it.rescuer.is_some() || now - it.due > CUT_AFTER)
+        // A door would only bring a crowded peer more packets.
+        let is_silent = |record: &Peer| now - record.due > CUT_AFTER + 4 * record.gap(now);
+        self.peers.get(&peer).is_some_and(|record| record.rescuer.is_some() || is_silent(record))
     }
 
     /// A door to a peer that is cut off: the one that last reached it, or one of its own site.

@@ -4,6 +4,7 @@
 //! while two of its peers are and none has been heard since. Any answer ends that.
 
 mod doors;
+mod gaps;
 
 use alloc::vec::Vec;
 use selvedge_types::net::Lane;
@@ -17,11 +18,16 @@ pub(crate) const PING: u64 = 1 << 63;
 /// The round trip assumed for a site until one is measured.
 const UNMEASURED: Duration = Duration::from_millis(100);
 
-/// The least time between pings to a silent peer, and to the peers of a silent site.
-const PING_GAP: Duration = Duration::from_millis(250);
+/// The least time between pings to the peers of a silent site.
+const SITE_PING_GAP: Duration = Duration::from_micros(62_500);
 
-/// The least time between requests to a peer whose link has failed, until it answers.
+/// A peer whose answer is this long overdue, or whose link has failed, is on trial: it gets one
+/// request now and then until it answers.
+const TRIAL_AFTER: Duration = Duration::from_millis(100);
+
+/// The time between those requests, and between pings to one peer.
 const TRIAL_GAP: Duration = Duration::from_millis(250);
+const LONGEST_TRIAL_GAP: Duration = Duration::from_millis(1600);
 
 /// A site's round trip is measured again when it is this old.
 const STALE: Duration = Duration::from_secs(10);
@@ -80,8 +86,10 @@ struct Peer {
     uses: (u8, Time),
     /// The door that reached it when its own link did not.
     rescuer: Option<PeerId>,
-    /// While its link has failed and it has not answered since: when it may be sent a request.
-    next_trial: Option<Time>,
+    /// Whether its link has failed, and it has not answered since.
+    is_broken: bool,
+    /// When it may be sent a request, if it is on trial.
+    next_trial: Time,
     heard: Time,
     due: Time,
     next_ping: Time,
@@ -92,6 +100,18 @@ struct Peer {
     bar: (u16, Time),
     /// Until when the link to it counts as full.
     clogged_until: Time,
+    /// The gap on its last answer, and when the last packet under a gap left or will leave.
+    gap: Duration,
+    departure: Time,
+}
+
+impl Peer {
+    /// The time until its next trial. It grows with the silence, since a machine that is drowning
+    /// in packets can't say so.
+    fn trial_gap(&self, now: Time) -> Duration {
+        let silence = if self.is_broken { Duration::ZERO } else { now - self.due };
+        (2 * silence).clamp(TRIAL_GAP, LONGEST_TRIAL_GAP).max(self.gap(now))
+    }
 }
 
 /// Lower is better: down, then silent, then the expected time to an answer.
@@ -108,6 +128,9 @@ pub(crate) struct Health {
     deviation: Duration,
     /// No peer's bar counts after this.
     bars_until: Time,
+    /// No peer's gap counts after this.
+    gaps_until: Time,
+    held: gaps::Held,
     /// No peer is on trial after this.
     trials_until: Time,
     /// Hedges against queues that reads have not yet paid for, in reads.
@@ -130,7 +153,8 @@ impl Health {
             linked_until: Time(0),
             uses: (0, Time(0)),
             rescuer: None,
-            next_trial: None,
+            is_broken: false,
+            next_trial: Time(0),
             heard: Time(0),
             due: never,
             next_ping: Time(0),
@@ -138,6 +162,8 @@ impl Health {
             measured: Time(0),
             bar: (0, Time(0)),
             clogged_until: Time(0),
+            gap: Duration::ZERO,
+            departure: Time(0),
         };
         let record = self.peers.entry(peer).or_insert_with(|| fresh.clone());
         if record.since != since {
@@ -182,7 +208,7 @@ impl Health {
         let time = site.round_trip.unwrap_or(guess) * trips + lag;
         let rank = (!member.is_up(), silent || site_silent, time);
         if pingable && if unsure { site.next_ping <= now } else { silent_link || !reached } {
-            site.next_ping = now + PING_GAP / 4;
+            site.next_ping = now + SITE_PING_GAP;
             self.ping(cx, peer, member);
         }
         rank
@@ -198,7 +224,8 @@ impl Health {
     }
 
     fn ping(&mut self, cx: &mut Cx, peer: PeerId, member: &Member) {
-        self.peer(peer, member).next_ping = cx.now + PING_GAP;
+        let record = self.peer(peer, member);
+        record.next_ping = cx.now + record.trial_gap(cx.now);
         let ping = Request {
             op: OpId(PING | cx.now.0),
             epoch: ViewVersion(0),
@@ -212,11 +239,17 @@ impl Health {
     pub fn expect(&mut self, now: Time, peer: PeerId, member: &Member, due: Time, hopped: bool) {
         let handshake = self.round_trip(member.site).unwrap_or(UNMEASURED) * HANDSHAKE_ROUND_TRIPS;
         let record = self.peer(peer, member);
-        let on_trial = record.next_trial.as_mut().map(|next| *next = now + TRIAL_GAP).is_some();
+        let on_trial =
+            record.is_broken || now - record.due > TRIAL_AFTER && selvedge_types::x() & 2 == 0;
         let due = if hopped || due < record.linked_until { due } else { due + handshake };
         record.due = record.due.min(due);
         if on_trial {
-            self.trials_until = now + TRIAL_GAP;
+            record.next_trial = now + record.trial_gap(now);
+            // On the peer's own link, the request does a ping's work.
+            if !hopped {
+                record.next_ping = record.next_trial + TRIAL_GAP;
+            }
+            self.trials_until = now + LONGEST_TRIAL_GAP;
         }
         let site = self.site(member.site);
         let (first, first_peer) = site.first_due;
@@ -251,7 +284,8 @@ impl Health {
         });
         let limit = 4 * (self.lag + self.deviation) + Duration::from_millis(4);
         let record = self.peer(peer, member);
-        (record.due, record.heard, record.next_trial) = (Time::NEVER, now, None);
+        (record.due, record.heard) = (Time::NEVER, now);
+        (record.is_broken, record.next_trial) = (false, Time(0));
         let was_linked = now < record.linked_until;
         // A peer that wakes answers all the pings of its pause, which says nothing about load.
         if let Some(lag) = lag.filter(|_| was_linked && !is_pong).map(|lag| lag.min(limit)) {
@@ -314,15 +348,15 @@ impl Health {
     pub fn broke(&mut self, now: Time, peer: PeerId) -> bool {
         let Some(record) = self.peers.get_mut(&peer) else { return false };
         record.due = record.due.min(now);
-        if record.rescuer.is_none() {
-            record.next_trial.get_or_insert(now);
-        }
+        record.is_broken |= record.rescuer.is_none();
         true
     }
 
-    /// Whether the link to `peer` has failed, and another request is already trying a new one.
-    /// Any more would only wait on that link, and arrive all together.
-    pub fn is_on_trial(&self, now: Time, peer: PeerId) -> bool {
-        now < self.trials_until && self.peers.get(&peer).is_some_and(|it| Some(now) < it.next_trial)
+    /// Whether `peer` is on trial, and another request is already trying it. Any more would only
+    /// queue behind that one. A chunk to be `stored` waits only for a link, so that a peer that has
+    /// paused does not miss its copy.
+    pub fn is_on_trial(&self, now: Time, peer: PeerId, stored: bool) -> bool {
+        let waits = |record: &Peer| now < record.next_trial && (record.is_broken || !stored);
+        now < self.trials_until && self.peers.get(&peer).is_some_and(waits)
     }
 }

@@ -53,8 +53,11 @@ impl Get {
         }
         // Holders that the view calls down come last but are asked, since a minority's view is old.
         let mut ranked = run.by_rank(config.members());
-        // One that has not been asked goes before one that has already failed.
-        ranked.sort_by_key(|&(_, peer)| run.contacts.heard(peer).is_some());
+        // One that has not been asked goes before one that has already failed, and a crowded one
+        // goes last of its kind.
+        ranked.sort_by_key(|&((down, silent, _), peer)| {
+            (run.contacts.heard(peer).is_some(), down, silent, run.is_crowded(peer))
+        });
         for ((down, silent, _), peer) in ranked {
             if run.may_ask(peer, config.epoch) && !run.would_refuse(peer) {
                 run.counters.hedges += u64::from(!first);
@@ -71,9 +74,9 @@ impl Get {
     pub fn choose_cache(&self, run: &mut Run) -> Option<PeerId> {
         // Holders that are overloaded are spared any chunk that is read again and again.
         let now = run.cx.now;
-        let spares = self.heat >= LEAST_READS && run.health.knows_of_bars(now) && {
+        let spares = self.heat >= LEAST_READS && {
             let holders = run.view.slot(self.hash.slot(run.view.slot_count())).up;
-            holders.iter().any(|&peer| run.health.was_overloaded(now, peer))
+            holders.iter().any(|&peer| run.health.was_overloaded(now, peer) || run.is_crowded(peer))
         };
         let warmth = u64::from(self.heat / run.tuning.hot_reads.max(1)).max(spares.into());
         if warmth == 0 || run.view.roster_len() < CACHING_ROSTER {

@@ -19,7 +19,8 @@ use contacts::Heard;
 use selvedge_types::operation::{Done, Failure, Invocation, Operation, Order, Outcome, Topic};
 use selvedge_types::request::{Answer, Ask, CallId, Refusal, Say, check_key};
 use selvedge_types::{
-    Bytes, Duration, Generation, Hash, MAX_CHUNK_BYTES, MAX_MESSAGE_BYTES, OpId, PeerId, Time,
+    Bytes, Duration, Generation, Hash, MAX_CHUNK_BYTES, MAX_MESSAGE_BYTES, OpId, PeerId, RoleId,
+    Time,
 };
 
 #[derive(Clone, Debug)]
@@ -84,6 +85,15 @@ impl Task {
             Operation::Query(invocation) => Task::Query(query::Query { invocation, reading: None }),
             Operation::Order(order) => Task::Order(order),
             Operation::Inspect { peer, topic } => Task::Inspect(peer, topic),
+        }
+    }
+
+    /// The role that it is for, if any.
+    fn role(&self) -> Option<&RoleId> {
+        match self {
+            Task::Call(call) => Some(&call.invocation.role),
+            Task::Query(query) => Some(&query.invocation.role),
+            _ => None,
         }
     }
 

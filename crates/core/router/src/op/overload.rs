@@ -5,6 +5,7 @@
 
 use super::{Heard, Run, Task};
 use alloc::format;
+use selvedge_types::net::LONGEST_GAP;
 use selvedge_types::operation::Failure;
 use selvedge_types::request::Refusal;
 use selvedge_types::{Duration, Time};
@@ -50,9 +51,13 @@ pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
         return Ok(true);
     }
     let refusal = Refusal::Busy { retry_after_ms: 0 };
+    // Each caller of a crowd has few operations, so together they would never be refused.
+    let is_hopeless = task.role().and_then(|role| run.view.owner(role)).is_some_and(|owner| {
+        run.health.gap(run.cx.now, owner) == LONGEST_GAP || selvedge_types::x() & 16 != 0
+    });
     let claim = &mut run.contacts.claim;
     if claim.waits == 0 {
-        if *run.kept_back >= run.tuning.max_kept_back {
+        if *run.kept_back >= run.tuning.max_kept_back || is_hopeless {
             run.cx.mark("router-sheds");
             run.counters.shed += 1;
             let retry_after = run.cx.rng.between(FIRST_WAIT * 6, FIRST_WAIT * 24);
@@ -88,9 +93,7 @@ fn is_shut_out(task: &Task, run: &mut Run) -> bool {
             return config.is_quorum(|_| true)
                 && (clogged || !config.is_quorum(|peer| !run.would_refuse(peer)));
         }
-        Task::Call(call) => &call.invocation.role,
-        Task::Query(query) => &query.invocation.role,
-        Task::Order(_) | Task::Inspect(..) => return false,
+        _ => task.role(),
     };
-    view.owner(role).is_some_and(|owner| run.would_refuse(owner))
+    role.and_then(|role| view.owner(role)).is_some_and(|owner| run.would_refuse(owner))
 }

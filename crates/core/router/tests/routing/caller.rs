@@ -22,6 +22,7 @@ pub struct Caller {
     pub now: Time,
     /// What every answer says of its sender's load, and of its link's.
     pub bar: u16,
+    pub gap_ms: u16,
     pub unsent: usize,
     rng: Rng,
     out: Outputs,
@@ -52,8 +53,16 @@ impl Caller {
         let founding = Founding { fabric: FabricId(1), slots, members, declared: vec![], grace };
         let (view, mut rng) = (Arc::new(View::found(founding).unwrap()), Rng::new(1));
         let router = Router::new(&mut rng, Some("s0".into()), Tuning::default());
-        let mut caller =
-            Caller { router, view, now: Time(1), bar: 0, unsent: 0, rng, out: Outputs::default() };
+        let mut caller = Caller {
+            router,
+            view,
+            now: Time(1),
+            bar: 0,
+            gap_ms: 0,
+            unsent: 0,
+            rng,
+            out: Outputs::default(),
+        };
         caller.edit((0..peers).map(admit).collect());
         caller
     }
@@ -134,7 +143,12 @@ impl Caller {
 
     pub fn answer_with(&mut self, sent: &Sent, say: Say, body: Bytes) {
         let from = (self.view.endpoint(sent.to).unwrap(), self.unsent);
-        let sender = Sender { peer: Some(sent.to), view: self.view.version(), bar: self.bar };
+        let sender = Sender {
+            peer: Some(sent.to),
+            view: self.view.version(),
+            bar: self.bar,
+            gap_ms: self.gap_ms,
+        };
         let answer = Answer { op: sent.request.op, epoch: sent.request.epoch, say };
         let Some(door) = sent.door else {
             return self.act(|router, cx| router.on_answer(cx, from, sender, answer, body));

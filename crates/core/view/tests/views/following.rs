@@ -41,7 +41,7 @@ impl Pair {
     }
 
     fn show(&mut self) {
-        let sender = net::Sender { peer: None, view: self.ends[0].version(), bar: 0 };
+        let sender = net::Sender { peer: None, view: self.ends[0].version(), ..Default::default() };
         self.act(1, |follower, cx| follower.heard(cx, endpoint(0), sender));
     }
 

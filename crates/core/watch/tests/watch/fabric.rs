@@ -371,7 +371,7 @@ impl Fabric {
 
         let (node, mut out) = (&mut self.nodes[peer], Outputs::default());
         let (me, now) = (Some(PeerId(peer as u32)), node.read(self.now));
-        let sender = Sender { peer: me, view: node.view.version(), bar: 0 };
+        let sender = Sender { peer: me, view: node.view.version(), ..Default::default() };
         let probe = &Probe::default();
         let wall_ms = self.now.0 / 1_000_000;
         let cx = &mut Cx { now, wall_ms, sender, rng: &mut node.rng, probe, out: &mut out };

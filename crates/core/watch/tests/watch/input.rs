@@ -32,7 +32,7 @@ fn nonsense_and_answers_to_another_process_prove_nothing() {
                 WatchMessage::AccuseSite { site: SiteId(number as u16), as_of: version },
             ];
             for message in messages {
-                let sender = Sender { peer: Some(peer), view: version, bar: 0 };
+                let sender = Sender { peer: Some(peer), view: version, ..Default::default() };
                 fabric.inject(1, 0, Frame::new(sender, &message, Bytes::new()));
                 fabric.run(ms(1));
                 assert!(!fabric.has_majority(0), "{message:?}");

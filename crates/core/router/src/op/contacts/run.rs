@@ -5,7 +5,7 @@ use crate::allowance::Allowance;
 use crate::health::{BAR_LIFE, Health, Rank, WIDE_AREA};
 use crate::{Counters, Tuning};
 use arrayvec::ArrayVec;
-use selvedge_types::net::{Endpoint, Lane};
+use selvedge_types::net::{Endpoint, Frame, Lane, Outgoing};
 use selvedge_types::request::{Ask, Hop, Refusal, Request, RoundTrips};
 use selvedge_types::{
     Bytes, Cx, Duration, Generation, OpId, PeerId, SlotConfig, Time, ViewVersion,
@@ -38,6 +38,8 @@ pub(crate) struct Run<'a, 'b> {
     /// How many operations the router has.
     pub crowd: usize,
     pub id: u64,
+    /// Whether the operation stores a chunk.
+    pub stores: bool,
     /// When the operation wants its next pass.
     pub wake: Time,
     /// Whether a newer view might be what the operation is waiting for.
@@ -100,6 +102,11 @@ impl Run<'_, '_> {
         }
     }
 
+    /// Whether `peer` has asked its callers to space their packets.
+    pub fn is_crowded(&self, peer: PeerId) -> bool {
+        !self.health.gap(self.cx.now, peer).is_zero()
+    }
+
     /// Whether `peer` is silent or has failed this operation, and has no request of it.
     pub fn is_lost_on(&mut self, peer: PeerId) -> bool {
         self.contacts.heard(peer).map_or_else(|| self.rank(peer).1, |heard| heard == Heard::Failure)
@@ -125,7 +132,7 @@ impl Run<'_, '_> {
         }
         let now = self.cx.now;
         let is_rationed = self.needs_allowance(peer) && !self.allowance.has_some(now);
-        if !is_rationed && !self.health.is_on_trial(now, peer) {
+        if !is_rationed && !self.health.is_on_trial(now, peer, self.stores) {
             return true;
         }
         self.cx.mark(if is_rationed { "router-rations" } else { "router-awaits-trial" });
@@ -196,7 +203,11 @@ impl Run<'_, '_> {
         let work = if writes || as_owner { WORK + transfer } else { Duration::ZERO };
         // An overloaded peer is slow, not gone, and hedges and pings would only make it slower.
         let work = if self.health.was_overloaded(now, peer) { work + QUEUE_PATIENCE } else { work };
-        let overdue = now + (self.health.patience(member.site, self.tuning.hedge_slack) + work);
+        // A chunk fills packets by itself.
+        let sent = if body.is_empty() { self.health.book(now, peer) } else { now };
+        // A crowded peer is often a little late, and a hedge would crowd the next one too.
+        let work = work + self.health.gap(now, peer);
+        let overdue = sent + (self.health.patience(member.site, self.tuning.hedge_slack) + work);
 
         let tries = self.contacts.of(peer).map_or(1, |contact| contact.tries.saturating_add(1));
         let repeated = self.contacts.heard(peer) == Some(Heard::Nothing);
@@ -229,7 +240,7 @@ impl Run<'_, '_> {
             as_witness,
             attempt,
             tries,
-            sent: now,
+            sent,
             overdue,
             again,
             busy: false,
@@ -249,10 +260,12 @@ impl Run<'_, '_> {
         let (op, lane) =
             (OpId(self.id << ATTEMPT_BITS | u64::from(attempt)), Lane::for_body(&body));
         let request = Request { op, epoch, priority: self.contacts.claim.priority, ask };
-        match door.and_then(|door| self.view.endpoint(door)) {
-            Some(door) => self.cx.send_with(door, lane, &Hop::Out { to: peer, request }, body),
-            None => self.cx.send_with(Endpoint::Peer(member.address), lane, &request, body),
-        }
+        let sender = self.cx.sender;
+        let (to, frame) = match door.and_then(|door| self.view.endpoint(door)) {
+            Some(door) => (door, Frame::new(sender, &Hop::Out { to: peer, request }, body)),
+            None => (Endpoint::Peer(member.address), Frame::new(sender, &request, body)),
+        };
+        self.health.dispatch(self.cx, sent, Outgoing { to, lane, frame });
     }
 
     /// Records an answer that counts towards a quorum.
@@ -293,7 +306,8 @@ impl Run<'_, '_> {
                     self.health.want_link(self.cx, self.view, peer);
                 }
                 let measured = self.view.member(peer).and_then(|m| self.health.round_trip(m.site));
-                if let Some(time) = measured.filter(|_| !silent) {
+                // A reply that is handed over costs the owner and the replica more packets.
+                if let Some(time) = measured.filter(|_| !silent && !self.is_crowded(peer)) {
                     far |= time >= WIDE_AREA;
                     trips.push((peer, time.as_millis().try_into().unwrap_or(u16::MAX)));
                 }
