@@ -57,6 +57,12 @@ fn threads_change_nothing_when_a_split_site_shares_hosts() {
 }
 
 #[test]
+fn a_role_whose_packets_would_drown_its_hosts_is_served_in_fewer() {
+    let scenario = Scenario::parse(include_str!("../../../scenarios/hot-owner.toml")).unwrap();
+    assert_eq!(run(&scenario, 1).report.views, 0);
+}
+
+#[test]
 fn a_host_that_cannot_be_is_refused_by_name() {
     for (host, key) in [("cores = 0", "host.cores"), ("slowness_percent = [200, 100]", "[1]")] {
         let error = Settings::of(&scenario("peers = 3, sites = 1", host)).unwrap_err();

@@ -24,6 +24,7 @@ mod crowd;
 mod describe;
 mod detour;
 mod door;
+mod echoes;
 mod holding;
 mod levelling;
 #[cfg(test)]

@@ -9,7 +9,8 @@ use selvedge_types::net::Lane;
 use selvedge_types::operation::Topic;
 use selvedge_types::request::{Answer, Ask, Say};
 use selvedge_types::{
-    Cx, Generation, Hash, Now, PeerId, RoleId, SlotId, SmolStr, Standing, Time, ViewVersion,
+    Cx, Duration, Generation, Hash, Now, PeerId, RoleId, SlotId, SmolStr, Standing, Time,
+    ViewVersion,
 };
 use selvedge_view::View;
 use serde::Serialize;
@@ -101,6 +102,8 @@ pub struct Status {
     pub redundant: bool,
     /// The share of requests that it turns away for overload.
     pub shedding_percent: u32,
+    /// The time that it asks callers to leave between their packets, for overload.
+    pub gap_ms: u32,
     /// The members of the roster.
     pub peers: usize,
     /// Those of them that are up.
@@ -186,6 +189,7 @@ impl Parts {
             site: identity.site.clone(),
             majority: membership.has_majority(now),
             detours: self.detours.count(now),
+            gap_ms: self.crowd.gap(Duration::ZERO).as_millis() as u32,
             shedding_percent: (u32::from(self.admission.bar()) * 100).div_ceil(1 << 16),
             counters: self.counters,
             ..Status::default()

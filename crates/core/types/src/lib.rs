@@ -43,11 +43,3 @@ pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 /// A hash table with a fixed hasher. Its order replays, but depends on its history, so nothing
 /// that peers must agree on may follow that order.
 pub type Table<K, V> = hashbrown::HashMap<K, V, foldhash::fast::FixedState>;
-
-/// The variant under test, from `X` in the environment. Its bits: 1, no gaps; 2, no trials for silence;
-/// 4, no pings; 8, no batched replication; 16, pings raise the bar and callers refuse at once.
-pub static X: core::sync::atomic::AtomicU32 = core::sync::atomic::AtomicU32::new(0);
-/// Experiment.
-pub fn x() -> u32 {
-    X.load(core::sync::atomic::Ordering::Relaxed)
-}

@@ -216,13 +216,14 @@ impl Owners {
             return;
         }
         // A crowded peer spares its replicas and itself packets, as its callers do.
-        if selvedge_types::x() & 8 == 0 {
-            self.next_batch =
-                cx.now + Duration::from_millis(cx.sender.gap_ms.into()) / BATCHES_PER_GAP;
-        }
+
+        self.next_batch = cx.now + Duration::from_millis(cx.sender.gap_ms.into()) / BATCHES_PER_GAP;
+
         while let Some(role) = self.shared.unsent.pop() {
             self.with(cx, around, &role, Activation::replicate);
         }
+        // Records that waited for their batch may be on this peer's disk already.
+        self.on_durable(cx, around);
     }
 
     pub fn tick(&mut self, cx: &mut Cx, around: &mut Around) {

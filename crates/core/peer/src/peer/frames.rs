@@ -1,9 +1,9 @@
 //! Checks each frame that arrives, and gives it to its machine or holds it back.
 
 use super::Parts;
-use crate::crowd::Crowd;
 use crate::detour::Outcome;
 use crate::door::Door;
+use crate::echoes::Echoes;
 use crate::holding::Caller;
 use crate::parking::Arrival;
 use crate::{DetourMessage, ReplicationMessage};
@@ -60,7 +60,9 @@ impl Parts {
                 answer if Door::is_for_door(&answer) => {
                     self.door.on_answer(cx, (from, sender), answer, body)
                 }
-                answer if Crowd::is_echo(&answer) => self.crowd.on_echo(cx.now, from, answer.op),
+                answer if Echoes::is_pong(&answer) => {
+                    self.crowd.echoes.on_pong(cx.now, from, answer.op)
+                }
                 answer => self.router.on_answer(cx, (from, arrival.unsent), sender, answer, body),
             },
             Protocol::Hop => self.on_hop(cx, arrival, sender, envelope.message()?),

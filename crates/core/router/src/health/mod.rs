@@ -239,8 +239,7 @@ impl Health {
     pub fn expect(&mut self, now: Time, peer: PeerId, member: &Member, due: Time, hopped: bool) {
         let handshake = self.round_trip(member.site).unwrap_or(UNMEASURED) * HANDSHAKE_ROUND_TRIPS;
         let record = self.peer(peer, member);
-        let on_trial =
-            record.is_broken || now - record.due > TRIAL_AFTER && selvedge_types::x() & 2 == 0;
+        let on_trial = record.is_broken || now - record.due > TRIAL_AFTER;
         let due = if hopped || due < record.linked_until { due } else { due + handshake };
         record.due = record.due.min(due);
         if on_trial {

@@ -52,9 +52,10 @@ pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
     }
     let refusal = Refusal::Busy { retry_after_ms: 0 };
     // Each caller of a crowd has few operations, so together they would never be refused.
-    let is_hopeless = task.role().and_then(|role| run.view.owner(role)).is_some_and(|owner| {
-        run.health.gap(run.cx.now, owner) == LONGEST_GAP || selvedge_types::x() & 16 != 0
-    });
+    let is_hopeless = task
+        .role()
+        .and_then(|role| run.view.owner(role))
+        .is_some_and(|owner| run.health.gap(run.cx.now, owner) == LONGEST_GAP);
     let claim = &mut run.contacts.claim;
     if claim.waits == 0 {
         if *run.kept_back >= run.tuning.max_kept_back || is_hopeless {

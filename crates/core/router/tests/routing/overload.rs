@@ -1,11 +1,12 @@
 //! What a caller does about peers that are overloaded.
 
 use crate::caller::Caller;
+use crate::roles::call;
 use selvedge_router::Tuning;
-use selvedge_types::net::LinkEvent;
+use selvedge_types::net::{LONGEST_GAP, LinkEvent};
 use selvedge_types::operation::{Done, Failure, Operation};
 use selvedge_types::request::{Ask, Say};
-use selvedge_types::{Bytes, Duration, Hash, PeerId};
+use selvedge_types::{Bytes, Duration, Generation, Hash, PeerId};
 
 fn put(number: usize) -> Operation {
     Operation::Put { bytes: Bytes::copy_from_slice(&number.to_le_bytes()), fence: None }
@@ -88,4 +89,65 @@ fn a_full_link_holds_writes_back_until_it_is_forgotten() {
     caller.wait(600);
     caller.sent::<3>();
     assert!(caller.outcome().is_none());
+}
+
+/// Has the owner answer one call, with this gap and bar.
+fn spaced(gap: Duration, bar: u16) -> Caller {
+    let mut caller = Caller::warm(3, 3, 1);
+    (caller.gap_ms, caller.bar) = (gap.as_millis() as u16, bar);
+    caller.submit(call());
+    let [sent] = caller.sent();
+    caller.answer(&sent, Say::Reply { generation: Generation(1), result: Ok(Bytes::new()) });
+    assert!(matches!(caller.outcome(), Some(Ok(_))));
+    caller
+}
+
+#[test]
+fn requests_within_a_gap_leave_together_at_its_end_but_a_chunk_does_not_wait() {
+    let mut caller = spaced(Duration::from_millis(100), 0);
+    caller.wait(100);
+    caller.submit(call());
+    caller.sent::<1>();
+    for _ in 0..9 {
+        caller.wait(10);
+        caller.submit(call());
+    }
+    caller.submit(put(1));
+    caller.sent::<3>();
+    caller.wait(9);
+    caller.sent::<0>();
+    caller.wait(1);
+    caller.sent::<9>();
+}
+
+#[test]
+fn at_the_longest_gap_a_call_below_the_bar_is_refused_at_once() {
+    let refused = |gap| {
+        let mut caller = spaced(gap, u16::MAX);
+        caller.submit(call());
+        matches!(caller.outcome(), Some(Err(Failure::Refused { .. })))
+    };
+    assert!(refused(LONGEST_GAP) && !refused(LONGEST_GAP / 2));
+}
+
+#[test]
+fn a_silent_owner_is_tried_ever_more_seldom_and_the_backlog_follows_its_answer() {
+    let mut caller = spaced(Duration::ZERO, 0);
+    let mut sent = Vec::new();
+    for _ in 0..200 {
+        caller.submit(call());
+        caller.wait(20);
+        sent.extend(caller.drain());
+    }
+    // Those of the first half second, and four trials or so.
+    assert!((20..32).contains(&sent.len()), "{}", sent.len());
+    let mut done = 0;
+    for _ in 0..150 {
+        let reply = Say::Reply { generation: Generation(1), result: Ok(Bytes::new()) };
+        sent.iter().for_each(|sent| caller.answer(sent, reply.clone()));
+        done += std::iter::from_fn(|| caller.outcome()).filter(Result::is_ok).count();
+        caller.wait(1);
+        sent = caller.drain();
+    }
+    assert_eq!(done, 200);
 }

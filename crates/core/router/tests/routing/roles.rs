@@ -8,7 +8,7 @@ fn invocation(kind: &str) -> Invocation {
     Invocation { role: RoleId::new(kind, 0).unwrap(), method: "m".into(), args: Bytes::new() }
 }
 
-fn call() -> Operation {
+pub fn call() -> Operation {
     Operation::Call { invocation: invocation("list"), key: None }
 }
 

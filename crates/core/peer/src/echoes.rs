@@ -1,0 +1,84 @@
+//! Measures how long packets queue on their way in and out of this machine.
+//!
+//! That queue lies in the kernel, a tunnel or the hypervisor, where no process can see it. So the
+//! peer pings a few others, and takes a delay that nearly all of them show for its own.
+
+use arrayvec::ArrayVec;
+use selvedge_types::net::{Endpoint, Lane};
+use selvedge_types::request::{Answer, Ask, Request};
+use selvedge_types::{Cx, Duration, OpId, PeerId, Time, ViewVersion};
+use selvedge_view::View;
+
+/// How many peers are pinged. One of so many may be prompt, as one on the same machine is.
+const PEERS: usize = 5;
+/// Each is replaced within this time, since it may have stopped or its route may have changed.
+const LIFE: Duration = Duration::from_secs(20);
+/// Marks the ids of these pings. The other bits are the time at which one was sent.
+const ECHO: u64 = 7 << 61;
+
+/// A peer that is pinged, one ping at a time.
+struct Echo {
+    to: Endpoint,
+    until: Time,
+    /// When the ping that is on its way was sent.
+    sent: Option<Time>,
+    shortest: Option<Duration>,
+    /// How much longer than the shortest the last ping took.
+    delay: Duration,
+}
+
+#[derive(Default)]
+pub struct Echoes(ArrayVec<Echo, PEERS>);
+
+impl Echoes {
+    pub fn is_pong(answer: &Answer) -> bool {
+        answer.op.0 & ECHO == ECHO
+    }
+
+    /// Pings each of the peers that has answered its last ping.
+    pub fn ping(&mut self, cx: &mut Cx, view: &View) {
+        let now = cx.now;
+        for _ in self.0.len()..PEERS {
+            let peer = PeerId(cx.rng.below(view.id_limit() as u64) as u32);
+            if let Some(to) = view.endpoint(peer)
+                && view.is_up(peer)
+                && Some(peer) != cx.sender.peer
+                && self.0.iter().all(|echo| echo.to != to)
+            {
+                let until = now + cx.rng.between(LIFE / 4, LIFE);
+                self.0.push(Echo { to, until, sent: None, shortest: None, delay: Duration::ZERO });
+            }
+        }
+        let ping =
+            Request { op: OpId(ECHO | now.0), epoch: ViewVersion(0), priority: 0, ask: Ask::Ping };
+        for echo in self.0.iter_mut().filter(|echo| echo.sent.is_none()) {
+            echo.sent = Some(now);
+            cx.send(echo.to, Lane::Control, &ping);
+        }
+    }
+
+    pub fn on_pong(&mut self, now: Time, from: Endpoint, op: OpId) {
+        if let Some(echo) = self.0.iter_mut().find(|echo| echo.to == from)
+            && let Some(sent) = echo.sent.take_if(|sent| ECHO | sent.0 == op.0)
+        {
+            let shortest = echo.shortest.map_or(now - sent, |it| it.min(now - sent));
+            (echo.shortest, echo.delay) = (Some(shortest), now - sent - shortest);
+        }
+    }
+
+    pub fn forget_pings(&mut self) {
+        self.0.iter_mut().for_each(|echo| (echo.sent, echo.delay) = (None, Duration::ZERO));
+    }
+
+    /// The delay that the last pings met, or those on their way already have.
+    pub fn delay(&mut self, now: Time) -> Duration {
+        self.0.retain(|echo| now < echo.until);
+        let delay = |echo: &Echo| {
+            let waited = echo.sent.map_or(Duration::ZERO, |sent| now - sent);
+            Some(echo.delay.max(waited.saturating_sub(echo.shortest?)))
+        };
+        let mut delays: ArrayVec<_, PEERS> = self.0.iter().filter_map(delay).collect();
+        delays.sort_unstable();
+        if delays.len() < 2 { Duration::ZERO } else { delays[delays.len() / PEERS] }
+    }
+}
