@@ -118,6 +118,11 @@ The same kind of reading of the real file layer, which the simulator never runs,
   that landed under the next process would share a number with that one's first, and replay skips the second
   of two. Each change now holds the lock until it has ended.
 
+The sweep had missed these because its reads never failed. With `flaky_reads`, where each place of a file fails at
+most once, 22 of the first 542 seeds failed. A scan counted its three tries over a whole segment, so scattered
+errors blanked the peer, and one failed read of a body gave it up as rotten. With the tries counted for each read,
+and given to bodies too, 2,500 such seeds passed. Reads that keep failing are still tested only in the store.
+
 Two bugs first planted here (hiding damage, and taking a silent holder for one with no body) were
 not caught by sweeps of 389 seeds. A sweep damages one disk, and both need a second loss to matter. Ordinary
 tests check those two behaviours, and the planted ones are now an ignored failed sync and a trusted page cache.

@@ -27,6 +27,8 @@ pub struct Settings {
     pub drift_ppm: u32,
     /// Whether a power cut may keep a later unsynced sector and lose an earlier one.
     pub reordered_writes: bool,
+    /// One read in four fails, but only once at each place of a file.
+    pub flaky_reads: bool,
     /// Whether a cut resets links and refuses dials, as some firewalls do, or drops packets.
     pub cuts_refuse: bool,
     /// How many courier roles test messages, timers and fenced writes.
@@ -122,6 +124,7 @@ impl Default for Settings {
             drift_ppm: 100,
             cuts_refuse: false,
             reordered_writes: false,
+            flaky_reads: false,
             couriers: 0,
             upgrade: false,
             twin: false,

@@ -32,7 +32,7 @@ pub const PLANTED: &[&str] = &[
     "segment-trusts-page-cache",
 ];
 
-/// How often a start tries a read before it calls the file damaged.
+/// How often a read is tried before its bytes count as damaged.
 const READ_TRIES: u8 = 3;
 
 /// Why a file operation did not give what was asked for.

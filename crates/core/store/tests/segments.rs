@@ -26,7 +26,7 @@ fn churn(rig: &mut Rig, held: &mut BTreeSet<u64>, wanted: &mut BTreeSet<u64>) {
         match rig.bench.rng.below(64) {
             0 => rig.bench.disk.failing_syncs = 1,
             1 => rig.bench.disk.full = rig.bench.rng.one_in(3),
-            2 => rig.bench.disk.failing_reads = 1,
+            2 => rig.bench.disk.failing_reads = 1 + rig.bench.rng.below(6) as u32,
             3 | 4 => {
                 rig.store.drop_slot(&mut rig.bench.cx(), name.slot(SLOTS));
                 let stays = |other: &u64| chunk(*other).0.slot(SLOTS) != name.slot(SLOTS);
@@ -86,6 +86,18 @@ fn acknowledged_chunks_survive_crashes_failures_drops_and_compaction() {
         assert_eq!(rig.bench.disk.files().count(), 0, "seed {seed} left files behind");
         assert!(rig.store.is_idle() && rig.store.deadline() == Time::NEVER);
     }
+}
+
+#[test]
+fn a_body_is_given_up_only_after_three_failed_reads() {
+    let mut rig = drawn(0);
+    assert!(rig.keep(0));
+    rig.bench.disk.failing_reads = 2;
+    assert!(rig.reads_back(0));
+    assert_eq!(rig.store.stats().rotten, 0);
+    rig.bench.disk.failing_reads = 3;
+    assert!(!rig.reads_back(0));
+    assert_eq!(rig.store.stats().rotten, 1);
 }
 
 #[test]

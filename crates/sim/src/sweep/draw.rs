@@ -89,6 +89,7 @@ fn settings(rng: &mut Rng, seed: u64) -> Settings {
         jitter_percent: rng.pick(&[0, 4, 4, 30, 100]),
         drift_ppm: rng.pick(&[0, 100, 10_000]),
         reordered_writes: rng.one_in(4),
+        flaky_reads: rng.one_in(6),
         couriers: rng.pick(&[0, 2, 3]),
         upgrade: rng.one_in(4),
         twin: rng.one_in(8),

@@ -47,7 +47,7 @@ const LOAD_CHANGES: [Change<Load>; 7] = [
     |load| _ = load.chunk_sizes.pop_last(),
 ];
 
-const SETTINGS_CHANGES: [Change<Settings>; 12] = [
+const SETTINGS_CHANGES: [Change<Settings>; 13] = [
     |settings| settings.upgrade = false,
     |settings| settings.twin = false,
     |settings| settings.heaviest = 1,
@@ -56,6 +56,7 @@ const SETTINGS_CHANGES: [Change<Settings>; 12] = [
     |settings| settings.tuning = None,
     |settings| settings.rare = None,
     |settings| settings.reordered_writes = false,
+    |settings| settings.flaky_reads = false,
     |settings| settings.cpu_cost_percent = Settings::default().cpu_cost_percent,
     |settings| settings.sync_us = Settings::default().sync_us,
     |settings| settings.jitter_percent = Settings::default().jitter_percent,

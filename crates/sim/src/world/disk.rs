@@ -5,7 +5,8 @@ use super::files::Files;
 use crate::Settings;
 use selvedge_scenario::nominal_len;
 use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskReply, DiskRequest};
-use selvedge_types::{Bytes, Rng};
+use selvedge_types::{Bytes, Rng, SmolStr};
+use std::collections::BTreeSet;
 
 const ACCESS: Nanos = 60 * MICROSECOND;
 
@@ -14,7 +15,7 @@ struct Pending {
     done: Nanos,
     request: DiskRequest,
     /// A read takes its bytes as it starts, since its size decides how long it takes.
-    read: Option<Bytes>,
+    read: Option<Result<Bytes, DiskError>>,
 }
 
 /// A change takes effect when it completes, or in part when its process dies.
@@ -28,6 +29,8 @@ pub struct Disk {
     pub failing: u64,
     /// Some of it has rotted, so what it holds is no longer what its peer wrote.
     pub rotten: bool,
+    /// The files and offsets at which a flaky read has failed.
+    misread: BTreeSet<(SmolStr, u64)>,
     pending: Vec<Pending>,
     started: u64,
     /// When the bytes queued so far will have been moved.
@@ -56,8 +59,12 @@ impl Disk {
             }
             DiskOp::Read { file, offset, len } => {
                 let range = *offset..offset.saturating_add(u64::from(*len));
-                let size;
-                (read, size) = self.files.0.get(file).map(|file| file.read_sized(range)).unzip();
+                let (data, size) = self.files.0.get(file).map(|it| it.read_sized(range)).unzip();
+                let fails = settings.flaky_reads
+                    && rng.one_in(4)
+                    && self.misread.insert((file.clone(), *offset));
+                let failure = || DiskError::Failed("the read failed: input/output error".into());
+                read = data.map(|data| if fails { Err(failure()) } else { Ok(data) });
                 (size.unwrap_or(0), false)
             }
             DiskOp::List { .. } => (0, false),
@@ -109,7 +116,7 @@ impl Disk {
         let place = self.pending.iter().position(|pending| pending.id == id)?;
         let Pending { request: DiskRequest { tag, op }, read, .. } = self.pending.remove(place);
         let result = match read {
-            Some(bytes) => Ok(DiskReply::Data(bytes)),
+            Some(read) => read.map(DiskReply::Data),
             None => self.apply(op, tag.area, false, rng),
         };
         Some(DiskDone { tag, result })

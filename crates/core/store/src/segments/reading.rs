@@ -24,6 +24,7 @@ pub(super) struct Read<T> {
     name: Hash,
     place: Place,
     purpose: Purpose<T>,
+    failures: u8,
 }
 
 impl<T> Segments<T> {
@@ -36,9 +37,14 @@ impl<T> Segments<T> {
     }
 
     pub(super) fn read_at(&mut self, cx: &mut Cx, name: Hash, place: Place, purpose: Purpose<T>) {
+        self.start_read(cx, Read { name, place, purpose, failures: 0 });
+    }
+
+    fn start_read(&mut self, cx: &mut Cx, read: Read<T>) {
+        let place = read.place;
         let (offset, len) = place.body.map_or((0, 0), |body| (body.offset.into(), body.len));
         let op = DiskOp::Read { file: File::Data.name(place.segment), offset, len };
-        self.jobs.start(cx, Job::Read(Read { name, place, purpose }), op);
+        self.jobs.start(cx, Job::Read(read), op);
     }
 
     pub(super) fn on_read(
@@ -47,7 +53,11 @@ impl<T> Segments<T> {
         read: Read<T>,
         result: Result<DiskReply, DiskError>,
     ) {
-        let Read { name, place, purpose } = read;
+        let failures = read.failures + 1;
+        if matches!(result, Err(DiskError::Failed(_))) && failures < crate::READ_TRIES {
+            return self.start_read(cx, Read { failures, ..read });
+        }
+        let Read { name, place, purpose, .. } = read;
         let is_good = |bytes: &Bytes| match &purpose {
             Purpose::Serve(_) => place.body.is_some_and(|body| body.len as usize == bytes.len()),
             Purpose::Compare(_, expected) => bytes == expected,

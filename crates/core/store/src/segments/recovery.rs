@@ -112,7 +112,7 @@ impl Recovery {
             }
             Ok(DiskReply::Data(bytes)) => match self.parse(cx, &mut scan, &bytes) {
                 Step::Foreign => return,
-                Step::Read => return scan.read(cx, jobs),
+                Step::Read => return Scan { failures: 0, ..scan }.read(cx, jobs),
                 Step::End => {
                     if cx.bug("segment-trusts-page-cache") {
                         scan.proven.append(&mut scan.last);
