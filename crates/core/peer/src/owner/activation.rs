@@ -228,11 +228,21 @@ impl Activation {
         self.advance(cx, around, shared);
     }
 
+    pub fn on_proof(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
+        match self.phase {
+            Phase::Running => self.commit(cx, around, shared),
+            _ => self.advance(cx, around, shared),
+        }
+    }
+
     /// Releases whatever a quorum now has.
     fn commit(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
         let Some(config) = config(around.shelf, self.slot) else { return };
         let first = self.gate.commit == 0;
-        if self.gate.advance(cx, config, self.generation) {
+        // Answers may come long after the proof that let the role run, even through a one-way cut.
+        if first && !around.contact.majority {
+            shared.unproven.insert(self.role.clone());
+        } else if self.gate.advance(cx, config, self.generation) {
             if first {
                 cx.emit(Event::Activated { role: self.role.clone(), generation: self.generation });
             }

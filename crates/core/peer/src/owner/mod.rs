@@ -182,7 +182,7 @@ impl Owners {
 
     pub fn on_proof(&mut self, cx: &mut Cx, around: &mut Around) {
         for role in core::mem::take(&mut self.shared.unproven) {
-            self.with(cx, around, &role, Activation::advance);
+            self.with(cx, around, &role, Activation::on_proof);
         }
     }
 
