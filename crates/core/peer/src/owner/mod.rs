@@ -50,6 +50,8 @@ struct Shared {
 
 pub struct Owners {
     active: Table<RoleId, Box<Activation>>,
+    /// How many of them act as the owner.
+    acting: usize,
     /// Roles whose first call came before their slot could vouch, so that no replica names them.
     unborn: Table<SlotId, Vec<RoleId>>,
     /// An entry counts only while it equals its activation's `armed`.
@@ -64,7 +66,7 @@ impl Owners {
         let (unsent, syncing, unproven, round_trips, effects) = Default::default();
         let shared = Shared { registry, unsent, syncing, unproven, round_trips, effects };
         let (active, unborn, timers) = Default::default();
-        Owners { active, unborn, timers, next_batch: Time(0), shared }
+        Owners { active, acting: 0, unborn, timers, next_batch: Time(0), shared }
     }
 
     /// Gives the role's activation an input, if it has one, and sets its timer afterwards.
@@ -76,8 +78,10 @@ impl Owners {
         input: impl FnOnce(&mut Activation, &mut Cx, &mut Around, &mut Shared),
     ) {
         let Some(activation) = self.active.get_mut(role) else { return };
+        self.acting -= acts(activation);
         activation.check_seal(cx, around, &mut self.shared);
         input(activation, cx, around, &mut self.shared);
+        self.acting += acts(activation);
         let deadline = activation.deadline();
         if deadline < activation.armed {
             activation.armed = deadline;
@@ -111,11 +115,14 @@ impl Owners {
 
     pub fn on_view(&mut self, cx: &mut Cx, around: &mut Around, skipped: bool) {
         for (_, mut activation) in self.active.extract_if(|role, _| !owns(around.shelf, role)) {
+            self.acting -= acts(&activation);
             activation.end(cx, around.shelf);
         }
         for role in self.active.keys().cloned().collect::<Vec<_>>() {
             if let Some(activation) = self.active.get_mut(&role) {
+                self.acting -= acts(activation);
                 activation.on_view(cx, around, &mut self.shared, skipped);
+                self.acting += acts(activation);
             }
             self.with(cx, around, &role, Activation::advance);
         }
@@ -257,8 +264,8 @@ impl Owners {
 
     /// How many roles the peer acts as the owner of, and how many more it is activating.
     pub fn counts(&self) -> (usize, usize) {
-        let acting = self.active.values().filter(|it| it.acting().is_some()).count();
-        (acting, self.active.len() - acting)
+        debug_assert_eq!(self.acting, self.active.values().map(|it| acts(it)).sum::<usize>());
+        (self.acting, self.active.len() - self.acting)
     }
 
     /// Whether a declared role is still being activated. Others start all day, as calls name them.
@@ -266,6 +273,11 @@ impl Owners {
         let mut starting = self.active.values().filter(|it| it.acting().is_none());
         starting.any(|it| shelf.view.declared_in(it.slot).any(|role| role == it.role))
     }
+}
+
+/// What the activation adds to the count of those that act.
+fn acts(activation: &Activation) -> usize {
+    activation.acting().is_some().into()
 }
 
 fn owns(shelf: &Shelf, role: &RoleId) -> bool {
