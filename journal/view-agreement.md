@@ -145,6 +145,4 @@ Sweep seed 20,085,754 put 112 peers on 8 slow cores, and roles waited 43 and 50 
 patience, so each late answer doubled the ranks that a petitioner greeted: 16,674 petitions went unanswered. Petitions that
 are not urgent now get the watch's allowance for overload. That scenario failed 9 of 24 seeds before, and fails none of 48.
 
-Seed 20,027,073 still fails, as do 21 of 24 seeds of its scenario, and giving the allowance to every petition did not help (23 of 24).
-Its 262 peers run at a fiftieth of the usual speed, and ask for up to two and a half times the 8 cores that they have. Views
-come 4 to 60 s apart, so it misses the minute allowed for recovery. No answer is wrong.
+The rules of these three sections were later replaced by [one for patience and one for width](slow-fabrics.md#one-rule-for-patience-and-one-for-width).

@@ -312,14 +312,15 @@ mod tests {
         let (sender, rng, out) = (Default::default(), &mut rng, &mut out);
         let cx = &mut Cx { now: Time(0), wall_ms: 0, sender, rng, probe: &probe, out };
         let (mut courier, mut desk, tuning) = (Courier::new(0), Desk::new(), Tuning::default());
-        let dated = Dated { view: view.version(), ask: admit(139, 2) };
+        let me = view.succession()[139];
+        let dated = Dated { view: view.version(), ask: admit(me.0 as u16, 2) };
         desk.add(cx.now, &view, dated, Origin::Own, &tuning);
         let (mut dials, mut tried) = (VecDeque::new(), BTreeSet::new());
         while cx.now < Time(0) + Duration::from_secs(15) {
             while let Some((_, to)) = dials.pop_front_if(|(ends, _)| *ends <= cx.now) {
                 courier.on_unreachable(cx.now, to, LinkEvent::Broken);
             }
-            courier.run(cx, &view, Some(PeerId(139)), &mut desk, &tuning, Duration::ZERO);
+            courier.run(cx, &view, Some(me), &mut desk, &tuning, Duration::ZERO);
             for send in cx.out.sends.drain(..) {
                 let Endpoint::Peer(to) = send.to else { unreachable!() };
                 dials.push_back((cx.now + dial_time, to));

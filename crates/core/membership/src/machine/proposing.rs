@@ -88,13 +88,15 @@ impl Membership {
                 planner.wish(cx.now, view, peer, wish);
             }
         }
-        if self.lead.fanout.is_some() || !self.lead.planned.is_empty() {
+        let is_bidding = self.lead.fanout.is_some() || !self.lead.planned.is_empty();
+        // A group that has yet to take the last view would only fall further behind.
+        if is_bidding || !self.spreads.is_empty() || self.presence.ending != Ending::No {
             return Time::NEVER;
         }
-        if planner.deadline() <= cx.now && self.presence.ending == Ending::No {
+        if planner.deadline() <= cx.now {
             self.lead.planned = planner.plan(cx, view);
         }
-        if self.presence.ending == Ending::No { planner.deadline() } else { Time::NEVER }
+        planner.deadline()
     }
 
     /// Adopts the change that this peer got chosen, and tells everyone.

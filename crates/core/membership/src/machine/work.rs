@@ -64,7 +64,7 @@ impl Membership {
             due = due.min(self.seek_return(cx, &view)).min(self.bid_farewell(cx, &view));
             let (id, allowance) = (self.presence.id, self.watch.allowance());
             self.courier.run(cx, &view, id, &mut self.desk, &self.tuning, allowance);
-            due = due.min(self.propose(cx, &view)).min(self.press_decisions(cx));
+            due = due.min(self.press_decisions(cx)).min(self.propose(cx, &view));
             due = due.min(self.relay.deadline()).min(self.desk.sweep_at);
             due = due.min(self.courier.deadline());
         }

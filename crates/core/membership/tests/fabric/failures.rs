@@ -90,6 +90,30 @@ fn a_proposer_that_reaches_only_a_minority_gets_help() {
 }
 
 #[test]
+fn a_proposer_does_not_wait_for_a_rival_that_has_given_up() {
+    let mut world = World::running(5, 5, 1);
+    let ranks: Vec<_> = world.view(0).succession().iter().map(|peer| peer.0 as usize).collect();
+    let declare = |n: usize| Order::DeclareRoles { kind: format!("k{n}").into(), count: 1 };
+    let order = |world: &mut World, n: usize, rank: usize| {
+        world.with(ranks[rank], |machine, cx| machine.wish(cx, Wish::Order(declare(n))));
+    };
+    let has = |world: &World, n: usize| world.view(ranks[4]).has_order(&declare(n)) == Ok(true);
+    // After a write this slow, the first rank gives any rival over 12 s.
+    world.hosts[ranks[0]].disk_delay = ms(3000);
+    order(&mut world, 0, 0);
+    world.run(ms(20_000));
+    world.hosts.iter_mut().for_each(|host| host.disk_delay = host.disk_delay.max(ms(500)));
+
+    // It bids, and is paused for long enough that the second rank outbids it.
+    order(&mut world, 1, 0);
+    world.hosts[ranks[2]].disk_delay = ms(2000);
+    world.run(ms(1));
+    world.pause(ranks[0], ms(600));
+    order(&mut world, 2, 1);
+    world.until(ms(9000), |world| has(world, 1) && has(world, 2));
+}
+
+#[test]
 fn a_second_copy_does_not_displace_a_running_peer() {
     let mut world = World::running(6, 5, 2);
     let copy = world.add_host();

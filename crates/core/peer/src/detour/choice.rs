@@ -85,16 +85,15 @@ fn candidates(
     let slots = view.slots_of(me).take(SLOTS_SEARCHED).map(|slot| view.slot(slot));
     let mut shared = slots.filter(|slot| slot.holders.contains(&target));
     let fellow = shared.find_map(|slot| slot.holders.iter().copied().find(is_fit));
-    let mut draw = |peers: &[PeerId]| {
-        let start = rng.below(peers.len().max(1) as u64) as usize;
-        peers[start..].iter().chain(&peers[..start]).copied().find(is_fit)
-    };
-    let nearby = view.member(target).and_then(|member| draw(view.site_members(member.site)));
-    let anyone = draw(&view.succession()[..view.up_count()]);
-
     let mut found = ArrayVec::new();
-    for peer in [fellow, known[0], known[1], nearby, anyone].into_iter().flatten().filter(is_fit) {
+    for peer in [fellow, known[0], known[1]].into_iter().flatten().filter(is_fit) {
         found.extend((!found.contains(&peer)).then_some(peer));
+    }
+    let nearby = view.member(target).map_or(&[][..], |member| view.site_members(member.site));
+    for peers in [nearby, &view.succession()[..view.up_count()]] {
+        let (before, after) = peers.split_at(rng.below(peers.len().max(1) as u64) as usize);
+        let drawn = after.iter().chain(before).find(|it| is_fit(it) && !found.contains(*it));
+        found.extend(drawn.copied());
     }
     found
 }

@@ -137,11 +137,13 @@ impl View {
                 let rank = |&peer: &PeerId| {
                     let member = self.member(peer)?;
                     let class = (!member.is_up(), Some(peer) != self.proposer(), member.stalled);
-                    Some((class, member.since, peer, Some(member.site) != home))
+                    // Peers with nearby ids may share a machine, which could not serve all first ranks.
+                    let spread = peer.0.reverse_bits();
+                    Some((class, member.since, spread, peer, Some(member.site) != home))
                 };
                 let mut site: Vec<_> = peers.iter().filter_map(rank).collect();
                 site.sort_unstable();
-                for (turn, (class, _, peer, away)) in site.into_iter().enumerate() {
+                for (turn, (class, _, _, peer, away)) in site.into_iter().enumerate() {
                     ranked.push((class, turn, away, peers.len(), peer));
                 }
             }

@@ -1,0 +1,66 @@
+# Fabrics on machines that are far too slow
+
+## The problem
+
+Two sweep seeds in 500,000 missed a time limit, with no wrong answer.
+
+In seed 20,027,073, 262 peers share 8 cores at a fiftieth of their speed. Half restart and 32 die, and 21 of 24 seeds of that
+scenario did not recover within a minute. We had put that down to the machine, which was asked for 2.5 times its cores. That was wrong.
+The idle fabric takes about half of them, and the rest was work that the trouble itself had caused.
+
+A message costs that machine about 0.6 ms and a new link 30 ms, so it can open some 270 links a second. Counting new links
+by the first message on each, in `--log all`, showed where the time went. In the 30 s after the restart, 4,300 of 7,500 were
+searches for detours, to peers that were dead or merely late.
+
+## What fed the overload
+
+Each row was switched on and off in one build. Later rows come from a sweep that kept only drawn scenarios with over 100 peers
+on one 8-core machine, and with slow handlers or 10 ms handshakes. About 5 seeds in 100,000 are such. After the first three rows, 8 of 300 of them failed.
+
+| Work | How it fed the overload | Now |
+|---|---|---|
+| Detour searches | 16 at once on each peer, with up to 8 strangers each | An overloaded peer searches over standing links |
+| Housekeeping | A view each 2 s, and each took a second of the whole machine. Proofs lapsed, so nobody accused the dead. | It rests for five times a view's delay |
+| Petitions | A process measured its own lateness only once it was admitted | It does from its start |
+| A client's keeper | It dialled every peer, however late it ran | It rests for eight times its lateness |
+| Stand-in provers | Each new one dialled every group: 100 provers for 24 groups | An overloaded peer only lends, unless it is its group's prover |
+| Relays and rivals | Fixed timeouts chose new relays, each of which dialled its group | They get the watch's allowance |
+| The first ranks | They had adjacent ids, so every judge and gatherer shared one core | Ranks stride through the ids |
+
+| The seed's scenario, with the new petitions | Failing of 18 seeds |
+|---|---|
+| Searches over standing links, and housekeeping that rests for three times what a view took | 0 |
+| That rest alone | 7 |
+| Those searches, and housekeeping that waits for the proposer's allowance | 5 |
+| The first, and lateness allowed for up to 4 s in place of 0.4 s | 0, but runs were 10 s longer |
+
+The rest counts only what a view takes beyond 250 ms, and the lesser of the last two, so a healthy fabric keeps its pace.
+
+On hosts of 12 peers, one slow host could stay seconds behind while the others decided views promptly, so that no moment had one view.
+Housekeeping now also waits until every group has acknowledged the last view. In three such scenarios, that took failures from 7 of 36 seeds to 1.
+
+Waiting was a fault too. At that seed's founding nobody proposed for 25 s: the first rank had been outbid, and gave its rival as
+long as the contest had lasted. The rival had meanwhile handed its asks to the first rank. It now says so. On slow disks
+the same wait was up to 16 s in fabrics of any size.
+
+## One rule for patience and one for width
+
+Three earlier failures had each left a rule in the search for a proposer: patience that doubled above 128 members, a memory of dead ranks,
+and an allowance below 128. Width doubled with silence, and grew with failed dials as well. But silence says nothing of whether a rank is
+slow or dead, and a failed dial does. So silence now only lengthens patience, in proportion to the roster, and only failed dials widen the search.
+
+| `the-dead-hold-the-first-ranks.toml` | The dead are marked down, median and most |
+|---|---|
+| Four rules, 200 seeds | 36 s, 50 s |
+| Two rules, 100 seeds | 30 s, 44 s |
+
+The price is that a run of paused first ranks is passed one at a time, at 450 ms each in a small fabric.
+
+## A role that waited for other slots' chunks
+
+In seed 20,328,201 a role waited 48 s, and we had blamed the planner's pace. Its move had begun in time. The incoming holder
+fetched bodies in order of slot, at 256 KiB a round trip, and the role's incomplete slot was the last. Incomplete slots now go first. In 12
+seeds of that scenario, the longest gap fell from 50 s to 25 s at the median, and failures from 2 to none.
+
+Ending such a move once names and logs are pooled would be quicker still. It is not built, since the stand-in that makes way may hold
+one of a chunk's two copies.
