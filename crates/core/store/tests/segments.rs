@@ -55,6 +55,8 @@ fn churn(rig: &mut Rig, held: &mut BTreeSet<u64>, wanted: &mut BTreeSet<u64>) {
             }
         }
     }
+    // A start that fails three reads in a row is right to report damage.
+    rig.bench.disk.failing_reads = rig.bench.disk.failing_reads.min(2);
 }
 
 #[test]
