@@ -112,9 +112,63 @@ use up the waker and leave the next result waiting. It had about 0.5% to gain.
 The cost is about 90 µs for each switch, and two of the five switches are for frames that the protocols need. What
 lowers it is load: one build took 360 to 490 µs while the busy machine was saturated, and 590 to 700 while it was not.
 
-## The end result is a loss
+## A loss, and its cause
 
 `46cbf15` and `c25b401` ran the whole main job in turn on the quiet machine. The peers took 267, 272 and 252 s of CPU against
-244, 251 and 239. So the frames saved here are outweighed by something among the many changes in between, which was
-not found. Busy peers' reads of 64 KiB also fell, from 19,300 to 14,900 a core-second. One suspect there is the helpers that
-[send for a busy loop](requests-per-core.md#threads-that-help-to-send). The next step is to bisect, with fabrics side by side.
+244, 251 and 239, although `46cbf15` sends fewer frames for each write.
+
+Times could not find 7% on the busy machine, so a throwaway counter in the simulator tallied what reaches the peers, in
+steps of 5 s. This is `lanternway-small.toml`, seed 1, from second 5 to 40:
+
+| For each request | `c25b401` | `46cbf15` | `c10219c` |
+|---|---|---|---|
+| Frames | 2.35 | 2.33 | 2.27 |
+| Of those, levelling's | 0.33 | 0.35 | 0.29 |
+| **Wake-ups by the timer** | **0.12** | **0.26** | **0.15** |
+| Links dialled in seconds 5 to 10, in all | 0 | 4,700 | 0 |
+
+Both causes were levelling's.
+
+- [Pacing](storm-tail.md#pacing-levelling) asks one fellow every 20 ms, and each turn set a timer. A due turn now waits up to 80 ms for
+  the peer to wake for something else, which in the main job takes 5 ms.
+- Spreading a new peer's first comparisons slot by slot (`1258d5e`) was meant for 4,000 peers. At 200 it split the shared messages, and left handshakes
+  for the load's first seconds. It now begins above 512 members.
+
+| Other suspect | Evidence |
+|---|---|
+| A lookup of detours for every frame | All of the detours' code is 0.2% of a live profile |
+| The rewritten proofs of majority contact | The watch's frames fell from 0.25 a request to 0.24 |
+| The wide first window, and the threads that helped to send | Not isolated. The first acts only as a socket opens, and the second at 128 MiB a second, where these peers send about 3 |
+
+Then `567a6ed` and `c25b401` ran seed 1 in turn on the quiet machine: 243, 233 and 236 s against 238, 248 and 255.
+
+## Among 4,000 peers
+
+One run on 255 machines gave 3,040 requests a core-second at `1c64b31`, and another 2,050 at `46cbf15`. We looked for a cost that
+grows with the fabric. The same tally, for `lanternway.toml` without its fault, over the load's first 25 s:
+
+| | `1c64b31` | `46cbf15` |
+|---|---|---|
+| Frames for each request | 2.08 | 2.18 |
+| Of those, levelling's | 0.17 | 0.27 |
+| Wake-ups by the timer, for each request | 0.18 | 0.22 |
+| Links that peers dialled before the load | 263,000 | 106,000 |
+| **Links that they dialled under it** | **55,000** | **199,000** |
+
+So `1258d5e` moved 145,000 handshakes from the founding into the first 40 s, and the figure is taken over seconds 2 to 14 of the load.
+Accepting a link took 280 to 560 µs on the busy machine. At that price for each end they would need 5 to 10 cores, of the 24 that the runs
+differed by, if the load followed the founding as closely as it does in the simulator. That is paid once in a fabric's life.
+It can't explain why the clients' CPU rose too.
+
+Nothing else was found. No function of a peer has 4% of the simulator's profile at that size. One pool of live links answered a
+request in 25, 36 and 27 µs with 4,000 links open, and in 40, 23 and 55 with 40.
+
+## What is left to take
+
+| Share of the frames in a calm run of 200 peers | What they are | Why they stay |
+|---|---|---|
+| 62% | Requests | |
+| 14% | Appends and their answers | |
+| 11% | Heartbeats, patrols and proofs | They set the time to fail over |
+| 8% | Replies that are handed over | They lower the storm p99 |
+| 5% | Comparing a slot after a write | A writer that heard all three holders could call it off with its next request. The third copy would then rest on a client's word |

@@ -157,19 +157,27 @@ simulated storm p99 moved by under 0.3 ms on four seeds. Which change since the 
 
 ## Threads that help to send
 
-One loop can't send more than about 1,100 MiB a second. A pool that sends over 128 MiB a second now lends a link with
-512 KiB waiting to another thread, which encrypts and writes for one turn. The loop writes for itself when the
-helpers are taken, and a process with one core has none.
+One loop can't send more than about 1,100 MiB a second. In `352a7a2`, a pool that sent over 128 MiB a second lent a link with
+512 KiB waiting to another thread, which encrypted and wrote for one turn.
 
 | 1 MiB reads | A second | For each core-second | p99, ms |
 |---|---|---|---|
-| No helper | 2,928, 3,354, 3,369 | 982, 1,146, 1,147 | 49, 42, 42 |
-| **Two** | 4,103, 4,421, 4,634 | 692, 725, 733 | 30, 32, 29 |
+| **No helper** | 2,928, 3,354, 3,369 | 982, 1,146, 1,147 | 49, 42, 42 |
+| Two | 4,103, 4,421, 4,634 | 692, 725, 733 | 30, 32, 29 |
 | Three | 4,393, 4,420, 4,432 | 673, 685, 660 | 30, 25, 26 |
 | Two, and ring's AES-GCM | 5,054, 5,039, 5,131 | 797, 809, 824 | 25, 25, 24 |
 
 It is a trade: a third more throughput for about a third less on each core, probably because the bytes move between cores' caches.
-It stayed because a peer below 128 MiB a second pays nothing, and the main job's peers send about 3.
+It stayed at first, because a slower peer pays nothing. But reads of 64 KiB and clients that write passed the threshold too, and gained nothing.
+Work for each core comes first, and more peers can supply throughput, so **`7687944` removed the threads**.
+
+Medians of three runs of 2 s. Each pair ran in turn:
+
+| | `c25b401` | With the threads, `46cbf15` | `c25b401` | Without, `567a6ed` |
+|---|---|---|---|---|
+| Reads of 64 KiB a core-second | 19,300 | 14,900 | 20,500 | 19,000 |
+| Reads of 1 MiB a core-second | 836 | 717 | 880 | 1,140 |
+| Reads of 1 MiB a second | 2,440 | 4,380 | 2,570 | 3,270 |
 
 ## The cipher's library
 
@@ -202,3 +210,34 @@ These runs, and those of small reads, had ring's cipher. The baseline's did not.
 Cheaper decryption lowered the peers' CPU and left the throughput where it was, at 1.9 GiB a second to the one disk.
 So helpers for receiving were not built. The page cache's figures rise from round to round, which fits the guess
 that its cost lies in first touching the VM's memory.
+
+## The disk's limit was one of segments
+
+The next guess was that a second append in flight would help. It would change what recovery may assume, so a script first tried
+the disk alone: direct writes of 2 MiB to new files, with a sync after every fourth, three times on the busy machine.
+
+| MiB a second | From pages of 4 KiB | From one huge page |
+|---|---|---|
+| One writer | 928, 719, 509 | 1,083, 1,639, 1,182 |
+| Three | 919, 884, 759 | 1,578, 1,298, 1,406 |
+| Six | 807, 953, 810 | |
+
+More writers gained nothing. This disk takes at most 254 segments in a request, and a buffer of small pages is up to 512 of them. So the
+aligned copy is now made in one huge page, which a disk thread keeps while it streams. A peer's process bans huge pages for its heap's sake,
+and lifts the ban for the one page fault that maps this one. Where the kernel has none to give, the copy lies in small pages as before.
+
+| Writes a second, in turn on the quiet machine | `c25b401` | `567a6ed` | With the sending threads, earlier |
+|---|---|---|---|
+| 64 KiB | 7,217, 6,916, 5,960 | 10,328, 9,383, 7,414 | 5,980 |
+| 1 MiB | 672, 612, 548 | 799, 668, 660 | 530 |
+
+## Levelling in the tail
+
+At `567a6ed` small writes still had a longer p99 than at `c25b401`. Three peers share all 65,536 slots, and compare them just after the founding,
+while the benchmark runs. Rounds begin in steps of 120, but [pacing](storm-tail.md#pacing-levelling) gathered 40 ms of steps into one message, and requests waited behind it.
+Below 32 members the turns are now closer together. Each turn also scanned all of the peer's roles, to see whether any was starting. `1df2a39` keeps a count.
+
+| p99, ms; each pair in turn | `c25b401` | `567a6ed` | `c25b401` | Closer turns, `408cdee` |
+|---|---|---|---|---|
+| Chunk write, 4 KiB | 2.4 (2.4–2.6) | 3.8 (3.4–4.3) | 2.9 (2.6–3.3) | 3.0 (2.7–3.3) |
+| Role update | 8.1 (7.3–10.2) | 11.7 (11.3–14.5) | 9.5 (7.7–12.3) | 11.2 (8.5–13.0) |
