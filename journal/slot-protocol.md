@@ -48,6 +48,13 @@ first process is stopped while it still loads the disk: it leaves a token and no
 though the view had called the disk blank. In the other, the role journal's newest file is lost. Withholding
 the token until the disk is loaded would have closed only the first, so the list now names its incarnation.
 
+**The record of levelling speaks for two files.** It is in the role journal, and "a rollback keeps all that came
+before it" holds only for the disk as a whole. Rot in a segment's last list looks like a torn write, and takes names
+from before the record. If the other holder had not levelled yet, the two then denied a chunk that the third still had
+(`tests/wire/rot.rs`). Dropping the record at every torn end would make two holders wait for a dead third after a
+power cut under load. So the record notes how far the open segment was durable, and only a tear within that voids it.
+It does not blank the disk, since a later process may use a removed segment's number again.
+
 ## How it is checked
 
 `crates/core/peer/src/model` drives the real data planes and routers: one slot, four peers and two

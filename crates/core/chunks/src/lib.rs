@@ -17,7 +17,7 @@ mod tuning;
 
 pub use cache::Cache;
 pub use message::{MendingMessage, Probe, Verdict};
-pub use selvedge_store::{Presence, Span, Stats, Summary};
+pub use selvedge_store::{Extent, Presence, Span, Stats, Summary};
 pub use tuning::Tuning;
 
 use alloc::{sync::Arc, vec::Vec};
@@ -198,6 +198,16 @@ impl Chunks {
     /// after an orderly stop they are rot, and the disk must be doubted after all.
     pub fn was_torn(&self) -> bool {
         self.holder.store.was_torn()
+    }
+
+    /// How far the open segment is durable.
+    pub fn extent(&self) -> Extent {
+        self.holder.store.extent()
+    }
+
+    /// Whether those bytes begin within an earlier process's [`extent`](Chunks::extent).
+    pub fn was_torn_within(&self, extent: Extent) -> bool {
+        self.holder.store.was_torn_within(extent)
     }
 
     /// Says that no later start needs to hear of the damage or the torn end. Until then every

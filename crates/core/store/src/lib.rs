@@ -18,7 +18,7 @@ mod tuning;
 
 pub use journal::{Journal, JournalNotice, Lsn};
 pub use pace::Pace;
-pub use segments::{Presence, SegmentNotice, Segments, Span, Stats, Summary};
+pub use segments::{Extent, Presence, SegmentNotice, Segments, Span, Stats, Summary};
 pub use tuning::Tuning;
 
 use alloc::string::{String, ToString};

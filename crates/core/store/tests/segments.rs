@@ -166,6 +166,20 @@ fn a_bad_last_list_is_reported_by_every_start_until_it_is_accepted() {
 }
 
 #[test]
+fn a_bad_last_list_lies_within_only_the_extents_taken_after_it() {
+    for (kept, byte) in [(0, 5), (0, 45), (2, 5), (2, 45)] {
+        let mut rig = Rig::new(1, Tuning::default());
+        assert!((0..kept).all(|number| rig.keep(number)));
+        let (offset, before) = (rig.bench.disk.bytes(), rig.store.extent());
+        assert!(rig.keep(9));
+        let after = rig.store.extent();
+        rig.bench.disk.flip("chunks-000000001.seg", offset + byte);
+        rig.reopen();
+        assert!(rig.store.was_torn_within(after) && !rig.store.was_torn_within(before));
+    }
+}
+
+#[test]
 fn either_file_of_a_sealed_segment_keeps_its_names() {
     for (lost, presence) in [("idx", Presence::Held), ("seg", Presence::Wanted)] {
         let mut rig = Rig::new(1, Tuning { segment_names: 2, ..Tuning::default() });

@@ -285,9 +285,10 @@ impl Levelling {
             // A blank slot's last body may come after the epoch has changed, when it is not level.
             let is_mended = shelf.replicas.is_blank(slot) && held.level > ViewVersion(0);
             if is_mended {
-                shelf.replicas.record_levelled(slot, held.level);
+                shelf.replicas.record_levelled(slot, held.level, shelf.chunks.extent());
             } else if held.is_level() && down.any(newly_down) {
-                shelf.replicas.note_levelled(cx, slot, held.level, shelf.view.roster_len());
+                let (chunks, members) = (shelf.chunks.extent(), shelf.view.roster_len());
+                shelf.replicas.note_levelled(cx, (slot, held.level, chunks), members);
             }
         }
         if !(held.has_gathered() && (is_filled || cx.bug("move-ready-before-copy"))) {

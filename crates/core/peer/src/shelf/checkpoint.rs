@@ -59,7 +59,8 @@ fn write_slots(replicas: &mut Replicas) -> Vec<RoleId> {
         }
         roles.extend_from_slice(&contents.roles);
     }
-    for entry in [Entry::Marks { blank: replicas.blank, levelled }].iter().chain(&fences) {
+    let marks = Entry::Marks { blank: replicas.blank, levelled, chunks: replicas.levelled_chunks };
+    for entry in [marks].iter().chain(&fences) {
         replicas.write(entry);
     }
     roles

@@ -3,6 +3,7 @@
 use super::log::{Pair, Rewind};
 use super::record::{Pos, Record};
 use alloc::{borrow::Cow, format, string::String, vec::Vec};
+use selvedge_store::Extent;
 use selvedge_types::{Bytes, Fence, Generation, Incarnation, RoleId, SlotId, ViewVersion};
 use serde::{Deserialize, Serialize};
 
@@ -22,10 +23,10 @@ pub enum Entry<'a> {
     Fence { slot: SlotId, fence: Fence },
     /// Everything about the slot is forgotten.
     Dropped(SlotId),
-    /// The disk had everything that the slot acknowledged before `epoch`.
-    Levelled { slot: SlotId, epoch: ViewVersion },
+    /// The disk had everything that the slot acknowledged before `epoch`, if `chunks` is intact.
+    Levelled { slot: SlotId, epoch: ViewVersion, chunks: Extent },
     /// Replaces every `Levelled`. With `blank`, a slot that has none is known to have lost data.
-    Marks { blank: bool, levelled: Vec<(SlotId, ViewVersion)> },
+    Marks { blank: bool, levelled: Vec<(SlotId, ViewVersion)>, chunks: Extent },
     /// Ends the orderly stop of the process `by`, with the slots that were trusted and complete.
     Closed { by: Incarnation, trusted: Vec<SlotId> },
 }

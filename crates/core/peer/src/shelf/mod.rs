@@ -57,7 +57,7 @@ pub struct Shelf {
     chunks_opened: Option<Standing>,
     /// Frames that vouch for journal entries. They leave in order, once those are durable.
     gated: VecDeque<(Lsn, Outgoing)>,
-    /// The entry that records a blank disk, until it is durable.
+    /// The entry that records a loss of chunks, until it is durable.
     blank_at: Option<Lsn>,
     closing: bool,
 }
@@ -121,12 +121,16 @@ impl Shelf {
         let disk = self.roles_opened.min(self.chunks_opened).unwrap_or(Standing::Blank);
         let first = admitted.is_first();
         let mut standing = if first { Standing::Trusted } else { admitted.standing.min(disk) };
+        // A doubted disk is believed up to its records of levelling, but this one lost older names.
+        let is_void = self.chunks.was_torn_within(self.replicas.levelled_chunks);
         if standing == Standing::Blank {
             cx.mark("slots-blank-disk");
             cx.warn("the data folder is empty, damaged or old; catching up from others".into());
-            self.replicas.record_blank();
+            self.replicas.forget_levelled(true);
+        } else if is_void {
+            self.replicas.forget_levelled(false);
         }
-        if self.chunks_opened == Some(Standing::Blank) {
+        if is_void || self.chunks_opened == Some(Standing::Blank) {
             self.blank_at = Some(self.replicas.journal.last());
         } else {
             // A torn end only overrules a stop token, and this admission has spent that.

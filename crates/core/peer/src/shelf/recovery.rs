@@ -62,10 +62,10 @@ impl Recovery {
             Entry::Dropped(slot) => {
                 replicas.forget(slot);
             }
-            Entry::Levelled { slot, epoch } => {
-                replicas.slots.entry(slot).or_default().levelled = epoch
+            Entry::Levelled { slot, epoch, chunks } => {
+                _ = replicas.set_levelled(slot, epoch, chunks)
             }
-            Entry::Marks { blank, levelled } => replicas.set_marks(blank, levelled),
+            Entry::Marks { blank, levelled, chunks } => replicas.set_marks(blank, levelled, chunks),
             Entry::Closed { by, trusted } => {
                 self.closed = Some((by, trusted.into_iter().collect()))
             }

@@ -9,7 +9,7 @@ use crate::HoldingTuning;
 use alloc::borrow::Cow;
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
-use selvedge_store::{Journal, Lsn};
+use selvedge_store::{Extent, Journal, Lsn};
 use selvedge_types::{Cx, Fence, Generation, RoleId, SlotId, Table, ViewVersion};
 
 #[derive(Default)]
@@ -41,6 +41,8 @@ pub struct Replicas {
     pub(super) blank: bool,
     /// The last view that admitted this peer with a blank disk, which no crash can erase.
     pub(super) wiped: ViewVersion,
+    /// What was durable of the open segment when a slot's levelling was last recorded.
+    pub(super) levelled_chunks: Extent,
     /// The size of every role's state together.
     pub(super) state_bytes: u64,
 }
@@ -56,6 +58,7 @@ impl Replicas {
             slots,
             blank: false,
             wiped: ViewVersion(0),
+            levelled_chunks: Extent::default(),
             state_bytes: 0,
         }
     }
@@ -198,25 +201,48 @@ impl Replicas {
         }
     }
 
-    pub fn record_levelled(&mut self, slot: SlotId, epoch: ViewVersion) {
-        self.slots.entry(slot).or_default().levelled = epoch;
-        self.write(&Entry::Levelled { slot, epoch });
+    pub fn record_levelled(&mut self, slot: SlotId, epoch: ViewVersion, chunks: Extent) {
+        let entry = self.set_levelled(slot, epoch, chunks);
+        self.write(&entry);
     }
 
     /// The same where nothing waits for the record. Losing it only makes a restart claim less.
-    pub fn note_levelled(&mut self, cx: &mut Cx, slot: SlotId, epoch: ViewVersion, members: usize) {
+    pub fn note_levelled(
+        &mut self,
+        cx: &mut Cx,
+        (slot, epoch, chunks): (SlotId, ViewVersion, Extent),
+        members: usize,
+    ) {
+        let entry = self.set_levelled(slot, epoch, chunks);
+        self.journal.append_later(cx, entry.encode(), members);
+    }
+
+    pub(super) fn set_levelled(
+        &mut self,
+        slot: SlotId,
+        epoch: ViewVersion,
+        chunks: Extent,
+    ) -> Entry<'static> {
         self.slots.entry(slot).or_default().levelled = epoch;
-        self.journal.append_later(cx, Entry::Levelled { slot, epoch }.encode(), members);
+        self.levelled_chunks = chunks;
+        Entry::Levelled { slot, epoch, chunks }
     }
 
-    /// Records that the disk lost data, so that a restart doesn't turn that into mere doubt.
-    pub fn record_blank(&mut self) {
-        self.set_marks(true, Vec::new());
-        self.write(&Entry::Marks { blank: true, levelled: Vec::new() });
+    /// Records that no slot has levelled. With `blank`, the disk lost data, and a restart must not
+    /// turn that into mere doubt.
+    pub fn forget_levelled(&mut self, blank: bool) {
+        let (blank, chunks) = (blank || self.blank, Extent::default());
+        self.set_marks(blank, Vec::new(), chunks);
+        self.write(&Entry::Marks { blank, levelled: Vec::new(), chunks });
     }
 
-    pub(super) fn set_marks(&mut self, blank: bool, levelled: Vec<(SlotId, ViewVersion)>) {
-        self.blank = blank;
+    pub(super) fn set_marks(
+        &mut self,
+        blank: bool,
+        levelled: Vec<(SlotId, ViewVersion)>,
+        chunks: Extent,
+    ) {
+        (self.blank, self.levelled_chunks) = (blank, chunks);
         self.slots.values_mut().for_each(|contents| contents.levelled = ViewVersion(0));
         for (slot, epoch) in levelled {
             self.slots.entry(slot).or_default().levelled = epoch;

@@ -3,6 +3,7 @@
 mod fabric;
 mod healing;
 mod mutate;
+mod rot;
 mod stops;
 
 use fabric::{CLIENT, Fabric, Letter, PEERS, endpoint, list};

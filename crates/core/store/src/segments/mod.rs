@@ -26,7 +26,7 @@ use recovery::{Recovery, Scan};
 use selvedge_types::disk::{Area, DiskDone, DiskOp, DiskReply, DiskTag};
 use selvedge_types::request::Refusal;
 use selvedge_types::{Bytes, Cx, Event, Hash, MAX_CHUNK_BYTES, SlotId, Table, Time};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use upkeep::Upkeep;
 use writing::{Write, Writer};
 
@@ -58,6 +58,13 @@ pub enum SegmentNotice<T> {
     Rotten(Hash),
     /// Nothing is wanted in the slot any more.
     Filled(SlotId),
+}
+
+/// The first `size` bytes of a segment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    segment: u32,
+    size: u64,
 }
 
 /// A store's figures.
@@ -112,7 +119,8 @@ pub struct Segments<T> {
     recovery: Option<Recovery>,
     /// Until the store opens: whether it is damaged.
     opening: Option<bool>,
-    torn: bool,
+    /// The sound part of each segment that ended in unreadable bytes.
+    torn: Vec<Extent>,
     /// No file is sealed or removed while it may be the only evidence of damage.
     keeps_evidence: bool,
     holdings: Holdings,
@@ -134,7 +142,7 @@ impl<T> Segments<T> {
             jobs,
             recovery: None,
             opening: Some(false),
-            torn: false,
+            torn: Vec::new(),
             keeps_evidence: false,
             holdings: Holdings::default(),
             writer: Writer::new(),
@@ -153,7 +161,18 @@ impl<T> Segments<T> {
     /// Whether a segment ended in unreadable bytes. A crash leaves such bytes, but after an
     /// orderly stop they are rot, which may have taken the last names with it.
     pub fn was_torn(&self) -> bool {
-        self.torn
+        !self.torn.is_empty()
+    }
+
+    /// How far the open segment is durable.
+    pub fn extent(&self) -> Extent {
+        Extent { segment: self.writer.segment, size: self.writer.size.into() }
+    }
+
+    /// Whether the unreadable bytes begin within an earlier process's [`extent`](Segments::extent).
+    /// No crash does that.
+    pub fn was_torn_within(&self, extent: Extent) -> bool {
+        self.torn.iter().any(|sound| sound.segment == extent.segment && sound.size < extent.size)
     }
 
     /// Says that no later start needs to hear of the damage or the torn end. Until then every
@@ -366,7 +385,8 @@ impl<T> Segments<T> {
             cx.warn("a damaged segment has lost the names of some chunks".into());
         }
         self.opening = Some(recovery.damaged);
-        (self.torn, self.keeps_evidence) = (recovery.torn, recovery.torn || recovery.damaged);
+        self.torn = recovery.torn.clone();
+        self.keeps_evidence = self.was_torn() || recovery.damaged;
         self.writer.segment = recovery.highest + 1;
         self.holdings = recovery.finish(self.slots);
         self.upkeep.salvage_by(cx.now);

@@ -3,7 +3,7 @@
 use super::format::{self, Batch, File, Listed, Place};
 use super::holdings::{Holdings, Seal, Segment};
 use super::index::{Builder, Entry};
-use super::{Job, Jobs};
+use super::{Extent, Job, Jobs};
 use crate::block::{HEADER, Header};
 use alloc::{collections::BTreeMap, format, vec::Vec};
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
@@ -28,6 +28,8 @@ pub(super) struct Scan {
     last: Vec<Listed>,
     /// Whether there have been unreadable bytes since the last good batch.
     gap: bool,
+    /// Where that batch ends.
+    sound: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -40,7 +42,7 @@ pub(super) struct Recovery {
     segments: BTreeMap<u32, Segment>,
     pub highest: u32,
     pub damaged: bool,
-    pub torn: bool,
+    pub torn: Vec<Extent>,
 }
 
 impl Recovery {
@@ -145,7 +147,7 @@ impl Recovery {
     }
 
     fn keep<T>(&mut self, cx: &mut Cx, jobs: &mut Jobs<T>, scan: Scan, seal: Seal) {
-        let Scan { segment, data_size, proven, last, gap, .. } = scan;
+        let Scan { segment, data_size, proven, last, gap, sound, .. } = scan;
         let place = |body: Option<_>| Place { segment, body: body.filter(|_| data_size.is_some()) };
         for (name, body) in proven {
             self.entries.push(Entry::new(name, place(body)));
@@ -153,7 +155,7 @@ impl Recovery {
         self.unproven.extend(last.into_iter().map(|(name, body)| (name, place(body))));
         if gap {
             cx.mark("segment-torn-tail");
-            self.torn = true;
+            self.torn.push(Extent { segment, size: sound });
         }
         let size = data_size.unwrap_or(0);
         self.segments.insert(segment, Segment { size, seal, ..Segment::default() });
@@ -187,11 +189,11 @@ impl Recovery {
                 scan.len = scan.len.max(header.len.saturating_add(HEADER as u32));
                 break;
             }
+            scan.offset = bodies.saturating_add(header.words[0]);
             match header.payload(&rest[skipped..]).and_then(|list| Batch::decode(list, bodies)) {
-                Some(listed) => scan.last = listed,
+                Some(listed) => (scan.last, scan.sound) = (listed, scan.offset),
                 None => scan.gap = true,
             }
-            scan.offset = bodies.saturating_add(header.words[0]);
         }
         if scan.offset < size { Step::Read } else { Step::End }
     }

@@ -51,7 +51,7 @@ pub(super) struct Writer<T> {
     pub unsynced: usize,
     /// The segment that takes the next batch, and its size.
     pub segment: u32,
-    size: u32,
+    pub size: u32,
     pub backoff: Backoff,
 }
 

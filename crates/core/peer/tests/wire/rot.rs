@@ -1,0 +1,59 @@
+//! Rot in a segment's last list looks like a torn write, but takes names that were durable.
+
+use super::fabric::{Fabric, Letter, PEERS};
+use selvedge_peer::{Input, LevellingMessage};
+use selvedge_types::net::Protocol;
+use selvedge_types::operation::{Done, Operation};
+use selvedge_types::{Bytes, Hash};
+
+/// Whether it would tell a holder of a chunk.
+fn is_news(letter: &Letter) -> bool {
+    let envelope = letter.frame.open().unwrap();
+    match envelope.protocol {
+        Protocol::Levelling => matches!(envelope.message(), Ok(LevellingMessage::Tell(_))),
+        protocol => protocol == Protocol::Request,
+    }
+}
+
+#[test]
+fn a_holder_that_has_lost_names_since_it_levelled_excuses_nobody() {
+    for (in_order, starts) in [(true, 1), (false, 1), (false, 2)] {
+        let (mut fabric, bytes) = (Fabric::new(1), Bytes::from_static(b"on two holders"));
+        let hash = Hash::of(&bytes);
+        fabric.wait(2);
+        fabric.start(PEERS - 1);
+        fabric.wait(20);
+        let view = fabric.peers[0].as_ref().unwrap().view().unwrap();
+        let holders = view.slot(hash.slot(view.slot_count())).holders;
+        let [rotten, behind, away] = [0, 1, 2].map(|place| holders[place].0 as usize);
+        let is_missed = move |letter: &Letter| letter.to == behind && is_news(letter);
+        let is_cut = move |letter: &Letter| (letter.from == away) != (letter.to == away);
+
+        fabric.loses = Box::new(is_missed);
+        let put = fabric.submit(Operation::Put { bytes: bytes.clone(), fence: None });
+        fabric.wait(2);
+        assert_eq!(fabric.outcome(put), Some(&Ok(Done::Stored(hash))));
+        fabric.loses = Box::new(move |letter| is_cut(letter) || is_missed(letter));
+        fabric.wait(15);
+        if in_order {
+            fabric.give(rotten, Input::Stop);
+            fabric.wait(2);
+        }
+        fabric.disks[rotten].flip("chunks-000000001.seg", 45);
+        for _ in 0..starts {
+            fabric.start(rotten);
+            fabric.wait(3);
+        }
+
+        fabric.loses = Box::new(is_cut);
+        fabric.wait(5);
+        let get = fabric.submit(Operation::Get(hash));
+        fabric.wait(11);
+        assert!(matches!(fabric.outcome(get), Some(Err(_))), "{:?}", fabric.outcome(get));
+        fabric.loses = Box::new(|_| false);
+        fabric.wait(10);
+        let get = fabric.submit(Operation::Get(hash));
+        fabric.wait(2);
+        assert_eq!(fabric.outcome(get), Some(&Ok(Done::Chunk(bytes))));
+    }
+}
