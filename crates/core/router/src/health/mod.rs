@@ -296,13 +296,15 @@ impl Health {
 
     /// Notes the bar on an answer from `peer`, and whether the link to it is full.
     pub fn set_bar(&mut self, now: Time, peer: PeerId, bar: u16, clogged: bool) {
+        // The answers of a crowded peer come a gap apart, and its bar must last from one to the next.
+        let bar_until = now + BAR_LIFE + 2 * self.gap(now, peer);
         if bar > 0 || clogged {
-            self.bars_until = now + BAR_LIFE;
+            self.bars_until = self.bars_until.max(bar_until);
         }
         if self.knows_of_bars(now)
             && let Some(record) = self.peers.get_mut(&peer)
         {
-            record.bar = (bar, now + BAR_LIFE);
+            record.bar = (bar, bar_until);
             record.clogged_until = if clogged { now + BAR_LIFE } else { now };
         }
     }
