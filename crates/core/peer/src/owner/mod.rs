@@ -223,9 +223,7 @@ impl Owners {
             return;
         }
         // A crowded peer spares its replicas and itself packets, as its callers do.
-
         self.next_batch = cx.now + Duration::from_millis(cx.sender.gap_ms.into()) / BATCHES_PER_GAP;
-
         while let Some(role) = self.shared.unsent.pop() {
             self.with(cx, around, &role, Activation::replicate);
         }
