@@ -109,7 +109,10 @@ broke `no-verdict`, a fresh key in place of a reused one broke `guards`, and a l
     ever. Every member refused its links, so it could not fetch the view that would have ended it. `ghost` and `outcast`
     failed at 653d46c, and pass since 2b53247.
 
-It saw no wrong answer and no lost write from a normal build.
+None of these was a wrong answer or a lost write. But it had missed two bugs that did lose acknowledged calls, and that a reading of the code found:
+a stop token that revived an older process's trust, and a lack of file handles taken for a damaged disk. `false-start` and `unopened` were written
+afterwards. Both lose appends at 9d491af, and pass at 408cdee. `false-start` first passed on the faulty build too, because with reads delayed by 1 s
+the disk had loaded before the stop ended.
 
 ## Where the checker was wrong
 

@@ -8,7 +8,7 @@ import signal
 import subprocess
 import time
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -109,7 +109,7 @@ class Fabric:
         wall = time.strftime("%H:%M:%S", time.gmtime())
         self._history.log.append(f"{time.monotonic():.3f} {wall} {text}")
 
-    def start(self, *peers: int) -> None:
+    def start(self, *peers: int, under: Sequence[str] = ()) -> None:
         """Starts peers that are not running."""
         self.note(f"start {peers}")
         # Couriers panic on purpose, and a backtrace would hold up the event loop.
@@ -128,13 +128,24 @@ class Fabric:
             ]
             with (self._folder / f"{self.name(peer)}.log").open("ab") as log:
                 self._running[peer] = subprocess.Popen(
-                    [*host.enter, *TIED, self.binary, "peer", *words],
+                    [*host.enter, *TIED, *under, self.binary, "peer", *words],
                     stdin=subprocess.DEVNULL,
                     stdout=log,
                     stderr=log,
                     env=environment,
                     start_new_session=True,
                 )
+
+    def start_hindered(self, peer: int, calls: str, how: str) -> None:
+        """Has strace fail or delay these calls on the role journals and chunks that it finds."""
+        self.note(f"{calls} of {peer}: {how}")
+        files = [file for kind in ("roles-*", "chunks-*") for file in self._data(peer).glob(kind)]
+        words = ["-D", "-f", "-qq", "-o/dev/null", f"--trace={calls}", f"--inject={calls}:{how}"]
+        self.start(peer, under=["strace", *words, *(f"-P{file}" for file in files)])
+
+    def expect_exit(self, peer: int) -> None:
+        """Waits for a peer that can't go on."""
+        self._end((peer,), signal.SIGCONT, 1)
 
     def join(self) -> int:
         """Starts a peer with a new name on the spare host."""

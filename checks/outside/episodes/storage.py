@@ -99,6 +99,46 @@ def _slow_syncs(on: Stage) -> None:
     _lose_power(on, victims)
 
 
+def _false_start(on: Stage) -> None:
+    """A backup from an orderly stop is restored, and stopped in order again while it still loads.
+
+    It must not come back trusted, since it then meets only the holder that missed the writes.
+    """
+    restored, informed, away = on.rng.sample(on.hot_holders(), 3)
+    on.fabric.stop(restored)
+    on.fabric.copy_disk(restored)
+    on.fabric.start(restored)
+    on.probes.recover()
+    with on.cut_off([away]):
+        on.sleep(7, 9)
+        on.fabric.kill(restored)
+        on.fabric.roll_back(restored)
+        on.fabric.start_hindered(restored, "read,pread64", "delay_enter=2500ms")
+        on.until_answers(restored)
+        on.sleep(0.2, 0.6)
+        on.fabric.stop(restored)
+        on.fabric.pause(informed)
+    on.fabric.start(restored)
+    on.sleep(9, 12)
+    on.fabric.resume(informed)
+
+
+def _unopened(on: Stage) -> None:
+    """A role's holders all restart with no right to read their files, and then with no handles."""
+    holders = on.hot_holders()
+    for peer in holders:
+        on.end(peer)
+    for peer in holders:
+        on.fabric.start_hindered(peer, "openat", "error=EACCES")
+        on.fabric.expect_exit(peer)
+    for peer in holders:
+        on.fabric.start_hindered(peer, "openat", f"error=EMFILE:when=1..{on.rng.randint(3, 12)}")
+    on.probes.recover()
+    # A later episode may need to trace them.
+    on.fabric.kill(*holders)
+    on.fabric.start(*holders)
+
+
 def _moving_house(on: Stage) -> None:
     """Disks fill and the power fails while slots move off a peer, and while they move back."""
     [drained] = on.some(1)
@@ -118,6 +158,8 @@ EPISODES: dict[str, Episode] = {
     "power-loss": _power_loss,
     "site-loss": _site_loss,
     "new-disks": _new_disks,
+    "false-start": _false_start,
+    "unopened": _unopened,
     "moving-house": _moving_house,
     "blackout": _blackout,
     "full-disk": _full_disk,
