@@ -79,6 +79,13 @@ impl Chunks {
             if old.next.as_ref() != Some(&new.holders) || new.placed == old.placed {
                 continue;
             }
+            // A move that changes no holder was cancelled, unless it restored a missing one.
+            let is_restored = |peer: &PeerId| {
+                !new.missing.contains(peer) && after.member(*peer).is_some_and(|it| !it.lost)
+            };
+            if new.holders == old.holders && !old.missing.iter().any(is_restored) {
+                continue;
+            }
             let has = |peer: &PeerId, body: &[u8]| {
                 let node = node_of(before, *peer);
                 (!self.damaged.contains(&node))
