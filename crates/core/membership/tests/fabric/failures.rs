@@ -102,15 +102,15 @@ fn a_proposer_does_not_wait_for_a_rival_that_has_given_up() {
     world.hosts[ranks[0]].disk_delay = ms(3000);
     order(&mut world, 0, 0);
     world.run(ms(20_000));
-    world.hosts.iter_mut().for_each(|host| host.disk_delay = host.disk_delay.max(ms(500)));
+    ranks[1..].iter().for_each(|&host| world.hosts[host].disk_delay = ms(1000));
 
-    // It bids, and is paused for long enough that the second rank outbids it.
+    // Nobody hears it until the second rank has outbid it. That one then hands its order over.
+    world.cuts.extend(ranks[1..].iter().map(|&other| (ranks[0], other)));
     order(&mut world, 1, 0);
-    world.hosts[ranks[2]].disk_delay = ms(2000);
-    world.run(ms(1));
-    world.pause(ranks[0], ms(600));
     order(&mut world, 2, 1);
-    world.until(ms(9000), |world| has(world, 1) && has(world, 2));
+    world.run(ms(600));
+    world.cuts.clear();
+    world.until(ms(8000), |world| has(world, 1) && has(world, 2));
 }
 
 #[test]
