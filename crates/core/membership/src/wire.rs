@@ -52,7 +52,7 @@ pub enum MembershipMessage {
     Tally { topic: Topic, votes: Votes },
     /// The frame's body is the change that makes this version.
     Decided { version: ViewVersion, hop: Hop },
-    /// A relay has passed a decision on.
+    /// A relay has passed a decision on, or an overloaded member has only now come to it.
     Spread { version: ViewVersion },
     /// Says nothing but the version in its envelope, to a peer that is behind.
     Nudge,

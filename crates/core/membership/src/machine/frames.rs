@@ -3,7 +3,7 @@
 use super::Membership;
 use crate::asks::{Ask, Dated, Origin};
 use crate::presence::Ending;
-use crate::tree::{News, pass_on};
+use crate::tree::pass_on;
 use crate::voter::Summons;
 use crate::wire::{Hop, MembershipMessage as Message};
 use alloc::{format, vec::Vec};
@@ -97,13 +97,7 @@ impl Membership {
                 }
             }
             Message::Decided { version, hop } => self.on_decided(cx, from, version, hop, body),
-            Message::Spread { version } => {
-                let spread = self.spreads.iter_mut().find(|it| it.news == News::Decided(version));
-                if let Some((spread, relay)) = spread.zip(sender.peer) {
-                    spread.on_answer(cx.now, relay);
-                    self.proven.insert(relay);
-                }
-            }
+            Message::Spread { version } => self.on_spread(cx, sender.peer, version),
             Message::Ceded { version, ballot } if version == self.next_version() => {
                 self.lead.on_ceded(ballot);
             }
@@ -186,7 +180,8 @@ impl Membership {
         if matches!(hop, Hop::ToUp | Hop::ToAll) {
             pass_on(cx, view, id, version, &change);
         }
-        if hop != Hop::Relayed {
+        // If this peer is overloaded, its relay may find that the answer is views late.
+        if hop != Hop::Relayed || self.watch.allowance() > self.tuning.patience {
             Message::Spread { version }.send(cx, from);
         }
     }

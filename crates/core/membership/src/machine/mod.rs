@@ -58,6 +58,8 @@ pub struct Membership {
     escalated_at: Time,
     greetings: Greetings,
     nudged_at: Time,
+    /// When this peer last told the proposer of a member that is views behind.
+    reported_at: Time,
     /// When this process, if it is still not admitted, next says why.
     complain_at: Time,
     /// When this peer, if it is marked down, next considers asking to come up.
@@ -103,6 +105,7 @@ impl Membership {
             escalated_at: Time(0),
             greetings: Greetings::NOT_BEGUN,
             nudged_at: Time(0),
+            reported_at: Time(0),
             complain_at: cx.now + work::COMPLAIN_EVERY,
             return_at: Time(0),
             farewell_at: Time::NEVER,

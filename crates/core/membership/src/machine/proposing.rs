@@ -7,7 +7,7 @@ use crate::presence::Ending;
 use crate::tree::{Fanout, News, Terrain};
 use crate::wire::{Hop, MembershipMessage as Message};
 use alloc::{format, sync::Arc, vec::Vec};
-use selvedge_types::{Bytes, Cx, Time};
+use selvedge_types::{Bytes, Cx, PeerId, Time, ViewVersion};
 use selvedge_view::View;
 
 /// Decisions that are pressed on silent groups at once. Heartbeats take over the oldest.
@@ -128,6 +128,31 @@ impl Membership {
         self.spreads.drain(..self.spreads.len().saturating_sub(SPREADS - 1));
         self.spreads.push(Fanout::start(cx, view, News::Decided(version), change, &on));
         self.proven = Default::default();
+    }
+
+    /// `from` has taken the decision on `version`. If that was long ago, the planner hears of it,
+    /// since a quorum can decide views faster than an overloaded machine adopts them.
+    pub(super) fn on_spread(&mut self, cx: &mut Cx, from: Option<PeerId>, version: ViewVersion) {
+        let spread = self.spreads.iter_mut().find(|it| it.news == News::Decided(version));
+        if let Some((spread, relay)) = spread.zip(from) {
+            spread.on_answer(cx.now, relay);
+            self.proven.insert(relay);
+        }
+        let Some(view) = &self.view else { return };
+        let is_fresh = cx.now - self.adopted_at.unwrap_or_default() < self.tuning.patience;
+        let behind = view.version().0.saturating_sub(version.0);
+        if behind <= if is_fresh { SPREADS as u64 } else { 0 } {
+            return;
+        }
+        if let Some(planner) = &mut self.planner {
+            cx.mark("planner-waits-for-laggard");
+            planner.on_laggard(cx.now);
+        } else if cx.now - self.reported_at >= self.tuning.patience
+            && let Some(proposer) = view.proposer().and_then(|peer| view.member(peer))
+        {
+            self.reported_at = cx.now;
+            Message::Spread { version }.send(cx, proposer.address);
+        }
     }
 
     /// Tries other relays for the groups that have not acknowledged a decision.

@@ -20,6 +20,9 @@ const MAX_URGENT: usize = 1 << 14;
 const REST_PER_DELAY: u32 = 5;
 const LONGEST_REST: Duration = Duration::from_secs(10);
 
+/// How long housekeeping pauses after word of a member that is views behind.
+const LAGGARD_REST: Duration = Duration::from_secs(3);
+
 /// Keep one only while proposing. Give it every view, and propose what [`Planner::plan`] returns
 /// whenever its deadline has come. An edit that is not decided is planned again.
 #[derive(Clone, Debug)]
@@ -57,11 +60,16 @@ impl Planner {
     pub fn on_view(&mut self, now: Time, view: &View) {
         if let Some(at) = self.planned_at.take() {
             self.took = [now - at, self.took[0]];
-            self.allowed = at + self.interval(view);
+            self.allowed = self.allowed.max(at + self.interval(view));
         }
         self.roster.on_view(now, view);
         self.moves.on_view(now, view);
         self.due = self.due.min(now);
+    }
+
+    /// Notes that a member is still working through earlier views.
+    pub fn on_laggard(&mut self, now: Time) {
+        self.allowed = self.allowed.max(now + LAGGARD_REST);
     }
 
     /// Notes a wish of the incarnation of `from` that `view` lists.
