@@ -78,7 +78,7 @@ the costs left alone.
 - **The receiver's first window.** We modelled slow start at the sender, with ten of those machines' 60 kB packets. At 4,000
   live peers, chunk writes had a p99 of 388 ms, and simulated ones about 123. The cause was [at the other end](first-window.md).
 - **1,000 machines.** With the same costs it gave no failed request and 1.2 s without an owner. Live, 6.8% failed and the hottest role
-  had no owner for about a minute. Those machines saturated at 1,000 to 1,500 requests a second, and the fitted ones carry the hottest role's 2,500.
+  had no owner for about a minute. Those machines saturated at 1,000 to 1,500 requests a second, and the fitted ones carry the hottest role's 2,500. [Paying for packets first](hot-roles.md) mended that.
 - **Clients.** Each site's had the same cores at first, so the largest site's drowned and the run showed only that. They now
   grow with the site.
 - A handler still costs the same whatever it does, so a view that touches 5,000 slots is as cheap as one that touches 50.

@@ -157,7 +157,7 @@ appears as stolen time. The holders of the hottest keys stood at 67% busy and 33
 | Three hot roles | `list/0`, `list/3` and `list/9` were 35,706 of the sample's 36,036 failed role reads. Single peers were marked silent and came back, about one a second |
 | Hot small chunks | Seven peers counted 131,000 to 464,000 reads each, retries included. The mean was 2,200 |
 
-Hot chunks now go to caches sooner, which only the simulator has shown to help. The hot roles are not mended. Refusing a request does not help when receiving it is the cost, so the callers would have to send less, and a saturated owner should not be replaced by a holder that will fare no better.
+Hot chunks now go to caches sooner, which only the simulator has shown to help. Refusing a role's request does not help when receiving it is the cost, so callers now [send fewer packets](hot-roles.md).
 
 Three faults were our own. The site came back 6 s late, because commands were slow to reach the machines. We started the pause storm and the cut on a fixed schedule, so some events were gathered too late for their reports, and we did not keep the peers' events to run those reports again.
 And twice we loaded a fabric with 16 peers a core while it was still founding, which took up to 46 s there, and so measured the founding instead of the packet size.
