@@ -187,9 +187,9 @@ impl Desk {
         self.entries.range(..Key::MoveReady(PeerId(0), SlotId(0))).map(|(_, entry)| entry)
     }
 
-    /// How many members ask to come back, unless anything else is asked for too.
-    pub fn only_returns(&self) -> Option<usize> {
-        self.entries_for_views().map(|entry| entry.is_return.then_some(1)).sum()
+    /// Whether no view is asked for anything but to bring back members that are down.
+    pub fn has_only_returns(&self) -> bool {
+        self.entries_for_views().all(|entry| entry.is_return)
     }
 
     /// Whether roles or an operator wait for any of the asks.

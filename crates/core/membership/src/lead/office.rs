@@ -13,9 +13,6 @@ use selvedge_view::View;
 /// A rival holds few of the asks, and its ballot costs every member a write.
 const RESERVE_PER_MEMBER: Duration = Duration::from_micros(2500);
 
-/// How many spacings of views the first of many returning members may wait for the rest.
-const SPACINGS_FOR_RETURNS: u32 = 5;
-
 /// What the rest of the peer lends to the proposer.
 pub(crate) struct Office<'a> {
     pub view: &'a Arc<View>,
@@ -59,33 +56,25 @@ impl Office<'_> {
         (self.tuning.spacing_per_member * self.members()).min(self.tuning.batch_limit)
     }
 
-    fn down(&self) -> usize {
-        self.view.roster_len() - self.view.up_count()
-    }
-
-    /// If a view costs much and no role waits for the next: how many members ask to come back.
-    /// With more than a tenth down, many slots need them for a quorum.
-    fn at_leisure(&self) -> Option<usize> {
+    /// Whether a view costs much, and no role waits for the next. With more than a tenth of the
+    /// members down, many slots need them for a quorum.
+    fn is_at_leisure(&self) -> bool {
         let roster = self.view.roster_len();
-        (roster > LARGE_ROSTER && self.down() <= roster / 10).then(|| self.desk.only_returns())?
+        roster > LARGE_ROSTER
+            && roster - self.view.up_count() <= roster / 10
+            && self.desk.has_only_returns()
     }
 
     /// When a batch of asks that are not urgent ends.
     pub(super) fn batch_end(&self, arrivals: Arrivals) -> Time {
-        let Tuning { batch_lull: mut lull, batch_limit: mut limit, .. } = *self.tuning;
-        let spacing = self.spacing();
-        // A site's peers come back over seconds, and one view can take them all.
-        if self.at_leisure().is_some_and(|returning| returning < self.down()) {
-            lull = spacing.min(lull * self.down() as u32).max(lull);
-            limit = limit.max(spacing * SPACINGS_FOR_RETURNS);
-        }
-        let spaced = self.adopted_at.map_or(Time(0), |at| at + spacing);
-        (arrivals.last + lull).max(spaced).min(arrivals.first + limit)
+        let Tuning { batch_lull, batch_limit, .. } = *self.tuning;
+        let spaced = self.adopted_at.map_or(Time(0), |at| at + self.spacing());
+        (arrivals.last + batch_lull).max(spaced).min(arrivals.first + batch_limit)
     }
 
     pub(super) fn on_terrain<T>(&self, act: impl FnOnce(&Terrain) -> T) -> T {
         let is_suspect = |peer| self.courier.is_suspect(self.view, self.desk, peer);
-        let leisure = self.at_leisure().map_or(Duration::ZERO, |_| self.spacing() * 2);
+        let leisure = if self.is_at_leisure() { self.spacing() * 2 } else { Duration::ZERO };
         act(&Terrain {
             tuning: self.tuning,
             proven: self.proven,

@@ -2,8 +2,8 @@
 
 use crate::world::{World, ms};
 use selvedge_membership::Wish;
-use selvedge_types::PeerId;
 use selvedge_types::operation::Order;
+use selvedge_types::{Duration, PeerId};
 use std::ops::Range;
 
 /// 200 peers that pace their views as 4,000 do, of which the last 20 are marked down.
@@ -29,42 +29,23 @@ fn stalled(world: &World) -> usize {
     world.view(0).members().filter(|(_, member)| member.stalled).count()
 }
 
-#[test]
-fn peers_that_come_back_over_seconds_share_one_view_even_if_some_never_do() {
-    for last in [200, 198] {
-        let mut world = with_a_tenth_down();
-        let before = world.newest();
-        for host in 180..last {
-            world.start(host);
-            world.run(ms(150));
-        }
-        world.converge(ms(2500));
-        assert_eq!(world.newest(), before + 1);
-    }
-}
-
-#[test]
-fn peers_that_never_stop_coming_back_do_not_hold_up_the_first_for_long() {
+/// How long the view takes that brings a peer back, if an order follows after half a second or not.
+fn return_takes(has_order: bool) -> Duration {
     let mut world = with_a_tenth_down();
-    for host in 180..200 {
-        world.start(host);
-        world.run(ms(300));
-    }
-    assert!(world.view(0).is_up(PeerId(180)));
-}
-
-#[test]
-fn an_order_waits_neither_for_returning_peers_nor_for_their_unhurried_vote() {
-    for (returning, head_start) in [(180..190, ms(300)), (180..200, ms(500))] {
-        let mut world = with_a_tenth_down();
-        let (before, proposer) = (world.newest(), world.proposer(0));
-        returning.for_each(|host| world.start(host));
-        world.run(head_start);
-        assert_eq!(world.newest(), before);
+    let proposer = world.proposer(0);
+    world.start(180);
+    world.run(ms(500));
+    if has_order {
         let order = Order::DeclareRoles { kind: "k".into(), count: 1 };
         world.with(proposer, |machine, cx| machine.wish(cx, Wish::Order(order)));
-        world.until(ms(400), |world| !world.view(proposer).declared().is_empty());
     }
+    ms(500) + world.until(ms(2000), |world| world.view(proposer).is_up(PeerId(180)))
+}
+
+#[test]
+fn the_vote_on_a_return_is_spread_out_until_something_is_urgent() {
+    let (alone, hurried) = (return_takes(false), return_takes(true));
+    assert!(alone > ms(800) && hurried < ms(700), "{alone:?} and {hurried:?}");
 }
 
 #[test]
