@@ -41,3 +41,13 @@ have refused. It also showed a case that needs no removal: a peer is drained, an
 | Peers that are up stand in, whenever fewer than three take slots | Chosen. The target is short only when nobody could fill it, so no step needs a rule of its own. |
 
 The refusal is now a rule of the view, so two removals in one view can't both pass it.
+
+## Messages after a loss
+
+A receiver refused any letter whose number left a gap. But a letter leaves only after the one before it was taken, so
+nothing ever fills a gap. A receiver that lost letters to `declare-lost` refused that sender for ever, and the sender's
+outbox would fill until it refused its own clients. `messages_go_on_after_their_receiver_has_lost_some` failed so.
+The rule is gone, and a gap is logged. A deposed owner can see a gap too, but it commits nothing.
+
+The other direction is open. A sender that loses turns uses their numbers again, and the receiver takes those letters for
+repeats. A cure needs the slot's floor in the numbers of letters, of outside effects and of awaited replies.

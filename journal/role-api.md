@@ -93,6 +93,10 @@ A shorter memory for the client's own keys was not built: a late retry would the
 earlier call is refused. The client leaves a series after an unknown outcome, so that the caller can still ask with that key.
 The sweep sends no such keys; the engine's and the Python client's tests cover them.
 
+A key used to expire while its async call still ran. Retrying with the key is how a caller waits for such a call, so after a day and 100,000
+other keys the retry began it again. A reading found this, and a test showed the call's first step running twice. Such a key now counts as new.
+Skipping it in place would have held up the forgetting of every key behind it.
+
 ## Fields that an old build does not know
 
 A `#[serde(flatten)]` catch-all in every struct relies on the author having added it one release earlier. Merging the old JSON into the new

@@ -85,6 +85,21 @@ that request's bit. It ends as refused only with no bit set. A count would not d
 refusal says nothing about an earlier request that is still running. A refused connection clears no bit
 either: the process may have died after it took the request.
 
+`file::persist` starts up to three operations for one chunk, and used to report the last one's outcome. An unknown write
+followed by a refusal thus ended as certainly not done. It now stays unknown.
+
+## Answers from an old view
+
+Two answers came from a view alone, with nothing to show that it was current. A reading found both, and each failed as a test first.
+
+| Answer | Fault | Fix |
+|---|---|---|
+| No such kind | The call ends at once, so the client stays idle and never asks for a view. A kind deployed later stayed unknown to it for ever. | The client asks for a view after each such outcome. That first call still fails. |
+| Ordered | A peer that had missed an order found its reversal already met, and said so. Nothing was done. | An order names the caller's view, or that of its last order if newer, and a peer behind it refuses. |
+
+The peer refuses at once, since an order that it kept could be carried out after its own reversal. `declare-lost` is exempt,
+because it must work while views are stuck. Orders from different callers can still meet an old view.
+
 ## Cost
 
 `cargo run --release -p selvedge-router --example routing`, one run on a busy 32-core machine. It

@@ -3,7 +3,7 @@
 use crate::{Counters, Router, Tuning};
 use alloc::{format, sync::Arc, vec::Vec};
 use selvedge_types::net::{Endpoint, Frame, LinkEvent, Protocol, Sender, SocketAddr, WireError};
-use selvedge_types::operation::Operation;
+use selvedge_types::operation::{Failure, Operation};
 use selvedge_types::{Cx, Duration, Event, Now, OpId, Outputs, Probe, Rng, SmolStr, Time};
 use selvedge_view::{Followed, Follower, View, Views};
 
@@ -135,6 +135,12 @@ impl Core {
         }
         self.take_views(cx);
         while let Some(outcome) = self.router.poll() {
+            // This comes from the view alone, and an idle client would keep that one for ever.
+            if matches!(outcome.1, Err(Failure::NoSuchKind(_)))
+                && let Some(peer) = self.router.nearby_peer(cx)
+            {
+                self.follower.ask(cx, peer);
+            }
             cx.out.outcomes.push(outcome);
         }
     }

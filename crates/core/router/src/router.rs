@@ -12,7 +12,7 @@ use core::cmp::Reverse;
 use selvedge_types::net::{Endpoint, LinkEvent, Sender};
 use selvedge_types::operation::{Done, Failure, Operation, Outcome};
 use selvedge_types::request::{Answer, CallId, Hop, Say};
-use selvedge_types::{Bytes, Cx, Duration, OpId, PeerId, Rng, SmolStr, Table, Time};
+use selvedge_types::{Bytes, Cx, Duration, OpId, PeerId, Rng, SmolStr, Table, Time, ViewVersion};
 use selvedge_view::View;
 
 /// Failed links come in bursts, and each look through the operations serves a whole burst.
@@ -58,6 +58,8 @@ pub struct Router {
     next_sweep: Time,
     worried_until: Time,
     majority: bool,
+    /// The newest view in which one of its orders was found. Its own may be older.
+    ordered: ViewVersion,
     health: Health,
     allowance: Allowance,
     heat: Heat,
@@ -84,6 +86,7 @@ impl Router {
             next_sweep: Time(0),
             worried_until: Time(0),
             majority: true,
+            ordered: ViewVersion(0),
             health: Health::default(),
             allowance: Allowance::default(),
             heat: Heat::default(),
@@ -338,6 +341,7 @@ impl Router {
                 wake,
                 worried: false,
                 majority: self.majority,
+                ordered: &mut self.ordered,
             };
             if let Some(outcome) = pass(&mut op.task, &mut run) {
                 if let (Task::Get(get), Ok(Done::Chunk(bytes))) = (&op.task, &outcome) {

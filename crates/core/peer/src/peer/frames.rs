@@ -10,6 +10,7 @@ use crate::{DetourMessage, ReplicationMessage};
 use alloc::format;
 use selvedge_membership::Wish;
 use selvedge_types::net::{Access, Endpoint, Envelope, LinkEvent, Protocol, Sender, WireError};
+use selvedge_types::operation::Order;
 use selvedge_types::request::{Ask, CallId, Hop, Refusal, Request, Say};
 use selvedge_types::{Cx, ViewVersion};
 
@@ -159,6 +160,14 @@ impl Parts {
                 return Taken::Yes;
             }
             (_, None) => Refusal::CatchingUp,
+            // An old view may still be as an order wants, though the caller has changed it since.
+            // A loss is declared when views are stuck, so that order waits for none.
+            (Ask::Order(order), Some(holding))
+                if epoch > holding.shelf.view.version()
+                    && !matches!(order, Order::DeclareLost(_)) =>
+            {
+                Refusal::CatchingUp
+            }
             (Ask::Order(order), Some(holding)) => {
                 if self.orders.take(cx, &holding.shelf.view, caller, &order) {
                     self.membership.wish(cx, Wish::Order(order));

@@ -3,6 +3,7 @@
 mod fabric;
 mod healing;
 mod mutate;
+mod orders;
 mod rot;
 mod stops;
 

@@ -129,8 +129,7 @@ impl Context<'_> {
             self.forget_sessions(*stamp);
         } else if self.store.get(&key).is_none() {
             let count = self.forget_keys();
-            let arrival = layout::encode(&(self.env.wall_ms, &key));
-            self.store.set(Space::KeyOrder.key(&[count + 1], &[]), arrival);
+            self.note_arrival(count + 1, &key);
         }
         self.store.set(key, record);
     }
@@ -165,7 +164,7 @@ impl Context<'_> {
     fn forget_keys(&mut self) -> u64 {
         let scan = |direction| self.store.scan(Space::KeyOrder.span(), direction);
         let number = |key| Space::KeyOrder.split(key).map_or(0, |(number, _)| number);
-        let count = scan(Direction::Down).next().map_or(0, |(key, _)| number(key));
+        let mut count = scan(Direction::Down).next().map_or(0, |(key, _)| number(key));
         if count <= self.tuning.keys_kept {
             return count;
         }
@@ -173,12 +172,25 @@ impl Context<'_> {
             let (came_ms, key) = layout::decode::<(u64, Bytes)>(arrival)?;
             let is_old = self.env.wall_ms.saturating_sub(came_ms) > self.tuning.key_memory_ms;
             (is_old && count - number(order) >= self.tuning.keys_kept)
-                .then(|| [Bytes::copy_from_slice(order), key])
+                .then(|| (Bytes::copy_from_slice(order), key))
         });
-        for key in expired.flatten().collect::<Vec<_>>() {
-            self.store.remove(key);
+        for (order, key) in expired.collect::<Vec<_>>() {
+            self.store.remove(order);
+            match self.store.get(&key).and_then(layout::unpack::<Seen>) {
+                // A retry would begin the call again, so its key counts as new.
+                Some((Seen { ended_in: None, .. }, _)) => {
+                    count += 1;
+                    self.note_arrival(count, &key);
+                }
+                _ => self.store.remove(key),
+            }
         }
         count
+    }
+
+    fn note_arrival(&mut self, number: u64, key: &Bytes) {
+        let arrival = layout::encode(&(self.env.wall_ms, key));
+        self.store.set(Space::KeyOrder.key(&[number], &[]), arrival);
     }
 }
 

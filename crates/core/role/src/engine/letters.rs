@@ -10,6 +10,7 @@ use super::turn::{BUSY, Runner};
 use super::undo::Stop;
 use crate::api::json;
 use crate::{Error, Reply, Result};
+use alloc::format;
 use selvedge_types::operation::Invocation;
 use selvedge_types::request::Refusal;
 use selvedge_types::{Bytes, Fence, Generation, RoleId, SmolStr};
@@ -83,10 +84,14 @@ impl Runner<'_> {
             let reply = if seq == sender.seq { last_reply } else { Ok(Bytes::new()) };
             return Ok((sender.answered_in, reply));
         }
-        if seq > sender.seq.saturating_add(1) {
-            return Err(Refusal::OutOfOrder);
-        }
         let reply = self.open(&from.role, subject, args)?;
+        // A letter leaves only once the one before it was taken, so none will come to fill a gap.
+        // Either an operator has accepted a loss, or this owner is deposed and commits nothing.
+        if let lost @ 1.. = seq.saturating_sub(sender.seq).saturating_sub(1) {
+            let gap =
+                format!("its state lacks {lost} messages from {} that it had taken", from.role);
+            self.turn.warning = Some(gap);
+        }
         let sender = Sender { fence: from.generation, seq, answered_in: generation };
         self.cx.store.set(key, layout::pack(&sender, &reply));
         Ok((generation, reply))

@@ -50,6 +50,11 @@ impl Counter {
         cx.sleep(Duration::from_secs(1)).await
     }
 
+    pub async fn hibernate(cx: Flow<'_, Self>) -> Result<u64> {
+        let total = cx.step("count", |counter, _| Ok(counter.add(1000)))?;
+        cx.sleep(Duration::from_secs(30 * 3600)).await.map(|()| total)
+    }
+
     pub fn spoil(&mut self) {
         self.ratio = f64::NAN;
     }
@@ -157,6 +162,29 @@ fn a_key_is_forgotten_only_when_old_and_outnumbered() {
     assert_eq!([add(&mut world, 6), add(&mut world, 7)], [7, 8]);
     assert_eq!(add(&mut world, 5), 8, "old, but among the newest");
     assert_eq!(add(&mut world, 0), 9);
+}
+
+#[test]
+fn a_key_is_not_forgotten_while_its_call_goes_on() {
+    for key in [CallId::Key("long".into()), in_series(0, 1)] {
+        let mut world = world(Tuning { keys_kept: 3, ..Tuning::default() });
+        assert_eq!(world.send(&key, Counter::at("a").hibernate()), None);
+        world.run(25 * 3_600_000);
+        for other in 0..8 {
+            world.send(&CallId::Key(other.to_string().into()), Counter::at("a").add(1));
+        }
+        assert_eq!(world.send(&key, Counter::at("a").hibernate()), None);
+        assert_eq!(world.call(Counter::at("a").total()), Ok(1008), "it ran twice");
+        world.run(6 * 3_600_000);
+        let (_, result) = world.send(&key, Counter::at("a").hibernate()).unwrap().unwrap();
+        assert_eq!(result, Ok("1000".into()));
+
+        world.run(25 * 3_600_000);
+        for other in 8..16 {
+            world.send(&CallId::Key(other.to_string().into()), Counter::at("a").add(1));
+        }
+        assert_eq!(world.send(&key, Counter::at("a").hibernate()), None, "it is kept for ever");
+    }
 }
 
 fn in_series(name: u64, number: u64) -> CallId {

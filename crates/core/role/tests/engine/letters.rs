@@ -12,18 +12,35 @@ fn fence(generation: u64) -> Fence {
 }
 
 #[test]
-fn a_receiver_refuses_old_generations_and_gaps_and_drops_repeats() {
+fn a_receiver_refuses_old_generations_and_drops_repeats() {
     let mut world = World::new(Registry::stock());
     let mut deliver = |generation, seq| {
         let letter = CallId::Letter { from: fence(generation), seq, backlog: 1 };
         world.send(&letter, List::at(0).append(Json::default())).unwrap().map(drop)
     };
-    assert_eq!(deliver(5, 2), Err(Refusal::OutOfOrder));
     assert_eq!([deliver(5, 1), deliver(5, 1)], [Ok(()), Ok(())]);
     assert_eq!(deliver(6, 1), Ok(()), "a repeat raises the fence too");
     assert_eq!(deliver(5, 2), Err(Refusal::Fenced(Generation(6))));
     assert_eq!([deliver(6, 2), deliver(6, 1)], [Ok(()), Ok(())]);
     assert_eq!(world.call(List::at(0).read(None)).unwrap().length, 2);
+}
+
+#[test]
+fn messages_go_on_after_their_receiver_has_lost_some() {
+    let mut world = floods();
+    let pour = |world: &mut World| {
+        world.call(Flood::at("a").pour("b".into(), 2, 0)).unwrap();
+        world.run(0);
+    };
+    pour(&mut world);
+    let older = world.roles[&id("flood/b")].state.clone();
+    pour(&mut world);
+    // This is what an accepted loss leaves of a role.
+    world.roles.get_mut(&id("flood/b")).unwrap().state = older;
+    world.fail_over(&id("flood/b"));
+    pour(&mut world);
+    assert_eq!(world.call(Flood::at("b").received()), Ok(4));
+    assert!(matches!(&world.warnings[..], [why] if why.contains("2 messages from flood/a")));
 }
 
 #[test]

@@ -146,7 +146,10 @@ impl Task {
             (Task::Call(_) | Task::Query(_), Say::Reply { generation, result }) => {
                 return Some(Ok(Done::Reply { generation, result }));
             }
-            (Task::Order(_), Say::Ordered) => return Some(Ok(Done::Ordered)),
+            (Task::Order(_), Say::Ordered) => {
+                *run.ordered = epoch.max(*run.ordered);
+                return Some(Ok(Done::Ordered));
+            }
             (Task::Inspect(..), Say::Report) => return Some(Ok(Done::Report(body))),
             (Task::Get(_), Say::Absent) | (Task::Put(_), Say::Stored) if listed => {
                 run.note(peer, vouched(Generation(0)));

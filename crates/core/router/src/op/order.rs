@@ -18,7 +18,7 @@ pub(super) fn drive(order: &Order, run: &mut Run) -> Option<Outcome> {
     ranked.sort_by_key(|&(_, peer)| run.contacts.heard(peer).is_some());
     let version = run.view.version();
     if let Some((_, peer)) = ranked.into_iter().find(|&(_, peer)| run.may_ask(peer, version)) {
-        run.ask(peer, version, Ask::Order(order.clone()), Bytes::new());
+        run.ask(peer, version.max(*run.ordered), Ask::Order(order.clone()), Bytes::new());
     }
     None
 }

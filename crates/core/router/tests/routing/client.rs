@@ -3,7 +3,7 @@ use selvedge_router::{Client, ClientConfig, ClientInput, Tuning};
 use selvedge_types::net::{Endpoint, Frame, LinkEvent, Outgoing, Protocol, Sender, SocketAddr};
 use selvedge_types::operation::{Failure, Invocation, Operation};
 use selvedge_types::*;
-use selvedge_view::{Cause, Edit, Follower, Unshared};
+use selvedge_view::{Applicant, Cause, Edit, Follower, RULES, Unshared};
 use std::sync::Arc;
 
 /// A client, and one follower that stands for every peer.
@@ -131,4 +131,29 @@ fn a_client_that_reaches_nobody_refuses_and_survives_a_bad_frame() {
         due = bench.input(ClientInput::Tick);
     }
     assert!(matches!(bench.out.outcomes[..], [(OpId(1), Err(Failure::Refused { .. }))]));
+}
+
+#[test]
+fn an_idle_client_learns_of_a_kind_that_came_after_its_view() {
+    let mut bench = Bench::new(&[0]);
+    let seed = bench.serve();
+    let applicant = Box::new(Applicant {
+        name: "upgraded".into(),
+        site: "s0".into(),
+        address: address(50),
+        weight: 1,
+        kinds: vec!["new".into()],
+    });
+    let (incarnation, standing) = (Incarnation(1), Standing::Trusted);
+    let admit = Edit::Admit { applicant, incarnation, predecessor: None, standing, rules: RULES };
+    let (change, next) = bench.client.view().unwrap().prepare(vec![admit]);
+    assert!(next.runs_kind("new"));
+    bench.peer(seed, |peer, cx| peer.adopt(cx, change.encode()));
+
+    let role = RoleId::new("new", 0).unwrap();
+    let operation = Operation::Query(Invocation { role, method: "m".into(), args: Bytes::new() });
+    bench.input(ClientInput::Submit { op: OpId(1), operation });
+    assert!(!bench.out.sends.is_empty(), "nothing would ever bring it a newer view");
+    bench.serve();
+    assert!(bench.client.view().unwrap().runs_kind("new"));
 }

@@ -30,7 +30,14 @@ pub fn persist<Ended: Future<Output = Outcome>, Slept: Future<Output = ()>>(
                 Err(Failure::Unknown(_)) => {}
                 _ => break,
             }
-            outcome = execute(operation.clone()).await;
+            outcome = match (outcome, execute(operation.clone()).await) {
+                // A refusal says nothing about the tries before it.
+                (unknown @ Err(Failure::Unknown(_)), Err(Failure::Refused { retry_after, .. })) => {
+                    sleep(retry_after).await;
+                    unknown
+                }
+                (_, next) => next,
+            };
         }
         outcome
     }
@@ -111,4 +118,26 @@ fn overlap<T, E, Job: Future<Output = Result<T, E>>>(
         window = most.min(window + 1).max(1);
         Poll::Ready(result)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use core::{cell::RefCell, future::ready};
+    use futures_util::FutureExt;
+
+    #[test]
+    fn a_write_that_may_have_been_done_does_not_end_as_refused() {
+        let refused = Failure::Refused { cause: "busy".into(), retry_after: Duration::ZERO };
+        for unsure in 0..=TRIES {
+            let tries = RefCell::new(0..);
+            let execute = |_| match tries.borrow_mut().next() == Some(unsure) {
+                true => ready(Err(Failure::Unknown("silence".into()))),
+                false => ready(Err(refused.clone())),
+            };
+            let put = Operation::Put { bytes: Bytes::new(), fence: None };
+            let outcome = persist(put, execute, |_| ready(())).now_or_never().unwrap();
+            assert_eq!(matches!(outcome, Err(Failure::Unknown(_))), unsure < TRIES);
+        }
+    }
 }

@@ -46,6 +46,8 @@ pub(crate) struct Run<'a, 'b> {
     pub worried: bool,
     /// False if the caller is a peer that knows itself to be in a minority.
     pub majority: bool,
+    /// The newest view in which one of the caller's orders was found.
+    pub ordered: &'a mut ViewVersion,
 }
 
 impl Run<'_, '_> {

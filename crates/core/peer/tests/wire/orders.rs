@@ -1,0 +1,29 @@
+//! Orders that meet a peer whose view is older than the caller's last order.
+
+use super::fabric::{CLIENT, Fabric, PEERS};
+use selvedge_types::net::Protocol;
+use selvedge_types::operation::{Done, Operation, Order};
+
+#[test]
+fn a_peer_that_missed_an_order_does_not_call_its_reversal_done() {
+    for client_gets_views in [true, false] {
+        let (mut fabric, behind) = (Fabric::new(1), 3);
+        fabric.wait(5);
+        fabric.loses = Box::new(move |letter| {
+            let is_view = letter.frame.open().unwrap().protocol == Protocol::Follow;
+            (letter.to == behind && letter.from < PEERS)
+                || (letter.to == CLIENT && is_view && !client_gets_views)
+        });
+        // The count goes back to what the peer knows, once for each peer that may be asked first.
+        for count in [3, 2, 4, 2, 5, 5, 2, 6, 2] {
+            let op =
+                fabric.submit(Operation::Order(Order::DeclareRoles { kind: "list".into(), count }));
+            while fabric.outcome(op).is_none() {
+                fabric.wait(1);
+            }
+            assert_eq!(fabric.outcome(op), Some(&Ok(Done::Ordered)));
+            let views = fabric.peers.iter().flatten().filter_map(|peer| peer.view());
+            assert_eq!(views.max_by_key(|view| view.version()).unwrap().declared()[0].1, count);
+        }
+    }
+}
