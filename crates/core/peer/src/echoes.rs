@@ -11,6 +11,8 @@ use selvedge_view::View;
 
 /// How many peers are pinged. One of so many may be prompt, as one on the same machine is.
 const PEERS: usize = 5;
+/// They are drawn from this many, spread over the roster, since each stranger costs a handshake.
+const CANDIDATES: u64 = 10;
 /// Each is replaced within this time, since it may have stopped or its route may have changed.
 const LIFE: Duration = Duration::from_secs(20);
 /// Marks the ids of these pings. The other bits are the time at which one was sent.
@@ -39,7 +41,9 @@ impl Echoes {
     pub fn ping(&mut self, cx: &mut Cx, view: &View) {
         let now = cx.now;
         for _ in self.0.len()..PEERS {
-            let peer = PeerId(cx.rng.below(view.id_limit() as u64) as u32);
+            let (ids, me) = (view.id_limit() as u64, cx.sender.peer.map_or(0, |me| me.0));
+            let step = (1 + cx.rng.below(CANDIDATES)) * ids / (CANDIDATES + 1);
+            let peer = PeerId(((u64::from(me) + step) % ids) as u32);
             if let Some(to) = view.endpoint(peer)
                 && view.is_up(peer)
                 && Some(peer) != cx.sender.peer
