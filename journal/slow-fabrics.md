@@ -38,6 +38,8 @@ The rest counts only what a view takes beyond 250 ms, and the lesser of the last
 
 On hosts of 12 peers, one slow host could stay seconds behind while the others decided views promptly, so that no moment had one view.
 Housekeeping now also waits until every group has acknowledged the last view. In three such scenarios, that took failures from 7 of 36 seeds to 1.
+A relay on another host can still acknowledge for the group. So an overloaded member answers its relay too, which tells the proposer if the answer is views late.
+`housekeeping-outruns-a-host.toml` failed 6 of 9 seeds before that, and none of 32 after. A late vote can't be that sign, since adopting a view drops the votes that wait for the disk.
 
 Waiting was a fault too. At that seed's founding nobody proposed for 25 s: the first rank had been outbid, and gave its rival as
 long as the contest had lasted. The rival had meanwhile handed its asks to the first rank. It now says so. On slow disks
@@ -64,3 +66,25 @@ seeds of that scenario, the longest gap fell from 50 s to 25 s at the median, an
 
 Ending such a move once names and logs are pooled would be quicker still. It is not built, since the stand-in that makes way may hold
 one of a chunk's two copies.
+
+## What is left
+
+These are counts of drawn scenarios, picked by a filter on the draw.
+
+| Kind | Share of all seeds | Failed |
+|---|---|---|
+| Over 100 peers on one 8-core machine, with slow handlers or 10 ms handshakes | 5 in 100,000 | 1 of 300, at `a59f669` |
+| Over 60 peers on any shared hosts, with either | 23 in 100,000 | 2 of 1,500 at `320a89a`, and 5 of 1,200 others at `7157d52` |
+| Under 60 peers on shared hosts, with slow handlers or a short grace time | | 0 of 2,600, at `da3a0d8` |
+| 4 to 29 peers on shared hosts, with 500 µs a packet | Not drawn | 0 of 1,500, at `da3a0d8` |
+
+All missed a time limit, and none gave a wrong answer. One of the five came from pings that measure a crowd, which went to ever new strangers; they
+now go to ten fixed peers. Three fail about as often at `57a53e3`. The one with the slow client, below, got worse: 2 of 9 seeds
+at `da3a0d8` and 7 of 9 at `7157d52`, perhaps because its keeper now rests. The causes that we traced:
+
+- **A flood of orders.** Hundreds of drains a second go to three peers that share one core with nine others. Each is sent about three times,
+  and those peers stay 20 s behind. Backing off the orders and the router's pings did not cure it, and was dropped.
+- **Views that are not housekeeping.** Peers that return one by one, and orders, make views that no rest applies to.
+- **A client with a hundredth of a core.** A site of one peer beside one of 190 gets such a client, whose handshakes take a second each.
+
+A peer that stayed views behind with 400 to 500 µs a packet was not reproduced. Every laggard that we traced was on a saturated host.
