@@ -55,6 +55,19 @@ from before the record. If the other holder had not levelled yet, the two then d
 power cut under load. So the record notes how far the open segment was durable, and only a tear within that voids it.
 It does not blank the disk, since a later process may use a removed segment's number again.
 
+The entry that voids the record could rot in turn, as the journal's last block, once the segment had stopped showing
+the tear. That is still one bad disk, and the same test got a wrong 404 from it. The journal's end mark now follows the
+entry, and the segment is kept until both are durable. Deleting the journal's newest file at that point still undoes it.
+A third variant rots the last list of an older segment, and its index. So a tear in any earlier segment voids the record
+too. An old, harmless tear that is not yet sealed then voids it needlessly, which costs only a wait.
+
+**A report comes in pages.** Messages were cut between slots, but one slot's roles and fences went in one report. At
+about 50,000 of the longest names that passes the 16 MiB of a frame, and the slot could never level again
+(`tests/wire/full_slots.rs`, with frames and pages scaled down). Sending all parts at once would only move the limit to
+the link's queue, so the asker takes one page, pulls its logs and asks for the next. Pages go by name, because a
+restart of the source changes any other order, and the least of the pages' claims counts. Each page costs both sides a
+scan of the slot, so the time grows with the square of its roles. That was not measured.
+
 ## How it is checked
 
 `crates/core/peer/src/model` drives the real data planes and routers: one slot, four peers and two

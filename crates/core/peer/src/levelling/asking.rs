@@ -6,7 +6,7 @@ use super::{Levelling, Progress, Round, is_moving, must_level};
 use crate::holding::Asks;
 use crate::replication::Pulls;
 use crate::shelf::Shelf;
-use alloc::{boxed::Box, vec::Vec};
+use alloc::{boxed::Box, collections::BTreeMap, vec::Vec};
 use arrayvec::ArrayVec;
 use selvedge_types::{Cx, Duration, PeerId, SlotId, Time};
 
@@ -43,7 +43,8 @@ impl Levelling {
         let is_urgent = is_moving(shelf, slot) || has_roles && shelf.vouching(slot).is_none();
         let retry_at = cx.now + 2 * shelf.tuning.resend;
         self.retry_at = self.retry_at.min(retry_at);
-        self.rounds.insert(slot, Box::new(Round { sources, retry_at, retries: 0, is_urgent }));
+        let round = Round { sources, paged: BTreeMap::new(), retry_at, retries: 0, is_urgent };
+        self.rounds.insert(slot, Box::new(round));
         self.dispatch(cx, shelf, slot);
         self.review(cx, shelf, slot);
     }
@@ -59,7 +60,7 @@ impl Levelling {
     }
 
     /// Puts the round's listed questions on the agenda, or if it is urgent, asks them.
-    fn dispatch(&mut self, cx: &Cx, shelf: &Shelf, slot: SlotId) {
+    pub(super) fn dispatch(&mut self, cx: &Cx, shelf: &Shelf, slot: SlotId) {
         let Some(round) = self.rounds.get(&slot) else { return };
         let listed = round.sources.iter().filter(|(_, it)| matches!(it, Progress::Listed));
         let is_urgent = round.is_urgent;
@@ -83,7 +84,9 @@ impl Levelling {
             *progress = Progress::Asked;
             round.retry_at = cx.now + shelf.tuning.resend * (2 << round.retries.min(2));
             self.retry_at = self.retry_at.min(round.retry_at);
-            self.questions.entry(fellow).or_default().push(Question::about(shelf, slot, held));
+            let after = round.paged.get(&fellow).map(|(role, _)| role.clone());
+            let question = Question::about(shelf, slot, held, after);
+            self.questions.entry(fellow).or_default().push(question);
         }
     }
 

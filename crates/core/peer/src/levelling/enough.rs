@@ -22,6 +22,11 @@ impl Claim {
         };
         Claim { standing: held.standing, level }
     }
+
+    /// What holds of a copy whose parts were taken under these two claims.
+    pub fn least(self, other: Claim) -> Claim {
+        Claim { standing: self.standing.min(other.standing), level: self.level.min(other.level) }
+    }
 }
 
 /// Whether `peer` can have nothing that a member who was level in `level`, and the members that

@@ -44,12 +44,17 @@ enum Progress {
         claim: Claim,
         logs: Vec<(RoleId, Pos)>,
         ticket: Option<u64>,
+        /// The last role of this page, if another follows.
+        until: Option<RoleId>,
     },
     Taken(Claim),
 }
 
 struct Round {
     sources: ArrayVec<(PeerId, Progress), 3>,
+    /// For a source whose report takes several pages: the last role taken, and the least that
+    /// the source has claimed, since it may restart between pages.
+    paged: BTreeMap<PeerId, (RoleId, Claim)>,
     retry_at: Time,
     retries: u32,
     /// Whether a role, a request or a move waits for it, so that its questions skip the agenda.
@@ -189,9 +194,14 @@ impl Levelling {
         from: PeerId,
         report: Report,
     ) {
-        let Report { slot, epoch, claim, same_chunks, logs, fences } = report;
+        let Report { slot, epoch, claim, same_chunks, logs, fences, after, until } = report;
         let current = shelf.slots.get(slot).is_some_and(|held| held.config.epoch == epoch);
         let Some(round) = self.rounds.get_mut(&slot).filter(|_| current) else { return };
+        let paged = round.paged.get(&from);
+        if paged.map(|(role, _)| role) != after.as_ref() {
+            return;
+        }
+        let claim = paged.map_or(claim, |(_, earlier)| claim.least(*earlier));
         let asked = |(peer, progress): &&mut (PeerId, Progress)| {
             *peer == from && matches!(progress, Progress::Asked | Progress::Listed)
         };
@@ -207,13 +217,13 @@ impl Levelling {
                 lacking.push((role, last));
             }
         }
-        let ticket = (!same_chunks).then(|| {
+        let ticket = (!same_chunks && until.is_none()).then(|| {
             self.tickets = self.tickets.wrapping_add(1);
             let ticket = u64::from(self.tickets) << 32 | u64::from(slot.0);
             shelf.chunks.learn(cx, slot, from, epoch, ticket);
             ticket
         });
-        *progress = Progress::Taking { claim, logs: lacking, ticket };
+        *progress = Progress::Taking { claim, logs: lacking, ticket, until };
         self.review(cx, shelf, slot);
     }
 
@@ -237,12 +247,20 @@ impl Levelling {
     pub fn review(&mut self, cx: &mut Cx, shelf: &mut Shelf, slot: SlotId) {
         let Some(round) = self.rounds.get_mut(&slot) else { return };
         let mut claims = ArrayVec::<(PeerId, Claim), 4>::new();
+        let mut turns_page = false;
         for (peer, progress) in &mut round.sources {
-            if let Progress::Taking { claim, logs, ticket } = progress {
+            if let Progress::Taking { claim, logs, ticket, until } = progress {
                 // From the end only, so that a slot of many roles isn't searched after each pull.
                 while logs.pop_if(|(role, last)| shelf.replicas.last_of(role) >= *last).is_some() {}
                 if logs.is_empty() && ticket.is_none() {
-                    *progress = Progress::Taken(*claim);
+                    *progress = if let Some(until) = until.take() {
+                        round.paged.insert(*peer, (until, *claim));
+                        (round.retries, turns_page) = (0, true);
+                        Progress::Listed
+                    } else {
+                        round.paged.remove(peer);
+                        Progress::Taken(*claim)
+                    };
                 }
             }
             if let Progress::Taken(claim) = progress {
@@ -250,6 +268,9 @@ impl Levelling {
             }
         }
         let heard_all = claims.len() == round.sources.len();
+        if turns_page {
+            self.dispatch(cx, shelf, slot);
+        }
         let (Some(me), Some(held)) = (shelf.me, shelf.slots.get(slot)) else { return };
         let hasty = cx.bug("level-from-any-one") && !claims.is_empty();
         claims.push((me, Claim::own(shelf, slot, held)));

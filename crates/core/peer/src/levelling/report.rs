@@ -11,6 +11,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// A message is cut off once it lists this many slots, roles and fences.
 const ITEMS_PER_MESSAGE: usize = 4096;
+/// About the most that a report takes to list a role.
+const ROLE_BYTES: u64 = 256;
 
 /// Between two members of some slots.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,6 +34,8 @@ pub struct Question {
     epoch: ViewVersion,
     chunks: Summary,
     roles: u64,
+    /// The roles up to this one have been taken.
+    after: Option<RoleId>,
 }
 
 /// One slot. The lists are left empty where the asker's digest showed that it has the same.
@@ -44,12 +48,15 @@ pub struct Report {
     /// Each role's seal and last place.
     pub logs: Vec<(RoleId, Generation, Pos)>,
     pub fences: Vec<Fence>,
+    /// The lists cover the roles between these, `until` included. `None` sets no bound.
+    pub after: Option<RoleId>,
+    pub until: Option<RoleId>,
 }
 
 impl Question {
-    pub fn about(shelf: &Shelf, slot: SlotId, held: &Slot) -> Question {
+    pub fn about(shelf: &Shelf, slot: SlotId, held: &Slot, after: Option<RoleId>) -> Question {
         let (chunks, roles) = (shelf.chunks.summary(slot), digest(shelf, slot));
-        Question { slot, epoch: held.config.epoch, chunks, roles }
+        Question { slot, epoch: held.config.epoch, chunks, roles, after }
     }
 }
 
@@ -74,6 +81,22 @@ fn digest(shelf: &Shelf, slot: SlotId) -> u64 {
     logs.chain(fences).map(hash).fold(0, u64::wrapping_add)
 }
 
+/// Fills in one page of the lists. Pages go by name, since a restart may change any other order.
+fn list(shelf: &Shelf, report: &mut Report) {
+    let (slot, after) = (report.slot, report.after.as_ref());
+    let page = (shelf.tuning.page_bytes / ROLE_BYTES) as usize;
+    let names = logs(shelf, slot).map(|log| log.0).chain(fences(shelf, slot).map(|fence| fence.0));
+    let mut names: Vec<_> = names.filter(|&role| Some(role) > after).collect();
+    let until = (names.len() > page).then(|| *names.select_nth_unstable(page).1);
+    let is_listed = |role| Some(role) > after && until.is_none_or(|until| role <= until);
+    let logs = logs(shelf, slot).filter(|log| is_listed(log.0));
+    report.logs.extend(logs.map(|(role, seal, last)| (role.clone(), seal, last)));
+    let fences = fences(shelf, slot).filter(|fence| is_listed(fence.0));
+    let fence = |(role, &generation): (&RoleId, _)| Fence { role: role.clone(), generation };
+    report.fences.extend(fences.map(fence));
+    report.until = until.cloned();
+}
+
 /// Answers `questions`, and says of each slot in its present epoch whether the asker has the same.
 pub fn answer(
     cx: &mut Cx,
@@ -82,22 +105,18 @@ pub fn answer(
     questions: &[Question],
 ) -> Vec<(SlotId, bool)> {
     let (mut compared, mut reports, mut items) = (Vec::new(), Vec::new(), 0);
-    for &Question { slot, epoch, chunks, roles } in questions {
+    for &Question { slot, epoch, chunks, roles, ref after } in questions {
         let Some(held) = shelf.slots.get(slot).filter(|held| held.config.epoch == epoch) else {
             continue;
         };
         let (claim, same_chunks) =
             (Claim::own(shelf, slot, held), shelf.chunks.summary(slot) == chunks);
+        let (logs, fences, after) = (Vec::new(), Vec::new(), after.clone());
         let mut report =
-            Report { slot, epoch, claim, same_chunks, logs: Vec::new(), fences: Vec::new() };
+            Report { slot, epoch, claim, same_chunks, logs, fences, after, until: None };
         let same_roles = digest(shelf, slot) == roles;
         if !same_roles {
-            report
-                .logs
-                .extend(logs(shelf, slot).map(|(role, seal, last)| (role.clone(), seal, last)));
-            let fence =
-                |(role, &generation): (&RoleId, _)| Fence { role: role.clone(), generation };
-            report.fences.extend(fences(shelf, slot).map(fence));
+            list(shelf, &mut report);
         }
         compared.push((slot, same_chunks && same_roles));
         items += 1 + report.logs.len() + report.fences.len();

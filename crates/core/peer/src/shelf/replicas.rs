@@ -234,6 +234,8 @@ impl Replicas {
         let (blank, chunks) = (blank || self.blank, Extent::default());
         self.set_marks(blank, Vec::new(), chunks);
         self.write(&Entry::Marks { blank, levelled: Vec::new(), chunks });
+        // As the last block it could rot unnoticed, which would bring the old records back.
+        self.journal.close();
     }
 
     pub(super) fn set_marks(

@@ -43,7 +43,7 @@ pub struct Fabric {
     deadlines: [Time; PEERS + 1],
     letters: VecDeque<Letter>,
     requests: VecDeque<(usize, DiskRequest)>,
-    tuning: Tuning,
+    pub tuning: Tuning,
     time: Time,
     ops: u64,
     deliveries: usize,

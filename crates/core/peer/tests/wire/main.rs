@@ -1,6 +1,7 @@
 //! Seeded fuzzing of running peers and clients, with frames of every protocol.
 
 mod fabric;
+mod full_slots;
 mod healing;
 mod mutate;
 mod orders;

@@ -15,10 +15,19 @@ fn is_news(letter: &Letter) -> bool {
     }
 }
 
+/// What else rots on the same disk.
+#[derive(Clone, Copy, PartialEq)]
+enum Also {
+    Journal,
+    Index,
+}
+
 #[test]
 fn a_holder_that_has_lost_names_since_it_levelled_excuses_nobody() {
-    for (in_order, starts) in [(true, 1), (false, 1), (false, 2)] {
-        let (mut fabric, bytes) = (Fabric::new(1), Bytes::from_static(b"on two holders"));
+    let once = [(true, 1, None), (false, 1, None), (false, 2, None)];
+    let twice = [Also::Journal, Also::Index].map(|also| (true, 1, Some(also)));
+    for (in_order, starts, also) in once.into_iter().chain(twice) {
+        let (mut fabric, bytes) = (Fabric::new(1), Bytes::from(vec![7; 200]));
         let hash = Hash::of(&bytes);
         fabric.wait(2);
         fabric.start(PEERS - 1);
@@ -28,11 +37,20 @@ fn a_holder_that_has_lost_names_since_it_levelled_excuses_nobody() {
         let [rotten, behind, away] = [0, 1, 2].map(|place| holders[place].0 as usize);
         let is_missed = move |letter: &Letter| letter.to == behind && is_news(letter);
         let is_cut = move |letter: &Letter| (letter.from == away) != (letter.to == away);
+        if also == Some(Also::Index) {
+            // The chunk fills its segment, so another is open when the holder levels.
+            fabric.tuning.chunks.store.segment_bytes = 16;
+            fabric.start(rotten);
+            fabric.wait(5);
+        }
 
         fabric.loses = Box::new(is_missed);
         let put = fabric.submit(Operation::Put { bytes: bytes.clone(), fence: None });
         fabric.wait(2);
         assert_eq!(fabric.outcome(put), Some(&Ok(Done::Stored(hash))));
+        if also == Some(Also::Index) {
+            fabric.disks[rotten].flip("chunks-000000001.idx", 5);
+        }
         fabric.loses = Box::new(move |letter| is_cut(letter) || is_missed(letter));
         fabric.wait(15);
         if in_order {
@@ -40,7 +58,22 @@ fn a_holder_that_has_lost_names_since_it_levelled_excuses_nobody() {
             fabric.wait(2);
         }
         fabric.disks[rotten].flip("chunks-000000001.seg", 45);
+        if also == Some(Also::Journal) {
+            fabric.loses = Box::new(move |letter| {
+                let protocol = letter.frame.open().unwrap().protocol;
+                is_cut(letter) || matches!(protocol, Protocol::Levelling | Protocol::Replication)
+            });
+        }
         for _ in 0..starts {
+            fabric.start(rotten);
+            fabric.wait(3);
+        }
+        if also == Some(Also::Journal) {
+            // It takes the record of the first loss, after the segment has stopped showing that.
+            let disk = &mut fabric.disks[rotten];
+            let names = disk.files().map(|(name, _)| name.clone());
+            let newest = names.filter(|it| it.starts_with("roles-") && it.ends_with(".log")).max();
+            disk.flip(&newest.unwrap(), 5);
             fabric.start(rotten);
             fabric.wait(3);
         }

@@ -174,6 +174,7 @@ impl Journal {
 
     /// Appends the mark of a clean end, which counts as a record. It proves that the batch before
     /// it was durable, so rot there is reported and the next start has nothing to write again.
+    /// Records may still follow.
     pub fn close(&mut self) {
         self.push(Item::Close);
     }

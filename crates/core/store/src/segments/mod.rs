@@ -60,8 +60,8 @@ pub enum SegmentNotice<T> {
     Filled(SlotId),
 }
 
-/// The first `size` bytes of a segment.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// The first `size` bytes of a segment, and all earlier segments.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Extent {
     segment: u32,
     size: u64,
@@ -170,9 +170,9 @@ impl<T> Segments<T> {
     }
 
     /// Whether the unreadable bytes begin within an earlier process's [`extent`](Segments::extent).
-    /// No crash does that.
+    /// No crash does that, unless it came before an older tear had been sealed.
     pub fn was_torn_within(&self, extent: Extent) -> bool {
-        self.torn.iter().any(|sound| sound.segment == extent.segment && sound.size < extent.size)
+        self.torn.iter().any(|&sound| sound < extent)
     }
 
     /// Says that no later start needs to hear of the damage or the torn end. Until then every
