@@ -49,5 +49,13 @@ nothing ever fills a gap. A receiver that lost letters to `declare-lost` refused
 outbox would fill until it refused its own clients. `messages_go_on_after_their_receiver_has_lost_some` failed so.
 The rule is gone, and a gap is logged. A deposed owner can see a gap too, but it commits nothing.
 
-The other direction is open. A sender that loses turns uses their numbers again, and the receiver takes those letters for
-repeats. A cure needs the slot's floor in the numbers of letters, of outside effects and of awaited replies.
+In the other direction, a sender that lost turns used their numbers again, and the receiver took those letters for
+repeats. Outside effects were dropped alike, and a late reply could reach another call.
+
+| Cure | Judgement, by argument |
+|---|---|
+| Send the generation that made each effect beside its number | A third column in every user's `FenceRecord`, and new records on disk and wire |
+| Start each generation's numbers afresh, above the old ones | No new field, but nobody can see that the last effects of a generation went missing |
+| Put the owner's view in a number's upper half, and go on counting in the lower | Chosen. No new field, gaps still show, and a loss always takes a view. Numbers take five bytes more. |
+
+In the engine's test, 6 of 6 messages now arrive, where 4 did.

@@ -40,13 +40,15 @@ def fenced_chunks(history: History) -> Iterator[str]:
 def outside_effects(history: History) -> Iterator[str]:
     """A resource that keeps the documented fence applies each committed effect, once, in order."""
     for role, values in _couriers(history):
-        fence, applied = 0, list[str]()
+        fence, last, applied = 0, 0, list[str]()
         for effect in (effect for effect in history.effects if effect.role == role):
-            if effect.seq < 1 or values[effect.seq - 1 : effect.seq] != [effect.value]:
+            count = effect.seq % 2**32
+            if count < 1 or values[count - 1 : count] != [effect.value]:
                 yield f"no such turn was committed: {effect}"
             if effect.generation >= fence:
                 fence = effect.generation
-                if effect.seq > len(applied):
+                if effect.seq > last:
+                    last = effect.seq
                     applied.append(effect.value)
         if applied != values:
             yield f"the effects of {role} {_difference(values, applied)}"

@@ -35,7 +35,7 @@ const SCHEMA: &str = "
 /// Checks the fence and applies the effect in one transaction, so no pause can come between them.
 fn apply(effect: &OutsideEffect) -> anyhow::Result<Bytes> {
     let (role, generation) = (effect.fence.role.as_str(), effect.fence.generation.0);
-    eprintln!("database: {role} brings booking {} in generation {generation}", effect.seq);
+    eprintln!("database: {role} brings booking {} in generation {generation}", effect.seq as u32);
     let path = std::env::var_os("LEDGER_DATABASE").context("LEDGER_DATABASE is not set")?;
     let mut database = Connection::open(path)?;
     database.busy_timeout(Duration::from_secs(60))?;

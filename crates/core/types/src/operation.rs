@@ -189,7 +189,8 @@ pub struct OutsideEffect {
     pub resource: SmolStr,
     /// The resource must refuse generations below the highest that it has accepted.
     pub fence: Fence,
-    /// Counts this role's effects on this resource from 1, so that repeats can be dropped.
+    /// Rises with each of this role's effects on this resource, so that repeats can be dropped.
+    /// Its lower 32 bits count them from 1.
     pub seq: u64,
     /// JSON.
     pub payload: Bytes,

@@ -147,9 +147,6 @@ pub enum Refusal {
     /// A caller none of whose attempts can have run may try again with a later stamp.
     #[error("the call is older than the role remembers")]
     TooOld { forgotten: u64 },
-    /// Only earlier builds say this.
-    #[error("an earlier message from the same role has not arrived")]
-    OutOfOrder,
     #[error("the token does not allow this")]
     Forbidden,
     #[error("{0}")]

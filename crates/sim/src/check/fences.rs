@@ -54,7 +54,7 @@ struct Ledger {
     generation: Generation,
     /// The highest that the resource has answered without an error.
     accepted: Generation,
-    effects: Vec<Bytes>,
+    effects: Vec<(u64, Bytes)>,
 }
 
 /// Stands in for every outside resource, and checks the token as a real one must.
@@ -67,13 +67,14 @@ impl Resources {
     pub fn receive(&mut self, effect: &OutsideEffect) -> Result<bool, String> {
         let OutsideEffect { resource, fence: Fence { role, generation }, seq, payload } = effect;
         let ledger = self.0.entry((resource.clone(), role.clone())).or_default();
-        let known = ledger.effects.len() as u64;
-        match seq.checked_sub(1).and_then(|index| ledger.effects.get(index as usize)) {
-            Some(first) if first == payload => {}
-            Some(_) => return Err(format!("{role} sent {resource} two different effects {seq}")),
-            None if *seq == known + 1 => ledger.effects.push(payload.clone()),
+        let (known, count) = (ledger.effects.len(), *seq as u32 as usize);
+        let rises = ledger.effects.last().is_none_or(|(last, _)| last < seq);
+        match count.checked_sub(1).and_then(|index| ledger.effects.get(index)) {
+            Some((number, first)) if (number, first) == (seq, payload) => {}
+            Some(_) => return Err(format!("{role} sent {resource} two different effects {count}")),
+            None if count == known + 1 && rises => ledger.effects.push((*seq, payload.clone())),
             None => {
-                return Err(format!("{role} sent {resource} effect {seq} after effect {known}"));
+                return Err(format!("{role} sent {resource} effect {count} after effect {known}"));
             }
         }
         ledger.generation = ledger.generation.max(*generation);

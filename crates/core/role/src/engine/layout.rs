@@ -21,7 +21,7 @@ pub(crate) enum Space {
     KeyOrder,
     /// A role: its highest generation, its last letter and the reply to that.
     Senders,
-    /// A role or resource: how many letters or effects it has been sent.
+    /// A role or resource: the number of the last letter or effect that it was sent.
     Receivers,
     /// An effect's number: the effect.
     Outbox,
@@ -79,6 +79,7 @@ pub(crate) struct Ledger {
     pub forgotten: Option<u64>,
     /// An estimate of the remembered sessions' size.
     pub session_units: u64,
+    /// The number of the last effect.
     pub effects_posted: u64,
     pub effects_waiting: u64,
     pub flows_begun: u64,

@@ -87,7 +87,7 @@ impl Runner<'_> {
         let reply = self.open(&from.role, subject, args)?;
         // A letter leaves only once the one before it was taken, so none will come to fill a gap.
         // Either an operator has accepted a loss, or this owner is deposed and commits nothing.
-        if let lost @ 1.. = seq.saturating_sub(sender.seq).saturating_sub(1) {
+        if let lost @ 1.. = (seq as u32).saturating_sub(sender.seq as u32).saturating_sub(1) {
             let gap =
                 format!("its state lacks {lost} messages from {} that it had taken", from.role);
             self.turn.warning = Some(gap);

@@ -11,7 +11,7 @@ use core::ops::Bound;
 use selvedge_types::Bytes;
 use selvedge_types::operation::Invocation;
 
-/// The unfinished effects whose numbers are above `after`, in order. Numbers start at 1.
+/// The unfinished effects whose numbers are above `after`, in order. No number is 0.
 pub fn outbox(state: &State, after: u64) -> impl Iterator<Item = (u64, Effect)> + '_ {
     let start = Space::Outbox.key(&[after], &[]);
     state
@@ -30,15 +30,15 @@ impl Context<'_> {
     }
 
     pub(crate) fn post_regardless(&mut self, effect: &Effect) -> u64 {
-        self.ledger.effects_posted += 1;
+        let number = self.number_after(self.ledger.effects_posted);
+        self.ledger.effects_posted = number;
         self.ledger.effects_waiting += 1;
-        let number = self.ledger.effects_posted;
         self.store.set(Space::Outbox.key(&[number], &[]), layout::encode(effect));
         number
     }
 
     pub(crate) fn post_letter(&mut self, mut to: Invocation, subject: Subject) -> u64 {
-        to.method = subject.write(self.ledger.effects_posted + 1, &to.method);
+        to.method = subject.write(self.number_after(self.ledger.effects_posted), &to.method);
         let letter = self.letter(to);
         self.post(&letter)
     }
@@ -61,9 +61,17 @@ impl Context<'_> {
     /// Roles and resources are counted in separate `class`es, as they may share a name.
     fn next_seq(&mut self, class: u64, receiver: &str) -> u64 {
         let key = Space::Receivers.key(&[class], receiver.as_bytes());
-        let seq = self.store.get(&key).and_then(|seq| layout::decode(seq)).unwrap_or(0u64) + 1;
+        let last = self.store.get(&key).and_then(|seq| layout::decode(seq));
+        let seq = self.number_after(last.unwrap_or(0));
         self.store.set(key, layout::encode(&seq));
         seq
+    }
+
+    /// The lower half of a number counts, and the upper half is the owner's view. So a role that
+    /// has lost turns to an operator's order never uses a number that others have seen.
+    fn number_after(&self, last: u64) -> u64 {
+        let next = last.saturating_add(1);
+        next.max(self.env.generation.view().0 << 32 | u64::from(next as u32))
     }
 }
 

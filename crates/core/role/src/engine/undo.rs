@@ -58,7 +58,9 @@ impl<'a> Context<'a> {
     fn check_limits(&self, start: &Ledger) -> Result {
         within("what the turn writes", self.store.bytes(), limits::TURN_BYTES)?;
         let too_many = |limit, what| Err(Error::TooLarge(format!("the limit is {limit} {what}")));
-        if self.ledger.effects_posted - self.before.effects_posted > limits::EFFECTS_PER_TURN {
+        // Only the lower half of an effect's number counts.
+        let posted = (self.ledger.effects_posted - self.before.effects_posted) as u32;
+        if u64::from(posted) > limits::EFFECTS_PER_TURN {
             return too_many(limits::EFFECTS_PER_TURN, "messages and effects in one turn");
         }
         if self.ledger.timers > limits::TIMERS.max(start.timers) {

@@ -25,20 +25,34 @@ fn a_receiver_refuses_old_generations_and_drops_repeats() {
     assert_eq!(world.call(List::at(0).read(None)).unwrap().length, 2);
 }
 
-#[test]
-fn messages_go_on_after_their_receiver_has_lost_some() {
+/// Sends three pairs of messages. `loser` loses its turns for the second pair.
+fn pour_through_a_loss(loser: &str) -> World {
     let mut world = floods();
     let pour = |world: &mut World| {
         world.call(Flood::at("a").pour("b".into(), 2, 0)).unwrap();
         world.run(0);
     };
     pour(&mut world);
-    let older = world.roles[&id("flood/b")].state.clone();
+    let older = world.roles[&id(loser)].state.clone();
     pour(&mut world);
-    // This is what an accepted loss leaves of a role.
-    world.roles.get_mut(&id("flood/b")).unwrap().state = older;
-    world.fail_over(&id("flood/b"));
+    // This is what an accepted loss leaves of a role. It takes a view.
+    let role = world.roles.get_mut(&id(loser)).unwrap();
+    (role.state, role.generation) = (older, Generation::first_in(selvedge_types::ViewVersion(2)));
+    world.fail_over(&id(loser));
     pour(&mut world);
+    world
+}
+
+#[test]
+fn new_messages_are_not_taken_for_repeats_after_their_sender_has_lost_turns() {
+    let mut world = pour_through_a_loss("flood/a");
+    assert_eq!(world.call(Flood::at("b").received()), Ok(6));
+    assert!(world.warnings.is_empty());
+}
+
+#[test]
+fn messages_go_on_after_their_receiver_has_lost_some() {
+    let mut world = pour_through_a_loss("flood/b");
     assert_eq!(world.call(Flood::at("b").received()), Ok(4));
     assert!(matches!(&world.warnings[..], [why] if why.contains("2 messages from flood/a")));
 }
