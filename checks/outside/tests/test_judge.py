@@ -213,6 +213,14 @@ class Couriers(Case):
         self.expect(carried(effects=late), "outside-effects")
         self.expect(carried(effects=[*late, Effect(COURIER, 2, 2, "b"), late[1]]))
 
+    def test_the_upper_half_of_an_effects_number_rises_and_never_renumbers_it(self) -> None:
+        def numbered(*effects: tuple[int, int]) -> History:
+            return carried(effects=[Effect(COURIER, 1, v << 32 | n, " ab"[n]) for v, n in effects])
+
+        self.expect(numbered((2, 1), (2, 1), (3, 2)))
+        self.expect(numbered((2, 1), (3, 1), (3, 2)), "outside-effects")
+        self.expect(numbered((3, 1), (2, 2)), "outside-effects")
+
     def test_a_chunk_of_a_turn_that_never_committed(self) -> None:
         for value, broken in (("c", True), ("b", False)):
             record = carried()
