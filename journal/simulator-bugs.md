@@ -124,10 +124,43 @@ Detours also healed the set piece for `longest-log-wins`, which 1,000 seeds then
 aimed runs: its callers retried at the successor, whose log was then never the shorter. Cutting it from each peer but not from its clients, and resting
 the writes, caught 0 of 32 in one site, where levelling mends the old log first, and 30 of 32 over a 60 ms round trip.
 
-Five fresh ranges of 100,000 followed, which [the manual](../docs/simulator.md#fresh-seeds) lists. Narrower excuses have a price: four of
-the nine failures were the checkers' or the simulator's own, and a fifth probably is. Two were bugs of the product: a storm of petitions, and a read that never
+Five fresh ranges of 100,000 followed, which [the manual](../docs/simulator.md#fresh-seeds) lists. Narrower excuses have a price: five of
+the nine failures were the checkers' or the simulator's own. Two were bugs of the product: a storm of petitions, and a read that never
 asked a busy holder again while another member was silent. I first took the latter for plain overload under odd tuning. The move check took two tries, because the first
 only discounted the holder that went missing, and the incoming holder had just fetched one chunk from it.
+
+## Found by following near misses
+
+The next 575,000 seeds ran while the code changed, and 4 failed. None gave a wrong answer or lost a write.
+
+| Seeds | Commits | Failed | Cause |
+|---|---|---|---|
+| 21,000,000 to 21,099,999 | `57a53e3`, `592d668` | 0 | |
+| 21,100,000 to 21,199,999 | `592d668`, `c11bb15` | 1 | 21152917: 258 peers on shared hosts converge late. Its scenario passes at `bd966b5`. |
+| 21,200,000 to 21,299,999 | `c11bb15` | 1 | 21290550: an activation ends 3.002 s into a cut. Fixed. |
+| 21,300,000 to 21,399,999 | `ac382c7`, `408cdee` | 1 | 21376703: a false alarm of the move check. Fixed. |
+| 21,400,000 to 21,499,999 | `1df2a39`, `173c796`, `492f1f6` | 0 | |
+| 21,500,000 to 21,574,999 | `492f1f6`, `bd966b5` | 1 | 21519562: a third copy is not restored. Open. |
+
+That is one failure in 25 minutes of sweeping. So a throwaway build also printed each gap of over 9 s and each wait of over a fifth of its limit, and
+ran only the seeds whose scenarios resembled those. Choosing seeds for many faults found nothing in over 100,000 runs. Choosing them for a scarce resource
+found five failures in about 7,000: four among 50 to 300 peers on shared hosts ([slow fabrics](slow-fabrics.md)), and one with a hot role over long links.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| A move never ends. | Copying a role at one page a round trip took longer than a move may, and each new move began from nothing. With the defaults, any slot that needs over 6 hours would do the same. | Pulls come in [bursts](role-log.md), and each timeout doubles the next (`move-outlasts-its-timeout.toml`). |
+| A peer activates a role 3.002 s into a one-way cut. | The record was on a quorum before the cut, and a late answer came through. Only the start of an activation needed majority contact. | So does its first commit (`activation-answered-through-a-cut.toml`). |
+| An operator sees only after 26 s that a view waits. | A proposer that its own helpers had outbid had no votes to judge by, and `status` named nobody. | It keeps the votes of its last long call (c11bb15). |
+
+Two are open:
+
+- **21519562, at `492f1f6`.** Under overload, a late answer to a repeated levelling question is taken by the next audit, before that has asked. The holder that
+  lacks a chunk is then never shown the newer digest, and the chunk has two copies until the slot's next write or epoch. Such an answer should plan another audit.
+- **24885546, at `492f1f6`.** 287 peers, 12 to a core, are all drained and undrained. The orders go to three peers on a saturated host, and drains still change
+  30 s after the last fault, with a view every 0.65 s. The fabric recovers after 42 s. About 1 in 1,400 of the large fabrics on shared hosts fails so.
+
+Seed 20231255 raised the question whether an incomplete slot could go on once one of its two missing holders is back, since that one and the survivor are a quorum.
+It could only if both were trusted when the slot was refilled, which no view records. Otherwise the survivor may be the rolled-back disk, so the wait stays.
 
 ## False alarms
 
@@ -143,3 +176,9 @@ only discounted the holder that went missing, and the incoming holder had just f
   seemed to have skipped it. The missing holders had it all along, so a chunk on one of their disks is not demanded. That excused
   nearly every chunk of such a slot, so it now holds only for one that no running holder had when the move began.
 - A view that admitted a restarted peer was known only to a minority that was then cut off. The rest rightly waited.
+- A missing holder came back empty and held the slot again, which the gap check took for the end of the slot's wait. It now takes the holder's disk too
+  (`wiped-holder-stays-missing.toml`).
+- A move that only pools the holders' data was cancelled, which leaves the same holders as its end does. It now counts as ended only if it restored a missing holder
+  (`pooling-move-is-cancelled.toml`).
+- The recovery check took a restarted process for up while the view listed its predecessor. That once let a twin start too early, and it could have hidden a process
+  that is never admitted. It now demands the admission, and no seed has failed for that.
