@@ -141,6 +141,7 @@ Both causes were levelling's.
 | The wide first window, and the threads that helped to send | Not isolated. The first acts only as a socket opens, and the second at 128 MiB a second, where these peers send about 3 |
 
 Then `567a6ed` and `c25b401` ran seed 1 in turn on the quiet machine: 243, 233 and 236 s against 238, 248 and 255.
+Later `492f1f6`, with other work's changes too, ran seeds 1 to 3: 245, 247 and 251 s against 256, 238 and 246. So the loss is gone, and no gain is shown.
 
 ## Among 4,000 peers
 

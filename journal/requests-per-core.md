@@ -241,3 +241,19 @@ Below 32 members the turns are now closer together. Each turn also scanned all o
 |---|---|---|---|---|
 | Chunk write, 4 KiB | 2.4 (2.4–2.6) | 3.8 (3.4–4.3) | 2.9 (2.6–3.3) | 3.0 (2.7–3.3) |
 | Role update | 8.1 (7.3–10.2) | 11.7 (11.3–14.5) | 9.5 (7.7–12.3) | 11.2 (8.5–13.0) |
+
+## Where that left it
+
+Three runs of each, in turn. Reads of 4 KiB came out 17% worse for each core, where `567a6ed` had been 10% better. Both builds give about 62,000
+when the peers use three cores and 73,000 or more on 2.5, so we read it as the spread of the load. That was not tested.
+
+| Medians | A core-second: `c25b401` | `492f1f6` | A second: `c25b401` | `492f1f6` | p99 in ms: `c25b401` | `492f1f6` |
+|---|---|---|---|---|---|---|
+| Role read | 192,000 | 178,000 | 571,000 | 535,000 | 1.6 | 1.52 |
+| Role update | 33,600 | 32,500 | 117,000 | 115,000 | 8.7 | 10.3 |
+| Chunk read, 4 KiB | 73,000 | 60,700 | 180,000 | 181,000 | 0.74 | 0.69 |
+| Chunk read, 64 KiB | 18,900 | 18,900 | 54,200 | 55,600 | 2.36 | 2.42 |
+| Chunk read, 1 MiB | 814 | 1,160 | 2,420 | 3,330 | 60.4 | 43.3 |
+| Chunk write, 4 KiB | 14,400 | 14,900 | 35,700 | 37,900 | 2.66 | 2.38 |
+| Chunk write, 64 KiB | 3,000 | 3,540 | 6,040 | 10,200 | 14.6 | 9.45 |
+| Chunk write, 1 MiB | 210 | 244 | 565 | 776 | 139 | 115 |
