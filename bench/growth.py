@@ -42,9 +42,9 @@ def simulate(program: str, scenario: str) -> Any:
 
 
 def measure_idle(program: str, peers: int) -> dict[str, object]:
-    """Subtracts a short run from a longer one, which leaves out the founding."""
+    """Subtracts a short run from a longer one, which leaves out the founding and its links."""
     text = scaled(peers).split("[load]")[0].replace(f"roles = {100 * peers}", f"roles = {peers}")
-    short, long = (simulate(program, text.replace('"60s"', span)) for span in ('"10s"', '"30s"'))
+    short, long = (simulate(program, text.replace('"60s"', span)) for span in ('"70s"', '"90s"'))
     seconds = long["simulated_s"] - short["simulated_s"]
 
     def rates(key: str) -> list[float]:

@@ -193,15 +193,62 @@ other changes, and from 23.9 to 20.3 MB resident.
 
 | Tried on the lone peer | Resident | Outcome |
 |---|---|---|
-| The development build | 19.2 MB | |
-| Purging free pages at once | 19.0 MB | Dropped |
-| A release build with fat link-time optimisation and one codegen unit | 16.4 MB | Dropped. It still misses 15 MB with no links at all, and the build took 3.4 minutes on a busy machine |
+| The release build at `57a53e3` | 19.9 MB | 6.8 MB its own, 11.1 MB of the program and 2 MB of libraries |
+| **A slot of the view in 16 bytes, where it had 32** | 18.8 MB | Kept, in `020000c`. Any slot that does not fit is boxed |
+| **One codegen unit**, alone | 18.2 MB | Kept. A sixth less code, and `selvedge bench` did not move in four pairs of runs. A build on 32 cores took 87 s against 83 |
+| The same with fat link-time optimisation | 17.9 MB | Dropped. Its last step ran for five minutes on one core of a busy machine |
+| Purging mimalloc's free pages at once | 1.0 MB less | Dropped. A peer with links reuses most of them: it saved 0.4 MB in a fabric of 100. Every large buffer would be faulted in anew |
+| Smaller thread stacks | | Nothing to gain: the main stack has 0.1 MB resident, and each disk thread's less |
 
-Ordering the program's functions so that a peer maps fewer shared pages might reach the figure. It would free no memory, so it was not built.
+About two thirds of the program's code is mapped in every build, since the kernel maps 64 kB around each page that is touched.
+Ordering the functions so that a peer maps fewer might reach 15 MB. It would free no memory, so it was not built.
+
+## The site's return
+
+The return took eight or nine views back to back, each 4,000 synced votes on one disk, and the storm's p99 was 1.9 to 3.4 s. The
+guess was that fewer views would cure it. **The simulator agreed, and the live runs did not.**
+
+A thousand concurrent synced appends took 0.13 s on this kind of disk, so `one-machine.toml` went from 400 to 130 µs a sync, and to 8,000
+requests a second. It then gave the old product a storm p99 of 2.3 to 2.4 s with three seeds. Each live figure is one run,
+and hosts differ: the same calm load keeps one 47% busy and another 70%.
+
+| Design | Commit | Views for the return | Simulated p99, seed 1 | Live p99 |
+|---|---|---|---|---|
+| Before | `57a53e3` | 8 to 9 | 2.4 s | 1.9 to 3.4 s |
+| Wait for the whole site, for up to 4 s | `f508a39` | 1 | 1.15 s | |
+| That, and call the groups to vote one after another | `b2d00ba` | 1 | 0.91 s | 1.3 and 1.6 s. **12.5 s on a slow host** |
+| That, with levelling four times slower | part of `cbf1541` | 1 | 0.92 s | **11.3 and 13.0 s on the slow host** |
+| The groups one after another, without the wait | | 4 | | 0.63 and 1.1 s |
+| **That, with levelling four times slower** | `427e331` | 4 | 0.94 s | 0.62 s, and [the runs in the manual](../docs/one-machine.md#the-site-restart) |
+
+Once the votes were spread out, syncs were 1% of the profile, and the machine was opening 10,000 links a second. A temporary counter charged each dial to
+its frame: 25,000 of them were the returned peers' levelling, each with its hundred fellow holders. One view for the whole site
+has them all begin in the same second. The views had been pacing them, by accident. On the slow host the machine then stayed saturated until the
+load ended, with 1,200 to 4,500 failed requests and 4,000 to 16,000 dials a second. We did not get that host again, so
+what kept those dials going is unknown, and so is how the kept design would have done there. Turning off searches for detours changed nothing on a fast one.
+
+Spreading the votes also spares some: the view is decided before the last groups are called. It adds about 0.8 s to a return among
+4,000 peers. Slower levelling is kept on thin evidence, one pair of runs in which the loser's host was the busier, and on arithmetic.
+Its price is that a restarted peer of 4,000 is in doubt about idle chunk-only slots for 8 s, as one of 400 already was, and not 2.
+
+| Also tried | Outcome |
+|---|---|
+| For a failover, call two thirds of the groups first (`cbf1541`) | Simulated on one machine, 2.66 s without an owner against 3.12. On separate machines, 23 to 25 ms longer with two seeds, and 0.6 s if those groups fall short. Dropped: it charges real fabrics for a test rig's disk |
+| Overwrite a journal's preallocated space | The thousand syncs took 0.08 to 0.24 s against 0.11 to 0.15. Not built |
+
+**Stalls that were over still moved roles.** A peer does not withdraw that ask, so the proposer acted on a write that had taken 3.0 s
+and ended. It now wants a repeat, and for stalls in several sites one that comes 5 s later. Postponing all stalls whenever a new one
+came was the first idea, but two flapping disks could then have shielded a dead one for ever.
+
+## The runner was convicted
+
+At 15,000 requests a second with 12 busy processes, `selvedge run` ended a pause of at most 4 s after 4.63 s, and nine peers were marked
+down. That is no false verdict, since 4.35 s of silence may bring one. The runner now says how long its longest pause was, and the
+script's `--punctual` lets it run first. The next run's longest pause was 4.00 s, and there was no view, though that slow host was so
+overloaded that 27,000 of 480,000 requests failed. An earlier run on a fast host, with four verdicts, had not timed its pauses.
 
 ## What is left
 
-A returning site takes eight or nine views back to back, and each is 4,000 synced votes on one disk. Requests take 2 to 4 s
-for those 10 s. In one run of three, 27 peers' writes passed the 3 s limit, the rule for scattered stalls did not
-catch them, and 57 roles moved. The next thing to try is a rest after each view that is not urgent, as long as that view's vote took.
-It would lengthen the time to one view, which is at 2.4 to 3.6 s of the 5 s allowed.
+The storm's p99 can't be within 1.5 times the calm one unless under 1% of its requests are slow, which allows 0.3 s of trouble in all. The
+failover alone has 4,000 peers vote and adopt a view, and takes a second. The return needs 25,000 handshakes between peers and
+18,000 with clients.
