@@ -196,6 +196,13 @@ impl Levelling {
     ) {
         let Report { slot, epoch, claim, same_chunks, logs, fences, after, until } = report;
         let current = shelf.slots.get(slot).is_some_and(|held| held.config.epoch == epoch);
+        // This answers an earlier question. The present one will now never be asked, and it might
+        // have shown the member that it lacks something.
+        let is_unasked =
+            |(peer, it): &(_, Progress)| *peer == from && matches!(it, Progress::Listed);
+        if current && self.rounds.get(&slot).is_some_and(|it| it.sources.iter().any(is_unasked)) {
+            self.audit_later(cx, shelf, slot);
+        }
         let Some(round) = self.rounds.get_mut(&slot).filter(|_| current) else { return };
         let paged = round.paged.get(&from);
         if paged.map(|(role, _)| role) != after.as_ref() {
