@@ -15,6 +15,9 @@ and passed there. [docs/scale.md](../docs/scale.md) has its figures and the meth
 
 The peers themselves passed everything, real power loss included.
 
+A later run on 12 machines lost its site for good, by our mistake. The peers' credentials had been copied 45 s before the power loss and never synced, so they came back empty.
+`report` passed the run, since it takes restart times from the peers' events; the single view gave it away.
+
 ## Two changes made ahead of the large run
 
 Both came from arithmetic. Neither was measured against its absence, so their worth is unproved.
