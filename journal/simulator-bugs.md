@@ -94,6 +94,20 @@ Seeds 8,000,000 to 8,099,999 then failed three times, with no wrong answer:
 
 After those fixes, seeds 9,000,000 to 9,099,999 all passed, at `1909f51`.
 
+The five ranges of 100,000 behind those:
+
+| First seed | Commit | Failed | Seed | Cause |
+|---|---|---|---|---|
+| 20,000,000 | `46cbf15` | 3 | 20027073 | Detour searches and housekeeping kept 262 peers on 8 slow cores overloaded. Fixed in `da3a0d8`. |
+| | | | 20084122 | The simulator showed a checker two events in the wrong order. Fixed. |
+| | | | 20085754 | A storm of petitions among 112 overloaded peers. Fixed in `8faf223`. |
+| 20,100,000 | `b0c5936` | 1 | 20105826 | A false alarm of the move check. Fixed. |
+| 20,200,000 | `822d06c` | 3 | 20231255 | A false alarm of the gap check, on the stated wait of an incomplete slot. Fixed in `592d668`. |
+| | | | 20232447 | A false alarm of the recovery check. Fixed. |
+| | | | 20268209 | A read that three members had refused as busy waited for a dead fourth, and never asked them again. Fixed in `b1d0046`. |
+| 20,300,000 | `cef1267` | 1 | 20328201 | A role waited 48 s, because the chunks of its incomplete slot were fetched last. Fixed in `da3a0d8`. |
+| 20,400,000 | `b1d0046` | 1 | 20495706 | The simulator started a twin before the restarted peer was admitted, and the twin rightly won. Fixed. |
+
 ## Found by widening what is drawn
 
 A live run found a removal that cost a copy ([declaring losses](declaring-losses.md#should-remove-go-below-three-peers)) after 100,000
@@ -140,7 +154,7 @@ The next 575,000 seeds ran while the code changed, and 4 failed. None gave a wro
 | 21,200,000 to 21,299,999 | `c11bb15` | 1 | 21290550: an activation ends 3.002 s into a cut. Fixed. |
 | 21,300,000 to 21,399,999 | `ac382c7`, `408cdee` | 1 | 21376703: a false alarm of the move check. Fixed. |
 | 21,400,000 to 21,499,999 | `1df2a39`, `173c796`, `492f1f6` | 0 | |
-| 21,500,000 to 21,574,999 | `492f1f6`, `bd966b5` | 1 | 21519562: a third copy is not restored. Open. |
+| 21,500,000 to 21,574,999 | `492f1f6`, `bd966b5` | 1 | 21519562: a third copy is not restored. Fixed. |
 
 That is one failure in 25 minutes of sweeping. So a throwaway build also printed each gap of over 9 s and each wait of over a fifth of its limit, and
 ran only the seeds whose scenarios resembled those. Choosing seeds for many faults found nothing in over 100,000 runs. Choosing them for a scarce resource
@@ -152,11 +166,12 @@ found five failures in about 7,000: four among 50 to 300 peers on shared hosts (
 | A peer activates a role 3.002 s into a one-way cut. | The record was on a quorum before the cut, and a late answer came through. Only the start of an activation needed majority contact. | So does its first commit (`activation-answered-through-a-cut.toml`). |
 | An operator sees only after 26 s that a view waits. | A proposer that its own helpers had outbid had no votes to judge by, and `status` named nobody. | It keeps the votes of its last long call (c11bb15). |
 
-Two are open:
+Two more:
 
 - **21519562, at `492f1f6`.** Under overload, a late answer to a repeated levelling question is taken by the next audit, before that has asked. The holder that
-  lacks a chunk is then never shown the newer digest, and the chunk has two copies until the slot's next write or epoch. Such an answer should plan another audit.
-- **24885546, at `492f1f6`.** 287 peers, 12 to a core, are all drained and undrained. The orders go to three peers on a saturated host, and drains still change
+  lacks a chunk is then never shown the newer digest, and the chunk has two copies until the slot's next write or epoch. Such an answer now plans another audit (7d5a95e).
+  With only that change the seed passes. Its scenario does not fail on later commits, so there is no regression file.
+- **24885546, at `492f1f6`, is open.** 287 peers, 12 to a core, are all drained and undrained. The orders go to three peers on a saturated host, and drains still change
   30 s after the last fault, with a view every 0.65 s. The fabric recovers after 42 s. About 1 in 1,400 of the large fabrics on shared hosts fails so.
 
 Seed 20231255 raised the question whether an incomplete slot could go on once one of its two missing holders is back, since that one and the survivor are a quorum.
