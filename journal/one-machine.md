@@ -219,7 +219,7 @@ and hosts differ: the same calm load keeps one 47% busy and another 70%.
 | That, and call the groups to vote one after another | `b2d00ba` | 1 | 0.91 s | 1.3 and 1.6 s. **12.5 s on a slow host** |
 | That, with levelling four times slower | part of `cbf1541` | 1 | 0.92 s | **11.3 and 13.0 s on the slow host** |
 | The groups one after another, without the wait | | 4 | | 0.63 and 1.1 s |
-| **That, with levelling four times slower** | `427e331` | 4 | 0.94 s | 0.62 s, and [the runs in the manual](../docs/one-machine.md#the-site-restart) |
+| **That, with levelling four times slower** | `427e331` | 4 to 5 | 0.94 s | 0.62 s. At `7d5a95e`, 0.55, 0.61 and **5.6 s** |
 
 Once the votes were spread out, syncs were 1% of the profile, and the machine was opening 10,000 links a second. A temporary counter charged each dial to
 its frame: 25,000 of them were the returned peers' levelling, each with its hundred fellow holders. One view for the whole site
@@ -245,9 +245,13 @@ came was the first idea, but two flapping disks could then have shielded a dead 
 At 15,000 requests a second with 12 busy processes, `selvedge run` ended a pause of at most 4 s after 4.63 s, and nine peers were marked
 down. That is no false verdict, since 4.35 s of silence may bring one. The runner now says how long its longest pause was, and the
 script's `--punctual` lets it run first. The next run's longest pause was 4.00 s, and there was no view, though that slow host was so
-overloaded that 27,000 of 480,000 requests failed. An earlier run on a fast host, with four verdicts, had not timed its pauses.
+overloaded that 27,000 of 480,000 requests failed. An earlier run on a fast host, with four verdicts, had not timed its pauses. At `7d5a95e`
+the storm passed at that rate with the machine 98 to 100% busy.
 
 ## What is left
+
+One final run in three stayed saturated for 14 s after the return, with no failed request, and its p99 was worse than any of the old
+product's three. The counter of dials was not in that build. The next step is to keep it in until such a run comes again.
 
 The storm's p99 can't be within 1.5 times the calm one unless under 1% of its requests are slow, which allows 0.3 s of trouble in all. The
 failover alone has 4,000 peers vote and adopt a view, and takes a second. The return needs 25,000 handshakes between peers and
