@@ -257,3 +257,17 @@ when the peers use three cores and 73,000 or more on 2.5, so we read it as the s
 | Chunk write, 4 KiB | 14,400 | 14,900 | 35,700 | 37,900 | 2.66 | 2.38 |
 | Chunk write, 64 KiB | 3,000 | 3,540 | 6,040 | 10,200 | 14.6 | 9.45 |
 | Chunk write, 1 MiB | 210 | 244 | 565 | 776 | 139 | 115 |
+
+`c25b401` and `7d5a95e`, with one codegen unit, then took turns three times on one machine. The runs were 3 s, and the main job had seed 4.
+
+| | `c25b401` | `7d5a95e` |
+|---|---|---|
+| Main job: CPU of 200 peers, s | 282, 282, 279 | 274, 272, 273 |
+| Main job: storm p99, ms | 135.0, 135.4, 135.4 | 131.4, 131.4, 131.6 |
+| 4 KiB reads a core-second | 70,300, 69,900, 86,100 | 56,500, 60,700, 67,700 |
+| 4 KiB reads a second, and cores used | 167,000 on 2.4, 129,000 on 1.8, 104,000 on 1.2 | 168,000, 181,000 and 202,000 on 3.0 |
+| Role reads a core-second | 162,000, 178,000, 181,000 | 141,000, 167,000, 175,000 |
+| Role updates a core-second | 26,300, 24,900, 24,300 | 30,700, 25,800, 30,100 |
+| Role updates' p99, ms | 11.9, 14.6, 11.8 | 9.8, 14.3, 12.0 |
+
+The longer tail of updates did not show again. Small reads are again dearer for each core, and again in the runs that used more cores and served more.
