@@ -48,30 +48,27 @@ fn the_vote_on_a_return_is_spread_out_until_something_is_urgent() {
     assert!(alone > ms(800) && hurried < ms(700), "{alone:?} and {hurried:?}");
 }
 
-#[test]
-fn a_stall_that_ends_before_it_is_repeated_changes_no_view_and_one_that_lasts_does() {
+/// A stall of `hosts` that ends after `brief` changes no view. One that lasts is in a view by `limit`.
+fn only_a_lasting_stall_counts(hosts: Range<usize>, brief: Duration, limit: Duration) {
     let mut world = World::running(9, 200, 10);
     let before = world.newest();
-    report(&mut world, 100..101, true);
-    world.run(ms(500));
-    report(&mut world, 100..101, false);
+    report(&mut world, hosts.clone(), true);
+    world.run(brief);
+    report(&mut world, hosts.clone(), false);
     world.run(ms(5000));
     assert_eq!(world.newest(), before);
-    report(&mut world, 100..101, true);
-    world.until(ms(2000), |world| stalled(world) == 1);
+    report(&mut world, hosts.clone(), true);
+    world.until(limit, |world| stalled(world) == hosts.len());
+}
+
+#[test]
+fn a_stall_that_ends_before_it_is_repeated_changes_no_view_and_one_that_lasts_does() {
+    only_a_lasting_stall_counts(100..101, ms(500), ms(2000));
 }
 
 #[test]
 fn stalls_in_a_few_sites_at_once_must_last_for_seconds() {
-    let mut world = World::running(9, 200, 10);
-    let before = world.newest();
-    report(&mut world, 100..104, true);
-    world.run(ms(4000));
-    report(&mut world, 100..104, false);
-    world.run(ms(5000));
-    assert_eq!(world.newest(), before);
-    report(&mut world, 100..104, true);
-    world.until(ms(7000), |world| stalled(world) == 4);
+    only_a_lasting_stall_counts(100..104, ms(4000), ms(7000));
 }
 
 #[test]
