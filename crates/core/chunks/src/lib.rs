@@ -25,7 +25,7 @@ use fetcher::Fetcher;
 use holder::{Holder, Ticket};
 use learner::Learner;
 use selvedge_store::{SegmentNotice, Segments};
-use selvedge_types::disk::DiskDone;
+use selvedge_types::disk::{DiskDone, DiskError};
 use selvedge_types::net::{Endpoint, Envelope, WireError};
 use selvedge_types::request::Refusal;
 use selvedge_types::{Bytes, Cx, Hash, PeerId, SlotId, Time, ViewVersion};
@@ -221,9 +221,9 @@ impl Chunks {
         self.holder.store.stalled_since()
     }
 
-    /// Whether the last write failed.
-    pub fn is_failing(&self) -> bool {
-        self.holder.store.is_failing()
+    /// Why the last write failed, if it did.
+    pub fn failure(&self) -> Option<&DiskError> {
+        self.holder.store.failure()
     }
 
     /// Whether no write is unfinished.

@@ -6,6 +6,8 @@ use selvedge_types::disk::{DiskDone, DiskError, DiskOp, DiskReply, DiskRequest};
 use selvedge_types::net::Sender;
 use selvedge_types::{Bytes, Cx, Outputs, Probe, Rng, SmolStr, Time};
 
+const TOTAL_BYTES: u64 = 1 << 40;
+
 #[derive(Clone, Debug, Default)]
 struct File {
     bytes: Vec<u8>,
@@ -155,6 +157,10 @@ impl Disk {
                 }
             }
             DiskOp::Remove { file } => self.remove(&file),
+            DiskOp::Survey => {
+                let free = if self.full { 0 } else { TOTAL_BYTES - self.bytes() as u64 };
+                return Ok(DiskReply::Space { free, total: TOTAL_BYTES });
+            }
         }
         Ok(DiskReply::Done)
     }

@@ -4,6 +4,7 @@
 //! read must cover only bytes whose append has completed. Nothing survives a power cut for sure
 //! until a sync has completed after it.
 
+use crate::Time;
 use alloc::{string::String, vec::Vec};
 use bytes::Bytes;
 use smol_str::SmolStr;
@@ -41,6 +42,8 @@ pub enum DiskOp {
     Read { file: SmolStr, offset: u64, len: u32 },
     /// Durably removes a file, if it exists.
     Remove { file: SmolStr },
+    /// Measures the disk's space. It fails if the folder can't be used.
+    Survey,
 }
 
 impl DiskOp {
@@ -48,7 +51,7 @@ impl DiskOp {
     pub fn changed_file(&self) -> Option<&SmolStr> {
         match self {
             DiskOp::Append { file, .. } | DiskOp::Remove { file } => Some(file),
-            DiskOp::List { .. } | DiskOp::Read { .. } => None,
+            DiskOp::List { .. } | DiskOp::Read { .. } | DiskOp::Survey => None,
         }
     }
 }
@@ -71,6 +74,9 @@ pub enum DiskReply {
     Data(Bytes),
     /// Names and lengths, sorted by name.
     Files(Vec<(SmolStr, u64)>),
+    /// The bytes that this user may still write, and the size of the file system.
+    #[allow(missing_docs)]
+    Space { free: u64, total: u64 },
 }
 
 /// Why an operation failed.
@@ -94,4 +100,38 @@ pub struct DiskDone {
     pub tag: DiskTag,
     /// How it went.
     pub result: Result<DiskReply, DiskError>,
+}
+
+/// What a disk can still do.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum DiskState {
+    /// It takes everything.
+    #[default]
+    Sound,
+    /// It refuses new chunks for want of space. Votes and seals go on while the reserve lasts.
+    Full,
+    /// Its operations fail, for this cause.
+    Failing(String),
+}
+
+/// How a peer's disk is doing, over all three areas.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DiskHealth {
+    /// The bytes that the peer may still write, as of a few seconds ago at most.
+    pub free: u64,
+    /// The size of the file system, or 0 until it has been measured.
+    pub total: u64,
+    /// How much of `free` is kept back from chunks.
+    pub reserve: u64,
+    /// What it can still do. A single failed write changes this, so judge it with `since`.
+    pub state: DiskState,
+    /// When it last became sound, or last ceased to be.
+    pub since: Time,
+}
+
+impl DiskHealth {
+    /// How many more bytes of chunks fit.
+    pub fn room(&self) -> u64 {
+        self.free.saturating_sub(self.reserve)
+    }
 }

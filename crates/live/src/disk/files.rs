@@ -71,6 +71,7 @@ impl Files {
                 self.read(file, *offset, *len).map(DiskReply::Data)
             }
             DiskOp::Remove { file } => self.remove(file).map(done),
+            DiskOp::Survey => self.survey(),
         });
         result.map_err(|error| match error.kind() {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded => DiskError::Full,
@@ -97,6 +98,12 @@ impl Files {
         } else {
             Ok(())
         }
+    }
+
+    fn survey(&self) -> io::Result<DiskReply> {
+        let space = rustix::fs::statvfs(&self.path)?;
+        let free = if self.switch.full.load(SeqCst) { 0 } else { space.f_bavail * space.f_frsize };
+        Ok(DiskReply::Space { free, total: space.f_blocks * space.f_frsize })
     }
 
     fn list(&self, prefix: &str) -> io::Result<Vec<(SmolStr, u64)>> {

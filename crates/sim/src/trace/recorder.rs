@@ -120,6 +120,7 @@ impl Recorder {
             match &request.op {
                 DiskOp::Append { parts, .. } => parts.iter().for_each(|part| step.bytes(part)),
                 DiskOp::Read { offset, len, .. } => step.number(offset << 16 ^ u64::from(*len)),
+                DiskOp::Survey => {}
                 DiskOp::List { prefix: name } | DiskOp::Remove { file: name } => {
                     step.bytes(name.as_bytes())
                 }

@@ -9,6 +9,8 @@ use selvedge_types::{Bytes, Rng, SmolStr};
 use std::collections::BTreeSet;
 
 const ACCESS: Nanos = 60 * MICROSECOND;
+/// The size of a disk that was given none.
+const AMPLE_BYTES: u64 = 1 << 40;
 
 struct Pending {
     id: u64,
@@ -25,6 +27,10 @@ pub struct Disk {
     /// Added to every operation.
     slowness: Nanos,
     pub full: bool,
+    /// How many bytes its files may take.
+    pub size: Option<u64>,
+    /// Every operation fails.
+    pub dead: bool,
     /// Syncs that fail, in a million.
     pub failing: u64,
     /// Some of it has rotted, so what it holds is no longer what its peer wrote.
@@ -67,7 +73,7 @@ impl Disk {
                 read = data.map(|data| if fails { Err(failure()) } else { Ok(data) });
                 (size.unwrap_or(0), false)
             }
-            DiskOp::List { .. } => (0, false),
+            DiskOp::List { .. } | DiskOp::Survey => (0, false),
             DiskOp::Remove { .. } => (0, true),
         };
         let flush = u64::from(syncs) * u64::from(settings.host.sync_busy_us) * MICROSECOND;
@@ -98,7 +104,18 @@ impl Disk {
 
     /// Whether it has no fault, and nothing to do.
     pub fn is_at_rest(&self) -> bool {
-        self.pending.is_empty() && !(self.full || self.rotten) && self.failing + self.slowness == 0
+        self.pending.iter().all(|pending| pending.request.op == DiskOp::Survey)
+            && !(self.full || self.rotten || self.dead)
+            && self.failing + self.slowness == 0
+    }
+
+    /// How many more bytes it takes.
+    pub fn free(&self) -> u64 {
+        if self.full { 0 } else { self.total().saturating_sub(self.files.bytes()) }
+    }
+
+    fn total(&self) -> u64 {
+        self.size.unwrap_or(AMPLE_BYTES)
     }
 
     /// Whether `bytes` are on their way to the disk, and nowhere on it yet.
@@ -116,8 +133,8 @@ impl Disk {
         let place = self.pending.iter().position(|pending| pending.id == id)?;
         let Pending { request: DiskRequest { tag, op }, read, .. } = self.pending.remove(place);
         let result = match read {
-            Some(read) => read.map(DiskReply::Data),
-            None => self.apply(op, tag.area, false, rng),
+            Some(read) if !self.dead => read.map(DiskReply::Data),
+            _ => self.apply(op, tag.area, false, rng),
         };
         Some(DiskDone { tag, result })
     }
@@ -141,8 +158,15 @@ impl Disk {
         dying: bool,
         rng: &mut Rng,
     ) -> Result<DiskReply, DiskError> {
+        if self.dead {
+            return Err(DiskError::Failed("input/output error".into()));
+        }
+        let free = if self.size.is_some() { self.free() } else { u64::MAX };
         let files = &mut self.files.0;
         match op {
+            DiskOp::Survey => {
+                return Ok(DiskReply::Space { free: self.free(), total: self.total() });
+            }
             DiskOp::List { prefix } => {
                 let named = files.iter().filter(|(name, _)| name.starts_with(prefix.as_str()));
                 return Ok(DiskReply::Files(
@@ -159,6 +183,10 @@ impl Disk {
                 let added = file.len() - before;
                 if added > 0 && (self.full || dying && rng.one_in(3)) {
                     file.truncate(before + if rng.one_in(2) { 0 } else { rng.below(added) });
+                    return Err(DiskError::Full);
+                }
+                if added > free {
+                    file.truncate(before + free);
                     return Err(DiskError::Full);
                 }
                 if sync && self.failing > 0 && rng.below(1_000_000) < self.failing {

@@ -163,6 +163,11 @@ impl FromIterator<(SmolStr, Vec<Bytes>)> for Files {
 }
 
 impl Files {
+    /// The size of all files together.
+    pub fn bytes(&self) -> u64 {
+        self.0.values().map(File::len).sum()
+    }
+
     /// Unsynced bytes are lost, torn or kept. With `reordered`, a later sector may survive an
     /// earlier one.
     pub fn lose_power(&mut self, rng: &mut Rng, reordered: bool) {

@@ -18,7 +18,7 @@ use crate::voter::{Summons, Voter};
 use crate::{Identity, Notice, Tuning};
 use alloc::{collections::VecDeque, string::String, sync::Arc, vec::Vec};
 use greeting::Greetings;
-use selvedge_types::disk::DiskDone;
+use selvedge_types::disk::{DiskDone, DiskError};
 use selvedge_types::net::{Endpoint, LinkEvent, Sender};
 use selvedge_types::{Cx, Duration, Event, Incarnation, PeerId, Time, ViewVersion};
 use selvedge_view::{Follower, Planner, View, Views, Wish};
@@ -169,6 +169,11 @@ impl Membership {
     /// admitted before.
     pub fn stopped_by(&self) -> Option<Incarnation> {
         self.folder.stopped_by()
+    }
+
+    /// Why the last write of its journal failed, if it did.
+    pub fn disk_failure(&self) -> Option<&DiskError> {
+        self.folder.journal.failure()
     }
 
     /// The members whose votes are missing, if this peer wants a view that has long had no quorum.

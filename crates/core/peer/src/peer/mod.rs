@@ -17,7 +17,7 @@ use alloc::{format, string::String, sync::Arc};
 use selvedge_membership::{Identity, Membership, Wish};
 use selvedge_role::Registry;
 use selvedge_router::Router;
-use selvedge_types::disk::{Area, DiskDone};
+use selvedge_types::disk::{Area, DiskDone, DiskHealth};
 use selvedge_types::net::{Access, Endpoint, Frame, LinkEvent, Sender};
 use selvedge_types::operation::Operation;
 use selvedge_types::{Bytes, Cx, Duration, Event, Now, OpId, Outputs, Probe, Rng, Time};
@@ -182,6 +182,11 @@ impl Peer {
         }
     }
 
+    /// How its disk is doing, once it has a view.
+    pub fn disk_health(&self) -> Option<&DiskHealth> {
+        Some(self.parts.holding.as_ref()?.shelf.disk_health())
+    }
+
     /// The newest view that the peer has adopted.
     pub fn view(&self) -> Option<&Arc<View>> {
         self.parts.membership.view()
@@ -297,7 +302,10 @@ impl Parts {
     }
 
     fn flush(&mut self, cx: &mut Cx) {
-        self.holding.iter_mut().for_each(|holding| holding.flush(cx));
+        if let Some(holding) = &mut self.holding {
+            holding.shelf.gauge.views_failure = self.membership.disk_failure().cloned();
+            holding.flush(cx);
+        }
         if let Stage::Closing(limit) = self.stage {
             let durable = self.holding.as_ref().is_none_or(|holding| holding.shelf.is_closed());
             if durable && (self.submitted == 0 || cx.now >= limit) {

@@ -2,6 +2,7 @@
 
 mod checkpoint;
 mod entry;
+mod gauge;
 mod log;
 mod record;
 mod recovery;
@@ -13,13 +14,14 @@ use alloc::collections::VecDeque;
 use alloc::{sync::Arc, vec::Vec};
 use checkpoint::Checkpoint;
 use entry::Entry;
+use gauge::Gauge;
 pub use log::{Log, Outline, Pair, page_len};
 pub use record::{Pos, Record};
 use recovery::Recovery;
 pub use replicas::Replicas;
 use selvedge_chunks::{Chunks, Presence};
 use selvedge_store::{Journal, JournalNotice, Lsn};
-use selvedge_types::disk::{Area, DiskDone};
+use selvedge_types::disk::{Area, DiskDone, DiskHealth};
 use selvedge_types::net::{Endpoint, Frame, Lane, Message, Outgoing};
 use selvedge_types::{
     Bytes, Cx, Event, Hash, Incarnation, PeerId, RoleId, SlotId, Standing, Time, ViewVersion,
@@ -50,6 +52,7 @@ pub struct Shelf {
     pub slots: Slots,
     pub replicas: Replicas,
     pub chunks: Chunks,
+    pub gauge: Gauge,
     recovery: Recovery,
     checkpoint: Checkpoint,
     /// The most that each half of the disk allows, once it has been read.
@@ -72,6 +75,7 @@ impl Shelf {
             replicas: Replicas::new(journal, view.slot_count(), tuning.holding),
             chunks: Chunks::open(cx, view.slot_count(), tuning.chunks.clone()),
             view,
+            gauge: Gauge::default(),
             recovery: Recovery::default(),
             checkpoint: Checkpoint::default(),
             roles_opened: None,
@@ -92,6 +96,9 @@ impl Shelf {
     }
 
     pub fn on_journal_disk(&mut self, cx: &mut Cx, done: DiskDone) {
+        if done.tag == gauge::SURVEY {
+            return self.gauge.on_surveyed(cx, done);
+        }
         self.replicas.journal.on_disk(cx, done);
         while let Some(notice) = self.replicas.journal.poll() {
             match notice {
@@ -216,6 +223,11 @@ impl Shelf {
         self.replicas.journal.pending_bytes() > 64 << 20 || self.gated.len() > 1 << 18
     }
 
+    /// How the disk was doing at the last flush.
+    pub fn disk_health(&self) -> &DiskHealth {
+        &self.gauge.health
+    }
+
     pub fn stalled_since(&self) -> Option<Time> {
         self.replicas.journal.stalled_since()
     }
@@ -226,6 +238,8 @@ impl Shelf {
         }
         self.replicas.journal.flush(cx);
         self.chunks.flush(cx);
+        self.gauge.survey_if_due(cx);
+        self.gauge.judge(cx, [self.replicas.journal.failure(), self.chunks.failure()]);
     }
 
     pub fn tick(&mut self, cx: &mut Cx) {
@@ -234,7 +248,7 @@ impl Shelf {
     }
 
     pub fn deadline(&self) -> Time {
-        self.replicas.journal.deadline().min(self.chunks.deadline())
+        self.replicas.journal.deadline().min(self.chunks.deadline()).min(self.gauge.deadline())
     }
 
     /// Records which slots the next start may trust. Nothing may change them afterwards.

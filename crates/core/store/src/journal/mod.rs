@@ -214,6 +214,11 @@ impl Journal {
         self.backoff.is_failing()
     }
 
+    /// Why the last write failed, if it did.
+    pub fn failure(&self) -> Option<&DiskError> {
+        self.backoff.error.as_ref()
+    }
+
     /// Whether this journal asked for the operation with `tag`.
     pub fn owns(&self, tag: DiskTag) -> bool {
         self.files.job(tag).is_some()
@@ -395,7 +400,7 @@ impl Journal {
         let Some(commit) = &mut self.commit else { return };
         commit.in_flight = false;
         cx.mark("journal-write-failed");
-        if self.backoff.fail(cx, self.tuning.retry) {
+        if self.backoff.fail(cx, self.tuning.retry, error) {
             cx.warn(format!("can't write the {} journal: {error}", self.files.prefix()));
         }
         self.files.abandon(cx);

@@ -23,7 +23,7 @@ use format::File;
 use holdings::Holdings;
 use reading::{Purpose, Read};
 use recovery::{Recovery, Scan};
-use selvedge_types::disk::{Area, DiskDone, DiskOp, DiskReply, DiskTag};
+use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskReply, DiskTag};
 use selvedge_types::request::Refusal;
 use selvedge_types::{Bytes, Cx, Event, Hash, MAX_CHUNK_BYTES, SlotId, Table, Time};
 use serde::{Deserialize, Serialize};
@@ -317,6 +317,11 @@ impl<T> Segments<T> {
     /// Whether the last write failed.
     pub fn is_failing(&self) -> bool {
         self.writer.backoff.is_failing()
+    }
+
+    /// Why the last write failed, if it did.
+    pub fn failure(&self) -> Option<&DiskError> {
+        self.writer.backoff.error.as_ref()
     }
 
     /// Whether a put would be taken now with most of the queue to spare.

@@ -142,7 +142,7 @@ impl<T> Segments<T> {
             None => self.writer.backoff.succeed(),
             Some(error) => {
                 cx.mark("segment-write-failed");
-                if self.writer.backoff.fail(cx, self.tuning.retry) {
+                if self.writer.backoff.fail(cx, self.tuning.retry, &error) {
                     cx.warn(format!("can't write {}: {error}", File::Data.name(number)));
                 }
             }
