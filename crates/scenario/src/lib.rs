@@ -14,6 +14,7 @@
 mod check;
 mod faults;
 mod file;
+mod internet;
 mod load;
 mod placement;
 mod report;
@@ -22,9 +23,10 @@ mod topology;
 pub use check::{Evidence, HostClock, Promise, Seen, Sighting, Violation};
 pub use faults::{Action, Cut, Director, Disk, Impairment, Place, Timeline};
 pub use file::{
-    Amount, Expect, Fabric, Fault, FaultKind, Load, Mix, Phase, Scenario, ScenarioError, Size,
-    Span, Who,
+    Amount, Expect, Fabric, Fault, FaultKind, Load, Mix, Network, Phase, Profile, Rate, Scenario,
+    ScenarioError, Share, SiteNetwork, Size, Span, Who,
 };
+pub use internet::{DOWNLOAD_ROUND_TRIP, Duplex, Gateway, Internet, Line};
 pub use load::{
     Bodies, End, Errands, Findings, Kind, Mark, PATIENCE, Part, Reply, Request, SiteLoad,
     SiteRecord, Source, Value, Weighted, Workload, nominal_len,

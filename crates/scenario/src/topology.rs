@@ -77,9 +77,14 @@ impl Topology {
         let range = scenario.fabric.wan_rtt.unwrap_or_default();
         let mut rng = stream(seed, "round trips", 0);
         let mut round_trips = vec![Duration::ZERO; sites * sites];
+        let regions = scenario.network.as_ref().map_or(&[][..], |net| &net.region_rtt_ms);
+        let region = |site: usize| site * regions.len() / sites;
         for a in 0..sites {
             for b in 0..a {
-                let round_trip = rng.between(range.low, range.high);
+                let round_trip = match regions.get(region(a)) {
+                    Some(row) => Duration::from_millis(row[region(b)].into()),
+                    None => rng.between(range.low, range.high),
+                };
                 round_trips[a * sites + b] = round_trip;
                 round_trips[b * sites + a] = round_trip;
             }
@@ -110,7 +115,7 @@ impl Topology {
         }
     }
 
-    /// The round trip between two sites. It is zero within a site, and without `wan_rtt`.
+    /// The round trip between two sites. It is zero within a site, and if the file gives none.
     pub fn round_trip(&self, a: usize, b: usize) -> Duration {
         self.round_trips[a * self.sites() + b]
     }

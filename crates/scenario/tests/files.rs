@@ -36,6 +36,13 @@ fn every_kind_of_value_survives_being_written_again() {
         kind = "corrupt"
         who = "holders:2"
         amount = 3
+        [network]
+        loss = "0.25%"
+        line = "2.5Mbit/s"
+        [[network.site]]
+        sites = [1]
+        uplink = "512kbit/s"
+        nat = true
         [sim]
         anything = 1
     "#;
@@ -52,6 +59,12 @@ fn errors_name_the_key_and_the_cause() {
         ("grace = '10'".into(), "\"10\" is not a time"),
         ("wan_rtt = ['2s', '1s']".into(), "the shorter first"),
         ("largest_site = 11".into(), "`fabric.largest_site` is 11, and must be from 1 to 10"),
+        ("[network]\nprofile = 'fast'".into(), "unknown variant `fast`"),
+        ("[network]\nline = '100MB'".into(), "\"100MB\" is not a speed"),
+        ("[network]\nloss = '0.5'".into(), "\"0.5\" is not a share"),
+        ("[network]\nburst = '5ms'".into(), "`network.burst` needs `burst_loss`"),
+        ("[network]\nregion_rtt_ms = [[1, 2], [3, 1]]".into(), "between regions 0 and 1"),
+        ("[[network.site]]\nsites = [3]".into(), "`network.site[0].sites` is 3"),
         ("[load]\nrate = nan".into(), "`load.rate` is NaN"),
         ("[load]\nrate = 9e6".into(), "`load.rate` makes 540000000 requests"),
         ("[load]\nmix = { chunk_gets = 1 }".into(), "unknown field `chunk_gets`"),

@@ -1,6 +1,6 @@
 //! What makes a well-formed scenario one that can be run.
 
-use super::{Amount, Fault, FaultKind, Load, Scenario, ScenarioError, Who};
+use super::{Amount, Fault, FaultKind, Load, Network, Scenario, ScenarioError, Who};
 use crate::load::SMALLEST_CHUNK_BYTES;
 use selvedge_types::{Duration, MAX_CHUNK_BYTES};
 use selvedge_view::{MAX_DECLARED, MAX_SLOTS};
@@ -12,6 +12,7 @@ const MOST_KEYS: u32 = 10_000_000;
 const MOST_REQUESTS: f64 = 200e6;
 const MOST_FIRINGS: usize = 100_000;
 const MOST_PHASES: usize = 1_000;
+const LONGEST_QUEUE: Duration = Duration::from_secs(10);
 const DAY: Duration = Duration::from_secs(86_400);
 
 type Checked = Result<(), ScenarioError>;
@@ -42,6 +43,7 @@ impl Scenario {
         let top = Table(String::new());
         top.within("duration", self.duration, Duration::from_millis(1)..=DAY)?;
         self.validate_fabric()?;
+        self.network.iter().try_for_each(|network| self.validate_network(network))?;
         top.within("phase", self.phases.len(), 0..=MOST_PHASES)?;
         top.require(self.load.is_some() || self.phases.is_empty(), "phase", "needs a [load]")?;
         if let Some(load) = &self.load {
@@ -82,6 +84,36 @@ impl Scenario {
         }
         let longest = fabric.wan_rtt.unwrap_or_default().high;
         table.within("wan_rtt", longest, Duration::ZERO..=Duration::from_secs(2))
+    }
+
+    fn validate_network(&self, network: &Network) -> Checked {
+        let table = Table("network.".into());
+        let time = |table: &Table, key, span: Option<Duration>, least_ms, most| {
+            let range = Duration::from_millis(least_ms)..=most;
+            span.map_or(Ok(()), |span| table.within(key, span, range))
+        };
+        time(&table, "burst", network.burst, 1, LONGEST_QUEUE)?;
+        time(&table, "jitter", network.jitter, 0, Duration::from_secs(1))?;
+        time(&table, "queue", network.queue, 1, LONGEST_QUEUE)?;
+        time(&table, "nat_timeout", network.nat_timeout, 1000, DAY)?;
+        let has_bursts = network.burst_loss.is_some();
+        table.require(has_bursts || network.burst.is_none(), "burst", "needs `burst_loss`")?;
+
+        let (rows, key) = (&network.region_rtt_ms, "region_rtt_ms");
+        let is_alone = rows.is_empty() || self.fabric.wan_rtt.is_none();
+        table.require(is_alone, key, "can't be given with `fabric.wan_rtt`")?;
+        let is_square = rows.iter().all(|row| row.len() == rows.len());
+        table.require(is_square, key, "needs as many numbers in each row as it has rows")?;
+        for (a, b) in (0..rows.len()).flat_map(|a| (0..=a).map(move |b| (a, b))) {
+            table.within(key, rows[a][b], 0..=2000)?;
+            let cause = format!("has two round trips between regions {b} and {a}");
+            table.require(rows[a][b] == rows[b][a], key, cause)?;
+        }
+        network.sites.iter().enumerate().try_for_each(|(index, entry)| {
+            let (table, last) = (Table(format!("network.site[{index}].")), self.fabric.sites - 1);
+            time(&table, "queue", entry.queue, 1, LONGEST_QUEUE)?;
+            entry.sites.iter().try_for_each(|&site| table.within("sites", site, 0..=last))
+        })
     }
 
     fn validate_load(&self, table: &Table, load: &Load) -> Checked {

@@ -1,10 +1,12 @@
 //! The scenario file.
 
 mod limits;
+mod network;
 mod values;
 
 pub(crate) use limits::MOST_SITES;
-pub use values::{Amount, Size, Span, Who};
+pub use network::{Network, Profile, SiteNetwork};
+pub use values::{Amount, Rate, Share, Size, Span, Who};
 
 use selvedge_types::Duration;
 use serde::{Deserialize, Serialize};
@@ -39,6 +41,8 @@ pub struct Scenario {
     pub duration: Duration,
     /// The peers.
     pub fabric: Fabric,
+    /// The internet between the sites. Without it, they are only delayed.
+    pub network: Option<Network>,
     /// What clients ask.
     pub load: Option<Load>,
     /// Changes to the load.

@@ -114,6 +114,55 @@ impl fmt::Display for Size {
     }
 }
 
+/// Parts per million, written "0.5%".
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, SerializeDisplay, DeserializeFromStr)]
+pub struct Share(pub u32);
+
+impl FromStr for Share {
+    type Err = String;
+    fn from_str(text: &str) -> Result<Share, String> {
+        let not_one = || Err(format!("{text:?} is not a share such as \"0.5%\""));
+        percentage(text).unwrap_or_else(not_one).map(Share)
+    }
+}
+
+impl fmt::Display for Share {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Amount::Share(self.0).fmt(f)
+    }
+}
+
+/// A line's speed in bits a second, written "100Mbit/s".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, SerializeDisplay, DeserializeFromStr)]
+pub struct Rate(pub u64);
+
+impl Rate {
+    /// This many Mbit/s.
+    pub const fn mbit(count: u64) -> Rate {
+        Rate(count * 1_000_000)
+    }
+}
+
+impl FromStr for Rate {
+    type Err = String;
+    fn from_str(text: &str) -> Result<Rate, String> {
+        let in_unit = |(unit, bits): (&str, f64)| {
+            Some(text.strip_suffix(unit)?.trim().parse::<f64>().ok()? * bits)
+        };
+        let units = [("kbit/s", 1e3), ("Mbit/s", 1e6), ("Gbit/s", 1e9)];
+        match units.into_iter().find_map(in_unit) {
+            Some(bits) if (1e5..=1e12).contains(&bits) => Ok(Rate(bits.round() as u64)),
+            _ => Err(format!("{text:?} is not a speed from \"100kbit/s\" to \"1000Gbit/s\"")),
+        }
+    }
+}
+
+impl fmt::Display for Rate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}Mbit/s", self.0 as f64 / 1e6)
+    }
+}
+
 /// How much of a fault there is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, SerializeDisplay)]
 pub enum Amount {

@@ -10,7 +10,7 @@ use crate::{Error, Settings};
 use selvedge_peer::{Config, Identity, Peer, Tuning, founding_files};
 use selvedge_role::Registry;
 use selvedge_router::{Client, ClientConfig};
-use selvedge_scenario::{Workload, peer_name, site_name};
+use selvedge_scenario::{Internet, Workload, peer_name, site_name};
 use selvedge_types::net::SocketAddr;
 use selvedge_types::{Duration, FabricId, Probe, Rng, SmolStr};
 use selvedge_view::{Unshared, View, Views};
@@ -38,8 +38,11 @@ pub fn lay_out(
     let topology = workload.topology();
     let peers = workload.scenario().most_peers() + usize::from(settings.twin);
     let count = topology.sites();
+    // A site's line is one queue, so it needs one thread.
+    let has_lines = workload.scenario().network.is_some();
     let is_large = |site: &usize| {
-        topology.members(*site).len() >= SMALLEST_SPLIT_SITE.max(peers / MOST_SPLIT_SITES)
+        !has_lines
+            && topology.members(*site).len() >= SMALLEST_SPLIT_SITE.max(peers / MOST_SPLIT_SITES)
     };
     let large = (0..count).filter(is_large).zip((count..).step_by(2));
     let split: Vec<_> = large.map(|(site, wing)| [site, wing, wing + 1]).collect();
@@ -75,6 +78,7 @@ pub fn lay_out(
         cuts_refuse: settings.cuts_refuse,
         hosts: (0..).zip(places).map(&mut place).collect(),
         peers: peers as u32,
+        internet: Internet::of(workload.scenario(), workload.seed()),
         cuts: Vec::new(),
         sites: count as u32,
         latencies: (0..count * count).map(latency).collect(),

@@ -1,6 +1,7 @@
 //! What every site may know about the whole network. It changes only between windows.
 
-use super::clock::{MICROSECOND, Nanos};
+use super::clock::{MICROSECOND, Nanos, nanos};
+use selvedge_scenario::{Gateway, Internet};
 use selvedge_types::net::{Endpoint, SocketAddr};
 use selvedge_types::{ClientId, Rng};
 use std::net::Ipv4Addr;
@@ -81,6 +82,7 @@ pub struct Conditions {
     pub sites: u32,
     /// One way, by pair of sites.
     pub latencies: Vec<Nanos>,
+    pub internet: Option<Internet>,
 }
 
 impl Conditions {
@@ -113,6 +115,17 @@ impl Conditions {
         let sites = self.sites as usize;
         let between = self.latencies.iter().enumerate().filter(|(at, _)| at / sites != at % sites);
         between.map(|(_, &latency)| latency).min()
+    }
+
+    /// How the site of `node` reaches the internet, if the way to `other` leads there.
+    pub fn gateway(&self, node: NodeId, other: NodeId) -> Option<&Gateway> {
+        let (gateways, site) = (&self.internet.as_ref()?.gateways, self.host(node).site);
+        (site != self.host(other).site).then(|| &gateways[site as usize])
+    }
+
+    /// If a NAT hides `node` from `other`, how long it remembers an idle link between them.
+    pub fn nat(&self, node: NodeId, other: NodeId) -> Option<Nanos> {
+        self.gateway(node, other)?.nat.map(nanos)
     }
 
     pub fn is_cut(&self, from: NodeId, to: NodeId) -> bool {

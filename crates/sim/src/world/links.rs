@@ -2,6 +2,9 @@
 //!
 //! A frame that can't get through is held and sent again with backoff, and everything behind it
 //! waits. So loss and short cuts show as stalls, and long ones as broken links.
+//!
+//! A dial into a NAT meets silence. Once a NAT has forgotten an idle link, what comes from outside
+//! is dropped, and what comes from inside is answered with a reset.
 
 use super::clock::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 use super::conditions::{Conditions, Life, NodeId};
@@ -55,6 +58,8 @@ struct Link {
     is_new: bool,
     /// How often TCP's window has doubled since the link was last idle.
     doublings: u8,
+    /// When it last carried a frame, either way.
+    used_at: Nanos,
 }
 
 #[derive(Default)]
@@ -87,7 +92,8 @@ impl Wire<'_> {
 
     /// Tells the other end that the link is gone, after whatever is on its way there.
     fn reset(&mut self, to: NodeId, link: &Link) {
-        if link.boot != 0 && self.net.passes(self.me, to, self.rng) {
+        if link.boot != 0 && !link.is_forgotten(self, to) && self.net.passes(self.me, to, self.rng)
+        {
             let earliest = self.now + self.net.latency(self.me, to);
             let at = link.arrives_at.into_iter().fold(earliest, Nanos::max);
             let reset = Happening::Reset { from: self.me, boot: self.boot };
@@ -136,13 +142,22 @@ impl Links {
     }
 
     /// A frame came from this start of `from`. Returns whether that replaced a link to an
-    /// earlier start, whose frames are lost.
-    pub fn accept(&mut self, from: NodeId, boot: u32) -> bool {
-        let link = self.open.entry(from).or_insert_with(|| Link { boot, ..Link::default() });
-        let replaced = link.boot < boot && link.boot != 0;
+    /// earlier start or one that a NAT had forgotten, whose frames are lost.
+    pub fn accept(&mut self, wire: &mut Wire, from: NodeId, boot: u32) -> bool {
+        let used_at = wire.now;
+        let fresh = || Link { boot, used_at, ..Link::default() };
+        let link = self.open.entry(from).or_insert_with(fresh);
+        let replaced = link.boot != 0 && (link.boot < boot || link.is_forgotten(wire, from));
         if replaced {
-            *link = Link { boot, ..Link::default() };
+            *link = fresh();
+        } else if link.boot == 0 && wire.net.nat(from, wire.me).is_some() {
+            // This end's dial would never get through, so its frames take the link that did.
+            let dial = std::mem::replace(link, fresh());
+            for (lane, frame) in dial.stall.into_iter().flat_map(|stall| stall.held) {
+                link.transmit(wire, from, lane, frame);
+            }
         }
+        link.used_at = link.used_at.max(used_at);
         replaced
     }
 
@@ -172,6 +187,11 @@ impl Links {
 }
 
 impl Link {
+    fn is_forgotten(&self, wire: &Wire, to: NodeId) -> bool {
+        let timeout = wire.net.nat(wire.me, to).or(wire.net.nat(to, wire.me));
+        self.boot != 0 && timeout.is_some_and(|timeout| wire.now > self.used_at + timeout)
+    }
+
     /// Dials if need be. An error is the answer that comes back, or `None` for silence.
     fn try_path(&mut self, wire: &mut Wire, to: NodeId) -> Result<(), Option<LinkEvent>> {
         let (net, me) = (wire.net, wire.me);
@@ -179,8 +199,13 @@ impl Link {
         if net.cuts_refuse && net.is_cut(me, to) {
             return Err(Some(if self.boot == 0 { LinkEvent::Refused } else { LinkEvent::Broken }));
         }
-        if !net.passes(me, to, wire.rng) {
+        let is_forgotten = self.is_forgotten(wire, to);
+        let is_shut_out = net.nat(to, me).is_some() && (self.boot == 0 || is_forgotten);
+        if is_shut_out || !net.passes(me, to, wire.rng) {
             return Err(None);
+        }
+        if is_forgotten {
+            return Err(Some(LinkEvent::Broken));
         }
         if self.boot == host.boot && host.life == Life::Running {
             let backlog = self.free_at[Lane::Bulk as usize].saturating_sub(wire.now);
@@ -262,7 +287,7 @@ impl Link {
             *card = wire.now.max(*card) + size * 8000 / u64::from(wire.host.card_mbit_s);
             sent = sent.max(*card);
         }
-        (self.free_at[lane], self.handed_at) = (sent, wire.now);
+        (self.free_at[lane], self.handed_at, self.used_at) = (sent, wire.now, sent);
         let at = (sent + latency + wire.post.jitter(latency, wire.rng)).max(self.arrives_at[lane]);
         self.arrives_at[lane] = at;
         wire.post.send(

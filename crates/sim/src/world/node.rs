@@ -189,7 +189,8 @@ impl Node {
                 process.tolls += u64::from(toll) * MICROSECOND;
                 let frame = parcel.into();
                 self.messages += 1;
-                if process.links.accept(from, boot) {
+                let mut wire = local.wire(shared, self.id, self.boot, self.hardware);
+                if process.links.accept(&mut wire, from, boot) {
                     process.inbox.push_back(link(from, LinkEvent::Broken));
                 }
                 let access = if from < net.peers { Access::Peer } else { Access::Admin };
