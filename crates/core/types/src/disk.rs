@@ -3,6 +3,9 @@
 //! Changes to one file run in the order given. Everything else may complete in any order, so a
 //! read must cover only bytes whose append has completed. Nothing survives a power cut for sure
 //! until a sync has completed after it.
+//!
+//! Someone else may delete files. Every area is then told, by [`DiskDone::vanished`], before any
+//! later sync or survey completes. An append to such a file may still seem to succeed.
 
 use crate::Time;
 use alloc::{string::String, vec::Vec};
@@ -88,6 +91,9 @@ pub enum DiskError {
     /// There is no such file.
     #[error("the file does not exist")]
     NotFound,
+    /// These files were deleted behind the process's back. No operation fails with this.
+    #[error("files were deleted from the data folder")]
+    Vanished(Vec<SmolStr>),
     /// Anything else, a failed sync included.
     #[error("{0}")]
     Failed(String),
@@ -100,6 +106,17 @@ pub struct DiskDone {
     pub tag: DiskTag,
     /// How it went.
     pub result: Result<DiskReply, DiskError>,
+}
+
+impl DiskDone {
+    /// Tells each area, unasked, that `files` are gone.
+    pub fn vanished(files: Vec<SmolStr>) -> impl Iterator<Item = DiskDone> {
+        let areas = (!files.is_empty()).then_some([Area::Views, Area::Roles, Area::Chunks]);
+        areas.into_iter().flatten().map(move |area| DiskDone {
+            tag: DiskTag { area, id: 0 },
+            result: Err(DiskError::Vanished(files.clone())),
+        })
+    }
 }
 
 /// What a disk can still do.

@@ -122,7 +122,15 @@ impl Stage {
                 self.stale.1 = true;
             }
             Action::Heal(id) => self.stale.1 |= self.cuts.remove(&id).is_some(),
+            Action::LoseFiles { .. } => anyhow::bail!("lose_files runs only in the simulator"),
             Action::Impair { peer, impairment } => {
+                let is_live = impairment.disk_bytes.is_none()
+                    && !impairment.disk_dead
+                    && impairment.failing_read_ppm == 0;
+                anyhow::ensure!(
+                    is_live,
+                    "small_disk, dead_disk and failing_reads run only in the simulator"
+                );
                 let faults = self.faults_of(peer);
                 let is_seen_by_all = faults.loss_ppm != impairment.loss_ppm;
                 faults.loss_ppm = impairment.loss_ppm;

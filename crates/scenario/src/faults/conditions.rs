@@ -89,7 +89,7 @@ impl Conditions {
                 self.find_sides();
             }
             Action::Impair { peer, impairment } => self.peers[peer].impairment = impairment,
-            Action::Corrupt { peer, .. } => {
+            Action::Corrupt { peer, .. } | Action::LoseFiles { peer, .. } => {
                 self.peers[peer].doubted = true;
                 self.peers[peer].damaged = true;
             }

@@ -46,7 +46,7 @@ pub(crate) fn restarted_near_a_loss(topology: &Topology, timeline: &Timeline) ->
     losses.extend(timeline.iter().filter_map(|&(at, ref action)| match action {
         Action::Start { disk: Disk::Old | Disk::Empty, .. } => Some((at, at + SETTLE)),
         // Rot is a loss when it is found, which may be at any later time.
-        Action::Corrupt { .. } => Some((at, Time::NEVER)),
+        Action::Corrupt { .. } | Action::LoseFiles { .. } => Some((at, Time::NEVER)),
         _ => None,
     }));
     let (troubles, losses) = (Spans::from_iter(troubles), Spans::from_iter(losses));

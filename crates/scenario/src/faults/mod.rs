@@ -56,6 +56,11 @@ pub enum Action {
         peer: usize,
         amount: Amount,
     },
+    /// Deletes this many in a million of the peer's files, and at least one.
+    LoseFiles {
+        peer: usize,
+        ppm: u32,
+    },
     /// Gives the operator's order that declares the peer lost.
     DeclareLost(usize),
     /// Gives the order to drain the peer.
@@ -102,6 +107,15 @@ pub struct Impairment {
     pub disk_delay: Duration,
     /// Writes find no space.
     pub disk_full: bool,
+    /// How many bytes its files may take.
+    #[serde(default)]
+    pub disk_bytes: Option<u64>,
+    /// Every disk operation fails.
+    #[serde(default)]
+    pub disk_dead: bool,
+    /// Reads that fail, in parts per million.
+    #[serde(default)]
+    pub failing_read_ppm: u32,
     /// Syncs that fail, in parts per million.
     pub failing_sync_ppm: u32,
     /// Added to its wall clock.
@@ -119,6 +133,9 @@ impl Impairment {
             loss_ppm: self.loss_ppm.max(other.loss_ppm),
             disk_delay: self.disk_delay.saturating_add(other.disk_delay),
             disk_full: self.disk_full || other.disk_full,
+            disk_bytes: self.disk_bytes.into_iter().chain(other.disk_bytes).min(),
+            disk_dead: self.disk_dead || other.disk_dead,
+            failing_read_ppm: self.failing_read_ppm.max(other.failing_read_ppm),
             failing_sync_ppm: self.failing_sync_ppm.max(other.failing_sync_ppm),
             clock_offset_ms: self.clock_offset_ms.saturating_add(other.clock_offset_ms),
         }

@@ -145,7 +145,7 @@ impl Scenario {
         let (kind, only_cuts) = (fault.kind, "is only for a partition");
         table.require(kind == Partition || !fault.one_way, "one_way", only_cuts)?;
         table.require(kind == Partition || fault.from.is_none(), "from", only_cuts)?;
-        let ends = !matches!(kind, Join | Leave | Corrupt | DeclareLost | Remove);
+        let ends = !matches!(kind, Join | Leave | Corrupt | LoseFiles | DeclareLost | Remove);
         table.require(ends || fault.lasts.is_none(), "lasts", "is not for a fault with no end")?;
         let is_marked = fault.who == Who::Marked || fault.from == Some(Who::Marked);
         table.require(
@@ -156,8 +156,11 @@ impl Scenario {
         let counted = matches!(fault.who, Who::Peers(_));
         table.require(kind != Join || counted, "who", "must be \"peers:N\" for a join")?;
         let (fits, cause) = match (kind, fault.amount) {
-            (Lossy | FailingSync, amount) => {
+            (Lossy | FailingSync | FailingReads | LoseFiles, amount) => {
                 (matches!(amount, Some(Amount::Share(_))), "must be a share, such as \"10%\"")
+            }
+            (SmallDisk, amount) => {
+                (matches!(amount, Some(Amount::Count(_))), "must be a count of bytes")
             }
             (SlowDisk, amount) => {
                 (matches!(amount, Some(Amount::Micros(0..))), "must be a time, such as \"200ms\"")

@@ -135,7 +135,7 @@ impl Vouching {
         {
             match (self.open.remove(&(send.to, op)), say) {
                 (Some(Question::Put(hash, body, is_fenced)), Say::Stored)
-                    if !(is_fenced && has_moved(&hash) || disk.files.has_durably(&body)) =>
+                    if !(is_fenced && has_moved(&hash) || disk.has_synced(&body)) =>
                 {
                     return unsynced(format!("chunk {hash:?}"));
                 }

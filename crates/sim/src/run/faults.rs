@@ -53,6 +53,12 @@ impl Runner<'_> {
             }
             Action::Impair { peer, impairment } => self.impair(peer as NodeId, impairment),
             Action::Corrupt { peer, amount } => self.corrupt(peer as NodeId, amount),
+            Action::LoseFiles { peer, ppm } => {
+                self.checkers.chunks.damaged.push(peer as NodeId);
+                self.world.with(peer as NodeId, |node, local, _| {
+                    node.disk.lose_files(&mut local.rng, ppm, node.process.is_some());
+                });
+            }
             Action::Repaired(peer) => {
                 self.checkers.chunks.damaged.retain(|&node| node != peer as NodeId);
             }
@@ -164,6 +170,9 @@ impl Runner<'_> {
                 local.post.send(&shared.net, done, id, node.boot, Happening::Disk(op));
             }
             node.disk.full = impairment.disk_full;
+            node.disk.size = impairment.disk_bytes;
+            node.disk.dead = impairment.disk_dead;
+            node.disk.failing_reads = impairment.failing_read_ppm.into();
             node.disk.failing = impairment.failing_sync_ppm.into();
             node.clock.jump_ms = impairment.clock_offset_ms;
         });

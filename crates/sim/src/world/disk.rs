@@ -33,6 +33,13 @@ pub struct Disk {
     pub dead: bool,
     /// Syncs that fail, in a million.
     pub failing: u64,
+    /// Reads that fail, in a million.
+    pub failing_reads: u64,
+    /// The files that the process has appended to, and so still has open if they are deleted.
+    opened: BTreeSet<SmolStr>,
+    /// The files that were deleted under the process, and those that it has yet to hear of.
+    vanished: Files,
+    unreported: Vec<SmolStr>,
     /// Some of it has rotted, so what it holds is no longer what its peer wrote.
     pub rotten: bool,
     /// The files and offsets at which a flaky read has failed.
@@ -68,7 +75,8 @@ impl Disk {
                 let (data, size) = self.files.0.get(file).map(|it| it.read_sized(range)).unzip();
                 let fails = settings.flaky_reads
                     && rng.one_in(4)
-                    && self.misread.insert((file.clone(), *offset));
+                    && self.misread.insert((file.clone(), *offset))
+                    || self.failing_reads > 0 && rng.below(1_000_000) < self.failing_reads;
                 let failure = || DiskError::Failed("the read failed: input/output error".into());
                 read = data.map(|data| if fails { Err(failure()) } else { Ok(data) });
                 (size.unwrap_or(0), false)
@@ -106,7 +114,30 @@ impl Disk {
     pub fn is_at_rest(&self) -> bool {
         self.pending.iter().all(|pending| pending.request.op == DiskOp::Survey)
             && !(self.full || self.rotten || self.dead)
-            && self.failing + self.slowness == 0
+            && self.failing + self.failing_reads + self.slowness == 0
+    }
+
+    /// Deletes `ppm` in a million of the files, and at least one.
+    pub fn lose_files(&mut self, rng: &mut Rng, ppm: u32, is_running: bool) {
+        let mut names: Vec<_> = self.files.0.keys().cloned().collect();
+        rng.shuffle(&mut names);
+        names.truncate((names.len() * ppm as usize).div_ceil(1_000_000));
+        let lost: Vec<_> =
+            names.iter().filter_map(|name| self.files.0.remove_entry(name)).collect();
+        if is_running {
+            self.vanished.0.extend(lost);
+            self.unreported.extend(names);
+        }
+    }
+
+    /// What the process must hear before its next result.
+    pub fn report_vanished(&mut self) -> impl Iterator<Item = DiskDone> + use<> {
+        DiskDone::vanished(std::mem::take(&mut self.unreported))
+    }
+
+    /// Whether `body` would survive a power cut, or would have until its file was deleted.
+    pub fn has_synced(&self, body: &[u8]) -> bool {
+        self.files.has_durably(body) || self.vanished.has_durably(body)
     }
 
     /// How many more bytes it takes.
@@ -124,8 +155,7 @@ impl Disk {
             DiskOp::Append { parts, .. } if pending.request.tag.area == Area::Roles => &parts[..],
             _ => &[],
         });
-        parts.any(|part| memchr::memmem::find(part, bytes).is_some())
-            && !self.files.has_durably(bytes)
+        parts.any(|part| memchr::memmem::find(part, bytes).is_some()) && !self.has_synced(bytes)
     }
 
     /// `None` if the operation has completed, or the process that started it has died.
@@ -149,6 +179,7 @@ impl Disk {
                 unfinished.push(op);
             }
         }
+        (self.opened, self.vanished, self.unreported) = Default::default();
     }
 
     fn apply(
@@ -174,7 +205,10 @@ impl Disk {
                 ));
             }
             DiskOp::Read { .. } => return Err(DiskError::NotFound),
+            DiskOp::Append { file, .. }
+                if self.opened.contains(&file) && !files.contains_key(&file) => {}
             DiskOp::Append { file, parts, sync } => {
+                self.opened.insert(file.clone());
                 let file = files.entry(file).or_default();
                 let before = file.len();
                 for part in parts {
@@ -200,7 +234,10 @@ impl Disk {
                     file.sync();
                 }
             }
-            DiskOp::Remove { file } => drop(files.remove(&file)),
+            DiskOp::Remove { file } => {
+                files.remove(&file);
+                self.opened.remove(&file);
+            }
         }
         Ok(DiskReply::Done)
     }

@@ -213,6 +213,7 @@ impl Node {
                 return local.deferred.push((self.id, self.boot, happening));
             }
             Happening::Disk(id) => {
+                process.inbox.extend(self.disk.report_vanished().map(Input::Disk));
                 process.inbox.extend(self.disk.complete(id, &mut local.rng).map(Input::Disk));
             }
             Happening::Timer if now == process.timer_at => {

@@ -271,6 +271,10 @@ impl Director {
                 self.order(Action::Corrupt { peer, amount });
                 return None;
             }
+            (FaultKind::LoseFiles, Some(Amount::Share(ppm))) => {
+                self.order(Action::LoseFiles { peer, ppm });
+                return None;
+            }
             (FaultKind::DeclareLost, _) => {
                 self.order(Action::DeclareLost(peer));
                 return None;
@@ -286,6 +290,11 @@ impl Director {
             }
             (FaultKind::Lossy, Some(Amount::Share(ppm))) => impairment.loss_ppm = ppm,
             (FaultKind::FailingSync, Some(Amount::Share(ppm))) => impairment.failing_sync_ppm = ppm,
+            (FaultKind::FailingReads, Some(Amount::Share(ppm))) => {
+                impairment.failing_read_ppm = ppm
+            }
+            (FaultKind::SmallDisk, Some(Amount::Count(size))) => impairment.disk_bytes = Some(size),
+            (FaultKind::DeadDisk, _) => impairment.disk_dead = true,
             (FaultKind::FullDisk, _) => impairment.disk_full = true,
             (FaultKind::SlowDisk, Some(Amount::Micros(micros))) => {
                 impairment.disk_delay = Duration::from_micros(micros.unsigned_abs());

@@ -2,12 +2,15 @@
 
 const DOWN = { Kill: "killed", PowerLoss: "power lost", Stop: "stopped", Leave: "left" };
 
-function impairments({ loss_ppm, disk_delay, disk_full, failing_sync_ppm, clock_offset_ms }) {
+function impairments({ loss_ppm, disk_delay, disk_full, disk_bytes, disk_dead, failing_read_ppm, failing_sync_ppm, clock_offset_ms }) {
   const delay = disk_delay.secs * 1000 + disk_delay.nanos / 1e6;
   return [
     loss_ppm && `loses ${loss_ppm / 1e4}% of packets`,
     delay && `disk slower by ${delay} ms`,
     disk_full && "disk full",
+    disk_bytes && `disk of ${disk_bytes} bytes`,
+    disk_dead && "disk dead",
+    failing_read_ppm && `fails ${failing_read_ppm / 1e4}% of reads`,
     failing_sync_ppm && `fails ${failing_sync_ppm / 1e4}% of syncs`,
     clock_offset_ms && `clock off by ${clock_offset_ms / 1000} s`,
   ].filter(Boolean);
@@ -72,7 +75,7 @@ function readTrace({ lines, end: endNanos }) {
         return label ? begin(`impaired ${peer}`, at, [peer], "impaired", label) : `peer-${peer}: mended`;
       }
       default:
-        return begin(null, at, [peer], "instant", { Join: "joined", Corrupt: "blocks rot", DeclareLost: "declared lost", Drain: "drained", Undrain: "undrained", Remove: "removed" }[name] ?? name);
+        return begin(null, at, [peer], "instant", { Join: "joined", Corrupt: "blocks rot", LoseFiles: "files deleted", DeclareLost: "declared lost", Drain: "drained", Undrain: "undrained", Remove: "removed" }[name] ?? name);
     }
   }
 
