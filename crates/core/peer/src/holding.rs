@@ -3,7 +3,7 @@
 use crate::Tuning;
 use crate::levelling::{Levelling, LevellingMessage};
 use crate::owner::{Around, Owners, Work};
-use crate::replication::{self, Exports, Pulls, ReplicationMessage, Step};
+use crate::replication::{self, Exports, Lag, Pulls, ReplicationMessage, Step};
 use crate::serving::Serving;
 use crate::shelf::{Admitted, Shelf};
 use crate::stall::Stall;
@@ -13,7 +13,7 @@ use selvedge_role::Registry;
 use selvedge_types::net::{Endpoint, Lane};
 use selvedge_types::operation::{Done, Failure, Operation, Outcome, RoleError};
 use selvedge_types::request::{Answer, Ask, Refusal, Say};
-use selvedge_types::{Bytes, Cx, OpId, PeerId, SlotId, Time, ViewVersion};
+use selvedge_types::{Bytes, Cx, OpId, PeerId, RoleId, SlotId, Time, ViewVersion};
 use selvedge_view::{View, Wish};
 
 /// Operations from this number up are the peer's own.
@@ -96,6 +96,13 @@ impl Holding {
             serving: Serving::new(tuning.holding.cache_bytes),
             stall: Stall::default(),
         }
+    }
+
+    /// The roles whose copies here are known to be behind another holder's. A copy that misses a
+    /// record is listed for a round trip, so look at [`Lag::since`].
+    #[allow(dead_code)]
+    pub fn roles_behind(&self) -> impl Iterator<Item = (&RoleId, &Lag)> {
+        self.pulls.behind(&self.shelf)
     }
 
     fn owners(&mut self) -> (&mut Owners, Around<'_>) {
@@ -299,7 +306,7 @@ impl Holding {
 
     pub fn tick(&mut self, cx: &mut Cx) {
         self.shelf.tick(cx);
-        self.pulls.tick(cx);
+        self.pulls.tick(cx, &self.shelf);
         self.exports.tick(cx);
         self.levelling.tick(cx, &mut self.shelf, &mut self.pulls, &mut self.asks);
         let (owners, mut around) = self.owners();

@@ -4,12 +4,14 @@
 //! lacks the newest log and a holder that is levelling all close the difference with a pull.
 
 mod export;
+mod lag;
 mod pull;
 mod replica;
 
 use crate::shelf::{Outline, Pair, Pos, Record};
 use alloc::vec::Vec;
 pub use export::Exports;
+pub use lag::Lag;
 pub use pull::Pulls;
 pub use replica::{on_append, on_handover, report, witness};
 use selvedge_types::net::{Endpoint, Message, Protocol};

@@ -2,6 +2,7 @@
 //!
 //! Taking any newer log is safe: one that ends at or after a committed record contains it.
 
+use super::lag::{Lag, Lags};
 use super::{MOST_PAGES, ReplicationMessage, Step};
 use crate::shelf::{Outline, Pair, Pos, Record, Shelf};
 use alloc::collections::{BTreeMap, VecDeque};
@@ -42,18 +43,27 @@ pub struct Pulls {
     running: BTreeMap<RoleId, Pull>,
     queued: BTreeMap<RoleId, (PeerId, Pos)>,
     ended: VecDeque<(RoleId, PeerId)>,
+    lags: Lags,
+    /// Roles queued in this batch, whose lag is noted when it ends.
+    newly_queued: Vec<(RoleId, PeerId, Pos)>,
     deadline: Time,
 }
 
 impl Pulls {
     pub fn new() -> Pulls {
-        let (running, queued, ended) = Default::default();
-        Pulls { running, queued, ended, deadline: Time::NEVER }
+        let (running, queued, ended, lags, newly_queued) = Default::default();
+        Pulls { running, queued, ended, lags, newly_queued, deadline: Time::NEVER }
+    }
+
+    /// The roles whose copies here are behind another holder's.
+    pub fn behind<'a>(&'a self, shelf: &'a Shelf) -> impl Iterator<Item = (&'a RoleId, &'a Lag)> {
+        self.lags.iter(shelf)
     }
 
     /// Pulls until the log reaches `goal`, unless a pull of this role already runs. One from a
     /// peer that has gone down gives way.
     pub fn start(&mut self, cx: &mut Cx, shelf: &Shelf, role: &RoleId, source: PeerId, goal: Pos) {
+        self.lags.note(cx.now, role, source, goal);
         match self.running.get_mut(role) {
             // A garbled frame can name this peer as its sender, and it would ask itself for ever.
             _ if shelf.me == Some(source) => {}
@@ -70,7 +80,7 @@ impl Pulls {
 
     /// Like `start`, but waits its turn.
     pub fn queue(&mut self, role: &RoleId, source: PeerId, goal: Pos) {
-        self.queued.insert(role.clone(), (source, goal));
+        self.newly_queued.push((role.clone(), source, goal));
     }
 
     fn ask(&mut self, cx: &mut Cx, shelf: &Shelf, role: &RoleId) {
@@ -145,6 +155,7 @@ impl Pulls {
         } else if progress && is_behind {
             self.ask(cx, shelf, role);
         } else if let Some(pull) = self.running.remove(role) {
+            self.lags.settle(shelf, role);
             self.ended.push_back((role.clone(), pull.source));
         }
     }
@@ -155,16 +166,23 @@ impl Pulls {
     }
 
     pub fn flush(&mut self, cx: &mut Cx, shelf: &Shelf) {
+        for (role, source, goal) in self.newly_queued.drain(..) {
+            self.lags.note(cx.now, &role, source, goal);
+            self.queued.insert(role, (source, goal));
+        }
         while !self.queued.is_empty() && self.running.len() < BUSY && !shelf.is_backlogged() {
             let Some((role, (source, goal))) = self.queued.pop_first() else { break };
             if shelf.replicas.last_of(&role) < goal {
                 self.start(cx, shelf, &role, source, goal);
+            } else {
+                self.lags.settle(shelf, &role);
             }
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Cx) {
+    pub fn tick(&mut self, cx: &mut Cx, shelf: &Shelf) {
         if cx.now >= self.deadline {
+            self.lags.prune(shelf, |role| self.running.contains_key(role));
             let expired = self.running.extract_if(.., |_, pull| pull.expires <= cx.now);
             self.ended.extend(expired.map(|(role, pull)| (role, pull.source)));
             self.deadline =
