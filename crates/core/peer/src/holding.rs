@@ -2,8 +2,8 @@
 
 use crate::Tuning;
 use crate::levelling::{Levelling, LevellingMessage};
-use crate::owner::{Around, Owners, Work};
-use crate::replication::{self, Exports, Lag, Pulls, ReplicationMessage, Step};
+use crate::owner::{Around, Owners, Report, Work};
+use crate::replication::{self, Claim, Exports, Lag, Pulls, ReplicationMessage, Step};
 use crate::serving::Serving;
 use crate::shelf::{Admitted, Shelf};
 use crate::stall::Stall;
@@ -106,8 +106,8 @@ impl Holding {
     }
 
     fn owners(&mut self) -> (&mut Owners, Around<'_>) {
-        let Holding { owners, shelf, pulls, asks, contact, .. } = self;
-        (owners, Around { shelf, pulls, asks, contact: *contact })
+        let Holding { owners, shelf, pulls, exports, asks, contact, .. } = self;
+        (owners, Around { shelf, pulls, exports, asks, contact: *contact })
     }
 
     /// Takes up the peer's slots.
@@ -182,32 +182,26 @@ impl Holding {
     pub fn on_replication(&mut self, cx: &mut Cx, from: PeerId, message: ReplicationMessage) {
         let ReplicationMessage { role, epoch, step } = message;
         let Holding { shelf, pulls, exports, .. } = self;
-        let state = match step {
+        let claim = Claim { owner: from, role: &role, epoch };
+        let stored = match step {
             Step::Seal(generation) => {
                 self.levelling.hurry(cx, shelf, shelf.slot_of(&role));
-                return replication::on_append(cx, shelf, pulls, (from, &role, generation), None);
+                return replication::on_append(cx, shelf, pulls, claim, generation, None);
             }
             Step::Append { generation, after, records } => {
                 let log = Some((after, records));
-                return replication::on_append(cx, shelf, pulls, (from, &role, generation), log);
+                return replication::on_append(cx, shelf, pulls, claim, generation, log);
             }
             Step::Handover(handover) => {
-                return replication::on_handover(cx, shelf, (from, &role, epoch), handover);
+                return replication::on_handover(cx, shelf, claim, handover);
             }
-            Step::Pull { have, resume, pages } => {
-                return exports.on_pull(cx, shelf, (from, role), (have, resume, pages));
-            }
-            Step::Patch { after, records, more } => {
-                return pulls.on_patch(cx, shelf, (from, &role), (after, records, more));
-            }
-            Step::Page { pos, offset, last, pairs, more } => {
-                return pulls.on_page(cx, shelf, (from, &role), (pos, offset, last, pairs, more));
-            }
+            Step::Fetch(fetch) => return exports.on_fetch(cx, shelf, from, role, fetch),
+            Step::Slice(slice) => return pulls.on_slice(cx, shelf, from, &role, slice),
             Step::State { seal, last } => Some((seal, last)),
             Step::NotReady => None,
         };
         let (owners, mut around) = self.owners();
-        owners.on_state(cx, &mut around, (from, &role, epoch), state);
+        owners.on_state(cx, &mut around, &role, Report { from, epoch, stored });
     }
 
     pub fn on_levelling(&mut self, cx: &mut Cx, from: PeerId, message: LevellingMessage) {
@@ -307,7 +301,7 @@ impl Holding {
     pub fn tick(&mut self, cx: &mut Cx) {
         self.shelf.tick(cx);
         self.pulls.tick(cx, &self.shelf);
-        self.exports.tick(cx);
+        self.exports.tick(cx, &mut self.shelf);
         self.levelling.tick(cx, &mut self.shelf, &mut self.pulls, &mut self.asks);
         let (owners, mut around) = self.owners();
         owners.tick(cx, &mut around);

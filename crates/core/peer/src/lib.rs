@@ -67,6 +67,9 @@ pub fn planted() -> Vec<&'static str> {
         "write-without-majority",
         "witness-hides-seal",
         "outbox-not-resent",
+        "copy-skips-changes",
+        "copy-needs-quiet-role",
+        "copy-dropped-when-late",
     ];
     [
         OWN,

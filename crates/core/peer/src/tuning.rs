@@ -50,7 +50,7 @@ pub struct HoldingTuning {
     pub resend: Duration,
     /// The time between levelling with one fellow holder and the next, where nothing waits for it.
     pub question_gap: Duration,
-    /// How long a transfer of a role's log may make no progress.
+    /// How long the source of a role's log may be silent before another may take over.
     pub pull_timeout: Duration,
     /// How long after a write its slot is compared with the other holders' copies.
     pub audit_after: Duration,

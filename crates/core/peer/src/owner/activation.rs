@@ -3,7 +3,7 @@
 use super::gate::Gate;
 use super::outbox::Outbox;
 use super::turns::Work;
-use super::{Around, Shared};
+use super::{Around, Report, Shared};
 use crate::holding::Caller;
 use crate::replication::{ReplicationMessage, Step};
 use crate::shelf::{Pos, Shelf};
@@ -18,6 +18,8 @@ use selvedge_types::{
 use selvedge_view::Wish;
 
 const ROUND_TRIP_MEMORY: Duration = Duration::from_secs(60);
+/// How often a member that is sent no records is told where the log ends.
+const HINT_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Phase {
@@ -48,6 +50,11 @@ pub struct Activation {
     resends: u32,
     /// Since when no other member has answered.
     unanswered: Option<Time>,
+    /// The members that would drop any records that they were sent.
+    unready: Vec<PeerId>,
+    hint_at: Time,
+    /// Whether this peer has offered the slot to the others, because its own copy is far behind.
+    has_yielded: bool,
 }
 
 impl Activation {
@@ -66,6 +73,9 @@ impl Activation {
             resend_at: Time::NEVER,
             resends: 0,
             unanswered: None,
+            unready: Vec::new(),
+            hint_at: Time(0),
+            has_yielded: false,
         }
     }
 
@@ -122,6 +132,7 @@ impl Activation {
         } else if config.epoch != self.gate.epoch {
             self.gate.enter(config.epoch, around.shelf.me);
             (self.unanswered, self.resends) = (None, 0);
+            self.unready.clear();
             self.commit(cx, around, shared);
             if self.phase != Phase::Running || self.gate.commit < self.gate.sent {
                 cx.mark("owner-changes-epoch-mid-write");
@@ -135,12 +146,14 @@ impl Activation {
         if self.phase == Phase::Running {
             return;
         }
+        self.yield_if_far_behind(cx, around);
         let (shelf, role) = (&mut *around.shelf, &self.role);
         let Some(config) = shelf.vouching(self.slot).map(|slot| &slot.config) else { return };
         match self.phase {
             Phase::Waiting if config.missing.is_empty() => {
                 let next = shelf.replicas.seal_of(role).next_in(shelf.view.version());
                 let Some(generation) = next else { return };
+                assert!(generation > shelf.replicas.seal_of(role), "{role} reuses a generation");
                 cx.mark("owner-seals");
                 self.gate.enter(config.epoch, None);
                 (self.generation, self.phase) = (generation, Phase::Sealing { called: cx.now });
@@ -204,16 +217,24 @@ impl Activation {
         cx: &mut Cx,
         around: &mut Around,
         shared: &mut Shared,
-        (from, epoch): (PeerId, ViewVersion),
-        state: Option<(Generation, Pos)>,
+        Report { from, epoch, stored }: Report,
     ) {
+        let shelf = &*around.shelf;
+        let is_member = config(shelf, self.slot).is_some_and(|config| config.has_member(from));
         self.unanswered = None;
-        let Some((seal, last)) = state.filter(|_| self.phase != Phase::Waiting) else { return };
+        self.unready.retain(|&peer| peer != from);
+        if stored.is_none() && is_member {
+            self.unready.push(from);
+        }
+        let Some((seal, last)) = stored.filter(|_| self.phase != Phase::Waiting) else { return };
+        // Only this peer writes records of its generation, so it has all that there are.
+        let is_possible = last.generation < self.generation
+            || last.generation == self.generation && last <= shelf.replicas.last_of(&self.role);
         if seal > self.generation {
             around.shelf.replicas.seal(&self.role, seal);
             return self.check_seal(cx, around, shared);
         }
-        if seal < self.generation || epoch != self.gate.epoch {
+        if seal < self.generation || epoch != self.gate.epoch || !is_member || !is_possible {
             return;
         }
         if let Some(sample) = self.gate.round_trip(cx.now, from, last) {
@@ -264,10 +285,19 @@ impl Activation {
         if self.resend_at == Time::NEVER || self.gate.commit == self.gate.sent {
             self.resend_at = cx.now + shelf.tuning.resend;
         }
+        // A member that is catching up fetches these records itself, at its line's pace.
+        let is_behind =
+            |peer| self.unready.contains(&peer) || around.exports.is_feeding(&self.role, peer);
         while let Some(after) = replica.log.at(self.gate.sent).filter(|&after| after < last) {
             let records = replica.log.records_after(after.index, shelf.tuning.page_bytes, after);
             self.gate.sent += records.len() as u64;
-            self.broadcast(cx, shelf, Step::Append { generation, after, records }, |_| true);
+            self.broadcast(cx, shelf, Step::Append { generation, after, records }, |peer| {
+                !is_behind(peer)
+            });
+        }
+        let hint = Step::Append { generation, after: last, records: Vec::new() };
+        if cx.now >= self.hint_at && self.broadcast(cx, shelf, hint, is_behind) {
+            self.hint_at = cx.now + HINT_INTERVAL;
         }
         self.gate.time(cx.now, last);
         self.unanswered.get_or_insert(cx.now);
@@ -340,6 +370,21 @@ impl Activation {
         self.refuse_overdue(cx, around);
         self.fire_timers(cx, around, shared);
         self.send_effects(cx, around, shared);
+    }
+
+    /// An owner that must first copy much of the role leaves it to the others, if they are a quorum.
+    fn yield_if_far_behind(&mut self, cx: &mut Cx, around: &mut Around) {
+        let shelf = &*around.shelf;
+        let is_long = |since| cx.now - since > shelf.tuning.patience;
+        let is_spare = |config: &SlotConfig| config.is_quorum(|peer| Some(peer) != shelf.me);
+        if !self.has_yielded
+            && around.pulls.copying_since(&self.role).is_some_and(is_long)
+            && config(shelf, self.slot).is_some_and(is_spare)
+        {
+            cx.mark("owner-yields-to-sound-copy");
+            self.has_yielded = true;
+            around.asks.wishes.push(Wish::Yield { slot: self.slot });
+        }
     }
 
     /// An owner that the fabric hears, but the slot's other holders don't, would block the role.

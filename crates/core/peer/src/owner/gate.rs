@@ -35,6 +35,7 @@ pub struct Gate {
 impl Gate {
     /// Forgets the answers of the old epoch, except for the owner's own.
     pub fn enter(&mut self, epoch: ViewVersion, me: Option<PeerId>) {
+        assert!(epoch >= self.epoch, "a slot went back from epoch {} to {epoch}", self.epoch);
         (self.epoch, self.timed) = (epoch, None);
         self.members.retain(|(peer, _)| Some(*peer) == me);
     }
@@ -46,8 +47,9 @@ impl Gate {
     pub fn note(&mut self, member: PeerId, has: Pos) {
         match self.members.iter_mut().find(|(peer, _)| *peer == member) {
             Some((_, pos)) => *pos = has.max(*pos),
-            // An epoch has four members at most.
-            None => _ = self.members.try_push((member, has)),
+            None => {
+                self.members.try_push((member, has)).expect("an epoch has four members at most")
+            }
         }
     }
 
@@ -75,6 +77,8 @@ impl Gate {
     }
 
     pub fn add_record(&mut self, now: Time, index: u64, size: u64) {
+        let newest = self.records.back().map_or(self.commit, |(index, _)| *index);
+        assert!(index > newest, "record {index} was made after record {newest}");
         self.recorded = now;
         self.records.push_back((index, size));
         self.uncommitted_bytes += size;
@@ -96,6 +100,8 @@ impl Gate {
             })
             .max();
         let Some(best) = best else { return false };
+        let is_own = self.records.back().is_some_and(|(newest, _)| best.index <= *newest);
+        assert!(is_own, "{best:?} would commit, and this owner never wrote it");
         self.commit = best.index;
         while let Some((_, size)) = self.records.pop_front_if(|(index, _)| *index <= best.index) {
             self.uncommitted_bytes -= size;
@@ -108,6 +114,8 @@ impl Gate {
         if index <= self.commit {
             caller.answer(cx, self.epoch, say);
         } else {
+            let is_in_order = self.answers.back().is_none_or(|(earlier, ..)| *earlier <= index);
+            assert!(is_in_order, "an answer for record {index} would wait behind a later one");
             self.answers.push_back((index, caller, say));
         }
     }

@@ -6,7 +6,7 @@ mod outbox;
 mod turns;
 
 use crate::holding::{Asks, Caller, Contact};
-use crate::replication::Pulls;
+use crate::replication::{Exports, Pulls};
 use crate::shelf::{Pos, Shelf};
 use activation::Activation;
 use alloc::boxed::Box;
@@ -30,8 +30,18 @@ const BATCHES_PER_GAP: u32 = 8;
 pub struct Around<'a> {
     pub shelf: &'a mut Shelf,
     pub pulls: &'a mut Pulls,
+    pub exports: &'a Exports,
     pub asks: &'a mut Asks,
     pub contact: Contact,
+}
+
+/// A member's answer to a seal or an append.
+#[derive(Clone, Copy)]
+pub struct Report {
+    pub from: PeerId,
+    pub epoch: ViewVersion,
+    /// Its seal and the end of its log, both on disk. `None` if it can't take records yet.
+    pub stored: Option<(Generation, Pos)>,
 }
 
 /// What every activation shares.
@@ -163,16 +173,9 @@ impl Owners {
         });
     }
 
-    /// A replica says what it has sealed and stored, or with `None` that it can't say yet.
-    pub fn on_state(
-        &mut self,
-        cx: &mut Cx,
-        around: &mut Around,
-        (from, role, epoch): (PeerId, &RoleId, ViewVersion),
-        state: Option<(Generation, Pos)>,
-    ) {
+    pub fn on_state(&mut self, cx: &mut Cx, around: &mut Around, role: &RoleId, report: Report) {
         self.with(cx, around, role, |it, cx, around, shared| {
-            it.on_state(cx, around, shared, (from, epoch), state)
+            it.on_state(cx, around, shared, report)
         });
     }
 

@@ -4,7 +4,7 @@ use super::activation::{Activation, Phase, config};
 use super::{Around, Shared};
 use crate::holding::Caller;
 use crate::replication::Handover;
-use crate::shelf::{Pos, Record, Shelf};
+use crate::shelf::{Pos, Record, Replica, Shelf};
 use alloc::{format, vec};
 use selvedge_role::{Env, Input, Registry, Reply, State};
 use selvedge_types::operation::Invocation;
@@ -13,8 +13,8 @@ use selvedge_types::{Cx, Duration, Generation, Time};
 
 /// The wall clock may jump, so a durable timer is looked at again at least this often.
 const TIMER_RECHECK: Duration = Duration::from_secs(10);
-/// A replica that has missed records pulls one page a round trip. If callers' retries could add
-/// more than a few pages meanwhile, it would never catch up and nothing would commit.
+/// A replica that has missed records pulls a few pages a round trip. If callers' retries could add
+/// more meanwhile, it would never catch up and nothing would commit.
 const UNCOMMITTED_PAGES: u64 = 16;
 const TIMERS_PER_TICK: usize = 64;
 /// A replica is asked to hand over a reply only if that saves at least this much.
@@ -72,15 +72,15 @@ impl Activation {
         }
         let Work { invocation: Invocation { method, args, .. }, id, round_trips } = work;
         let Some(id) = id else {
-            let Some((state, env)) = self.prepare(cx, shelf) else { return };
+            let (state, env) = self.prepare(cx, shelf);
             let reply = (self.generation, shared.registry.query(state, &env, &method, &args));
-            let pos = self.offer(cx, shelf, shared, (caller, &round_trips), &reply);
+            let pos = self.offer(cx, shelf, shared, caller, &round_trips, &reply);
             let (generation, result) = reply;
             return self.gate.answer(cx, pos.index, caller, Say::Reading { generation, result });
         };
         match self.turn(cx, shelf, shared, Input::Call { id: &id, method: &method, args: &args }) {
             Some(Ok(reply)) => {
-                let pos = self.offer(cx, shelf, shared, (caller, &round_trips), &reply);
+                let pos = self.offer(cx, shelf, shared, caller, &round_trips, &reply);
                 let (generation, result) = reply;
                 self.gate.answer(cx, pos.index, caller, Say::Reply { generation, result });
             }
@@ -126,12 +126,11 @@ impl Activation {
         }
     }
 
-    fn prepare<'a, 'c: 'a>(
-        &'a self,
-        cx: &mut Cx<'c>,
-        shelf: &'a Shelf,
-    ) -> Option<(&'a State, Env<'a>)> {
-        let log = &shelf.replicas.get(&self.role)?.log;
+    fn prepare<'a, 'c: 'a>(&'a self, cx: &mut Cx<'c>, shelf: &'a Shelf) -> (&'a State, Env<'a>) {
+        assert!(self.phase == Phase::Running, "{} runs before it is activated", self.role);
+        let Replica { seal, log, .. } =
+            shelf.replicas.get(&self.role).expect("an owner has sealed its own replica");
+        assert_eq!(*seal, self.generation, "{} runs under another seal", self.role);
         let env = Env {
             role: &self.role,
             generation: self.generation,
@@ -140,7 +139,7 @@ impl Activation {
             state_bytes: log.state_bytes(),
             probe: cx.probe,
         };
-        Some((log.state(), env))
+        (log.state(), env)
     }
 
     /// Runs one turn and logs its writes. Returns the reply to a call that ends in it.
@@ -152,7 +151,7 @@ impl Activation {
         input: Input,
     ) -> Option<Result<Reply, Refusal>> {
         let first = matches!(input, Input::Start);
-        let (state, env) = self.prepare(cx, shelf)?;
+        let (state, env) = self.prepare(cx, shelf);
         let turn = shared.registry.turn(state, &env, input);
         turn.mark.inspect(|mark| cx.mark(mark));
         if let Some(warning) = turn.warning {
@@ -168,7 +167,8 @@ impl Activation {
             let record = Record::new(pos, &turn.writes);
             self.gate.add_record(cx.now, pos.index, record.size());
             let keep_after = self.gate.commit.min(self.gate.sent);
-            shelf.replicas.patch(&self.role, last, vec![record], keep_after);
+            let is_logged = shelf.replicas.patch(&self.role, last, vec![record], keep_after);
+            assert!(is_logged, "{pos:?} of {} does not follow {last:?}", self.role);
             last = pos;
         }
         for (id, generation, result) in turn.resolved {
@@ -213,7 +213,8 @@ impl Activation {
         cx: &mut Cx,
         shelf: &Shelf,
         shared: &Shared,
-        (caller, from_caller): (Caller, &RoundTrips),
+        caller: Caller,
+        from_caller: &RoundTrips,
         (generation, result): &Reply,
     ) -> Pos {
         let pos = shelf.replicas.last_of(&self.role);

@@ -1,105 +1,192 @@
-//! Answers pulls: with records where the logs still share a recent place, or else with an image.
+//! Answers pulls: with records where the logs still share a recent place, or else with pages of
+//! the state and then records, until the puller has everything.
 
-use super::{MOST_PAGES, ReplicationMessage, Step};
-use crate::shelf::{Log, Outline, Pair, Pos, Record, Shelf, page_len};
+use super::stream::{Fetch, Opening, Part, Rest, Slice};
+use super::{ReplicationMessage, SILENCES_TO_GIVE_UP, Step};
+use crate::shelf::{Cursor, Log, Page, Pos, Shelf};
 use alloc::collections::BTreeMap;
-use alloc::{vec, vec::Vec};
-use selvedge_types::net::{Lane, MAX_FRAME_BYTES};
-use selvedge_types::{Cx, PeerId, RoleId, Time, ViewVersion};
+use alloc::vec::Vec;
+use selvedge_types::net::Lane;
+use selvedge_types::{Bytes, Cx, PeerId, RoleId, Time, ViewVersion};
 
-/// A role's state as it was at one place. It shares its bytes with the live state.
-struct Image {
-    pos: Pos,
-    pairs: Vec<Pair>,
+/// What a stream's next part holds.
+enum Next {
+    /// The records that follow `after`. The puller takes none unless they pass `beyond`.
+    Records {
+        after: Pos,
+        beyond: Pos,
+    },
+    Page(Option<Cursor>),
+}
+
+struct Export {
+    stream: u64,
+    /// The number of the next fetch.
+    expected: u64,
+    next: Next,
+    /// What is left of the last part.
+    unsent: Bytes,
+    /// The stream needs no record up to this index.
+    start: u64,
+    lane: Lane,
+    is_open: bool,
     expires: Time,
+}
+
+impl Export {
+    fn open(cx: &mut Cx, log: &Log, stream: u64, opening: Opening) -> Export {
+        let beyond = opening.log.ends.first().copied().unwrap_or_default();
+        let shared = match log.last() > beyond {
+            true => log.shared_with(&opening.log).filter(|_| !cx.rare("export-image")),
+            false => Some(log.last()),
+        };
+        let partial = opening.partial.filter(|cursor| log.contains(cursor.pos));
+        let (start, next, lane) = match (shared, partial) {
+            // Records share the lane of appends, so that the next append follows on from them.
+            (Some(after), _) => (after, Next::Records { after, beyond }, Lane::Data),
+            (None, Some(cursor)) => {
+                cx.mark("replica-resumes-image");
+                (cursor.pos, Next::Page(Some(cursor)), Lane::Bulk)
+            }
+            (None, None) => (log.last(), Next::Page(None), Lane::Bulk),
+        };
+        let (unsent, start, expires) = (Bytes::new(), start.index, cx.now);
+        Export { stream, expected: 0, next, unsent, start, lane, is_open: true, expires }
+    }
+
+    /// The stream's next `bytes`, or fewer if it ends.
+    fn read(&mut self, cx: &mut Cx, log: &Log, bytes: usize) -> Bytes {
+        let mut slice = Vec::new();
+        while slice.len() < bytes && self.has_more(log) {
+            let wanted = bytes - slice.len();
+            if self.unsent.is_empty() {
+                self.unsent = self.part(cx, log, wanted as u64).encode();
+            }
+            slice.extend_from_slice(&self.unsent.split_to(wanted.min(self.unsent.len())));
+        }
+        slice.into()
+    }
+
+    fn has_more(&self, log: &Log) -> bool {
+        !self.unsent.is_empty()
+            || match self.next {
+                Next::Records { after, beyond } => {
+                    log.contains(after) && log.last() > after.max(beyond)
+                }
+                Next::Page(_) => true,
+            }
+    }
+
+    fn part(&mut self, cx: &mut Cx, log: &Log, bytes: u64) -> Part {
+        match &mut self.next {
+            Next::Records { after, beyond } => {
+                let records = log.records_after(after.index, bytes, *after.max(beyond));
+                let end = records.last().expect("the log goes on after the stream's place").pos;
+                Part::Records { after: core::mem::replace(after, end), records }
+            }
+            Next::Page(cursor) => {
+                let is_stale =
+                    |it: &Cursor| it.pos != log.last() && cx.bug("copy-needs-quiet-role");
+                let mut page = Page::of(log, cursor.take().filter(|it| !is_stale(it)), bytes);
+                if !page.changes.is_empty() {
+                    cx.mark("replica-pages-changing-image");
+                    if cx.bug("copy-skips-changes") {
+                        page.changes.clear();
+                    }
+                }
+                self.next = match page.cursor() {
+                    None => Next::Records { after: page.pos, beyond: page.pos },
+                    cursor => {
+                        cx.mark("replica-pages-image");
+                        Next::Page(cursor)
+                    }
+                };
+                Part::Page(page)
+            }
+        }
+    }
 }
 
 #[derive(Default)]
 pub struct Exports {
-    images: BTreeMap<(PeerId, RoleId), Image>,
+    /// The streams of more than one slice. An ended one stays a while, to keep the log's tail for
+    /// the puller's next.
+    streams: BTreeMap<RoleId, BTreeMap<PeerId, Export>>,
 }
 
 impl Exports {
-    pub fn on_pull(
+    /// Whether `peer` is pulling the role's log from here, and so will be sent its new records.
+    pub fn is_feeding(&self, role: &RoleId, peer: PeerId) -> bool {
+        self.streams.get(role).and_then(|all| all.get(&peer)).is_some_and(|export| export.is_open)
+    }
+
+    pub fn on_fetch(
         &mut self,
         cx: &mut Cx,
-        shelf: &Shelf,
-        (from, role): (PeerId, RoleId),
-        (have, resume, pages): (Outline, Option<(Pos, u64)>, u8),
+        shelf: &mut Shelf,
+        from: PeerId,
+        role: RoleId,
+        fetch: Fetch,
     ) {
-        let pages = pages.clamp(1, MOST_PAGES).into();
-        for step in self.answer(cx, shelf, (from, role.clone()), (&have, resume), pages) {
-            // Records share the lane of appends, so that the next append follows on from them.
-            let lane = if matches!(step, Step::Page { .. }) { Lane::Bulk } else { Lane::Data };
-            let message = ReplicationMessage { role: role.clone(), epoch: ViewVersion(0), step };
-            shelf.send(cx, from, lane, &message);
-        }
+        let (stream, number) = (fetch.stream, fetch.number);
+        // A stream's end must not pass its slices, whichever lane they took.
+        let (lane, bytes, rest) = self.answer(cx, shelf, from, &role, fetch).unwrap_or((
+            Lane::Bulk,
+            Bytes::new(),
+            Rest::Lost,
+        ));
+        let step = Step::Slice(Slice { stream, number, bytes, rest });
+        shelf.send(cx, from, lane, &ReplicationMessage { role, epoch: ViewVersion(0), step });
     }
 
     fn answer(
         &mut self,
         cx: &mut Cx,
-        shelf: &Shelf,
-        key: (PeerId, RoleId),
-        (have, resume): (&Outline, Option<(Pos, u64)>),
-        pages: usize,
-    ) -> Vec<Step> {
-        let (theirs, bytes) =
-            (have.ends.first().copied().unwrap_or_default(), shelf.tuning.page_bytes);
-        let resumed = self.images.remove(&key).zip(resume).filter(|(image, (pos, offset))| {
-            image.pos == *pos && *offset <= image.pairs.len() as u64
-        });
-        let (mut image, mut offset) = match resumed {
-            Some((image, (_, offset))) => (image, offset as usize),
-            None => {
-                let log = shelf.replicas.get(&key.1).map(|replica| &replica.log);
-                let Some(log) = log.filter(|log| log.last() > theirs) else {
-                    return vec![Step::Patch { after: theirs, records: Vec::new(), more: false }];
-                };
-                if let Some(after) = log.shared_with(have).filter(|_| !cx.rare("export-image")) {
-                    let patches = patches(log, (after, theirs), bytes, pages);
-                    if !patches.is_empty() {
-                        return patches;
-                    }
-                }
-                (Image { pos: log.last(), pairs: log.image(), expires: cx.now }, 0)
-            }
-        };
-        let mut burst = Vec::new();
-        for count in 1..=pages {
-            let rest = &image.pairs[offset..];
-            let pairs = rest[..page_len(rest, bytes)].to_vec();
-            let (start, last) = (offset as u64, pairs.len() == rest.len());
-            offset += pairs.len();
-            let more = !last && count < pages;
-            burst.push(Step::Page { pos: image.pos, offset: start, last, pairs, more });
-            if last {
-                return burst;
-            }
+        shelf: &mut Shelf,
+        from: PeerId,
+        role: &RoleId,
+        fetch: Fetch,
+    ) -> Option<(Lane, Bytes, Rest)> {
+        let (tuning, empty) = (shelf.tuning, Log::default());
+        let log = shelf.replicas.get(role).map_or(&empty, |replica| &replica.log);
+        let bytes = u64::from(fetch.bytes).min(tuning.page_bytes) as usize;
+        let is_first = fetch.opening.is_some();
+        if let Some(opening) = fetch.opening {
+            let export = Export::open(cx, log, fetch.stream, opening);
+            self.streams.entry(role.clone()).or_default().insert(from, export);
         }
-        cx.mark("replica-pages-image");
-        image.expires = cx.now + (pages as u32 + 1) * shelf.tuning.pull_timeout;
-        self.images.insert(key, image);
-        burst
+        let all = self.streams.get_mut(role)?;
+        let export =
+            all.get_mut(&from).filter(|export| export.stream == fetch.stream && export.is_open)?;
+        if export.expected != fetch.number {
+            export.is_open = false;
+            return None;
+        }
+        export.expected += 1;
+        let slice = export.read(cx, log, bytes);
+        export.is_open = export.has_more(log);
+        let silences = if export.is_open { SILENCES_TO_GIVE_UP } else { 1 };
+        export.expires = cx.now + tuning.pull_timeout * silences;
+        let lane = if is_first { Lane::Data } else { export.lane };
+        let rest = if export.is_open { Rest::More } else { Rest::Nothing };
+        if is_first && !export.is_open {
+            all.remove(&from);
+            if all.is_empty() {
+                self.streams.remove(role);
+            }
+            shelf.replicas.unpin(role, from);
+        } else {
+            shelf.replicas.pin(role, from, fetch.kept.max(export.start));
+        }
+        Some((lane, slice, rest))
     }
 
-    pub fn tick(&mut self, cx: &mut Cx) {
-        self.images.retain(|_, image| image.expires > cx.now);
+    pub fn tick(&mut self, cx: &mut Cx, shelf: &mut Shelf) {
+        self.streams.retain(|role, all| {
+            for (peer, _) in all.extract_if(.., |_, export| export.expires <= cx.now) {
+                shelf.replicas.unpin(role, peer);
+            }
+            !all.is_empty()
+        });
     }
-}
-
-/// At most `pages` patches of the records that follow `after`, as far as each fits in a frame.
-fn patches(log: &Log, (mut after, theirs): (Pos, Pos), bytes: u64, pages: usize) -> Vec<Step> {
-    let mut burst = Vec::new();
-    while burst.len() < pages {
-        let records = log.records_after(after.index, bytes, theirs);
-        let fits = records.iter().map(Record::size).sum::<u64>() < MAX_FRAME_BYTES as u64 * 3 / 4;
-        let Some(end) = records.last().map(|record| record.pos).filter(|_| fits) else { break };
-        burst.push(Step::Patch { after, records, more: true });
-        after = end;
-    }
-    if let Some(Step::Patch { more, .. }) = burst.last_mut() {
-        *more = false;
-    }
-    burst
 }

@@ -40,6 +40,13 @@ impl Lags {
         }
     }
 
+    /// `source` turned out to have nothing newer.
+    pub fn withdraw(&mut self, role: &RoleId, source: PeerId) {
+        if self.0.get(role).is_some_and(|lag| lag.source == source) {
+            self.0.remove(role);
+        }
+    }
+
     pub fn iter<'a>(&'a self, shelf: &'a Shelf) -> impl Iterator<Item = (&'a RoleId, &'a Lag)> {
         self.0.iter().filter(|(role, lag)| lag.holds(shelf, role))
     }

@@ -3,24 +3,28 @@
 //! The owner pushes new records, and nothing else. A replica that finds a gap, a new owner that
 //! lacks the newest log and a holder that is levelling all close the difference with a pull.
 
+mod audit;
 mod export;
 mod lag;
 mod pull;
 mod replica;
+mod stream;
+mod window;
 
-use crate::shelf::{Outline, Pair, Pos, Record};
+use crate::shelf::{Pos, Record};
 use alloc::vec::Vec;
 pub use export::Exports;
 pub use lag::Lag;
 pub use pull::Pulls;
-pub use replica::{on_append, on_handover, report, witness};
+pub use replica::{Claim, on_append, on_handover, report, witness};
 use selvedge_types::net::{Endpoint, Message, Protocol};
 use selvedge_types::operation::RoleError;
 use selvedge_types::{Bytes, Generation, OpId, RoleId, ViewVersion};
 use serde::{Deserialize, Serialize};
+use stream::{Fetch, Slice};
 
-/// The longest burst of answers to one pull.
-const MOST_PAGES: u8 = 8;
+/// Both ends give a stream up after this many times `pull_timeout` without a word.
+const SILENCES_TO_GIVE_UP: u32 = 20;
 
 /// A message about one role's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,15 +49,13 @@ pub enum Step {
     Handover(Handover),
     /// What a trusted replica has on disk.
     State { seal: Generation, last: Pos },
-    /// The replica runs, but can't vouch for anything yet.
+    /// The replica runs, but can't take records yet: it is not trusted, or it is copying the log
+    /// from another holder.
     NotReady,
-    /// Asks for whatever is newer than the outlined log, or for more of the image at a place, in a
-    /// burst of at most `pages` answers. All but the last of them say that `more` follow.
-    Pull { have: Outline, resume: Option<(Pos, u64)>, pages: u8 },
-    /// Answers a pull. No records means that the source has nothing newer.
-    Patch { after: Pos, records: Vec<Record>, more: bool },
-    /// Answers a pull with part of an image, starting at the pair numbered `offset`.
-    Page { pos: Pos, offset: u64, last: bool, pairs: Vec<Pair>, more: bool },
+    /// Asks for more of what is newer than the sender's log.
+    Fetch(Fetch),
+    /// Answers a fetch.
+    Slice(Slice),
 }
 
 /// A reply for a replica to pass on once it has `pos` on disk too, which makes the quorum.

@@ -1,58 +1,118 @@
 //! Fetches a newer log of a role from another replica.
 //!
 //! Taking any newer log is safe: one that ends at or after a committed record contains it.
+//!
+//! A pull reads one stream at a time. Silence is met with an empty fetch, never with a second
+//! request for the same bytes. When a slice proves lost or the source changes, a new stream goes on
+//! from what has arrived.
 
 use super::lag::{Lag, Lags};
-use super::{MOST_PAGES, ReplicationMessage, Step};
-use crate::shelf::{Outline, Pair, Pos, Record, Shelf};
-use alloc::collections::{BTreeMap, VecDeque};
-use alloc::{vec, vec::Vec};
+use super::stream::{Assembler, Fetch, Opening, Part, Rest, Slice};
+use super::window::{Flight, Window};
+use super::{ReplicationMessage, SILENCES_TO_GIVE_UP, Step};
+use crate::shelf::{Added, Log, Partial, Pos, Shelf};
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
+use alloc::vec::Vec;
 use selvedge_types::net::Lane;
-use selvedge_types::{Cx, PeerId, RoleId, Time, ViewVersion};
+use selvedge_types::{Cx, Duration, PeerId, RoleId, Time, ViewVersion};
 
-/// Levelling starts no pull while this many run, and the pulls share about as many pages. That
-/// bounds the bytes in flight.
+/// Levelling starts no pull while this many are being answered.
 const BUSY: usize = 64;
 
 struct Pull {
     source: PeerId,
     goal: Pos,
-    expires: Time,
-    image: Option<(Pos, Vec<Pair>)>,
-    burst: Burst,
+    began: Time,
+    partial: Partial,
+    stream: Stream,
+    heard_at: Time,
+    probe_at: Time,
+    /// After this much silence another source may take over. It doubles each time that one does,
+    /// since the silence may be this peer's own slow line.
+    patience: Duration,
+    /// Whether it is counted in `Pulls::silent`.
+    is_silent: bool,
 }
 
-/// The pages that one question asked for.
-struct Burst {
-    pages: u8,
-    asked_at: Time,
-    first_at: Option<Time>,
+#[derive(Default)]
+struct Stream {
+    id: u64,
+    /// How many fetches have been answered.
+    answered: u64,
+    /// The others, in order.
+    flights: VecDeque<Flight>,
+    assembler: Assembler,
+    has_helped: bool,
+    /// Whether it is among its source's `turns`.
+    has_turn: bool,
 }
 
-impl Burst {
-    /// How many to ask for next, now that the last has come. Bursts grow while the wait for the
-    /// first page is most of their time, so they fill a long link and don't queue on a slow one.
-    fn next_pages(&self, now: Time) -> u8 {
-        let first_at = self.first_at.unwrap_or(now);
-        let is_brief = now - first_at < first_at - self.asked_at;
-        if is_brief { (self.pages * 2).min(MOST_PAGES) } else { self.pages.div_ceil(2) }
+/// The pulls from one peer.
+struct Source {
+    window: Window,
+    /// The streams that have more to fetch. They share the window in turn.
+    turns: VecDeque<(RoleId, u64)>,
+}
+
+impl Pull {
+    fn fetch(&mut self, cx: &mut Cx, shelf: &Shelf, role: &RoleId, flight: Flight) {
+        let (empty, partial) = (Log::default(), self.partial.cursor());
+        let log = shelf.replicas.get(role).map_or(&empty, |replica| &replica.log);
+        let number = self.stream.answered + self.stream.flights.len() as u64;
+        if self.stream.flights.is_empty() {
+            (self.heard_at, self.probe_at) = (cx.now, cx.now + shelf.tuning.resend);
+        }
+        self.stream.flights.push_back(flight);
+        let step = Step::Fetch(Fetch {
+            stream: self.stream.id,
+            number,
+            bytes: flight.bytes as u32,
+            kept: partial.map_or(log.last(), |cursor| cursor.pos).index,
+            opening: (number == 0)
+                .then(|| Opening { log: log.outline(), partial: partial.cloned() }),
+        });
+        let message = ReplicationMessage { role: role.clone(), epoch: ViewVersion(0), step };
+        shelf.send(cx, self.source, Lane::Data, &message);
+    }
+
+    /// Says whether the part added anything.
+    fn take(&mut self, cx: &mut Cx, shelf: &mut Shelf, role: &RoleId, part: Part) -> bool {
+        match part {
+            Part::Records { after, records } => {
+                shelf.replicas.patch(role, after, records, u64::MAX)
+            }
+            Part::Page(page) => match (page.pos, self.partial.add(page)) {
+                (_, Added::Nothing) => false,
+                (_, Added::More) => true,
+                (pos, Added::All(pairs)) => {
+                    cx.mark("replica-installs-image");
+                    shelf.replicas.install(role, pos, pairs)
+                }
+            },
+        }
     }
 }
 
 pub struct Pulls {
     running: BTreeMap<RoleId, Pull>,
+    /// How many of them have had no answer for a while.
+    silent: usize,
+    sources: BTreeMap<PeerId, Source>,
+    /// Partial copies whose source has gone, and until when they wait for another.
+    orphans: BTreeMap<RoleId, (Partial, Time)>,
     queued: BTreeMap<RoleId, (PeerId, Pos)>,
-    ended: VecDeque<(RoleId, PeerId)>,
-    lags: Lags,
     /// Roles queued in this batch, whose lag is noted when it ends.
     newly_queued: Vec<(RoleId, PeerId, Pos)>,
+    news: VecDeque<(RoleId, PeerId)>,
+    lags: Lags,
     deadline: Time,
 }
 
 impl Pulls {
     pub fn new() -> Pulls {
-        let (running, queued, ended, lags, newly_queued) = Default::default();
-        Pulls { running, queued, ended, lags, newly_queued, deadline: Time::NEVER }
+        let (running, sources, orphans, queued, newly_queued, news, lags) = Default::default();
+        let (silent, deadline) = (0, Time::NEVER);
+        Pulls { running, silent, sources, orphans, queued, newly_queued, news, lags, deadline }
     }
 
     /// The roles whose copies here are behind another holder's.
@@ -60,22 +120,46 @@ impl Pulls {
         self.lags.iter(shelf)
     }
 
-    /// Pulls until the log reaches `goal`, unless a pull of this role already runs. One from a
-    /// peer that has gone down gives way.
+    pub fn source_of(&self, role: &RoleId) -> Option<PeerId> {
+        self.running.get(role).map(|pull| pull.source)
+    }
+
+    /// Since when the role has been pulled, if that takes several slices and they are arriving.
+    pub fn copying_since(&self, role: &RoleId) -> Option<Time> {
+        let pull = self.running.get(role)?;
+        (pull.stream.has_turn && !pull.is_silent).then_some(pull.began)
+    }
+
+    /// Pulls all that `source` has, and at least up to `goal`, unless a pull of this role already
+    /// runs. One from a peer that is down or silent gives way.
     pub fn start(&mut self, cx: &mut Cx, shelf: &Shelf, role: &RoleId, source: PeerId, goal: Pos) {
-        self.lags.note(cx.now, role, source, goal);
-        match self.running.get_mut(role) {
-            // A garbled frame can name this peer as its sender, and it would ask itself for ever.
-            _ if shelf.me == Some(source) => {}
-            Some(pull) if pull.source == source => pull.goal = pull.goal.max(goal),
-            Some(pull) if shelf.view.is_up(pull.source) => {}
-            _ => {
-                let burst = Burst { pages: 1, asked_at: cx.now, first_at: None };
-                let pull = Pull { source, goal, expires: cx.now, image: None, burst };
-                self.running.insert(role.clone(), pull);
-                self.ask(cx, shelf, role);
-            }
+        // A garbled frame can name this peer as its sender, and it would ask itself for ever.
+        if shelf.me == Some(source) {
+            return;
         }
+        self.lags.note(cx.now, role, source, goal);
+        let is_heard =
+            |pull: &Pull| pull.stream.flights.is_empty() || cx.now - pull.heard_at < pull.patience;
+        match self.running.get_mut(role) {
+            Some(pull) if pull.source == source => return pull.goal = pull.goal.max(goal),
+            Some(pull) if shelf.view.is_up(pull.source) && is_heard(pull) => return,
+            _ => {}
+        }
+        let pull = match self.stop(role) {
+            Some(pull) => Pull { source, goal, patience: pull.patience.saturating_mul(2), ..pull },
+            None => Pull {
+                source,
+                goal,
+                began: cx.now,
+                partial: self.orphans.remove(role).unwrap_or_default().0,
+                stream: Stream::default(),
+                heard_at: cx.now,
+                probe_at: cx.now,
+                patience: shelf.tuning.pull_timeout,
+                is_silent: false,
+            },
+        };
+        self.open(cx, shelf, role, pull);
     }
 
     /// Like `start`, but waits its turn.
@@ -83,86 +167,102 @@ impl Pulls {
         self.newly_queued.push((role.clone(), source, goal));
     }
 
-    fn ask(&mut self, cx: &mut Cx, shelf: &Shelf, role: &RoleId) {
-        let share = u8::try_from(BUSY / self.running.len().max(1)).unwrap_or(u8::MAX).max(1);
-        let Some(pull) = self.running.get_mut(role) else { return };
-        let pages = pull.burst.next_pages(cx.now).min(share);
-        pull.burst = Burst { pages, asked_at: cx.now, first_at: None };
-        pull.expires = cx.now + shelf.tuning.pull_timeout;
-        self.deadline = self.deadline.min(pull.expires);
-        let have = match shelf.replicas.get(role) {
-            Some(replica) => replica.log.outline(),
-            None => Outline { base: 0, ends: vec![Pos::default()] },
-        };
-        let resume = pull.image.as_ref().map(|(pos, pairs)| (*pos, pairs.len() as u64));
-        let step = Step::Pull { have, resume, pages };
-        let message = ReplicationMessage { role: role.clone(), epoch: ViewVersion(0), step };
-        shelf.send(cx, pull.source, Lane::Data, &message);
+    /// Begins a new stream.
+    fn open(&mut self, cx: &mut Cx, shelf: &Shelf, role: &RoleId, mut pull: Pull) {
+        let Source { window, .. } = self.sources.entry(pull.source).or_insert_with(|| Source {
+            window: Window::new(cx.now, shelf.tuning.page_bytes),
+            turns: VecDeque::new(),
+        });
+        pull.stream = Stream { id: cx.rng.u64(), ..Stream::default() };
+        pull.fetch(cx, shelf, role, window.launch(cx.now, window.opening()));
+        self.deadline = self.deadline.min(pull.probe_at);
+        let earlier = self.running.insert(role.clone(), pull);
+        assert!(earlier.is_none(), "{role} is pulled twice");
     }
 
-    /// The pull that an answer belongs to, while the peer still holds the role's slot.
-    fn expecting(&mut self, shelf: &Shelf, from: PeerId, role: &RoleId) -> Option<&mut Pull> {
-        shelf.slots.get(shelf.slot_of(role))?;
-        self.running.get_mut(role).filter(|pull| pull.source == from)
+    /// Ends the role's stream, and gives back its share of the window.
+    fn stop(&mut self, role: &RoleId) -> Option<Pull> {
+        let mut pull = self.running.remove(role)?;
+        self.silent -= usize::from(core::mem::take(&mut pull.is_silent));
+        for flight in pull.stream.flights.drain(..) {
+            window_of(&mut self.sources, pull.source).release(flight);
+        }
+        Some(pull)
     }
 
-    pub fn on_patch(
+    pub fn on_slice(
         &mut self,
         cx: &mut Cx,
         shelf: &mut Shelf,
-        (from, role): (PeerId, &RoleId),
-        (after, records, more): (Pos, Vec<Record>, bool),
-    ) {
-        if self.expecting(shelf, from, role).is_some() {
-            let progress = shelf.replicas.patch(role, after, records, u64::MAX);
-            self.proceed(cx, shelf, role, (progress, more));
-        }
-    }
-
-    pub fn on_page(
-        &mut self,
-        cx: &mut Cx,
-        shelf: &mut Shelf,
-        (from, role): (PeerId, &RoleId),
-        (pos, offset, last, pairs, more): (Pos, u64, bool, Vec<Pair>, bool),
-    ) {
-        let Some(pull) = self.expecting(shelf, from, role) else { return };
-        match &mut pull.image {
-            Some((at, image)) if *at == pos && image.len() as u64 == offset => image.extend(pairs),
-            Some((at, _)) if *at == pos => return,
-            image if offset == 0 => *image = Some((pos, pairs)),
-            _ => return,
-        }
-        if let Some((pos, image)) = pull.image.take_if(|_| last) {
-            cx.mark("replica-installs-image");
-            shelf.replicas.install(role, pos, image);
-        }
-        self.proceed(cx, shelf, role, (true, more));
-    }
-
-    fn proceed(
-        &mut self,
-        cx: &mut Cx,
-        shelf: &Shelf,
+        from: PeerId,
         role: &RoleId,
-        (progress, more): (bool, bool),
+        slice: Slice,
     ) {
-        let behind = self.running.get_mut(role).filter(|it| shelf.replicas.last_of(role) < it.goal);
-        let is_behind = behind.is_some();
-        if let Some(pull) = behind.filter(|_| more) {
-            pull.burst.first_at.get_or_insert(cx.now);
-            pull.expires = cx.now + shelf.tuning.pull_timeout;
-        } else if progress && is_behind {
-            self.ask(cx, shelf, role);
-        } else if let Some(pull) = self.running.remove(role) {
+        let is_awaited = |pull: &&mut Pull| {
+            let Stream { id, answered, flights, .. } = &pull.stream;
+            let unanswered = *answered..answered + flights.len() as u64;
+            pull.source == from && *id == slice.stream && unanswered.contains(&slice.number)
+        };
+        let Some(pull) = self.running.get_mut(role).filter(is_awaited) else { return };
+        let is_dropped =
+            cx.now - pull.began > shelf.tuning.pull_timeout && cx.bug("copy-dropped-when-late");
+        if shelf.slots.get(shelf.slot_of(role)).is_none() || is_dropped {
+            return drop(self.stop(role));
+        }
+        self.silent -= usize::from(core::mem::take(&mut pull.is_silent));
+        (pull.heard_at, pull.probe_at) = (cx.now, cx.now + shelf.tuning.resend);
+        self.deadline = self.deadline.min(pull.probe_at);
+        let is_next = slice.number == pull.stream.answered && slice.rest != Rest::Lost;
+        let Some(Ok(parts)) = is_next.then(|| pull.stream.assembler.push(&slice.bytes)) else {
+            cx.mark("replica-loses-slice");
+            return self.end_stream(cx, shelf, role, true);
+        };
+        let flight = pull.stream.flights.pop_front().expect("the slice was awaited");
+        window_of(&mut self.sources, from).land(cx.now, flight, slice.bytes.len() as u64);
+        pull.stream.answered += 1;
+        let (mut has_helped, is_empty) = (false, parts.is_empty());
+        for part in parts {
+            has_helped |= pull.take(cx, shelf, role, part);
+        }
+        pull.stream.has_helped |= has_helped;
+        // Appends or another image may have overtaken the stream.
+        let is_overtaken = !is_empty && !has_helped && shelf.replicas.last_of(role) >= pull.goal;
+        if slice.rest == Rest::Nothing || is_overtaken {
+            let may_retry = pull.stream.has_helped;
+            return self.end_stream(cx, shelf, role, may_retry);
+        }
+        if !core::mem::replace(&mut pull.stream.has_turn, true) {
+            let source = self.sources.get_mut(&from).expect("a pull's source is listed");
+            source.turns.push_back((role.clone(), pull.stream.id));
+        }
+        self.news.push_back((role.clone(), from));
+    }
+
+    fn end_stream(&mut self, cx: &mut Cx, shelf: &Shelf, role: &RoleId, may_retry: bool) {
+        let pull = self.stop(role).expect("only a running pull has a stream");
+        let source = pull.source;
+        if shelf.replicas.last_of(role) >= pull.goal {
             self.lags.settle(shelf, role);
-            self.ended.push_back((role.clone(), pull.source));
+        } else if may_retry {
+            self.open(cx, shelf, role, pull);
+        } else {
+            self.lags.withdraw(role, source);
+            self.orphan(cx, shelf, role, pull.partial);
+        }
+        self.news.push_back((role.clone(), source));
+    }
+
+    fn orphan(&mut self, cx: &Cx, shelf: &Shelf, role: &RoleId, partial: Partial) {
+        if partial.cursor().is_some() {
+            let until = cx.now + shelf.tuning.pull_timeout * SILENCES_TO_GIVE_UP;
+            self.orphans.insert(role.clone(), (partial, until));
+            self.deadline = self.deadline.min(until);
         }
     }
 
-    /// A pull that ended, whether or not it reached its goal, and its source.
+    /// A pull that has got further, ended or stalled, and its source.
     pub fn poll(&mut self) -> Option<(RoleId, PeerId)> {
-        self.ended.pop_front()
+        self.news.pop_front()
     }
 
     pub fn flush(&mut self, cx: &mut Cx, shelf: &Shelf) {
@@ -170,27 +270,76 @@ impl Pulls {
             self.lags.note(cx.now, &role, source, goal);
             self.queued.insert(role, (source, goal));
         }
-        while !self.queued.is_empty() && self.running.len() < BUSY && !shelf.is_backlogged() {
+        if shelf.is_backlogged() {
+            return;
+        }
+        while !self.queued.is_empty() && self.running.len() - self.silent < BUSY {
             let Some((role, (source, goal))) = self.queued.pop_first() else { break };
             if shelf.replicas.last_of(&role) < goal {
                 self.start(cx, shelf, &role, source, goal);
-            } else {
+            } else if !self.running.contains_key(&role) {
                 self.lags.settle(shelf, &role);
+            }
+        }
+        for Source { window, turns } in self.sources.values_mut() {
+            while !turns.is_empty()
+                && let Some(bytes) = window.room(cx.now)
+                && let Some((role, id)) = turns.pop_front()
+            {
+                if let Some(pull) = self.running.get_mut(&role).filter(|it| it.stream.id == id) {
+                    pull.fetch(cx, shelf, &role, window.launch(cx.now, bytes));
+                    self.deadline = self.deadline.min(pull.probe_at);
+                    turns.push_back((role, id));
+                }
             }
         }
     }
 
     pub fn tick(&mut self, cx: &mut Cx, shelf: &Shelf) {
-        if cx.now >= self.deadline {
-            self.lags.prune(shelf, |role| self.running.contains_key(role));
-            let expired = self.running.extract_if(.., |_, pull| pull.expires <= cx.now);
-            self.ended.extend(expired.map(|(role, pull)| (role, pull.source)));
-            self.deadline =
-                self.running.values().map(|pull| pull.expires).min().unwrap_or(Time::NEVER);
+        if cx.now < self.deadline {
+            return;
         }
+        let due = self.running.iter().filter(|(_, pull)| pull.probe_at <= cx.now);
+        for role in due.map(|(role, _)| role.clone()).collect::<Vec<_>>() {
+            self.probe(cx, shelf, &role);
+        }
+        self.orphans.retain(|_, (_, until)| *until > cx.now);
+        self.lags.prune(shelf, |role| self.running.contains_key(role));
+        let used: BTreeSet<PeerId> = self.running.values().map(|pull| pull.source).collect();
+        self.sources.retain(|peer, _| used.contains(peer));
+        let probes = self.running.values().map(|pull| pull.probe_at);
+        let next = probes.chain(self.orphans.values().map(|(_, until)| *until)).min();
+        self.deadline = next.unwrap_or(Time::NEVER);
+    }
+
+    /// Asks a silent source for nothing. If that is answered first, the slices before it were lost.
+    fn probe(&mut self, cx: &mut Cx, shelf: &Shelf, role: &RoleId) {
+        let pull = self.running.get_mut(role).expect("only a running pull is probed");
+        let (source, timeout) = (pull.source, shelf.tuning.pull_timeout);
+        if pull.stream.flights.is_empty() {
+            // It waits for its turn, and not for the source.
+            return pull.probe_at = Time::NEVER;
+        }
+        let silence = cx.now - pull.heard_at;
+        let is_late = silence >= timeout;
+        let is_wanted = shelf.view.is_up(source) && shelf.slots.get(shelf.slot_of(role)).is_some();
+        if is_late && !is_wanted || silence >= timeout * SILENCES_TO_GIVE_UP {
+            let partial = core::mem::take(&mut pull.partial);
+            self.stop(role);
+            self.orphan(cx, shelf, role, partial);
+        } else {
+            pull.fetch(cx, shelf, role, window_of(&mut self.sources, source).launch(cx.now, 0));
+            pull.probe_at = cx.now + silence.max(shelf.tuning.resend).min(timeout);
+            self.silent += usize::from(is_late && !core::mem::replace(&mut pull.is_silent, true));
+        }
+        self.news.push_back((role.clone(), source));
     }
 
     pub fn deadline(&self) -> Time {
         self.deadline
     }
+}
+
+fn window_of(sources: &mut BTreeMap<PeerId, Source>, source: PeerId) -> &mut Window {
+    &mut sources.get_mut(&source).expect("a pull's source is listed").window
 }

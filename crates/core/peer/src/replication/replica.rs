@@ -7,12 +7,21 @@ use selvedge_types::net::Lane;
 use selvedge_types::request::{Answer, Refusal, Say};
 use selvedge_types::{Cx, Generation, PeerId, RoleId, ViewVersion};
 
+/// Who says that it owns a role.
+pub struct Claim<'a> {
+    pub owner: PeerId,
+    pub role: &'a RoleId,
+    /// The epoch of the role's slot at the owner.
+    pub epoch: ViewVersion,
+}
+
 /// Takes a seal, with the records that come with it, and answers.
 pub fn on_append(
     cx: &mut Cx,
     shelf: &mut Shelf,
     pulls: &mut Pulls,
-    (owner, role, generation): (PeerId, &RoleId, Generation),
+    Claim { owner, role, .. }: Claim,
+    generation: Generation,
     log: Option<(Pos, Vec<Record>)>,
 ) {
     let open = shelf
@@ -31,6 +40,12 @@ pub fn on_append(
             if !taken && shelf.replicas.last_of(role) < end {
                 cx.mark("replica-finds-gap");
                 pulls.start(cx, shelf, role, owner, end);
+                if pulls.source_of(role) != Some(owner) {
+                    let epoch = shelf.epoch(shelf.slot_of(role));
+                    let message =
+                        ReplicationMessage { role: role.clone(), epoch, step: Step::NotReady };
+                    return shelf.send(cx, owner, Lane::Data, &message);
+                }
             }
         }
     }
@@ -46,6 +61,7 @@ pub fn report(cx: &mut Cx, shelf: &mut Shelf, to: PeerId, role: &RoleId) {
     match shelf.vouching(slot).and(shelf.replicas.get(role)) {
         Some(replica) => {
             let last = replica.log.last();
+            assert!(replica.seal >= last.generation, "{role} has a record above its seal");
             let seal = if cx.bug("replica-ignores-seal") && last.index > 0 {
                 last.generation
             } else {
@@ -63,7 +79,7 @@ pub fn report(cx: &mut Cx, shelf: &mut Shelf, to: PeerId, role: &RoleId) {
 pub fn on_handover(
     cx: &mut Cx,
     shelf: &mut Shelf,
-    (owner, role, epoch): (PeerId, &RoleId, ViewVersion),
+    Claim { owner, role, epoch }: Claim,
     handover: Handover,
 ) {
     let Handover { pos, to, op, generation, result } = handover;

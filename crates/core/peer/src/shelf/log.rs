@@ -96,12 +96,15 @@ impl Log {
         }
     }
 
-    fn contains(&self, pos: Pos) -> bool {
+    pub fn contains(&self, pos: Pos) -> bool {
         self.at(pos.index) == Some(pos)
     }
 
     /// Applies the record that follows the last.
     pub fn push(&mut self, record: Record) {
+        let last = self.last();
+        let follows = record.pos.index == last.index + 1 && record.pos > last;
+        assert!(follows, "record {:?} does not follow {last:?}", record.pos);
         let apply = |(number, (key, value))| Some((number, self.write(key, value)?));
         let replaced: Vec<_> = record.writes().enumerate().filter_map(apply).collect();
         let size = record.size() + replaced.iter().map(|(_, old)| entry_size(old, 0)).sum::<u64>();
@@ -123,7 +126,28 @@ impl Log {
     /// Forgets old records, but none after the index `keep_after`. Once the tail is half the size
     /// of the state, an image is about as cheap a way to catch up.
     pub fn trim(&mut self, least_bytes: u64, keep_after: u64) {
-        let limit = (self.state_bytes / 2).min(MAX_TAIL_BYTES).max(least_bytes);
+        self.trim_to(self.usual_tail(least_bytes), keep_after);
+    }
+
+    /// Like `trim`, but keeps the records after the index `pinned` for a puller, as long as the
+    /// tail stays within twice its usual size and `spare_bytes`.
+    pub fn trim_pinned(
+        &mut self,
+        least_bytes: u64,
+        keep_after: u64,
+        pinned: u64,
+        spare_bytes: u64,
+    ) {
+        let usual = self.usual_tail(least_bytes);
+        self.trim_to(usual, keep_after.min(pinned));
+        self.trim_to(2 * usual + spare_bytes, keep_after);
+    }
+
+    fn usual_tail(&self, least_bytes: u64) -> u64 {
+        (self.state_bytes / 2).min(MAX_TAIL_BYTES).max(least_bytes)
+    }
+
+    fn trim_to(&mut self, limit: u64, keep_after: u64) {
         while self.tail_bytes > limit && self.base.index < keep_after {
             let Some(oldest) = self.tail.pop_front() else { break };
             self.tail_bytes -= oldest.size;
@@ -151,6 +175,7 @@ impl Log {
 
     /// Undoes every record after `to`, which the log contains.
     pub fn rewind(&mut self, to: Pos) -> Rewind {
+        assert!(self.contains(to), "a log can't be rewound to {to:?}, which it lacks");
         let mut writes = Vec::new();
         while let Some(applied) = self.tail.pop_back_if(|applied| applied.record.pos > to) {
             self.tail_bytes -= applied.size;
@@ -198,12 +223,21 @@ impl Log {
         self.places().take_while(|pos| pos.index >= other.base).find(within)
     }
 
+    /// The records after `index`, which the log knows.
+    pub fn since(&self, index: u64) -> impl Iterator<Item = &Record> {
+        self.tail_after(index).map(|applied| &applied.record)
+    }
+
+    fn tail_after(&self, index: u64) -> impl Iterator<Item = &Applied> {
+        let skip = index.checked_sub(self.base.index).expect("the log knows the index");
+        self.tail.range(skip as usize..)
+    }
+
     /// The records after `index`, which the log knows: about `bytes` of them, but at least enough
     /// to pass the place `beyond`.
     pub fn records_after(&self, index: u64, bytes: u64, beyond: Pos) -> Vec<Record> {
-        let skip = index.saturating_sub(self.base.index) as usize;
         let (mut records, mut total) = (Vec::<Record>::new(), 0);
-        for applied in self.tail.range(skip.min(self.tail.len())..) {
+        for applied in self.tail_after(index) {
             total += applied.size;
             if total > bytes && records.last().is_some_and(|record| record.pos > beyond) {
                 break;

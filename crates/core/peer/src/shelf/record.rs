@@ -46,12 +46,19 @@ impl Record {
             ..=SHARED_BYTES => self.writes.slice_ref(value),
             _ => Bytes::copy_from_slice(value),
         };
+        self.borrowed_writes().map(move |(key, value)| (key, value.map(keep)))
+    }
+
+    pub(crate) fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.borrowed_writes().map(|(key, _)| key)
+    }
+
+    fn borrowed_writes(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
         let mut rest = &self.writes[..];
         core::iter::from_fn(move || {
-            let ((key, value), after) =
-                postcard::take_from_bytes::<(&[u8], Option<&[u8]>)>(rest).ok()?;
+            let (write, after) = postcard::take_from_bytes(rest).ok()?;
             rest = after;
-            Some((key, value.map(keep)))
+            Some(write)
         })
     }
 

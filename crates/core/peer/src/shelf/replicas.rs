@@ -10,7 +10,12 @@ use alloc::borrow::Cow;
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use selvedge_store::{Extent, Journal, Lsn};
-use selvedge_types::{Cx, Fence, Generation, RoleId, SlotId, Table, ViewVersion};
+use selvedge_types::{Cx, Fence, Generation, PeerId, RoleId, SlotId, Table, ViewVersion};
+
+/// A puller may keep this many pages of records in a log's tail, beyond twice its usual size.
+const PINNED_PAGES: u64 = 32;
+/// And at least this many bytes, so that a few of the largest records fit.
+const LEAST_PINNED_BYTES: u64 = 16 << 20;
 
 #[derive(Default)]
 pub struct Replica {
@@ -45,6 +50,8 @@ pub struct Replicas {
     pub(super) levelled_chunks: Extent,
     /// The size of every role's state together.
     pub(super) state_bytes: u64,
+    /// For the roles that are being pulled: the index after which each puller needs the records.
+    pins: BTreeMap<RoleId, BTreeMap<PeerId, u64>>,
 }
 
 impl Replicas {
@@ -60,6 +67,7 @@ impl Replicas {
             wiped: ViewVersion(0),
             levelled_chunks: Extent::default(),
             state_bytes: 0,
+            pins: BTreeMap::new(),
         }
     }
 
@@ -153,20 +161,42 @@ impl Replicas {
         let borrowed = Cow::Borrowed(&records[..]);
         let lsn = self.write(&Entry::Patch { role: role.clone(), from, rewind, records: borrowed });
         let least = self.tuning.tail_bytes;
+        let pinned = self.pins.get(role).and_then(|pins| pins.values().copied().min());
+        let spare = (PINNED_PAGES * self.tuning.page_bytes).max(LEAST_PINNED_BYTES);
         self.edit(role, lsn, |log| {
             records.into_iter().for_each(|record| log.push(record));
-            log.trim(least, keep_after);
+            match pinned {
+                Some(pinned) => log.trim_pinned(least, keep_after, pinned, spare),
+                None => log.trim(least, keep_after),
+            }
+            assert!(log.last() > from, "a patch took the log of {role} back from {from:?}");
         });
         true
     }
 
+    /// Keeps the role's records after `index` for `puller`, within a bound.
+    pub fn pin(&mut self, role: &RoleId, puller: PeerId, index: u64) {
+        self.pins.entry(role.clone()).or_default().insert(puller, index);
+    }
+
+    pub fn unpin(&mut self, role: &RoleId, puller: PeerId) {
+        if let Some(pins) = self.pins.get_mut(role) {
+            pins.remove(&puller);
+            if pins.is_empty() {
+                self.pins.remove(role);
+            }
+        }
+    }
+
     /// Replaces the role's log with an image of another, if that is newer.
-    pub fn install(&mut self, role: &RoleId, pos: Pos, pairs: Vec<Pair>) {
+    pub fn install(&mut self, role: &RoleId, pos: Pos, pairs: Vec<Pair>) -> bool {
         // No log gets this long, and a garbled index must leave room for the records that follow.
-        if pos > self.last_of(role) && pos.index < u64::MAX / 2 {
+        let is_newer = pos > self.last_of(role) && pos.index < u64::MAX / 2;
+        if is_newer {
             let lsn = self.write_image(role, pos, &pairs);
             self.edit(role, lsn, |log| *log = Log::from_image(pos, pairs));
         }
+        is_newer
     }
 
     /// For the planted bug that adopts an older log.

@@ -1,0 +1,153 @@
+//! A role's state, copied in key order while it goes on changing.
+//!
+//! A partial copy is exactly the state at one place in the log, up to one key. Each page brings the
+//! keys so far to the source's present place, and adds the next ones. So the source keeps no
+//! snapshot, and any holder whose log has that place can carry on.
+
+use super::log::{Log, Pair};
+use super::record::Pos;
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
+use core::ops::Bound::{Excluded, Unbounded};
+use selvedge_role::Write;
+use selvedge_types::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// How far a partial copy has got.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub pos: Pos,
+    /// The last key that it covers.
+    key: Bytes,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Page {
+    /// The copy that it extends. Without one, it begins a copy.
+    from: Option<Cursor>,
+    pub pos: Pos,
+    /// What has become of the keys that `from` covers.
+    pub changes: Vec<Write>,
+    pairs: Vec<Pair>,
+    is_last: bool,
+}
+
+impl Page {
+    /// About `bytes` of the pairs after `from`, or after nothing if the log lacks its place.
+    pub fn of(log: &Log, from: Option<Cursor>, bytes: u64) -> Page {
+        let (state, from) = (log.state(), from.filter(|from| log.contains(from.pos)));
+        let mut changed = BTreeSet::new();
+        if let Some(from) = &from {
+            let keys = log.since(from.pos.index).flat_map(|record| record.keys());
+            changed.extend(keys.filter(|key| *key <= &from.key[..]));
+        }
+        let change = |key: &[u8]| (Bytes::copy_from_slice(key), state.get(key).cloned());
+        let changes = changed.into_iter().map(change).collect();
+        let start = from.as_ref().map_or(Unbounded, |from| Excluded(&from.key[..]));
+        let mut rest = state.range::<[u8], _>((start, Unbounded));
+        let (mut pairs, mut total) = (Vec::new(), 0);
+        for (key, value) in rest.by_ref() {
+            pairs.push((Bytes::copy_from_slice(key), value.clone()));
+            total += (key.len() + value.len()) as u64;
+            if total >= bytes {
+                break;
+            }
+        }
+        let is_last = rest.next().is_none();
+        Page { from, pos: log.last(), changes, pairs, is_last }
+    }
+
+    /// Where a copy is after this page, unless it is whole.
+    pub fn cursor(&self) -> Option<Cursor> {
+        let (key, _) = self.pairs.last().filter(|_| !self.is_last)?;
+        Some(Cursor { pos: self.pos, key: key.clone() })
+    }
+}
+
+#[derive(Default)]
+pub struct Partial {
+    cursor: Option<Cursor>,
+    state: BTreeMap<Bytes, Bytes>,
+}
+
+/// What a page did to a partial copy.
+pub enum Added {
+    /// It extends another copy.
+    Nothing,
+    More,
+    /// These are all the pairs at the page's place, and the partial copy is empty again.
+    All(Vec<Pair>),
+}
+
+impl Partial {
+    pub fn cursor(&self) -> Option<&Cursor> {
+        self.cursor.as_ref()
+    }
+
+    pub fn add(&mut self, page: Page) -> Added {
+        let cursor = page.cursor();
+        if cursor.is_none() != page.is_last || page.from.is_some() && page.from != self.cursor {
+            return Added::Nothing;
+        }
+        if page.from.is_none() {
+            self.state.clear();
+        }
+        for (key, value) in page.changes {
+            match value {
+                Some(value) => self.state.insert(key, value),
+                None => self.state.remove(&key),
+            };
+        }
+        self.state.extend(page.pairs);
+        self.cursor = cursor;
+        match page.is_last {
+            true => Added::All(core::mem::take(&mut self.state).into_iter().collect()),
+            false => Added::More,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::shelf::Record;
+    use selvedge_types::{Generation, Rng};
+
+    fn write(log: &mut Log, rng: &mut Rng, generation: u64, count: u64) {
+        for _ in 0..count {
+            let pos = Pos { generation: Generation(generation), index: log.last().index + 1 };
+            let bytes = |rng: &mut Rng| {
+                Bytes::from(alloc::vec![rng.below(20) as u8; 1 + rng.below(2) as usize])
+            };
+            let write = |_| (bytes(rng), (!rng.one_in(3)).then(|| bytes(rng)));
+            log.push(Record::new(pos, &[0; 2].map(write)));
+        }
+    }
+
+    #[test]
+    fn a_copy_made_amid_writes_rewinds_and_trims_is_the_state_at_its_last_place() {
+        for seed in 0..500 {
+            let (mut log, rng, mut partial) =
+                (Log::default(), &mut Rng::new(seed), Partial::default());
+            write(&mut log, rng, 1, seed % 60);
+            for generation in 2.. {
+                match partial.add(Page::of(&log, partial.cursor().cloned(), rng.below(16))) {
+                    Added::All(pairs) => {
+                        assert_eq!(pairs, log.image(), "seed {seed}");
+                        break;
+                    }
+                    Added::More => {}
+                    Added::Nothing => panic!("seed {seed}: a page did not fit"),
+                }
+                if let Some(earlier) = log.at(log.last().index - 1).filter(|_| rng.one_in(20)) {
+                    log.rewind(earlier);
+                }
+                let count = rng.below(4);
+                write(&mut log, rng, generation, count);
+                if rng.one_in(20) {
+                    log.trim(0, u64::MAX);
+                }
+            }
+        }
+    }
+}
