@@ -3,11 +3,12 @@
 use hyper::StatusCode;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::{encoding::EncodeLabelSet, encoding::text::encode, registry::Registry};
 use selvedge_live::Traffic;
-use serde_json::Value;
+use selvedge_peer::{Condition, Verdict};
+use serde_json::{Value, json};
 use std::time::Duration;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
@@ -35,11 +36,12 @@ impl Metrics {
     }
 
     /// The text of a scrape, with every number and flag in the peer's `status`.
-    pub fn render(&self, status: &Value, traffic: Traffic) -> String {
+    pub fn render(&self, status: &Value, health: &Verdict, traffic: Traffic) -> String {
         let mut registry = Registry::with_prefix("selvedge");
         let help = "Time until the head of the response";
         registry.register("http_request_seconds", help, self.requests.clone());
         add_status(&mut registry, "", status);
+        add_health(registry.sub_registry_with_prefix("fabric"), health);
         for (name, help, value) in [
             ("links", "Links that are open or being opened", traffic.links),
             ("link_queued_bytes", "Bytes waiting to be sent", traffic.queued_bytes),
@@ -63,6 +65,27 @@ impl Metrics {
         encode(&mut text, &registry).expect("a string takes any text");
         text
     }
+}
+
+fn add_health(registry: &mut Registry, health: &Verdict) {
+    let is_healthy = health.condition == Condition::Healthy;
+    for (name, help, value) in [
+        ("healthy", "Whether everything is known to have three durable copies", is_healthy.into()),
+        ("slots_short", "Slots short of three durable copies", health.slots_short.into()),
+        ("slots_unavailable", "Slots that can't serve", health.slots_unavailable.into()),
+        ("free_bytes", "Free bytes, summed over the peers", health.free_bytes),
+        ("total_bytes", "Disk sizes, summed over the peers", health.total_bytes),
+    ] {
+        registry.register(name, help, ConstGauge::new(value as f64));
+    }
+    let troubles = Family::<[(&str, String); 2], Gauge>::default();
+    for trouble in &health.troubles {
+        let cause = json!(trouble.cause).as_str().unwrap_or_default().into();
+        // The encoder writes a label's value as it is.
+        let peer = trouble.peer.replace('\\', r"\\").replace('"', "\\\"");
+        troubles.get_or_create(&[("peer", peer), ("cause", cause)]).set(trouble.slots.into());
+    }
+    registry.register("trouble_slots", "Slots that one cause on one peer concerns", troubles);
 }
 
 fn add_status(registry: &mut Registry, path: &str, value: &Value) {

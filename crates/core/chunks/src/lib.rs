@@ -171,6 +171,12 @@ impl Chunks {
         self.holder.store.next_unfilled(slot) != Some(slot)
     }
 
+    /// The slots in which something is wanted, in order.
+    pub fn unfilled(&self) -> impl Iterator<Item = SlotId> {
+        let from = |slot| self.holder.store.next_unfilled(SlotId(slot));
+        core::iter::successors(from(0), move |slot| from(slot.0 + 1))
+    }
+
     /// Says that the slot is filled and trusted, so that whatever it comes to want was never here.
     pub fn mark_intact(&mut self, slot: SlotId) {
         self.holder.intact.insert(slot);

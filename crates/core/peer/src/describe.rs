@@ -17,6 +17,7 @@ pub fn describe(frame: &Frame) -> Result<String, WireError> {
         Protocol::Answer => text::<Answer>(envelope),
         Protocol::Hop => text::<Hop>(envelope),
         Protocol::Detour => text::<DetourMessage>(envelope),
+        Protocol::Health => text::<crate::health::HealthMessage>(envelope),
         Protocol::Follow => text::<selvedge_view::FollowMessage>(envelope),
         Protocol::Membership => text::<selvedge_membership::MembershipMessage>(envelope),
         Protocol::Watch => text::<selvedge_watch::WatchMessage>(envelope),

@@ -1,9 +1,10 @@
 //! The peer's data plane: routes inputs among the shelf and the machines that work on it.
 
 use crate::Tuning;
+use crate::health::Health;
 use crate::levelling::{Levelling, LevellingMessage};
 use crate::owner::{Around, Owners, Report, Work};
-use crate::replication::{self, Claim, Exports, Lag, Pulls, ReplicationMessage, Step};
+use crate::replication::{self, Claim, Exports, Pulls, ReplicationMessage, Step};
 use crate::serving::Serving;
 use crate::shelf::{Admitted, Shelf};
 use crate::stall::Stall;
@@ -13,7 +14,7 @@ use selvedge_role::Registry;
 use selvedge_types::net::{Endpoint, Lane};
 use selvedge_types::operation::{Done, Failure, Operation, Outcome, RoleError};
 use selvedge_types::request::{Answer, Ask, Refusal, Say};
-use selvedge_types::{Bytes, Cx, OpId, PeerId, RoleId, SlotId, Time, ViewVersion};
+use selvedge_types::{Bytes, Cx, OpId, PeerId, SlotId, Time, ViewVersion};
 use selvedge_view::{View, Wish};
 
 /// Operations from this number up are the peer's own.
@@ -74,6 +75,7 @@ pub struct Holding {
     pub shelf: Shelf,
     pub levelling: Levelling,
     pub owners: Owners,
+    pub health: Health,
     pub asks: Asks,
     /// The peer refreshes it before each input.
     pub contact: Contact,
@@ -89,6 +91,7 @@ impl Holding {
             shelf: Shelf::open(cx, view, tuning),
             levelling: Levelling::new(),
             owners: Owners::new(registry),
+            health: Health::default(),
             asks: Asks::default(),
             contact: Contact::default(),
             pulls: Pulls::new(),
@@ -98,11 +101,9 @@ impl Holding {
         }
     }
 
-    /// The roles whose copies here are known to be behind another holder's. A copy that misses a
-    /// record is listed for a round trip, so look at [`Lag::since`].
-    #[allow(dead_code)]
-    pub fn roles_behind(&self) -> impl Iterator<Item = (&RoleId, &Lag)> {
-        self.pulls.behind(&self.shelf)
+    /// Apart from `tick`, since the model of the slot protocol has no use for it.
+    pub fn tick_health(&mut self, cx: &mut Cx) {
+        self.health.tick(cx, &self.shelf, &self.pulls, &mut self.asks);
     }
 
     fn owners(&mut self) -> (&mut Owners, Around<'_>) {
@@ -113,6 +114,7 @@ impl Holding {
     /// Takes up the peer's slots.
     pub fn admit(&mut self, cx: &mut Cx, me: PeerId, admitted: Admitted) {
         let entered = self.shelf.admit(cx, me, admitted);
+        self.health.backlog.on_epoch(&self.shelf, &entered, !admitted.is_first());
         self.enter(cx, &entered, false);
         if admitted.is_first() {
             self.levelling.introduce(cx, &self.shelf);
@@ -127,6 +129,8 @@ impl Holding {
             return self.shelf.chunks.on_view(cx, self.shelf.view.clone(), None);
         };
         let entered = self.shelf.follow(cx, me, skipped);
+        let was_away = self.shelf.view.member(me).is_some_and(|it| it.since > previous.version());
+        self.health.backlog.on_epoch(&self.shelf, &entered, was_away);
         self.enter(cx, &entered, skipped);
         if skipped || !previous.is_up(me) {
             self.levelling.audit_now(cx);
@@ -197,7 +201,10 @@ impl Holding {
             }
             Step::Fetch(fetch) => return exports.on_fetch(cx, shelf, from, role, fetch),
             Step::Slice(slice) => return pulls.on_slice(cx, shelf, from, &role, slice),
-            Step::State { seal, last } => Some((seal, last)),
+            Step::State { seal, last } => {
+                self.health.receipts.on_state(from, &role, last);
+                Some((seal, last))
+            }
             Step::NotReady => None,
         };
         let (owners, mut around) = self.owners();
@@ -261,6 +268,9 @@ impl Holding {
             let (owners, mut around) = self.owners();
             owners.consider(cx, &mut around, &role);
         }
+        for slot in self.levelling.take_compared() {
+            self.health.backlog.on_compared(&self.shelf, slot);
+        }
         for slot in self.levelling.take_trusted() {
             let (owners, mut around) = self.owners();
             owners.consider_slot(cx, &mut around, slot);
@@ -274,8 +284,9 @@ impl Holding {
             Notice::Opened { damaged } => shelf.on_chunks_opened(damaged),
             Notice::Read { ticket, bytes } => serving.on_read(cx, shelf, ticket, bytes),
             Notice::Stored { ticket, ok } => {
-                if let Some(slot) = serving.on_stored(cx, shelf, ticket, ok) {
-                    levelling.on_stored(cx, shelf, slot);
+                if let Some(hash) = serving.on_stored(cx, shelf, ticket, ok) {
+                    levelling.on_stored(cx, shelf, hash.slot(shelf.view.slot_count()));
+                    self.health.receipts.on_stored(hash);
                 }
             }
             Notice::Learned { ticket, ok } => levelling.on_learned(cx, shelf, ticket, ok),

@@ -13,6 +13,7 @@
 //! | `admission` | How much of the offered load the peer takes |
 //! | `detour` | Reaching a member through a third, when the link to it is cut |
 //! | `door` | Passing requests on for callers that have no link to their target |
+//! | `health` | Whether everything has three durable copies |
 //! | `stall` | Noticing that the disk has stalled |
 //! | `serving` | A holder's side of chunk requests |
 #![no_std]
@@ -25,6 +26,7 @@ mod describe;
 mod detour;
 mod door;
 mod echoes;
+mod health;
 mod holding;
 mod levelling;
 #[cfg(test)]
@@ -44,12 +46,13 @@ pub use admission::{AdmissionTuning, Pressure};
 use alloc::vec::Vec;
 pub use describe::describe;
 pub use detour::DetourMessage;
+pub use health::{Cause, Condition, Drain, Trouble, Verdict};
 pub use levelling::LevellingMessage;
 pub use peer::{Config, Input, Peer};
 pub use replication::{ReplicationMessage, Step};
 pub use selvedge_membership::{Identity, founding_files};
 pub use shelf::{Pos, Record};
-pub use status::{Counters, RoleStatus, SlotCounts, Status, WaitingSlot};
+pub use status::{Counters, DiskStatus, RoleStatus, SlotCounts, Status, WaitingSlot};
 pub use tuning::{HoldingTuning, Tuning};
 
 /// The names of every planted bug in the core.
@@ -66,6 +69,11 @@ pub fn planted() -> Vec<&'static str> {
         "put-ignores-fence",
         "write-without-majority",
         "witness-hides-seal",
+        "health-counts-names",
+        "health-ignores-disk",
+        "health-trusts-silence",
+        "health-trusts-third-chunk",
+        "health-trusts-third-log",
         "outbox-not-resent",
         "copy-skips-changes",
         "copy-needs-quiet-role",

@@ -190,14 +190,14 @@ impl Serving {
         }
     }
 
-    /// Vouches for a chunk in today's epoch, since from now on levelling finds it. Returns its slot.
+    /// Vouches for a chunk in today's epoch, since from now on levelling finds it. Returns its name.
     pub fn on_stored(
         &mut self,
         cx: &mut Cx,
         shelf: &mut Shelf,
         ticket: u64,
         ok: bool,
-    ) -> Option<SlotId> {
+    ) -> Option<Hash> {
         let Ticket { caller, hash, fence, .. } = self.tickets.remove(&ticket)?;
         let (slot, epoch) = (slot_of(shelf, &hash), epoch_of(shelf, &hash));
         match (may_vouch(cx, shelf, slot, fence.as_ref()), fence) {
@@ -218,7 +218,7 @@ impl Serving {
             // The bytes may be on the disk all the same, so this is no refusal.
             _ => caller.answer(cx, epoch, Say::Deposed),
         }
-        Some(slot)
+        Some(hash)
     }
 }
 

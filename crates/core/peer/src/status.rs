@@ -1,10 +1,12 @@
 //! What a peer tells an operator, or a checker, about itself.
 
 use crate::Peer;
+use crate::health::{self, Cause, Verdict};
 use crate::holding::{Caller, Holding};
 use crate::peer::Parts;
 use crate::shelf::Pos;
-use alloc::vec::Vec;
+use alloc::{format, string::String, vec::Vec};
+use selvedge_types::disk::DiskState;
 use selvedge_types::net::Lane;
 use selvedge_types::operation::Topic;
 use selvedge_types::request::{Answer, Ask, Say};
@@ -17,6 +19,8 @@ use serde::Serialize;
 
 /// A status lists at most this many of the slots that wait.
 const LISTED_SLOTS: usize = 20;
+
+const NO_MAJORITY: &str = "the peer is not in contact with a majority of the fabric";
 
 /// Totals since the process started.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -66,6 +70,8 @@ pub struct SlotCounts {
     pub blank: usize,
     /// It still has chunks to fetch for them.
     pub filling: usize,
+    /// It was away or lost data, and does not have all of them on disk again yet.
+    pub refilling: usize,
     /// They are changing holders.
     pub moving: usize,
     /// They have lost holders that never handed over.
@@ -79,6 +85,19 @@ pub struct WaitingSlot {
     pub slot: SlotId,
     /// The peers whose data it waits for.
     pub waits_for: Vec<SmolStr>,
+}
+
+/// The peer's disk.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct DiskStatus {
+    /// The bytes that the peer may still write.
+    pub free_bytes: u64,
+    /// The size of the file system.
+    pub total_bytes: u64,
+    /// Whether it has no room for chunks.
+    pub full: bool,
+    /// Whether its operations fail.
+    pub failing: bool,
 }
 
 /// A peer's state.
@@ -96,8 +115,11 @@ pub struct Status {
     pub admitted: bool,
     /// Whether it has a fresh proof that a majority of the fabric is in reach.
     pub majority: bool,
-    /// Whether it is up, in contact, caught up, and acting for every declared role that it owns.
+    /// Whether it is up and in contact, has all its copies on a sound disk, and acts for every
+    /// declared role that it owns.
     pub ready: bool,
+    /// If it is not ready, why.
+    pub not_ready_because: Option<String>,
     /// Whether every slot has three holders.
     pub redundant: bool,
     /// The share of requests that it turns away for overload.
@@ -124,6 +146,8 @@ pub struct Status {
     pub role_replicas: usize,
     /// Its chunks.
     pub chunks: selvedge_chunks::Stats,
+    /// Its disk.
+    pub disk: DiskStatus,
     /// Totals since it started.
     pub counters: Counters,
 }
@@ -155,6 +179,12 @@ impl Peer {
         self.parts.status(now.time)
     }
 
+    /// The whole fabric's health, as far as the peer has heard. This looks at each member, and at
+    /// the slots of those that are down.
+    pub fn health(&self, now: Now) -> Verdict {
+        self.parts.health(now.time)
+    }
+
     /// What the peer knows of `role`.
     pub fn explain_role(&self, role: &RoleId) -> RoleStatus {
         self.parts.explain_role(role)
@@ -171,6 +201,7 @@ impl Parts {
     pub(crate) fn report(&self, cx: &mut Cx, caller: Caller, topic: &Topic) {
         let json = match topic {
             Topic::Status => serde_json::to_vec(&self.status(cx.now)),
+            Topic::Health => serde_json::to_vec(&self.health(cx.now)),
             Topic::Chunk(hash) => serde_json::to_vec(&self.holds(hash)),
             Topic::Clock => serde_json::to_vec(&cx.wall_ms),
             Topic::Roles(roles) => {
@@ -192,6 +223,7 @@ impl Parts {
             gap_ms: self.crowd.gap(Duration::ZERO).as_millis() as u32,
             shedding_percent: (u32::from(self.admission.bar()) * 100).div_ceil(1 << 16),
             counters: self.counters,
+            not_ready_because: Some(NO_MAJORITY.into()),
             ..Status::default()
         };
         let Some(holding) = &self.holding else { return status };
@@ -219,13 +251,25 @@ impl Parts {
                 waiting.push(id);
             }
         }
-        let behind =
-            counts.doubted + counts.blank > 0 || holding.owners.is_starting_declared(shelf);
-        status.ready = status.majority && !behind && shelf.me.is_some_and(|me| view.is_up(me));
+        counts.refilling = holding.health.backlog.count(shelf);
+        let (disk, cause) = (shelf.disk_health(), health::disk_cause(now, shelf));
+        status.disk = DiskStatus {
+            free_bytes: disk.free,
+            total_bytes: disk.total,
+            full: cause == Some(Cause::DiskFull),
+            failing: cause == Some(Cause::DiskFailing),
+        };
+        status.not_ready_because = why_not_ready(holding, &status);
+        status.ready = status.not_ready_because.is_none();
         waiting.sort_unstable();
         let describe = |slot| WaitingSlot { slot, waits_for: waits_for(holding, slot) };
         status.waiting = waiting.into_iter().take(LISTED_SLOTS).map(describe).collect();
         status
+    }
+
+    fn health(&self, now: Time) -> Verdict {
+        let Some(holding) = &self.holding else { return Verdict::unknown() };
+        holding.health.verdict(now, &holding.shelf, self.membership.has_majority(now))
     }
 
     fn explain_role(&self, role: &RoleId) -> RoleStatus {
@@ -247,6 +291,25 @@ impl Parts {
     fn holds(&self, hash: &Hash) -> bool {
         self.holding.as_ref().is_some_and(|holding| holding.shelf.holds(hash))
     }
+}
+
+fn why_not_ready(holding: &Holding, status: &Status) -> Option<String> {
+    let (shelf, SlotCounts { doubted, blank, refilling, .. }) = (&holding.shelf, status.slots);
+    Some(match &shelf.disk_health().state {
+        DiskState::Failing(cause) if status.disk.failing => {
+            format!("the peer's disk is failing: {cause}")
+        }
+        _ if status.disk.full => "the peer's disk is full".into(),
+        _ if !status.majority => NO_MAJORITY.into(),
+        _ if refilling > 0 => format!("the peer is still catching up on {refilling} slots"),
+        _ if doubted + blank > 0
+            || !shelf.me.is_some_and(|me| shelf.view.is_up(me))
+            || holding.owners.is_starting_declared(shelf) =>
+        {
+            "the peer is still catching up".into()
+        }
+        _ => return None,
+    })
 }
 
 fn waits_for(holding: &Holding, slot: SlotId) -> Vec<SmolStr> {

@@ -110,6 +110,8 @@ pub enum Protocol {
     Hop,
     /// Frames between two peers that can't reach each other, carried by a third.
     Detour,
+    /// Receipts for third copies, and reports on every peer's copies.
+    Health,
 }
 
 /// The messages of one protocol.

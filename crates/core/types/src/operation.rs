@@ -74,6 +74,8 @@ pub enum Topic {
     Chunk(Hash),
     /// Its wall clock, in whole milliseconds since 1970.
     Clock,
+    /// The whole fabric's health, as far as it has heard.
+    Health,
 }
 
 impl Topic {

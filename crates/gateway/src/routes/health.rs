@@ -1,4 +1,4 @@
-//! How this peer is.
+//! How this peer is, and the whole fabric.
 
 use super::Answer;
 use crate::error::Error;
@@ -14,21 +14,25 @@ pub async fn alive(gateway: &Gateway) -> Answer {
 /// The peer can serve reads and writes.
 pub async fn ready(gateway: &Gateway) -> Answer {
     let status = gateway.visit(|host| host.peer().status(host.now())).await?;
-    let cause = match (status.ready, status.majority) {
-        (true, _) => return Ok(reply::json(&json!({ "ready": true }))),
-        (false, true) => "the peer is still catching up",
-        (false, false) => "the peer is not in contact with a majority of the fabric",
-    };
-    Err(Error::refused(cause, Duration::ZERO))
+    match status.not_ready_because {
+        None => Ok(reply::json(&json!({ "ready": true }))),
+        Some(cause) => Err(Error::refused(cause, Duration::ZERO)),
+    }
 }
 
 pub async fn status(gateway: &Gateway) -> Answer {
     Ok(reply::json(&gateway.visit(|host| host.peer().status(host.now())).await?))
 }
 
+pub async fn fabric(gateway: &Gateway) -> Answer {
+    Ok(reply::json(&gateway.visit(|host| host.peer().health(host.now())).await?))
+}
+
 pub async fn metrics(gateway: &Gateway) -> Answer {
-    let (status, traffic) =
-        gateway.visit(|host| (host.peer().status(host.now()), host.traffic())).await?;
+    let visit = gateway.visit(|host| {
+        (host.peer().status(host.now()), host.peer().health(host.now()), host.traffic())
+    });
+    let (status, health, traffic) = visit.await?;
     let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    Ok(reply::bytes(content_type, gateway.metrics.render(&json!(status), traffic)))
+    Ok(reply::bytes(content_type, gateway.metrics.render(&json!(status), &health, traffic)))
 }

@@ -115,6 +115,10 @@ async fn route(
             is("status", "GET")?;
             health::status(gateway).await
         }
+        ["v1", "health"] => {
+            is("status", "GET")?;
+            health::fabric(gateway).await
+        }
         ["metrics"] => {
             is("metrics", "GET")?;
             health::metrics(gateway).await

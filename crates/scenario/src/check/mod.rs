@@ -47,6 +47,8 @@ pub enum Promise {
     Minority,
     /// The fabric serves, and a role with a live quorum gets an owner.
     Liveness,
+    /// Operators are told of every copy that is missing, and of no other.
+    Health,
     /// No peer ends by itself.
     NoCrash,
     /// One seed gives one trace.
@@ -69,6 +71,7 @@ impl From<Promise> for &str {
             Promise::Convergence => "convergence",
             Promise::Minority => "minority",
             Promise::Liveness => "liveness",
+            Promise::Health => "health",
             Promise::NoCrash => "no_crash",
             Promise::Determinism => "determinism",
             Promise::Expectation => "expectation",

@@ -55,6 +55,11 @@ pub(crate) fn table<const N: usize>(
     table.trim_fmt()
 }
 
+/// A size, such as `1.50 GiB`.
+pub(crate) fn bytes(bytes: u64) -> String {
+    indicatif::HumanBytes(bytes).to_string()
+}
+
 /// A bar on standard error, which shows only on a terminal.
 pub(crate) fn progress(bytes: Option<u64>) -> ProgressBar {
     let template = match bytes {

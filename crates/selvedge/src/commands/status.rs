@@ -4,16 +4,21 @@ use crate::Program;
 use crate::cli::{Fabric, Session, output, wording};
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
+use selvedge_peer::{Condition, Verdict};
 use selvedge_types::operation::Topic;
 use selvedge_types::{Hash, PeerId, SlotId, SmolStr};
 use selvedge_view::View;
 use serde::Serialize;
 use serde_json::Value;
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 /// How many peers are asked by default, and at a time.
 const SAMPLE: usize = 64;
+
+/// How many of those are asked for the fabric's health.
+const WITNESSES: usize = 5;
 
 /// How many problems the text shows.
 const SHOWN: usize = 20;
@@ -45,13 +50,15 @@ struct Report {
     redundant: bool,
     declared: BTreeMap<SmolStr, u32>,
     slots: Slots,
+    /// `None` if no peer answers.
+    health: Option<Verdict>,
     problems: Vec<String>,
 }
 
 #[derive(Default, Serialize)]
 struct Slots {
     total: u32,
-    /// A holder is down, and the others are a quorum.
+    /// They have a quorum, and fewer than three durable copies.
     degraded: u32,
     without_quorum: u32,
     moving: u32,
@@ -93,7 +100,11 @@ async fn survey(session: &Session, all: bool) -> Report {
     let count = |flag| {
         answers.iter().filter(|(_, it)| it.as_ref().is_some_and(|it| it[flag] == true)).count()
     };
-    let (slots, mut problems) = survey_slots(&view);
+    let (mut slots, mut problems) = survey_slots(&view);
+    let answered = answers.iter().filter(|(_, status)| status.is_some()).map(|(peer, _)| *peer);
+    let health = ask_health(session, answered).await;
+    let short = health.as_ref().map_or(0, |health| health.slots_short);
+    slots.degraded = slots.degraded.max(short.saturating_sub(slots.without_quorum));
     problems.splice(
         ..0,
         answers.iter().flat_map(|(peer, status)| troubles(&view, *peer, status.as_ref())),
@@ -110,8 +121,21 @@ async fn survey(session: &Session, all: bool) -> Report {
         redundant: view.is_redundant(),
         declared: view.declared().iter().cloned().collect(),
         slots,
+        health,
         problems,
     }
+}
+
+/// The newest verdict that a few of these peers have.
+async fn ask_health(session: &Session, peers: impl Iterator<Item = PeerId>) -> Option<Verdict> {
+    let asking = stream::iter(peers.take(WITNESSES)).map(async |peer| {
+        serde_json::from_value::<Verdict>(session.inspect(peer, Topic::Health).await?).ok()
+    });
+    let verdicts: Vec<_> = asking.buffered(WITNESSES).collect().await;
+    verdicts
+        .into_iter()
+        .flatten()
+        .min_by_key(|it| (Reverse(it.view), it.age_ms.is_none(), it.age_ms))
 }
 
 fn survey_slots(view: &View) -> (Slots, Vec<String>) {
@@ -158,6 +182,7 @@ impl Report {
         let Slots { total, degraded, without_quorum, moving, incomplete } = self.slots;
         let declared = self.declared.iter().map(|(kind, count)| format!("{count} {kind}"));
         let mut rows = vec![
+            ("Health", self.health.as_ref().map_or("unknown: no peer answers".into(), headline)),
             ("View", format!("{}, placement {:.12}", self.view, self.placement_digest)),
             ("Peers", format!("{} of {} up, in {} sites", self.peers_up, self.peers, self.sites)),
             ("Ready", format!("{} of {} asked", self.peers_ready, self.peers_asked)),
@@ -177,10 +202,42 @@ impl Report {
         if !self.redundant {
             rows.push(("Warning", "not redundant: some slots have fewer than 3 holders".into()));
         }
-        rows.extend(self.problems.iter().take(SHOWN).map(|problem| ("Problem", problem.clone())));
-        if self.problems.len() > SHOWN {
-            rows.push(("", format!("and {} more; see --json", self.problems.len() - SHOWN)));
+        if let Some(health) = &self.health {
+            rows.extend(space(health).map(|text| ("Disks", text)));
+            let troubles = health.troubles.iter().map(|trouble| &trouble.text);
+            list(&mut rows, "Trouble", troubles, health.unlisted as usize);
+            list(&mut rows, "Drain", health.drains.iter().map(|drain| &drain.text), 0);
         }
+        list(&mut rows, "Problem", self.problems.iter(), 0);
         output::table(&[], rows.into_iter().map(|(label, text)| [label.into(), text]))
     }
+}
+
+fn headline(health: &Verdict) -> String {
+    let word = match health.condition {
+        Condition::Healthy => "healthy",
+        Condition::Degraded => "DEGRADED",
+        Condition::Unavailable => "UNAVAILABLE",
+        Condition::Unknown => "unknown",
+    };
+    format!("{word}: {}", health.text)
+}
+
+fn space(health: &Verdict) -> Option<String> {
+    let [free, total, least] =
+        [health.free_bytes, health.total_bytes, health.fullest_free_bytes].map(output::bytes);
+    let fullest = health.fullest_peer.as_ref()?;
+    Some(format!("{free} free of {total}; the least is {least}, on {fullest}"))
+}
+
+/// Adds the first few of `lines`, and counts the rest with those that were `unlisted` already.
+fn list<'a>(
+    rows: &mut Vec<(&str, String)>,
+    label: &'static str,
+    lines: impl ExactSizeIterator<Item = &'a String>,
+    unlisted: usize,
+) {
+    let more = lines.len().saturating_sub(SHOWN) + unlisted;
+    rows.extend(lines.take(SHOWN).map(|line| (label, line.clone())));
+    rows.extend((more > 0).then(|| ("", format!("and {more} more; see --json"))));
 }

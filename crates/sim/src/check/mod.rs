@@ -8,6 +8,7 @@ mod chain;
 mod chunks;
 pub mod copies;
 mod fences;
+pub mod health;
 mod letters;
 mod owners;
 mod receipts;
@@ -34,6 +35,7 @@ pub struct Checkers {
     pub chain: Chain,
     pub owners: owners::Owners,
     pub chunks: chunks::Chunks,
+    pub health: health::Health,
     pub resources: Resources,
     fences: fences::Fences,
 }

@@ -28,6 +28,12 @@ impl Runner<'_> {
             }
         }
         self.sightings = sightings;
+        let Checkers { health, chain, .. } = &mut self.checkers;
+        if health.is_due(self.world.now)
+            && let Err((promise, detail)) = health.glance(&self.world, chain.newest())
+        {
+            self.violate(promise, detail);
+        }
     }
 
     fn judge(&mut self, at: Nanos, node: NodeId, seen: Seen) -> Checked {
@@ -48,7 +54,8 @@ impl Runner<'_> {
             }
             Seen::View(view) => return self.record_view(at, &view),
             Seen::Stored { hash, body, since, receipts } => {
-                let Checkers { chunks, chain, .. } = &mut self.checkers;
+                let Checkers { chunks, chain, health, .. } = &mut self.checkers;
+                health.acknowledged(hash, body.clone());
                 chain.has_one_epoch(hash, &receipts)?;
                 return chunks.acknowledged(&self.world, chain, (hash, body), since);
             }

@@ -2,7 +2,7 @@
 
 use super::operator::Operator;
 use super::{Halted, Runner};
-use crate::check::{Outlook, Promise, copies, unplaced, unrecovered};
+use crate::check::{Outlook, Promise, copies, health, unplaced, unrecovered};
 use crate::trace::seconds;
 use crate::users::{Stage, Traffic, User};
 use crate::world::{MILLISECOND, Nanos, NodeId, SECOND, nanos};
@@ -33,6 +33,7 @@ impl Runner<'_> {
         self.audit()?;
         // Repair may have made room for a joiner, or given a role another owner.
         self.await_recovery()?;
+        self.await_health()?;
         self.start_twin()
     }
 
@@ -220,6 +221,21 @@ impl Runner<'_> {
                 self.violate(Promise::Durability, format!("at {at} s, repair has stalled: {left}"));
                 break;
             }
+        }
+        Ok(())
+    }
+
+    /// A fabric that has been mended, with every member running, must come to say so.
+    fn await_health(&mut self) -> Result<(), Halted> {
+        let alarm = |run: &mut Self| {
+            let (view, outlook) = (run.checkers.chain.newest(), run.outlook());
+            let is_whole = outlook.is_whole(view) && outlook.connected.len() == view.roster_len();
+            let is_mended = is_whole && view.is_redundant() && view.up_count() == view.roster_len();
+            health::false_alarm(&run.world, view).filter(|_| is_mended && run.violations.is_empty())
+        };
+        if let Some(alarm) = self.wait(REPAIR_LIMIT, alarm)? {
+            let at = seconds(self.world.now);
+            self.violate(Promise::Health, format!("at {at} s, all is mended, but {alarm}"));
         }
         Ok(())
     }

@@ -80,6 +80,7 @@ pub struct Levelling {
     /// Moves that this peer is ready for, once the journal is durable.
     ready: VecDeque<(Lsn, SlotId, ViewVersion)>,
     trusted: Vec<SlotId>,
+    compared: Vec<SlotId>,
     tickets: u32,
 }
 
@@ -98,6 +99,7 @@ impl Levelling {
             written: BTreeSet::new(),
             ready: VecDeque::new(),
             trusted: Vec::new(),
+            compared: Vec::new(),
             tickets: 0,
         }
     }
@@ -171,6 +173,10 @@ impl Levelling {
                 for (slot, same) in report::answer(cx, shelf, from, &questions) {
                     if same {
                         self.written.remove(&slot);
+                    } else if shelf.slots.get(slot).is_some_and(|held| !held.is_level()) {
+                        // The asker may have restarted, and forgotten that this peer missed a write.
+                        self.unbegun.insert(slot);
+                        self.begin_at = self.begin_at.min(cx.now + LONGEST_WAIT);
                     } else {
                         self.audit_later(cx, shelf, slot);
                     }
@@ -275,6 +281,7 @@ impl Levelling {
             }
         }
         let heard_all = claims.len() == round.sources.len();
+        self.compared.extend(heard_all.then_some(slot));
         if turns_page {
             self.dispatch(cx, shelf, slot);
         }
@@ -333,6 +340,11 @@ impl Levelling {
     /// The slots that became level since the last call.
     pub fn take_trusted(&mut self) -> Vec<SlotId> {
         core::mem::take(&mut self.trusted)
+    }
+
+    /// The slots of which all that the other members have has been taken since the last call.
+    pub fn take_compared(&mut self) -> Vec<SlotId> {
+        core::mem::take(&mut self.compared)
     }
 
     /// The holders of the slot that are silent, or whose answers count as silence.

@@ -79,6 +79,12 @@ impl Parts {
                 };
                 holding.on_replication(cx, from, message);
             }
+            Protocol::Health => {
+                let message = envelope.message()?;
+                if let Some((holding, peer)) = holding {
+                    holding.health.on_message(cx, &mut holding.shelf, peer, message);
+                }
+            }
             Protocol::Levelling | Protocol::Mending => {
                 let ready = has(sender.view);
                 let Some((holding, peer)) = holding.filter(|_| ready) else {

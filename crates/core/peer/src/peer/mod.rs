@@ -330,7 +330,10 @@ impl Parts {
             let me = view.find(&self.identity.name);
             self.detours.tick(cx, view, me, self.membership.allowance());
         }
-        self.holding.iter_mut().for_each(|holding| holding.tick(cx));
+        if let Some(holding) = &mut self.holding {
+            holding.tick(cx);
+            holding.tick_health(cx);
+        }
         while let Some(arrival) = self.parking.take_overdue(cx.now) {
             self.on_arrival(cx, arrival);
         }
@@ -342,7 +345,8 @@ impl Parts {
             Stage::Closing(limit) => limit,
             Stage::Running | Stage::Signing => Time::NEVER,
         };
-        let holding = self.holding.as_ref().map_or(Time::NEVER, Holding::deadline);
+        let holding = self.holding.as_ref().map(|it| it.deadline().min(it.health.deadline()));
+        let holding = holding.unwrap_or(Time::NEVER);
         let own = self.router.deadline().min(self.parking.deadline()).min(closing);
         self.membership.deadline().min(self.detours.deadline()).min(holding).min(own)
     }

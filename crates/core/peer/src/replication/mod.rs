@@ -14,7 +14,6 @@ mod window;
 use crate::shelf::{Pos, Record};
 use alloc::vec::Vec;
 pub use export::Exports;
-pub use lag::Lag;
 pub use pull::Pulls;
 pub use replica::{Claim, on_append, on_handover, report, witness};
 use selvedge_types::net::{Endpoint, Message, Protocol};

@@ -3,6 +3,7 @@
 mod fabric;
 mod full_slots;
 mod healing;
+mod health;
 mod mutate;
 mod orders;
 mod rot;
@@ -19,7 +20,7 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 const STRANGER: Endpoint = Endpoint::Client(ClientId(99));
-const PROTOCOLS: usize = 10;
+const PROTOCOLS: usize = 11;
 
 /// The frames seen so far, by protocol, so that rare ones are drawn as often as heartbeats.
 #[derive(Default)]

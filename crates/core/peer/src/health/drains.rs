@@ -1,0 +1,60 @@
+//! Why a draining peer still holds slots.
+
+use super::summary::{Cause, Finding};
+use alloc::collections::BTreeSet;
+use alloc::{format, string::String, vec::Vec};
+use selvedge_types::{PeerId, SmolStr};
+use selvedge_view::View;
+use serde::{Deserialize, Serialize};
+
+/// A drain's reason names at most this many peers.
+const NAMED: usize = 4;
+
+/// A peer that is draining or leaving, and still holds slots.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Drain {
+    /// Its name.
+    pub peer: SmolStr,
+    /// How many slots it still has.
+    pub slots: u32,
+    /// A sentence that says what it waits for.
+    pub text: String,
+}
+
+pub(super) fn drains(view: &View, findings: &[Finding]) -> Vec<Drain> {
+    let draining = view.members().filter(|(_, member)| member.draining || member.leaving);
+    let drains = draining.filter_map(|(peer, member)| {
+        let (name, slots) = (member.name.clone(), view.slots_of(peer).len() as u32);
+        let why = (slots > 0).then(|| why(view, peer, findings))?;
+        let text = format!("{name} is draining, with {slots} slots to go: {why}");
+        Some(Drain { peer: name, slots, text })
+    });
+    drains.collect()
+}
+
+fn why(view: &View, peer: PeerId, findings: &[Finding]) -> String {
+    if view.stand_ins().contains(&peer) {
+        return "too few other peers can take them, so add a peer".into();
+    }
+    let (mut fellows, mut incoming) = (BTreeSet::new(), BTreeSet::new());
+    for config in view.slots_of(peer).map(|slot| view.slot(slot)) {
+        fellows.extend(config.members().chain(config.missing.iter().copied()));
+        incoming.extend(config.members().filter(|member| !config.holders.contains(member)));
+    }
+    let name = |peer| view.member(peer).map_or("", |member| &member.name);
+    // With no move under way, a bad disk anywhere may be where the slots were to go.
+    let is_obstacle = |finding: &&Finding| match finding.cause {
+        _ if finding.peer == peer => finding.cause == Cause::Down,
+        Cause::DiskFailing | Cause::DiskFull | Cause::DiskStalled if incoming.is_empty() => true,
+        cause => cause <= Cause::Refilling && fellows.contains(&finding.peer),
+    };
+    let obstacles = findings.iter().filter(is_obstacle).take(NAMED);
+    let obstacles = obstacles.map(|it| format!("{} {}", name(it.peer), it.cause.words()));
+    let targets: Vec<_> = incoming.iter().take(NAMED).map(|&peer| name(peer)).collect();
+    let more = if incoming.len() > NAMED { " and others" } else { "" };
+    let progress = match targets.is_empty() {
+        true => "no move of them is under way".into(),
+        false => format!("they are being copied to {}{more}", targets.join(", ")),
+    };
+    obstacles.fold(progress, |text, obstacle| format!("{text}; {obstacle}"))
+}

@@ -1,0 +1,154 @@
+//! Carries summaries up a tree of two levels, and the whole fabric's back down in the answers.
+//!
+//! A group is some peers of one site, and its first member that is up is its collector. The first
+//! collector is the root. So only one report and one answer for each group cross between sites.
+
+use super::HealthMessage;
+use super::summary::Summary;
+use crate::shelf::Shelf;
+use alloc::{collections::BTreeMap, vec, vec::Vec};
+use selvedge_types::net::Lane;
+use selvedge_types::{Cx, Duration, PeerId, Time, ViewVersion};
+use selvedge_view::View;
+
+/// The most peers in a group.
+const GROUP: usize = 128;
+
+/// In a roster larger than this, a peer with no news reports at every second look.
+const SMALL_ROSTER: usize = 256;
+
+/// How long a report stands for its peers. That outlasts a pause which marks nobody down.
+const REPORT_LIFE: Duration = Duration::from_secs(7);
+
+/// How long the fabric's summary stands after the root made it.
+const SUMMARY_LIFE: Duration = Duration::from_secs(8);
+
+/// After this many reports in a row with no answer, the link is taken to be cut.
+const UNANSWERED: u32 = 5;
+
+/// One peer's place in the tree of one view.
+#[derive(Default)]
+struct Place {
+    view: ViewVersion,
+    /// Whom it reports to. The root, and a peer that is down, have nobody.
+    parent: Option<PeerId>,
+    /// For a collector, its group's members that are up, itself first.
+    group: Vec<PeerId>,
+    /// For the root, the same of each other group.
+    others: Vec<Vec<PeerId>>,
+}
+
+impl Place {
+    fn new(view: &View, me: PeerId) -> Place {
+        let mut groups: Vec<Vec<PeerId>> = vec![];
+        let mut sites = BTreeMap::new();
+        for (peer, member) in view.members() {
+            // Members that are down keep their places, so that a failure moves nobody else.
+            let (group, members) = sites.entry(member.site).or_insert((0, 0));
+            if *members % GROUP == 0 {
+                *group = groups.len();
+                groups.push(vec![]);
+            }
+            *members += 1;
+            groups[*group].extend(member.is_up().then_some(peer));
+        }
+        groups.retain(|group| !group.is_empty());
+        let place = Place { view: view.version(), ..Place::default() };
+        match groups.iter().position(|group| group.contains(&me)) {
+            None => place,
+            Some(own) if groups[own][0] != me => Place { parent: Some(groups[own][0]), ..place },
+            Some(0) => Place { group: groups.remove(0), others: groups, ..place },
+            Some(own) => {
+                Place { parent: Some(groups[0][0]), group: groups.swap_remove(own), ..place }
+            }
+        }
+    }
+}
+
+/// The last report from each sender, and when it came.
+type Reports = BTreeMap<PeerId, (Time, Summary)>;
+
+#[derive(Default)]
+pub struct Gather {
+    place: Place,
+    peers: Reports,
+    groups: Reports,
+    /// The fabric's summary, when it came and how old it was then.
+    fabric: Option<(Summary, Time, Duration)>,
+    /// The last report about this peer alone, if it was sent at the last look.
+    just_sent: Option<Summary>,
+    unanswered: u32,
+}
+
+impl Gather {
+    /// Passes on what this peer and those below it have found. Returns a parent that is silent.
+    pub fn report(
+        &mut self,
+        cx: &mut Cx,
+        shelf: &Shelf,
+        me: PeerId,
+        own: &Summary,
+    ) -> Option<PeerId> {
+        let view = &*shelf.view;
+        if self.place.view != view.version() {
+            let before = core::mem::replace(&mut self.place, Place::new(view, me));
+            self.unanswered *= u32::from(before.parent == self.place.parent);
+        }
+        for reports in [&mut self.peers, &mut self.groups] {
+            reports.retain(|_, (at, _)| cx.now - *at < REPORT_LIFE);
+        }
+        let message = if self.place.group.is_empty() {
+            let is_same = |sent: Summary| sent.view == own.view && sent.findings == own.findings;
+            if self.just_sent.take().is_some_and(is_same) && view.roster_len() > SMALL_ROSTER {
+                return None;
+            }
+            self.just_sent = Some(own.clone());
+            HealthMessage::Own(own.clone())
+        } else {
+            self.peers.insert(me, (cx.now, own.clone()));
+            let summary = self.collect(cx, view);
+            if self.place.parent.is_none() {
+                self.fabric = Some((summary, cx.now, Duration::ZERO));
+                return None;
+            }
+            HealthMessage::Group(summary)
+        };
+        let parent = self.place.parent?;
+        shelf.send(cx, parent, Lane::Data, &message);
+        self.unanswered = self.unanswered.saturating_add(1);
+        (self.unanswered > UNANSWERED).then_some(parent)
+    }
+
+    fn collect(&self, cx: &Cx, view: &View) -> Summary {
+        let mut summary = Summary { view: view.version(), ..Summary::default() };
+        let peers = self.place.group.chunks(1).map(|peer| (peer, &self.peers));
+        let groups = self.place.others.iter().map(|group| (&group[..], &self.groups));
+        for (peers, reports) in peers.chain(groups) {
+            let report = reports.get(&peers[0]).map(|(_, report)| report);
+            if report.is_some() || !cx.bug("health-trusts-silence") {
+                summary.add(view, peers.iter().copied(), report);
+            }
+        }
+        summary.trimmed()
+    }
+
+    /// A report is kept whoever this peer's children are, since its sender may have a newer view.
+    pub fn on_own(&mut self, now: Time, view: &View, from: PeerId, summary: Summary) {
+        self.peers.extend(view.member(from).map(|_| (from, (now, summary.trimmed()))));
+    }
+
+    pub fn on_group(&mut self, now: Time, view: &View, from: PeerId, summary: Summary) {
+        self.groups.extend(view.member(from).map(|_| (from, (now, summary.trimmed()))));
+    }
+
+    pub fn on_fabric(&mut self, now: Time, summary: Summary, age_ms: u32) {
+        self.fabric = Some((summary.trimmed(), now, Duration::from_millis(age_ms.into())));
+        self.unanswered = 0;
+    }
+
+    /// The fabric's summary and its age, unless it is too old to go by.
+    pub fn fabric(&self, now: Time) -> Option<(&Summary, Duration)> {
+        let (summary, came, age) = self.fabric.as_ref()?;
+        Some((summary, now - *came + *age)).filter(|(_, age)| *age < SUMMARY_LIFE)
+    }
+}

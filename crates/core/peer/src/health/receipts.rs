@@ -1,0 +1,244 @@
+//! Whether the other holders have what was lately written here.
+//!
+//! A write is done at two copies, and a holder that missed it does not know. So whoever has a write
+//! waits for receipts: a role's owner for its replicas' answers, and a chunk's holder for a word from
+//! the holder before it, round the ring. It asks for a receipt that is late, and then names the peer.
+
+use super::HealthMessage;
+use super::summary::{Cause, Finding};
+use crate::shelf::{Pos, Shelf};
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::vec::Vec;
+use arrayvec::ArrayVec;
+use selvedge_types::net::Lane;
+use selvedge_types::{Cx, Hash, PeerId, RoleId, SlotConfig, SlotId, Table};
+use serde::{Deserialize, Serialize};
+
+/// A receipt is asked for after this many looks, and its peer is named after that many.
+const ASK_AFTER: u32 = 3;
+const NAME_AFTER: u32 = 4;
+
+/// The most chunks that begin to be followed at one look. A faster stream is sampled.
+const CHUNKS_PER_LOOK: usize = 4096;
+
+/// The most chunks followed at once. By then, whoever lacks them has been named.
+const MOST_CHUNKS: usize = 8 * CHUNKS_PER_LOOK;
+
+/// The most late receipts that one peer is asked for at one look.
+const CHECKS_PER_LOOK: usize = 1024;
+
+/// Something that every member of a slot should have.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Write {
+    Chunk(Hash),
+    /// A role's log, up to this place.
+    Log(RoleId, Pos),
+}
+
+/// The receipts that one write still lacks.
+struct Awaited {
+    peers: ArrayVec<PeerId, 4>,
+    looks: u32,
+}
+
+/// A role that has been written lately.
+#[derive(Default)]
+struct Role {
+    /// How much of its log each other member has said that it has on disk.
+    has: ArrayVec<(PeerId, Pos), 4>,
+    /// The place that they are all to reach, and the looks since it was set.
+    goal: Option<(Pos, u32)>,
+    /// Whether the last look replaced a goal that was reached late.
+    is_renewed: bool,
+}
+
+#[derive(Default)]
+pub struct Receipts {
+    /// The chunks stored since the last look, and the receipts that came before they were followed.
+    stored: Vec<Hash>,
+    early: Vec<(PeerId, Hash)>,
+    chunks: Table<Hash, Awaited>,
+    roles: Table<RoleId, Role>,
+}
+
+/// What one look has to send and to report.
+#[derive(Default)]
+struct Late {
+    checks: BTreeMap<PeerId, Vec<Write>>,
+    slots: BTreeMap<(PeerId, Cause), BTreeSet<SlotId>>,
+}
+
+impl Late {
+    fn note(
+        &mut self,
+        (slot, config): (SlotId, &SlotConfig),
+        peer: PeerId,
+        write: Write,
+        looks: u32,
+    ) {
+        if looks >= NAME_AFTER && config.holders.contains(&peer) {
+            let cause = match write {
+                Write::Chunk(_) => Cause::Undelivered,
+                Write::Log(..) => Cause::RoleBehind,
+            };
+            self.slots.entry((peer, cause)).or_default().insert(slot);
+        }
+        if looks >= ASK_AFTER {
+            let checks = self.checks.entry(peer).or_default();
+            checks.extend((checks.len() < CHECKS_PER_LOOK).then_some(write));
+        }
+    }
+}
+
+impl Role {
+    fn note(&mut self, peer: PeerId, last: Pos) {
+        self.has.retain(|(other, _)| *other != peer);
+        if self.has.is_full() {
+            self.has.remove(0);
+        }
+        self.has.push((peer, last));
+    }
+
+    fn has(&self, peer: PeerId, goal: Pos) -> bool {
+        self.has.iter().any(|&(other, last)| other == peer && last >= goal)
+    }
+}
+
+impl Receipts {
+    /// A writer's chunk is durable here, unless the disk refused it.
+    pub fn on_stored(&mut self, hash: Hash) {
+        self.stored.extend((self.stored.len() < CHUNKS_PER_LOOK).then_some(hash));
+    }
+
+    /// A replica has told this peer, as the role's owner, what it has on disk.
+    pub fn on_state(&mut self, from: PeerId, role: &RoleId, last: Pos) {
+        match self.roles.get_mut(role) {
+            Some(followed) => followed.note(from, last),
+            None => self.roles.entry(role.clone()).or_default().note(from, last),
+        }
+    }
+
+    pub fn on_have(&mut self, from: PeerId, writes: Vec<Write>) {
+        for write in writes {
+            match write {
+                Write::Chunk(hash) => match self.chunks.get_mut(&hash) {
+                    Some(awaited) => awaited.peers.retain(|peer| *peer != from),
+                    None if self.early.len() < MOST_CHUNKS => self.early.push((from, hash)),
+                    None => {}
+                },
+                Write::Log(role, last) => {
+                    self.roles.get_mut(&role).into_iter().for_each(|it| it.note(from, last))
+                }
+            }
+        }
+    }
+
+    /// Sends the receipts that are due, asks for those that are late, and names who owes them.
+    pub fn look(
+        &mut self,
+        cx: &mut Cx,
+        shelf: &Shelf,
+        me: PeerId,
+    ) -> impl Iterator<Item = Finding> + use<> {
+        self.follow_stored(cx, shelf, me);
+        let mut late = Late::default();
+        self.look_at_chunks(shelf, &mut late);
+        self.look_at_roles(shelf, me, &mut late);
+        for (peer, writes) in late.checks {
+            cx.mark("health-asks-for-receipt");
+            shelf.send(cx, peer, Lane::Data, &HealthMessage::Check(writes));
+        }
+        if cx.bug("health-trusts-third-chunk") {
+            late.slots.retain(|&(_, cause), _| cause != Cause::Undelivered);
+        } else if cx.bug("health-trusts-third-log") {
+            late.slots.retain(|&(_, cause), _| cause != Cause::RoleBehind);
+        }
+        let slots = late.slots.into_iter();
+        slots.map(|((peer, cause), slots)| Finding { peer, cause, slots: slots.len() as u32 })
+    }
+
+    fn follow_stored(&mut self, cx: &mut Cx, shelf: &Shelf, me: PeerId) {
+        let mut receipts = BTreeMap::<PeerId, Vec<Write>>::new();
+        for hash in core::mem::take(&mut self.stored).into_iter().filter(|hash| shelf.holds(hash)) {
+            let Some(held) = shelf.slots.get(hash.slot(shelf.view.slot_count())) else { continue };
+            let up = &held.config.up;
+            let Some(place) = up.iter().position(|&peer| peer == me) else { continue };
+            // Two neighbours may both miss a write that a slot of four members took.
+            let reach = if up.len() > 3 { 2 } else { (up.len() - 1).min(1) };
+            let round = |step: usize| up[(place + step) % up.len()];
+            for step in 1..=reach {
+                receipts.entry(round(step)).or_default().push(Write::Chunk(hash));
+            }
+            if self.chunks.len() < MOST_CHUNKS {
+                let peers = (1..=reach).map(|step| round(up.len() - step)).collect();
+                self.chunks.entry(hash).or_insert(Awaited { peers, looks: 0 });
+            }
+        }
+        for (from, hash) in core::mem::take(&mut self.early) {
+            self.chunks.get_mut(&hash).into_iter().for_each(|it| it.peers.retain(|p| *p != from));
+        }
+        for (peer, writes) in receipts {
+            shelf.send(cx, peer, Lane::Data, &HealthMessage::Have(writes));
+        }
+    }
+
+    /// A member that goes down owes nothing more, since it counts as behind when it returns.
+    fn look_at_chunks(&mut self, shelf: &Shelf, late: &mut Late) {
+        self.chunks.retain(|hash, Awaited { peers, looks }| {
+            let slot = hash.slot(shelf.view.slot_count());
+            let held = (!peers.is_empty()).then(|| shelf.slots.get(slot)).flatten();
+            let Some(config) = held.map(|held| &held.config) else { return false };
+            peers.retain(|peer| config.up.contains(peer));
+            *looks = looks.saturating_add(1);
+            for &peer in &*peers {
+                late.note((slot, config), peer, Write::Chunk(*hash), *looks);
+            }
+            shelf.holds(hash)
+        });
+    }
+
+    fn look_at_roles(&mut self, shelf: &Shelf, me: PeerId, late: &mut Late) {
+        self.roles.retain(|name, role| {
+            let slot = shelf.slot_of(name);
+            let Some(config) = shelf.slots.get(slot).map(|held| &held.config) else { return false };
+            let lagging = |role: &Role, goal| -> ArrayVec<PeerId, 4> {
+                let others = config.up.iter().copied().filter(|&peer| peer != me);
+                others.filter(|&peer| !role.has(peer, goal)).collect()
+            };
+            let last = shelf.replicas.last_of(name);
+            let (goal, looks) = match role.goal {
+                Some((goal, looks)) if !lagging(role, goal).is_empty() => {
+                    (goal.min(last), looks.saturating_add(1))
+                }
+                // A replica that was late stays named until it reaches a goal within one look.
+                Some((_, looks)) if looks >= NAME_AFTER && !role.is_renewed => {
+                    role.is_renewed = true;
+                    (last, looks)
+                }
+                _ => (last, 1),
+            };
+            role.is_renewed &= role.goal.is_none_or(|(old, _)| old != goal);
+            role.goal = Some((goal, looks));
+            let lagging = lagging(role, goal);
+            for &peer in &lagging {
+                late.note((slot, config), peer, Write::Log(name.clone(), goal), looks);
+            }
+            !lagging.is_empty()
+        });
+    }
+}
+
+/// Says which of the writes this peer has, once that is on disk.
+pub fn answer(cx: &mut Cx, shelf: &mut Shelf, from: PeerId, mut writes: Vec<Write>) {
+    let mut lsn = Default::default();
+    writes.retain_mut(|write| match write {
+        Write::Chunk(hash) => shelf.holds(hash),
+        Write::Log(role, goal) => {
+            let replica = shelf.replicas.get(role).filter(|replica| replica.log.last() >= *goal);
+            replica.inspect(|it| (*goal, lsn) = (it.log.last(), it.lsn.max(lsn))).is_some()
+        }
+    });
+    if let Some(to) = shelf.view.endpoint(from).filter(|_| !writes.is_empty()) {
+        shelf.send_after(cx, lsn, to, &HealthMessage::Have(writes));
+    }
+}

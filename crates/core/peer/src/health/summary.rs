@@ -1,0 +1,127 @@
+//! What a set of peers has found, in a size that does not grow with the set.
+
+use alloc::vec::Vec;
+use selvedge_types::disk::DiskHealth;
+use selvedge_types::{PeerId, ViewVersion};
+use selvedge_view::View;
+use serde::{Deserialize, Serialize};
+
+/// The most findings that a summary lists.
+const MOST_FINDINGS: usize = 64;
+
+/// Why a peer's copies don't count, the gravest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// It was replaced without handing over, so its slots are incomplete.
+    NotHandedOver,
+    /// The view has it down.
+    Down,
+    /// Its disk's operations fail.
+    DiskFailing,
+    /// Its disk has no room for chunks.
+    DiskFull,
+    /// Its disk takes seconds over one write.
+    DiskStalled,
+    /// It was away or lost data, and does not have everything on disk again yet.
+    Refilling,
+    /// It knows of chunks whose bodies it lacks.
+    MissingBodies,
+    /// Its copy of a role's log is seconds behind the owner's.
+    RoleBehind,
+    /// It has not confirmed a chunk that another holder stored seconds ago.
+    Undelivered,
+    /// It is up, but has not said how its copies are.
+    Unreported,
+}
+
+/// One cause on one peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Finding {
+    pub cause: Cause,
+    pub peer: PeerId,
+    /// How many slots it concerns.
+    pub slots: u32,
+}
+
+/// The disks of some peers. One that peers share is counted for each of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Space {
+    /// The bytes that are free.
+    pub free: u64,
+    /// Their size.
+    pub total: u64,
+    /// The fewest bytes that one peer has free, and that peer.
+    pub least: Option<(u64, PeerId)>,
+}
+
+impl Space {
+    pub(super) fn of(peer: PeerId, disk: &DiskHealth) -> Space {
+        let least = (disk.total > 0).then_some((disk.free, peer));
+        Space { free: disk.free, total: disk.total, least }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// It says nothing of a process that a later view brought up.
+    pub view: ViewVersion,
+    pub findings: Vec<Finding>,
+    /// How many findings did not fit, and the slots that they concern.
+    pub unlisted: u32,
+    pub unlisted_slots: u32,
+    pub space: Space,
+}
+
+impl Summary {
+    pub fn new(
+        view: ViewVersion,
+        findings: impl Iterator<Item = Finding>,
+        space: Space,
+    ) -> Summary {
+        Summary { view, findings: findings.collect(), space, ..Summary::default() }.trimmed()
+    }
+
+    /// Adds what `report` says of `peers`. Those that it can't speak for are called unreported.
+    pub fn add(
+        &mut self,
+        view: &View,
+        peers: impl Iterator<Item = PeerId>,
+        report: Option<&Summary>,
+    ) {
+        let is_unreported = |&peer: &PeerId| {
+            let member = view.member(peer).filter(|member| member.is_up());
+            member.is_some_and(|member| report.is_none_or(|report| report.view < member.since))
+        };
+        let unreported = peers.filter(is_unreported);
+        self.findings.extend(unreported.map(|peer| Finding {
+            cause: Cause::Unreported,
+            peer,
+            slots: 0,
+        }));
+        let Some(report) = report else { return };
+        self.findings.extend(report.findings.iter().filter(|finding| view.is_up(finding.peer)));
+        self.unlisted = self.unlisted.saturating_add(report.unlisted);
+        self.unlisted_slots = self.unlisted_slots.saturating_add(report.unlisted_slots);
+        self.space = Space {
+            free: self.space.free.saturating_add(report.space.free),
+            total: self.space.total.saturating_add(report.space.total),
+            least: self.space.least.into_iter().chain(report.space.least).min(),
+        };
+    }
+
+    /// Joins the findings of one cause on one peer, and counts those that don't fit.
+    pub fn trimmed(mut self) -> Summary {
+        self.findings.sort_unstable();
+        self.findings.dedup_by(|next, kept| {
+            let is_same = (next.cause, next.peer) == (kept.cause, kept.peer);
+            kept.slots = kept.slots.saturating_add(if is_same { next.slots } else { 0 });
+            is_same
+        });
+        for finding in self.findings.drain(MOST_FINDINGS.min(self.findings.len())..) {
+            self.unlisted = self.unlisted.saturating_add(1);
+            self.unlisted_slots = self.unlisted_slots.saturating_add(finding.slots);
+        }
+        self
+    }
+}

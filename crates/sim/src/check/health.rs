@@ -1,0 +1,198 @@
+//! What peers tell operators about copies agrees with the disks.
+
+use super::chain::node_of;
+use super::{Checked, Promise};
+use crate::trace::seconds;
+use crate::world::{Life, Nanos, NodeId, SECOND, World};
+use selvedge_peer::{Cause, Condition, Pos, Trouble, Verdict};
+use selvedge_types::{Bytes, Hash, RoleId, SlotId};
+use selvedge_view::View;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// How often the disks are looked at.
+const GLANCE: Nanos = 2 * SECOND;
+
+/// How long a copy may be missing before every peer has to say so.
+const LIMIT: Nanos = 10 * SECOND;
+
+/// The most chunks, slots and verdicts looked at in one glance. The next goes on from there.
+const SAMPLE: usize = 128;
+const VERDICTS: usize = 8;
+
+/// What a holder may lack. The scrubber takes longer than the limit, so rot does not count.
+#[derive(Clone, Debug)]
+enum Lack {
+    Chunk(Hash, Bytes),
+    /// A role's log, up to a place that its owner had committed.
+    Log(RoleId, Pos),
+    /// A disk that can be read and written.
+    Disk,
+}
+
+#[derive(Default)]
+pub struct Health {
+    acknowledged: Vec<(Hash, Bytes)>,
+    /// One thing that each holder lacks, and since when.
+    lacking: BTreeMap<NodeId, (Lack, Nanos)>,
+    /// Who failed to name whom at the last glance. One that has just woken has had no time to hear.
+    silent: BTreeSet<(NodeId, NodeId)>,
+    glances: usize,
+    next: Nanos,
+}
+
+/// The next `count` of `items`, round and round.
+fn turn(glances: usize, items: usize, count: usize) -> impl Iterator<Item = usize> {
+    (0..count.min(items)).map(move |at| (glances * count + at) % items)
+}
+
+fn holders(view: &View, slot: SlotId) -> impl Iterator<Item = NodeId> {
+    view.slot(slot).holders.into_iter().map(|peer| node_of(view, peer))
+}
+
+impl Lack {
+    /// Whether `node` should have it and does not. It can't know of what only peers that are
+    /// down have, and those are named instead.
+    fn holds_for(&self, world: &World, view: &View, node: NodeId) -> bool {
+        let (disk, peer) = (&world.node(node).disk, |node| world.node(node).peer());
+        let is_up = |node| view.find(world.shared.names.of(node)).is_some_and(|it| view.is_up(it));
+        match self {
+            Lack::Chunk(hash, body) => {
+                let holders = || holders(view, hash.slot(view.slot_count()));
+                let has = |other| {
+                    let disk = &world.node(other).disk;
+                    peer(other).is_some_and(|it| it.holds(hash)) && disk.files.has_durably(body)
+                };
+                holders().any(|holder| holder == node)
+                    && !disk.rotten
+                    && !disk.files.has_durably(body)
+                    && holders().any(|other| has(other) && is_up(other))
+            }
+            Lack::Log(role, pos) => {
+                let holders = || holders(view, role.slot(view.slot_count()));
+                let has = |node| peer(node).map(|it| it.explain_role(role).last >= *pos);
+                holders().any(|holder| holder == node)
+                    && has(node) == Some(false)
+                    && holders().any(|other| has(other) == Some(true) && is_up(other))
+            }
+            Lack::Disk => disk.dead && view.find(world.shared.names.of(node)).is_some(),
+        }
+    }
+
+    fn slot(&self, view: &View) -> Option<SlotId> {
+        match self {
+            Lack::Chunk(hash, _) => Some(hash.slot(view.slot_count())),
+            Lack::Log(role, _) => Some(role.slot(view.slot_count())),
+            Lack::Disk => None,
+        }
+    }
+
+    fn describe(&self) -> String {
+        match self {
+            Lack::Chunk(hash, _) => format!("chunk {hash:?}"),
+            Lack::Log(role, pos) => format!("record {} of {role}", pos.index),
+            Lack::Disk => "a working disk".into(),
+        }
+    }
+}
+
+impl Health {
+    pub fn acknowledged(&mut self, hash: Hash, body: Bytes) {
+        self.acknowledged.push((hash, body));
+    }
+
+    pub fn is_due(&self, now: Nanos) -> bool {
+        now >= self.next
+    }
+
+    /// A holder that has lacked something for too long must be named, by whoever claims to know.
+    pub fn glance(&mut self, world: &World, view: &View) -> Checked {
+        (self.glances, self.next) = (self.glances + 1, world.now + GLANCE);
+        self.survey(world, view);
+        let before = std::mem::take(&mut self.silent);
+        let overdue = self.lacking.iter().filter(|(_, (_, since))| world.now - since >= LIMIT);
+        let overdue: Vec<_> = overdue.collect();
+        if overdue.is_empty() {
+            return Ok(());
+        }
+        let peers = world.shared.net.peers as usize;
+        let askers = turn(self.glances / 2, peers, VERDICTS).map(|node| node as NodeId);
+        for asker in askers.filter(|&node| world.shared.net.host(node).life == Life::Running) {
+            let Some(verdict) = verdict(world, asker) else { continue };
+            for &(&node, (lack, since)) in &overdue {
+                let (name, asker_name) =
+                    (world.shared.names.of(node), world.shared.names.of(asker));
+                let fellows = lack.slot(view).into_iter().flat_map(|slot| holders(view, slot));
+                let fellows: Vec<_> = fellows.map(|node| world.shared.names.of(node)).collect();
+                if !accounts_for(&verdict, name, &fellows)
+                    && self.silent.insert((asker, node))
+                    && before.contains(&(asker, node))
+                {
+                    let (now, since, lack) = (seconds(world.now), seconds(*since), lack.describe());
+                    let detail = format!(
+                        "at {now} s, {name} has lacked {lack} since {since} s, and {asker_name} \
+                         does not say so: {}, {:?}",
+                        verdict.text, verdict.troubles
+                    );
+                    return Err((Promise::Health, detail));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn survey(&mut self, world: &World, view: &View) {
+        self.lacking.retain(|&node, (lack, _)| lack.holds_for(world, view, node));
+        let mut consider = |node, lack: &Lack| {
+            if !self.lacking.contains_key(&node) && lack.holds_for(world, view, node) {
+                self.lacking.insert(node, (lack.clone(), world.now));
+            }
+        };
+        (0..world.shared.net.peers).for_each(|node| consider(node, &Lack::Disk));
+        for at in turn(self.glances, self.acknowledged.len(), SAMPLE) {
+            let (hash, body) = &self.acknowledged[at];
+            let lack = Lack::Chunk(*hash, body.clone());
+            holders(view, hash.slot(view.slot_count())).for_each(|node| consider(node, &lack));
+        }
+        for slot in turn(self.glances, view.slot_count() as usize, SAMPLE) {
+            let slot = SlotId(slot as u32);
+            for lack in view.declared_in(slot).filter_map(|role| committed(world, view, role)) {
+                holders(view, slot).for_each(|node| consider(node, &lack));
+            }
+        }
+    }
+}
+
+fn committed(world: &World, view: &View, role: RoleId) -> Option<Lack> {
+    let status = world.node(node_of(view, view.owner(&role)?)).peer()?.explain_role(&role);
+    Some(Lack::Log(role, Pos { generation: status.acting?, index: status.committed? }))
+}
+
+fn verdict(world: &World, node: NodeId) -> Option<Verdict> {
+    let node = world.node(node);
+    Some(node.peer()?.health(node.clock.read(world.now)))
+}
+
+/// Whether the verdict names the peer, or admits that it can't tell and does not say healthy. While
+/// a fellow holder comes and goes, the two may have had no chance to compare, so naming it will do.
+fn accounts_for(verdict: &Verdict, name: &str, fellows: &[&str]) -> bool {
+    let explains = |trouble: &Trouble| match trouble.cause {
+        _ if trouble.peer == name => true,
+        Cause::Refilling => fellows.contains(&trouble.peer.as_str()),
+        cause => cause == Cause::Unreported,
+    };
+    verdict.condition != Condition::Healthy
+        && (verdict.age_ms.is_none()
+            || verdict.unlisted > 0
+            || verdict.troubles.iter().any(explains))
+}
+
+/// Names a peer that does not call the fabric healthy, though it has been mended.
+pub fn false_alarm(world: &World, view: &View) -> Option<String> {
+    view.members().take(VERDICTS).find_map(|(peer, member)| {
+        let verdict = verdict(world, node_of(view, peer))?;
+        let Verdict { condition, text, troubles, .. } = verdict;
+        let is_disk = |it: &Trouble| matches!(it.cause, Cause::DiskFull | Cause::DiskFailing);
+        (condition != Condition::Healthy && !troubles.iter().any(is_disk))
+            .then(|| format!("{} says {text}: {troubles:?}", member.name))
+    })
+}
