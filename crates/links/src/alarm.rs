@@ -1,7 +1,7 @@
 //! The event loop's one timer.
 //!
 //! It is the kernel's and not tokio's, whose wheel wakes the process once more for each wait over
-//! 64 ms. Waking is most of what an idle peer costs.
+//! 64 ms. Waking is most of what an idle peer costs. It counts a suspend, as the core's clock does.
 
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
@@ -27,7 +27,7 @@ impl Alarm {
     #[expect(deprecated, reason = "it is sound for an `OwnedFd`, and its successor is unsafe")]
     pub fn new() -> io::Result<Alarm> {
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
-        let timer = timerfd_create(TimerfdClockId::Monotonic, flags)?;
+        let timer = timerfd_create(TimerfdClockId::Boottime, flags)?;
         Ok(Alarm { timer: AsyncFd::with_interest(timer, Interest::READABLE)?, set_for: None })
     }
 
@@ -41,7 +41,7 @@ impl Alarm {
         if until <= now {
             return Poll::Ready(());
         }
-        if self.set_for.is_none_or(|set| until < set || until > set + TOO_EARLY) {
+        if self.set_for.is_none_or(|set| until + SLACK < set || until > set + TOO_EARLY) {
             let wait = Timespec::try_from(until - now + SLACK).expect("an instant is a timespec");
             let once = Itimerspec { it_value: wait, it_interval: Timespec::default() };
             timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)

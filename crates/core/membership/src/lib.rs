@@ -75,7 +75,7 @@ pub enum Notice {
     View { view: Arc<View>, skipped: bool },
     /// Given once, just before the first view that lists this process.
     Admitted(Standing),
-    /// There is a newer proof of majority contact.
+    /// There is a newer proof of majority contact, or a newer confirmation of the view.
     Proof,
     /// A peer will soon be accused, unless some way to it is found.
     Unanswered(PeerId),

@@ -1,7 +1,7 @@
 //! This peer as an acceptor: it hears calls, and answers once its disk agrees.
 
 use crate::folder::Folder;
-use crate::paxos::{Acceptor, Call};
+use crate::paxos::{Acceptor, Call, Phase};
 use crate::wire::{Hop, MembershipMessage, Topic};
 use alloc::collections::VecDeque;
 use selvedge_store::Lsn;
@@ -55,6 +55,8 @@ impl Voter {
             let Some(lsn) = folder.record_vote(topic.version, &next) else {
                 return cx.mark("member-vote-withheld");
             };
+            assert!(lsn > self.saved_at, "each change of a vote has its own record");
+            assert!(next.promised() >= self.acceptor.promised(), "a promise is never taken back");
             (self.acceptor, self.saved_at) = (next, lsn);
         }
         let votes = self.acceptor.vote(&call, me, standing);
@@ -68,10 +70,17 @@ impl Voter {
         self.answers.push_back((self.saved_at, from, answer));
     }
 
-    /// Sends the answers whose grounds are on disk.
-    pub fn release(&mut self, cx: &mut Cx, durable: Lsn) {
+    /// Sends the answers whose grounds are on disk. True if one of them accepts a value.
+    pub fn release(&mut self, cx: &mut Cx, durable: Lsn) -> bool {
+        let mut accepts = false;
         while let Some((_, to, answer)) = self.answers.pop_front_if(|(lsn, ..)| *lsn <= durable) {
+            if let MembershipMessage::Vote { topic, votes }
+            | MembershipMessage::Tally { topic, votes } = &answer
+            {
+                accepts |= topic.phase == Phase::Accept && votes.count() > 0;
+            }
             answer.send(cx, to);
         }
+        accepts
     }
 }

@@ -88,9 +88,14 @@ impl Admission {
 
     pub fn admits(&self, ask: &Ask, priority: u16, unsent: usize) -> bool {
         match ask {
-            Ask::Get(_) | Ask::GetCached(_) if unsent > self.tuning.link_bytes => false,
+            Ask::Get(_) | Ask::GetCached(_) | Ask::Confirm(_)
+                if unsent > self.tuning.link_bytes =>
+            {
+                false
+            }
             Ask::Get(_)
             | Ask::GetCached(_)
+            | Ask::Confirm(_)
             | Ask::Put { .. }
             | Ask::Call { .. }
             | Ask::Query { .. } => priority >= self.bar(),

@@ -41,8 +41,6 @@ impl Caller {
 #[derive(Clone, Copy, Default)]
 pub struct Contact {
     pub majority: bool,
-    /// Whether that majority has a newer view.
-    pub behind: bool,
     /// When the newest complete proof began.
     pub proven_since: Option<Time>,
 }
@@ -150,7 +148,11 @@ impl Holding {
     pub fn on_request(&mut self, cx: &mut Cx, caller: Caller, ask: Ask, body: Bytes) {
         let Holding { shelf, serving, asks, contact, .. } = self;
         let (hash, result) = match ask {
-            Ask::Get(hash) => (hash, serving.get(cx, shelf, *contact, (caller, hash))),
+            Ask::Get(hash) => (hash, serving.get(cx, shelf, *contact, (caller, hash), Say::Absent)),
+            // The peer holds this back until its view is confirmed.
+            Ask::Confirm(hash) => {
+                (hash, serving.get(cx, shelf, *contact, (caller, hash), Say::StillAbsent))
+            }
             Ask::GetCached(hash) => {
                 (hash, serving.get_cached(cx, shelf, (asks, *contact), (caller, hash)))
             }

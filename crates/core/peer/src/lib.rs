@@ -67,6 +67,7 @@ pub fn planted() -> Vec<&'static str> {
         "level-from-any-one",
         "move-ready-before-copy",
         "put-ignores-fence",
+        "absent-on-old-proof",
         "write-without-majority",
         "witness-hides-seal",
         "health-counts-names",

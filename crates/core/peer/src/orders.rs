@@ -61,6 +61,16 @@ impl Orders {
     }
 }
 
+/// Whether `view` would answer `order` at once, where a later view might answer otherwise. A loss is
+/// declared when views are stuck, so that order never waits.
+pub fn rests_on_view(view: &View, order: &Order) -> bool {
+    match (order, view.has_order(order)) {
+        (Order::DeclareLost(_), _) | (Order::Remove(_), Ok(true)) => false,
+        (Order::DeclareRoles { kind, count: 1.. }, _) if !view.runs_kind(kind) => true,
+        (_, verdict) => verdict != Ok(false),
+    }
+}
+
 fn answer(cx: &mut Cx, view: &View, caller: Caller, order: &Order) -> bool {
     let say = match view.has_order(order) {
         Ok(false) => return false,

@@ -65,6 +65,7 @@ impl Serving {
         shelf: &mut Shelf,
         contact: Contact,
         (caller, hash): (Caller, Hash),
+        denial: Say,
     ) -> Result<(), Refusal> {
         match shelf.chunks.lookup(&hash) {
             Presence::Held if self.reads.is_full() || self.tickets.len() >= MAX_WAITING => {
@@ -84,15 +85,11 @@ impl Serving {
                 if !config.missing.is_empty() {
                     return Err(Refusal::Incomplete);
                 }
-                // Two holders cut off for longer than the grace time may have been replaced.
+                // The caller would ask for a confirmation in vain.
                 if !contact.majority {
                     return Err(Refusal::NoMajority);
                 }
-                // Once the cut heals, the proof may come before the views that say so.
-                if contact.behind {
-                    return Err(Refusal::CatchingUp);
-                }
-                caller.answer(cx, config.epoch, Say::Absent);
+                caller.answer(cx, config.epoch, denial);
                 Ok(())
             }
         }
@@ -118,7 +115,7 @@ impl Serving {
         if let Some(bytes) = self.cache.get(&hash) {
             send_chunk(cx, caller, bytes);
         } else if shelf.holds(&hash) {
-            return self.get(cx, shelf, contact, (caller, hash));
+            return self.get(cx, shelf, contact, (caller, hash), Say::Absent);
         } else if self.waiting_readers >= MAX_WAITING {
             return Err(BUSY);
         } else {

@@ -80,6 +80,8 @@ pub enum Ask {
     Ping,
     /// For any peer: `Report`, at once.
     Inspect(Topic),
+    /// For a holder, once a quorum has said `Absent`: like `Get`, but `StillAbsent` in place of that.
+    Confirm(Hash),
 }
 
 /// To a caller.
@@ -99,7 +101,7 @@ pub struct Answer {
 pub enum Say {
     /// The frame's body is the chunk. The caller checks it.
     Chunk,
-    /// A trusted holder lacks the chunk. A quorum of these proves that it is absent.
+    /// A trusted holder lacks the chunk. A quorum of these shows that their epoch has none.
     Absent,
     /// The chunk is on this holder's disk.
     Stored,
@@ -120,6 +122,8 @@ pub enum Say {
     Refused(Refusal),
     /// The frame's body is JSON.
     Report,
+    /// As `Absent`, and no later epoch was decided before the request arrived.
+    StillAbsent,
 }
 
 /// Why a peer did nothing.

@@ -56,6 +56,7 @@ impl SlotConfig {
     /// Whether the up members for which `answered` holds are a majority of the holders and,
     /// during a move, of the next holders too. All answers must be from this epoch.
     pub fn is_quorum(&self, answered: impl Fn(PeerId) -> bool) -> bool {
+        self.assert_sound();
         let majority = |set: &Holders| {
             let count = set.iter().filter(|&peer| self.up.contains(peer) && answered(*peer));
             count.count() * 2 > set.len()
@@ -66,6 +67,7 @@ impl SlotConfig {
     /// Whether the answers of holders, `None` for silence, must between them contain every write
     /// that was ever acknowledged: the silent, with any one doubted holder, are no majority.
     pub fn is_enough(&self, answer: impl Fn(PeerId) -> Option<Standing>) -> bool {
+        self.assert_sound();
         let count = |standing| {
             let standings = self.holders.iter().map(|&peer| answer(peer));
             standings.filter(|answer| answer.unwrap_or(Standing::Blank) == standing).count()
@@ -73,5 +75,12 @@ impl SlotConfig {
         // A sole holder has nothing to be compared with, so its disk is the truth.
         let doubted = count(Standing::Doubted).min(1).min(self.holders.len().saturating_sub(1));
         (count(Standing::Blank) + doubted) * 2 <= self.holders.len()
+    }
+
+    /// Quorums meet only if nobody counts twice, and a move brings one holder at a time.
+    fn assert_sound(&self) {
+        let is_set = |set: &Holders| (1..set.len()).all(|at| !set[..at].contains(&set[at]));
+        assert!(is_set(&self.holders) && self.next.iter().all(is_set), "a holder is named twice");
+        assert!(self.members().count() <= self.holders.len() + 1, "a move adds one holder at most");
     }
 }

@@ -6,6 +6,8 @@
 //!
 //! Verdicts only decide when to act, so a wrong one costs time and never a right answer. Proofs
 //! bound how long a minority goes on acknowledging writes, so their ages only ever err old.
+//! A *confirmation* is a proof that rests on the order of messages alone, for answers that must
+//! be right whatever the clocks do.
 #![no_std]
 
 extern crate alloc;
@@ -15,6 +17,7 @@ mod detect;
 mod message;
 mod post;
 mod rush;
+mod sleep;
 mod strain;
 mod tuning;
 mod watch;
@@ -24,4 +27,5 @@ pub use tuning::Tuning;
 pub use watch::{Notice, Watch};
 
 /// The bugs that a build with the `planted` feature can switch on.
-pub const PLANTED: &[&str] = &["watch-proof-from-arrival", "watch-count-twice", "watch-no-lapse"];
+pub const PLANTED: &[&str] =
+    &["watch-proof-from-arrival", "watch-count-twice", "watch-no-lapse", "watch-misses-sleep"];

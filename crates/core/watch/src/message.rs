@@ -35,20 +35,31 @@ pub enum WatchMessage {
     Beat,
     /// Asks for a `Pong`. It is no sign of life, since its sender may be deaf.
     Ping(Stamp),
-    /// Answers a `Ping`.
-    Pong(Stamp),
+    /// Answers a `Ping`. With `has_voted`, the sender has voted for a view that it has not adopted.
+    Pong { stamp: Stamp, has_voted: bool },
     /// Asks a relay for a proof with a lead of at most `max_lead`.
     Prove { stamp: Stamp, max_lead: Duration },
     /// Asks any peer for such a proof, when it has one. It does no work to get one.
     Borrow { stamp: Stamp, max_lead: Duration },
     /// More than half of `roster` answered a challenge.
-    Proven { stamp: Stamp, lead: Duration, roster: Roster, newest: ViewVersion },
+    Proven { stamp: Stamp, lead: Duration, roster: Roster },
+    /// Asks a relay for a proof of which every answer is given after this question arrives.
+    Confirm(Stamp),
+    /// More than half of `roster` have since said that they have voted for no view after `newest`.
+    Confirmed { stamp: Stamp, roster: Roster, newest: ViewVersion },
     /// The relay is running, but has no such proof yet.
     Unproven,
     /// Asks a relay who in its group answers.
     Count { stamp: Stamp, max_lead: Duration },
     /// These peers answered. More may follow. Names, unlike sums, can't be counted twice.
-    Counted { stamp: Stamp, lead: Duration, peers: Vec<PeerId>, newest: ViewVersion },
+    /// Those of them in `ahead` have voted for the view after `newest`.
+    Counted {
+        stamp: Stamp,
+        lead: Duration,
+        peers: Vec<PeerId>,
+        newest: ViewVersion,
+        ahead: Vec<PeerId>,
+    },
     /// To a judge: the sender can't reach these peers, each up since that version.
     Accuse(Vec<(PeerId, ViewVersion, Cause)>),
     /// To a judge: the sender can't reach the peers that this view lists as up in the site.

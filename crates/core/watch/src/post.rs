@@ -19,8 +19,10 @@ pub(crate) struct Post {
     pub tuning: Tuning,
     pub strain: Strain,
     pub rush: Option<Rush>,
-    /// The newest view that any peer it has heard from, or heard of in a count, had.
+    /// The newest view that it has, or that any peer it has heard from or heard of in a count had.
     pub newest: ViewVersion,
+    /// The newest version that this process has voted for.
+    pub voted: ViewVersion,
     /// Messages to itself, so that a peer can be its own relay or judge with no special case.
     pub loopback: VecDeque<WatchMessage>,
     /// Hides the clock in stamps, so that an answer to an earlier process proves nothing.
@@ -29,10 +31,10 @@ pub(crate) struct Post {
 
 impl Post {
     pub fn new(cx: &mut Cx, view: Arc<View>, me: PeerId, tuning: Tuning) -> Post {
-        let (strain, newest, loopback) = Default::default();
+        let (strain, newest, voted, loopback) = Default::default();
         let rush =
             Rush::on_admission(cx.now, &view, me).filter(|_| view.groups().len() > FEW_GROUPS);
-        Post { view, me, tuning, strain, rush, newest, loopback, salt: cx.rng.u64() }
+        Post { view, me, tuning, strain, rush, newest, voted, loopback, salt: cx.rng.u64() }
     }
 
     /// What overload may add to an exchange.
@@ -53,6 +55,11 @@ impl Post {
     /// The least time between a relay's polls, or its rounds.
     pub fn spacing(&self) -> Duration {
         self.tuning.spacing + self.strain.lag()
+    }
+
+    /// Makes every stamp so far unreadable, so that answers to earlier questions prove nothing.
+    pub fn void_stamps(&mut self, cx: &mut Cx) {
+        self.salt = cx.rng.u64();
     }
 
     pub fn stamp(&self, time: Time) -> Stamp {

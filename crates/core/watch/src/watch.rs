@@ -1,14 +1,15 @@
 //! The state machine, which routes each input to the parts that it concerns.
 
-use crate::contact::{Desk, Holder, Poller, Prover, Question};
+use crate::contact::{Confirmer, Desk, Grade, Holder, Poller, Prover, Question};
 use crate::detect::{Duties, Judge, Observer, Parole, Sentry, judges};
 use crate::post::{Post, group};
+use crate::sleep::Sleep;
 use crate::strain::Strain;
 use crate::{Tuning, WatchMessage};
 use alloc::{boxed::Box, collections::BTreeSet, sync::Arc, vec::Vec};
 use core::mem;
 use selvedge_types::net::{Endpoint, Envelope, LinkEvent, WireError};
-use selvedge_types::{Cx, Duration, Incarnation, PeerId, SiteId, Time};
+use selvedge_types::{Cx, Duration, Incarnation, PeerId, SiteId, Time, ViewVersion};
 use selvedge_view::{Cause, View};
 
 /// A timer that fires this late shows that the process was stalled.
@@ -25,8 +26,10 @@ pub enum Notice {
         /// The evidence.
         cause: Cause,
     },
-    /// [`Watch::proven_since`] has a new proof.
+    /// [`Watch::proven_since`] or [`Watch::current_at`] has moved on.
     Proof,
+    /// Confirmations have long waited for the next view, which peers have voted for.
+    Undecided,
     /// This peer will soon be accused, unless some way to it is found.
     Unanswered(PeerId),
 }
@@ -48,6 +51,10 @@ struct Listed {
     prover: Prover,
     poller: Poller,
     desk: Desk,
+    confirmer: Confirmer,
+    /// The prover and the desk for others' confirmations.
+    notary: (Prover, Desk),
+    sleep: Sleep,
     observer: Observer,
     parole: Parole,
     sentries: Vec<Sentry>,
@@ -90,8 +97,9 @@ impl Watch {
     ) -> Result<(), WireError> {
         let message = envelope.message()?;
         if let (Some(listed), Some(peer)) = (&mut self.listed, envelope.sender.peer) {
-            listed.post.newest = listed.post.newest.max(envelope.sender.view);
-            listed.step(cx, |listed, cx| listed.on_message(cx, from, peer, message));
+            let sender = (peer, envelope.sender.view);
+            listed.post.newest = listed.post.newest.max(sender.1);
+            listed.step(cx, |listed, cx| listed.on_message(cx, from, sender, message));
         }
         Ok(())
     }
@@ -114,6 +122,33 @@ impl Watch {
     pub fn want_proof(&mut self, cx: &mut Cx) {
         if let Some(listed) = &mut self.listed {
             listed.step(cx, |listed, cx| listed.holder.want(&listed.post, cx.now));
+        }
+    }
+
+    /// Asks that [`Watch::current_at`] reach `moment`, which has passed.
+    pub fn confirm(&mut self, cx: &mut Cx, moment: Time) {
+        if let Some(listed) = &mut self.listed {
+            listed.step(cx, |listed, cx| listed.confirmer.want(cx.now, moment));
+        }
+    }
+
+    /// Notes that this process has voted for `version`. Call it before the next input.
+    pub fn on_vote(&mut self, version: ViewVersion) {
+        if let Some(Listed { post, .. }) = self.listed.as_deref_mut() {
+            assert_eq!(version.0 - 1, post.view.version().0, "a peer votes on the next view only");
+            post.voted = version;
+        }
+    }
+
+    /// Voids all proofs if the wall clock shows a sleep that the monotonic clock has missed. Call it
+    /// before each input.
+    pub fn check_clocks(&mut self, cx: &mut Cx) {
+        if let Some(listed) = &mut self.listed
+            && listed.sleep.has_ended(cx)
+            && !cx.bug("watch-misses-sleep")
+        {
+            cx.mark("watch-slept");
+            listed.step(cx, Listed::void_proofs);
         }
     }
 
@@ -147,7 +182,10 @@ impl Watch {
     pub fn poll(&mut self) -> Option<Notice> {
         let listed = self.listed.as_mut()?;
         let notice = listed.judge.poll().or_else(|| listed.observer.poll().map(Notice::Unanswered));
-        notice.or_else(|| mem::take(&mut listed.new_proof).then_some(Notice::Proof))
+        let notice = notice.or_else(|| mem::take(&mut listed.new_proof).then_some(Notice::Proof));
+        notice.or_else(|| {
+            mem::take(&mut listed.notary.0.awaits_decision).then_some(Notice::Undecided)
+        })
     }
 
     /// What this machine's overload may add to an exchange with another peer.
@@ -160,9 +198,10 @@ impl Watch {
         self.listed.as_ref().is_some_and(|listed| listed.holder.has_majority(now))
     }
 
-    /// Whether a peer that was counted, or any other, has a newer view than this one.
-    pub fn is_behind(&self) -> bool {
-        self.listed.as_ref().is_some_and(|listed| listed.post.view.version() < listed.post.newest)
+    /// The latest moment before which no view newer than this peer's was decided. It is right
+    /// whatever any clock does.
+    pub fn current_at(&self) -> Option<Time> {
+        self.listed.as_ref()?.confirmer.current_at()
     }
 
     /// When the newest complete proof began.
@@ -189,6 +228,9 @@ impl Listed {
             prover: Prover::default(),
             poller: Poller::default(),
             desk: Desk::default(),
+            confirmer: Confirmer::default(),
+            notary: (Prover::default(), Desk::of(Grade::Confirmation)),
+            sleep: Sleep::default(),
             observer: Observer::default(),
             parole: Parole::default(),
             sentries: Vec::new(),
@@ -215,24 +257,39 @@ impl Listed {
             self.observer.discount(cx.now, span);
             self.holder.discount(cx.now, span);
             self.prover.discount(cx.now, span);
+            self.confirmer.discount(cx.now, span);
+            self.notary.0.discount(cx.now, span);
             self.sentries.iter_mut().for_each(|sentry| sentry.discount(span));
         }
         input(self, cx);
         while let Some(message) = self.post.loopback.pop_front() {
             if let Some(from) = self.post.view.endpoint(self.post.me) {
-                self.on_message(cx, from, self.post.me, message);
+                self.on_message(cx, from, (self.post.me, self.post.view.version()), message);
             }
         }
         let proofs = self.holder.deadline().min(self.prover.deadline()).min(self.poller.deadline());
+        let proofs = proofs.min(self.confirmer.deadline()).min(self.notary.0.deadline());
         let others = proofs.min(self.observer.deadline()).min(self.warm.1);
         self.deadline =
             self.sentries.iter().map(Sentry::deadline).fold(others, Time::min).max(cx.now);
         self.is_waiting = self.deadline > cx.now;
     }
 
+    /// Forgets all evidence whose age this peer's clock would understate.
+    fn void_proofs(&mut self, cx: &mut Cx) {
+        self.post.void_stamps(cx);
+        self.holder.void(cx.now);
+        (self.prover, self.poller, self.desk) = Default::default();
+    }
+
     fn on_view(&mut self, cx: &mut Cx, view: Arc<View>) {
         let post = &mut self.post;
         let old = mem::replace(&mut post.view, view);
+        assert!(old.version() <= post.view.version(), "views never go back");
+        post.newest = post.newest.max(post.view.version());
+        self.new_proof |= self.confirmer.on_view(post, &old, cx.now);
+        self.notary.1.on_view(post);
+        self.notary.0.on_view(cx, post, &mut self.notary.1, &old);
         self.desk.on_view(post);
         self.prover.on_view(cx, post, &mut self.desk, &old);
         let duties = Duties::of(post);
@@ -277,18 +334,29 @@ impl Listed {
         }
     }
 
-    fn on_message(&mut self, cx: &mut Cx, from: Endpoint, peer: PeerId, message: WatchMessage) {
+    fn on_message(
+        &mut self,
+        cx: &mut Cx,
+        from: Endpoint,
+        (peer, view): (PeerId, ViewVersion),
+        message: WatchMessage,
+    ) {
         let (post, now) = (&mut self.post, cx.now);
         let question = |stamp, max_lead| Question { from, peer, stamp, arrived: now, max_lead };
         match message {
             WatchMessage::Beat => self.observer.on_life(peer, now),
-            WatchMessage::Ping(stamp) => post.reply(cx, from, WatchMessage::Pong(stamp)),
-            WatchMessage::Pong(stamp) => {
+            WatchMessage::Ping(stamp) => {
+                let has_voted = post.voted > post.view.version() && !cx.bug("watch-hides-vote");
+                post.reply(cx, from, WatchMessage::Pong { stamp, has_voted });
+            }
+            WatchMessage::Pong { stamp, has_voted } => {
+                let vote = (peer, voted(view, has_voted));
                 let Some(asked) = post.read(stamp, now) else { return };
                 post.rush.iter_mut().for_each(|rush| rush.on_answer(now - asked));
                 self.observer.on_pong(peer, now);
-                self.poller.on_pong(cx, post, peer, asked);
-                self.prover.on_pong(cx, post, &mut self.desk, peer, asked);
+                self.poller.on_pong(cx, post, vote, asked);
+                self.prover.on_pong(cx, post, &mut self.desk, vote, asked);
+                self.notary.0.on_pong(cx, post, &mut self.notary.1, vote, asked);
                 for sentry in &mut self.sentries {
                     if post.view.member(peer).is_some_and(|member| member.site == sentry.site) {
                         sentry.on_pong(peer, asked, now);
@@ -301,22 +369,40 @@ impl Listed {
             WatchMessage::Borrow { stamp, max_lead } => {
                 self.desk.take(cx, post, question(stamp, max_lead));
             }
-            WatchMessage::Proven { stamp, lead, roster, newest } => {
-                post.newest = post.newest.max(newest);
+            WatchMessage::Proven { stamp, lead, roster } => {
                 let Some(asked) = post.read(stamp, now) else { return };
                 let had_majority = self.holder.has_majority(now);
                 if self.holder.on_proven(cx, post, &mut self.desk, peer, (asked, lead), roster) {
                     self.on_proof(cx, had_majority);
                 }
             }
+            WatchMessage::Confirm(stamp) => {
+                let (prover, desk) = &mut self.notary;
+                prover.on_prove(cx, post, desk, question(stamp, Duration::ZERO));
+            }
+            WatchMessage::Confirmed { stamp, roster, newest } => {
+                let Some(asked) = post.read(stamp, now) else { return };
+                self.new_proof |=
+                    self.confirmer.on_confirmed(now, post, (peer, asked), (roster, newest));
+            }
             WatchMessage::Unproven => self.holder.on_unproven(now, peer),
             WatchMessage::Count { stamp, max_lead } => {
                 self.poller.on_count(cx, post, question(stamp, max_lead));
             }
-            WatchMessage::Counted { stamp, lead, peers, newest } => {
+            WatchMessage::Counted { stamp, lead, peers, newest, ahead } => {
                 post.newest = post.newest.max(newest);
                 let Some(asked) = post.read(stamp, now) else { return };
-                self.prover.on_counted(cx, post, &mut self.desk, peer, (asked, lead), &peers);
+                let ahead = BTreeSet::from_iter(ahead);
+                let votes = || peers.iter().map(|&it| (it, voted(newest, ahead.contains(&it))));
+                self.prover.on_counted(cx, post, &mut self.desk, peer, (asked, lead), votes());
+                self.notary.0.on_counted(
+                    cx,
+                    post,
+                    &mut self.notary.1,
+                    peer,
+                    (asked, lead),
+                    votes(),
+                );
             }
             WatchMessage::Accuse(accused) => {
                 let is_last = self.observer.is_last(post);
@@ -355,6 +441,8 @@ impl Listed {
         }
         self.holder.tick(cx, post, self.observer.neighbours());
         self.prover.tick(cx, post, &mut self.desk, self.holder.lenience(post));
+        self.confirmer.tick(cx, post, self.holder.has_majority(cx.now));
+        self.notary.0.tick(cx, post, &mut self.notary.1, self.holder.lenience(post));
         self.poller.tick(cx, post);
         self.observer.tick(cx, post, self.holder.has_majority(cx.now));
         if self.warm.1 <= cx.now {
@@ -367,4 +455,9 @@ impl Listed {
             );
         }
     }
+}
+
+/// The newest version that a peer with `view` can have helped to decide.
+fn voted(view: ViewVersion, has_voted: bool) -> ViewVersion {
+    ViewVersion(view.0.saturating_add(has_voted.into()))
 }

@@ -107,7 +107,11 @@ impl Stage {
                 *wanted = disk.max(*wanted);
             }
             Action::Join { peer, .. } => self.fleet.start(peer)?,
-            Action::Repaired(_) => {}
+            // A live peer's clock counts a suspend, which is therefore the pause that came before.
+            Action::Repaired(_) | Action::Sleep { is_frozen: false, .. } => {}
+            Action::Sleep { .. } => {
+                anyhow::bail!("only `sim` can stop a peer's clocks for a freeze")
+            }
             Action::CopyDisks => {
                 let folder = &self.fleet.folder;
                 for (peer, machine) in self.machines.iter_mut().enumerate() {

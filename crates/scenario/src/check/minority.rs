@@ -2,7 +2,7 @@
 
 use super::{Promise, Seen, Spans, Verdict, before, evidence::Case};
 use crate::faults::{Conditions, Machine, Process};
-use crate::{Action, Cut, End, Kind, Place, peer_name, site_name};
+use crate::{Action, Cut, End, Kind, Place, Timeline, peer_name, site_name};
 use selvedge_types::{Duration, Time, ViewVersion};
 use std::cell::OnceCell;
 
@@ -17,7 +17,7 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
     });
     for (at, cut) in whole_cuts {
         let heal = evidence.timeline.iter().find(|(_, action)| *action == Action::Heal(cut.id));
-        let from = at + evidence.fault_lag + evidence.clock_error;
+        let from = thawed(&evidence.timeline, at + evidence.fault_lag + evidence.clock_error);
         let to = before(heal.map_or(Time::NEVER, |(at, _)| *at), evidence.clock_error);
         let is_minority = minority_test(case, cut, to);
         let slowed = OnceCell::new();
@@ -62,6 +62,21 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
             }
         }
     }
+}
+
+/// When the window of a cut at `from` begins. A peer whose clocks all stood still before it had
+/// passed still takes its proof for young, so the window begins again when that peer wakes.
+fn thawed(timeline: &Timeline, mut from: Time) -> Time {
+    for (index, (at, action)) in timeline.iter().enumerate() {
+        if let Action::Sleep { peer, is_frozen: true } = *action
+            && *at <= from + WINDOW
+        {
+            let ends = [Action::Resume(peer), Action::Kill(peer), Action::PowerLoss(peer)];
+            let end = timeline[index..].iter().find(|(_, action)| ends.contains(action));
+            from = from.max(end.map_or(from, |(at, _)| *at));
+        }
+    }
+    from
 }
 
 /// Tells whether a place is on a side that has at most half of the roster until `to`, whichever

@@ -95,6 +95,7 @@ impl Conditions {
             }
             Action::Repaired(peer) => self.peers[peer].damaged = false,
             Action::CopyDisks
+            | Action::Sleep { .. }
             | Action::DeclareLost(_)
             | Action::Drain(_)
             | Action::Undrain(_)

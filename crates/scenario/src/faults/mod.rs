@@ -31,6 +31,12 @@ pub enum Action {
     Leave(usize),
     Pause(usize),
     Resume(usize),
+    /// The paused peer's machine sleeps until the peer resumes or ends. With `is_frozen`, none of
+    /// its clocks counts that time. Otherwise its wall clock does, and perhaps no other.
+    Sleep {
+        peer: usize,
+        is_frozen: bool,
+    },
     /// Starts the peer again; if it is still stopping, once it has stopped.
     Start {
         peer: usize,

@@ -227,6 +227,8 @@ pub enum FaultKind {
     PowerLoss,
     Stop,
     Pause,
+    Suspend,
+    Freeze,
     Partition,
     Lossy,
     SlowDisk,

@@ -57,6 +57,11 @@ impl Chunks {
         })
     }
 
+    /// The chunk that each slot acknowledged last.
+    pub fn newest(&self) -> impl Iterator<Item = Hash> {
+        self.acknowledged.values().filter_map(|chunks| Some(chunks.last()?.0))
+    }
+
     /// A move may end only when the next holders have every chunk acknowledged before it began.
     pub fn moved(&mut self, world: &World, before: &View, after: &View) -> Checked {
         self.check_moves(world, before, after)?;

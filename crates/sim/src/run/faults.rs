@@ -4,8 +4,12 @@ use super::Runner;
 use crate::world::{Cut, Files, Happening, Life, MILLISECOND, Nanos, NodeId, nanos};
 use selvedge_peer::Input;
 use selvedge_scenario::{Action, Amount, Disk, Impairment, Place};
-use selvedge_types::{Table, Time};
+use selvedge_types::operation::Operation;
+use selvedge_types::{OpId, Table, Time};
 use std::collections::BTreeSet;
+
+/// The most chunks that are read through a peer when it wakes.
+const READS: usize = 8;
 
 /// What faults have left to be done later.
 #[derive(Default)]
@@ -23,6 +27,8 @@ pub struct Aftermath {
     pub doubted: BTreeSet<usize>,
     pub leaving: BTreeSet<NodeId>,
     pub orders: u64,
+    /// Peers whose machines have gone to sleep since they last resumed.
+    pub sleepers: BTreeSet<NodeId>,
 }
 
 impl Runner<'_> {
@@ -43,7 +49,11 @@ impl Runner<'_> {
                 self.give(peer as NodeId, 0, Input::Leave);
             }
             Action::Pause(peer) => self.pause(peer as NodeId, true),
-            Action::Resume(peer) => self.pause(peer as NodeId, false),
+            Action::Resume(peer) => {
+                self.wake(peer as NodeId);
+                self.pause(peer as NodeId, false);
+            }
+            Action::Sleep { peer, is_frozen } => self.sleep(peer as NodeId, is_frozen),
             Action::Start { peer, disk } => self.restart(peer as NodeId, disk),
             Action::Join { peer, .. } => self.start(peer as NodeId),
             Action::CopyDisks => self.copy_disks(),
@@ -145,6 +155,33 @@ impl Runner<'_> {
             }
             node.schedule(local, shared);
         });
+    }
+
+    /// Half of the suspends show only on the wall clock, as when a hypervisor sets it afterwards.
+    fn sleep(&mut self, id: NodeId, is_frozen: bool) {
+        self.aftermath.sleepers.insert(id);
+        self.world.with(id, |node, local, _| {
+            if is_frozen || local.rng.one_in(2) {
+                node.clock.stop(local.now, is_frozen);
+            }
+        });
+    }
+
+    /// A client that stored a chunk has a view that is new enough to find it. So the newest chunks
+    /// of the slots that the sleeper believes to be its own are read through its old view.
+    fn wake(&mut self, id: NodeId) {
+        self.world.with(id, |node, local, _| node.clock.restart(local.now));
+        let view = self.world.node(id).peer().and_then(|peer| peer.view().cloned());
+        let Some(view) = view.filter(|_| self.aftermath.sleepers.remove(&id)) else { return };
+        let me = view.find(&selvedge_scenario::peer_name(id as usize));
+        let own = self.checkers.chunks.newest().filter(|hash| {
+            me.is_some_and(|me| view.slot(hash.slot(view.slot_count())).has_member(me))
+        });
+        for (turn, hash) in (0..).zip(Vec::from_iter(own.take(READS))) {
+            self.aftermath.orders += 1;
+            let (op, operation) = (OpId(self.aftermath.orders), Operation::Get(hash));
+            self.give(id, turn * 20 * MILLISECOND, Input::Submit { op, operation });
+        }
     }
 
     fn cut(&mut self, cut: &selvedge_scenario::Cut) {

@@ -49,6 +49,8 @@ pub fn add(rng: &mut Rng, scenario: &mut Scenario, settings: &mut Settings) {
             }
         }
         1 | 2 if (5..=20).contains(&peers) => plan.test_the_window(),
+        21 if (5..=20).contains(&peers) => plan.sleep_through_the_window(),
+        22 | 23 if (7..=20).contains(&peers) => plan.oversleep(),
         4 | 5 if (3..=5).contains(&peers) => plan.retire_among_the_unsettled(victim),
         _ => {}
     }
@@ -149,6 +151,8 @@ impl Plan<'_> {
 
     fn passing(&mut self, kind: FaultKind) {
         let who = self.who();
+        let kind =
+            if kind == Pause { self.rng.pick(&[Pause, Pause, Suspend, Freeze]) } else { kind };
         self.push(kind, who, |plan, fault| {
             fault.lasts = Some(plan.span());
             fault.amount = match kind {

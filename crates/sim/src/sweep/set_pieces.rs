@@ -98,6 +98,40 @@ impl Plan<'_> {
         }
     }
 
+    /// Two holders of a slot sleep past the grace time, while it is refilled and takes chunks. They
+    /// wake behind a cut, or just as it heals.
+    pub fn oversleep(&mut self) {
+        let fabric = &mut self.scenario.fabric;
+        (fabric.slots, fabric.grace) = (fabric.slots.min(Some(8)), Some(ms(500)));
+        let kind = self.rng.pick(&[Suspend, Freeze, Freeze]);
+        let asleep = 10_000 + self.rng.below(3000);
+        self.sleep_behind_a_cut(kind, Who::Holders(2), asleep);
+    }
+
+    /// A minority that holds whole quorums is suspended, and its clients go on writing to it.
+    pub fn sleep_through_the_window(&mut self) {
+        let fabric = &mut self.scenario.fabric;
+        (fabric.sites, fabric.largest_site) = (2, Some(fabric.peers / 2 + 1));
+        fabric.slots = fabric.slots.max(Some(16));
+        let asleep = 1000 + self.rng.below(5000);
+        self.sleep_behind_a_cut(Suspend, Who::Site(1), asleep);
+    }
+
+    fn sleep_behind_a_cut(&mut self, kind: FaultKind, who: Who, asleep: u64) {
+        self.focus(
+            ms(asleep + 6000),
+            Mix { chunk_put: 1.0, role_write: 0.25, ..Mix::default() },
+            40.0,
+        );
+        let at = ms(500 + self.rng.below(1500));
+        for (kind, lasts) in
+            [(kind, asleep), (Partition, asleep + self.rng.pick(&[0, 100, 4000, 4000]))]
+        {
+            let lasts = Some(ms(lasts).into());
+            self.scenario.faults.push(Fault { lasts, ..Fault::new(at, kind, who) });
+        }
+    }
+
     /// A write reaches two holders. One of them comes back without it, and the other goes away
     /// while the first is fetching it, in a fabric that is quick to replace those who are away.
     /// Returns whether there is an operator.

@@ -13,6 +13,7 @@ use super::{Shared, panics};
 use crate::check::Promise;
 use selvedge_peer::{Input, Peer, Pressure};
 use selvedge_types::net::{Access, LinkEvent};
+use selvedge_types::operation::Done;
 use selvedge_types::{Event, Now, Outputs};
 
 /// The most inputs between two flushes.
@@ -96,6 +97,7 @@ impl Node {
     /// Ends the process. Without power, its links are not closed and its page cache is lost.
     pub fn halt(&mut self, local: &mut Local, shared: &Shared, has_power: bool) {
         self.disk.abandon(&mut local.rng);
+        self.clock.restart(local.now);
         let process = self.process.take();
         if !has_power {
             self.disk.files.lose_power(&mut local.rng, shared.settings.reordered_writes);
@@ -371,7 +373,11 @@ impl Node {
         for (op, effect) in out.outside.drain(..) {
             local.see(id, Seen::Outside(op, Box::new(effect)));
         }
-        // Only the operator submits to a peer, and watches the views instead of the outcome.
+        // A peer is asked only for orders, which show in the views, and for acknowledged chunks.
+        if id < shared.net.peers && out.outcomes.iter().any(|(_, it)| *it == Ok(Done::Absent)) {
+            let detail = "called an acknowledged chunk absent after it had slept".into();
+            local.see(id, Seen::Broken(Promise::Durability, detail));
+        }
         local.outcomes.extend(out.outcomes.drain(..).filter(|_| id >= shared.net.peers));
         local.out = out;
 

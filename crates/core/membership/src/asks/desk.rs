@@ -28,6 +28,7 @@ enum Key {
     Yield(PeerId, SlotId),
     Order(Bytes),
     FirstAdmit(SmolStr),
+    Conclude,
     MoveReady(PeerId, SlotId),
 }
 
@@ -38,6 +39,7 @@ impl Key {
                 Some(_) => Key::Readmit(applicant.name.clone()),
                 None => Key::FirstAdmit(applicant.name.clone()),
             },
+            Ask::Conclude(_) => Key::Conclude,
             Ask::Down { peer, .. } => Key::Down(peer),
             Ask::Up { peer, .. } => Key::Up(peer),
             Ask::Wish { peer, ref wish, .. } => match *wish {

@@ -39,6 +39,9 @@ pub enum Ask {
     Up { peer: PeerId, incarnation: Incarnation },
     /// A wish of this process.
     Wish { peer: PeerId, incarnation: Incarnation, wish: Wish },
+    /// Decide this version, even with no edit. A ballot that was given up has left votes for it, and
+    /// until then nobody can confirm that the present view is the newest.
+    Conclude(Incarnation),
 }
 
 /// An ask, with the view that it was made in.
@@ -59,6 +62,7 @@ impl Dated {
         let is_current = |member: &Member| member.since <= self.view;
         match self.ask {
             _ if view.version() < self.view => true,
+            Ask::Conclude(_) => view.version() == self.view,
             Ask::Admit { ref applicant, predecessor, .. } => {
                 match view.find(&applicant.name).and_then(|peer| view.member(peer)) {
                     Some(member) => member.is_listed() && member.incarnation == predecessor,
@@ -92,6 +96,7 @@ impl Ask {
         let (Ask::Admit { incarnation, .. }
         | Ask::Down { incarnation, .. }
         | Ask::Up { incarnation, .. }
+        | Ask::Conclude(incarnation)
         | Ask::Wish { incarnation, .. }) = *self;
         incarnation
     }
@@ -100,7 +105,7 @@ impl Ask {
     pub(crate) fn is_urgent(&self) -> bool {
         match self {
             Ask::Down { .. } => true,
-            Ask::Admit { .. } | Ask::Up { .. } => false,
+            Ask::Admit { .. } | Ask::Up { .. } | Ask::Conclude(_) => false,
             // Stalls and yields have waited for seconds already, and overload makes thousands.
             Ask::Wish { wish, .. } => matches!(wish, Wish::Order(_)),
         }
@@ -131,6 +136,7 @@ impl Ask {
             Ask::Up { peer, incarnation } => Edit::Up { peer, incarnation },
             Ask::Wish { wish: Wish::Order(order), .. } => Edit::Order(order),
             Ask::Wish { peer, wish, .. } => view.edit_for(peer, &wish)?,
+            Ask::Conclude(_) => return None,
         })
     }
 }

@@ -84,7 +84,7 @@ impl Folder {
             match notice {
                 JournalNotice::Record(bytes) => self.replay(views, bytes)?,
                 JournalNotice::Opened { empty, damaged, .. } => {
-                    return Ok(self.begin(cx, empty, damaged));
+                    return Ok(Some(self.begin(cx, empty, damaged)));
                 }
                 JournalNotice::Durable => {}
             }
@@ -93,7 +93,7 @@ impl Folder {
     }
 
     fn replay(&mut self, views: &dyn Views, bytes: Bytes) -> Result<(), String> {
-        let Some(recovered) = &mut self.recovered else { return Ok(()) };
+        let recovered = self.recovered.as_mut().expect("replay ends before the folder opens");
         // An announcement that is followed by another record was cut short by a crash.
         let announced = self.announced.take();
         let Some(mut record) = Record::decode(&bytes)? else {
@@ -125,7 +125,7 @@ impl Folder {
         announced: Option<Record>,
         bytes: Bytes,
     ) -> Result<(), String> {
-        let Some(recovered) = &mut self.recovered else { return Ok(()) };
+        let recovered = self.recovered.as_mut().expect("replay ends before the folder opens");
         match announced {
             Some(Record::Voted(version, mut acceptor)) => {
                 acceptor.value_mut().into_iter().for_each(|value| *value = bytes.clone());
@@ -160,7 +160,7 @@ impl Folder {
         ))
     }
 
-    fn begin(&mut self, cx: &mut Cx, empty: bool, damaged: bool) -> Option<Recovered> {
+    fn begin(&mut self, cx: &mut Cx, empty: bool, damaged: bool) -> Recovered {
         self.is_blank = empty || damaged || self.has_gap;
         if self.is_blank {
             // Forgetting the earlier starts makes later ones know too that something is missing.
@@ -169,7 +169,7 @@ impl Folder {
         }
         self.starts.push(self.incarnation);
         self.starts.drain(..self.starts.len().saturating_sub(STARTS_KEPT));
-        let recovered = self.recovered.take()?;
+        let recovered = self.recovered.take().expect("a folder opens once");
         if self.is_blank {
             let vote = recovered.vote.as_ref().map(|(version, acceptor)| (*version, acceptor));
             self.checkpoint(recovered.view.as_deref(), vote);
@@ -177,7 +177,7 @@ impl Folder {
             self.journal.append(Record::Started(self.incarnation).encode());
         }
         self.started_at = Some(self.journal.last());
-        Some(recovered)
+        recovered
     }
 
     /// Whether this process's start is on disk, so that it may ask to be admitted.
@@ -242,6 +242,7 @@ impl Folder {
 
     /// Records what the acceptor has said about `version`. `None` if the disk is too far behind.
     pub fn record_vote(&mut self, version: ViewVersion, acceptor: &Acceptor) -> Option<Lsn> {
+        assert!(self.is_open(), "a peer votes only once it knows its earlier votes");
         self.has_room().then(|| self.append_vote(version, acceptor))
     }
 

@@ -42,8 +42,9 @@ pub(super) fn compose(
     let verdicts = desk.for_views().filter(|dated| matches!(dated.ask, Ask::Down { .. }));
     let is_plausible = verdicts.count() * 2 < view.roster_len();
     let stalls = desk.heeded_stalls(cx.now, view, tuning);
-    let mut edits = Vec::new();
+    let (mut edits, mut must_conclude) = (Vec::new(), false);
     for dated in desk.for_views().filter(|dated| dated.view <= view.version()) {
+        must_conclude |= matches!(dated.ask, Ask::Conclude(_));
         let is_ready = match &dated.ask {
             Ask::Down { peer, .. } => is_plausible && Some(*peer) != *me,
             Ask::Admit { applicant, predecessor: Some(listed), .. } => view
@@ -60,5 +61,6 @@ pub(super) fn compose(
         }
     }
     edits.extend_from_slice(planned);
-    (!edits.is_empty()).then(|| view.prepare(edits).0).filter(|change| !change.edits.is_empty())
+    let change = (must_conclude || !edits.is_empty()).then(|| view.prepare(edits).0);
+    change.filter(|change| must_conclude || !change.edits.is_empty())
 }

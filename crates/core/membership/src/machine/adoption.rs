@@ -60,6 +60,8 @@ impl Membership {
     }
 
     fn adopt(&mut self, cx: &mut Cx, view: Arc<View>, skipped: bool) {
+        assert!(self.view.is_none() || view.version() > self.version(), "views only go forward");
+        assert!(skipped || view.version() == self.next_version(), "a change makes the next view");
         if let Err(cause) = self.presence.on_view(&view, &mut self.notices) {
             return self.halt(cx, cause);
         }

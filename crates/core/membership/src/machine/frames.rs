@@ -150,6 +150,7 @@ impl Membership {
             }
             return;
         }
+        // A peer with no view has no id, and so no vote.
         let Some(view) = &self.view else { return };
         let Some((id, member)) = self.presence.voter(view) else { return };
         if matches!(summons.hop, Hop::ToUp | Hop::ToAll) {
@@ -162,6 +163,7 @@ impl Membership {
             true => Standing::Trusted,
             false => self.folder.unlisted_standing(cx, member),
         };
+        assert!(self.presence.is_listed || standing < Standing::Trusted, "a restart is in doubt");
         self.voter.hear(cx, &mut self.folder, summons, (id, standing));
     }
 

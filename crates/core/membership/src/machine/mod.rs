@@ -136,9 +136,23 @@ impl Membership {
         self.me().is_some() && self.watch.has_majority(now)
     }
 
-    /// Whether the majority that this peer reaches is known to have a newer view.
-    pub fn is_behind(&self) -> bool {
-        self.watch.is_behind()
+    /// The latest moment before which no view newer than this peer's was decided.
+    pub fn current_at(&self) -> Option<Time> {
+        self.me().and(self.watch.current_at())
+    }
+
+    /// Asks that [`Membership::current_at`] reach `moment`, which has passed.
+    pub fn confirm(&mut self, cx: &mut Cx, moment: Time) {
+        if !self.is_halted {
+            self.watch.confirm(cx, moment);
+        }
+    }
+
+    /// Voids the proof of majority contact if the machine has slept. Call it before each input.
+    pub fn check_clocks(&mut self, cx: &mut Cx) {
+        if !self.is_halted {
+            self.watch.check_clocks(cx);
+        }
     }
 
     /// What this machine's overload may add to an exchange with another peer.

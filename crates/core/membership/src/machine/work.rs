@@ -19,6 +19,10 @@ impl Membership {
         while let Some(notice) = self.watch.poll().filter(|_| !self.is_halted) {
             match notice {
                 selvedge_watch::Notice::Proof => self.notices.push_back(Notice::Proof),
+                selvedge_watch::Notice::Undecided => {
+                    cx.mark("member-vote-undecided");
+                    self.ask(cx, Ask::Conclude(self.presence.incarnation), Origin::Passing);
+                }
                 selvedge_watch::Notice::Unanswered(peer) => {
                     self.notices.push_back(Notice::Unanswered(peer));
                 }
@@ -57,7 +61,9 @@ impl Membership {
             if let Some(summons) = self.early_call.take_if(|call| call.topic.version <= next) {
                 self.on_call(cx, summons);
             }
-            self.voter.release(cx, self.folder.journal.durable());
+            if self.voter.release(cx, self.folder.journal.durable()) {
+                self.watch.on_vote(next);
+            }
             self.relay.flush(cx);
             self.desk.sweep(cx.now);
             self.explain_wait(cx, &view);

@@ -38,6 +38,7 @@ impl Acceptor {
 
     /// The answer of `voter` to a call that it has just heard.
     pub fn vote(&self, call: &Call, voter: PeerId, standing: Standing) -> Votes {
+        assert!(self.promised >= Some(call.ballot), "a call is heard before it is answered");
         let mut votes = Votes::default();
         if self.promised != Some(call.ballot) {
             votes.outbid = self.promised;
@@ -46,6 +47,9 @@ impl Acceptor {
         votes.add(voter, standing);
         if call.phase == Phase::Prepare {
             votes.accepted = self.accepted.clone();
+        } else {
+            let accepted = self.accepted.as_ref().map(|proposal| proposal.ballot);
+            assert_eq!(accepted, Some(call.ballot), "a vote for a value has that value on record");
         }
         votes
     }

@@ -29,6 +29,7 @@ impl Quorum {
     /// Takes an operator's word that `lost` members will never vote again. Every quorum then
     /// lies among the others, so all of those together are enough if they are a majority.
     pub fn with_lost(self, lost: usize) -> Quorum {
+        assert!(lost <= self.roster, "only members of the roster can be lost");
         Quorum { lost, ..self }
     }
 
@@ -45,6 +46,7 @@ impl Quorum {
         let suspect = if self.forgetful == 0 { 0 } else { self.forgetful.max(blank) };
         let spare = self.roster.saturating_sub(self.majority() + self.lost);
         let discarded = suspect.min(doubted).min(spare);
+        assert!(discarded <= all, "only votes that were cast are discarded");
         all - discarded >= self.majority()
     }
 }

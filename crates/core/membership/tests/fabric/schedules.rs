@@ -1,11 +1,12 @@
 //! Schedules that broke an earlier design, and traps that other systems fell into.
 
-use crate::world::{World, ms};
-use selvedge_membership::Wish;
-use selvedge_membership::paxos::{Acceptor, Ballot, Progress, Proposer, Quorum};
+use crate::world::{World, address, ms};
+use selvedge_membership::paxos::{Acceptor, Ballot, Phase, Progress, Proposer, Quorum};
+use selvedge_membership::{Hop, MembershipMessage, Topic, Wish};
 use selvedge_store::testing::Disk;
+use selvedge_types::net::{Endpoint, Frame, Sender};
 use selvedge_types::operation::Order;
-use selvedge_types::{Incarnation, PeerId, Standing};
+use selvedge_types::{Incarnation, PeerId, Standing, ViewVersion};
 
 fn order(world: &mut World, host: usize, order: Order) {
     world.with(host, |machine, cx| machine.wish(cx, Wish::Order(order)));
@@ -147,4 +148,33 @@ fn trap_9_rival_proposers_never_publish_one_version_twice() {
             (0..3).all(|n| world.view(ranks[4]).has_order(&declare(n)) == Ok(true))
         });
     }
+}
+
+#[test]
+fn votes_that_a_proposer_left_behind_delay_a_confirmation_and_do_not_end_it() {
+    let mut world = World::running(3, 5, 5);
+    let (view, asked) = (world.view(0), world.now);
+    let (version, value) = (ViewVersion(view.version().0 + 1), view.prepare(Vec::new()).0.encode());
+    let ballot = Ballot { round: 1, owner: Incarnation(1) };
+    let call = MembershipMessage::Call {
+        topic: Topic { version, ballot, phase: Phase::Accept },
+        hop: Hop::Direct,
+    };
+    let frame = Frame::new(Sender::default(), &call, value.clone());
+    for host in 1..5 {
+        world.with(host, |machine, cx| {
+            let from = Endpoint::Peer(address(0));
+            machine.on_frame(cx, from, frame.open().unwrap(), value.clone()).unwrap();
+        });
+    }
+    world.run(ms(500));
+    for _ in 0..20 {
+        world.with(0, |machine, cx| machine.confirm(cx, cx.now));
+        world.run(ms(500));
+        let current_at = world.hosts[0].machine.as_ref().unwrap().current_at();
+        if current_at > Some(asked) {
+            return assert_eq!(world.view(0).version(), version);
+        }
+    }
+    panic!("the view was never confirmed");
 }

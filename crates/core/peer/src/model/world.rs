@@ -180,8 +180,7 @@ impl World {
             let mut tuning = Tuning::default();
             tuning.journal.ride_per_member = core::time::Duration::ZERO;
             let mut holding = Holding::open(cx, it.view.clone(), registry, &tuning);
-            holding.contact =
-                Contact { majority: true, behind: false, proven_since: Some(Time::NEVER) };
+            holding.contact = Contact { majority: true, proven_since: Some(Time::NEVER) };
             let admitted = Some(Admitted { standing, stopped_by: None });
             it.machine = Machine::Peer(Box::new(holding), admitted);
         });

@@ -148,6 +148,12 @@ impl Parts {
     ) -> Taken {
         let Request { op, epoch, priority, ask } = request;
         let (caller, needed) = (Caller { to: arrival.from, op }, access_needed(&ask));
+        if arrival.access >= needed
+            && self.admission.admits(&ask, priority, arrival.unsent)
+            && let Some(refusal) = self.awaits_confirmation(cx, arrival, &ask)
+        {
+            return self.hold_back(cx, caller, refusal, may_wait);
+        }
         let holding = self.holding.as_mut().filter(|holding| holding.shelf.is_open());
         let refusal = match (ask, holding) {
             _ if arrival.access < needed => Refusal::Forbidden,
@@ -192,12 +198,23 @@ impl Parts {
                     holding.on_request(cx, caller, ask, arrival.frame.body.clone());
                     return Taken::Yes;
                 };
-                if may_wait {
-                    return Taken::NotYet;
-                }
-                refusal
+                return self.hold_back(cx, caller, refusal, may_wait);
             }
         };
+        self.hold_back(cx, caller, refusal, false)
+    }
+
+    /// Lets a request wait if it may, and otherwise refuses it.
+    fn hold_back(
+        &mut self,
+        cx: &mut Cx,
+        caller: Caller,
+        refusal: Refusal,
+        may_wait: bool,
+    ) -> Taken {
+        if may_wait {
+            return Taken::NotYet;
+        }
         self.counters.turned_away += 1;
         caller.refuse(cx, ViewVersion(0), refusal);
         Taken::Yes
@@ -225,6 +242,7 @@ fn access_needed(ask: &Ask) -> Access {
         Ask::Put { .. } | Ask::Call { .. } => Access::Write,
         Ask::Get(_)
         | Ask::GetCached(_)
+        | Ask::Confirm(_)
         | Ask::Rotten(_)
         | Ask::Query { .. }
         | Ask::Witness(_)

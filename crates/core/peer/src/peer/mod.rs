@@ -1,5 +1,6 @@
 //! The peer: membership, the data plane and a router for its own requests, behind one entry point.
 
+mod currency;
 mod frames;
 mod notices;
 
@@ -174,6 +175,7 @@ impl Peer {
             let mut cx =
                 Cx { now: now.time, wall_ms: now.wall_ms, sender: *sender, rng, probe, out };
             parts.admission.on_step(cx.now);
+            parts.membership.check_clocks(&mut cx);
             parts.refresh_contact(&cx);
             let first = cx.out.sends.len();
             step(parts, &mut cx);
@@ -197,9 +199,7 @@ impl Parts {
     fn refresh_contact(&mut self, cx: &Cx) {
         if let Some(holding) = &mut self.holding {
             let majority = self.membership.has_majority(cx.now) || cx.bug("write-without-majority");
-            let (behind, proven_since) =
-                (self.membership.is_behind(), self.membership.proven_since());
-            holding.contact = Contact { majority, behind, proven_since };
+            holding.contact = Contact { majority, proven_since: self.membership.proven_since() };
         }
     }
 

@@ -1,6 +1,8 @@
 //! Orders that meet a peer whose view is older than the caller's last order.
 
 use super::fabric::{CLIENT, Fabric, PEERS};
+use selvedge_peer::Input;
+use selvedge_types::OpId;
 use selvedge_types::net::Protocol;
 use selvedge_types::operation::{Done, Operation, Order};
 
@@ -26,4 +28,23 @@ fn a_peer_that_missed_an_order_does_not_call_its_reversal_done() {
             assert_eq!(views.max_by_key(|view| view.version()).unwrap().declared()[0].1, count);
         }
     }
+}
+
+#[test]
+fn a_peer_that_was_just_cut_off_does_not_answer_an_order_from_its_own_view() {
+    let (mut fabric, behind) = (Fabric::new(1), 3);
+    let declare = |count| Operation::Order(Order::DeclareRoles { kind: "list".into(), count });
+    fabric.wait(5);
+    fabric.loses = Box::new(move |letter| (letter.to == behind) != (letter.from == behind));
+    let op = fabric.submit(declare(3));
+    while fabric.outcome(op).is_none() {
+        fabric.wait(1);
+    }
+    assert_eq!(fabric.outcome(op), Some(&Ok(Done::Ordered)));
+
+    // Another operator asks for the count that the peer still knows.
+    let op = OpId(1000);
+    fabric.give(behind, Input::Submit { op, operation: declare(2) });
+    fabric.wait(11);
+    assert!(matches!(fabric.outcome(op), Some(Err(_))), "{:?}", fabric.outcome(op));
 }

@@ -1,4 +1,7 @@
 //! Reading a chunk: the nearest healthy holder, then the next, until one has it or a quorum lacks it.
+//!
+//! That quorum may have been replaced without knowing it, so one holder is then asked to confirm its
+//! epoch. A read that finds its chunk never pays for that.
 
 use super::Run;
 use crate::heat::LEAST_READS;
@@ -19,12 +22,15 @@ pub(crate) struct Get {
     /// How many of this caller's recent reads were of this chunk.
     pub heat: u16,
     pub cache: Option<PeerId>,
+    /// The epoch in which a quorum lacked the chunk.
+    pub lacked: Option<ViewVersion>,
 }
 
 impl Get {
     pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
         let config = run.view.slot(self.hash.slot(run.view.slot_count()));
         let first = run.contacts.is_untried();
+        self.lacked.take_if(|epoch| *epoch != config.epoch);
         if first {
             run.health.count_read();
             if let Some(cache) = self.cache.take_if(|cache| config.has_member(*cache)) {
@@ -37,13 +43,16 @@ impl Get {
             }
         } else {
             let lacks = |peer| run.vouched(peer, config.epoch).is_some();
-            if config.is_quorum(lacks)
-                || (run.cx.bug("router-absent-from-one") && config.members().any(lacks))
-            {
+            if run.cx.bug("router-absent-from-one") && config.members().any(lacks) {
+                return Some(Ok(Done::Absent));
+            }
+            if self.lacked.is_none() && config.is_quorum(lacks) {
                 if config.missing.is_empty() {
-                    return Some(Ok(Done::Absent));
+                    self.lacked = Some(config.epoch);
+                    config.members().chain(self.cache).for_each(|peer| run.contacts.forget(peer));
+                } else {
+                    run.blocked(Refusal::Incomplete);
                 }
-                run.blocked(Refusal::Incomplete);
             }
             if config.members().chain(self.cache).any(|peer| run.is_awaited(peer))
                 || !run.may_hedge()
@@ -61,7 +70,8 @@ impl Get {
         for ((down, silent, _), peer) in ranked {
             if run.may_ask(peer, config.epoch) && !run.would_refuse(peer) {
                 run.counters.hedges += u64::from(!first);
-                run.ask(peer, config.epoch, Ask::Get(self.hash), Bytes::new());
+                let ask = if self.lacked.is_some() { Ask::Confirm } else { Ask::Get };
+                run.ask(peer, config.epoch, ask(self.hash), Bytes::new());
                 if !down && !silent && !run.cx.rare("router-hedge-at-once") {
                     break;
                 }

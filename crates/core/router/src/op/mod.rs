@@ -72,7 +72,9 @@ impl Task {
     /// `session` is the id of a call that brings none, and `heat` tells how hot a chunk is.
     pub fn new(operation: Operation, session: CallId, heat: impl FnOnce(&Hash) -> u16) -> Task {
         match operation {
-            Operation::Get(hash) => Task::Get(get::Get { heat: heat(&hash), hash, cache: None }),
+            Operation::Get(hash) => {
+                Task::Get(get::Get { heat: heat(&hash), hash, cache: None, lacked: None })
+            }
             Operation::Put { bytes, fence } => {
                 Task::Put(put::Put { hash: Hash::of(&bytes), bytes, fence })
             }
@@ -151,7 +153,14 @@ impl Task {
                 return Some(Ok(Done::Ordered));
             }
             (Task::Inspect(..), Say::Report) => return Some(Ok(Done::Report(body))),
-            (Task::Get(_), Say::Absent) | (Task::Put(_), Say::Stored) if listed => {
+            (Task::Get(get), Say::StillAbsent) if listed && get.lacked == Some(epoch) => {
+                return Some(Ok(Done::Absent));
+            }
+            // A late word from the third holder must not keep it from being asked to confirm.
+            (Task::Get(get), Say::Absent) if get.lacked == Some(epoch) => {}
+            (Task::Get(_), Say::Absent | Say::StillAbsent) | (Task::Put(_), Say::Stored)
+                if listed =>
+            {
                 run.note(peer, vouched(Generation(0)));
             }
             (Task::Query(_), Say::Sealed(sealed)) if listed => run.note(peer, vouched(sealed)),

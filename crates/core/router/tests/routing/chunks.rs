@@ -85,10 +85,12 @@ fn absence_takes_a_quorum_of_one_epoch() {
     for _ in 0..3 {
         assert_eq!(caller.outcome(), None);
         let asked = caller.drain();
-        asked.iter().for_each(|sent| caller.answer(sent, Say::Absent));
-        if caller.router.in_flight() == 0 {
+        if let Some(sent) = asked.iter().find(|sent| matches!(sent.request.ask, Ask::Confirm(_))) {
+            assert_eq!(sent.request.epoch, caller.view.version());
+            caller.answer(sent, Say::StillAbsent);
             break;
         }
+        asked.iter().for_each(|sent| caller.answer(sent, Say::Absent));
     }
     assert_eq!(caller.outcome(), Some(Ok(Done::Absent)));
 }

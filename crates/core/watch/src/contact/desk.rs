@@ -1,6 +1,6 @@
 //! Hands this peer's best proof to those who ask, now or when it has one that is new enough.
 
-use super::{MAX_WAITING, PROOF_LIFE, Question};
+use super::{Grade, MAX_WAITING, PROOF_LIFE, Question};
 use crate::post::Post;
 use crate::{Roster, WatchMessage};
 use alloc::{collections::BTreeSet, collections::VecDeque};
@@ -8,6 +8,7 @@ use selvedge_types::{Cx, Time};
 
 #[derive(Clone, Default)]
 pub(crate) struct Desk {
+    pub grade: Grade,
     /// When the newest proof began, and the roster that it was counted in.
     best: Option<(Time, Roster)>,
     /// In order of arrival.
@@ -15,6 +16,10 @@ pub(crate) struct Desk {
 }
 
 impl Desk {
+    pub fn of(grade: Grade) -> Desk {
+        Desk { grade, ..Desk::default() }
+    }
+
     /// A majority of one roster need not be a majority of the next.
     pub fn on_view(&mut self, post: &Post) {
         self.best.take_if(|(_, roster)| *roster < Roster::of(&post.view));
@@ -31,7 +36,7 @@ impl Desk {
     /// Answers `question` or keeps it. True if it is kept.
     pub fn take(&mut self, cx: &mut Cx, post: &mut Post, question: Question) -> bool {
         if let Some(best) = self.best.filter(|&(since, _)| since > question.floor()) {
-            answer(cx, post, &question, best);
+            self.answer(cx, post, &question, best);
             return false;
         }
         while self.waiting.pop_front_if(|old| cx.now - old.arrived >= PROOF_LIFE).is_some() {}
@@ -48,20 +53,34 @@ impl Desk {
         if self.since() >= Some(since) {
             return false;
         }
+        assert!(roster >= Roster::of(&post.view), "a proof of an old roster is never offered");
         self.best = Some((since, roster));
         // An asker's last question dates the proof best, so its earlier ones need no answer.
         let mut answered = BTreeSet::new();
         for question in self.waiting.iter().rev().filter(|question| question.floor() <= since) {
             if answered.insert(question.peer) {
-                answer(cx, post, question, (since, roster));
+                self.answer(cx, post, question, (since, roster));
             }
         }
         self.waiting.retain(|question| question.floor() > since);
         !answered.is_empty()
     }
-}
 
-fn answer(cx: &mut Cx, post: &mut Post, question: &Question, (since, roster): (Time, Roster)) {
-    let (stamp, lead, newest) = (question.stamp, question.lead(since), post.newest);
-    post.reply(cx, question.from, WatchMessage::Proven { stamp, lead, roster, newest });
+    fn answer(
+        &self,
+        cx: &mut Cx,
+        post: &mut Post,
+        question: &Question,
+        (since, roster): (Time, Roster),
+    ) {
+        let (stamp, lead) = (question.stamp, question.lead(since));
+        let answer = match self.grade {
+            Grade::Proof => WatchMessage::Proven { stamp, lead, roster },
+            Grade::Confirmation => {
+                assert!(since >= question.arrived, "a confirmation begins after its question");
+                WatchMessage::Confirmed { stamp, roster, newest: post.newest }
+            }
+        };
+        post.reply(cx, question.from, answer);
+    }
 }

@@ -72,6 +72,11 @@ impl Holder {
         }
     }
 
+    /// Drops the proof, whose age is no longer known, and asks for another at once.
+    pub fn void(&mut self, now: Time) {
+        (self.proven, self.trying, self.next_ask) = (None, None, now);
+    }
+
     /// Leaves out `span`, in which this peer was stalled.
     pub fn discount(&mut self, now: Time, span: Duration) {
         self.relays.discount(now, span);
@@ -98,7 +103,7 @@ impl Holder {
         let max_lead = since_wanted.min(post.tuning.proof_reuse);
         let pressed = wanted.is_some() || waited > patience;
         let patience_left = if pressed { hedge + self.lenience(post) } else { patience };
-        for relay in self.choose(cx, post, pressed, patience_left) {
+        for relay in choose_provers(cx, post, &self.relays, pressed, patience_left) {
             self.relays.asked(cx, relay);
             post.send(cx, relay, WatchMessage::Prove { stamp, max_lead });
         }
@@ -111,16 +116,6 @@ impl Holder {
             cx.mark("watch-proof-borrowed");
             post.send(cx, lender, WatchMessage::Borrow { stamp, max_lead });
         }
-    }
-
-    /// In a small fabric a peer can ping everyone itself, and does when it is `pressed`.
-    fn choose(&self, cx: &mut Cx, post: &Post, pressed: bool, patience: Duration) -> Vec<PeerId> {
-        let Post { view, tuning, me, .. } = post;
-        let most = if pressed { tuning.direct_fresh_roster } else { 0 }.max(tuning.direct_roster);
-        if view.roster_len() <= most || cx.rare("watch-own-relay") {
-            return [*me].into();
-        }
-        self.relays.choose(cx, post, provers(view, *me), Patience::wary(post, patience))
     }
 
     /// Notes that `relay` is running, though it has no proof.
@@ -147,6 +142,7 @@ impl Holder {
         let since =
             if cx.bug("watch-proof-from-arrival") { Some(now) } else { evidence(asked, lead) };
         let Some(since) = since.filter(|_| since >= self.proven) else { return false };
+        assert!(since <= now, "a proof can't begin in the future");
         let was_stranded = self.is_stranded(post, now);
         let is_news = self.proven.replace(since) < Some(since);
         if is_news {
@@ -168,6 +164,22 @@ impl Holder {
         }
         true
     }
+}
+
+/// In a small fabric a peer can ping everyone itself, and does when it is `pressed`.
+pub(super) fn choose_provers(
+    cx: &mut Cx,
+    post: &Post,
+    relays: &Relays,
+    pressed: bool,
+    patience: Duration,
+) -> Vec<PeerId> {
+    let Post { view, tuning, me, .. } = post;
+    let most = if pressed { tuning.direct_fresh_roster } else { 0 }.max(tuning.direct_roster);
+    if view.roster_len() <= most || cx.rare("watch-own-relay") {
+        return [*me].into();
+    }
+    relays.choose(cx, post, provers(view, *me), Patience::wary(post, patience))
 }
 
 /// A group's first relay polls it, so the second makes its proofs, which halves the load.

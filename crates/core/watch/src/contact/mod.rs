@@ -9,8 +9,12 @@
 //! A holder whose relay is late also borrows from other peers' [`Desk`]s. That makes no new work,
 //! and carries any one prover's proof to all who can reach it, in however many steps.
 //!
+//! A [`Confirmer`] asks in the same way, of a second prover and desk at each relay. Those take only
+//! counts that began after they asked, so no clock's word on an age enters a confirmation.
+//!
 //! Trouble must not add load where it began, so whoever is late gets fewer questions.
 
+mod confirmer;
 mod desk;
 mod holder;
 mod lenders;
@@ -20,6 +24,7 @@ mod prover;
 mod relays;
 mod tally;
 
+pub(crate) use confirmer::Confirmer;
 pub(crate) use desk::Desk;
 pub(crate) use holder::Holder;
 pub(crate) use poller::Poller;
@@ -34,6 +39,16 @@ pub(crate) const PROOF_LIFE: Duration = Duration::from_millis(2800);
 
 /// The most questions that wait at a relay. Askers repeat what is dropped.
 const MAX_WAITING: usize = 4096;
+
+/// What a prover and its desk make.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Grade {
+    /// A majority answered lately, by the clocks of the relays.
+    #[default]
+    Proof,
+    /// A majority answered after the question, and had voted for no view that may be undecided.
+    Confirmation,
+}
 
 /// A question to a relay or a lender.
 ///

@@ -5,7 +5,7 @@ use super::{MAX_WAITING, PROOF_LIFE, Question};
 use crate::WatchMessage;
 use crate::post::{Post, group};
 use alloc::{collections::VecDeque, vec::Vec};
-use selvedge_types::{Cx, Duration, PeerId, Time};
+use selvedge_types::{Cx, Duration, PeerId, Time, ViewVersion};
 
 /// A poll reports once its up members have answered. So that a paused member delays nobody, it also
 /// reports soon after half of them have, but not before this age.
@@ -17,7 +17,8 @@ const MAX_POLLS: usize = 16;
 #[derive(Clone)]
 struct Poll {
     began: Time,
-    answered: Vec<PeerId>,
+    /// Each with the newest version that it had adopted or voted for.
+    answered: Vec<(PeerId, ViewVersion)>,
     /// How many of `answered` the askers have been told.
     reported: usize,
     up: usize,
@@ -27,11 +28,18 @@ struct Poll {
 }
 
 impl Poll {
-    fn tell(&self, cx: &mut Cx, post: &mut Post, asker: &Question, peers: &[PeerId]) {
-        if !peers.is_empty() {
+    fn tell(
+        &self,
+        cx: &mut Cx,
+        post: &mut Post,
+        asker: &Question,
+        votes: &[(PeerId, ViewVersion)],
+    ) {
+        if !votes.is_empty() {
             let (stamp, lead) = (asker.stamp, asker.lead(self.began));
-            let (peers, newest) = (peers.into(), post.newest);
-            post.reply(cx, asker.from, WatchMessage::Counted { stamp, lead, peers, newest });
+            let (peers, newest) = (votes.iter().map(|vote| vote.0).collect(), post.newest);
+            let ahead = votes.iter().filter(|vote| vote.1 > newest).map(|vote| vote.0).collect();
+            post.reply(cx, asker.from, WatchMessage::Counted { stamp, lead, peers, newest, ahead });
         }
     }
 
@@ -81,13 +89,19 @@ impl Poller {
         }
     }
 
-    pub fn on_pong(&mut self, cx: &mut Cx, post: &mut Post, peer: PeerId, asked: Time) {
+    pub fn on_pong(
+        &mut self,
+        cx: &mut Cx,
+        post: &mut Post,
+        (peer, voted): (PeerId, ViewVersion),
+        asked: Time,
+    ) {
         let Some(poll) = self.polls.iter_mut().find(|poll| poll.began == asked) else { return };
         let group_of = |peer| post.view.group_of(peer).map(|(group, _)| group);
-        if group_of(peer) != group_of(post.me) || poll.answered.contains(&peer) {
+        if group_of(peer) != group_of(post.me) || poll.answered.iter().any(|it| it.0 == peer) {
             return;
         }
-        poll.answered.push(peer);
+        poll.answered.push((peer, voted));
         let age = cx.now - poll.began;
         if poll.answered.len() == poll.up / 2 + 1 {
             self.usual = age;

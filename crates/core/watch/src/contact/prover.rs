@@ -4,10 +4,10 @@ use super::holder::prover_of;
 use super::pace::Pace;
 use super::relays::{Patience, Relays};
 use super::tally::Tally;
-use super::{Desk, PROOF_LIFE, Question, before, evidence};
+use super::{Desk, Grade, PROOF_LIFE, Question, before, evidence};
 use crate::post::{Post, group, relays};
 use crate::{Roster, WatchMessage};
-use selvedge_types::{Cx, Duration, PeerId, Time};
+use selvedge_types::{Cx, Duration, PeerId, Time, ViewVersion};
 use selvedge_view::View;
 
 /// For how many hedges a round that is held up turns to other relays, before the next may begin.
@@ -47,6 +47,8 @@ pub(crate) struct Prover {
     /// Retries since a count last answered a question.
     stalls: u32,
     pace: Pace,
+    /// Whether a confirmation has long waited for a view that peers have voted for.
+    pub awaits_decision: bool,
 }
 
 impl Prover {
@@ -69,6 +71,8 @@ impl Prover {
         self.relays.on_view(cx.now, old, &post.view);
         if self.round.is_some() && Roster::of(old) != Roster::of(&post.view) {
             self.tally.recount(&post.view);
+            self.publish(cx, post, desk);
+        } else if self.tally.held_since.is_some() {
             self.publish(cx, post, desk);
         }
     }
@@ -108,11 +112,15 @@ impl Prover {
         desk: &mut Desk,
         relay: PeerId,
         (asked, lead): (Time, Duration),
-        peers: &[PeerId],
+        votes: impl Iterator<Item = (PeerId, ViewVersion)>,
     ) {
         self.relays.heard(cx.now, relay, Some(asked));
-        let Some(at) = evidence(asked, lead) else { return };
-        self.count(cx, post, desk, at, peers);
+        // Any other lead is an age by the relay's clock, which may have stood still meanwhile.
+        let is_ordered = lead.is_zero() || cx.bug("watch-confirms-old-count");
+        if let Some(at) = evidence(asked, lead).filter(|_| is_ordered || desk.grade == Grade::Proof)
+        {
+            self.count(cx, post, desk, at, votes);
+        }
     }
 
     pub fn on_pong(
@@ -120,21 +128,38 @@ impl Prover {
         cx: &mut Cx,
         post: &mut Post,
         desk: &mut Desk,
-        peer: PeerId,
+        vote: (PeerId, ViewVersion),
         at: Time,
     ) {
-        self.count(cx, post, desk, at, &[peer]);
+        self.count(cx, post, desk, at, [vote].into_iter());
     }
 
-    fn count(&mut self, cx: &mut Cx, post: &mut Post, desk: &mut Desk, at: Time, peers: &[PeerId]) {
-        peers.iter().for_each(|&peer| self.tally.note(&post.view, peer, at));
-        if self.round.is_some() && desk.has_waiting() {
+    fn count(
+        &mut self,
+        cx: &mut Cx,
+        post: &mut Post,
+        desk: &mut Desk,
+        at: Time,
+        votes: impl Iterator<Item = (PeerId, ViewVersion)>,
+    ) {
+        if self.round.is_none() {
+            return;
+        }
+        self.tally.release(&post.view, post.newest);
+        for (peer, voted) in votes {
+            match desk.grade {
+                Grade::Proof => self.tally.note(&post.view, peer, at),
+                Grade::Confirmation => self.tally.note_vote(&post.view, peer, (at, voted)),
+            }
+        }
+        if desk.has_waiting() {
             self.publish(cx, post, desk);
         }
     }
 
     /// Gives the desk what the tally proves.
     fn publish(&mut self, cx: &mut Cx, post: &mut Post, desk: &mut Desk) {
+        self.tally.release(&post.view, post.newest);
         let roster = post.view.roster_len() >> u32::from(cx.bug("watch-count-twice"));
         if let Some(since) = self.tally.advance(roster)
             && desk.offer(cx, post, since, Roster::of(&post.view))
@@ -160,13 +185,15 @@ impl Prover {
         {
             cx.mark("watch-round-retried");
             round.retries += 1;
+            self.awaits_decision |=
+                self.tally.held_since.is_some_and(|at| cx.now - at > PROOF_LIFE);
             self.stalls = self.stalls.saturating_add(1);
             // More rounds would not finish sooner, and may be what holds this one up.
             let rest = self.relays.usual_delay(post, cx.now) / 2;
             self.not_before =
                 round.began + rest.min(PROOF_LIFE / 2).max(post.hedge() * ROUND_HEDGES);
             if round.retries < ROUND_HEDGES {
-                self.ask(cx, post, lenience);
+                self.ask(cx, post, desk.grade, lenience);
             }
         }
         if self.next_round() <= cx.now
@@ -181,12 +208,12 @@ impl Prover {
             let need = Need { floor: floor.max(before(cx.now, post.tuning.poll_reuse)), fresh };
             self.round = Some(Round { began: cx.now, need, retries: 0 });
             self.not_before = cx.now + post.spacing();
-            self.ask(cx, post, lenience);
+            self.ask(cx, post, desk.grade, lenience);
         }
     }
 
     /// Asks about the peers that the newest round still lacks.
-    fn ask(&mut self, cx: &mut Cx, post: &mut Post, lenience: Duration) {
+    fn ask(&mut self, cx: &mut Cx, post: &mut Post, grade: Grade, lenience: Duration) {
         let Some(Round { began, need, retries }) = self.round else { return };
         let (view, hedge) = (post.view.clone(), post.hedge());
         self.retry_at = Some(cx.now + hedge);
@@ -199,7 +226,8 @@ impl Prover {
         if is_direct && retries == 0 {
             return;
         }
-        let (stamp, max_lead) = (post.stamp(cx.now), cx.now - need.floor);
+        let max_lead = if grade == Grade::Proof { cx.now - need.floor } else { Duration::ZERO };
+        let stamp = post.stamp(cx.now);
         // When most relays are late, the next ones would be too, and their polls would add to it.
         let usual = self.relays.usual_delay(post, cx.now);
         let is_slow = usual * 2 > hedge;

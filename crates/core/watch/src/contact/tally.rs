@@ -4,7 +4,7 @@
 //! whichever relay brings it, and a new roster needs only a recount.
 
 use alloc::vec::Vec;
-use selvedge_types::{PeerId, Time};
+use selvedge_types::{PeerId, Table, Time, ViewVersion};
 use selvedge_view::View;
 
 #[derive(Clone, Default)]
@@ -15,6 +15,11 @@ pub(super) struct Tally {
     since: Option<Time>,
     /// How many peers have answered a later challenge than that.
     newer: usize,
+    /// Answers that count once the version that the peer has voted for is known to be decided.
+    held: Table<PeerId, (Time, ViewVersion)>,
+    /// The newest version known to be decided, and since when an answer has waited for a later one.
+    decided: ViewVersion,
+    pub held_since: Option<Time>,
 }
 
 impl Tally {
@@ -37,6 +42,26 @@ impl Tally {
         }
     }
 
+    /// Notes an answer from a peer that has voted for versions up to `voted`.
+    pub fn note_vote(&mut self, view: &View, peer: PeerId, (at, voted): (Time, ViewVersion)) {
+        if voted <= self.decided {
+            self.note(view, peer, at);
+        } else if view.group_of(peer).is_some() {
+            self.held.insert(peer, (at, voted));
+            self.held_since.get_or_insert(at);
+        }
+    }
+
+    /// Counts the answers that waited for `decided`.
+    pub fn release(&mut self, view: &View, decided: ViewVersion) {
+        if self.decided < decided {
+            (self.decided, self.held_since) = (decided, None);
+            for (peer, vote) in core::mem::take(&mut self.held) {
+                self.note_vote(view, peer, vote);
+            }
+        }
+    }
+
     pub fn has_heard(&self, peer: PeerId, since: Time) -> bool {
         self.heard.get(peer.0 as usize).is_some_and(|&heard| heard >= Some(since))
     }
@@ -48,8 +73,10 @@ impl Tally {
         }
         let newer = self.heard.iter().filter(|&&heard| heard > self.since);
         let mut times: Vec<Time> = newer.flatten().copied().collect();
+        assert_eq!(times.len(), self.newer, "each peer is counted once");
         let (later, &mut since, _) = times.select_nth_unstable_by(roster / 2, |a, b| b.cmp(a));
         self.newer = later.iter().filter(|&&at| at > since).count();
+        assert!(self.since < Some(since), "a new proof is younger than the last");
         self.since = Some(since);
         self.since
     }

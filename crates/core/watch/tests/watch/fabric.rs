@@ -25,6 +25,7 @@ enum Input {
     Link(usize, LinkEvent),
     View(Arc<View>),
     WantProof,
+    Confirm,
     Tick,
 }
 
@@ -36,7 +37,7 @@ enum Health {
 }
 
 pub struct Node {
-    watch: Watch,
+    pub watch: Watch,
     rng: Rng,
     view: Arc<View>,
     pub site: usize,
@@ -44,8 +45,11 @@ pub struct Node {
     paused_until: Time,
     /// Its clock's reading at time zero, and its rate in parts per thousand.
     clock: (u64, u64),
+    missed: u64,
     tick_at: Time,
     wanted: Option<Time>,
+    /// The moments, by its clock, that it waits to have confirmed.
+    pub unconfirmed: Vec<Time>,
     lapsed: bool,
     /// How often it lost its majority.
     pub lapses: u64,
@@ -57,11 +61,12 @@ pub struct Node {
 
 impl Node {
     fn read(&self, time: Time) -> Time {
-        Time(self.clock.0 + time.0 * self.clock.1 / 1000)
+        Time(self.clock.0 + (time.0 - self.missed) * self.clock.1 / 1000)
     }
 
     fn when(&self, reading: Time) -> Time {
-        Time((reading.0.saturating_sub(self.clock.0)).saturating_mul(1000).div_ceil(self.clock.1))
+        let counted = reading.0.saturating_sub(self.clock.0).saturating_mul(1000);
+        Time(counted.div_ceil(self.clock.1) + self.missed)
     }
 }
 
@@ -85,6 +90,10 @@ pub struct Fabric {
     pub unproven: Duration,
     /// How long each fresh proof took.
     pub proof_times: Vec<Duration>,
+    /// How long each confirmation took.
+    pub confirm_times: Vec<Duration>,
+    /// How often a peer asked for the next view to be decided.
+    pub undecided: u64,
     pub bytes: u64,
     one_way: Vec<Vec<Duration>>,
     /// For each open link and direction, when its last frame arrives.
@@ -155,8 +164,10 @@ impl Fabric {
             health: Health::Running,
             paused_until: Time(0),
             clock: (rng.below(2) * rng.below(1 << 50), 990 + rng.below(21)),
+            missed: 0,
             tick_at: Time::NEVER,
             wanted: None,
+            unconfirmed: Vec::new(),
             lapsed: false,
             lapses: 0,
             messages: 0,
@@ -175,6 +186,8 @@ impl Fabric {
             unproven: Duration::ZERO,
             lapses: 0,
             proof_times: Vec::new(),
+            confirm_times: Vec::new(),
+            undecided: 0,
             bytes: 0,
             one_way,
             links: Table::default(),
@@ -226,6 +239,11 @@ impl Fabric {
         self.nodes[peer].paused_until = self.now + span;
     }
 
+    /// Stands for a sleep of `span` that has just ended, and that the peer's clock missed.
+    pub fn set_back(&mut self, peer: usize, span: Duration) {
+        self.nodes[peer].missed += span.as_nanos() as u64;
+    }
+
     /// Pauses `percent` of the peers for 2 to 4 s.
     pub fn pause_some(&mut self, percent: usize) {
         for peer in self.some(percent) {
@@ -268,6 +286,10 @@ impl Fabric {
 
     pub fn want_proof(&mut self, peer: usize, after: Duration) {
         self.push(self.now + after, peer, Input::WantProof);
+    }
+
+    pub fn confirm(&mut self, peer: usize, after: Duration) {
+        self.push(self.now + after, peer, Input::Confirm);
     }
 
     /// How long after `from` the last of `peers` got its verdict. They must be all who got one.
@@ -391,6 +413,10 @@ impl Fabric {
                 node.wanted = Some(now);
                 node.watch.want_proof(cx);
             }
+            Input::Confirm => {
+                node.unconfirmed.push(now);
+                node.watch.confirm(cx, now);
+            }
             Input::View(_) | Input::Tick => {}
         }
         node.watch.flush(cx);
@@ -399,12 +425,15 @@ impl Fabric {
         if let Some(wanted) = node.wanted.take_if(|&mut at| node.watch.proven_since() >= Some(at)) {
             self.proof_times.push(now - wanted);
         }
+        let confirmed = node.unconfirmed.extract_if(.., |at| node.watch.current_at() >= Some(*at));
+        self.confirm_times.extend(confirmed.map(|at| now - at));
         let due = node.when(node.watch.deadline());
         if due < node.tick_at || node.tick_at <= self.now {
             node.tick_at = due;
             self.push(due, peer, Input::Tick);
         }
         while let Some(notice) = self.nodes[peer].watch.poll() {
+            self.undecided += u64::from(notice == Notice::Undecided);
             if let Notice::Down { peers, cause } = notice {
                 self.hear_verdict(peer, peers, cause);
             }

@@ -205,3 +205,24 @@ fn choices() {
         println!("longest pause {pause} ms: {wrong} of 20 busy pause storms wrong");
     }
 }
+
+#[test]
+#[ignore = "a measurement"]
+fn confirmations() {
+    for (peers, shape) in shapes() {
+        [0, 1, 10, 100, 1000, 10_000].into_par_iter().for_each(|rate| {
+            let mut fabric = Fabric::new(&shape, 1);
+            for _ in 0..rate * 10 {
+                let peer = fabric.rng.below(peers as u64) as usize;
+                let after = fabric.rng.between(ms(0), ms(10_000));
+                fabric.confirm(peer, after);
+            }
+            fabric.run(ms(10_000));
+            let (all, bytes) = (messages(&fabric) / 10, fabric.bytes / 10);
+            fabric.run(ms(3000));
+            let (done, lapses) = (fabric.confirm_times.len(), fabric.lapses);
+            let times = millis(fabric.confirm_times);
+            println!("{peers}, {rate} misses/s: {all} messages/s, {bytes} B/s, {done} confirmed, {times}, {lapses} lapses");
+        });
+    }
+}

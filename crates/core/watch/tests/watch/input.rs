@@ -17,16 +17,19 @@ fn nonsense_and_answers_to_another_process_prove_nothing() {
         let (peer, version) = (PeerId(number as u32), ViewVersion(number));
         for lead in [Duration::ZERO, Duration::MAX] {
             let messages = [
-                WatchMessage::Pong(stamp),
+                WatchMessage::Pong { stamp, has_voted: lead.is_zero() },
+                WatchMessage::Confirm(stamp),
+                WatchMessage::Confirmed { stamp, roster, newest: version },
                 WatchMessage::Prove { stamp, max_lead: lead },
                 WatchMessage::Borrow { stamp, max_lead: lead },
-                WatchMessage::Proven { stamp, lead, roster, newest: Default::default() },
+                WatchMessage::Proven { stamp, lead, roster },
                 WatchMessage::Count { stamp, max_lead: lead },
                 WatchMessage::Counted {
                     stamp,
                     lead,
                     peers: (0..99).map(PeerId).collect(),
-                    newest: Default::default(),
+                    newest: version,
+                    ahead: vec![peer],
                 },
                 WatchMessage::Accuse(vec![(peer, version, Cause::Stopped)]),
                 WatchMessage::AccuseSite { site: SiteId(number as u16), as_of: version },
@@ -36,6 +39,7 @@ fn nonsense_and_answers_to_another_process_prove_nothing() {
                 fabric.inject(1, 0, Frame::new(sender, &message, Bytes::new()));
                 fabric.run(ms(1));
                 assert!(!fabric.has_majority(0), "{message:?}");
+                assert_eq!(fabric.nodes[0].watch.current_at(), None, "{message:?}");
             }
         }
     }

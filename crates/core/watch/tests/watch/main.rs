@@ -1,5 +1,6 @@
 //! The watch's promises, checked on whole fabrics of watches.
 
+mod confirmation;
 mod contact;
 mod damage;
 mod damaged;

@@ -260,10 +260,13 @@ impl Director {
                 self.holds[peer].down -= 1;
                 return None;
             }
-            (FaultKind::Pause, _) if is_up => {
+            (FaultKind::Pause | FaultKind::Suspend | FaultKind::Freeze, _) if is_up => {
                 self.holds[peer].paused += 1;
                 if process == Process::Running {
                     self.order(Action::Pause(peer));
+                }
+                if fault.kind != FaultKind::Pause {
+                    self.order(Action::Sleep { peer, is_frozen: fault.kind == FaultKind::Freeze });
                 }
                 return Some(Cue::Resume { peer, life: self.holds[peer].life });
             }

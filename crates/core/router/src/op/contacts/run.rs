@@ -15,6 +15,9 @@ use selvedge_view::View;
 /// What is allowed for the fsyncs and the replication behind a slow request.
 const WORK: Duration = Duration::from_millis(250);
 
+/// What is allowed for a holder to hear from a majority of the fabric.
+const CONFIRMATION: Duration = Duration::from_millis(1000);
+
 /// How much longer a request is waited for when it is known to be in a queue.
 const QUEUE_PATIENCE: Duration = Duration::from_millis(750);
 
@@ -203,6 +206,7 @@ impl Run<'_, '_> {
         // A large body is given time as if the link carried 2 MB a second.
         let transfer = Duration::from_micros(body.len() as u64 / 2);
         let work = if writes || as_owner { WORK + transfer } else { Duration::ZERO };
+        let work = if matches!(ask, Ask::Confirm(_)) { CONFIRMATION } else { work };
         // An overloaded peer is slow, not gone, and hedges and pings would only make it slower.
         let work = if self.health.was_overloaded(now, peer) { work + QUEUE_PATIENCE } else { work };
         // A chunk fills packets by itself.

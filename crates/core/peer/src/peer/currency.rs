@@ -1,0 +1,40 @@
+//! Answers that an old view would get wrong, which wait until the view is confirmed.
+//!
+//! A peer can be replaced without knowing it, and a clock that stood still can't tell it how long it
+//! was away. So these answers need word from a majority that was given after the request arrived.
+
+use super::Parts;
+use crate::orders;
+use crate::parking::Arrival;
+use selvedge_types::request::{Ask, Refusal};
+use selvedge_types::{Cx, Time};
+
+impl Parts {
+    /// Says why `ask` must wait, if it must, and then asks for the confirmation.
+    pub(super) fn awaits_confirmation(
+        &mut self,
+        cx: &mut Cx,
+        arrival: &Arrival,
+        ask: &Ask,
+    ) -> Option<Refusal> {
+        let shelf = &self.holding.as_ref()?.shelf;
+        let rests_on_view = match ask {
+            Ask::Confirm(hash) => !shelf.holds(hash) && !cx.bug("absent-on-old-proof"),
+            Ask::Order(order) => orders::rests_on_view(&shelf.view, order),
+            _ => false,
+        };
+        if !rests_on_view {
+            return None;
+        }
+        let arrived = Time(arrival.until.0 - self.tuning.holding.patience.as_nanos() as u64);
+        // Membership may have views that the shelf has yet to be told of.
+        let is_told = self.membership.view().is_some_and(|it| it.version() == shelf.view.version());
+        if is_told && self.membership.current_at() >= Some(arrived) {
+            return None;
+        }
+        cx.mark("view-confirming");
+        self.membership.confirm(cx, arrived);
+        let has_majority = self.membership.has_majority(cx.now);
+        Some(if has_majority { Refusal::CatchingUp } else { Refusal::NoMajority })
+    }
+}

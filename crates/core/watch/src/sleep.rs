@@ -1,0 +1,21 @@
+//! Notices that the machine has slept with its monotonic clock stopped.
+
+use selvedge_types::{Cx, Duration, Time};
+
+/// A shorter sleep fits in the margin of a proof's life.
+const SHORTEST: Duration = Duration::from_millis(100);
+
+/// Both clocks at the last input.
+#[derive(Clone, Default)]
+pub(crate) struct Sleep(Option<(Time, u64)>);
+
+impl Sleep {
+    /// Whether the wall clock has run ahead since the last call. It may only have been set, and
+    /// then the mistake costs one proof.
+    pub fn has_ended(&mut self, cx: &Cx) -> bool {
+        self.0.replace((cx.now, cx.wall_ms)).is_some_and(|(then, wall_ms)| {
+            let (counted, passed) = (cx.now - then, cx.wall_ms.saturating_sub(wall_ms));
+            Duration::from_millis(passed) > counted + counted / 16 + SHORTEST
+        })
+    }
+}
