@@ -2,7 +2,6 @@
 
 mod support;
 
-use rustix::process::{Pid, Signal, kill_process};
 use selvedge::Hash;
 use serde_json::{Value, json};
 use std::fs;
@@ -10,11 +9,28 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use support::{eventually, noise};
 
-/// The format that this build writes. Once it is released, its samples never change.
-const PRESENT: &str = "format-1";
+/// Each folder of samples, from `crates/`, with a hash of its files. A line here never changes.
+const FROZEN: [(&str, &str); 2] = [
+    (
+        "selvedge/tests/fixtures/format-1",
+        "c22cb7ee5ba2f443d78d10ad4a190dfdcebebb3330bebd9a90c9032ee3b47eed",
+    ),
+    (
+        "core/store/tests/fixtures/format-1",
+        "4c0693b80b633be8b3aeea26bc1b893225dfed09872e96580c9b3efa438b5fd0",
+    ),
+];
 
-/// A sample's view lists this, and a peer can change its address only with others' votes.
-const ADDRESS: &str = "127.78.0.1:17000";
+/// A host's name, site and address. A sample's view lists them.
+type Host = [&'static str; 3];
+
+const LONE: [Host; 1] = [["a", "one", "127.78.0.1:17000"]];
+
+const SURVIVORS: [Host; 3] = [
+    ["a", "oslo", "127.78.1.1:17000"],
+    ["b", "Oslo", "127.78.1.2:17000"],
+    ["c", "bergen", "127.78.1.3:17000"],
+];
 
 const CHUNK_SIZES: [usize; 3] = [1, 100, 5000];
 
@@ -29,67 +45,57 @@ fn copy_files(from: &Path, to: &Path) {
     }
 }
 
-/// A fabric of one peer, which has nobody else to get its data from.
-struct Lone {
+/// Peers that have only a sample's data folders to get their data from.
+struct Sample {
+    hosts: &'static [Host],
     home: tempfile::TempDir,
-    process: Option<Child>,
-    /// Keeps the address from other runs of this test.
+    processes: Vec<Child>,
+    /// Keeps the addresses from other runs of this test.
     _turn: fs::File,
 }
 
-impl Lone {
-    const CREDENTIALS: &str = "f/hosts/a/credentials/a-0.toml";
-    const DATA: &str = "f/hosts/a/data/a-0";
-
-    fn found() -> Lone {
+impl Sample {
+    /// Starts a peer on a copy of each folder. They have no keys, so new credentials are given
+    /// their fabric's id.
+    fn start(hosts: &'static [Host], folders: &[PathBuf]) -> Sample {
         let turn = fs::File::create(std::env::temp_dir().join("selvedge-formats.lock")).unwrap();
         turn.lock().unwrap();
-        let lone = Lone { home: tempfile::tempdir().unwrap(), process: None, _turn: turn };
-        let init = format!("init --dir f --slots 64 --roles 4 --host a,one,{ADDRESS}");
-        assert!(lone.command(&init).output().unwrap().status.success());
-        lone
-    }
-
-    fn path(&self, name: &str) -> PathBuf {
-        self.home.path().join(name)
+        let home = tempfile::tempdir().unwrap();
+        let mut sample = Sample { hosts, home, processes: Vec::new(), _turn: turn };
+        let founders: Vec<_> = hosts.iter().map(|host| host.join(",")).collect();
+        sample.output(&format!("init --dir f --slots 64 --host {}", founders.join(" --host ")));
+        for ([host, site, address], folder) in hosts.iter().zip(folders) {
+            let credentials = format!("f/hosts/{host}/credentials/{host}-0.toml");
+            let path = sample.home.path().join(&credentials);
+            let label = fs::read_to_string(folder.join("OWNER")).unwrap();
+            let mut table: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+            table["fabric"] = label.split(' ').nth(1).unwrap().into();
+            fs::write(path, table.to_string()).unwrap();
+            copy_files(folder, &sample.home.path().join(host));
+            let line = format!(
+                "peer --credentials {credentials} --dir {host} --site {site} --listen {address} \
+                 --http 127.0.0.1:0 --log warn"
+            );
+            sample.processes.push(sample.command(&line).stdout(Stdio::null()).spawn().unwrap());
+        }
+        eventually("an owner", || {
+            for process in &mut sample.processes {
+                assert!(process.try_wait().unwrap().is_none(), "a peer has ended");
+            }
+            sample.command("call list/3 read").output().unwrap().status.success()
+        });
+        sample
     }
 
     fn command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_selvedge"));
         command.current_dir(&self.home).args(line.split(' '));
-        command.env("SELVEDGE_CLIENT", "f/admin.toml").env("SELVEDGE_SEEDS", ADDRESS);
+        command.env("SELVEDGE_CLIENT", "f/admin.toml").env("SELVEDGE_SEEDS", self.hosts[0][2]);
         command
     }
 
-    /// Swaps in a sample. It has no keys, so the new credentials are given its fabric's id.
-    fn adopt(&self, sample: &Path) {
-        fs::remove_dir_all(self.path(Lone::DATA)).unwrap();
-        copy_files(sample, &self.path(Lone::DATA));
-        let label = fs::read_to_string(sample.join("OWNER")).unwrap();
-        let path = self.path(Lone::CREDENTIALS);
-        let mut credentials: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
-        credentials["fabric"] = label.split(' ').nth(1).unwrap().into();
-        fs::write(path, credentials.to_string()).unwrap();
-    }
-
-    fn start(&mut self) {
-        let (credentials, data) = (Lone::CREDENTIALS, Lone::DATA);
-        let line = format!(
-            "peer --credentials {credentials} --dir {data} --site one --listen {ADDRESS} \
-             --http 127.0.0.1:0 --log warn"
-        );
-        self.process = Some(self.command(&line).stdout(Stdio::null()).spawn().unwrap());
-        eventually("an owner", || {
-            assert!(self.process.as_mut().unwrap().try_wait().unwrap().is_none(), "it has ended");
-            self.command("call list/3 read").output().unwrap().status.success()
-        });
-    }
-
-    fn end(&mut self, signal: Signal) {
-        if let Some(mut process) = self.process.take() {
-            let _ = kill_process(Pid::from_child(&process), signal);
-            process.wait().unwrap();
-        }
+    fn values(&self, role: &str) -> Value {
+        self.json(&format!(r#"call {role} read {{"from":0}}"#))["result"]["values"].take()
     }
 
     #[track_caller]
@@ -105,45 +111,36 @@ impl Lone {
     }
 }
 
-impl Drop for Lone {
+impl Drop for Sample {
     fn drop(&mut self) {
-        self.end(Signal::KILL);
+        for process in &mut self.processes {
+            let _ = process.kill();
+            process.wait().unwrap();
+        }
     }
 }
 
-const KEYED: &str = r#"call list/0 append {"value":"keyed"} --key once"#;
+/// A hash of the names and bytes of everything in or below `path`.
+fn digest(path: &Path) -> Hash {
+    let Ok(entries) = fs::read_dir(path) else { return Hash::of(&fs::read(path).unwrap()) };
+    let mut lines: Vec<_> = (entries.map(Result::unwrap))
+        .map(|entry| format!("{} {}\n", entry.file_name().display(), digest(&entry.path())))
+        .collect();
+    lines.sort();
+    Hash::of(lines.concat().as_bytes())
+}
 
 #[test]
-#[ignore = "writes into the source tree"]
-fn write_the_samples() {
-    let (mut lone, folder) = (Lone::found(), fixtures().join(PRESENT));
-    let _ = fs::remove_dir_all(&folder);
-    lone.start();
-    lone.json("declare list 6");
-    lone.json(KEYED);
-    lone.json(r#"call list/0 append {"value":[1,2]}"#);
-    for size in CHUNK_SIZES {
-        fs::write(lone.path("chunk"), noise(size)).unwrap();
-        let file = lone.json("put chunk")["hash"].take();
-        lone.json(&format!(r#"call list/files append {{"value":{file}}}"#));
-    }
-    lone.end(Signal::KILL);
-    copy_files(&lone.path(Lone::DATA), &folder.join("killed"));
-    lone.start();
-    lone.end(Signal::TERM);
-    copy_files(&lone.path(Lone::DATA), &folder.join("stopped"));
+fn the_samples_are_as_they_were_released() {
+    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
+    let found = FROZEN.map(|(folder, _)| digest(&crates.join(folder)).to_string());
+    assert_eq!(found, FROZEN.map(|(_, digest)| digest), "a released format's samples never change");
 }
 
 #[test]
 fn every_sample_opens_whole_and_takes_new_writes() {
-    let formats = fs::read_dir(fixtures()).unwrap().map(|format| format.unwrap().path());
-    let samples: Vec<_> = formats.flat_map(|it| [it.join("killed"), it.join("stopped")]).collect();
-    assert!(samples.iter().any(|sample| sample.starts_with(fixtures().join(PRESENT))));
-    for sample in samples {
-        println!("{}; docs/formats.md says when and how to remake it", sample.display());
-        let mut lone = Lone::found();
-        lone.adopt(&sample);
-        lone.start();
+    for folder in ["killed", "stopped"] {
+        let lone = Sample::start(&LONE, &[fixtures().join("format-1").join(folder)]);
         assert_eq!(lone.json("roles")["total"], 6);
         for bytes in CHUNK_SIZES.map(noise) {
             assert!(lone.output(&format!("get --raw {}", Hash::of(&bytes))) == bytes);
@@ -151,10 +148,32 @@ fn every_sample_opens_whole_and_takes_new_writes() {
         let file = lone.json("call list/files read")["result"]["values"][0].take();
         assert!(lone.output(&format!("get {}", file.as_str().unwrap())) == noise(5000));
 
-        let repeated = lone.json(KEYED);
+        let repeated = lone.json(r#"call list/0 append {"value":"keyed"} --key once"#);
         let added = lone.json(r#"call list/0 append {"value":"new"}"#);
         assert!(added["generation"].as_u64() > repeated["generation"].as_u64());
-        let read = lone.json(r#"call list/0 read {"from":0}"#);
-        assert_eq!(read["result"]["values"], json!(["keyed", [1, 2], "new"]));
+        assert_eq!(lone.values("list/0"), json!(["keyed", [1, 2], "new"]));
     }
+}
+
+/// Five peers took five rounds of writes. Between them c was killed, b stopped, e declared lost and
+/// d removed, so the 21 views have moves in them. In the end a was stopped, and b and c killed.
+/// Each stored change has the digest of the view that it makes, which a start checks.
+#[test]
+fn a_fabric_with_a_history_opens_whole_and_takes_new_writes() {
+    let folders = SURVIVORS.map(|[host, ..]| fixtures().join(format!("format-1/fabric/{host}-0")));
+    let fabric = Sample::start(&SURVIVORS, &folders);
+    let roster = String::from_utf8(fabric.output("peers")).unwrap();
+    assert!(roster.contains("declared lost") && !roster.contains("d-0"), "{roster}");
+    assert_eq!(fabric.json("roles")["total"], 6);
+    for role in (0..6).map(|name| format!("list/{name}")) {
+        fabric.json(&format!(r#"call {role} append {{"value":5}}"#));
+        assert_eq!(fabric.values(&role), json!([0, 1, 2, 3, 4, 5]));
+    }
+    let files = fabric.values("list/files");
+    for round in 0..5 {
+        let file = fabric.output(&format!("get {}", files[round].as_str().unwrap()));
+        assert_eq!(file, format!("chunk {round}").as_bytes());
+    }
+    fabric.json(r#"call list/keyed append {"value":"keyed"} --key once"#);
+    assert_eq!(fabric.values("list/keyed"), json!(["keyed"]));
 }

@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{Rig, chunk};
+use common::Rig;
 use selvedge_store::testing::Bench;
 use selvedge_store::{Journal, JournalNotice, Presence, Tuning};
 use selvedge_types::disk::Area;
@@ -32,27 +32,6 @@ fn run(bench: &mut Bench, journal: &mut Journal) -> Vec<JournalNotice> {
 
 fn journal(bench: &mut Bench) -> Journal {
     Journal::open(&mut bench.cx(), Area::Roles, "sample", Tuning::default())
-}
-
-/// Writes the fixture of a new format. Point `FOLDER` at a new folder first.
-#[test]
-#[ignore = "writes into the source tree"]
-fn write_the_fixture() {
-    let mut rig = Rig::new(1, Tuning { segment_names: 4, ..Tuning::default() });
-    rig.store.want(&mut rig.bench.cx(), vec![chunk(9).0], 0).unwrap();
-    assert!((0..5).all(|number| rig.keep(number)));
-    let mut journal = journal(&mut rig.bench);
-    journal.append("old".into());
-    journal.begin_checkpoint();
-    journal.append("one".into());
-    journal.end_checkpoint();
-    journal.append("two".into());
-    journal.close();
-    run(&mut rig.bench, &mut journal);
-    std::fs::create_dir_all(FOLDER).unwrap();
-    for (name, bytes) in rig.bench.disk.files() {
-        std::fs::write(format!("{FOLDER}/{name}"), bytes).unwrap();
-    }
 }
 
 #[test]
