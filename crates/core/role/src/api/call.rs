@@ -1,11 +1,11 @@
 //! A typed call, ready to be sent by a role, a timer, a client or a test.
 
 use super::json;
-use crate::{Error, Result};
+use crate::{Error, Result, limits};
 use alloc::string::{String, ToString};
 use core::{fmt::Display, marker::PhantomData};
 use selvedge_types::operation::{Failure, Invocation, Operation, Outcome};
-use selvedge_types::{RoleId, SmolStr};
+use selvedge_types::{Bytes, RoleId, SmolStr};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// A method of one role with its arguments, whose reply is a `T`. `Kind::at(name).method(..)`
@@ -21,7 +21,7 @@ pub struct Call<T> {
 impl<T> Call<T> {
     /// A call to a role whose Rust type is not at hand.
     pub fn untyped(kind: &str, name: impl Display, method: &str, args: &impl Serialize) -> Self {
-        Address::new(kind, name).call(method, false, args)
+        Address::new(kind, name).encoded(method, false, json::encode_message("the argument", args))
     }
 
     /// The role, the method and the argument's JSON.
@@ -89,7 +89,15 @@ impl Address {
     }
 
     /// A call to the role at this address.
-    pub fn call<T>(&self, method: &str, is_query: bool, args: &impl Serialize) -> Call<T> {
+    pub fn call<T, A>(&self, method: &str, is_query: bool, args: &A) -> Call<T>
+    where
+        A: Serialize + DeserializeOwned,
+    {
+        let args = json::encode_exactly("the argument", args, limits::MESSAGE_BYTES);
+        self.encoded(method, is_query, args)
+    }
+
+    fn encoded<T>(&self, method: &str, is_query: bool, args: Result<Bytes>) -> Call<T> {
         let invocation = self.0.clone().and_then(|role| {
             // The engine's own letters start with a sign, and no role may imitate them.
             if !method.starts_with(|c: char| c.is_alphabetic() || c == '_')
@@ -97,8 +105,7 @@ impl Address {
             {
                 return Err(Error::NoSuchMethod(alloc::format!("{method:?} is no method's name")));
             }
-            let args = json::encode_message("the argument", args)?;
-            Ok(Invocation { role, method: SmolStr::new(method), args })
+            Ok(Invocation { role, method: SmolStr::new(method), args: args? })
         });
         Call { invocation, is_query, reply: PhantomData }
     }

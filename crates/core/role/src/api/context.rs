@@ -2,6 +2,7 @@
 
 use super::error::within;
 use super::json;
+use super::skew::Moves;
 use crate::engine::layout::Ledger;
 use crate::engine::letters::Subject;
 use crate::engine::overlay::Overlay;
@@ -26,6 +27,7 @@ pub struct Context<'a> {
     pub(crate) cause: Cause,
     pub(crate) stop: Option<Stop>,
     pub(crate) rng: Option<Rng>,
+    pub(crate) moves: Moves,
 }
 
 impl Context<'_> {

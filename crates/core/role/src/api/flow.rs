@@ -3,7 +3,7 @@
 use super::error::within;
 use super::{json, role};
 use crate::engine::letters::Subject;
-use crate::{Call, Context, Effect, Error, Result, Role};
+use crate::{Call, Context, Effect, Error, Result, Role, limits};
 use core::marker::PhantomData;
 use core::pin::{Pin, pin};
 use core::task::{self, Poll, Waker};
@@ -72,8 +72,10 @@ impl<'a, R: Role> Flow<'a, R> {
     ) -> Result<T> {
         let mut work = Some(work);
         let result = self.host.step(&["step", name], &mut |cx| {
-            let result = role::write(cx, work.take().expect("a step runs at most once"))?;
-            json::readable::<T>("the step's result", result)
+            let work = work.take().expect("a step runs at most once");
+            role::change(cx, |role, cx| {
+                json::encode_exactly("the step's result", &work(role, cx)?, limits::MESSAGE_BYTES)
+            })
         })?;
         // The first run reads the result back too, so that it sees what every replay will see.
         json::decode("the step's result", &result)

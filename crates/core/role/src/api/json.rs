@@ -1,8 +1,10 @@
-//! Arguments, replies and values as JSON, each within its limit.
+//! Arguments, replies and values as JSON. Each fits its limit and reads back as it was, or is refused.
 
 use super::error::within;
+use super::fingerprint::fingerprint;
 use crate::{Error, Result, limits};
 use alloc::{format, vec::Vec};
+use core::fmt::Display;
 use selvedge_types::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -19,18 +21,23 @@ pub fn encode_reply<T: Serialize>(reply: Result<T>) -> Result<Bytes> {
     encode_message("the reply", &reply?)
 }
 
+/// Writes something whose reader's type is not at hand. It refuses what no type could read back.
 pub(crate) fn encode_message<T: Serialize + ?Sized>(what: &str, message: &T) -> Result<Bytes> {
-    encode(what, message, limits::MESSAGE_BYTES).map(Bytes::from)
+    encode(what, message, limits::MESSAGE_BYTES).map(|(json, _)| json.into())
 }
 
-/// Values stay in memory, so they get no spare capacity.
-pub(crate) fn encode_value<T: Serialize + ?Sized>(value: &T) -> Result<Bytes> {
-    Ok(encode("the value", value, limits::VALUE_BYTES)?.into_boxed_slice().into())
-}
-
-/// Refuses JSON that a `T` can't be read from again. JSON has no NaN, for one.
-pub(crate) fn readable<T: DeserializeOwned>(what: &str, json: Bytes) -> Result<Bytes> {
-    decode::<T>(what, &json).map(|_| json)
+/// Writes something that a `T` will be read from, and refuses it unless that gives the same value.
+pub(crate) fn encode_exactly<T>(what: &str, value: &T, limit: usize) -> Result<Bytes>
+where
+    T: Serialize + DeserializeOwned,
+{
+    let (json, written) = encode(what, value, limit)?;
+    if fingerprint(&decode::<T>(what, &json)?).ok() != Some(written) {
+        let why = "it would be read back as another value, such as an earlier untagged variant";
+        return Err(unwritable(what, why));
+    }
+    // Values stay in memory, so they get no spare capacity.
+    Ok(json.into_boxed_slice().into())
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(what: &str, json: &[u8]) -> Result<T> {
@@ -38,9 +45,12 @@ pub(crate) fn decode<T: DeserializeOwned>(what: &str, json: &[u8]) -> Result<T> 
         .map_err(|error| Error::Crashed(format!("{what} can't be read: {error}")))
 }
 
-fn encode<T: Serialize + ?Sized>(what: &str, value: &T, limit: usize) -> Result<Vec<u8>> {
-    let json = serde_json::to_vec(value)
-        .map_err(|error| Error::Crashed(format!("{what} can't be written as JSON: {error}")))?;
+fn encode<T: Serialize + ?Sized>(what: &str, value: &T, limit: usize) -> Result<(Vec<u8>, u64)> {
+    let json = serde_json::to_vec(value).map_err(|error| unwritable(what, error))?;
     within(what, json.len(), limit)?;
-    Ok(json)
+    Ok((json, fingerprint(value).map_err(|unfit| unwritable(what, unfit))?))
+}
+
+fn unwritable(what: &str, why: impl Display) -> Error {
+    Error::Crashed(format!("{what} can't be written as JSON: {why}"))
 }

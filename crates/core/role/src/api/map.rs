@@ -40,20 +40,21 @@ impl<K: Key, V: Serialize + DeserializeOwned> Map<K, V> {
     pub fn insert(&self, cx: &mut Context, key: &K, value: &V) {
         let key = self.locate(key);
         let fits = within("the key", key.len() - self.prefix_len(), limits::KEY_BYTES);
-        let new = (fits.and_then(|()| json::encode_value(value)))
-            .and_then(|new| json::readable::<V>("a map's new value", new));
-        let Some(mut new) = cx.require(new) else { return };
-        if matches!(new.first(), Some(b'{' | b'['))
-            && let Some(old) = cx.store.get(&key)
-        {
-            new = skew::keep_unknown_fields(old, new, Self::decode);
+        let old = cx.store.get(&key).cloned();
+        let new = (fits
+            .and_then(|()| json::encode_exactly("a map's new value", value, limits::VALUE_BYTES)))
+        .and_then(|new| skew::replace(cx, old, new, Self::decode));
+        if let Some(new) = cx.require(new) {
+            cx.store.set(key.into_boxed_slice().into(), new);
         }
-        cx.store.set(key.into_boxed_slice().into(), new);
     }
 
     /// Removes the value under `key`, and says whether there was one.
     pub fn remove(&self, cx: &mut Context, key: &K) -> bool {
-        cx.store.take(&self.locate(key)).is_some()
+        let Some(old) = cx.store.take(&self.locate(key)) else { return false };
+        let noted = skew::remove(cx, &old, Self::decode);
+        cx.require(noted);
+        true
     }
 
     /// All entries, in ascending order.

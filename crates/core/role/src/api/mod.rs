@@ -3,10 +3,13 @@
 pub(crate) mod call;
 pub(crate) mod context;
 pub(crate) mod error;
+mod fingerprint;
 pub(crate) mod flow;
 pub(crate) mod json;
 pub(crate) mod key;
 pub(crate) mod map;
+pub(crate) mod migration;
 pub(crate) mod resource;
 pub(crate) mod role;
-mod skew;
+pub(crate) mod skew;
+mod tree;

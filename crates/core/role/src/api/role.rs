@@ -3,7 +3,7 @@
 use super::flow::Host;
 use super::{json, skew};
 use crate::engine::layout::Space;
-use crate::{Context, Result, Value};
+use crate::{Context, Result, Value, limits};
 use alloc::boxed::Box;
 use core::pin::Pin;
 use selvedge_types::Bytes;
@@ -79,12 +79,22 @@ pub fn write<R: Role, T: Serialize>(
     cx: &mut Context,
     method: impl FnOnce(&mut R, &mut Context) -> Result<T>,
 ) -> Result<Bytes> {
+    change(cx, |role, cx| json::encode_reply(method(role, cx)))
+}
+
+/// The same for work that encodes its own result.
+pub(crate) fn change<R: Role>(
+    cx: &mut Context,
+    work: impl FnOnce(&mut R, &mut Context) -> Result<Bytes>,
+) -> Result<Bytes> {
+    cx.moves = Default::default();
     let mut role = load(cx)?;
-    let reply = json::encode_reply(method(&mut role, cx))?;
+    let result = work(&mut role, cx)?;
     if size_of::<R>() > 0 {
         save(cx, &role)?;
     }
-    Ok(reply)
+    core::mem::take(&mut cx.moves).check()?;
+    Ok(result)
 }
 
 fn load<R: Role>(cx: &Context) -> Result<R> {
@@ -94,27 +104,12 @@ fn load<R: Role>(cx: &Context) -> Result<R> {
 }
 
 fn save<R: Role>(cx: &mut Context, role: &R) -> Result {
-    let mut new = json::encode_value(role)?;
-    let old = cx.store.get(Space::Value.prefix());
-    if old == Some(&new) {
-        return Ok(());
+    let new = json::encode_exactly("the role's new value", role, limits::VALUE_BYTES)?;
+    let old = cx.store.get(Space::Value.prefix()).cloned();
+    if old.as_ref() != Some(&new) {
+        let new = skew::replace(cx, old, new, skew::decode_with_defaults::<R>)?;
+        cx.store.set(Bytes::from_static(Space::Value.prefix()), new);
     }
-    new = json::readable::<R>("the role's new value", new)?;
-    if let Some(old) = old {
-        new = skew::keep_unknown_fields(old, new, skew::decode_with_defaults::<R>);
-    }
-    cx.store.set(Bytes::from_static(Space::Value.prefix()), new);
-    Ok(())
-}
-
-/// Runs a migration on the role's value as plain JSON.
-pub(crate) fn migrate(cx: &mut Context, from: u32, migration: Migrate) -> Result {
-    let mut value = match cx.store.get(Space::Value.prefix()) {
-        Some(stored) => json::decode("the role's value", stored)?,
-        None => Value::Object(Default::default()),
-    };
-    migration(cx, from, &mut value)?;
-    cx.store.set(Bytes::from_static(Space::Value.prefix()), json::encode_value(&value)?);
     Ok(())
 }
 

@@ -101,7 +101,9 @@ impl Runner<'_> {
     pub(crate) fn answer(&mut self, role: RoleId, effect: u64, result: Result<Bytes>) {
         let (subject, args) = match result {
             Ok(reply) => (Subject::Answer, reply),
-            Err(error) => (Subject::Regret, json::encode_value(&error).unwrap_or_default()),
+            Err(error) => {
+                (Subject::Regret, json::encode_message("the error", &error).unwrap_or_default())
+            }
         };
         let letter = self.cx.letter(Invocation { role, method: subject.write(effect, ""), args });
         // Replies are bounded by the running flows, and holding them back would help nothing.

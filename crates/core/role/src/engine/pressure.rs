@@ -22,6 +22,8 @@ pub(crate) enum Cause {
     Itself,
     /// A new generation. Nothing would try it again, so it is never put off.
     Start,
+    /// A new generation whose build has a higher version.
+    Migration,
 }
 
 impl Context<'_> {
@@ -34,7 +36,7 @@ impl Context<'_> {
                 !is_full(waiting, limit) || waiting.saturating_sub(backlog) < limit
             }
             Cause::Itself => !is_full(waiting, limit),
-            Cause::Start => true,
+            Cause::Start | Cause::Migration => true,
         }
     }
 
@@ -50,7 +52,7 @@ impl Context<'_> {
                     || !self.has_sleeping_flow()
             }
             Cause::Itself => !is_full(ledger.flows_running, limit),
-            Cause::Start => true,
+            Cause::Start | Cause::Migration => true,
         }
     }
 }

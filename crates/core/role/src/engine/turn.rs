@@ -5,7 +5,8 @@ use super::layout::{self, Space};
 use super::pressure::Cause;
 use super::registry::Kind;
 use super::undo::{Stop, guarded};
-use crate::api::role::{self, Handler};
+use crate::api::migration::migrate;
+use crate::api::role::Handler;
 use crate::{Context, Error, Guard, Input, Result, Turn};
 use alloc::{format, string::String};
 use core::fmt::Display;
@@ -29,8 +30,9 @@ impl<'a> Runner<'a> {
 
     pub(crate) fn run(mut self, input: Input) -> Turn {
         if matches!(input, Input::Start) {
-            self.cx.cause = Cause::Start;
+            self.cx.cause = Cause::Migration;
             self.upgrade();
+            self.cx.cause = Cause::Start;
         }
         let usable = self.kind.check_version(&self.cx);
         match (input, &usable) {
@@ -99,7 +101,7 @@ impl<'a> Runner<'a> {
             let migrated = self.cx.atomically(|cx| {
                 cx.ledger.version = kind.version;
                 Ok(guarded(guard, || {
-                    kind.on_migrate.map_or(Ok(()), |hook| role::migrate(cx, from, hook))?;
+                    kind.on_migrate.map_or(Ok(()), |hook| migrate(cx, from, hook))?;
                     (kind.check_value)(cx)
                 })??)
             });

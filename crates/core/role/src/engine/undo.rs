@@ -34,6 +34,7 @@ impl<'a> Context<'a> {
             cause: Cause::Itself,
             stop: None,
             rng: None,
+            moves: Default::default(),
         }
     }
 

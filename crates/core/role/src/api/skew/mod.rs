@@ -1,0 +1,138 @@
+//! Lets two builds whose types have different fields take turns with one stored value.
+//!
+//! A field that this build does not know stays with its record for as long as the record exists.
+//! Where it is unclear which record that is, the turn is refused.
+
+mod carry;
+mod moves;
+mod unknown;
+
+use super::error::within;
+use super::fingerprint::fingerprint;
+use super::json;
+use super::tree::Node;
+use crate::engine::pressure::Cause;
+use crate::{Context, Error, Result, limits};
+use alloc::{boxed::Box, collections::BTreeMap, format, string::String, vec::Vec};
+pub(crate) use moves::Moves;
+use selvedge_types::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+use serde_json::value::{RawValue, to_raw_value};
+
+/// Raw text keeps numbers exactly as the other build wrote them.
+type Object = BTreeMap<String, Box<RawValue>>;
+
+/// Reads a role's value. Fields that an older build did not write take the default's values.
+pub(crate) fn decode_with_defaults<T>(stored: &[u8]) -> Result<T>
+where
+    T: Default + Serialize + DeserializeOwned,
+{
+    let fields_of =
+        |value: &T| serde_json::from_str::<Object>(to_raw_value(value).ok()?.get()).ok();
+    let read = |fields: &Object| serde_json::from_str::<T>(to_raw_value(fields).ok()?.get()).ok();
+    json::decode("the role's value", stored).or_else(|error| {
+        let filled = || {
+            let mut fields: Object = serde_json::from_slice(stored).ok()?;
+            let mut absent = fields_of(&T::default())?;
+            absent.retain(|name, _| !fields.contains_key(name));
+            fields.extend(absent.clone());
+            // A field may also be absent because `skip_serializing_if` left it out.
+            for (name, default) in absent {
+                fields.remove(&name);
+                let written = read(&fields).and_then(|value| fields_of(&value));
+                if written.is_none_or(|written| written.contains_key(&name)) {
+                    fields.insert(name, default);
+                }
+            }
+            read(&fields)
+        };
+        filled().ok_or(error)
+    })
+}
+
+/// The text that replaces `old`: `new`, with the fields of `old` that `T` does not know.
+pub(crate) fn replace<T: Serialize>(
+    cx: &mut Context,
+    old: Option<Bytes>,
+    new: Bytes,
+    decode: impl Fn(&[u8]) -> Result<T>,
+) -> Result<Bytes> {
+    let merged = old.as_ref().map_or(Ok(None), |old| rewrite(cx, old, Some(&new), decode))?;
+    let new = merged.map_or(new, Bytes::from);
+    within("the value, with the fields of other builds,", new.len(), limits::VALUE_BYTES)?;
+    if has_parts(&new) {
+        cx.moves.note_write(old, new.clone());
+    }
+    Ok(new)
+}
+
+/// Notes the unknown fields of a value that is removed, in case it is only being moved.
+pub(crate) fn remove<T: Serialize>(
+    cx: &mut Context,
+    old: &[u8],
+    decode: impl Fn(&[u8]) -> Result<T>,
+) -> Result {
+    rewrite(cx, old, None, decode).map(drop)
+}
+
+fn has_parts(json: &[u8]) -> bool {
+    matches!(json.first(), Some(b'{' | b'['))
+}
+
+fn rewrite<T: Serialize>(
+    cx: &mut Context,
+    old: &[u8],
+    new: Option<&[u8]>,
+    decode: impl Fn(&[u8]) -> Result<T>,
+) -> Result<Option<Vec<u8>>> {
+    // What this build can't read at all, it can only have meant to replace.
+    let known = has_parts(old).then(|| serde_json::to_vec(&decode(old).ok()?).ok()).flatten();
+    let Some(known) = known.filter(|known| known != old) else { return Ok(None) };
+    let read = |json: &str| fingerprint(&decode(json.as_bytes()).ok()?).ok();
+    match merge(&mut cx.moves, old, &known, new, &read) {
+        // A migration is where a field that has left the type is dropped on purpose.
+        Err(_) if cx.cause == Cause::Migration => Ok(None),
+        merged => merged,
+    }
+}
+
+/// The fingerprint of the value that this build reads from some JSON.
+type Reader<'r> = dyn Fn(&str) -> Option<u64> + 'r;
+
+/// `known` is `old` as this build writes it. Gives `None` if `new` needs nothing added.
+fn merge(
+    moves: &mut Moves,
+    old: &[u8],
+    known: &[u8],
+    new: Option<&[u8]>,
+    read: &Reader,
+) -> Result<Option<Vec<u8>>> {
+    let parse = |json| Node::parse(json).ok_or_else(|| refusal("some fields"));
+    let (old, mut known) = (parse(old)?, parse(known)?);
+    unknown::attach(&old, &mut known)?;
+    if !known.is_edited() {
+        return Ok(None);
+    }
+    unknown::keep_only_ignored(&mut known, read);
+    let Some(new) = new else {
+        moves.note_removal(&known);
+        return Ok(None);
+    };
+    let mut new = parse(new)?;
+    carry::carry(&known, &mut new, moves)?;
+    // A record may have become another untagged variant, which does know some of them.
+    unknown::keep_only_ignored(&mut new, read);
+    let merged = new.render();
+    if read(&merged) != read(new.text) {
+        return Err(refusal(unknown::first_name(&known).unwrap_or("some fields")));
+    }
+    Ok(Some(merged.into_bytes()))
+}
+
+fn refusal(field: &str) -> Error {
+    Error::Crashed(format!(
+        "this turn could lose {field}, which another build stored and this one does not know, \
+         because it moves the record or changes it within a list; run it on a build that has \
+         the field, or drop the field in a migration"
+    ))
+}
