@@ -13,6 +13,7 @@ mod follower;
 mod member;
 mod pages;
 mod planner;
+mod site_names;
 mod target;
 mod tuning;
 mod view;

@@ -48,7 +48,12 @@ impl View {
     /// A change made of those `edits` that apply, and the view that it makes.
     pub fn prepare(&self, mut edits: Vec<Edit>) -> (Change, View) {
         let mut draft = Draft::new(self);
-        edits.retain(|edit| draft.edit(edit).is_ok());
+        edits.retain_mut(|edit| {
+            if let Edit::Admit { applicant, .. } = edit {
+                applicant.site = crate::site_names::spelling(&draft.body.sites, &applicant.site);
+            }
+            draft.edit(edit).is_ok()
+        });
         let view = draft.finish(&edits);
         (Change { version: view.version(), edits, digest: view.digest }, view)
     }

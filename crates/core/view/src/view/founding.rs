@@ -67,10 +67,11 @@ fn found(founding: Founding) -> Result<View, String> {
         return Err("a fabric needs at least one founder".into());
     }
     let version = ViewVersion(1);
-    let (mut sites, mut members, mut candidates) = (Arc::default(), Vec::new(), Vec::new());
+    let (mut sites, mut members, mut candidates) = (Arc::new(Vec::new()), Vec::new(), Vec::new());
     for (peer, founder) in (0..).map(PeerId).zip(&founders) {
         founder.check()?;
-        let site = site_id(&mut sites, &founder.site)?;
+        let name = crate::site_names::spelling(&sites, &founder.site);
+        let site = site_id(&mut sites, &name)?;
         members.push(Member::new(founder, site, version));
         candidates.push(Candidate { peer, site, weight: founder.weight });
     }

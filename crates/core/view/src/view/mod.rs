@@ -181,7 +181,7 @@ impl View {
 
     /// The site with this name.
     pub fn find_site(&self, name: &str) -> Option<SiteId> {
-        self.body.sites.iter().position(|own| own == name).map(|index| SiteId(index as u16))
+        crate::site_names::position(&self.body.sites, name).map(|index| SiteId(index as u16))
     }
 
     /// The member whose listed incarnation owns ballot 0 of the next version.

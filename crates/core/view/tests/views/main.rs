@@ -6,3 +6,4 @@ mod following;
 mod placement;
 mod planning;
 mod schedules;
+mod site_names;
