@@ -3,8 +3,9 @@
 use crate::error::Error;
 use futures_util::{Stream, stream};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
-use hyper::StatusCode;
 use hyper::body::{Body, Incoming};
+use hyper::header::{CONTENT_ENCODING, TRANSFER_ENCODING};
+use hyper::{HeaderMap, StatusCode};
 use selvedge_types::{Bytes, Duration};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -46,6 +47,23 @@ impl Uploads {
         (self.0.try_acquire_many(bytes as u32))
             .map_err(|_| Error::refused("too many uploads are under way", Duration::ZERO))
     }
+}
+
+/// Refuses a body in a coding that hyper leaves on it, which would be stored still coded.
+pub fn check_codings(headers: &HeaderMap) -> Result<(), Error> {
+    for (header, plain, status) in [
+        (TRANSFER_ENCODING, "chunked", StatusCode::NOT_IMPLEMENTED),
+        (CONTENT_ENCODING, "identity", StatusCode::UNSUPPORTED_MEDIA_TYPE),
+    ] {
+        let given: Vec<_> = headers.get_all(&header).iter().collect();
+        if given.len() > 1
+            || given.iter().any(|it| !it.as_bytes().eq_ignore_ascii_case(plain.as_bytes()))
+        {
+            let cause = format!("{header} may only be {plain}, and is {given:?}");
+            return Err(Error::new(status, "unsupported_coding", cause));
+        }
+    }
+    Ok(())
 }
 
 /// Cuts a body of any length into parts of `size`. The last may be shorter.

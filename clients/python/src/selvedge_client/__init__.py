@@ -1,7 +1,13 @@
 """A client for the HTTP gateway of a Selvedge fabric."""
 
 from .client import Client, Placement, Reply
-from .errors import RefusedError, RequestError, SelvedgeError, UnknownOutcomeError
+from .errors import (
+    RefusedError,
+    RequestError,
+    SelvedgeError,
+    UnknownOutcomeError,
+    WrongAnswerError,
+)
 
 __all__ = [
     "Client",
@@ -11,4 +17,5 @@ __all__ = [
     "RequestError",
     "SelvedgeError",
     "UnknownOutcomeError",
+    "WrongAnswerError",
 ]

@@ -2,7 +2,6 @@
 
 import json
 import os
-import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import nullcontext
 from dataclasses import dataclass
@@ -10,13 +9,12 @@ from pathlib import Path
 from typing import IO, Any, Self, TypedDict, cast
 from urllib.parse import quote
 
-from urllib3.exceptions import HTTPError
+from blake3 import blake3
 
-from .errors import RefusedError, RequestError
+from .download import download
+from .errors import RequestError, WrongAnswerError
 from .keys import Keys
 from .transport import Transport
-
-PIECE_BYTES = 1 << 18
 
 
 @dataclass(frozen=True)
@@ -73,16 +71,21 @@ class Client:
 
     def put(self, data: bytes) -> str:
         """Stores a chunk of up to 4 MiB on two of its three holders, and gives its hash."""
-        return str(self._transport.request("POST", "/v1/chunks", data).json()["hash"])
+        name = str(self._transport.request("POST", "/v1/chunks", data).json()["hash"])
+        _check_chunk(name, data)
+        return name
 
     def get(self, name: str) -> bytes | None:
         """Reads the chunk with this hash. `None` means that it is certainly absent."""
         try:
-            return self._transport.request("GET", f"/v1/chunks/{_segment(name)}").data
+            data = self._transport.request("GET", f"/v1/chunks/{_segment(name)}").data
         except RequestError as error:
-            if error.code == "not_found":
+            # A path that does not exist has the same code, and names no chunk.
+            if error.code == "not_found" and f"chunk {name.lower()} " in error.cause:
                 return None
             raise
+        _check_chunk(name, data)
+        return data
 
     def call(
         self,
@@ -97,8 +100,8 @@ class Client:
         body = json.dumps(dict(sorted((arguments or {}).items())), allow_nan=False).encode()
         path = f"/v1/roles/{_role_path(role)}/{_segment(method)}"
         with self._keys.next() if key is None else nullcontext(key) as sent:
-            headers = {"Content-Type": "application/json", "Idempotency-Key": sent}
-            response = self._transport.request("POST", path, body, headers)
+            headers = {"Content-Type": "application/json"}
+            response = self._transport.request("POST", path, body, headers, key=sent)
         return Reply(response.json(), int(response.headers["Selvedge-Generation"]))
 
     def put_file(self, file: IO[bytes]) -> str:
@@ -109,32 +112,7 @@ class Client:
         """Yields a file's bytes from `start` up to `stop`, and resumes if a peer fails."""
         if start < 0 or (stop is not None and stop < start):
             raise ValueError(f"there are no bytes from {start} to {stop}")
-        progressed = time.monotonic()
-        while start != stop:
-            last = "" if stop is None else stop - 1
-            # An empty file has no range, so a whole file is asked for without one.
-            headers = {"Range": f"bytes={start}-{last}"} if start or stop else {}
-            try:
-                response = self._transport.request(
-                    "GET", f"/v1/files/{_segment(name)}", headers=headers, stream=True
-                )
-            except RequestError as error:
-                if error.code == "bad_range":
-                    return
-                raise
-            try:
-                for piece in response.stream(PIECE_BYTES):
-                    start += len(piece)
-                    yield piece
-                    progressed = time.monotonic()
-            except HTTPError as error:
-                if time.monotonic() - progressed > self._transport.patience:
-                    raise RefusedError(f"no peer gives byte {start} of {name}") from error
-                self._transport.move_on()
-            else:
-                return
-            finally:
-                response.close()
+        yield from download(self._transport, f"/v1/files/{_segment(name)}", start, stop)
 
     def placement(self, role: str) -> Placement:
         """Who holds and owns a role."""
@@ -144,6 +122,11 @@ class Client:
     def status(self) -> dict[str, Any]:
         """The state of the peer that answers."""
         return dict(self._transport.request("GET", "/v1/status").json())
+
+
+def _check_chunk(name: str, data: bytes) -> None:
+    if (actual := blake3(data).hexdigest()) != name.lower():
+        raise WrongAnswerError(f"the bytes of the chunk {name} have the hash {actual}")
 
 
 def _segment(text: str) -> str:

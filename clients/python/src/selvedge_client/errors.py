@@ -25,3 +25,7 @@ class UnknownOutcomeError(SelvedgeError):
     def __init__(self, cause: str, key: str | None) -> None:
         super().__init__(f"the outcome is unknown: {cause}")
         self.key = key
+
+
+class WrongAnswerError(SelvedgeError):
+    """An answer is not what was asked for. Something between here and the gateway changed it."""

@@ -1,5 +1,6 @@
 """Idempotency keys that cost a role one entry for many calls."""
 
+import json
 import os
 import time
 import uuid
@@ -51,3 +52,12 @@ class Keys:
         except IndexError:
             return _Series()
         return series
+
+
+def header_of(key: str) -> str:
+    """The key as `Idempotency-Key` carries it. HTTP would strip a bare key's outer spaces."""
+    if not (key.isascii() and key.isprintable()):
+        raise ValueError(f"an idempotency key is printable ASCII, and {key!r} is not")
+    if key == key.strip() and not key.startswith('"'):
+        return key
+    return json.dumps(key)

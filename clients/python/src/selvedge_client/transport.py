@@ -1,10 +1,13 @@
 """Sends each request to one peer after another, until one gives a final answer."""
 
 import json
+import os
 import random
 import ssl
 import time
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from functools import partial
 from http import HTTPStatus
 from typing import IO
 
@@ -12,9 +15,12 @@ import urllib3
 from urllib3.exceptions import ConnectTimeoutError, HTTPError
 
 from .errors import RefusedError, RequestError, UnknownOutcomeError
+from .keys import header_of
 
 FIRST_PAUSE = 0.02
 LONGEST_PAUSE = 1.0
+# A `Retry-After` up to this long is waited for even if patience runs out meanwhile.
+SHORT_WAIT = 10.0
 TRANSIENT = (HTTPStatus.BAD_GATEWAY, HTTPStatus.SERVICE_UNAVAILABLE, HTTPStatus.GATEWAY_TIMEOUT)
 
 
@@ -34,9 +40,23 @@ class Transport:
         self._authorization = {"Authorization": f"Bearer {token}"}
         # Reading the file now reports a bad one as such, and not as a peer's failure.
         tls = None if ca_file is None else ssl.create_default_context(cafile=ca_file)
-        self._pool = urllib3.PoolManager(
-            maxsize=16, ssl_context=tls, timeout=timeout, retries=False, blocksize=1 << 18
+        self._new_pool = partial(
+            urllib3.PoolManager,
+            maxsize=16,
+            ssl_context=tls,
+            timeout=timeout,
+            retries=False,
+            blocksize=1 << 18,
         )
+        self._pools: dict[int, urllib3.PoolManager] = {}
+
+    @property
+    def _pool(self) -> urllib3.PoolManager:
+        """This process's connections. A fork that used its parent's would read others' answers."""
+        process = os.getpid()
+        if process not in self._pools:
+            self._pools.setdefault(process, self._new_pool())
+        return self._pools[process]
 
     def close(self) -> None:
         """Closes the idle connections."""
@@ -54,13 +74,16 @@ class Transport:
         body: bytes | IO[bytes] | None = None,
         headers: Mapping[str, str] | None = None,
         *,
+        key: str | None = None,
         stream: bool = False,
     ) -> urllib3.BaseHTTPResponse:
         """Gives a successful response. The request must be safe to send more than once."""
         headers = {**self._authorization, **(headers or {})}
+        if key is not None:
+            headers["Idempotency-Key"] = header_of(key)
         start = 0 if isinstance(body, bytes | None) else body.tell()
         turn, pause, may_have_run = self._current, FIRST_PAUSE, False
-        key, deadline = headers.get("Idempotency-Key"), None
+        deadline, not_before = None, [0.0] * len(self._peers)
         while True:
             peer = self._peers[turn % len(self._peers)]
             try:
@@ -77,21 +100,36 @@ class Transport:
                         raise UnknownOutcomeError(cause, key) from error
                     raise error
                 may_have_run |= error.code != "refused"
+                not_before[turn % len(self._peers)] = time.monotonic() + _retry_after(response)
             except HTTPError as broken:
                 cause = f"{peer}: {broken}"
                 may_have_run |= not _was_never_sent(broken)
 
             # Patience runs from the first failure, or a long upload would get no second try.
-            deadline = deadline or time.monotonic() + self.patience
-            if time.monotonic() >= deadline:
+            now = time.monotonic()
+            deadline = deadline or now + self.patience
+            turn, wait = _next_turn(turn, [max(at - now, 0) for at in not_before])
+            if now >= deadline or wait > max(deadline - now, SHORT_WAIT):
                 if may_have_run:
                     raise UnknownOutcomeError(cause, key)
                 raise RefusedError(cause)
-            self._current = turn = turn + 1
-            time.sleep(random.uniform(pause / 2, pause))
+            self._current = turn
+            time.sleep(wait + random.uniform(pause / 2, pause))
             pause = min(2 * pause, LONGEST_PAUSE)
             if not isinstance(body, bytes | None):
                 body.seek(start)
+
+
+def _next_turn(turn: int, waits: Sequence[float]) -> tuple[int, float]:
+    """The next of the peers that may be asked soonest, and how long it must be left alone."""
+    turn = min(range(turn + 1, turn + 1 + len(waits)), key=lambda later: waits[later % len(waits)])
+    return turn, waits[turn % len(waits)]
+
+
+def _retry_after(response: urllib3.BaseHTTPResponse) -> float:
+    with suppress(HTTPError):
+        return urllib3.Retry().get_retry_after(response) or 0
+    return 0
 
 
 def _was_never_sent(error: HTTPError) -> bool:

@@ -30,9 +30,21 @@ pub enum CallId {
 /// The longest idempotency key.
 pub const MAX_KEY_BYTES: usize = 255;
 
+/// Begins an idempotency key that ends in `:N`. A role remembers only a series' highest `N`.
+const SERIES: &str = "selvedge-series:";
+
+/// The name of the series that an idempotency key belongs to, and its number there.
+pub fn series_of(key: &str) -> Option<(&str, u32)> {
+    let (name, number) = key.strip_prefix(SERIES)?.rsplit_once(':')?;
+    Some((name, number.parse().ok()?))
+}
+
 /// Says why `key` can't be an idempotency key, if it can't.
 pub fn check_key(key: &str) -> Result<(), String> {
     match key.len() {
+        1..=MAX_KEY_BYTES if key.starts_with(SERIES) && series_of(key).is_none() => {
+            Err(format!("a key of a series is {SERIES}NAME:N with N below 2^32, not {key:?}"))
+        }
         1..=MAX_KEY_BYTES => Ok(()),
         bytes => Err(format!("an idempotency key has 1 to {MAX_KEY_BYTES} bytes, not {bytes}")),
     }

@@ -61,6 +61,7 @@ async fn route(
         _ => {}
     }
     let granted = Granted::to(head, &gateway.tokens)?;
+    crate::upload::check_codings(&head.headers)?;
     match segments[..count] {
         ["v1", "chunks"] => {
             is("chunk_put", "POST")?;

@@ -41,6 +41,17 @@ pub async fn call(
 }
 
 fn idempotency_key(head: &Parts) -> Result<Option<SmolStr>, Error> {
-    let key = head.headers.get("idempotency-key").map(|key| key.to_str().map(SmolStr::new));
-    key.transpose().map_err(|_| Error::invalid("an idempotency key must be printable ASCII"))
+    let mut given = head.headers.get_all("idempotency-key").iter();
+    let Some(key) = given.next() else { return Ok(None) };
+    if given.next().is_some() {
+        return Err(Error::invalid("a request has one idempotency key at most"));
+    }
+    let key = key.to_str().ok().filter(|key| !key.contains('\t'));
+    let key = key.ok_or_else(|| Error::invalid("an idempotency key must be printable ASCII"))?;
+    if !key.starts_with('"') {
+        return Ok(Some(key.into()));
+    }
+    // The header's standard form is a quoted string, which is also a JSON string.
+    let unquoted = serde_json::from_str(key).map(Some);
+    unquoted.map_err(|error| Error::invalid(format!("the quoted idempotency key is bad: {error}")))
 }

@@ -119,3 +119,53 @@ async fn a_data_folder_serves_only_its_own_peer_and_one_process() {
     let _again = start(own).unwrap();
     fabric.until("GET /v1/status", |answer| answer.json()["peers_up"] == 3).await;
 }
+
+#[tokio::test]
+async fn a_coded_body_is_refused() {
+    let fabric = Fabric::start().await;
+    let token = fabric.bearer(Access::Write);
+    for line in ["POST /v1/chunks", "POST /v1/files", APPEND] {
+        for (codings, status) in [
+            (&["transfer-encoding: gzip, chunked"][..], 501),
+            (&["transfer-encoding: gzip", "transfer-encoding: chunked"], 501),
+            (&["content-encoding: gzip"], 415),
+        ] {
+            let headers = [&[&*token], codings].concat();
+            fabric.send(line, &headers, VALUE).await.assert_error(status, "gzip");
+        }
+        let plain = [&*token, "transfer-encoding: Chunked", "content-encoding: identity"];
+        assert!(fabric.send(line, &plain, VALUE).await.status < 300);
+    }
+}
+
+#[tokio::test]
+async fn an_idempotency_key_is_understood_or_refused() {
+    let fabric = Fabric::start().await;
+    let token = fabric.bearer(Access::Write);
+    let append = async |key: &str| {
+        fabric.send(APPEND, &[&token, &format!("idempotency-key: {key}")], VALUE).await
+    };
+    for (key, index) in [
+        ("k1", 0),
+        (r#""k1""#, 0),
+        (r#""k1 ""#, 1),
+        (r#"a"b\"#, 2),
+        (r#""a\"b\\""#, 2),
+        ("selvedge-series:s:4294967295", 3),
+    ] {
+        assert_eq!(append(key).await.json()["index"], index, "{key}");
+    }
+    for (key, cause) in [
+        (r#""k1"#, "quoted"),
+        (r#""k1", "k2""#, "quoted"),
+        (r#""""#, "1 to 255"),
+        ("selvedge-series:s:4294967296", "below 2^32"),
+        ("selvedge-series:s:-1", "below 2^32"),
+        ("selvedge-series:s", "NAME:N"),
+    ] {
+        append(key).await.assert_error(400, cause);
+    }
+    let two = [&*token, "idempotency-key: a", "idempotency-key: b"];
+    fabric.send(APPEND, &two, VALUE).await.assert_error(400, "one idempotency key");
+    assert_eq!(fabric.ask(READ, "").await.json()["length"], 4);
+}

@@ -10,7 +10,7 @@ use crate::api::role::Handler;
 use crate::{Context, Error, Reply, Result, limits};
 use alloc::vec::Vec;
 use core::cmp::Ordering;
-use selvedge_types::request::{CallId, Refusal, check_key};
+use selvedge_types::request::{CallId, Refusal, check_key, series_of};
 use selvedge_types::{Bytes, Generation};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -23,9 +23,6 @@ const ENTRY_OVERHEAD: u64 = 100;
 
 /// Forgetting waits until a batch has built up, since each round also writes the ledger.
 const FORGET_SLACK_MS: u64 = 5_000;
-
-/// Begins an idempotency key that ends in `:N`. Such a series has one entry, for its highest `N`.
-const SERIES: &str = "selvedge-series:";
 
 /// What is remembered of a call, before its result.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -211,8 +208,7 @@ fn locate(id: &CallId) -> Bytes {
 /// The name of the series that a call belongs to, and its number there.
 fn series(id: &CallId) -> Option<(&str, u32)> {
     let CallId::Key(key) = id else { return None };
-    let (name, number) = key.strip_prefix(SERIES)?.rsplit_once(':')?;
-    Some((name, number.parse().ok()?))
+    series_of(key)
 }
 
 /// An entry's size in units, rounded up or down by its key's hash. The sum is right on average,
