@@ -45,6 +45,32 @@ def test_it_shows_latency_and_then_the_handoffs_from_a_dead_peer(
     expect(page.get_by_role("status")).to_contain_text("No news from this peer")
 
 
+def test_it_shows_missing_copies_and_does_not_guess_without_a_majority(
+    fabric: Fabric, page: Page
+) -> None:
+    page.goto(fabric.url(0))
+    sign_in(page, fabric.token)
+    expect(page.get_by_role("status")).to_contain_text("Healthy")
+    expect(page.locator("#copies")).to_contain_text("Slots with three copies65,536 of 65,536")
+    expect(page.locator("#copies")).to_contain_text("Least free, on peer-")
+
+    fabric.send_signal(3, signal.SIGKILL)
+    expect(page.get_by_role("status")).to_contain_text("Degraded")
+    expect(page.locator("#troubles")).to_contain_text("peer-3 is down")
+    expect(page.locator("#changes")).to_contain_text("peer-3 its port refused connections")
+    page.reload()
+    expect(page.locator("#changes")).to_contain_text("peer-3 its port refused connections")
+
+    fabric.send_signal(4, signal.SIGKILL)
+    expect(page.get_by_role("status")).to_contain_text("Unavailable")
+    expect(page.locator("#roles tbody tr").first).to_contain_text("none")
+
+    fabric.send_signal(2, signal.SIGKILL)
+    expect(page.get_by_role("status")).to_contain_text("No majority")
+    expect(page.locator("#figures")).to_contain_text("Peers upunknown")
+    expect(page.locator("#sites i.up")).to_have_count(0)
+
+
 def large_overview(peer: dict[str, Any], *, site_is_down: bool) -> dict[str, Any]:
     """4,000 copies of a real peer, 300 of them at a site whose name is markup."""
     peers = [
@@ -56,7 +82,8 @@ def large_overview(peer: dict[str, Any], *, site_is_down: bool) -> dict[str, Any
         owners = [owner + 300 if owner < 300 else owner for owner in owners]
         for down in peers[:300]:
             down.update(up=False, state="down", since_view=1001, notes=["it was silent"])
-    kinds = [{"kind": "list", "count": len(owners), "owners": owners}]
+    holders = [[owner] for owner in owners]
+    kinds = [{"kind": "list", "count": len(owners), "owners": owners, "holders": holders}]
     return {"view": 1000 + site_is_down, "slots_in_flux": 0, "peers": peers, "kinds": kinds}
 
 

@@ -1,6 +1,6 @@
 // What differs between two views, as an entry in the list of changes.
 
-import { $, counted, element, number } from "./dom.js";
+import { $, counted, element, number, recall } from "./dom.js";
 import { link } from "./fabric.js";
 
 const MOST_ENTRIES = 100;
@@ -9,12 +9,23 @@ const OPEN_UP_TO = 8;
 
 const byId = (things) => new Map(things.map((thing) => [thing.id, thing]));
 
+/** The newest first, as plain data, so that they outlive a reload. */
+const entries = recall("changes", () => entries);
+
 function group(className, title, things, describe) {
-  if (!things.length) return "";
-  const lines = things.slice(0, MOST_LINES).map((thing) => element("div", {}, link(thing.id), ` ${describe(thing)}`));
-  if (things.length > MOST_LINES) lines.push(element("div", {}, `and ${number(things.length - MOST_LINES)} more`));
-  return element("details", { open: things.length <= OPEN_UP_TO }, element("summary", { className }, title), ...lines);
+  const lines = things.slice(0, MOST_LINES).map((thing) => [thing.id, describe(thing)]);
+  return { className, title, lines, count: things.length };
 }
+
+function showGroup({ className, title, lines, count }) {
+  const rows = lines.map(([id, text]) => element("div", {}, link(id), ` ${text}`));
+  if (count > lines.length) rows.push(element("div", {}, `and ${number(count - lines.length)} more`));
+  return element("details", { open: count <= OPEN_UP_TO }, element("summary", { className }, title), ...rows);
+}
+
+const showEntry = ({ when, groups }) => element("li", {}, element("div", { className: "muted" }, when), ...groups.map(showGroup));
+
+$("#changes").append(...entries.map(showEntry));
 
 function peerGroup(className, what, peers) {
   const sites = new Set(peers.map((peer) => peer.site));
@@ -32,10 +43,11 @@ export function showChanges(before, after) {
     peerGroup("up", "up", changed.filter((peer) => peer.up)),
     peerGroup("out", "removed", before.peers.filter((peer) => !newPeers.has(peer.id))),
     group("", counted(moved.length, "handoff"), moved, (role) => `${owner(oldRoles.get(role.id))} → ${owner(role)}`),
-  ];
-  if (!groups.some(Boolean)) return;
+  ].filter(({ count }) => count);
+  if (!groups.length) return;
   const views = after.view === before.view + 1 ? `view ${after.view}` : `views ${before.view + 1} to ${after.view}`;
-  const when = element("div", { className: "muted" }, `${new Date().toLocaleTimeString()}, ${views}`);
-  $("#changes").prepend(element("li", {}, when, ...groups));
+  entries.unshift({ when: `${new Date().toLocaleTimeString()}, ${views}`, groups });
+  entries.splice(MOST_ENTRIES);
+  $("#changes").prepend(showEntry(entries[0]));
   $("#changes").children[MOST_ENTRIES]?.remove();
 }

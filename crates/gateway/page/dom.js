@@ -27,3 +27,20 @@ export function fillTable(table, header, rows, caption) {
     element("tbody", {}, ...rows.map((cells) => row("td", cells))),
   );
 }
+
+export function figure(name, value, className = "") {
+  return element("div", {}, element("dt", {}, name), element("dd", { className }, value));
+}
+
+export function size(bytes) {
+  const power = Math.min(5, Math.floor(Math.log2(Math.max(bytes, 1)) / 10));
+  return `${number(Number((bytes / 1024 ** power).toPrecision(3)))} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][power]}`;
+}
+
+/** What `save` gave when this tab last left the page. Signing out forgets it. */
+export function recall(key, save) {
+  addEventListener("pagehide", () => {
+    if (sessionStorage.token) sessionStorage[key] = JSON.stringify(save());
+  });
+  return JSON.parse(sessionStorage[key] ?? "[]");
+}

@@ -1,6 +1,6 @@
 // One view of the fabric: its figures, the map of its sites, and the tables.
 
-import { $, counted, element, fillTable, number } from "./dom.js";
+import { $, counted, element, figure, fillTable, number } from "./dom.js";
 
 const MOST_ROWS = 100;
 const MOST_LARGE_CELLS = 300;
@@ -10,8 +10,8 @@ const naturally = new Intl.Collator("en", { numeric: true }).compare;
 /** Joins the answer of /v1/overview into peers and roles that point at each other. */
 export function readFabric(overview) {
   const peers = overview.peers.map((peer) => ({ ...peer, roles: 0 }));
-  const roles = overview.kinds.flatMap(({ kind, owners }) =>
-    owners.map((owner, index) => ({ id: `${kind}/${index}`, owner: peers[owner] })),
+  const roles = overview.kinds.flatMap(({ kind, owners, holders }) =>
+    owners.map((owner, index) => ({ id: `${kind}/${index}`, owner: peers[owner], holders: holders[index] })),
   );
   for (const { owner } of roles) if (owner) owner.roles += 1;
   const sites = [...Map.groupBy(peers, (peer) => peer.site)].sort(([a], [b]) => naturally(a, b));
@@ -22,18 +22,33 @@ export function readFabric(overview) {
 /** A name that filters the tables when it is clicked. */
 export const link = (subject) => element("button", { className: "link", subject }, subject);
 
+/** Adds what peers report of each other to what the view says. Returns whether that changed anything. */
+export function addTroubles(fabric, troubles, hasMajority) {
+  const reported = troubles.filter(({ cause }) => !["down", "disk_stalled"].includes(cause));
+  const news = JSON.stringify([reported, hasMajority]);
+  if (news === fabric.news) return false;
+  Object.assign(fabric, { news, hasMajority });
+  const byPeer = Map.groupBy(reported, (trouble) => trouble.peer);
+  for (const peer of fabric.peers) {
+    peer.viewNotes ??= peer.notes;
+    peer.notes = [...peer.viewNotes, ...(byPeer.get(peer.id) ?? []).map(({ text }) => text.slice(peer.id.length + 1))];
+    peer.isUnknown = peer.up && !hasMajority;
+  }
+  return true;
+}
+
 function condition(peer) {
+  if (peer.isUnknown) return "out";
   if (!peer.up) return peer.out ? "out" : "down";
   return peer.notes.length ? "unsettled" : "up";
 }
 
 const countUp = (peers) => peers.filter((peer) => peer.up).length;
 
-function figure(name, value, className = "") {
-  return element("div", {}, element("dt", {}, name), element("dd", { className }, value));
-}
+const state = (peer) => (peer.isUnknown ? "unknown" : peer.state);
 
-function share(name, part, whole) {
+function share(name, part, whole, isKnown) {
+  if (!isKnown) return figure(name, "unknown", "unsettled");
   return figure(name, `${number(part)} of ${number(whole)}`, part < whole ? "down" : "");
 }
 
@@ -41,21 +56,22 @@ function site([name, peers]) {
   const cells = element("div", { className: "cells" });
   cells.style.setProperty("--columns", 13 * Math.ceil(peers.length / 100));
   for (const peer of peers) {
-    const title = [peer.id, peer.state, ...peer.notes].join("\n");
+    const title = [peer.id, state(peer), ...peer.notes].join("\n");
     cells.append(element("i", { className: condition(peer), title, subject: peer.id }));
   }
   const up = countUp(peers);
-  const tally = element("span", { className: up < peers.length ? "down" : "muted" }, `${up}/${peers.length}`);
+  const known = peers.some((peer) => peer.isUnknown) ? "?" : up;
+  const tally = element("span", { className: up < peers.length ? "down" : "muted" }, `${known}/${peers.length}`);
   return element("div", { className: "site" }, element("div", {}, link(name), tally), cells);
 }
 
 export function showFabric(fabric) {
-  const { peers, roles, sites } = fabric;
+  const { peers, roles, sites, hasMajority } = fabric;
   $("#figures").replaceChildren(
     figure("View", number(fabric.view)),
-    share("Sites up", sites.filter(([, members]) => countUp(members)).length, sites.length),
-    share("Peers up", countUp(peers), peers.length),
-    share("Roles with an owner", roles.filter((role) => role.owner).length, roles.length),
+    share("Sites up", sites.filter(([, members]) => countUp(members)).length, sites.length, hasMajority),
+    share("Peers up", countUp(peers), peers.length, hasMajority),
+    share("Roles with an owner", roles.filter((role) => role.owner).length, roles.length, hasMajority),
     figure("Slots in flux", number(fabric.slots_in_flux), fabric.slots_in_flux ? "unsettled" : ""),
   );
   $("#sites").classList.toggle("many", peers.length > MOST_LARGE_CELLS);
@@ -84,7 +100,7 @@ export function showTables({ peers, roles, declared }) {
   const peerRows = foundPeers.slice(0, MOST_ROWS).map((peer) => [
     link(peer.id),
     link(peer.site),
-    element("span", { className: condition(peer) }, peer.state),
+    element("span", { className: condition(peer) }, state(peer)),
     number(peer.since_view),
     number(peer.roles),
     number(peer.slots),
@@ -94,9 +110,12 @@ export function showTables({ peers, roles, declared }) {
   fillTable($("#peers"), header, peerRows, caption(foundPeers, "peer"));
 
   const nobody = () => [element("span", { className: "down" }, "none"), ""];
-  const roleRows = foundRoles
-    .slice(0, MOST_ROWS)
-    .map(({ id, owner }) => [link(id), ...(owner ? [link(owner.id), link(owner.site)] : nobody())]);
+  const holder = (place) => element("span", { className: condition(peers[place]) }, `${peers[place].id} `);
+  const roleRows = foundRoles.slice(0, MOST_ROWS).map(({ id, owner, holders }) => [
+    link(id),
+    ...(owner ? [link(owner.id), link(owner.site)] : nobody()),
+    element("span", {}, ...holders.map(holder)),
+  ]);
   const unfollowed = declared > roles.length ? `. This page follows ${number(roles.length)} of ${number(declared)}.` : "";
-  fillTable($("#roles"), ["Role", "Owner", "Site"], roleRows, caption(foundRoles, "declared role") + unfollowed);
+  fillTable($("#roles"), ["Role", "Owner", "Site", "Holders"], roleRows, caption(foundRoles, "declared role") + unfollowed);
 }

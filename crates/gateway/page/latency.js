@@ -1,17 +1,25 @@
 // Latency, from the differences between scrapes of the gateway's histograms.
 
-import { $, fillTable, number, shape } from "./dom.js";
+import { $, fillTable, number, recall, shape } from "./dom.js";
 
-const ROUTES = { chunk_get: "Chunk reads", chunk_put: "Chunk writes", role_call: "Role calls" };
+const ROUTES = {
+  chunk_get: "Chunk reads",
+  chunk_put: "Chunk writes",
+  file_get: "File reads",
+  file_put: "File writes",
+  role_call: "Role calls",
+};
 const BUCKET = /^selvedge_http_request_seconds_bucket\{le="([^"]+)",route="(\w+)",status="(\d+)"\} (\d+)/gm;
 const CHART_MS = 120_000;
 const TABLE_MS = 10_000;
+/** Stands for the last bucket's bound, since JSON has no infinity. */
+const UNBOUNDED = Number.MAX_VALUE;
 const LINES = [["0.1 ms", 1e-4], ["1 ms", 1e-3], ["10 ms", 1e-2], ["100 ms", 0.1], ["1 s", 1], ["10 s", 10]];
 
 /** The counts of the last scrape, by series. */
 let totals;
 /** For each recent scrape, what each bucket gained since the one before. */
-let samples = [];
+let samples = recall("latency", () => samples);
 
 function record(text, at) {
   const [counts, gains] = [new Map(), []];
@@ -20,7 +28,7 @@ function record(text, at) {
     const series = `${route} ${status} ${le}`;
     counts.set(series, Number(count));
     const gain = count - (totals?.counts.get(series) ?? 0);
-    gains.push({ route, failed: status >= 500, bound: le === "+Inf" ? Infinity : Number(le), gain });
+    gains.push({ route, failed: status >= 500, bound: le === "+Inf" ? UNBOUNDED : Number(le), gain });
   }
   // Counts fall when the peer has restarted.
   if (totals && gains.every(({ gain }) => gain >= 0)) samples.push({ at, span: at - totals.at, gains });
@@ -38,7 +46,7 @@ function quantile(gains, fraction) {
   if (!rank) return undefined;
   const index = buckets.findIndex(([, count]) => count >= rank);
   const [[low, below], [high, upTo]] = [buckets[index - 1] ?? [0, 0], buckets[index]];
-  return high === Infinity ? low : low + ((high - low) * (rank - below)) / (upTo - below);
+  return high === UNBOUNDED ? low : low + ((high - low) * (rank - below)) / (upTo - below);
 }
 
 function showChart(now) {
@@ -62,7 +70,7 @@ function showChart(now) {
 }
 
 export function showLatency(metrics) {
-  const now = performance.now();
+  const now = Date.now();
   record(metrics, now);
   showChart(now);
   const recent = samples.filter(({ at }) => at > now - TABLE_MS);
@@ -70,7 +78,7 @@ export function showLatency(metrics) {
   const ms = (value) => (value ? `${number(Number((value * 1000).toPrecision(2)))} ms` : "–");
   const rows = Object.entries(ROUTES).map(([wanted, name]) => {
     const gains = recent.flatMap((sample) => sample.gains).filter(({ route }) => route === wanted);
-    const all = gains.filter(({ bound }) => bound === Infinity);
+    const all = gains.filter(({ bound }) => bound === UNBOUNDED);
     const [rate, failures] = [sum(all) / seconds, sum(all.filter(({ failed }) => failed))];
     return [name, number(Number(rate.toFixed(1))), ms(quantile(gains, 0.5)), ms(quantile(gains, 0.99)), number(failures)];
   });

@@ -2,7 +2,8 @@
 
 import { $ } from "./dom.js";
 import { showChanges } from "./changes.js";
-import { readFabric, showFabric, showTables } from "./fabric.js";
+import { addTroubles, readFabric, showFabric, showTables } from "./fabric.js";
+import { showHeadline, showHealth } from "./health.js";
 import { showLatency } from "./latency.js";
 
 const POLL_MS = 1000;
@@ -23,24 +24,17 @@ async function get(path) {
   throw new (response.status === 401 ? Unauthorized : Error)((await response.json()).cause);
 }
 
-function showHealth(className, textContent) {
-  Object.assign($("#health"), { className, textContent });
-}
-
 async function refresh() {
-  const status = await (await get("v1/status")).json();
+  const [status, health] = await Promise.all(["v1/status", "v1/health"].map(async (path) => (await get(path)).json()));
   $("#viewpoint").textContent = `as seen by ${status.id} at ${status.site}`;
-  if (!status.majority) showHealth("down", "No majority in reach, so this may be out of date");
-  else if (status.view_waits_for.length) {
-    showHealth("unsettled", `The next view waits for ${status.view_waits_for.slice(0, 5).join(", ")}`);
-  } else showHealth(status.ready ? "up" : "unsettled", status.ready ? "Ready" : "Catching up");
+  showHealth(health, status);
 
   if (status.view !== fabric?.view) {
     const before = fabric;
     fabric = readFabric(await (await get("v1/overview")).json());
-    showFabric(fabric);
     if (before) showChanges(before, fabric);
   }
+  if (addTroubles(fabric, health.troubles, status.majority)) showFabric(fabric);
   showLatency(await (await get("metrics")).text());
 }
 
@@ -56,7 +50,7 @@ async function watch() {
         sessionStorage.clear();
         break;
       }
-      showHealth("down", `No news from this peer (${error.message}). Trying again.`);
+      showHeadline("down", `No news from this peer (${error.message}). Trying again.`);
       $("main").classList.add("stale");
     }
     $("main").hidden = $("#sign-out").hidden = false;

@@ -3,6 +3,7 @@
 //! One thread runs the core, its links and the gateway. Two more change files: one for chunks,
 //! and one for the journals, so that a slow chunk sync never holds up a role or a vote.
 
+mod build;
 mod disk;
 mod folder;
 mod host;

@@ -109,3 +109,24 @@ fn a_peer_stays_ready_while_calls_create_roles() {
         }
     });
 }
+
+#[test]
+fn status_and_the_metrics_name_a_peer_that_is_down_and_peers_lists_builds_and_disks() {
+    let fabric = Fabric::up(PROGRAM, &["--peers", "3"]);
+    let condition = || fabric.json(&["status"])["health"]["condition"].clone();
+    let metrics = || fabric.get(0, "/metrics").unwrap();
+    eventually("health", || condition() == "healthy");
+    eventually("the metric", || metrics().contains("selvedge_fabric_healthy 1"));
+    let peers = fabric.json(&["peers"])["peers"].clone();
+    assert!(peers[0]["build"].as_str().unwrap().starts_with(env!("CARGO_PKG_VERSION")));
+    assert_eq!(peers[0]["build"], peers[2]["build"]);
+    assert!(peers[1]["disk"]["free_bytes"].as_u64() > Some(0));
+
+    fabric.signal(2, "KILL");
+    eventually("the verdict", || condition() == "degraded");
+    let text = String::from_utf8(fabric.run(&["status"]).stdout).unwrap();
+    assert!(text.contains("peer-2 is down: its port refused connections"), "{text}");
+    let series = r#"selvedge_fabric_trouble_slots{peer="peer-2",cause="down"} 65536"#;
+    eventually("the alert", || metrics().contains(series));
+    assert!(metrics().contains("selvedge_fabric_healthy 0"));
+}

@@ -107,6 +107,8 @@ pub struct Status {
     pub id: SmolStr,
     /// Its site.
     pub site: SmolStr,
+    /// The build of the program that it runs.
+    pub build: SmolStr,
     /// The version of its view, or 0.
     pub view: ViewVersion,
     /// The digest of that view's placement.
@@ -174,6 +176,12 @@ pub struct RoleStatus {
 }
 
 impl Peer {
+    /// Names the program's build, for the peer's status.
+    pub fn with_build(mut self, build: SmolStr) -> Peer {
+        self.parts.build = build;
+        self
+    }
+
     /// The peer's state. This looks at each of its slots.
     pub fn status(&self, now: Now) -> Status {
         self.parts.status(now.time)
@@ -218,6 +226,7 @@ impl Parts {
         let mut status = Status {
             id: identity.name.clone(),
             site: identity.site.clone(),
+            build: self.build.clone(),
             majority: membership.has_majority(now),
             detours: self.detours.count(now),
             gap_ms: self.crowd.gap(Duration::ZERO).as_millis() as u32,

@@ -29,6 +29,7 @@ pub fn file(name: &str) -> Answer {
         "changes.js" => (script, include_str!("../../page/changes.js")),
         "dom.js" => (script, include_str!("../../page/dom.js")),
         "fabric.js" => (script, include_str!("../../page/fabric.js")),
+        "health.js" => (script, include_str!("../../page/health.js")),
         "latency.js" => (script, include_str!("../../page/latency.js")),
         _ => return Err(Error::not_found("the page has no such file")),
     };
@@ -53,8 +54,10 @@ struct Overview {
 struct Kind {
     kind: SmolStr,
     count: u32,
-    /// For `kind/0` onwards, the owner's place in `peers`.
+    /// For `kind/0` onwards, the owner's place in `peers`, unless the role's slot can't serve.
     owners: Vec<Option<usize>>,
+    /// The holders' places.
+    holders: Vec<Vec<usize>>,
 }
 
 pub async fn overview(gateway: &Gateway) -> Answer {
@@ -70,9 +73,15 @@ fn summarise(view: &View) -> Overview {
     let kinds = view.declared().iter().map(|(kind, count)| {
         let listed = room.min(*count);
         room -= listed;
-        let owner = |number| view.owner(&RoleId::new(kind, number).ok()?);
-        let owners = (0..listed).map(|number| roster.binary_search(&owner(number)?).ok());
-        Kind { kind: kind.clone(), count: *count, owners: owners.collect() }
+        let place = |peer| roster.binary_search(&peer).ok();
+        let roles = (0..listed).filter_map(|number| RoleId::new(kind, number).ok()).map(|role| {
+            let slot = view.slot(role.slot(view.slot_count()));
+            let serves = slot.is_quorum(|_| true) && slot.missing.is_empty();
+            let owner = view.owner(&role).filter(|_| serves).and_then(place);
+            (owner, slot.holders.into_iter().filter_map(place).collect())
+        });
+        let (owners, holders) = roles.unzip();
+        Kind { kind: kind.clone(), count: *count, owners, holders }
     });
     Overview {
         view: view.version(),

@@ -96,7 +96,7 @@ pub fn start(settings: Settings) -> Result<Running> {
         seed: random(),
     };
     let (clock, mut out) = (Clock::default(), Outputs::default());
-    let peer = Peer::boot(clock.now(), config, &mut out);
+    let peer = Peer::boot(clock.now(), config, &mut out).with_build(crate::build::build());
     let fault_switch = settings.fault_switch;
     let mut host =
         Host { peer, out, unflushed: true, clock, links, disk, logbook, address, fault_switch };

@@ -1,13 +1,19 @@
 //! `selvedge peers`.
 
 use crate::Program;
-use crate::cli::{Fabric, output};
+use crate::cli::{Fabric, Session, output};
 use anyhow::{Result, ensure};
-use selvedge_view::Description;
-use serde_json::json;
+use futures_util::{StreamExt, stream};
+use selvedge_types::operation::Topic;
+use selvedge_view::{Description, View};
+use serde::Serialize;
+use serde_json::{Value, json};
 use std::process::ExitCode;
 
-/// List the peers, and why any of them is down
+/// Peers are asked about themselves if no more than this many are listed, and so many at a time.
+const ASKED: usize = 128;
+
+/// List the peers, their builds and disks, and why any of them is down
 #[derive(clap::Args)]
 pub struct Args {
     /// Only this site's peers
@@ -16,11 +22,23 @@ pub struct Args {
     /// Only those that are down
     #[arg(long)]
     down: bool,
+    /// Ask each peer for its build and disk even if over 128 are listed
+    #[arg(long)]
+    all: bool,
     #[command(flatten)]
     fabric: Fabric,
 }
 
-pub fn run(Args { site, down, fabric }: Args, _: &Program) -> Result<ExitCode> {
+#[derive(Serialize)]
+struct Row {
+    #[serde(flatten)]
+    peer: Description,
+    /// These are null unless the peer was asked, and answered.
+    build: Value,
+    disk: Value,
+}
+
+pub fn run(Args { site, down, all, fabric }: Args, _: &Program) -> Result<ExitCode> {
     fabric.run(async |session| {
         let view = session.view();
         if let Some(site) = &site {
@@ -28,13 +46,35 @@ pub fn run(Args { site, down, fabric }: Args, _: &Program) -> Result<ExitCode> {
         }
         let mut peers: Vec<_> = view.describe_all().filter(|peer| !(down && peer.up)).collect();
         peers.retain(|peer| site.as_ref().is_none_or(|site| *site == peer.site));
+        let may_ask = all || peers.len() <= ASKED;
+        let rows = stream::iter(peers).map(|peer| ask(session, &view, peer, may_ask));
+        let peers: Vec<_> = rows.buffered(ASKED).collect().await;
         session.output.print(&json!({ "view": view.version(), "peers": peers }), || table(&peers))
     })
 }
 
-fn table(peers: &[Description]) -> String {
-    let header = ["PEER", "SITE", "ADDRESS", "STATE", "SINCE VIEW", "SLOTS", "NOTES"];
-    let rows = peers.iter().map(|peer| {
+async fn ask(session: &Session, view: &View, peer: Description, may_ask: bool) -> Row {
+    let mut status = match view.find(&peer.id).filter(|_| may_ask && peer.up) {
+        Some(id) => session.inspect(id, Topic::Status).await.unwrap_or_default(),
+        None => Value::Null,
+    };
+    let mut field = |name| status.get_mut(name).map(Value::take).unwrap_or_default();
+    Row { peer, build: field("build"), disk: field("disk") }
+}
+
+fn free_space(disk: &Value) -> String {
+    let size = |field| disk[field].as_u64().map(output::bytes);
+    let Some((free, total)) = size("free_bytes").zip(size("total_bytes")) else {
+        return "-".into();
+    };
+    let fault = ["failing", "full"].into_iter().find(|&flag| disk[flag] == true);
+    format!("{free} of {total}{}", fault.map_or(String::new(), |fault| format!(", {fault}")))
+}
+
+fn table(peers: &[Row]) -> String {
+    let header =
+        ["PEER", "SITE", "ADDRESS", "STATE", "SINCE VIEW", "SLOTS", "BUILD", "FREE", "NOTES"];
+    let rows = peers.iter().map(|Row { peer, build, disk }| {
         [
             peer.id.to_string(),
             peer.site.to_string(),
@@ -42,6 +82,8 @@ fn table(peers: &[Description]) -> String {
             peer.state.into(),
             peer.since_view.to_string(),
             peer.slots.to_string(),
+            build.as_str().unwrap_or("-").into(),
+            free_space(disk),
             peer.notes.join("; "),
         ]
     });

@@ -130,8 +130,13 @@ impl Fabric {
 
     /// A peer's own `/v1/status`, if it is listening.
     pub fn status(&self, peer: usize) -> Option<Value> {
+        serde_json::from_str(&self.get(peer, "/v1/status")?).ok()
+    }
+
+    /// The body that a peer's gateway gives for `path`, if it is listening.
+    pub fn get(&self, peer: usize, path: &str) -> Option<String> {
         let (http, token) = (self.peer(peer)["http"].as_str()?, self.manifest["token"].as_str()?);
-        serde_json::from_str(&get(http, "/v1/status", token)?.1).ok()
+        Some(get(http, path, token)?.1)
     }
 
     pub async fn client(&self) -> Client {

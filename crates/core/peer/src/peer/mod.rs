@@ -21,7 +21,7 @@ use selvedge_router::Router;
 use selvedge_types::disk::{Area, DiskDone, DiskHealth};
 use selvedge_types::net::{Access, Endpoint, Frame, LinkEvent, Sender};
 use selvedge_types::operation::Operation;
-use selvedge_types::{Bytes, Cx, Duration, Event, Now, OpId, Outputs, Probe, Rng, Time};
+use selvedge_types::{Bytes, Cx, Duration, Event, Now, OpId, Outputs, Probe, Rng, SmolStr, Time};
 use selvedge_view::{View, Views};
 
 /// How long an orderly stop waits for the disk, and for operations that were submitted here.
@@ -109,6 +109,7 @@ pub(crate) struct Parts {
     submitted: usize,
     quiet_until: Time,
     pub counters: Counters,
+    pub build: SmolStr,
 }
 
 impl Peer {
@@ -141,6 +142,7 @@ impl Peer {
             submitted: 0,
             quiet_until: Time(0),
             counters: Counters::default(),
+            build: SmolStr::default(),
         };
         Peer { rng, probe, sender, parts }
     }

@@ -1,0 +1,40 @@
+// The fabric's verdict on its own health: the headline, the figures for copies and disks, and the troubles.
+
+import { $, element, figure, number, size } from "./dom.js";
+import { link } from "./fabric.js";
+
+const MOST_LINES = 50;
+const CLASSES = { healthy: "up", degraded: "unsettled", unavailable: "down", unknown: "unsettled" };
+
+export function showHeadline(className, textContent) {
+  Object.assign($("#health"), { className, textContent });
+}
+
+function headline(health, status) {
+  if (!status.majority) return ["down", "No majority in reach, so this may be out of date"];
+  const word = health.condition[0].toUpperCase() + health.condition.slice(1);
+  const awaited = status.view_waits_for.slice(0, 5).join(", ");
+  if (!awaited) return [CLASSES[health.condition], `${word}: ${health.text}`];
+  return [health.condition === "unavailable" ? "down" : "unsettled", `${word}. The next view waits for ${awaited}`];
+}
+
+/** Each text begins with its peer's name. */
+const line = ({ peer, text }) => element("li", {}, link(peer), text.slice(peer.length));
+
+export function showHealth(health, status) {
+  showHeadline(...headline(health, status));
+  const { slots, slots_short: short, slots_unavailable: unavailable, fullest_peer: fullest } = health;
+  const isKnown = health.age_ms !== null;
+  const whole = isKnown && health.condition !== "unknown" ? `${number(slots - short)} of ${number(slots)}` : "unknown";
+  const hasDisks = isKnown && fullest;
+  $("#copies").replaceChildren(
+    figure("Slots with three copies", whole, health.condition === "healthy" ? "" : "unsettled"),
+    figure("Slots that can't serve", status.majority ? number(unavailable) : "unknown", unavailable ? "down" : ""),
+    figure("Disks free", hasDisks ? `${size(health.free_bytes)} of ${size(health.total_bytes)}` : "unknown"),
+    figure(hasDisks ? `Least free, on ${fullest}` : "Least free", hasDisks ? size(health.fullest_free_bytes) : "unknown"),
+  );
+  const lines = [...health.troubles.slice(0, MOST_LINES), ...health.drains.slice(0, MOST_LINES)];
+  const more = health.troubles.length + health.drains.length + health.unlisted - lines.length;
+  $("#troubles").replaceChildren(...lines.map(line), more ? element("li", {}, `and ${number(more)} more`) : "");
+  $("#troubles").parentElement.hidden = !lines.length;
+}
