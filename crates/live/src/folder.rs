@@ -3,9 +3,11 @@
 use anyhow::{Context, Result, bail, ensure};
 use selvedge_types::{Bytes, FabricId};
 use selvedge_view::View;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Metadata, TryLockError};
 use std::io::{ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
 
 /// Says whose folder this is. The core's files never have this name.
 const LABEL: &str = "OWNER";
@@ -15,25 +17,48 @@ const FOUNDING_FILES: usize = 2;
 /// A data folder that this process has locked. The lock ends with the process.
 pub struct DataFolder {
     path: PathBuf,
-    lock: File,
+    fabric: FabricId,
+    name: String,
+    lock: Mutex<File>,
 }
 
 impl DataFolder {
     /// Locks the folder of the peer `name`, and creates it if need be. A folder that is in use,
     /// or is another peer's, is refused and left as it is.
     pub fn open(path: &Path, fabric: FabricId, name: &str) -> Result<DataFolder> {
-        let open = || {
+        let open = || -> Result<_> {
             fs::create_dir_all(path)?;
-            let lock = File::open(path)?;
-            match lock.try_lock() {
-                Err(TryLockError::WouldBlock) => bail!("another process is using it"),
-                result => result?,
-            }
+            let lock = Mutex::new(lock(path)?);
             sync_if_unused(path)?;
             claim(path, fabric, name)?;
-            Ok(DataFolder { path: path.into(), lock })
+            Ok(DataFolder { path: path.into(), fabric, name: name.into(), lock })
         };
         open().with_context(|| format!("can't use the data folder {}", path.display()))
+    }
+
+    /// Makes the folder and its label again if they were deleted, but never on another file system:
+    /// the path of a volume that is gone leads to the disk beneath it.
+    pub(crate) fn restore(&self) -> Result<()> {
+        let mut held = self.lock.lock().unwrap_or_else(PoisonError::into_inner);
+        let (locked, label) = (held.metadata().ok(), self.path.join(LABEL));
+        let is_same_disk = |path: &Path| {
+            fs::metadata(path).is_ok_and(|it| Some(it.dev()) == locked.as_ref().map(Metadata::dev))
+        };
+        let is_labelled = label.try_exists()?;
+        let parent = std::path::absolute(&self.path)?.parent().map(Path::to_path_buf);
+        if !self.path.try_exists()? && parent.is_some_and(|it| is_same_disk(&it)) {
+            fs::create_dir(&self.path)?;
+        }
+        ensure!(
+            is_labelled || is_same_disk(&self.path),
+            "it is gone, or its volume is not mounted"
+        );
+        let now = fs::metadata(&self.path)?;
+        let is_locked = locked.is_some_and(|it| (it.dev(), it.ino()) == (now.dev(), now.ino()));
+        if !is_locked {
+            *held = lock(&self.path)?;
+        }
+        if is_locked && is_labelled { Ok(()) } else { claim(&self.path, self.fabric, &self.name) }
     }
 
     /// Where it is.
@@ -45,8 +70,17 @@ impl DataFolder {
 impl Drop for DataFolder {
     /// Closing would not do, since a child that is being started has a copy of the handle.
     fn drop(&mut self) {
-        let _ = self.lock.unlock();
+        let _ = self.lock.get_mut().unwrap_or_else(PoisonError::into_inner).unlock();
     }
+}
+
+fn lock(path: &Path) -> Result<File> {
+    let folder = File::open(path)?;
+    match folder.try_lock() {
+        Err(TryLockError::WouldBlock) => bail!("another process is using it"),
+        result => result?,
+    }
+    Ok(folder)
 }
 
 /// A founder's first folder may have been copied here, and copying syncs nothing.

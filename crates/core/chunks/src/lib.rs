@@ -232,6 +232,16 @@ impl Chunks {
         self.holder.store.failure()
     }
 
+    /// The store, for what concerns its disk and not its chunks.
+    pub fn store(&self) -> &Segments<impl Sized + use<>> {
+        &self.holder.store
+    }
+
+    /// The same, to set its limits.
+    pub fn store_mut(&mut self) -> &mut Segments<impl Sized + use<>> {
+        &mut self.holder.store
+    }
+
     /// Whether no write is unfinished.
     pub fn is_idle(&self) -> bool {
         self.holder.store.is_idle()

@@ -7,6 +7,7 @@ use selvedge_types::{Cx, Duration, Time};
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Backoff {
     failures: u32,
+    since: Time,
     pub until: Time,
     /// The last failure of the run.
     pub error: Option<DiskError>,
@@ -15,6 +16,9 @@ pub(crate) struct Backoff {
 impl Backoff {
     /// Records a failure, and says whether it is the first of a run.
     pub fn fail(&mut self, cx: &Cx, first_wait: Duration, error: &DiskError) -> bool {
+        if self.failures == 0 {
+            self.since = cx.now;
+        }
         self.error = Some(error.clone());
         self.until = cx.now + first_wait * (1 << self.failures.min(5));
         self.failures = self.failures.saturating_add(1);
@@ -23,6 +27,16 @@ impl Backoff {
 
     pub fn succeed(&mut self) {
         *self = Backoff::default();
+    }
+
+    /// When the run began.
+    pub fn since(&self) -> Option<Time> {
+        self.is_failing().then_some(self.since)
+    }
+
+    /// Whether a run of failed reads has lasted so long that it may never end.
+    pub fn is_hopeless(&self, now: Time) -> bool {
+        self.since().is_some_and(|since| now - since >= crate::READ_PATIENCE)
     }
 
     pub fn is_failing(&self) -> bool {

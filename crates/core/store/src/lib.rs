@@ -12,28 +12,37 @@ mod block;
 mod journal;
 mod pace;
 mod segments;
+mod space;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod tuning;
 
 pub use journal::{Journal, JournalNotice, Lsn};
 pub use pace::Pace;
-pub use segments::{Extent, Presence, SegmentNotice, Segments, Span, Stats, Summary};
+pub use segments::{Extent, Presence, SegmentNotice, Segments, Span, Stats, Summary, has_segment};
+pub use space::Space;
 pub use tuning::Tuning;
 
 use alloc::string::{String, ToString};
+use selvedge_types::Duration;
 use selvedge_types::disk::{DiskError, DiskReply};
 
 /// The bugs that can be planted in this crate.
 pub const PLANTED: &[&str] = &[
     "journal-skips-sync",
+    "journal-gives-up-reading",
+    "journal-ignores-full-disk",
+    "segment-ignores-vanished-files",
     "segment-skips-sync",
     "segment-ignores-failed-sync",
     "segment-trusts-page-cache",
 ];
 
-/// How often a read is tried before its bytes count as damaged.
+/// How often a read is tried at once. A start then waits and tries again, and a body is fetched.
 const READ_TRIES: u8 = 3;
+
+/// How long a start tries to read a file at least, before it may go on without it.
+const READ_PATIENCE: Duration = Duration::from_secs(120);
 
 /// Why a file operation did not give what was asked for.
 fn cause(result: Result<DiskReply, DiskError>) -> String {

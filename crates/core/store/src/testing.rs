@@ -6,7 +6,7 @@ use selvedge_types::disk::{DiskDone, DiskError, DiskOp, DiskReply, DiskRequest};
 use selvedge_types::net::Sender;
 use selvedge_types::{Bytes, Cx, Outputs, Probe, Rng, SmolStr, Time};
 
-const TOTAL_BYTES: u64 = 1 << 40;
+const AMPLE_BYTES: usize = 1 << 40;
 
 #[derive(Clone, Debug, Default)]
 struct File {
@@ -15,6 +15,7 @@ struct File {
     synced: Option<usize>,
     /// Bytes whose sync failed. As on Linux, they can be read but no later sync writes them.
     doomed: Vec<Range<usize>>,
+    rotten_under_cache: bool,
 }
 
 /// Files in memory. To model `kill -9`, drop the machine and keep the disk as it is.
@@ -24,6 +25,8 @@ pub struct Disk {
     rng: Rng,
     /// While set, appends that add bytes find no space, after writing some of them.
     pub full: bool,
+    /// How many bytes the files may take. It must not be less than they do.
+    pub size: usize,
     /// This many of the next syncs fail.
     pub failing_syncs: u32,
     /// This many of the next reads fail.
@@ -34,14 +37,21 @@ impl Disk {
     /// An empty disk, whose faults are drawn from `seed`.
     pub fn new(seed: u64) -> Disk {
         let rng = Rng::new(seed);
-        Disk { files: BTreeMap::new(), rng, full: false, failing_syncs: 0, failing_reads: 0 }
+        Disk {
+            files: BTreeMap::new(),
+            rng,
+            full: false,
+            size: AMPLE_BYTES,
+            failing_syncs: 0,
+            failing_reads: 0,
+        }
     }
 
     /// Creates or replaces a durable file.
     pub fn insert(&mut self, name: &str, parts: &[Bytes]) {
         let bytes = parts.concat();
         self.files
-            .insert(name.into(), File { synced: Some(bytes.len()), bytes, doomed: Vec::new() });
+            .insert(name.into(), File { synced: Some(bytes.len()), bytes, ..File::default() });
     }
 
     /// Deletes a file.
@@ -63,6 +73,11 @@ impl Disk {
     pub fn flip(&mut self, name: &str, offset: usize) {
         let bit = 1 << self.rng.below(8);
         self.files.get_mut(name).expect("the file exists").bytes[offset] ^= bit;
+    }
+
+    /// Rots a whole file on the disk, while the page cache keeps it as it was.
+    pub fn rot_under_cache(&mut self, name: &str) {
+        self.files.get_mut(name).expect("the file exists").rotten_under_cache = true;
     }
 
     /// Flips one bit in some file whose name starts with `prefix`, and says where.
@@ -126,6 +141,27 @@ impl Disk {
         file
     }
 
+    fn read(
+        &self,
+        name: &str,
+        offset: u64,
+        len: u32,
+        cached: bool,
+    ) -> Result<DiskReply, DiskError> {
+        let file = self.files.get(name).ok_or(DiskError::NotFound)?;
+        let rest = file.bytes.get(offset as usize..).unwrap_or_default();
+        let mut bytes = rest[..rest.len().min(len as usize)].to_vec();
+        if file.rotten_under_cache && !cached {
+            bytes.fill(0);
+        }
+        Ok(DiskReply::Data(bytes.into()))
+    }
+
+    fn exceeds(&self, parts: &[Bytes]) -> bool {
+        self.size < AMPLE_BYTES
+            && self.bytes() + parts.iter().map(Bytes::len).sum::<usize>() > self.size
+    }
+
     fn apply(&mut self, op: DiskOp) -> Result<DiskReply, DiskError> {
         match op {
             DiskOp::List { prefix } => {
@@ -133,14 +169,19 @@ impl Disk {
                 let files = files.map(|(name, bytes)| (name.clone(), bytes.len() as u64));
                 return Ok(DiskReply::Files(files.collect()));
             }
-            DiskOp::Read { .. } if take_one(&mut self.failing_reads) => {
+            DiskOp::Read { .. } | DiskOp::ReadUncached { .. }
+                if take_one(&mut self.failing_reads) =>
+            {
                 return Err(DiskError::Failed("the read failed".into()));
             }
-            DiskOp::Read { file, offset, len } => {
-                let bytes = &self.files.get(&file).ok_or(DiskError::NotFound)?.bytes;
-                let rest = bytes.get(offset as usize..).unwrap_or_default();
-                let bytes = Bytes::copy_from_slice(&rest[..rest.len().min(len as usize)]);
-                return Ok(DiskReply::Data(bytes));
+            DiskOp::Read { file, offset, len } => return self.read(&file, offset, len, true),
+            DiskOp::ReadUncached { file, offset, len } => {
+                return self.read(&file, offset, len, false);
+            }
+            DiskOp::Append { file, parts, .. } if self.exceeds(&parts) => {
+                let (room, bytes) = (self.size - self.bytes(), parts.concat());
+                self.files.entry(file).or_default().bytes.extend_from_slice(&bytes[..room]);
+                return Err(DiskError::Full);
             }
             DiskOp::Append { file, parts, .. } if self.full && !parts.is_empty() => {
                 self.write(file, &parts, false);
@@ -158,8 +199,8 @@ impl Disk {
             }
             DiskOp::Remove { file } => self.remove(&file),
             DiskOp::Survey => {
-                let free = if self.full { 0 } else { TOTAL_BYTES - self.bytes() as u64 };
-                return Ok(DiskReply::Space { free, total: TOTAL_BYTES });
+                let free = if self.full { 0 } else { (self.size - self.bytes()) as u64 };
+                return Ok(DiskReply::Space { free, total: self.size as u64 });
             }
         }
         Ok(DiskReply::Done)

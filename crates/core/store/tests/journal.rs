@@ -2,7 +2,7 @@
 
 use selvedge_store::testing::Bench;
 use selvedge_store::{Journal, JournalNotice, Lsn, Tuning};
-use selvedge_types::disk::Area;
+use selvedge_types::disk::{Area, DiskDone};
 use selvedge_types::{Bytes, Event, Time};
 
 #[derive(Debug, Default, PartialEq)]
@@ -230,19 +230,98 @@ fn one_failed_read_is_not_damage() {
     assert_eq!(open(&mut bench, &tuning).1, Found { records, ..Found::default() });
 }
 
+/// Opens a journal whose files can't be read, and lets it go on without them.
+fn open_without_reading(bench: &mut Bench) -> Journal {
+    bench.disk.failing_reads = u32::MAX;
+    let mut journal = Journal::open(&mut bench.cx(), Area::Roles, "test", Tuning::default());
+    journal.may_skip_unreadable(true);
+    settle(bench, &mut journal);
+    assert_eq!(journal.poll(), Some(JournalNotice::Opened { empty: true, damaged: true }));
+    bench.disk.failing_reads = 0;
+    journal
+}
+
 #[test]
 fn a_file_that_can_be_read_again_never_hides_what_was_written_without_it() {
     for later in 11..20 {
         let (mut bench, tuning) = (Bench::new(1), Tuning::default());
         let (mut journal, _) = open(&mut bench, &tuning);
         write(&mut bench, &mut journal, 0..3);
-        bench.disk.failing_reads = u32::MAX;
-        let (mut journal, found) = open(&mut bench, &tuning);
-        assert!(found.damaged && found.records.is_empty());
-        bench.disk.failing_reads = 0;
+        let mut journal = open_without_reading(&mut bench);
         write(&mut bench, &mut journal, 10..later);
         let (_, found) = open(&mut bench, &tuning);
         assert!(found.damaged, "{} records were lost unnoticed", later - 10);
         assert_eq!(found.records, [0, 1, 2].map(record));
+    }
+}
+
+#[test]
+fn a_start_outlasts_any_run_of_failed_reads() {
+    for failures in [3, 4, 50, 5000] {
+        let (mut bench, tuning) = (Bench::new(1), Tuning::default());
+        let (mut journal, _) = open(&mut bench, &tuning);
+        write(&mut bench, &mut journal, 0..3);
+        bench.disk.failing_reads = failures;
+        let records = (0..3).map(record).collect();
+        assert_eq!(open(&mut bench, &tuning).1, Found { records, ..Found::default() });
+    }
+}
+
+#[test]
+fn a_file_that_could_not_be_read_outlives_every_checkpoint() {
+    let (mut bench, tuning) = (Bench::new(1), Tuning::default());
+    let (mut journal, _) = open(&mut bench, &tuning);
+    write(&mut bench, &mut journal, 0..3);
+    let first = |bench: &Bench| bench.disk.files().next().map(|(_, bytes)| bytes.to_vec());
+    let before = first(&bench);
+    let mut journal = open_without_reading(&mut bench);
+    for number in 10..13 {
+        journal.begin_checkpoint();
+        journal.append(record(number));
+        journal.end_checkpoint();
+        settle(&mut bench, &mut journal);
+        let found;
+        (journal, found) = open(&mut bench, &tuning);
+        assert_eq!(found, Found { records: vec![record(number)], ..Found::default() });
+        assert_eq!(first(&bench), before);
+    }
+}
+
+#[test]
+fn nothing_is_durable_after_a_deletion_until_a_start_would_find_it() {
+    for seed in 0..500 {
+        let mut bench = Bench::new(seed);
+        let tuning = Tuning::draw(&mut bench.rng);
+        let (mut journal, _) = open(&mut bench, &tuning);
+        write(&mut bench, &mut journal, 0..9);
+        // The user's whole state is its last record.
+        let rewrite = |journal: &mut Journal, number| {
+            journal.begin_checkpoint();
+            let lsn = journal.append(record(number));
+            journal.end_checkpoint();
+            lsn
+        };
+        let (mut number, mut lsn, mut deletions) = (9, rewrite(&mut journal, 9), 0);
+        while deletions == 0 || journal.durable() < lsn {
+            bench.now = bench.now + tuning.retry;
+            journal.flush(&mut bench.cx());
+            match bench.rng.below(12) {
+                0 if deletions < 2 => {
+                    let logs = bench.disk.files().map(|(name, _)| name.clone());
+                    let gone: Vec<_> = logs.filter(|name| name.ends_with(".log")).collect();
+                    gone.iter().for_each(|name| bench.disk.remove(name));
+                    DiskDone::vanished(gone)
+                        .for_each(|done| journal.on_disk(&mut bench.cx(), done));
+                    (number, deletions) = (number + 1, deletions + 1);
+                    lsn = journal.append(record(number));
+                }
+                1 => bench.disk.failing_syncs = 1,
+                2 if journal.needs_checkpoint() => drop(rewrite(&mut journal, number)),
+                _ => bench.step().into_iter().for_each(|it| journal.on_disk(&mut bench.cx(), it)),
+            }
+        }
+        bench.crash();
+        let found = open(&mut bench, &tuning).1;
+        assert_eq!((found.damaged, found.records.last()), (false, Some(&record(number))), "{seed}");
     }
 }

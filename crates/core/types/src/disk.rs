@@ -5,7 +5,7 @@
 //! until a sync has completed after it.
 //!
 //! Someone else may delete files. Every area is then told, by [`DiskDone::vanished`], before any
-//! later sync or survey completes. An append to such a file may still seem to succeed.
+//! later append or survey completes. An append to such a file may still seem to succeed.
 
 use crate::Time;
 use alloc::{string::String, vec::Vec};
@@ -43,6 +43,8 @@ pub enum DiskOp {
     Append { file: SmolStr, parts: Vec<Bytes>, sync: bool },
     /// Reads up to `len` bytes; fewer only where the file ends.
     Read { file: SmolStr, offset: u64, len: u32 },
+    /// The same from the disk itself, whatever the page cache holds.
+    ReadUncached { file: SmolStr, offset: u64, len: u32 },
     /// Durably removes a file, if it exists.
     Remove { file: SmolStr },
     /// Measures the disk's space. It fails if the folder can't be used.
@@ -54,7 +56,7 @@ impl DiskOp {
     pub fn changed_file(&self) -> Option<&SmolStr> {
         match self {
             DiskOp::Append { file, .. } | DiskOp::Remove { file } => Some(file),
-            DiskOp::List { .. } | DiskOp::Read { .. } | DiskOp::Survey => None,
+            _ => None,
         }
     }
 }
@@ -91,6 +93,9 @@ pub enum DiskError {
     /// There is no such file.
     #[error("the file does not exist")]
     NotFound,
+    /// A listing found a file that this user may not read.
+    #[error("this user may not read {0}")]
+    Denied(SmolStr),
     /// These files were deleted behind the process's back. No operation fails with this.
     #[error("files were deleted from the data folder")]
     Vanished(Vec<SmolStr>),

@@ -154,7 +154,7 @@ pub enum Refusal {
     Incomplete,
     #[error("the peer is overloaded")]
     Busy { retry_after_ms: u32 },
-    #[error("the peer's disk is full or failing")]
+    #[error("the peer can't write to its disk; its status says why")]
     Disk,
     #[error("the peer needs the chunk's bytes")]
     NeedBody,

@@ -14,7 +14,7 @@ const STREAM_BYTES: usize = 32 << 20;
 /// Smaller appends are not worth a wait of their own.
 const DIRECT_BYTES: usize = 256 << 10;
 /// A direct write's address, offset and length are multiples of this.
-const ALIGNMENT: usize = 4096;
+pub const ALIGNMENT: usize = 4096;
 
 /// Tells a fast stream of appends from ordinary ones.
 struct Pace {

@@ -37,6 +37,11 @@ impl CachedReads {
         }
         let open = || File::open(self.path.join(name.as_str()));
         let file = self.open.try_get_or_insert_ref(name, open).ok()?;
+        // A deleted file can still be read, and nothing must be vouched for from it.
+        if !rustix::fs::fstat(file).is_ok_and(|it| it.st_nlink > 0) {
+            self.forget(name);
+            return None;
+        }
         self.buffers.filled(len, |buffer| {
             preadv2(file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) == Ok(len)
         })

@@ -1,7 +1,9 @@
 //! The file operations themselves, as a disk thread runs them.
 
-use super::append::{Appender, Bypass};
+use super::append::{ALIGNMENT, Appender, Bypass};
+use super::ballast::{BALLAST_BYTES, Ballast};
 use lru::LruCache;
+use rustix::fs::{Advice, Mode, OFlags};
 use rustix::io::Errno;
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
 use selvedge_types::{Bytes, Rng, SmolStr};
@@ -9,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::num::NonZero;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
@@ -36,7 +38,7 @@ struct Appending {
 /// The files that one thread changes.
 pub struct Files {
     path: PathBuf,
-    folder: File,
+    ballast: Ballast,
     open: LruCache<SmolStr, Appending>,
     /// How much of each file with unsynced bytes is safe.
     unsynced: BTreeMap<SmolStr, u64>,
@@ -49,17 +51,17 @@ pub struct Files {
 }
 
 impl Files {
-    pub fn new(path: &Path, switch: Arc<Switch>, seed: u64) -> io::Result<Files> {
-        Ok(Files {
+    pub fn new(path: &Path, switch: Arc<Switch>, seed: u64) -> Files {
+        Files {
             path: path.into(),
-            folder: File::open(path)?,
+            ballast: Ballast::default(),
             open: LruCache::new(OPEN_FOR_APPEND),
             unsynced: BTreeMap::new(),
             poisoned: BTreeSet::new(),
             bypass: Bypass::new(Instant::now()),
             switch,
             rng: Rng::new(seed),
-        })
+        }
     }
 
     pub fn run(&mut self, op: &DiskOp) -> Result<DiskReply, DiskError> {
@@ -70,13 +72,19 @@ impl Files {
             DiskOp::Read { file, offset, len } => {
                 self.read(file, *offset, *len).map(DiskReply::Data)
             }
+            DiskOp::ReadUncached { file, offset, len } => {
+                self.read_uncached(file, *offset, *len).map(DiskReply::Data)
+            }
             DiskOp::Remove { file } => self.remove(file).map(done),
             DiskOp::Survey => self.survey(),
         });
         result.map_err(|error| match error.kind() {
-            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => DiskError::Full,
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {
+                self.ballast.give_up();
+                DiskError::Full
+            }
             ErrorKind::NotFound => DiskError::NotFound,
-            _ => DiskError::Failed(error.to_string()),
+            _ => error.downcast().unwrap_or_else(|error| DiskError::Failed(error.to_string())),
         })
     }
 
@@ -100,9 +108,17 @@ impl Files {
         }
     }
 
-    fn survey(&self) -> io::Result<DiskReply> {
+    fn survey(&mut self) -> io::Result<DiskReply> {
         let space = rustix::fs::statvfs(&self.path)?;
-        let free = if self.switch.full.load(SeqCst) { 0 } else { space.f_bavail * space.f_frsize };
+        if space.f_flag.contains(rustix::fs::StatVfsMountFlags::RDONLY) {
+            return Err(Errno::ROFS.into());
+        }
+        let free = space.f_bavail * space.f_frsize;
+        if free < BALLAST_BYTES && self.ballast.give_up() {
+            return self.survey();
+        }
+        self.ballast.take(&self.path, free);
+        let free = if self.switch.full.load(SeqCst) { 0 } else { free };
         Ok(DiskReply::Space { free, total: space.f_blocks * space.f_frsize })
     }
 
@@ -111,10 +127,10 @@ impl Files {
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
             if let Some(name) = entry.file_name().to_str().filter(|name| name.starts_with(prefix)) {
-                // The core would take a file that it may not read for a damaged one, and remove it.
+                // Waiting would not help, and the core would take the file for a damaged one.
                 if self.open_to_read(name).is_err_and(|it| it.kind() == ErrorKind::PermissionDenied)
                 {
-                    return Err(io::Error::other(format!("this user may not read {name}")));
+                    return Err(io::Error::other(DiskError::Denied(name.into())));
                 }
                 files.push((name.into(), entry.metadata()?.len()));
             }
@@ -123,24 +139,30 @@ impl Files {
         Ok(files)
     }
 
-    /// Waits out a shortage of handles or memory, since a failed read counts against the file.
     fn open_to_read(&self, name: &str) -> io::Result<File> {
-        let is_shortage = |error: &io::Error| {
-            matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
-        };
-        let mut waits = 0u64;
-        loop {
-            match File::open(self.path_of(name)) {
-                Err(error) if is_shortage(&error) => {
-                    if waits.is_multiple_of(WAITS_PER_WARNING) {
-                        tracing::warn!(%error, "waiting to open {name}");
-                    }
-                    waits += 1;
-                    std::thread::sleep(SHORTAGE_WAIT);
-                }
-                result => return result,
+        open_waiting(&self.path_of(name), OFlags::empty())
+    }
+
+    fn read_uncached(&self, name: &str, offset: u64, len: u32) -> io::Result<Bytes> {
+        match self.read_direct(name, offset, len as usize) {
+            // This file system reads only through the cache, so the pages are dropped from that.
+            Err(error) if error.kind() == ErrorKind::InvalidInput => {
+                rustix::fs::fadvise(self.open_to_read(name)?, 0, None, Advice::DontNeed)?;
+                self.read(name, offset, len)
             }
+            result => result,
         }
+    }
+
+    fn read_direct(&self, name: &str, offset: u64, len: usize) -> io::Result<Bytes> {
+        let file = open_waiting(&self.path_of(name), OFlags::DIRECT)?;
+        let skipped = offset as usize % ALIGNMENT;
+        let span = (skipped + len).next_multiple_of(ALIGNMENT);
+        let mut buffer = vec![0; span + ALIGNMENT];
+        let start = buffer.as_ptr().addr().wrapping_neg() % ALIGNMENT;
+        let read = file.read_at(&mut buffer[start..][..span], offset - skipped as u64)?;
+        let len = read.saturating_sub(skipped).min(len);
+        Ok(Bytes::from(buffer).slice(start + skipped..).slice(..len))
     }
 
     fn read(&self, name: &str, offset: u64, len: u32) -> io::Result<Bytes> {
@@ -172,8 +194,12 @@ impl Files {
             return Err(Errno::IO.into());
         }
         open.appender.file.sync_data()?;
+        let synced = open.appender.file.metadata()?;
+        if synced.nlink() == 0 || synced.len() != open.appender.length {
+            return Err(io::Error::other(format!("another program has deleted or changed {name}")));
+        }
         if !open.named {
-            self.folder.sync_all()?;
+            open_waiting(&self.path, OFlags::empty())?.sync_all()?;
             open.named = true;
         }
         self.poisoned.remove(name);
@@ -189,7 +215,29 @@ impl Files {
         self.open.pop(name);
         self.unsynced.remove(name);
         self.poisoned.remove(name);
-        self.folder.sync_all()
+        open_waiting(&self.path, OFlags::empty())?.sync_all()
+    }
+}
+
+/// Whether the process lacks handles or memory, which says nothing of the file.
+pub fn is_shortage(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+}
+
+/// Opens for reading. It waits out a shortage, since a failed read counts against the file.
+fn open_waiting(path: &Path, flags: OFlags) -> io::Result<File> {
+    let mut waits = 0u64;
+    loop {
+        match rustix::fs::open(path, flags | OFlags::CLOEXEC, Mode::empty()).map_err(Into::into) {
+            Err(error) if is_shortage(&error) => {
+                if waits.is_multiple_of(WAITS_PER_WARNING) {
+                    tracing::warn!(%error, "waiting to open {}", path.display());
+                }
+                waits += 1;
+                std::thread::sleep(SHORTAGE_WAIT);
+            }
+            result => return result.map(File::from),
+        }
     }
 }
 

@@ -1,9 +1,11 @@
 //! The disk port on real files.
 
 mod append;
+mod ballast;
 mod buffers;
 mod cached;
 mod files;
+mod inventory;
 mod stage;
 #[cfg(test)]
 mod tests;
@@ -11,22 +13,65 @@ mod tests;
 use crate::folder::DataFolder;
 use cached::CachedReads;
 use files::{Files, Switch};
+use inventory::Inventory;
 use selvedge_links::{PeerFaults, random};
-use selvedge_types::disk::{Area, DiskDone, DiskOp, DiskReply, DiskRequest};
+use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskReply, DiskRequest};
 use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Mutex, PoisonError, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak, mpsc};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 /// The operation comes back with its result, so that its buffers are freed by the thread that
 /// allocated them.
-type Finished = (DiskOp, DiskDone);
+type Finished = (Option<DiskOp>, DiskDone);
 
 /// A change keeps the folder locked until it has ended, even if its peer has ended first.
 type Queued = (DiskRequest, Option<Arc<DataFolder>>);
+
+/// What the disk threads share.
+struct Shared {
+    folder: Weak<DataFolder>,
+    inventory: Mutex<Inventory>,
+    finished: UnboundedSender<Finished>,
+}
+
+impl Shared {
+    fn inventory(&self) -> MutexGuard<'_, Inventory> {
+        self.inventory.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Tells the core of deleted files, ahead of whatever either thread finishes next.
+    fn take_stock(&self) -> Result<(), DiskError> {
+        let Some(folder) = self.folder.upgrade() else { return Ok(()) };
+        let mut inventory = self.inventory();
+        let gone = inventory.check(&folder).map_err(|error| {
+            DiskError::Failed(format!("can't use {}: {error}", folder.path().display()))
+        })?;
+        DiskDone::vanished(gone).for_each(|done| drop(self.finished.send((None, done))));
+        Ok(())
+    }
+
+    fn run(&self, files: &mut Files, op: &DiskOp) -> Result<DiskReply, DiskError> {
+        match op {
+            DiskOp::Read { .. } | DiskOp::ReadUncached { .. } => {}
+            _ => self.take_stock()?,
+        }
+        if let DiskOp::Remove { file } = op {
+            self.inventory().forget(file);
+        }
+        let result = files.run(op);
+        match &result {
+            Ok(DiskReply::Data(_)) => {}
+            Ok(reply) => self.inventory().note(op, reply),
+            Err(DiskError::NotFound) => self.take_stock()?,
+            Err(_) => {}
+        }
+        result
+    }
+}
 
 /// A disk thread. Its queue is as long as the core lets it be: each store bounds its own
 /// unfinished work.
@@ -36,7 +81,7 @@ struct Worker {
 }
 
 impl Worker {
-    fn start(name: &str, files: Files, finished: UnboundedSender<Finished>) -> io::Result<Worker> {
+    fn start(name: &str, files: Files, shared: Arc<Shared>) -> io::Result<Worker> {
         let (requests, queue) = mpsc::channel::<Queued>();
         let files = Arc::new(Mutex::new(files));
         let own = files.clone();
@@ -46,9 +91,10 @@ impl Worker {
                 let mut batch: Vec<_> = [first].into_iter().chain(queue.try_iter()).collect();
                 batch.sort_by_key(|(request, _)| !matches!(request.op, DiskOp::Read { .. }));
                 for (DiskRequest { tag, op }, lock) in batch {
-                    let result = own.lock().unwrap_or_else(PoisonError::into_inner).run(&op);
+                    let result =
+                        shared.run(&mut own.lock().unwrap_or_else(PoisonError::into_inner), &op);
                     drop(lock);
-                    if finished.send((op, DiskDone { tag, result })).is_err() {
+                    if shared.finished.send((Some(op), DiskDone { tag, result })).is_err() {
                         return;
                     }
                 }
@@ -73,10 +119,13 @@ pub struct Disk {
 
 impl Disk {
     pub fn start(folder: DataFolder) -> io::Result<Disk> {
+        let folder = Arc::new(folder);
         let path = folder.path();
         let (switch, (sender, finished)) = (Arc::<Switch>::default(), unbounded_channel());
+        let (weak, inventory) = (Arc::downgrade(&folder), Mutex::default());
+        let shared = Arc::new(Shared { folder: weak, inventory, finished: sender });
         let worker =
-            |name| Worker::start(name, Files::new(path, switch.clone(), random())?, sender.clone());
+            |name| Worker::start(name, Files::new(path, switch.clone(), random()), shared.clone());
         Ok(Disk {
             journals: worker("journals")?,
             chunks: worker("chunks")?,
@@ -85,7 +134,7 @@ impl Disk {
             switch,
             delay: Duration::ZERO,
             delayed: VecDeque::new(),
-            folder: Arc::new(folder),
+            folder,
         })
     }
 
@@ -114,8 +163,12 @@ impl Disk {
     /// The next result, or `None` with the task's waker registered.
     pub fn poll(&mut self, cx: &mut Context) -> Option<DiskDone> {
         while let Poll::Ready(Some((op, done))) = self.finished.poll_recv(cx) {
-            if let DiskOp::Remove { file } = &op {
-                self.cached.forget(file);
+            match (&op, &done.result) {
+                (Some(DiskOp::Remove { file }), _) => self.cached.forget(file),
+                (_, Err(DiskError::Vanished(files))) => {
+                    files.iter().for_each(|file| self.cached.forget(file));
+                }
+                _ => {}
             }
             if self.delay.is_zero() && self.delayed.is_empty() {
                 return Some(done);

@@ -83,7 +83,7 @@ async fn a_failed_sync_is_never_retried_into_a_success() {
 fn the_switch_fails_its_share_of_the_syncs() {
     let (folder, switch) = (tempfile::tempdir().unwrap(), Arc::<Switch>::default());
     switch.failing_sync_ppm.store(750_000, SeqCst);
-    let mut files = Files::new(folder.path(), switch, 1).unwrap();
+    let mut files = Files::new(folder.path(), switch, 1);
     let fails = |file: &u32| files.run(&append(&file.to_string(), "x", true)).is_err();
     assert!((65..=85).contains(&(0..100).filter(fails).count()));
 }
@@ -99,7 +99,7 @@ fn a_read_waits_until_the_process_may_open_a_file() {
         return assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
     }
     let folder = tempfile::tempdir().unwrap();
-    let mut files = Files::new(folder.path(), Arc::default(), 1).unwrap();
+    let mut files = Files::new(folder.path(), Arc::default(), 1);
     files.run(&append("a", "kept", true)).unwrap();
     let usual = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..usual }).unwrap();
@@ -113,7 +113,7 @@ fn a_read_waits_until_the_process_may_open_a_file() {
 #[test]
 fn a_file_that_the_user_may_not_read_fails_the_listing() {
     let folder = tempfile::tempdir().unwrap();
-    let mut files = Files::new(folder.path(), Arc::default(), 1).unwrap();
+    let mut files = Files::new(folder.path(), Arc::default(), 1);
     files.run(&append("a", "kept", true)).unwrap();
     for (name, mode) in [(".", 0o777), ("a", 0)] {
         std::fs::set_permissions(folder.path().join(name), Permissions::from_mode(mode)).unwrap();
@@ -142,4 +142,49 @@ fn the_folder_stays_locked_until_a_stalled_write_has_ended() {
     while open().is_err() {
         std::thread::yield_now();
     }
+}
+
+#[tokio::test]
+async fn an_uncached_read_gives_the_same_bytes() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = &mut start(&folder);
+    let bytes: Vec<u8> = (0..10_000u32).map(|it| (it % 251) as u8).collect();
+    let op = DiskOp::Append { file: "a".into(), parts: vec![bytes.into()], sync: true };
+    run(disk, op).await.unwrap();
+    for (offset, len) in [(0, 0), (0, 4096), (4095, 2), (77, 9000), (9990, 99), (20_000, 5)] {
+        let uncached = run(disk, DiskOp::ReadUncached { file: "a".into(), offset, len }).await;
+        assert_eq!(uncached, run(disk, read("a", offset, len)).await);
+    }
+}
+
+#[tokio::test]
+async fn deleted_files_are_reported_before_anything_else_succeeds() {
+    for (whole_folder, next) in [false, true].into_iter().flat_map(|whole| {
+        [append("b", "x", true), read("a", 0, 3), DiskOp::Survey].map(|next| (whole, next))
+    }) {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = &mut start(&folder);
+        run(disk, append("a", "old", true)).await.unwrap();
+        assert_eq!(run(disk, read("a", 0, 3)).await, data("old"));
+        match whole_folder {
+            true => std::fs::remove_dir_all(&folder).unwrap(),
+            false => std::fs::remove_file(folder.path().join("a")).unwrap(),
+        }
+        assert_eq!(run(disk, next).await, Err(DiskError::Vanished(vec!["a".into()])));
+        let refusal = DataFolder::open(folder.path(), FabricId(1), "a").err().unwrap();
+        assert!(format!("{refusal:#}").contains("another process"));
+        assert!(folder.path().join("OWNER").exists());
+    }
+}
+
+#[test]
+fn a_sync_fails_if_the_file_was_deleted_or_cut_short() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut files = Files::new(folder.path(), Arc::default(), 1);
+    for name in ["a", "b"] {
+        files.run(&append(name, "old", true)).unwrap();
+    }
+    std::fs::remove_file(folder.path().join("a")).unwrap();
+    std::fs::write(folder.path().join("b"), "").unwrap();
+    assert!(["a", "b"].iter().all(|name| files.run(&append(name, "new", true)).is_err()));
 }

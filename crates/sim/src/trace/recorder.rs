@@ -119,7 +119,9 @@ impl Recorder {
             step.number(request.tag.id);
             match &request.op {
                 DiskOp::Append { parts, .. } => parts.iter().for_each(|part| step.bytes(part)),
-                DiskOp::Read { offset, len, .. } => step.number(offset << 16 ^ u64::from(*len)),
+                DiskOp::Read { offset, len, .. } | DiskOp::ReadUncached { offset, len, .. } => {
+                    step.number(offset << 16 ^ u64::from(*len))
+                }
                 DiskOp::Survey => {}
                 DiskOp::List { prefix: name } | DiskOp::Remove { file: name } => {
                     step.bytes(name.as_bytes())

@@ -70,7 +70,7 @@ impl Disk {
             DiskOp::Append { parts, sync, .. } => {
                 (parts.iter().map(|part| nominal_len(part)).sum(), *sync)
             }
-            DiskOp::Read { file, offset, len } => {
+            DiskOp::Read { file, offset, len } | DiskOp::ReadUncached { file, offset, len } => {
                 let range = *offset..offset.saturating_add(u64::from(*len));
                 let (data, size) = self.files.0.get(file).map(|it| it.read_sized(range)).unzip();
                 let fails = settings.flaky_reads
@@ -204,7 +204,7 @@ impl Disk {
                     named.map(|(name, file)| (name.clone(), file.len())).collect(),
                 ));
             }
-            DiskOp::Read { .. } => return Err(DiskError::NotFound),
+            DiskOp::Read { .. } | DiskOp::ReadUncached { .. } => return Err(DiskError::NotFound),
             DiskOp::Append { file, .. }
                 if self.opened.contains(&file) && !files.contains_key(&file) => {}
             DiskOp::Append { file, parts, sync } => {

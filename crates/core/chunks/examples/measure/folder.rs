@@ -83,7 +83,7 @@ impl Folder {
                 let files = fs::read_dir(&self.path)?.map(describe).collect::<io::Result<_>>()?;
                 return Ok(DiskReply::Files(files));
             }
-            DiskOp::Read { file, offset, len } => {
+            DiskOp::Read { file, offset, len } | DiskOp::ReadUncached { file, offset, len } => {
                 let mut bytes = vec![0; len as usize];
                 let len = self.file(file)?.read_at(&mut bytes, offset)?;
                 bytes.truncate(len);

@@ -45,6 +45,7 @@ pub(crate) struct Folder {
     started_at: Option<Lsn>,
     /// Whether the journal lacks views, so that only a checkpoint can continue it.
     has_gap: bool,
+    has_view: bool,
     checkpoint_end: Lsn,
     /// The size past which compaction is next considered.
     compact_at: u64,
@@ -66,6 +67,7 @@ impl Folder {
             is_blank: false,
             started_at: None,
             has_gap: false,
+            has_view: false,
             checkpoint_end: Lsn(0),
             compact_at: tuning.compact_bytes,
             compact_bytes: tuning.compact_bytes,
@@ -88,6 +90,10 @@ impl Folder {
                 }
                 JournalNotice::Durable => {}
             }
+        }
+        if self.is_open() && self.journal.needs_checkpoint() {
+            // Without a view there is nothing to wait for, and admission waits for the record.
+            if self.has_view { self.has_gap = true } else { self.checkpoint(None, None) }
         }
         Ok(None)
     }
@@ -170,7 +176,8 @@ impl Folder {
         self.starts.push(self.incarnation);
         self.starts.drain(..self.starts.len().saturating_sub(STARTS_KEPT));
         let recovered = self.recovered.take().expect("a folder opens once");
-        if self.is_blank {
+        self.has_view = recovered.view.is_some();
+        if self.is_blank || self.journal.needs_checkpoint() {
             let vote = recovered.vote.as_ref().map(|(version, acceptor)| (*version, acceptor));
             self.checkpoint(recovered.view.as_deref(), vote);
         } else {
@@ -215,6 +222,7 @@ impl Folder {
 
     /// Records `view`, by its encoded change if it follows the one before.
     pub fn record_view(&mut self, cx: &mut Cx, view: &View, change: Option<Bytes>) {
+        self.has_view = true;
         let is_listed = |&peer| view.member(peer).is_some_and(Member::is_listed);
         let removes = !view.changed_members().unwrap_or_default().iter().all(is_listed);
         match change {

@@ -27,6 +27,10 @@ impl Membership {
     ) -> Result<(), WireError> {
         // Nothing is said or written before the folder is known to be this peer's.
         if self.is_halted || !self.folder.is_open() {
+            if matches!(from, Endpoint::Peer(_)) && envelope.sender.view.0 > 0 {
+                // The fabric goes on, so this folder's view is not the last one.
+                self.folder.journal.may_skip_unreadable(true);
+            }
             return Ok(());
         }
         match (envelope.protocol, from) {

@@ -101,7 +101,7 @@ impl Activation {
             Some(Refusal::Incomplete)
         } else if !config.is_quorum(|_| true) {
             Some(Refusal::NoQuorum)
-        } else if writes && shelf.replicas.journal().is_failing() {
+        } else if writes && shelf.refuses_records() {
             Some(Refusal::Disk)
         } else if waiting >= shelf.tuning.waiting_calls || writes && self.is_backlogged(shelf) {
             Some(Refusal::Busy { retry_after_ms: 100 })
@@ -151,8 +151,12 @@ impl Activation {
         input: Input,
     ) -> Option<Result<Reply, Refusal>> {
         let first = matches!(input, Input::Start);
+        let is_call = matches!(input, Input::Call { .. });
         let (state, env) = self.prepare(cx, shelf);
         let turn = shared.registry.turn(state, &env, input);
+        if is_call && !shelf.has_room_for(&self.role, &turn.writes) {
+            return Some(Err(Refusal::Disk));
+        }
         turn.mark.inspect(|mark| cx.mark(mark));
         if let Some(warning) = turn.warning {
             cx.warn(format!("role {}: {warning}", self.role));

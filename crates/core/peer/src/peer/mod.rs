@@ -228,7 +228,7 @@ impl Parts {
                     holding.shelf.on_journal_disk(cx, done);
                     holding.on_durable(cx);
                 }
-                (Area::Chunks, Some(holding)) => holding.shelf.chunks.on_disk(cx, done),
+                (Area::Chunks, Some(holding)) => holding.shelf.on_chunks_disk(cx, done),
                 (_, None) => {}
             },
             Input::Tick => self.tick(cx),
@@ -306,6 +306,7 @@ impl Parts {
     fn flush(&mut self, cx: &mut Cx) {
         if let Some(holding) = &mut self.holding {
             holding.shelf.gauge.views_failure = self.membership.disk_failure().cloned();
+            holding.shelf.judge_unreadable(self.membership.me());
             holding.flush(cx);
         }
         if let Stage::Closing(limit) = self.stage {

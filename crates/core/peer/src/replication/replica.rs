@@ -27,7 +27,7 @@ pub fn on_append(
     let open = shelf
         .vouching(shelf.slot_of(role))
         .is_some_and(|slot| generation.view() >= slot.config.floor);
-    if open && !shelf.is_backlogged() {
+    if open && shelf.takes(log.as_ref().map_or(&[], |(_, records)| records)) {
         shelf.replicas.seal(role, generation);
         let current = shelf.replicas.seal_of(role) == generation;
         if !current {

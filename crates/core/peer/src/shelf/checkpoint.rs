@@ -1,49 +1,90 @@
 //! Compacts the role journal by writing every replica again, a little at a time.
 
+use super::budget::Budget;
 use super::entry::Entry;
 use super::replicas::Replicas;
 use alloc::vec::Vec;
+use selvedge_store::Lsn;
 use selvedge_types::{Cx, Fence, RoleId, ViewVersion};
+
+/// Roughly what a checkpoint writes for each role besides its state, and for each slot.
+const ROLE_BYTES: u64 = 64;
+const SLOT_BYTES: u64 = 8;
+
+/// Even an empty journal counts for about half of this.
+const LEAST_BYTES: u64 = 2 << 10;
 
 #[derive(Default)]
 pub struct Checkpoint {
     /// While one runs: the roles still to write.
     remaining: Option<Vec<RoleId>>,
-    /// The journal's size when the last one had removed what it replaced.
-    settled_bytes: Option<u64>,
+    /// What the last one has written.
+    written: u64,
+    /// How much more than estimated that was, for each of the slots that there were.
+    excess_per_slot: u64,
+    /// Its last record.
+    end: Lsn,
 }
 
 impl Checkpoint {
     pub fn begin(&mut self, replicas: &mut Replicas) {
+        let before = replicas.journal.pending_bytes();
         self.remaining = Some(write_slots(replicas));
+        self.written = replicas.journal.pending_bytes() - before;
     }
 
-    /// Starts or continues a checkpoint, if one is due. Each batch that becomes durable calls
-    /// this again, so the disk sets the pace.
-    pub fn step(&mut self, cx: &mut Cx, replicas: &mut Replicas) {
-        let Some(remaining) = &mut self.remaining else {
-            let bytes = replicas.journal.bytes();
-            let least = self.settled_bytes.map_or(0, |settled| settled.min(bytes));
-            self.settled_bytes = self.settled_bytes.map(|_| least);
-            let due = replicas.tuning.checkpoint_bytes.max(3 * replicas.state_bytes).max(2 * least);
-            if bytes > due && !replicas.journal.is_failing() {
-                cx.mark("roles-checkpoint");
-                self.begin(replicas);
-            }
-            return;
-        };
+    /// About how large one would be now.
+    pub fn size(&self, replicas: &Replicas) -> u64 {
+        estimate(replicas) + self.excess_per_slot * replicas.slots.len() as u64
+    }
+
+    /// What the one that has yet to replace the old files has written.
+    pub fn progress(&self, replicas: &Replicas) -> Option<u64> {
+        let journal = &replicas.journal;
+        let is_running = self.remaining.is_some()
+            || journal.durable() < self.end
+            || journal.is_replacing_files();
+        is_running.then_some(self.written)
+    }
+
+    fn is_due(&self, replicas: &Replicas, budget: &Budget) -> bool {
+        let least = replicas.tuning.checkpoint_bytes.min(budget.base());
+        let usual = least.max(3 * replicas.state_bytes).max(2 * budget.checkpoint);
+        let bytes = replicas.journal.bytes();
+        (bytes > usual.max(LEAST_BYTES) || bytes > LEAST_BYTES && budget.wants_checkpoint(bytes))
+            && budget.fits_checkpoint()
+            && self.progress(replicas).is_none()
+    }
+
+    /// Starts or continues a checkpoint, if one is due. Each batch that is written calls this
+    /// again, so the disk sets the pace.
+    pub fn step(&mut self, cx: &mut Cx, replicas: &mut Replicas, budget: &Budget) {
+        if replicas.journal.needs_checkpoint() || self.is_due(replicas, budget) {
+            cx.mark("roles-checkpoint");
+            return self.begin(replicas);
+        }
+        let Some(remaining) = &mut self.remaining else { return };
         while replicas.journal.pending_bytes() < replicas.tuning.page_bytes {
             let Some(role) = remaining.pop() else {
                 replicas.journal.end_checkpoint();
-                *self = Checkpoint { remaining: None, settled_bytes: Some(u64::MAX) };
+                let excess = self.written.saturating_sub(estimate(replicas));
+                self.excess_per_slot = excess.div_ceil(replicas.slots.len().max(1) as u64);
+                (self.remaining, self.end) = (None, replicas.journal.last());
                 return;
             };
             let Some(replica) = replicas.get(&role) else { continue };
             let (generation, pos, image) = (replica.seal, replica.log.last(), replica.log.image());
+            let before = replicas.journal.pending_bytes();
             replicas.write_image(&role, pos, &image);
             replicas.write(&Entry::Seal { role, generation });
+            self.written += replicas.journal.pending_bytes() - before;
         }
     }
+}
+
+fn estimate(replicas: &Replicas) -> u64 {
+    let (roles, slots) = (replicas.count() as u64, replicas.slots.len() as u64);
+    replicas.state_bytes + roles * ROLE_BYTES + slots * SLOT_BYTES
 }
 
 /// Starts the new file with everything but the roles, and returns those.

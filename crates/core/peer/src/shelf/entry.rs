@@ -29,6 +29,8 @@ pub enum Entry<'a> {
     Marks { blank: bool, levelled: Vec<(SlotId, ViewVersion)>, chunks: Extent },
     /// Ends the orderly stop of the process `by`, with the slots that were trusted and complete.
     Closed { by: Incarnation, trusted: Vec<SlotId> },
+    /// The segments that held anything at an orderly stop.
+    Segments(Vec<u32>),
 }
 
 impl Entry<'_> {

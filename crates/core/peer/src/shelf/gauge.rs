@@ -1,59 +1,121 @@
 //! Measures the disk, and says how it is doing.
 
-use alloc::string::ToString;
+use super::budget::Budget;
+use alloc::{format, string::ToString};
+use selvedge_store::Journal;
 use selvedge_types::disk::{
     Area, DiskDone, DiskError, DiskHealth, DiskOp, DiskReply, DiskState, DiskTag,
 };
 use selvedge_types::{Cx, Duration, Time};
 
-/// How often a disk is measured.
+/// How often a disk is measured while it is sound, and while it is not.
 const SURVEY_EVERY: Duration = Duration::from_secs(4);
+const UNSOUND_SURVEY_EVERY: Duration = Duration::from_millis(500);
 
 /// No journal's operation has this tag.
 pub const SURVEY: DiskTag = DiskTag { area: Area::Roles, id: u64::MAX };
 
+/// What the stores have done to the disk since the process began.
+#[derive(Clone, Copy, Default)]
+pub struct Traffic {
+    pub journal_bytes: u64,
+    pub chunk_bytes: u64,
+    pub removed_segments: u64,
+    /// Whether a checkpoint is between its start and the removal of what it replaces.
+    pub is_compacting: bool,
+}
+
+/// How things stood when a survey began.
+#[derive(Clone, Copy, Default)]
+struct Baseline {
+    traffic: Traffic,
+    journal_size: u64,
+}
+
 #[derive(Default)]
 pub struct Gauge {
     pub health: DiskHealth,
+    pub budget: Budget,
     /// Why the last write of the views journal failed. The peer keeps this up to date.
     pub views_failure: Option<DiskError>,
+    /// Since when role records have had no room, with no checkpoint about to make some.
+    pub exhausted_since: Option<Time>,
+    /// Whether chunks have come up to the reserve.
+    pub is_short: bool,
     survey_failure: Option<DiskError>,
-    /// `NEVER` while one runs.
-    survey_at: Time,
+    running: Option<Baseline>,
+    /// The last survey that succeeded, and the free space that it found.
+    surveyed: Option<(Baseline, u64)>,
+    surveyed_at: Option<Time>,
 }
 
 impl Gauge {
     pub fn deadline(&self) -> Time {
-        self.survey_at
-    }
-
-    pub fn survey_if_due(&mut self, cx: &mut Cx) {
-        if cx.now >= self.survey_at {
-            self.survey_at = Time::NEVER;
-            cx.disk(SURVEY, DiskOp::Survey);
+        let is_sound = self.health.state == DiskState::Sound;
+        let every = if is_sound { SURVEY_EVERY } else { UNSOUND_SURVEY_EVERY };
+        match self.running {
+            Some(_) => Time::NEVER,
+            None => self.surveyed_at.map_or(Time(0), |at| at + every),
         }
     }
 
     pub fn on_surveyed(&mut self, cx: &mut Cx, done: DiskDone) {
-        self.survey_at = cx.now + SURVEY_EVERY;
+        let baseline = self.running.take().expect("a survey was running");
+        self.surveyed_at = Some(cx.now);
         if let Ok(DiskReply::Space { free, total }) = done.result {
-            (self.health.free, self.health.total) = (free, total);
+            (self.surveyed, self.health.total) = (Some((baseline, free)), total);
+            self.budget.rewritten.take_if(|_| !baseline.traffic.is_compacting);
         }
         self.survey_failure = done.result.err();
     }
 
-    /// Takes why the last writes of the role journal and of chunks failed, if they did.
+    /// Brings the budget up to date, and starts a survey if the last is old or much has changed.
+    pub fn reckon(&mut self, cx: &mut Cx, journal: &Journal, traffic: Traffic) {
+        let mut is_due = cx.now >= self.deadline();
+        if let Some((Baseline { traffic: then, journal_size }, free)) = self.surveyed {
+            let chunks = traffic.chunk_bytes - then.chunk_bytes;
+            let written = chunks + traffic.journal_bytes - then.journal_bytes;
+            self.health.free = free.saturating_sub(written);
+            // Some file systems give no size.
+            if self.health.total > 0 {
+                self.budget.total = self.health.total;
+                self.budget.free = self.health.free.saturating_sub(journal.pending_bytes());
+                self.budget.for_roles = (free + journal_size).saturating_sub(chunks);
+            }
+            let has_freed = traffic.removed_segments != then.removed_segments
+                || self.budget.rewritten.is_some() && !traffic.is_compacting;
+            // Others may be filling the same disk as fast.
+            let has_filled = written > free / 16 && self.health.total > 0;
+            is_due |= (has_freed || has_filled) && self.survey_failure.is_none();
+        }
+        if is_due && self.running.is_none() {
+            self.running = Some(Baseline { traffic, journal_size: journal.disk_bytes() });
+            cx.disk(SURVEY, DiskOp::Survey);
+        }
+        let budget = &self.budget;
+        let margins = if self.is_short { 2 } else { 1 };
+        self.health.reserve = budget.reserve() + margins * budget.margin();
+        self.is_short = budget.free < self.health.reserve;
+        let is_exhausted = budget.is_exhausted() && budget.rewritten.is_none();
+        self.exhausted_since = is_exhausted.then(|| self.exhausted_since.unwrap_or(cx.now));
+    }
+
+    /// Takes why the role journal and the chunk store are failing, if they are.
     pub fn judge(&mut self, cx: &mut Cx, failures: [Option<&DiskError>; 2]) {
         let own = [self.views_failure.as_ref(), self.survey_failure.as_ref()];
-        let worst =
-            failures.into_iter().chain(own).flatten().max_by_key(|it| **it != DiskError::Full);
-        let state = match worst {
-            None => DiskState::Sound,
-            Some(DiskError::Full) => DiskState::Full,
+        let failures = failures.into_iter().chain(own).flatten();
+        let state = match failures.max_by_key(|it| **it != DiskError::Full) {
+            None if !self.is_short => DiskState::Sound,
+            None | Some(DiskError::Full) => DiskState::Full,
             Some(error) => DiskState::Failing(error.to_string()),
         };
         if (state == DiskState::Sound) != (self.health.state == DiskState::Sound) {
             self.health.since = cx.now;
+            if self.is_short {
+                cx.mark("disk-down-to-reserve");
+                let free = self.health.free >> 20;
+                cx.warn(format!("the disk is full but for {free} MiB, and takes no more chunks"));
+            }
         }
         self.health.state = state;
     }

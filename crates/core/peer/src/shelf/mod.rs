@@ -1,6 +1,8 @@
 //! What the peer holds: its slots, and their role replicas, fences and chunks.
 
+mod budget;
 mod checkpoint;
+mod disk;
 mod entry;
 mod gauge;
 mod log;
@@ -23,7 +25,7 @@ use recovery::Recovery;
 pub use replicas::{Replica, Replicas};
 use selvedge_chunks::{Chunks, Presence};
 use selvedge_store::{Journal, JournalNotice, Lsn};
-use selvedge_types::disk::{Area, DiskDone, DiskHealth};
+use selvedge_types::disk::{Area, DiskDone};
 use selvedge_types::net::{Endpoint, Frame, Lane, Message, Outgoing};
 use selvedge_types::{
     Bytes, Cx, Event, Hash, Incarnation, PeerId, RoleId, SlotId, Standing, Time, ViewVersion,
@@ -64,6 +66,8 @@ pub struct Shelf {
     gated: VecDeque<(Lsn, Outgoing)>,
     /// The entry that records a loss of chunks, until it is durable.
     blank_at: Option<Lsn>,
+    /// Whether files were deleted under this process before it was admitted.
+    lost_segments: bool,
     closing: bool,
 }
 
@@ -84,6 +88,7 @@ impl Shelf {
             chunks_opened: None,
             gated: VecDeque::new(),
             blank_at: None,
+            lost_segments: false,
             closing: false,
         }
     }
@@ -99,7 +104,8 @@ impl Shelf {
 
     pub fn on_journal_disk(&mut self, cx: &mut Cx, done: DiskDone) {
         if done.tag == gauge::SURVEY {
-            return self.gauge.on_surveyed(cx, done);
+            self.gauge.on_surveyed(cx, done);
+            return self.chunks.store_mut().try_writing();
         }
         self.replicas.journal.on_disk(cx, done);
         while let Some(notice) = self.replicas.journal.poll() {
@@ -131,7 +137,14 @@ impl Shelf {
         let first = admitted.is_first();
         let mut standing = if first { Standing::Trusted } else { admitted.standing.min(disk) };
         // A doubted disk is believed up to its records of levelling, but this one lost older names.
-        let is_void = self.chunks.was_torn_within(self.replicas.levelled_chunks);
+        let mut is_void = self.chunks.was_torn_within(self.replicas.levelled_chunks);
+        // The list is out of date if a process has run since the one that wrote it.
+        let listed = if standing == Standing::Trusted { &self.recovery.segments[..] } else { &[] };
+        if core::mem::take(&mut self.lost_segments) || !self.chunks.store().found_all(listed) {
+            cx.mark("slots-lack-segments");
+            cx.warn("segment files are missing from the data folder; catching up".into());
+            (standing, is_void) = (standing.min(Standing::Doubted), true);
+        }
         if standing == Standing::Blank {
             cx.mark("slots-blank-disk");
             cx.warn("the data folder is empty, damaged or old; catching up from others".into());
@@ -215,32 +228,32 @@ impl Shelf {
         let outgoing = Outgoing { to, lane: Lane::Data, frame };
         if lsn <= self.replicas.journal.durable() || cx.bug("ack-before-journal-sync") {
             cx.out.sends.push(outgoing);
-        } else if !self.is_backlogged() {
+        } else if !self.is_behind() {
             self.gated.push_back((lsn, outgoing));
         }
     }
 
-    /// Whether the journal is too far behind to be given more.
-    pub fn is_backlogged(&self) -> bool {
+    fn is_behind(&self) -> bool {
         self.replicas.journal.pending_bytes() > 64 << 20 || self.gated.len() > 1 << 18
     }
 
-    /// How the disk was doing at the last flush.
-    pub fn disk_health(&self) -> &DiskHealth {
-        &self.gauge.health
+    /// Whether the journal is too far behind, or too short of space, to be given more.
+    pub fn is_backlogged(&self) -> bool {
+        self.is_behind() || self.gauge.budget.is_exhausted()
     }
 
-    pub fn stalled_since(&self) -> Option<Time> {
-        self.replicas.journal.stalled_since()
+    /// Whether the journal takes a seal that comes with `records`.
+    pub fn takes(&self, records: &[Record]) -> bool {
+        !self.is_behind() && self.gauge.budget.takes_records(records.iter().map(Record::size).sum())
     }
 
     pub fn flush(&mut self, cx: &mut Cx) {
+        self.share_space(cx);
         if self.me.is_some() && !self.closing {
-            self.checkpoint.step(cx, &mut self.replicas);
+            self.checkpoint.step(cx, &mut self.replicas, &self.gauge.budget);
         }
         self.replicas.journal.flush(cx);
         self.chunks.flush(cx);
-        self.gauge.survey_if_due(cx);
         self.gauge.judge(cx, [self.replicas.journal.failure(), self.chunks.failure()]);
     }
 
@@ -262,6 +275,7 @@ impl Shelf {
         trusted.sort_unstable();
         self.closing = true;
         if let Some(by) = self.me.take().and_then(|me| self.view.member(me)?.incarnation) {
+            self.replicas.write(&Entry::Segments(self.chunks.store().segments().collect()));
             self.replicas.write(&Entry::Closed { by, trusted });
             self.replicas.journal.close();
         }

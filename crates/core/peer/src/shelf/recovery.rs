@@ -14,6 +14,8 @@ pub struct Recovery {
     image: Option<Vec<Pair>>,
     /// A `Closed` entry, while that is the last one read.
     closed: Option<(Incarnation, BTreeSet<SlotId>)>,
+    /// The segments at the last orderly stop, if nothing was written after it.
+    pub segments: Vec<u32>,
 }
 
 impl Recovery {
@@ -28,6 +30,7 @@ impl Recovery {
 
     pub fn replay(&mut self, replicas: &mut Replicas, record: &[u8]) -> Result<(), String> {
         self.closed = None;
+        let segments = core::mem::take(&mut self.segments);
         let earlier_pages = self.image.take();
         match Entry::decode(record)? {
             Entry::Seal { role, generation } => {
@@ -67,8 +70,9 @@ impl Recovery {
             }
             Entry::Marks { blank, levelled, chunks } => replicas.set_marks(blank, levelled, chunks),
             Entry::Closed { by, trusted } => {
-                self.closed = Some((by, trusted.into_iter().collect()))
+                (self.closed, self.segments) = (Some((by, trusted.into_iter().collect())), segments)
             }
+            Entry::Segments(segments) => self.segments = segments,
         }
         Ok(())
     }

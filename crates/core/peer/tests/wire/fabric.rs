@@ -37,6 +37,8 @@ pub struct Fabric {
     pub disks: Vec<Disk>,
     /// The machine whose role logs and chunks take for ever to read.
     pub loading: Option<usize>,
+    /// The area whose reads fail on every machine.
+    pub unreadable: Option<Area>,
     /// The machine whose process has another name than the one it was founded with.
     renamed: Option<usize>,
     client: Option<Client>,
@@ -94,6 +96,7 @@ impl Fabric {
             client: None,
             disks: vec![Disk::new(seed); PEERS],
             loading: None,
+            unreadable: None,
             deadlines: [Time::NEVER; PEERS + 1],
             letters: VecDeque::new(),
             requests: VecDeque::new(),
@@ -212,6 +215,7 @@ impl Fabric {
         }
         while self.deliveries < MOST_DELIVERIES {
             if let Some((node, request)) = self.requests.pop_front() {
+                self.disks[node].failing_reads = (self.unreadable == Some(request.tag.area)).into();
                 let done = self.disks[node].run(request);
                 self.give(node, Input::Disk(done));
             } else if let Some(letter) = self.letters.pop_front() {

@@ -31,9 +31,14 @@ pub(super) struct Files {
     start: Start,
     /// The size of the files from `start` on.
     bytes: u64,
-    /// Whether there are files before `start`.
+    /// Whether `start` has yet to be recorded, and the files before it removed.
     untidy: bool,
-    marking: Option<Start>,
+    /// The empty file that is being written.
+    marking: Option<File>,
+    removing: u32,
+    /// The files up to this number are set aside, and whether the disk says so.
+    unread: u64,
+    is_unread_marked: bool,
     reading: Option<u64>,
     failed_reads: u8,
     /// The file that takes the next write, and its durable size.
@@ -52,13 +57,16 @@ impl Files {
             bytes: 0,
             untidy: false,
             marking: None,
+            removing: 0,
+            unread: 0,
+            is_unread_marked: true,
             reading: None,
             failed_reads: 0,
             open: 0,
             open_name: SmolStr::default(),
             open_bytes: 0,
         };
-        files.ask(cx, Job::List, DiskOp::List { prefix: format_smolstr!("{prefix}-") });
+        files.read(cx);
         files
     }
 
@@ -68,6 +76,16 @@ impl Files {
 
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    /// The size of the files that a checkpoint would replace, or has yet to remove.
+    pub fn disk_bytes(&self) -> u64 {
+        let own = self.sizes.iter().filter(|(file, _)| file.number() > self.unread);
+        own.fold(0, |sum, (_, size)| sum.saturating_add(*size))
+    }
+
+    pub fn is_tidying(&self) -> bool {
+        self.marking.is_some() || self.removing > 0
     }
 
     pub fn open_bytes(&self) -> u64 {
@@ -89,6 +107,8 @@ impl Files {
         self.sizes = listing.iter().filter_map(parse).collect();
         self.open = self.sizes.keys().map(|file| file.number()).max().unwrap_or(0);
         self.next_file();
+        let marks = self.sizes.keys().filter(|file| matches!(file, File::Unread(_)));
+        self.unread = marks.map(|file| file.number()).max().unwrap_or(0);
         self.start_at(match self.sizes.last_key_value() {
             Some((File::Start(start), _)) => *start,
             _ => Start::default(),
@@ -112,14 +132,30 @@ impl Files {
 
     /// Starts a failed read again, unless it has been tried often enough.
     pub fn read_again(&mut self, cx: &mut Cx) -> bool {
-        self.failed_reads += 1;
+        self.failed_reads = self.failed_reads.saturating_add(1);
         (self.failed_reads < crate::READ_TRIES).then(|| self.read(cx)).is_some()
     }
 
-    fn read(&self, cx: &mut Cx) {
-        let (number, file) = self.reading();
+    /// Reads the file that replay has come to, or the folder before that.
+    pub fn read(&self, cx: &mut Cx) {
+        let Some(number) = self.reading else {
+            let prefix = format_smolstr!("{}-", self.prefix);
+            return self.ask(cx, Job::List, DiskOp::List { prefix });
+        };
         let len = u32::try_from(self.sizes[&File::Log(number)]).unwrap_or(u32::MAX);
-        self.ask(cx, Job::Read, DiskOp::Read { file, offset: 0, len });
+        self.ask(cx, Job::Read, DiskOp::Read { file: self.reading().1, offset: 0, len });
+    }
+
+    /// Keeps every file that is here now for good. One of them could not be read, and its records
+    /// make sense only with the others'.
+    pub fn set_aside(&mut self) {
+        (self.unread, self.is_unread_marked) = (self.open - 1, false);
+    }
+
+    /// Whether the next start would need any of `names`.
+    pub fn needs_any(&self, names: &[SmolStr]) -> bool {
+        let mut files = names.iter().filter_map(|name| File::parse(&self.prefix, name));
+        files.any(|file| file.number() >= self.start.file)
     }
 
     pub fn reading(&self) -> (u64, SmolStr) {
@@ -151,9 +187,19 @@ impl Files {
     /// Gives up the open file after a failed write.
     pub fn abandon(&mut self, cx: &mut Cx) {
         if self.open_bytes == 0 {
-            self.ask(cx, Job::Remove, DiskOp::Remove { file: self.open_name.clone() });
+            self.remove(cx, File::Log(self.open));
         }
         self.next_file();
+    }
+
+    fn remove(&mut self, cx: &mut Cx, file: File) {
+        assert!(file.number() > self.unread, "an unread file is never removed");
+        self.removing += 1;
+        self.ask(cx, Job::Remove, DiskOp::Remove { file: file.name(&self.prefix) });
+    }
+
+    pub fn on_removed(&mut self) {
+        self.removing -= 1;
     }
 
     fn next_file(&mut self) {
@@ -162,32 +208,62 @@ impl Files {
         self.open_bytes = 0;
     }
 
-    /// Makes the files before `start` obsolete.
-    pub fn start_at(&mut self, start: Start) {
+    fn start_at(&mut self, start: Start) {
         self.start = start;
-        self.untidy = self.sizes.keys().any(|file| file.number() < start.file);
+        self.untidy = self.sizes.keys().any(|file| is_obsolete(file, self.unread, start));
         let live = self.sizes.iter().filter(|(file, _)| file.number() >= start.file);
         self.bytes = live.fold(0, |sum, (_, size)| sum.saturating_add(*size) + FILE_COST);
     }
 
-    /// Records the start durably, if obsolete files wait for that.
+    /// Makes the files before `start` obsolete.
+    pub fn end_checkpoint(&mut self, start: Start) {
+        assert!(start > self.start, "a checkpoint begins after the one before");
+        // Only a journal that begins here needs no record of where it does.
+        let is_first =
+            start.after == 0 && self.sizes.keys().all(|file| file.number() >= start.file);
+        self.start_at(start);
+        self.untidy = !is_first;
+    }
+
+    /// Whether a start would begin where the last checkpoint did.
+    pub fn is_tidy(&self) -> bool {
+        !self.untidy
+    }
+
+    /// Records the start durably, if that is due.
     pub fn tidy(&mut self, cx: &mut Cx) {
         if self.untidy && self.marking.is_none() {
-            self.marking = Some(self.start);
-            self.sizes.insert(File::Start(self.start), 0);
-            let file = File::Start(self.start).name(&self.prefix);
+            let mark = match self.is_unread_marked {
+                true => File::Start(self.start),
+                false => File::Unread(self.unread),
+            };
+            self.marking = Some(mark);
+            self.sizes.insert(mark, 0);
+            let file = mark.name(&self.prefix);
             self.ask(cx, Job::Mark, DiskOp::Append { file, parts: Vec::new(), sync: true });
         }
     }
 
     /// After a failure, the next durable batch tries again.
     pub fn on_marked(&mut self, cx: &mut Cx, ok: bool) {
-        let Some(start) = self.marking.take().filter(|_| ok) else { return };
-        let obsolete = self.sizes.extract_if(.., |file, _| file.number() < start.file);
-        for (file, _) in obsolete.collect::<Vec<_>>() {
-            self.ask(cx, Job::Remove, DiskOp::Remove { file: file.name(&self.prefix) });
+        let mark = self.marking.take().expect("a mark was being written");
+        match mark {
+            _ if !ok => return,
+            File::Start(start) => {
+                let unread = self.unread;
+                let obsolete =
+                    self.sizes.extract_if(.., |file, _| is_obsolete(file, unread, start));
+                for (file, _) in obsolete.collect::<Vec<_>>() {
+                    self.remove(cx, file);
+                }
+                self.untidy = start != self.start;
+            }
+            _ => self.is_unread_marked = true,
         }
-        self.untidy = start != self.start;
         self.tidy(cx);
     }
+}
+
+fn is_obsolete(file: &File, unread: u64, start: Start) -> bool {
+    (unread + 1..start.file).contains(&file.number())
 }

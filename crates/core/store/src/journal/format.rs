@@ -19,6 +19,8 @@ pub(super) struct Start {
 /// One of a journal's files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum File {
+    /// Empty. The files up to this number were set aside unread, and are never removed.
+    Unread(u64),
     Log(u64),
     Start(Start),
 }
@@ -26,6 +28,7 @@ pub(super) enum File {
 impl File {
     pub fn name(self, prefix: &str) -> SmolStr {
         match self {
+            File::Unread(file) => format_smolstr!("{prefix}-{file:08}.unread"),
             File::Log(file) => format_smolstr!("{prefix}-{file:08}.log"),
             File::Start(Start { file, after }) => {
                 format_smolstr!("{prefix}-{file:08}.after-{after}")
@@ -40,6 +43,7 @@ impl File {
             Some(after) => {
                 File::Start(Start { file, after: after.parse().ok().filter(|&n| is_sane(n))? })
             }
+            None if kind == "unread" => File::Unread(file),
             None => File::Log(file),
         };
         (parsed.name(prefix) == name).then_some(parsed)
@@ -47,7 +51,7 @@ impl File {
 
     pub fn number(self) -> u64 {
         match self {
-            File::Log(file) | File::Start(Start { file, .. }) => file,
+            File::Unread(file) | File::Log(file) | File::Start(Start { file, .. }) => file,
         }
     }
 }

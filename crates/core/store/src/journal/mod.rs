@@ -2,6 +2,7 @@
 
 mod files;
 mod format;
+mod opening;
 mod replay;
 
 use crate::{Tuning, backoff::Backoff};
@@ -9,8 +10,8 @@ use alloc::{collections::VecDeque, format, vec::Vec};
 use files::{Files, Job};
 use format::{Batch, File, Start};
 use replay::Replay;
-use selvedge_types::disk::{Area, DiskDone, DiskError, DiskReply, DiskTag};
-use selvedge_types::{Bytes, Cx, Duration, Event, SmolStr, Time};
+use selvedge_types::disk::{Area, DiskDone, DiskError, DiskTag};
+use selvedge_types::{Bytes, Cx, Duration, SmolStr, Time};
 
 /// The longest that a record waits to share another's commit.
 const LONGEST_RIDE: Duration = Duration::from_secs(6);
@@ -58,6 +59,15 @@ struct Commit {
     in_flight: bool,
 }
 
+/// How far a journal is with replacing files that were deleted under it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Loss {
+    AwaitsCheckpoint,
+    Rewriting,
+    /// The checkpoint is written, and a start would not yet begin with it.
+    AwaitsMark,
+}
+
 /// An append-only log of checksummed records.
 ///
 /// Call [`flush`](Journal::flush) after each batch of inputs and at [`deadline`](Journal::deadline).
@@ -70,6 +80,9 @@ pub struct Journal {
     files: Files,
     /// Until every file has been read.
     replay: Option<Replay>,
+    /// Whether replay waits to try a failed read again, and whether it may go on without the file.
+    rereads: bool,
+    may_skip_unreadable: bool,
     /// Held back until what was replayed is durable.
     opened: Option<JournalNotice>,
     empty: bool,
@@ -87,7 +100,11 @@ pub struct Journal {
     /// Where the unfinished checkpoint began.
     begun: Option<Start>,
     last: Lsn,
+    /// The last record written. It is durable unless files are lost.
+    written: Lsn,
     durable: Lsn,
+    loss: Option<Loss>,
+    written_bytes: u64,
     pending_bytes: u64,
     notices: VecDeque<JournalNotice>,
 }
@@ -99,6 +116,8 @@ impl Journal {
             tuning,
             files: Files::list(cx, area, prefix),
             replay: Some(Replay::default()),
+            rereads: false,
+            may_skip_unreadable: false,
             opened: None,
             empty: true,
             queue: VecDeque::new(),
@@ -111,7 +130,10 @@ impl Journal {
             highest: 0,
             begun: None,
             last: Lsn(0),
+            written: Lsn(0),
             durable: Lsn(0),
+            loss: None,
+            written_bytes: 0,
             pending_bytes: 0,
             notices: VecDeque::new(),
         }
@@ -164,7 +186,19 @@ impl Journal {
     /// Starts a new file, in which the user appends its whole state again over any number of
     /// batches. After a crash before the end, replay gives the old records and then the new.
     pub fn begin_checkpoint(&mut self) {
+        self.loss = self.loss.map(|loss| loss.max(Loss::Rewriting));
         self.push(Item::BeginCheckpoint);
+    }
+
+    /// Whether files were deleted, so that nothing becomes durable until the user has written a
+    /// new checkpoint. One that had begun counts for nothing.
+    pub fn needs_checkpoint(&self) -> bool {
+        self.loss == Some(Loss::AwaitsCheckpoint)
+    }
+
+    /// Whether a checkpoint is on its way to the disk, or the files that it replaces are going.
+    pub fn is_replacing_files(&self) -> bool {
+        self.begun.is_some() || self.files.is_tidying()
     }
 
     /// Has the files before the checkpoint removed, once everything appended so far is durable.
@@ -194,7 +228,17 @@ impl Journal {
         self.files.bytes() + self.pending_bytes
     }
 
-    /// The size of the records that are not yet durable.
+    /// What its files take on the disk. This visits each.
+    pub fn disk_bytes(&self) -> u64 {
+        self.files.disk_bytes()
+    }
+
+    /// All that this process has added to the disk.
+    pub fn written_bytes(&self) -> u64 {
+        self.written_bytes
+    }
+
+    /// The size of the records that are not yet written.
     pub fn pending_bytes(&self) -> u64 {
         self.pending_bytes
     }
@@ -204,9 +248,9 @@ impl Journal {
         self.commit_time
     }
 
-    /// When the oldest unfinished write was first tried.
+    /// When the oldest unfinished write was first tried, or replay began to fail.
     pub fn stalled_since(&self) -> Option<Time> {
-        self.commit.as_ref().map(|commit| commit.since)
+        self.commit.as_ref().map(|commit| commit.since).or(self.backoff.since())
     }
 
     /// Whether the last write failed.
@@ -214,7 +258,7 @@ impl Journal {
         self.backoff.is_failing()
     }
 
-    /// Why the last write failed, if it did.
+    /// Why the last write or replay failed, if it did.
     pub fn failure(&self) -> Option<&DiskError> {
         self.backoff.error.as_ref()
     }
@@ -231,10 +275,8 @@ impl Journal {
 
     /// When a failed write is due to be made again, or a record can wait no longer.
     pub fn deadline(&self) -> Time {
-        match &self.commit {
-            Some(commit) if !commit.in_flight => self.backoff.until.min(self.riders_leave_at),
-            _ => self.riders_leave_at,
-        }
+        let waits = self.rereads || self.commit.as_ref().is_some_and(|commit| !commit.in_flight);
+        self.riders_leave_at.min(if waits { self.backoff.until } else { Time::NEVER })
     }
 
     /// The same as [`flush`](Journal::flush).
@@ -244,6 +286,9 @@ impl Journal {
 
     /// Starts a group commit, if there is anything to write and none is running.
     pub fn flush(&mut self, cx: &mut Cx) {
+        if cx.now >= self.backoff.until && core::mem::take(&mut self.rereads) {
+            self.files.read(cx);
+        }
         if self.riders_leave_at <= cx.now {
             self.queue_riders();
         }
@@ -265,71 +310,51 @@ impl Journal {
     /// Takes the result of a file operation. One that it did not ask for is ignored.
     pub fn on_disk(&mut self, cx: &mut Cx, done: DiskDone) {
         match (self.files.job(done.tag), done.result) {
-            (Some(Job::List), Ok(DiskReply::Files(listing))) => {
-                let start = self.files.listed(&listing);
-                let replay =
-                    Replay { last: start.after, highest: start.after, ..Replay::default() };
-                self.replay = Some(Replay { damaged: self.files.lacks_first(), ..replay });
-                self.read_next(cx);
-            }
-            (Some(Job::List), result) => {
-                let (prefix, why) = (self.files.prefix(), crate::cause(result));
-                cx.emit(Event::Fatal(format!("can't list the {prefix} journal: {why}")));
-            }
+            (_, Err(DiskError::Vanished(names))) => self.on_vanished(cx, &names),
+            (Some(Job::List), result) => self.on_listed(cx, result),
             (Some(Job::Read), result) => self.on_read(cx, result),
             (Some(Job::Write), Ok(_)) => {
                 self.commit_time =
                     self.stalled_since().map_or(Duration::ZERO, |since| cx.now - since);
                 self.on_written(cx);
             }
+            (Some(Job::Write), Err(DiskError::Full)) if cx.bug("journal-ignores-full-disk") => {
+                self.on_written(cx)
+            }
             (Some(Job::Write), Err(error)) => self.on_failure(cx, &error),
-            (Some(Job::Mark), result) => self.files.on_marked(cx, result.is_ok()),
-            (Some(Job::Remove) | None, _) => {}
+            (Some(Job::Mark), result) => {
+                self.files.on_marked(cx, result.is_ok());
+                if result.is_err() && self.loss == Some(Loss::AwaitsMark) {
+                    // Everything waits for the mark, which the next batch tries again.
+                    self.close();
+                }
+                self.advance();
+            }
+            (Some(Job::Remove), _) => self.files.on_removed(),
+            (None, _) => {}
         }
     }
 
-    fn on_read(&mut self, cx: &mut Cx, result: Result<DiskReply, DiskError>) {
-        let Some(replay) = &mut self.replay else { return };
-        let (file, name) = self.files.reading();
-        if let Ok(DiskReply::Data(bytes)) = result {
-            let before = self.notices.len();
-            if !replay.read(cx, (file, &name), &bytes, &mut self.notices) {
-                return;
-            }
-            self.empty &= self.notices.len() == before;
-        } else if self.files.read_again(cx) {
+    fn on_vanished(&mut self, cx: &mut Cx, names: &[SmolStr]) {
+        if !self.files.needs_any(names) {
             return;
-        } else {
-            cx.warn(format!("can't read {name}: {}", crate::cause(result)));
-            replay.damaged = true;
-            // A later start may read the file, and must not take new batches for repeats of its.
-            replay.highest = replay.highest.max(format::past(file));
         }
-        self.read_next(cx);
+        cx.mark("journal-vanished");
+        let prefix = self.files.prefix();
+        cx.warn(format!("files of the {prefix} journal were deleted; writing it again"));
+        (self.loss, self.begun) = (Some(Loss::AwaitsCheckpoint), None);
+        self.queue.retain(|item| !matches!(item, Item::BeginCheckpoint | Item::EndCheckpoint));
+        if let Some(commit) = &mut self.commit {
+            (commit.begins, commit.ends) = (false, false);
+        }
     }
 
-    fn read_next(&mut self, cx: &mut Cx) {
-        if self.files.read_next(cx) {
-            return;
-        }
-        let Some(Replay { last, highest, unproven, damaged }) = self.replay.take() else {
-            return;
-        };
-        (self.head, self.highest) = (last, highest);
-        if damaged {
-            cx.mark("journal-damaged");
-            cx.warn(format!("the {} journal has lost records", self.files.prefix()));
-        }
-        let opened = JournalNotice::Opened { empty: self.empty, damaged };
-        // The last batch may be only in the page cache, even after a sync that failed, so it is
-        // written again rather than synced.
-        match unproven {
-            Some(batch) => {
-                self.opened = Some(opened);
-                self.commit = Some(self.commit_of(batch, cx.now));
-                self.flush(cx);
-            }
-            None => self.notices.push_back(opened),
+    /// Lets `durable` catch up with what is written, unless a start would not find that.
+    fn advance(&mut self) {
+        self.loss.take_if(|loss| *loss == Loss::AwaitsMark && self.files.is_tidy());
+        if self.loss.is_none() && self.written > self.durable {
+            self.durable = self.written;
+            self.notices.push_back(JournalNotice::Durable);
         }
     }
 
@@ -339,7 +364,7 @@ impl Journal {
     }
 
     fn commit_of(&self, batch: Batch, since: Time) -> Commit {
-        let through = self.durable;
+        let through = self.written;
         Commit {
             batch,
             through,
@@ -354,7 +379,7 @@ impl Journal {
     fn gather(&mut self, now: Time) {
         if self.queue.pop_front_if(|item| matches!(item, Item::Close)).is_some() {
             let mark = self.commit_of(Batch::new(self.head, self.head, &[]), now);
-            self.commit = Some(Commit { through: Lsn(self.durable.0 + 1), ..mark });
+            self.commit = Some(Commit { through: Lsn(self.written.0 + 1), ..mark });
             return;
         }
         let begins = self.queue.pop_front_if(|item| matches!(item, Item::BeginCheckpoint));
@@ -369,7 +394,7 @@ impl Journal {
         let ends = self.queue.pop_front_if(|item| matches!(item, Item::EndCheckpoint));
         let batch = self.chain(&records);
         self.commit = Some(Commit {
-            through: Lsn(self.durable.0 + records.len() as u64),
+            through: Lsn(self.written.0 + records.len() as u64),
             record_bytes: size as u64,
             begins: begins.is_some(),
             ends: ends.is_some(),
@@ -378,27 +403,27 @@ impl Journal {
     }
 
     fn on_written(&mut self, cx: &mut Cx) {
-        let Some(commit) = self.commit.take() else { return };
+        let commit = self.commit.take().expect("a write belongs to a commit");
+        assert!((self.written..=self.last).contains(&commit.through), "batches keep their order");
+        self.written = commit.through;
+        self.written_bytes += commit.batch.size();
         self.backoff.succeed();
         let file = self.files.written(commit.batch.size());
         if commit.begins {
             self.begun = Some(Start { file, after: commit.batch.header.words[1] });
         }
         if let Some(start) = self.begun.take_if(|_| commit.ends) {
-            self.files.start_at(start);
+            self.files.end_checkpoint(start);
+            self.loss = self.loss.map(|_| Loss::AwaitsMark);
         }
         self.files.tidy(cx);
         self.notices.extend(self.opened.take());
         self.pending_bytes -= commit.record_bytes;
-        if commit.through > self.durable {
-            self.durable = commit.through;
-            self.notices.push_back(JournalNotice::Durable);
-        }
+        self.advance();
     }
 
     fn on_failure(&mut self, cx: &mut Cx, error: &DiskError) {
-        let Some(commit) = &mut self.commit else { return };
-        commit.in_flight = false;
+        self.commit.as_mut().expect("a write belongs to a commit").in_flight = false;
         cx.mark("journal-write-failed");
         if self.backoff.fail(cx, self.tuning.retry, error) {
             cx.warn(format!("can't write the {} journal: {error}", self.files.prefix()));

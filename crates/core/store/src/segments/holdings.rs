@@ -117,6 +117,7 @@ impl Holdings {
 
     /// Records a durable body that is known to be good, which makes any other needless.
     pub fn hold(&mut self, name: Hash, place: Place) -> Option<Place> {
+        assert!(place.body.is_some(), "a name is held only with its body");
         for other in self.salvaged(name).collect::<Vec<_>>() {
             self.salvage.remove(&(name, other));
         }

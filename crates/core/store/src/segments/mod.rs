@@ -12,20 +12,22 @@ mod recovery;
 mod scrub;
 mod span;
 mod upkeep;
+mod vanishing;
 mod writing;
 
 pub use span::{Span, Summary};
+pub use vanishing::has_segment;
 
-use crate::Tuning;
+use crate::{Space, Tuning};
 use alloc::collections::{BTreeSet, VecDeque};
 use alloc::{boxed::Box, format, vec::Vec};
 use format::File;
 use holdings::Holdings;
 use reading::{Purpose, Read};
 use recovery::{Recovery, Scan};
-use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskReply, DiskTag};
+use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskTag};
 use selvedge_types::request::Refusal;
-use selvedge_types::{Bytes, Cx, Event, Hash, MAX_CHUNK_BYTES, SlotId, Table, Time};
+use selvedge_types::{Bytes, Cx, Hash, MAX_CHUNK_BYTES, SlotId, Table, Time};
 use serde::{Deserialize, Serialize};
 use upkeep::Upkeep;
 use writing::{Write, Writer};
@@ -92,7 +94,9 @@ enum Job<T> {
     Commit,
     Read(Read<T>),
     Seal(u32),
+    /// The removal of a segment's index, and then of the segment.
     Remove(u32),
+    RemoveData,
     Ignore,
 }
 
@@ -115,12 +119,15 @@ impl<T> Jobs<T> {
 pub struct Segments<T> {
     tuning: Tuning,
     slots: u32,
+    space: Space,
     jobs: Jobs<T>,
     recovery: Option<Recovery>,
     /// Until the store opens: whether it is damaged.
     opening: Option<bool>,
     /// The sound part of each segment that ended in unreadable bytes.
     torn: Vec<Extent>,
+    /// The segments that the start found, in order.
+    found: Vec<u32>,
     /// No file is sealed or removed while it may be the only evidence of damage.
     keeps_evidence: bool,
     holdings: Holdings,
@@ -128,6 +135,7 @@ pub struct Segments<T> {
     upkeep: Upkeep,
     rechecking: BTreeSet<Hash>,
     rotten: u64,
+    removed: u64,
     notices: VecDeque<SegmentNotice<T>>,
 }
 
@@ -135,20 +143,23 @@ impl<T> Segments<T> {
     /// Starts to recover the store of a fabric with `slots` slots.
     pub fn open(cx: &mut Cx, slots: u32, tuning: Tuning) -> Segments<T> {
         let mut jobs = Jobs { running: Table::default(), started: 0 };
-        jobs.start(cx, Job::List, DiskOp::List { prefix: format::PREFIX.into() });
+        let recovery = Some(Recovery::start(cx, &mut jobs, &tuning));
         Segments {
             tuning,
             slots,
+            space: Space::AMPLE,
             jobs,
-            recovery: None,
+            recovery,
             opening: Some(false),
             torn: Vec::new(),
+            found: Vec::new(),
             keeps_evidence: false,
             holdings: Holdings::default(),
             writer: Writer::new(),
             upkeep: Upkeep::new(),
             rechecking: BTreeSet::new(),
             rotten: 0,
+            removed: 0,
             notices: VecDeque::new(),
         }
     }
@@ -156,6 +167,43 @@ impl<T> Segments<T> {
     /// Whether recovery is over. Until then, what the store says of names means nothing.
     pub fn is_open(&self) -> bool {
         self.opening.is_none()
+    }
+
+    /// Says whether others have what this store does. Only then does recovery go on without a
+    /// segment that it has long failed to read. It reports damage, and leaves the file as it is.
+    pub fn may_skip_unreadable(&mut self, may: bool) {
+        self.recovery.iter_mut().for_each(|recovery| recovery.may_skip_unreadable = may);
+    }
+
+    /// Limits what it writes from now on.
+    pub fn set_space(&mut self, space: Space) {
+        if space.is_short && !self.space.is_short && self.is_open() {
+            self.upkeep.review_by(Time(0));
+        }
+        self.space = space;
+    }
+
+    /// How many bytes this process has written, and how many segments it has removed.
+    pub fn traffic(&self) -> (u64, u64) {
+        (self.writer.written, self.removed)
+    }
+
+    /// Tries an empty write if the last one failed, since no other may come to end the failure.
+    pub fn try_writing(&mut self) {
+        if self.is_failing() && self.is_idle() && self.space.for_copies > 0 {
+            self.writer.push(Write::Trial);
+        }
+    }
+
+    /// The segments that hold anything.
+    pub fn segments(&self) -> impl Iterator<Item = u32> {
+        let segments = self.holdings.counts.segments.iter();
+        segments.filter(|(_, segment)| segment.names > 0).map(|(&number, _)| number)
+    }
+
+    /// Whether the start found a file of each of these segments.
+    pub fn found_all(&self, segments: &[u32]) -> bool {
+        segments.iter().all(|number| self.found.binary_search(number).is_ok())
     }
 
     /// Whether a segment ended in unreadable bytes. A crash leaves such bytes, but after an
@@ -216,6 +264,11 @@ impl<T> Segments<T> {
             }
             None => {
                 self.admit(cx.now)?;
+                let needed = (self.writer.unsynced + body.len()) as u64;
+                if needed > self.space.for_bodies && !self.is_writing(&name) {
+                    cx.mark("segment-keeps-reserve");
+                    return Err(Refusal::Disk);
+                }
                 self.writer.put(name, body, ticket);
             }
         }
@@ -314,19 +367,26 @@ impl<T> Segments<T> {
         self.writer.since
     }
 
+    /// Since when recovery has failed to read.
+    pub fn unreadable_since(&self) -> Option<Time> {
+        self.recovery.as_ref()?.backoff.since()
+    }
+
     /// Whether the last write failed.
     pub fn is_failing(&self) -> bool {
         self.writer.backoff.is_failing()
     }
 
-    /// Why the last write failed, if it did.
+    /// Why the last write or recovery failed, if it did.
     pub fn failure(&self) -> Option<&DiskError> {
-        self.writer.backoff.error.as_ref()
+        self.recovery.as_ref().map_or(&self.writer.backoff, |it| &it.backoff).error.as_ref()
     }
 
     /// Whether a put would be taken now with most of the queue to spare.
     pub fn has_room(&self, now: Time) -> bool {
-        self.admit(now).is_ok() && self.writer.unsynced < self.tuning.unsynced_bytes / 6
+        self.admit(now).is_ok()
+            && self.writer.unsynced < self.tuning.unsynced_bytes / 6
+            && !self.space.is_short
     }
 
     /// Whether no write is unfinished.
@@ -355,6 +415,12 @@ impl<T> Segments<T> {
 
     /// Takes the result of a file operation.
     pub fn on_disk(&mut self, cx: &mut Cx, done: DiskDone) {
+        if let Err(DiskError::Vanished(files)) = done.result {
+            return match &mut self.recovery {
+                Some(recovery) => recovery.vanished.extend(files),
+                None => self.on_vanished(cx, &files),
+            };
+        }
         let Some(job) = self.jobs.running.remove(&done.tag.id) else { return };
         match (job, done.result) {
             (Job::Read(read), result) => self.on_read(cx, read, result),
@@ -362,20 +428,22 @@ impl<T> Segments<T> {
             (Job::Seal(segment), result) => self.on_sealed(cx, segment, result.is_ok()),
             (Job::Remove(segment), Ok(_)) => {
                 let file = File::Data.name(segment);
-                self.jobs.start(cx, Job::Ignore, DiskOp::Remove { file });
+                self.jobs.start(cx, Job::RemoveData, DiskOp::Remove { file });
             }
-            (Job::Remove(_) | Job::Ignore, _) => {}
-            (Job::List, Ok(DiskReply::Files(listing))) => {
-                let scan_bytes = self.tuning.scan_bytes;
-                self.recovery = Some(Recovery::start(cx, &mut self.jobs, &listing, scan_bytes));
+            (Job::Remove(segment), Err(_)) => {
+                // It is empty, so a later review removes it again.
+                self.holdings.counts.segments.entry(segment).or_default();
+                self.upkeep.review_by(cx.now + self.tuning.retry * 32);
             }
+            (Job::RemoveData, _) => self.removed += 1,
+            (Job::Ignore, _) => {}
             (Job::List, result) => {
-                cx.emit(Event::Fatal(format!("can't list the segments: {}", crate::cause(result))));
+                let recovery = self.recovery.as_mut().expect("only recovery lists");
+                recovery.on_listed(cx, &mut self.jobs, result);
             }
             (Job::Scan(scan), result) => {
-                if let Some(recovery) = &mut self.recovery {
-                    recovery.on_read(cx, &mut self.jobs, *scan, result);
-                }
+                let recovery = self.recovery.as_mut().expect("only recovery scans");
+                recovery.on_read(cx, &mut self.jobs, *scan, result);
             }
         }
         if let Some(recovery) = self.recovery.take_if(|recovery| recovery.is_done()) {
@@ -384,7 +452,7 @@ impl<T> Segments<T> {
     }
 
     /// The store opens after one pass of salvage, whether or not the disk takes the copies.
-    fn on_recovered(&mut self, cx: &mut Cx, recovery: Recovery) {
+    fn on_recovered(&mut self, cx: &mut Cx, mut recovery: Recovery) {
         if recovery.damaged {
             cx.mark("segment-damaged");
             cx.warn("a damaged segment has lost the names of some chunks".into());
@@ -393,20 +461,26 @@ impl<T> Segments<T> {
         self.torn = recovery.torn.clone();
         self.keeps_evidence = self.was_torn() || recovery.damaged;
         self.writer.segment = recovery.highest + 1;
+        let vanished = core::mem::take(&mut recovery.vanished);
         self.holdings = recovery.finish(self.slots);
+        self.found = self.holdings.counts.segments.keys().copied().collect();
+        self.on_vanished(cx, &vanished);
         self.upkeep.salvage_by(cx.now);
         self.flush(cx);
     }
 
     /// Runs what is due, and starts a group commit if there is anything to write.
     pub fn flush(&mut self, cx: &mut Cx) {
+        if let Some(recovery) = &mut self.recovery {
+            return recovery.retry(cx, &mut self.jobs);
+        }
         self.keep_up(cx);
         self.commit(cx);
     }
 
     /// When [`flush`](Segments::flush) is next needed.
     pub fn deadline(&self) -> Time {
-        self.upkeep.deadline()
+        self.recovery.as_ref().map_or_else(|| self.upkeep.deadline(), Recovery::deadline)
     }
 
     /// The next notice.

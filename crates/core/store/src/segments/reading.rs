@@ -43,7 +43,11 @@ impl<T> Segments<T> {
     fn start_read(&mut self, cx: &mut Cx, read: Read<T>) {
         let place = read.place;
         let (offset, len) = place.body.map_or((0, 0), |body| (body.offset.into(), body.len));
-        let op = DiskOp::Read { file: File::Data.name(place.segment), offset, len };
+        let file = File::Data.name(place.segment);
+        let op = match read.purpose {
+            Purpose::Scrub => DiskOp::ReadUncached { file, offset, len },
+            _ => DiskOp::Read { file, offset, len },
+        };
         self.jobs.start(cx, Job::Read(read), op);
     }
 

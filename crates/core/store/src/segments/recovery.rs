@@ -4,10 +4,12 @@ use super::format::{self, Batch, File, Listed, Place};
 use super::holdings::{Holdings, Seal, Segment};
 use super::index::{Builder, Entry};
 use super::{Extent, Job, Jobs};
+use crate::Tuning;
+use crate::backoff::Backoff;
 use crate::block::{HEADER, Header};
 use alloc::{collections::BTreeMap, format, vec::Vec};
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
-use selvedge_types::{Cx, Hash, SmolStr};
+use selvedge_types::{Cx, Duration, Event, Hash, SmolStr, Time};
 
 /// How many segments are read at once.
 const AT_ONCE: usize = 8;
@@ -35,6 +37,16 @@ pub(super) struct Scan {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Recovery {
     scan_bytes: u32,
+    retry: Duration,
+    /// Whether the folder has been listed.
+    is_listed: bool,
+    /// The scans whose reads have failed. With no listing, that is what failed.
+    stuck: Vec<Scan>,
+    retries: bool,
+    pub backoff: Backoff,
+    pub may_skip_unreadable: bool,
+    /// The files that were deleted meanwhile.
+    pub vanished: Vec<SmolStr>,
     waiting: BTreeMap<u32, Scan>,
     running: usize,
     entries: Builder,
@@ -46,27 +58,63 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
-    pub fn start<T>(
+    pub fn start<T>(cx: &mut Cx, jobs: &mut Jobs<T>, tuning: &Tuning) -> Recovery {
+        jobs.start(cx, Job::List, DiskOp::List { prefix: format::PREFIX.into() });
+        Recovery { scan_bytes: tuning.scan_bytes, retry: tuning.retry, ..Recovery::default() }
+    }
+
+    pub fn on_listed<T>(
+        &mut self,
         cx: &mut Cx,
         jobs: &mut Jobs<T>,
-        listing: &[(SmolStr, u64)],
-        scan_bytes: u32,
-    ) -> Recovery {
-        let mut recovery = Recovery { scan_bytes, ..Recovery::default() };
+        result: Result<DiskReply, DiskError>,
+    ) {
+        let listing = match result {
+            Ok(DiskReply::Files(listing)) => listing,
+            Err(error @ DiskError::Failed(_)) => return self.wait(cx, "the data folder", &error),
+            result => {
+                let why = crate::cause(result);
+                return cx.emit(Event::Fatal(format!("can't list the segments: {why}")));
+            }
+        };
+        self.is_listed = true;
+        self.backoff.succeed();
         for (name, size) in listing {
-            let Some((segment, file)) = File::parse(name) else { continue };
-            recovery.highest = recovery.highest.max(segment);
-            let scan =
-                recovery.waiting.entry(segment).or_insert(Scan { segment, ..Scan::default() });
+            let Some((segment, file)) = File::parse(&name) else { continue };
+            self.highest = self.highest.max(segment);
+            let scan = self.waiting.entry(segment).or_insert(Scan { segment, ..Scan::default() });
             *(if file == File::Data { &mut scan.data_size } else { &mut scan.index_size }) =
-                Some(*size);
+                Some(size);
         }
-        recovery.start_more(cx, jobs);
-        recovery
+        self.start_more(cx, jobs);
     }
 
     pub fn is_done(&self) -> bool {
-        self.running == 0
+        self.is_listed && self.running == 0
+    }
+
+    fn wait(&mut self, cx: &mut Cx, what: &str, error: &DiskError) {
+        cx.mark("segment-read-waits");
+        let error = DiskError::Failed(format!("can't read {what}: {error}"));
+        if !core::mem::replace(&mut self.retries, true) && self.backoff.fail(cx, self.retry, &error)
+        {
+            cx.warn(format!("{error}; trying again"));
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        if self.retries { self.backoff.until } else { Time::NEVER }
+    }
+
+    /// Makes the failed reads again, if that is due.
+    pub fn retry<T>(&mut self, cx: &mut Cx, jobs: &mut Jobs<T>) {
+        if cx.now >= self.deadline() {
+            self.retries = false;
+            self.stuck.drain(..).for_each(|scan| scan.read(cx, jobs));
+            if !self.is_listed {
+                jobs.start(cx, Job::List, DiskOp::List { prefix: format::PREFIX.into() });
+            }
+        }
     }
 
     pub fn finish(self, slots: u32) -> Holdings {
@@ -126,9 +174,21 @@ impl Recovery {
             _ if scan.failures + 1 < crate::READ_TRIES => {
                 return Scan { failures: scan.failures + 1, ..scan }.read(cx, jobs);
             }
-            _ if scan.index_size.is_some() => return self.without_index(cx, jobs, scan),
+            Err(DiskError::NotFound) if scan.index_size.is_some() => {
+                return self.without_index(cx, jobs, scan);
+            }
+            // An index says nothing that its segment does not.
+            _ if scan.index_size.is_some() && scan.data_size.is_some() => {
+                return self.without_index(cx, jobs, scan);
+            }
+            Err(error @ DiskError::Failed(_))
+                if !(self.may_skip_unreadable && self.backoff.is_hopeless(cx.now)) =>
+            {
+                self.wait(cx, &scan.file(), &error);
+                return self.stuck.push(scan);
+            }
             result => {
-                cx.warn(format!("can't read {}: {}", scan.file(), crate::cause(result)));
+                cx.warn(format!("going on without {}: {}", scan.file(), crate::cause(result)));
                 self.damaged = true;
                 Seal::Unreadable
             }

@@ -123,9 +123,10 @@ impl<T> Segments<T> {
         }
         let pinned: BTreeSet<u32> =
             self.holdings.salvage.iter().map(|(_, at)| at.segment).collect();
-        let (mut sparse, mut small) = (BTreeSet::new(), Vec::new());
+        let (mut sparse, mut small) = (Vec::new(), Vec::new());
         self.holdings.counts.segments.retain(|&number, segment| {
-            let is_sparse = segment.live * 2 < segment.size;
+            let eighths = if self.space.is_short { 7 } else { 4 };
+            let is_sparse = segment.live * 8 < segment.size * eighths;
             if number == self.writer.segment {
                 if !is_sparse {
                     return true;
@@ -141,6 +142,7 @@ impl<T> Segments<T> {
                 return true;
             }
             if segment.names == 0 {
+                assert_eq!(segment.live, 0, "a segment is removed only when nothing lies in it");
                 // Segment numbers are not reused while a process lives, so this can't touch a
                 // chunk that is put again. The index goes first, since one that is torn and
                 // alone would look like damage.
@@ -155,11 +157,12 @@ impl<T> Segments<T> {
                 segment.seal = Seal::Writing(core::mem::take(listed));
             }
             if is_sparse {
-                sparse.insert(number);
-            } else if segment.live * 16 < self.tuning.segment_bytes.into()
+                sparse.push((segment.live, number));
+            } else if segment.live * 16
+                < self.space.segment_bytes.min(self.tuning.segment_bytes.into())
                 && segment.names * 16 < self.tuning.segment_names as u64
             {
-                small.push(number);
+                small.push((segment.live, number));
             }
             true
         });
@@ -169,11 +172,20 @@ impl<T> Segments<T> {
         if sparse.is_empty() || !matches!(self.upkeep.pass, Pass::Idle) {
             return;
         }
-        if cx.now < self.writer.backoff.until {
+        // No segment is freed until the pass ends, so the copies of all must fit.
+        sparse.sort_unstable();
+        let fitting = sparse.iter().scan(self.space.for_copies, |room, &(live, number)| {
+            *room = room.checked_sub(live)?;
+            Some(number)
+        });
+        let victims: BTreeSet<u32> = fitting.collect();
+        if victims.is_empty() {
+            self.upkeep.review_by(cx.now + self.tuning.retry * 32);
+        } else if cx.now < self.writer.backoff.until {
             self.upkeep.review_by(self.writer.backoff.until);
         } else {
             cx.mark("segment-compaction");
-            self.upkeep.pass = Pass::Compact(None, sparse);
+            self.upkeep.pass = Pass::Compact(None, victims);
         }
     }
 

@@ -20,6 +20,8 @@ pub(super) enum Write<T> {
     Copy(Hash, Place, Option<Bytes>),
     /// Names that are known to exist elsewhere.
     Want(Vec<Hash>, T),
+    /// Nothing. It shows whether the disk takes writes again.
+    Trial,
 }
 
 impl<T> Write<T> {
@@ -28,6 +30,7 @@ impl<T> Write<T> {
             Write::Put(name, body) => (core::slice::from_ref(name), Some(body)),
             Write::Copy(name, _, body) => (core::slice::from_ref(name), body.as_ref()),
             Write::Want(names, _) => (&names[..], None),
+            Write::Trial => (&[][..], None),
         };
         names.iter().map(move |&name| (name, body))
     }
@@ -52,6 +55,10 @@ pub(super) struct Writer<T> {
     /// The segment that takes the next batch, and its size.
     pub segment: u32,
     pub size: u32,
+    /// Whether that segment was deleted under the batch in flight.
+    is_void: bool,
+    /// All that this process has added to segments.
+    pub written: u64,
     pub backoff: Backoff,
 }
 
@@ -67,6 +74,8 @@ impl<T> Writer<T> {
             unsynced: 0,
             segment: 0,
             size: 0,
+            is_void: false,
+            written: 0,
             backoff: Backoff::default(),
         }
     }
@@ -87,8 +96,14 @@ impl<T> Writer<T> {
 
     /// Leaves the open segment for good.
     pub fn roll(&mut self) {
+        assert!(self.since.is_none(), "a batch ends in the segment in which it began");
         self.segment += 1;
         self.size = 0;
+    }
+
+    /// Leaves it because it was deleted. A batch in flight fails.
+    pub fn abandon(&mut self) {
+        if self.since.is_some() { self.is_void = true } else { self.roll() }
     }
 }
 
@@ -121,6 +136,9 @@ impl<T> Segments<T> {
     pub(super) fn on_committed(&mut self, cx: &mut Cx, error: Option<DiskError>) {
         let error = error
             .filter(|error| *error == DiskError::Full || !cx.bug("segment-ignores-failed-sync"));
+        let error =
+            error.or(core::mem::take(&mut self.writer.is_void).then_some(DiskError::NotFound));
+        self.writer.written += u64::from(self.writer.end - self.writer.size);
         let (number, ok) = (self.writer.segment, error.is_none());
         let listed = core::mem::take(&mut self.writer.listed);
         let segment = self.holdings.counts.segments.entry(number).or_default();
@@ -129,7 +147,9 @@ impl<T> Segments<T> {
         }
         segment.size = self.writer.end.into();
         (self.writer.size, self.writer.since) = (self.writer.end, None);
-        let mut ends = !ok || self.writer.size >= self.tuning.segment_bytes;
+        let mut ends = !ok
+            || u64::from(self.writer.size)
+                >= self.space.segment_bytes.min(self.tuning.segment_bytes.into());
         if let (true, Seal::Due(all)) = (ok, &mut segment.seal) {
             all.extend_from_slice(&listed);
             ends |= all.len() >= self.tuning.segment_names;
@@ -162,6 +182,7 @@ impl<T> Segments<T> {
         let holdings = &mut self.holdings;
         match write {
             Write::Put(name, _) => {
+                assert_eq!(place.is_some(), ok, "a body is acknowledged only with its place");
                 if place.is_some_and(|place| holdings.hold(name, place).is_some()) {
                     self.upkeep.review_by(cx.now + self.tuning.compact_after);
                 }
@@ -190,6 +211,7 @@ impl<T> Segments<T> {
                 }
                 self.notices.push_back(SegmentNotice::Stored { ticket, ok });
             }
+            Write::Trial => self.upkeep.review_by(cx.now),
         }
     }
 }

@@ -1,0 +1,103 @@
+//! How a disk's free space is shared out, so that what mends a full fabric is refused last.
+//!
+//! As a disk fills, it refuses new chunks, then calls that make a role larger, then other role
+//! records. What is left is for seals and votes.
+
+use selvedge_store::Space;
+use selvedge_types::MAX_CHUNK_BYTES;
+
+const MIB: u64 = 1 << 20;
+
+/// A record of this size may be the first of a generation, which a role needs even to be read.
+const SMALL_RECORD: u64 = 512;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    pub total: u64,
+    /// What is free once the role journal has written what waits.
+    pub free: u64,
+    /// What would be free with no role journal.
+    pub for_roles: u64,
+    /// The size of a checkpoint of the role journal.
+    pub checkpoint: u64,
+    /// How much of one is written, until what it replaces is known to be gone.
+    pub rewritten: Option<u64>,
+}
+
+impl Default for Budget {
+    /// A disk that has yet to be measured holds nothing back.
+    fn default() -> Budget {
+        let ample = u64::MAX / 4;
+        Budget { total: ample, free: ample, for_roles: ample, checkpoint: 0, rewritten: None }
+    }
+}
+
+impl Budget {
+    /// The part of the reserve that does not depend on the roles.
+    pub fn base(&self) -> u64 {
+        (self.total / 16).clamp(MIB, 128 * MIB).min(self.total / 2)
+    }
+
+    /// What only seals and votes may use.
+    fn floor(&self) -> u64 {
+        (self.base() / 8).min(4 * MIB)
+    }
+
+    /// What the checkpoint under way, or else the next, has to write.
+    fn left_to_write(&self) -> u64 {
+        self.checkpoint.saturating_sub(self.rewritten.unwrap_or(0))
+    }
+
+    /// What chunks must leave free.
+    pub fn reserve(&self) -> u64 {
+        self.base() + self.checkpoint / 4 + self.left_to_write()
+    }
+
+    /// A disk counts as full once the largest chunk might not fit.
+    pub fn margin(&self) -> u64 {
+        (self.total / 16).min(MAX_CHUNK_BYTES as u64)
+    }
+
+    pub fn for_chunks(&self, is_short: bool) -> Space {
+        Space {
+            for_bodies: self.free.saturating_sub(self.reserve()),
+            for_copies: self.free.saturating_sub(self.left_to_write() + 2 * self.floor()),
+            is_short,
+            segment_bytes: self.base() / 2,
+        }
+    }
+
+    /// The least garbage that is worth a checkpoint when space is short.
+    fn least_garbage(&self) -> u64 {
+        (self.base() + self.checkpoint) / 8
+    }
+
+    /// Whether a role journal of `bytes` should be compacted for the sake of space.
+    pub fn wants_checkpoint(&self, bytes: u64) -> bool {
+        self.free < self.reserve() + 2 * self.margin()
+            && bytes > self.checkpoint + self.least_garbage()
+    }
+
+    /// A checkpoint that did not fit would fill the disk for good.
+    pub fn fits_checkpoint(&self) -> bool {
+        self.free > self.checkpoint + self.floor() / 2
+    }
+
+    /// Whether roles may grow, and still leave room to compact them.
+    pub fn lets_roles_grow(&self) -> bool {
+        self.for_roles >= 2 * self.checkpoint + self.least_garbage() + 2 * self.floor()
+    }
+
+    /// Whether role records of `bytes` may be written now.
+    pub fn takes_records(&self, bytes: u64) -> bool {
+        if bytes <= SMALL_RECORD {
+            return self.free > (self.floor() / 2).min(MIB / 8);
+        }
+        self.free > bytes + self.floor() + self.rewritten.map_or(0, |_| self.left_to_write())
+    }
+
+    /// Whether ordinary role records must wait for space.
+    pub fn is_exhausted(&self) -> bool {
+        !self.takes_records(SMALL_RECORD + 1)
+    }
+}

@@ -1,0 +1,83 @@
+//! What the shelf does about a disk that is short of space, unreadable or losing files.
+
+use super::Shelf;
+use super::gauge::Traffic;
+use selvedge_role::Write;
+use selvedge_types::disk::{DiskDone, DiskError, DiskHealth};
+use selvedge_types::{Cx, PeerId, RoleId, Time};
+
+impl Shelf {
+    /// How the disk was doing at the last flush.
+    pub fn disk_health(&self) -> &DiskHealth {
+        &self.gauge.health
+    }
+
+    /// Since when the disk has kept this peer from running roles.
+    pub fn stalled_since(&self) -> Option<Time> {
+        let journal = self.replicas.journal.stalled_since();
+        let others = [self.gauge.exhausted_since, self.chunks.store().unreadable_since()];
+        others.into_iter().chain([journal]).flatten().min()
+    }
+
+    /// Whether role records can't be written, and no checkpoint is about to change that.
+    pub fn refuses_records(&self) -> bool {
+        self.replicas.journal.is_failing() || self.gauge.exhausted_since.is_some()
+    }
+
+    /// Whether a call may make these changes. Where space is short, it may only shrink its role.
+    pub fn has_room_for(&self, role: &RoleId, writes: &[Write]) -> bool {
+        let grows = || {
+            let state = self.replicas.get(role).map(|replica| replica.log.state());
+            let size =
+                |key: &[u8], value: Option<&[u8]>| value.map_or(0, |it| key.len() + it.len());
+            let old = |key: &[u8]| size(key, state.and_then(|it| it.get(key)).map(|it| &it[..]));
+            let new = writes.iter().map(|(key, value)| size(key, value.as_deref()));
+            new.sum::<usize>() > writes.iter().map(|(key, _)| old(key)).sum()
+        };
+        self.gauge.budget.lets_roles_grow() || !grows()
+    }
+
+    pub(super) fn share_space(&mut self, cx: &mut Cx) {
+        let (journal, budget) = (&self.replicas.journal, &mut self.gauge.budget);
+        let progress = self.checkpoint.progress(&self.replicas);
+        budget.checkpoint = self.checkpoint.size(&self.replicas);
+        budget.rewritten = progress.or(budget.rewritten);
+        let (chunk_bytes, removed_segments) = self.chunks.store().traffic();
+        let (journal_bytes, is_compacting) = (journal.written_bytes(), progress.is_some());
+        let traffic = Traffic { journal_bytes, chunk_bytes, removed_segments, is_compacting };
+        self.gauge.reckon(cx, journal, traffic);
+        self.chunks.store_mut().set_space(self.gauge.budget.for_chunks(self.gauge.is_short));
+    }
+
+    /// Lets a start go on without files that it can't read, while every slot of `me` has other
+    /// holders and all of those work. Otherwise the files may hold the only copy of something.
+    pub fn judge_unreadable(&mut self, me: Option<PeerId>) {
+        if self.is_open() || self.stalled_since().is_none() {
+            return;
+        }
+        let view = &self.view;
+        let works = |peer| view.is_up(peer) && view.member(peer).is_some_and(|it| !it.stalled);
+        let is_spare = me.is_some_and(|me| {
+            let mut configs = view.slots_of(me).map(|slot| view.slot(slot));
+            configs.all(|it| {
+                let others = it.holders.iter().filter(|&&peer| peer != me);
+                it.holders.len() > 1 && it.missing.is_empty() && others.copied().all(works)
+            }) && view.unusual_slots().all(|slot| !view.slot(slot).missing.contains(&me))
+        });
+        self.replicas.journal.may_skip_unreadable(is_spare);
+        self.chunks.store_mut().may_skip_unreadable(is_spare);
+    }
+
+    pub fn on_chunks_disk(&mut self, cx: &mut Cx, done: DiskDone) {
+        // Until the lost names are written again, a restart must not believe that it has them.
+        if matches!(&done.result, Err(DiskError::Vanished(files)) if selvedge_store::has_segment(files))
+        {
+            if self.me.is_some() || self.closing && self.is_open() {
+                self.replicas.forget_levelled(false);
+            } else {
+                self.lost_segments = true;
+            }
+        }
+        self.chunks.on_disk(cx, done);
+    }
+}

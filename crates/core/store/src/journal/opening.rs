@@ -1,0 +1,99 @@
+//! Reading a journal's files at a start, for as long as that takes.
+
+use super::format::past;
+use super::replay::Replay;
+use super::{Journal, JournalNotice};
+use alloc::format;
+use selvedge_types::disk::{DiskError, DiskReply};
+use selvedge_types::{Cx, Event};
+
+impl Journal {
+    /// Says whether others have what this journal does. Only then does replay go on without a file
+    /// that it has long failed to read. It reports damage, and leaves the old files for good.
+    pub fn may_skip_unreadable(&mut self, may: bool) {
+        self.may_skip_unreadable = may;
+    }
+
+    pub(super) fn on_listed(&mut self, cx: &mut Cx, result: Result<DiskReply, DiskError>) {
+        match result {
+            Ok(DiskReply::Files(listing)) => {
+                self.backoff.succeed();
+                let start = self.files.listed(&listing);
+                let replay =
+                    Replay { last: start.after, highest: start.after, ..Replay::default() };
+                self.replay = Some(Replay { damaged: self.files.lacks_first(), ..replay });
+                self.read_next(cx);
+            }
+            Err(error @ DiskError::Failed(_)) => self.read_later(cx, "the data folder", &error),
+            result => {
+                let (prefix, why) = (self.files.prefix(), crate::cause(result));
+                cx.emit(Event::Fatal(format!("can't list the {prefix} journal: {why}")));
+            }
+        }
+    }
+
+    pub(super) fn on_read(&mut self, cx: &mut Cx, result: Result<DiskReply, DiskError>) {
+        let replay = self.replay.as_mut().expect("only replay reads");
+        let (file, name) = self.files.reading();
+        let gives_up = self.may_skip_unreadable && self.backoff.is_hopeless(cx.now)
+            || cx.bug("journal-gives-up-reading");
+        match result {
+            Ok(DiskReply::Data(bytes)) => {
+                self.backoff.succeed();
+                let before = self.notices.len();
+                if !replay.read(cx, (file, &name), &bytes, &mut self.notices) {
+                    return;
+                }
+                self.empty &= self.notices.len() == before;
+            }
+            _ if self.files.read_again(cx) => return,
+            Err(error @ DiskError::Failed(_)) if !gives_up => {
+                return self.read_later(cx, &name, &error);
+            }
+            result => {
+                if result != Err(DiskError::NotFound) {
+                    self.files.set_aside();
+                }
+                cx.warn(format!("going on without {name}: {}", crate::cause(result)));
+                replay.damaged = true;
+                // A later start may read the file, and must not take new batches for repeats of its.
+                replay.highest = replay.highest.max(past(file));
+            }
+        }
+        self.read_next(cx);
+    }
+
+    fn read_later(&mut self, cx: &mut Cx, what: &str, error: &DiskError) {
+        cx.mark("journal-read-waits");
+        self.rereads = true;
+        let error = DiskError::Failed(format!("can't read {what}: {error}"));
+        if self.backoff.fail(cx, self.tuning.retry, &error) {
+            cx.warn(format!("{error}; trying again"));
+        }
+    }
+
+    fn read_next(&mut self, cx: &mut Cx) {
+        if self.files.read_next(cx) {
+            return;
+        }
+        let Replay { last, highest, unproven, damaged } =
+            self.replay.take().expect("only replay reads");
+        (self.head, self.highest) = (last, highest);
+        self.backoff.succeed();
+        if damaged {
+            cx.mark("journal-damaged");
+            cx.warn(format!("the {} journal has lost records", self.files.prefix()));
+        }
+        let opened = JournalNotice::Opened { empty: self.empty, damaged };
+        // The last batch may be only in the page cache, even after a sync that failed, so it is
+        // written again rather than synced.
+        match unproven {
+            Some(batch) => {
+                self.opened = Some(opened);
+                self.commit = Some(self.commit_of(batch, cx.now));
+                self.flush(cx);
+            }
+            None => self.notices.push_back(opened),
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! Segments that someone deletes while the store is open.
+
+use super::format::{File, Place};
+use super::holdings::Seal;
+use super::{SegmentNotice, Segments};
+use alloc::{collections::BTreeSet, format, vec::Vec};
+use selvedge_types::{Cx, SmolStr};
+
+/// Whether any of `files` is a segment.
+pub fn has_segment(files: &[SmolStr]) -> bool {
+    segments_among(files).next().is_some()
+}
+
+fn segments_among(files: &[SmolStr]) -> impl Iterator<Item = u32> {
+    let files = files.iter().filter_map(|name| File::parse(name));
+    files.filter(|(_, file)| *file == File::Data).map(|(number, _)| number)
+}
+
+impl<T> Segments<T> {
+    /// Gives up the bodies in `files`, and has their names written again as wanted. A lost index
+    /// needs nothing, since the next start scans its segment.
+    pub(super) fn on_vanished(&mut self, cx: &mut Cx, files: &[SmolStr]) {
+        let gone: BTreeSet<u32> = segments_among(files).collect();
+        if gone.is_empty() || cx.bug("segment-ignores-vanished-files") {
+            return;
+        }
+        cx.mark("segment-vanished");
+        if gone.contains(&self.writer.segment) {
+            self.writer.abandon();
+        }
+        let entries = self.holdings.index().after(None).map(|entry| (entry.name, entry.place()));
+        let lost: Vec<_> = entries.filter(|(_, place)| gone.contains(&place.segment)).collect();
+        self.holdings.salvage.retain(|(_, place)| !gone.contains(&place.segment));
+        for &(name, place) in &lost {
+            self.holdings.lose(name, place);
+            self.holdings.salvage.insert((name, Place { body: None, ..place }));
+            self.notices.extend(place.body.map(|_| SegmentNotice::Rotten(name)));
+        }
+        for number in &gone {
+            if let Some(segment) = self.holdings.counts.segments.get_mut(number) {
+                segment.size = 0;
+                if !matches!(segment.seal, Seal::Writing(_)) {
+                    segment.seal = Seal::Done;
+                }
+            }
+        }
+        let (files, chunks) = (gone.len(), lost.len());
+        cx.warn(format!("{files} segment files were deleted; fetching {chunks} chunks again"));
+        self.upkeep.salvage_by(cx.now);
+        self.upkeep.review_by(cx.now + self.tuning.compact_after);
+    }
+}
