@@ -35,6 +35,12 @@ pub struct Settings {
     pub couriers: u32,
     /// Whether a test role migrates to a second version, which peers get when they restart.
     pub upgrade: bool,
+    /// The size of the hoard, a test role whose holders' copies are compared. With 0 there is none.
+    pub hoard_kb: u32,
+    /// How fast the hoard is rewritten.
+    pub hoard_kb_s: u32,
+    /// Whether every copy of the hoard must have caught up when the load ends.
+    pub hoard_keeps_up: bool,
     /// Whether the run ends by starting a second process under a running peer's name.
     pub twin: bool,
     /// Running peers' disks are copied this often, so that `old_disk` takes back only a moment.
@@ -127,6 +133,9 @@ impl Default for Settings {
             flaky_reads: false,
             couriers: 0,
             upgrade: false,
+            hoard_kb: 0,
+            hoard_kb_s: 0,
+            hoard_keeps_up: false,
             twin: false,
             copy_every_ms: None,
             heaviest: 1,

@@ -1,6 +1,6 @@
 //! The simulator for one program's roles and workloads.
 
-use crate::sweep::{self, Courier, Couriers, Heirlooms, Pence, Pounds, Sweep};
+use crate::sweep::{self, Courier, Couriers, Heirlooms, Hoard, Hoarder, Pence, Pounds, Sweep};
 use crate::trace::Comparison;
 use crate::users::{Scripts, scripts};
 use crate::{Error, Header, Options, Run, Workload, run};
@@ -81,6 +81,17 @@ impl Simulator {
         Simulator { registry, previous, ..self.clone() }
             .declare(Courier::KIND, count)
             .workload(Couriers(count))
+    }
+
+    pub(crate) fn with_hoard(self, kb: u32, kb_s: u32) -> Simulator {
+        if kb == 0 {
+            return self;
+        }
+        let registry = self.registry.clone().with_role::<Hoard>();
+        let previous = self.previous.clone().map(Registry::with_role::<Hoard>);
+        Simulator { registry, previous, ..self }
+            .declare(Hoard::KIND, 1)
+            .workload(Hoarder { kb: kb.into(), kb_s: kb_s.into() })
     }
 
     pub(crate) fn with_heirlooms(self, is_wanted: bool) -> Simulator {

@@ -2,6 +2,7 @@
 
 mod faults;
 mod fleet;
+mod hoard;
 mod judging;
 mod operator;
 mod outside;
@@ -108,6 +109,7 @@ pub fn run(
     scenario.validate()?;
     let settings = Settings::of(scenario)?;
     let simulator = simulator.with_couriers(settings.couriers).with_heirlooms(settings.upgrade);
+    let simulator = simulator.with_hoard(settings.hoard_kb, settings.hoard_kb_s);
     let workload = Workload::new(scenario, seed, bodies(scenario, &settings), 0);
     let Options { threads, trace, steps, log } = options;
 

@@ -34,6 +34,7 @@ impl Runner<'_> {
         // Repair may have made room for a joiner, or given a role another owner.
         self.await_recovery()?;
         self.await_health()?;
+        self.check_hoard_agrees();
         self.start_twin()
     }
 
@@ -110,6 +111,7 @@ impl Runner<'_> {
             self.spawn(site, Stage::Run);
         }
         self.run_watching_repairs(start.0 + nanos(self.workload.scenario().duration))?;
+        self.check_hoard_keeps_up();
         self.world.sites.iter_mut().for_each(|site| site.users.end_load());
         while let Some(next) = self.director.as_ref().map(Director::deadline)
             && next != Time::NEVER

@@ -3,7 +3,7 @@
 //! Most fabrics are small and have few slots, so that faults often meet on one slot and a seed
 //! stays cheap. Each choice is often at an extreme, since a middling mix starves and fills nothing.
 
-use super::mischief;
+use super::{hoard, mischief};
 use crate::{HostSettings, Settings};
 use selvedge_scenario::{Fabric, Load, Mix, Scenario, Size, Span};
 use selvedge_types::{Duration, Rng};
@@ -21,6 +21,11 @@ pub(super) fn within(rng: &mut Rng, low: usize, high: usize) -> usize {
 pub fn draw(seed: u64) -> Scenario {
     // Another stream than the run's own, which starts from the same seed.
     let rng = &mut Rng::new(!seed);
+    // And a third, so that the hoard leaves the seed's other choices as they are.
+    let hoard_rng = &mut Rng::new(seed.rotate_left(32) ^ 0x686f_6172);
+    if hoard_rng.one_in(25) {
+        return hoard::on_thin_lines(hoard_rng, seed);
+    }
     let fabric = fabric(rng);
     let mut settings = settings(rng, seed);
     let mut scenario = Scenario {
@@ -33,6 +38,7 @@ pub fn draw(seed: u64) -> Scenario {
     mischief::add(rng, &mut scenario, &mut settings);
     settings.host = hosts(rng);
     settings.cuts_refuse = rng.one_in(5);
+    hoard::add(hoard_rng, &mut settings);
     settings.store_in(&mut scenario);
     scenario
 }

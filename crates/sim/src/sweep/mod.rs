@@ -3,6 +3,7 @@
 mod courier;
 mod draw;
 mod heirloom;
+mod hoard;
 mod mischief;
 mod set_pieces;
 mod shrink;
@@ -10,6 +11,7 @@ mod shrink;
 pub(crate) use courier::{Courier, Couriers};
 pub use draw::draw;
 pub(crate) use heirloom::{Heirlooms, Pence, Pounds};
+pub(crate) use hoard::{Hoard, Hoarder};
 pub use shrink::shrink;
 
 use crate::{Error, Run, Simulator, Violation};

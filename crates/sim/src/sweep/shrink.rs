@@ -47,7 +47,8 @@ const LOAD_CHANGES: [Change<Load>; 7] = [
     |load| _ = load.chunk_sizes.pop_last(),
 ];
 
-const SETTINGS_CHANGES: [Change<Settings>; 13] = [
+const SETTINGS_CHANGES: [Change<Settings>; 14] = [
+    |settings| (settings.hoard_kb, settings.hoard_keeps_up) = (0, false),
     |settings| settings.upgrade = false,
     |settings| settings.twin = false,
     |settings| settings.heaviest = 1,

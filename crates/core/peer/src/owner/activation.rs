@@ -6,7 +6,7 @@ use super::turns::Work;
 use super::{Around, Report, Shared};
 use crate::holding::Caller;
 use crate::replication::{ReplicationMessage, Step};
-use crate::shelf::{Pos, Shelf};
+use crate::shelf::{Pos, Replica, Shelf};
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 use selvedge_types::net::{Frame, Lane, Outgoing};
@@ -102,10 +102,16 @@ impl Activation {
         (self.queued, self.armed) = (old.queued, old.armed);
     }
 
-    /// Steps down if this peer's own replica has since been sealed by a later generation.
+    /// Steps down if this peer's own replica has since been sealed by a later generation, or has
+    /// taken a record of this one from elsewhere, which only a garbled frame can cause.
     pub fn check_seal(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
+        let is_own = |replica: &Replica| {
+            let last = replica.log.last();
+            let written = if last.generation == self.generation { last.index } else { 0 };
+            replica.seal == self.generation && written == self.gate.written()
+        };
         if self.phase != Phase::Waiting
-            && around.shelf.replicas.seal_of(&self.role) != self.generation
+            && !around.shelf.replicas.get(&self.role).is_some_and(is_own)
         {
             cx.mark("owner-deposed");
             self.step_down(cx, self.gate.epoch);

@@ -76,8 +76,13 @@ impl Gate {
         (has >= pos && self.has(member) < Some(pos)).then(|| now - at)
     }
 
+    /// The index of this generation's last record, or 0 before the first.
+    pub fn written(&self) -> u64 {
+        self.records.back().map_or(self.commit, |(index, _)| *index)
+    }
+
     pub fn add_record(&mut self, now: Time, index: u64, size: u64) {
-        let newest = self.records.back().map_or(self.commit, |(index, _)| *index);
+        let newest = self.written();
         assert!(index > newest, "record {index} was made after record {newest}");
         self.recorded = now;
         self.records.push_back((index, size));
@@ -100,8 +105,7 @@ impl Gate {
             })
             .max();
         let Some(best) = best else { return false };
-        let is_own = self.records.back().is_some_and(|(newest, _)| best.index <= *newest);
-        assert!(is_own, "{best:?} would commit, and this owner never wrote it");
+        assert!(best.index <= self.written(), "{best:?} would commit, and was never written here");
         self.commit = best.index;
         while let Some((_, size)) = self.records.pop_front_if(|(index, _)| *index <= best.index) {
             self.uncommitted_bytes -= size;

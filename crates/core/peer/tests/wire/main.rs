@@ -9,6 +9,7 @@ mod mutate;
 mod orders;
 mod rot;
 mod stops;
+mod transfers;
 
 use fabric::{CLIENT, Fabric, Letter, PEERS, endpoint, list};
 use mutate::mutate;
