@@ -25,7 +25,7 @@ the same pull.
 The tail is kept to half the state's size, within 16 KiB and 32 MiB. Past that an image should be about as
 cheap as the records; these bounds were reasoned, not tuned.
 
-A pull asks for a burst of up to 8 pages. At one page a round trip, 987 seeds chosen for a hot role, long links and odd tuning had 12
+Until `c3ff48e`, which [replaced this](copying-roles.md), a pull asked for a burst of up to 8 pages. At one page a round trip, 987 seeds chosen for a hot role, long links and odd tuning had 12
 runs with a gap of 9 s or a recovery of 12 s and more, the longest gap 29 s. With bursts they had none. Larger pages would time out on a slow link, and a
 sliding window needs state at the source, where patches need none. A burst doubles while waiting for its first page takes most of its time.
 

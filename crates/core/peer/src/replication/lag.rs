@@ -6,7 +6,6 @@ use selvedge_types::{PeerId, RoleId, Time};
 
 /// How far one copy is behind.
 #[derive(Clone, Copy, Debug)]
-#[allow(dead_code)]
 pub struct Lag {
     /// Since when it has been behind without a break.
     pub since: Time,
