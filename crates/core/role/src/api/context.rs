@@ -10,6 +10,7 @@ use crate::engine::pressure::Cause;
 use crate::engine::timers::{Action, Timer};
 use crate::engine::undo::Stop;
 use crate::{Call, Env, Result, Tuning, limits};
+use core::cell::Cell;
 use selvedge_types::{Duration, Rng, RoleId};
 use serde::Serialize;
 
@@ -28,6 +29,8 @@ pub struct Context<'a> {
     pub(crate) stop: Option<Stop>,
     pub(crate) rng: Option<Rng>,
     pub(crate) moves: Moves,
+    /// The first invariant that the turn found broken.
+    pub(crate) broken: Cell<Option<&'static str>>,
 }
 
 impl Context<'_> {

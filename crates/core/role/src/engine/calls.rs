@@ -54,7 +54,7 @@ impl Runner<'_> {
             let hash = xxh3_64_with_seed(args, xxh3_64(method.as_bytes()));
             series(id).map_or(hash, |(_, number)| u64::from(number) << 32 | hash >> 32)
         });
-        let seen = self.cx.store.get(&key).and_then(layout::unpack::<Seen>);
+        let seen = self.cx.store.get(&key).and_then(|it| self.cx.unpack::<Seen>(it));
         if let Some((seen, result)) = seen
             && seen.place_of(id) != Some(Ordering::Greater)
             && !self.cx.env.probe.bug("role-forgets-call-id")
@@ -88,7 +88,7 @@ impl Runner<'_> {
     pub(crate) fn resolve(&mut self, id: CallId, result: Result<Bytes>) {
         let (cx, key) = (&mut self.cx, locate(&id));
         if let Some(old) = cx.store.get(&key).cloned()
-            && let Some((seen, _)) = layout::unpack::<Seen>(&old)
+            && let Some((seen, _)) = cx.unpack::<Seen>(&old)
             && seen.place_of(&id).is_none_or(Ordering::is_eq)
         {
             let new = layout::pack(&Seen { ended_in: Some(cx.env.generation), ..seen }, &result);
@@ -166,14 +166,14 @@ impl Context<'_> {
             return count;
         }
         let expired = scan(Direction::Up).take(2).map_while(|(order, arrival)| {
-            let (came_ms, key) = layout::decode::<(u64, Bytes)>(arrival)?;
+            let (came_ms, key) = self.decode::<(u64, Bytes)>(arrival)?;
             let is_old = self.env.wall_ms.saturating_sub(came_ms) > self.tuning.key_memory_ms;
             (is_old && count - number(order) >= self.tuning.keys_kept)
                 .then(|| (Bytes::copy_from_slice(order), key))
         });
         for (order, key) in expired.collect::<Vec<_>>() {
             self.store.remove(order);
-            match self.store.get(&key).and_then(layout::unpack::<Seen>) {
+            match self.store.get(&key).and_then(|it| self.unpack::<Seen>(it)) {
                 // A retry would begin the call again, so its key counts as new.
                 Some((Seen { ended_in: None, .. }, _)) => {
                     count += 1;

@@ -111,7 +111,7 @@ impl Runner<'_> {
 
     fn end_flow(&mut self, flow: Stored, result: Result<Bytes>) {
         flow.cancel_sleeps(&mut self.cx);
-        self.cx.ledger.flows_running = self.cx.ledger.flows_running.saturating_sub(1);
+        self.cx.ledger.flows_running = self.cx.one_less(self.cx.ledger.flows_running);
         self.cx.store.remove(Space::Flows.key(&[flow.id], &[]));
         for index in 0..flow.written {
             self.cx.store.remove(Space::Flows.key(&[flow.id, index as u64], &[]));
@@ -131,8 +131,8 @@ impl Stored {
     fn load(cx: &Context, id: u64) -> Option<Stored> {
         let span = Span::of_prefix(Space::Flows.key(&[id], &[]).into());
         let mut records = cx.store.scan(span, Direction::Up).map(|(_, record)| record);
-        let (header, args) = layout::unpack(records.next()?)?;
-        let journal: Vec<Entry> = records.map(layout::unpack).collect::<Option<_>>()?;
+        let (header, args) = cx.unpack(records.next()?)?;
+        let journal: Vec<Entry> = records.map(|it| cx.unpack(it)).collect::<Option<_>>()?;
         Some(Stored { id, header, args: args.ok()?, written: journal.len(), journal })
     }
 

@@ -68,7 +68,7 @@ impl Runner<'_> {
     ) -> Result<Reply, Refusal> {
         let (probe, generation) = (self.cx.env.probe, self.cx.env.generation);
         let key = Space::Senders.key(&[], from.role.as_str().as_bytes());
-        let known = self.cx.store.get(&key).and_then(layout::unpack);
+        let known = self.cx.store.get(&key).and_then(|it| self.cx.unpack(it));
         let (sender, last_reply) = known.unwrap_or((Sender::default(), Ok(Bytes::new())));
         if from.generation < sender.fence && !probe.bug("role-skips-letter-fence") {
             self.turn.mark = Some("role-letter-fenced");

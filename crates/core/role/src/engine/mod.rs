@@ -2,6 +2,7 @@
 
 mod calls;
 mod flows;
+mod invariants;
 pub(crate) mod layout;
 pub(crate) mod letters;
 pub(crate) mod outbox;

@@ -12,12 +12,14 @@ use selvedge_types::Bytes;
 use selvedge_types::operation::Invocation;
 
 /// The unfinished effects whose numbers are above `after`, in order. No number is 0.
+///
+/// It ends at one that can't be read, which a later one must not overtake. The first turn reports it.
 pub fn outbox(state: &State, after: u64) -> impl Iterator<Item = (u64, Effect)> + '_ {
     let start = Space::Outbox.key(&[after], &[]);
     state
         .range::<[u8], _>((Bound::Excluded(&start[..]), Bound::Unbounded))
         .map_while(|(key, effect)| Some((Space::Outbox.split(key)?.0, effect)))
-        .filter_map(|(number, effect)| Some((number, layout::decode(effect)?)))
+        .map_while(|(number, effect)| Some((number, layout::decode(effect)?)))
 }
 
 impl Context<'_> {
@@ -31,6 +33,7 @@ impl Context<'_> {
 
     pub(crate) fn post_regardless(&mut self, effect: &Effect) -> u64 {
         let number = self.number_after(self.ledger.effects_posted);
+        self.assert(number > self.ledger.effects_posted, "no number is used twice");
         self.ledger.effects_posted = number;
         self.ledger.effects_waiting += 1;
         self.store.set(Space::Outbox.key(&[number], &[]), layout::encode(effect));
@@ -61,7 +64,7 @@ impl Context<'_> {
     /// Roles and resources are counted in separate `class`es, as they may share a name.
     fn next_seq(&mut self, class: u64, receiver: &str) -> u64 {
         let key = Space::Receivers.key(&[class], receiver.as_bytes());
-        let last = self.store.get(&key).and_then(|seq| layout::decode(seq));
+        let last = self.store.get(&key).and_then(|seq| self.decode(seq));
         let seq = self.number_after(last.unwrap_or(0));
         self.store.set(key, layout::encode(&seq));
         seq
@@ -78,9 +81,9 @@ impl Context<'_> {
 impl Runner<'_> {
     pub(crate) fn finish_effect(&mut self, number: u64, result: Result<Bytes>) {
         let Some(effect) = self.cx.store.take(&Space::Outbox.key(&[number], &[])) else { return };
-        self.cx.ledger.effects_waiting = self.cx.ledger.effects_waiting.saturating_sub(1);
+        self.cx.ledger.effects_waiting = self.cx.one_less(self.cx.ledger.effects_waiting);
         // An empty reply is no JSON. It says that the real one will come as a letter.
-        let is_letter = || matches!(layout::decode(&effect), Some(Effect::Letter { .. }));
+        let is_letter = || matches!(self.cx.decode(&effect), Some(Effect::Letter { .. }));
         if !(result.as_ref().is_ok_and(Bytes::is_empty) && is_letter()) {
             let fits = |bytes: Bytes| {
                 within("the answer", bytes.len(), selvedge_types::MAX_CHUNK_BYTES).map(|()| bytes)
@@ -92,7 +95,7 @@ impl Runner<'_> {
     /// Gives an effect's result to the async call that waits for it, if one does.
     pub(crate) fn hand_over(&mut self, effect: u64, result: Result<Bytes>) {
         let waiter = self.cx.store.take(&Space::Waiters.key(&[effect], &[]));
-        if let Some(waiter) = waiter.and_then(|waiter| layout::decode(&waiter)) {
+        if let Some(waiter) = waiter.and_then(|waiter| self.cx.decode(&waiter)) {
             self.resume_flow(waiter, result, 0);
         }
     }

@@ -56,14 +56,14 @@ impl Context<'_> {
 
     pub(crate) fn disarm(&mut self, name: &[u8]) -> bool {
         let Some(due) = self.due(name) else { return false };
-        self.ledger.timers = self.ledger.timers.saturating_sub(1);
+        self.ledger.timers = self.one_less(self.ledger.timers);
         self.store.remove(Space::TimerNames.key(&[], name));
         self.store.remove(Space::Timers.key(&[due], name));
         true
     }
 
     pub(crate) fn due(&self, name: &[u8]) -> Option<u64> {
-        layout::decode(self.store.get(&Space::TimerNames.key(&[], name))?)
+        self.decode(self.store.get(&Space::TimerNames.key(&[], name))?)
     }
 
     pub(crate) fn wake_after(&mut self, delay: Duration, waiter: Waiter) {
@@ -98,11 +98,12 @@ impl Runner<'_> {
     /// Fires the earliest timer, if it is due.
     pub(crate) fn fire(&mut self) {
         let Some((key, timer)) = self.cx.earliest() else { return };
-        let (key, timer) = (Bytes::copy_from_slice(key), layout::decode::<Timer>(timer));
+        let (key, timer) = (Bytes::copy_from_slice(key), self.cx.decode::<Timer>(timer));
         let Some((due, name)) = Space::Timers.split(&key) else { return };
         if due > self.cx.env.wall_ms {
             return;
         }
+        self.cx.assert(self.cx.due(name) == Some(due), "a timer is found by its name");
         self.cx.disarm(name);
         let Some(timer) = timer else { return };
         match &timer.action {

@@ -34,6 +34,7 @@ impl<'a> Runner<'a> {
             self.upgrade();
             self.cx.cause = Cause::Start;
         }
+        let is_call = matches!(input, Input::Call { .. });
         let usable = self.kind.check_version(&self.cx);
         match (input, &usable) {
             (Input::Start, Ok(())) => self.start(),
@@ -54,7 +55,7 @@ impl<'a> Runner<'a> {
             (Input::Start, Err(why)) => drop(self.turn.warning.get_or_insert_with(|| why.clone())),
             (Input::Timer | Input::Finished { .. }, _) => {}
         }
-        self.end(usable)
+        self.cx.void_turn(is_call).unwrap_or_else(|| self.end(usable))
     }
 
     /// Runs a method atomically. Gives `None` if it goes on in later turns.
@@ -112,6 +113,7 @@ impl<'a> Runner<'a> {
     }
 
     fn start(&mut self) {
+        self.cx.check_outbox();
         if let Some(handler) = self.kind.on_start
             && let Err(Stop::Failed(error)) =
                 self.invoke_handler(handler, "on_start", &Bytes::new(), || Caller::Nobody)

@@ -35,6 +35,7 @@ impl<'a> Context<'a> {
             stop: None,
             rng: None,
             moves: Default::default(),
+            broken: Default::default(),
         }
     }
 

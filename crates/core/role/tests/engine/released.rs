@@ -1,7 +1,7 @@
 //! States that a released build wrote, with every kind of record that the engine keeps, go on.
 
 use crate::world::{Owned, World, id};
-use selvedge_role::{Context, Error, Flow, Map, Registry, Result, role};
+use selvedge_role::{Context, Error, Flow, Input, Map, Registry, Result, Turn, outbox, role};
 use selvedge_types::request::CallId;
 use selvedge_types::{Bytes, Duration, Generation, Hash};
 use serde::{Deserialize, Serialize};
@@ -65,10 +65,7 @@ fn keys() -> [CallId; 2] {
     ["selvedge-series:s:7", "trade"].map(|key| CallId::Key(key.into()))
 }
 
-#[test]
-fn format_1_goes_on_where_it_was() {
-    let digest = Hash::of(FORMAT_1).to_string();
-    assert_eq!(digest, "d370538879b29b4c77f15487e841f6efe9e06ebd2249fb9155f4b0cc2f9a4e32");
+fn sample() -> World {
     let mut world = World::new(Registry::default().with_role::<Depot>());
     for (role, pairs) in postcard::from_bytes::<States>(FORMAT_1).unwrap() {
         let state = pairs.into_iter().map(|(key, value)| (key[..].into(), value)).collect();
@@ -76,6 +73,14 @@ fn format_1_goes_on_where_it_was() {
         world.roles.insert(id(&role), owned);
         world.fail_over(&id(&role));
     }
+    world
+}
+
+#[test]
+fn format_1_goes_on_where_it_was() {
+    let digest = Hash::of(FORMAT_1).to_string();
+    assert_eq!(digest, "d370538879b29b4c77f15487e841f6efe9e06ebd2249fb9155f4b0cc2f9a4e32");
+    let mut world = sample();
     world.run(10_000);
     let ([series, trade], a) = (keys(), Depot::at("a"));
     assert_eq!(world.result(&trade), Some(Ok((RATE, Hash::of(b"parcel"), None::<Bytes>))));
@@ -87,4 +92,39 @@ fn format_1_goes_on_where_it_was() {
     assert_eq!(world.call(a.dump()), Ok((depot, Some((("é".into(), -2), 13.0 / 997.0)))));
     assert_eq!(world.call(Depot::at("b").dump()).unwrap().0.notes, ["letter", "call"]);
     assert_eq!(world.warnings, [""; 0]);
+}
+
+#[test]
+fn a_record_that_cannot_be_read_voids_its_turn_and_is_named() {
+    let ([series, _], a) = (keys(), id("depot/a"));
+    // Idempotency keys, counts of letters, effects, waiters, async calls, timers and their names.
+    for space in *b"befghij" {
+        let mut world = sample();
+        let state = &mut world.roles.get_mut(&a).unwrap().state;
+        let records = state.iter_mut().filter(|(key, _)| key[0] == space);
+        records.for_each(|(_, record)| *record = Bytes::new());
+        let effects = outbox(state, 0).map(|(effect, _)| effect).collect::<Vec<_>>();
+        let mut inputs = vec![Input::Start, Input::Timer];
+        inputs.extend(
+            effects.iter().map(|&effect| Input::Finished { effect, result: Ok("0".into()) }),
+        );
+        let (fresh, args) = (world.fresh_id(), Bytes::new());
+        inputs.extend([&series, &fresh].map(|id| Input::Call { id, method: "store", args: &args }));
+        world.now += 2000;
+        let turns = inputs.into_iter().map(|input| world.turn(&a, input));
+        let is_named = |turn: &Turn| turn.warning.iter().any(|it| it.contains("can be read"));
+        let void: Vec<_> = turns.filter(is_named).collect();
+        assert!(!void.is_empty(), "space {}", space as char);
+        assert!(
+            void.iter().all(|turn| turn.writes.is_empty() && !matches!(turn.reply, Some(Ok(_))))
+        );
+    }
+}
+
+#[test]
+fn no_effect_overtakes_one_that_cannot_be_read() {
+    let mut state = sample().roles.remove(&id("depot/a")).unwrap().state;
+    assert_eq!(outbox(&state, 0).count(), 5);
+    *state.iter_mut().filter(|(key, _)| key[0] == b'f').nth(1).unwrap().1 = Bytes::new();
+    assert_eq!(outbox(&state, 0).count(), 1);
 }
