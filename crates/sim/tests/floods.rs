@@ -110,3 +110,64 @@ fn assert_drains(limit: fn(Tuning) -> u64, begin: fn(EchoRef, String) -> Call<()
     assert!(report.ok && was_checked.load(Relaxed), "{report}");
     assert!(report.generation_changes > 0, "no role failed over");
 }
+
+#[derive(Default, Serialize, Deserialize)]
+struct Crier {
+    heard: u64,
+}
+
+#[role(kind = "crier", crate = selvedge_role)]
+impl Crier {
+    pub fn cry(&mut self, cx: &mut Context, kind: String, count: u32) {
+        (0..count).for_each(|name| cx.send(Call::<()>::untyped(&kind, name, "hear", &())));
+    }
+
+    pub fn hear(&mut self) {
+        self.heard += 1;
+    }
+
+    pub fn heard(&self) -> u64 {
+        self.heard
+    }
+}
+
+/// Sends to more roles than a burst holds, behind twice as many of a kind that nobody runs.
+struct Town(Arc<AtomicBool>);
+
+impl Workload for Town {
+    type Record = ();
+
+    async fn run(&self, user: User) -> Verdict {
+        for (kind, count) in [("cryer", 2 * SHOUTS), ("crier", SHOUTS)] {
+            user.call(Crier::at("town").cry(kind.into(), count)).await?;
+        }
+        Ok(())
+    }
+
+    async fn check(&self, user: User, _: Vec<()>) -> Verdict {
+        user.sleep(Duration::from_secs(30)).await;
+        for name in 0..SHOUTS {
+            assert_eq!(user.call(Crier::at(name).heard()).await?, 1, "{name}");
+        }
+        self.0.store(true, Relaxed);
+        Ok(())
+    }
+}
+
+/// The simulator fails the run if a handler's work outgrows its input.
+#[test]
+fn messages_to_many_roles_cost_work_in_proportion_through_a_failover() {
+    let was_checked = Arc::<AtomicBool>::default();
+    let scenario = "name = 'x'
+        duration = '8s'
+        fabric = { peers = 3, sites = 1, roles = 0, slots = 16 }
+        fault = [{ at = '1s', kind = 'kill', who = 'next:1', lasts = '1s', every = '2s' }]";
+    let simulator = Simulator::new(Registry::stock().with_role::<Crier>());
+    let run =
+        simulator.workload(Town(was_checked.clone())).run(&Scenario::parse(scenario).unwrap(), 1);
+    let run = run.unwrap();
+    assert!(run.report.ok && was_checked.load(Relaxed), "{}", run.report);
+    // Without a growing rest, each lost message would be tried about a hundred times.
+    let tries = run.marks["outbox-sends-again"] / u64::from(2 * SHOUTS);
+    assert!((5..40).contains(&tries), "{tries} tries each");
+}

@@ -76,6 +76,7 @@ pub fn planted() -> Vec<&'static str> {
         "health-trusts-third-chunk",
         "health-trusts-third-log",
         "outbox-not-resent",
+        "outbox-scans-every-queue",
         "copy-skips-changes",
         "copy-needs-quiet-role",
         "copy-dropped-when-late",

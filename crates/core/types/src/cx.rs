@@ -20,6 +20,19 @@ pub struct Outputs {
     pub outside: Vec<(OpId, OutsideEffect)>,
     /// What happened.
     pub events: Vec<Event>,
+    /// In a simulation, the handler that has done the most work in vain since this was last taken.
+    pub work: Option<Work>,
+}
+
+/// What one call of a handler did, counted and not timed.
+#[derive(Clone, Copy, Debug)]
+pub struct Work {
+    /// Whose work it is.
+    pub handler: &'static str,
+    /// How many things it looked at.
+    pub visited: usize,
+    /// How many of them its input was about.
+    pub needed: usize,
 }
 
 /// The context of one input.
@@ -74,6 +87,16 @@ impl Cx<'_> {
     pub fn mark(&mut self, name: &'static str) {
         if self.probe.marks {
             self.emit(Event::Mark(name));
+        }
+    }
+
+    /// Reports a loop over something that grows with the load, for a simulation to judge.
+    #[inline]
+    pub fn count_work(&mut self, handler: &'static str, visited: usize, needed: usize) {
+        let vain = |work: Work| work.visited.saturating_sub(work.needed);
+        let work = Work { handler, visited, needed };
+        if self.probe.marks && vain(work) > self.out.work.map_or(0, vain) {
+            self.out.work = Some(work);
         }
     }
 

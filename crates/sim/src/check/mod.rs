@@ -14,6 +14,7 @@ mod owners;
 mod receipts;
 mod recovery;
 mod vouching;
+mod work;
 
 pub use balance::Balance;
 pub(crate) use balance::unplaced;
@@ -22,6 +23,7 @@ pub use fences::Resources;
 pub use receipts::Receipt;
 pub use recovery::{Outlook, unrecovered};
 pub use vouching::Vouching;
+pub use work::check_work;
 
 use crate::world::{NodeId, World};
 pub use selvedge_scenario::Promise;

@@ -14,6 +14,9 @@ const BUSY_SITES: u32 = 3;
 /// How long after recovery every message must have arrived, and every timer fired.
 const DRAIN_LIMIT: Duration = Duration::from_secs(90);
 
+/// How many resources a courier tells at once when it first posts.
+const CROWD: u32 = 48;
+
 /// Numbers its messages to each other courier, and notes any that it gets out of turn.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Courier {
@@ -33,6 +36,9 @@ impl Courier {
     /// Sends a message to the courier `to`.
     pub fn post(&mut self, cx: &mut Context, to: String) -> Result {
         self.errands += 1;
+        if self.sent.is_empty() {
+            (0..CROWD).for_each(|board| cx.send_outside(&format!("board-{board}"), &self.errands));
+        }
         cx.send_outside("ledger", &(self.errands, &to));
         send(self, cx, to);
         Ok(())

@@ -308,6 +308,9 @@ impl Node {
             Err(panic) => return self.crash(local, shared, Promise::NoCrash, panic),
         };
         local.recorder.outputs(&shared.names, &local.out, deadline);
+        if let Err((promise, detail)) = crate::check::check_work(&mut local.out) {
+            local.see(id, Seen::Broken(promise, detail));
+        }
 
         let out = &local.out;
         let outputs = out.sends.len() + out.disk.len();

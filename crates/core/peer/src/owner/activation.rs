@@ -419,7 +419,7 @@ impl Activation {
 
     pub fn deadline(&self) -> Time {
         let queued = self.queued.front().map_or(Time::NEVER, |(until, ..)| *until);
-        self.resend_at.min(self.timer_at).min(queued).min(self.outbox.retry_at)
+        self.resend_at.min(self.timer_at).min(queued).min(self.outbox.deadline())
     }
 }
 

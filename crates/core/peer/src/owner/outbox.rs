@@ -5,16 +5,24 @@
 
 use super::activation::Activation;
 use super::{Around, Shared};
-use alloc::collections::{BTreeMap, VecDeque};
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
+use alloc::format;
 use selvedge_role::{Effect, Input, State};
 use selvedge_types::operation::{Operation, OutsideEffect, RoleError};
-use selvedge_types::{Bytes, Cx, Fence, RoleId, SmolStr, Time};
+use selvedge_types::{Bytes, Cx, Duration, Fence, RoleId, SmolStr, Time};
 
 /// How many of a role's chunk operations may run at once.
 const CHUNK_QUEUES: u64 = 16;
 
+/// How many effects a role may have under way that it sent within one resend time. Older ones don't
+/// count, so targets that never answer can't stop the others.
+const BURST: u32 = 1024;
+
+/// How often the wait before an effect is sent again doubles.
+const DOUBLINGS: u32 = 4;
+
 /// Effects for one target go one at a time, in order.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Target {
     Role(RoleId),
     Resource(SmolStr),
@@ -28,22 +36,39 @@ struct Queue {
     /// The index of the previous effect's result. A receiver remembers only its last reply, so
     /// the next effect waits until no later owner can need that reply again.
     after: u64,
-    not_before: Time,
-    sent: bool,
+    /// How often the first effect has failed.
+    failures: u32,
+    /// When the first effect was sent, while it is under way.
+    sent: Option<Time>,
 }
 
+/// Each queue is under way, or in one of the three lists. So no input visits a queue that it does
+/// not move on.
+#[derive(Default)]
 pub struct Outbox {
     /// The number of the last effect collected.
     collected: u64,
     queues: BTreeMap<Target, Queue>,
+    /// Queues that wait for an index to commit.
+    committing: BTreeSet<(u64, Target)>,
+    /// Queues that wait to try again.
+    resting: BTreeSet<(Time, Target)>,
+    /// Queues that wait for room in the burst.
+    ready: VecDeque<Target>,
+    under_way: usize,
+    /// When the burst began, and how many of its effects are under way.
+    burst: (Time, u32),
+    /// When the burst ends, if a queue waits for that.
+    burst_ends: Option<Time>,
     /// How many effects the queues hold.
     backlog: u64,
-    pub retry_at: Time,
+    has_warned: bool,
 }
 
-impl Default for Outbox {
-    fn default() -> Outbox {
-        Outbox { collected: 0, queues: BTreeMap::new(), backlog: 0, retry_at: Time::NEVER }
+impl Queue {
+    /// The index that must commit before it sends, or is dropped if it is empty.
+    fn awaited(&self) -> u64 {
+        self.effects.front().map_or(self.after, |(index, ..)| self.after.max(*index))
     }
 }
 
@@ -51,6 +76,7 @@ impl Outbox {
     /// Picks up the effects that the record at `index` added. With `skip`, it only notes them.
     pub fn collect(&mut self, state: &State, index: u64, skip: bool) {
         for (number, effect) in selvedge_role::outbox(state, self.collected) {
+            assert!(number > self.collected, "effects are collected once, in order");
             self.collected = number;
             let target = match &effect {
                 Effect::Letter { invocation, .. } => Target::Role(invocation.role.clone()),
@@ -59,27 +85,79 @@ impl Outbox {
             };
             if !skip {
                 self.backlog += 1;
+                if !self.queues.contains_key(&target) {
+                    self.committing.insert((index, target.clone()));
+                }
                 self.queues.entry(target).or_default().effects.push_back((index, number, effect));
             }
         }
     }
+
+    /// When it next has something to send without any input.
+    pub fn deadline(&self) -> Time {
+        let rested = self.resting.first().map(|(until, _)| *until);
+        rested.into_iter().chain(self.burst_ends).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Readies the queues whose wait is over, and says how many it moved on.
+    fn wake(&mut self, now: Time, commit: u64) -> usize {
+        let mut woken = 0;
+        while let Some(target) = pop_due(&mut self.committing, commit) {
+            woken += 1;
+            let queue = &self.queues[&target];
+            if queue.awaited() > commit {
+                self.committing.insert((queue.awaited(), target));
+            } else if queue.effects.is_empty() {
+                self.queues.remove(&target);
+            } else {
+                self.ready.push_back(target);
+            }
+        }
+        while let Some(target) = pop_due(&mut self.resting, now) {
+            woken += 1;
+            self.ready.push_back(target);
+        }
+        woken
+    }
+
+    /// Takes an effect that may be sent now.
+    fn next(&mut self, now: Time, commit: u64, resend: Duration) -> Option<(Target, Effect)> {
+        if now >= self.burst.0 + resend {
+            self.burst = (now, 0);
+        }
+        let is_held_back = self.burst.1 == BURST && !self.ready.is_empty();
+        self.burst_ends = is_held_back.then(|| self.burst.0 + resend);
+        let target = self.ready.pop_front_if(|_| !is_held_back)?;
+        let queue = self.queues.get_mut(&target).expect("a listed queue exists");
+        assert!(queue.awaited() <= commit, "an effect leaves only once it has committed");
+        assert!(queue.sent.replace(now).is_none(), "a target has one effect under way");
+        (self.under_way, self.burst.1) = (self.under_way + 1, self.burst.1 + 1);
+        Some((target, queue.effects[0].2.clone()))
+    }
+
+    /// Notes that the target's effect is no longer under way.
+    fn end(&mut self, target: &Target) -> &mut Queue {
+        let queue = self.queues.get_mut(target).expect("a queue outlives its effects");
+        let sent = queue.sent.take().expect("only an effect that was sent can end");
+        self.under_way -= 1;
+        self.burst.1 -= u32::from(sent >= self.burst.0);
+        queue
+    }
+}
+
+fn pop_due<T: Ord>(list: &mut BTreeSet<(T, Target)>, now: T) -> Option<Target> {
+    list.first().filter(|(due, _)| *due <= now)?;
+    list.pop_first().map(|(_, target)| target)
 }
 
 impl Activation {
     pub fn send_effects(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
         let (outbox, commit) = (&mut self.outbox, self.gate.commit);
-        outbox.retry_at = Time::NEVER;
-        outbox.queues.retain(|_, queue| !queue.effects.is_empty() || queue.after > commit);
-        for (target, queue) in outbox.queues.iter_mut().filter(|(_, queue)| !queue.sent) {
-            let ready = |(index, ..): &&(u64, u64, Effect)| queue.after.max(*index) <= commit;
-            let Some((_, _, effect)) = queue.effects.front().filter(ready) else { continue };
-            if cx.now < queue.not_before {
-                outbox.retry_at = outbox.retry_at.min(queue.not_before);
-                continue;
-            }
-            queue.sent = true;
+        let mut moved = outbox.wake(cx.now, commit);
+        while let Some((target, effect)) = outbox.next(cx.now, commit, around.shelf.tuning.resend) {
+            moved += 1;
             let fence = Fence { role: self.role.clone(), generation: self.generation };
-            let op = match effect.clone() {
+            let op = match effect {
                 Effect::Letter { invocation, seq } => {
                     let backlog = outbox.backlog;
                     around.asks.submit(Operation::Deliver { invocation, from: fence, seq, backlog })
@@ -94,8 +172,15 @@ impl Activation {
                     op
                 }
             };
-            shared.effects.insert(op, (self.role.clone(), self.generation, target.clone()));
+            shared.effects.insert(op, (self.role.clone(), self.generation, target));
         }
+        let waiting = outbox.committing.len() + outbox.resting.len() + outbox.ready.len();
+        assert_eq!(outbox.queues.len(), waiting + outbox.under_way, "each queue is in one place");
+        let mut visited = moved;
+        if cx.bug("outbox-scans-every-queue") {
+            outbox.queues.values().for_each(|_| visited += 1);
+        }
+        cx.count_work("the outbox", visited, moved);
     }
 
     /// The effect at the head of the target's queue ended, or with `None` must be sent again.
@@ -108,18 +193,28 @@ impl Activation {
         result: Option<Result<Bytes, RoleError>>,
     ) {
         let may_write = around.contact.majority && !self.is_backlogged(around.shelf);
-        let Some(queue) = self.outbox.queues.get_mut(target) else { return };
-        queue.sent = false;
-        if let Some(result) = result.filter(|_| may_write)
-            && let Some((_, effect, _)) = queue.effects.pop_front()
-        {
+        let queue = self.outbox.end(target);
+        let failures = if result.is_some() { 0 } else { queue.failures.saturating_add(1) };
+        queue.failures = failures;
+        if let Some(result) = result.filter(|_| may_write) {
+            let (_, effect, _) = queue.effects.pop_front().expect("it was sent from here");
             self.outbox.backlog -= 1;
             self.turn(cx, around.shelf, shared, Input::Finished { effect, result });
-            let queue = self.outbox.queues.entry(target.clone()).or_default();
-            queue.after = around.shelf.replicas.last_of(&self.role).index;
+            let after = around.shelf.replicas.last_of(&self.role).index;
+            self.outbox.queues.get_mut(target).expect("a turn drops no queue").after = after;
+            self.outbox.committing.insert((after, target.clone()));
         } else {
             cx.mark("outbox-sends-again");
-            queue.not_before = cx.now + around.shelf.tuning.resend;
+            let rest =
+                around.shelf.tuning.resend * (1 << failures.saturating_sub(1).min(DOUBLINGS));
+            self.outbox.resting.insert((cx.now + rest, target.clone()));
+            if failures > DOUBLINGS && !core::mem::replace(&mut self.outbox.has_warned, true) {
+                cx.warn(format!(
+                    "role {}: its effect for {target:?} has failed {failures} times, and waits \
+                     for a peer that has that kind or resource and answers",
+                    self.role
+                ));
+            }
         }
         self.send_effects(cx, around, shared);
     }
