@@ -15,7 +15,7 @@ pub struct Settings {
     /// Picks by this number which rare but legal branches are taken on purpose.
     pub rare: Option<u32>,
     /// Whether chunks are short stand-ins, charged at their full size. By default they are when
-    /// the real ones would take over 256 MiB.
+    /// the real ones would take over 256 MiB, or 8 GiB with a `[network]`.
     pub stand_ins: Option<bool>,
     /// What handlers cost, as a share of the usual. A high one overloads peers.
     pub cpu_cost_percent: u32,
@@ -151,9 +151,12 @@ impl Settings {
     /// Reads and checks the scenario's table.
     pub fn of(scenario: &Scenario) -> Result<Settings, Error> {
         let table = scenario.sim.clone().unwrap_or_default();
-        let settings: Settings = table.try_into().map_err(|error: toml::de::Error| {
+        let mut settings: Settings = table.try_into().map_err(|error: toml::de::Error| {
             Error::Settings(error.to_string().trim_end().replace('\n', " "))
         })?;
+        if let Some(period) = scenario.network.as_ref().and_then(|network| network.keep_links) {
+            settings.host.keep_links_s = Some(period.as_secs() as u32);
+        }
         let (host, [fastest, slowest]) = (&settings.host, settings.host.slowness_percent);
         let limits = [
             ("cpu_cost_percent", settings.cpu_cost_percent, 0..=1_000_000),

@@ -96,6 +96,7 @@ impl Scenario {
         time(&table, "jitter", network.jitter, 0, Duration::from_secs(1))?;
         time(&table, "queue", network.queue, 1, LONGEST_QUEUE)?;
         time(&table, "nat_timeout", network.nat_timeout, 1000, DAY)?;
+        time(&table, "keep_links", network.keep_links, 1000, Duration::from_secs(600))?;
         let has_bursts = network.burst_loss.is_some();
         table.require(has_bursts || network.burst.is_none(), "burst", "needs `burst_loss`")?;
 

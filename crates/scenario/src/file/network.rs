@@ -31,6 +31,10 @@ pub struct Network {
     /// How long a NAT remembers a link that carries nothing.
     #[serde_as(as = "Option<Text>")]
     pub nat_timeout: Option<Duration>,
+    /// Clients open a link to every peer in this time before the preload, and ping the quiet ones
+    /// as often.
+    #[serde_as(as = "Option<Text>")]
+    pub keep_links: Option<Duration>,
     /// Round trips between regions, over which the sites are spread in order.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub region_rtt_ms: Vec<Vec<u32>>,

@@ -43,6 +43,8 @@ pub struct Report {
     pub violations: Vec<Violation>,
     pub requests: BTreeMap<Kind, KindReport>,
     pub stranded: BTreeMap<Kind, KindReport>,
+    /// Chunk reads and writes together, by the chunk's bytes, without the stranded.
+    pub chunks_by_size: BTreeMap<u32, KindReport>,
     /// How many requests failed for each cause, the stranded included.
     pub failure_causes: BTreeMap<String, u64>,
     pub storm_p99_ms: Option<f64>,
@@ -62,6 +64,9 @@ pub struct Report {
     /// The longest that a request waited for the load generator itself.
     pub longest_send_lag_ms: f64,
     pub wan_bytes: u64,
+    /// With a `[network]`: the packets that found a line's queue full.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub overflowed_packets: Option<u64>,
     pub wall_s: f64,
     pub peak_rss_mb: f64,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -135,6 +140,7 @@ impl Report {
 
         let [mut all, mut stranded, mut calm, mut storm]: [[Sample; 4]; 4] = Default::default();
         let mut by_second = Kind::ALL.map(|_| vec![Sample::default(); seconds]);
+        let mut by_size = BTreeMap::<u32, Sample>::new();
         let mut longest_lag_us = 0;
         for record in &evidence.records {
             for request in &record.requests {
@@ -148,6 +154,9 @@ impl Report {
                     continue;
                 }
                 all[kind].add(request);
+                if matches!(request.kind, Kind::ChunkGet | Kind::ChunkPut) {
+                    by_size.entry(request.key).or_default().add(request);
+                }
                 if let Some(second) = by_second[kind].get_mut((due - start).as_secs() as usize) {
                     second.add(request);
                 }
@@ -168,6 +177,8 @@ impl Report {
         let p99 = |mut sample: Sample| sample.percentile_ms(990);
         let worst = |samples: [Sample; 4]| samples.into_iter().filter_map(p99).reduce(f64::max);
         (self.requests, self.stranded) = (reports(all), reports(stranded));
+        self.chunks_by_size =
+            by_size.into_iter().map(|(size, mut all)| (size, all.report())).collect();
         (self.calm_p99_ms, self.storm_p99_ms) = (worst(calm), worst(storm));
         let by_second = by_second.map(|seconds| seconds.into_iter().map(p99).collect());
         self.p99_ms_by_second = Kind::ALL.into_iter().zip(by_second).collect();

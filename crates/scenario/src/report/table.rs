@@ -1,6 +1,7 @@
 //! The report, for people.
 
 use super::{KindReport, Report};
+use crate::Size;
 use bytesize::ByteSize;
 use std::{cmp::Reverse, fmt};
 
@@ -10,19 +11,30 @@ fn ms(millis: Option<f64>) -> String {
     millis.map_or("-".into(), |millis| format!("{millis:.1} ms"))
 }
 
+fn latencies<'a>(
+    f: &mut fmt::Formatter<'_>,
+    title: &str,
+    rows: impl Iterator<Item = (String, &'a KindReport)>,
+) -> fmt::Result {
+    writeln!(f, "{title:<12}      sent        ok    failed    p50 ms    p99 ms  p99.9 ms")?;
+    for (name, KindReport { sent, ok, failed, p50_ms, p99_ms, p999_ms }) in rows {
+        write!(f, "  {name:<10}{sent:>10}{ok:>10}{failed:>10}")?;
+        writeln!(f, "{p50_ms:>10.1}{p99_ms:>10.1}{p999_ms:>10.1}")?;
+    }
+    writeln!(f)
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}, seed {}\n", self.scenario.escape_debug(), self.seed)?;
         for (title, kinds) in [("requests", &self.requests), ("stranded", &self.stranded)] {
-            if kinds.values().all(|kind| kind.sent == 0) {
-                continue;
+            if kinds.values().any(|kind| kind.sent > 0) {
+                latencies(f, title, kinds.iter().map(|(kind, row)| (kind.name().into(), row)))?;
             }
-            writeln!(f, "{title:<12}      sent        ok    failed    p50 ms    p99 ms  p99.9 ms")?;
-            for (kind, KindReport { sent, ok, failed, p50_ms, p99_ms, p999_ms }) in kinds {
-                write!(f, "  {:<10}{sent:>10}{ok:>10}{failed:>10}", kind.name())?;
-                writeln!(f, "{p50_ms:>10.1}{p99_ms:>10.1}{p999_ms:>10.1}")?;
-            }
-            writeln!(f)?;
+        }
+        if self.chunks_by_size.len() > 1 {
+            let sizes = self.chunks_by_size.iter();
+            latencies(f, "chunks", sizes.map(|(&size, row)| (Size(size).to_string(), row)))?;
         }
 
         let mut row = |name: &str, value: String| writeln!(f, "{name:<22}{value}");
@@ -47,6 +59,9 @@ impl fmt::Display for Report {
             row("beyond the promise", format!("{lost} of the lost: too many holders were taken"))?;
         }
         row("between sites", ByteSize(self.wan_bytes).display().si().to_string())?;
+        if let Some(packets) = self.overflowed_packets {
+            row("full queues dropped", format!("{packets} packets"))?;
+        }
         if self.stand_in_bodies {
             row("chunk bodies", "stand-ins, charged at full size".into())?;
         }

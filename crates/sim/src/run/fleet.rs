@@ -4,7 +4,7 @@ use super::racks::Racks;
 use crate::trace::{Names, Recorder};
 use crate::world::{
     Clock, Conditions, Host, LOCAL_LATENCY, Life, Local, Machine, Node, NodeId, Post, Shared,
-    SharedViews, Site, Wings, World, address, nanos,
+    SharedViews, Site, Wan, Wings, World, address, nanos,
 };
 use crate::{Error, Settings};
 use selvedge_peer::{Config, Identity, Peer, Tuning, founding_files};
@@ -39,9 +39,9 @@ pub fn lay_out(
     let peers = workload.scenario().most_peers() + usize::from(settings.twin);
     let count = topology.sites();
     // A site's line is one queue, so it needs one thread.
-    let has_lines = workload.scenario().network.is_some();
+    let internet = Internet::of(workload.scenario(), workload.seed());
     let is_large = |site: &usize| {
-        !has_lines
+        internet.is_none()
             && topology.members(*site).len() >= SMALLEST_SPLIT_SITE.max(peers / MOST_SPLIT_SITES)
     };
     let large = (0..count).filter(is_large).zip((count..).step_by(2));
@@ -50,6 +50,9 @@ pub fn lay_out(
         .map(|site| Local::new(Post::new(site, settings.jitter_percent), rng.fork(), recorder()))
         .map(Site::new)
         .collect();
+    for (site, gateway) in sites.iter_mut().zip(internet.iter().flat_map(|net| &net.gateways)) {
+        site.local.wan = Some(Wan::new(gateway));
+    }
     let places = (0..peers).map(|peer| topology.site_of(peer)).chain(0..count);
     let mut racks = Racks::new(&settings.host, places.clone().take(peers), count);
     let mut place = |(id, site): (NodeId, usize)| {
@@ -78,7 +81,7 @@ pub fn lay_out(
         cuts_refuse: settings.cuts_refuse,
         hosts: (0..).zip(places).map(&mut place).collect(),
         peers: peers as u32,
-        internet: Internet::of(workload.scenario(), workload.seed()),
+        internet,
         cuts: Vec::new(),
         sites: count as u32,
         latencies: (0..count * count).map(latency).collect(),

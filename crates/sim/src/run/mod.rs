@@ -29,6 +29,8 @@ use std::sync::Arc;
 
 /// Above this many bytes of chunks, a run uses stand-ins unless it is told otherwise.
 const MOST_REAL_BYTES: f64 = (256 << 20) as f64;
+/// The limit where there is a network, on which it matters that the core sees each chunk's size.
+const MOST_REAL_BYTES_ON_LINES: f64 = (8u64 << 30) as f64;
 
 /// Where a run's records go, and how many threads it may use. None of it changes the run.
 #[derive(Default)]
@@ -156,7 +158,8 @@ fn bodies(scenario: &Scenario, settings: &Settings) -> Bodies {
         let chunks = load.mix.chunk_put + load.mix.chunk_get;
         load.mean_chunk_bytes() * chunks / load.mix.weights().iter().sum::<f64>()
     });
-    let is_large = scenario.load.as_ref().map_or(0.0, preloaded) + read_or_put > MOST_REAL_BYTES;
+    let most = if scenario.network.is_some() { MOST_REAL_BYTES_ON_LINES } else { MOST_REAL_BYTES };
+    let is_large = scenario.load.as_ref().map_or(0.0, preloaded) + read_or_put > most;
     if settings.stand_ins.unwrap_or(is_large) { Bodies::StandIn } else { Bodies::Real }
 }
 
@@ -227,6 +230,8 @@ impl Runner<'_> {
         report.messages =
             Some(sites.iter().flat_map(|site| &site.nodes).map(|node| node.messages).sum());
         report.wan_bytes = sites.iter().map(|site| site.local.post.wan_bytes).sum();
+        report.overflowed_packets =
+            sites.iter().map(|site| Some(site.local.wan.as_ref()?.overflows)).sum();
         let mut marks = BTreeMap::new();
         for (mark, count) in sites.iter().flat_map(|site| &site.local.marks) {
             *marks.entry(*mark).or_default() += count;

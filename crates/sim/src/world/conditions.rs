@@ -3,7 +3,7 @@
 use super::clock::{MICROSECOND, Nanos, nanos};
 use selvedge_scenario::{Gateway, Internet};
 use selvedge_types::net::{Endpoint, SocketAddr};
-use selvedge_types::{ClientId, Rng};
+use selvedge_types::{ClientId, Rng, Time};
 use std::net::Ipv4Addr;
 
 /// A peer's or a client's machine. Peers come first, under their numbers in the scenario.
@@ -119,8 +119,19 @@ impl Conditions {
 
     /// How the site of `node` reaches the internet, if the way to `other` leads there.
     pub fn gateway(&self, node: NodeId, other: NodeId) -> Option<&Gateway> {
-        let (gateways, site) = (&self.internet.as_ref()?.gateways, self.host(node).site);
-        (site != self.host(other).site).then(|| &gateways[site as usize])
+        let gateways = &self.internet.as_ref()?.gateways;
+        self.is_far(node, other).then(|| &gateways[self.host(node).site as usize])
+    }
+
+    pub fn is_far(&self, from: NodeId, to: NodeId) -> bool {
+        self.host(from).site != self.host(to).site
+    }
+
+    /// The time that a packet takes from one site's line to the other's, if it leaves `at`.
+    pub fn delay(&self, from: NodeId, to: NodeId, at: Nanos) -> Nanos {
+        let (here, there) = (self.host(from).site as usize, self.host(to).site as usize);
+        let internet = self.internet.as_ref().filter(|_| here != there);
+        self.latency(from, to) + internet.map_or(0, |net| nanos(net.jitter(here, there, Time(at))))
     }
 
     /// If a NAT hides `node` from `other`, how long it remembers an idle link between them.

@@ -3,12 +3,14 @@
 //! A frame that can't get through is held and sent again with backoff, and everything behind it
 //! waits. So loss and short cuts show as stalls, and long ones as broken links.
 //!
+//! Where the scenario has a network, a link that crosses a line hands its frames to a [`Flow`].
 //! A dial into a NAT meets silence. Once a NAT has forgotten an idle link, what comes from outside
 //! is dropped, and what comes from inside is answered with a reset.
 
 use super::clock::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 use super::conditions::{Conditions, Life, NodeId};
-use super::post::{Happening, Post};
+use super::post::{Happening, Packet, Post};
+use super::wan::{Flow, Receipt, Wan};
 use crate::HostSettings;
 use selvedge_scenario::nominal_len;
 use selvedge_types::net::{Frame, Lane, LinkEvent};
@@ -16,13 +18,17 @@ use selvedge_types::{Rng, Table};
 
 /// TCP's handshake and TLS 1.3's.
 const HANDSHAKE_ROUND_TRIPS: u64 = 2;
-const FIRST_RETRANSMISSION: Nanos = 200 * MILLISECOND;
-const FIRST_REDIAL: Nanos = SECOND;
+pub const FIRST_RETRANSMISSION: Nanos = 200 * MILLISECOND;
+pub const FIRST_REDIAL: Nanos = SECOND;
 /// These two are the live adapter's.
 const DIAL_TIMEOUT: Nanos = 3500 * MILLISECOND;
-const STALL_TIMEOUT: Nanos = 5 * SECOND;
+pub const STALL_TIMEOUT: Nanos = 5 * SECOND;
 /// A link whose queue would take this long to send has overflowed.
 const LONGEST_BACKLOG: Nanos = 4 * SECOND;
+/// So has a flow with this many bytes waiting.
+const MOST_UNSENT: u64 = 128 << 20;
+/// As in [`Lane::for_body`].
+const LARGEST_DATA_BODY: usize = 16 << 10;
 /// What TCP, TLS and the link's own framing add to a frame.
 const FRAMING_BYTES: u64 = 70;
 /// 1 Gbit/s for one link between sites.
@@ -60,6 +66,7 @@ struct Link {
     doublings: u8,
     /// When it last carried a frame, either way.
     used_at: Nanos,
+    flow: Option<Box<Flow>>,
 }
 
 #[derive(Default)]
@@ -83,6 +90,7 @@ pub struct Wire<'a> {
     pub net: &'a Conditions,
     pub rng: &'a mut Rng,
     pub post: &'a mut Post,
+    pub wan: &'a mut Option<Wan>,
 }
 
 impl Wire<'_> {
@@ -92,13 +100,20 @@ impl Wire<'_> {
 
     /// Tells the other end that the link is gone, after whatever is on its way there.
     fn reset(&mut self, to: NodeId, link: &Link) {
-        if link.boot != 0 && !link.is_forgotten(self, to) && self.net.passes(self.me, to, self.rng)
-        {
-            let earliest = self.now + self.net.latency(self.me, to);
-            let at = link.arrives_at.into_iter().fold(earliest, Nanos::max);
-            let reset = Happening::Reset { from: self.me, boot: self.boot };
-            self.post.send(self.net, at, to, link.boot, reset);
+        let (net, me) = (self.net, self.me);
+        if link.boot == 0 || link.is_forgotten(self, to) || !net.passes(me, to, self.rng) {
+            return;
         }
+        let earliest = self.now + net.latency(me, to);
+        let happening = Happening::Reset { from: me, boot: self.boot };
+        if let Some(wan) = self.wan.as_mut().filter(|wan| wan.carries(net, me, to)) {
+            let wait =
+                link.flow.as_ref().map_or(0, |flow| flow.arrives_at().saturating_sub(earliest));
+            let reset = Packet { to, boot: link.boot, happening };
+            return wan.send_small((net, self.post), (self.now, wait), FRAMING_BYTES, me, reset);
+        }
+        let at = link.arrives_at.into_iter().fold(earliest, Nanos::max);
+        self.post.send(net, at, to, link.boot, happening);
     }
 }
 
@@ -141,6 +156,22 @@ impl Links {
         None
     }
 
+    /// Tells the flow to `to` what became of a flight.
+    pub fn hear(&mut self, now: Nanos, to: NodeId, receipt: Receipt) {
+        let Some(Link { flow: Some(flow), used_at, .. }) = self.open.get_mut(&to) else { return };
+        flow.hear(now, receipt);
+        *used_at = now.max(*used_at);
+    }
+
+    /// Lets the flow to `to` send. Returns what the process learns, if the link has ended.
+    pub fn pump(&mut self, wire: &mut Wire, to: NodeId) -> Option<LinkEvent> {
+        if self.open.get_mut(&to)?.flow.as_mut()?.pump(wire) {
+            return None;
+        }
+        wire.reset(to, &self.open.remove(&to)?);
+        Some(LinkEvent::Broken)
+    }
+
     /// A frame came from this start of `from`. Returns whether that replaced a link to an
     /// earlier start or one that a NAT had forgotten, whose frames are lost.
     pub fn accept(&mut self, wire: &mut Wire, from: NodeId, boot: u32) -> bool {
@@ -164,6 +195,9 @@ impl Links {
     /// About how many bytes wait to be sent to `to`.
     pub fn unsent(&self, to: NodeId, now: Nanos) -> usize {
         let Some(link) = self.open.get(&to) else { return 0 };
+        if let Some(flow) = &link.flow {
+            return flow.unsent() as usize;
+        }
         // The time for which a frame waits for the CPU stands for no bytes.
         let from = now.max(link.handed_at);
         ((link.free_at.into_iter().fold(from, Nanos::max) - from) * 1000 / WIDE_AREA_NANOS_PER_KB)
@@ -180,7 +214,8 @@ impl Links {
     pub fn close(self, wire: &mut Wire) {
         let mut links: Vec<_> = self.open.into_iter().collect();
         links.sort_unstable_by_key(|(to, _)| *to);
-        for (to, link) in links {
+        for (to, mut link) in links {
+            link.flow.iter_mut().for_each(|flow| _ = flow.pump(wire));
             wire.reset(to, &link);
         }
     }
@@ -209,8 +244,9 @@ impl Link {
         }
         if self.boot == host.boot && host.life == Life::Running {
             let backlog = self.free_at[Lane::Bulk as usize].saturating_sub(wire.now);
+            let is_full = self.flow.as_ref().is_some_and(|flow| flow.unsent() > MOST_UNSENT);
             let lossy = host.loss + net.host(me).loss > 0;
-            let breaks = backlog > LONGEST_BACKLOG || lossy && wire.rng.one_in(200);
+            let breaks = is_full || backlog > LONGEST_BACKLOG || lossy && wire.rng.one_in(200);
             return if breaks { Err(Some(LinkEvent::Broken)) } else { Ok(()) };
         }
         match (self.boot, host.life) {
@@ -273,9 +309,20 @@ impl Link {
 
     fn transmit(&mut self, wire: &mut Wire, to: NodeId, lane: Lane, frame: Frame) {
         let (net, me, lane) = (wire.net, wire.me, lane as usize);
-        let size = wire_size(&frame);
+        let (size, is_new) = (wire_size(&frame), self.is_new);
         let (toll, latency) = (self.toll(wire, size), net.latency(me, to));
         wire.now += u64::from(toll) * MICROSECOND * wire.slowness / 100;
+        // The core chose the lane by a stand-in's own length.
+        let is_bulk = nominal_len(&frame.body) > frame.body.len().max(LARGEST_DATA_BODY);
+        let frame = Happening::Frame { from: me, boot: wire.boot, toll, parcel: frame.into() };
+        if self.flow.is_none() {
+            self.flow =
+                Flow::open(wire, (to, self.boot), u64::from(is_new) * HANDSHAKE_ROUND_TRIPS);
+        }
+        if let Some(flow) = &mut self.flow {
+            self.used_at = wire.now;
+            return flow.push(wire, if is_bulk { Lane::Bulk as usize } else { lane }, size, frame);
+        }
         let mut sent = wire.now.max(self.free_at[lane]) + self.slow_start(wire, 2 * latency, size);
         if net.host(me).site != net.host(to).site {
             sent += size * WIDE_AREA_NANOS_PER_KB / 1000;
@@ -290,12 +337,6 @@ impl Link {
         (self.free_at[lane], self.handed_at, self.used_at) = (sent, wire.now, sent);
         let at = (sent + latency + wire.post.jitter(latency, wire.rng)).max(self.arrives_at[lane]);
         self.arrives_at[lane] = at;
-        wire.post.send(
-            net,
-            at,
-            to,
-            self.boot,
-            Happening::Frame { from: me, boot: wire.boot, toll, parcel: frame.into() },
-        );
+        wire.post.send(net, at, to, self.boot, frame);
     }
 }

@@ -22,6 +22,7 @@ mod process;
 mod queue;
 mod site;
 mod views;
+mod wan;
 mod window;
 mod wings;
 
@@ -35,6 +36,7 @@ pub use post::{Happening, Post};
 pub use process::Machine;
 pub use site::{Local, Seen, Sighting, Site};
 pub use views::SharedViews;
+pub use wan::Wan;
 pub use wings::Wings;
 
 use crate::trace::Names;

@@ -51,8 +51,8 @@ impl Local {
     fn wire<'a>(&'a mut self, shared: &'a Shared, me: NodeId, boot: u32, host: usize) -> Wire<'a> {
         let Hardware { slowness, ref mut card_free_at, .. } = self.hardware[host];
         let (net, host, now) = (&shared.net, &shared.settings.host, self.now);
-        let (rng, post) = (&mut self.rng, &mut self.post);
-        Wire { me, boot, now, batch: now, slowness, card_free_at, host, net, rng, post }
+        let (rng, post, wan) = (&mut self.rng, &mut self.post, &mut self.wan);
+        Wire { me, boot, now, batch: now, slowness, card_free_at, host, net, rng, post, wan }
     }
 }
 
@@ -210,6 +210,15 @@ impl Node {
                 let end = process.links.retransmit(&mut wire, to);
                 process.inbox.extend(end.map(|event| link(to, event)));
             }
+            Happening::Receipt { to, .. } | Happening::Pump { to } => {
+                if let Happening::Receipt { receipt, .. } = happening {
+                    process.links.hear(now, to, receipt);
+                }
+                let mut wire = local.wire(shared, self.id, self.boot, self.hardware);
+                let end = process.links.pump(&mut wire, to);
+                process.inbox.extend(end.map(|event| link(to, event)));
+            }
+            Happening::Flight(_) | Happening::Inbound { .. } => {}
             Happening::Disk(_) if now < self.frozen_until => {
                 // It waits for the next window, where completions keep their order.
                 return local.deferred.push((self.id, self.boot, happening));

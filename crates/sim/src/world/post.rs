@@ -4,6 +4,7 @@ use super::clock::{MICROSECOND, Nanos};
 use super::conditions::{Conditions, NodeId};
 use super::parcel::Parcel;
 use super::queue::Queue;
+use super::wan::{Flight, Receipt};
 use selvedge_peer::Input;
 use selvedge_types::Rng;
 
@@ -20,6 +21,14 @@ pub enum Happening {
     Resent { from: NodeId },
     /// A stalled link tries again.
     Retransmit { to: NodeId },
+    /// Packets reach the lines of the node's site, whether or not its process lives.
+    Flight(Box<Flight>),
+    /// Something of `bytes` that no queue drops reaches those lines.
+    Inbound { from: NodeId, bytes: u64, content: Box<Happening> },
+    /// What became of a flight to `to`.
+    Receipt { to: NodeId, receipt: Receipt },
+    /// The flow to `to` may have something to send.
+    Pump { to: NodeId },
     /// The disk operation with this id completes.
     Disk(u64),
     /// The process's deadline may have come.

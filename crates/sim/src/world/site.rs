@@ -10,6 +10,7 @@ use super::node::Node;
 use super::parcel::Parcel;
 use super::post::{Happening, Packet, Post, Slip};
 use super::process::Machine;
+use super::wan::Wan;
 use super::window::Window;
 use super::{Shared, prefetch};
 use crate::check::{Promise, Receipt};
@@ -59,6 +60,8 @@ pub struct Local {
     pub rng: Rng,
     pub post: Post,
     pub hardware: Vec<Hardware>,
+    /// Its lines, if the scenario has a network.
+    pub wan: Option<Wan>,
     /// What its nodes have asked of their cores and disks, until the world takes that.
     pub effort: Effort,
     pub recorder: Recorder,
@@ -81,6 +84,7 @@ impl Local {
             rng,
             post,
             hardware: Vec::new(),
+            wan: None,
             effort: Effort::default(),
             recorder,
             sightings: Vec::new(),
@@ -241,6 +245,12 @@ impl Site {
     }
 
     fn deliver(&mut self, shared: &Shared, packet: Packet) {
+        let Local { now, ref mut wan, ref mut post, .. } = self.local;
+        let packet = match wan {
+            Some(wan) => wan.take((&shared.net, post), now, packet),
+            None => Some(packet),
+        };
+        let Some(packet) = packet else { return };
         let for_users = matches!(packet.happening, Happening::Load);
         let node = &mut self.nodes[shared.net.host(packet.to).place as usize];
         if let Happening::Turn = packet.happening {

@@ -1,0 +1,276 @@
+//! The sending half of a link that crosses a line: what waits, what is in flight and what is lost.
+
+use super::cubic::Cubic;
+use super::flight::{Content, Flight, PAYLOAD_BYTES, Packets, Receipt};
+use super::transport::Transport;
+use crate::world::clock::{MILLISECOND, NEVER, Nanos, SECOND};
+use crate::world::conditions::NodeId;
+use crate::world::links::{FIRST_REDIAL, FIRST_RETRANSMISSION, STALL_TIMEOUT, Wire};
+use crate::world::post::Happening;
+use selvedge_types::Time;
+use std::collections::VecDeque;
+
+/// What the live adapter lets wait in a socket, where no lane can pass it.
+const SOCKET_BYTES: u64 = 256 << 10;
+/// What a round trip of a handshake carries.
+const HANDSHAKE_BYTES: u64 = 700;
+const EVERY_STREAM: u8 = u8::MAX;
+
+/// A frame, or the start of one.
+struct Part {
+    bytes: u64,
+    /// The frame, if this is its end.
+    frame: Option<Happening>,
+}
+
+/// Lost bytes of a piece.
+#[derive(Clone, Copy)]
+struct Hole {
+    piece: u32,
+    bytes: u64,
+    sent_at: Nanos,
+    /// When the sender notices, unless something that it sent later is acknowledged first.
+    due: Nanos,
+    is_revealed: bool,
+}
+
+pub struct Flow {
+    id: u64,
+    /// The other end, and which start of it.
+    to: (NodeId, u32),
+    transport: Box<dyn Transport>,
+    /// The round trips left before frames may go.
+    handshakes: u64,
+    lanes: [VecDeque<Part>; 3],
+    socket: VecDeque<Part>,
+    /// The bytes in the lanes and the socket.
+    unsent: u64,
+    in_flight: u64,
+    /// Holes that the sender has yet to notice, and those that it is to send again.
+    unnoticed: Vec<Hole>,
+    noticed: VecDeque<Hole>,
+    pieces: u32,
+    /// Smoothed.
+    round_trip: Nanos,
+    /// Timeouts since anything was acknowledged.
+    timeouts: u32,
+    /// When something was last acknowledged, or the flow last began to wait for that.
+    progress_at: Nanos,
+    /// When it last had more to send than its window allowed.
+    limited_at: Nanos,
+    /// When its last flight reaches the other site.
+    arrives_at: Nanos,
+    /// The earliest `Pump` on its way.
+    pump_at: Nanos,
+}
+
+/// Takes up to `most` bytes from the front of `parts`.
+fn take(parts: &mut VecDeque<Part>, most: u64) -> Option<Part> {
+    let first = parts.front_mut().filter(|_| most > 0)?;
+    if first.bytes <= most {
+        return parts.pop_front();
+    }
+    first.bytes -= most;
+    Some(Part { bytes: most, frame: None })
+}
+
+impl Flow {
+    /// A flow to this start of `to`, if a line lies on the way.
+    pub fn open(wire: &mut Wire, to: (NodeId, u32), handshakes: u64) -> Option<Box<Flow>> {
+        let wan = wire.wan.as_mut().filter(|wan| wan.carries(wire.net, wire.me, to.0))?;
+        wan.flows += 1;
+        Some(Box::new(Flow {
+            id: u64::from(wire.post.site) << 48 | wan.flows,
+            to,
+            transport: Box::new(Cubic::default()),
+            handshakes,
+            lanes: Default::default(),
+            socket: VecDeque::new(),
+            unsent: 0,
+            in_flight: 0,
+            unnoticed: Vec::new(),
+            noticed: VecDeque::new(),
+            pieces: 0,
+            round_trip: 2 * wire.net.latency(wire.me, to.0),
+            timeouts: 0,
+            progress_at: wire.now,
+            limited_at: 0,
+            arrives_at: 0,
+            pump_at: NEVER,
+        }))
+    }
+
+    /// The bytes that the socket has had no room for.
+    pub fn unsent(&self) -> u64 {
+        self.unsent.saturating_sub(SOCKET_BYTES)
+    }
+
+    pub fn arrives_at(&self) -> Nanos {
+        self.arrives_at
+    }
+
+    /// Queues a frame of `bytes`. Those of one batch leave together.
+    pub fn push(&mut self, wire: &mut Wire, lane: usize, bytes: u64, frame: Happening) {
+        if self.unsent + self.in_flight == 0 && self.noticed.is_empty() {
+            let idle = wire.now.saturating_sub(self.progress_at);
+            self.transport.resume(idle, FIRST_RETRANSMISSION + self.round_trip);
+            self.progress_at += idle;
+        }
+        self.lanes[lane].push_back(Part { bytes, frame: Some(frame) });
+        self.unsent += bytes;
+        self.pump_by(wire, wire.now);
+    }
+
+    fn pump_by(&mut self, wire: &mut Wire, at: Nanos) {
+        if at < self.pump_at {
+            self.pump_at = at;
+            wire.post.send(wire.net, at, wire.me, wire.boot, Happening::Pump { to: self.to.0 });
+        }
+    }
+
+    /// Takes in what became of a flight. [`Flow::pump`] is to follow.
+    pub fn hear(&mut self, now: Nanos, receipt: Receipt) {
+        let Receipt { flow, piece, sent_at, arrived, lost, is_tail_lost } = receipt;
+        if flow != self.id {
+            return;
+        }
+        // A real sender allows a quarter of a round trip for packets that are only late.
+        let revealed_at = now + self.round_trip / 4;
+        if arrived > 0 {
+            (self.progress_at, self.timeouts) = (self.progress_at.max(now), 0);
+            self.in_flight -= u64::from(arrived);
+            self.round_trip = (7 * self.round_trip + now - sent_at) / 8;
+            let is_limited = self.limited_at >= sent_at;
+            self.transport.acknowledged(now, arrived.into(), now - sent_at, is_limited);
+            self.handshakes = self.handshakes.saturating_sub(1);
+            for hole in &mut self.unnoticed {
+                (hole.due, hole.is_revealed) = (hole.due.min(revealed_at), true);
+            }
+        }
+        if lost > 0 {
+            let is_revealed = arrived > 0 && !is_tail_lost;
+            let due = if is_revealed { revealed_at } else { sent_at + self.patience() };
+            self.unnoticed.push(Hole { piece, bytes: lost.into(), sent_at, due, is_revealed });
+        }
+    }
+
+    /// How long the sender waits for an answer before it sends again.
+    fn patience(&self) -> Nanos {
+        let first = match self.timeouts {
+            _ if self.handshakes > 1 => FIRST_REDIAL,
+            // A tail loss probe. A lone packet's acknowledgement may have been delayed.
+            0 if self.in_flight > PAYLOAD_BYTES => 2 * self.round_trip + 2 * MILLISECOND,
+            _ => FIRST_RETRANSMISSION + self.round_trip,
+        };
+        (first << self.timeouts.saturating_sub(1)).min(60 * SECOND)
+    }
+
+    /// Sends what is due and allowed. Returns whether the link still stands.
+    pub fn pump(&mut self, wire: &mut Wire) -> bool {
+        let now = wire.now;
+        if self.pump_at <= now {
+            self.pump_at = NEVER;
+        }
+        if !self.unnoticed.is_empty() && now >= self.progress_at + STALL_TIMEOUT {
+            return false;
+        }
+        let mut has_timed_out = false;
+        for hole in self.unnoticed.extract_if(.., |hole| hole.due <= now) {
+            has_timed_out |= !hole.is_revealed;
+            self.in_flight -= hole.bytes;
+            self.transport.lost(now, hole.sent_at);
+            self.noticed.push_back(hole);
+        }
+        self.timeouts += u32::from(has_timed_out);
+        if has_timed_out && self.timeouts > 1 {
+            self.transport.timed_out(now);
+        }
+        while self.send_next(wire) {}
+        if let Some(due) = self.unnoticed.iter().map(|hole| hole.due).min() {
+            self.pump_by(wire, due.min(self.progress_at + STALL_TIMEOUT));
+        }
+        true
+    }
+
+    /// Sends one flight, if there is one that the window allows.
+    fn send_next(&mut self, wire: &mut Wire) -> bool {
+        let Some(wan) = wire.wan else { return false };
+        let largest = wan.flight_packets(wire.net, wire.me, self.to.0) * PAYLOAD_BYTES;
+        let room = self.transport.window().saturating_sub(self.in_flight);
+        let most = largest.min(room / PAYLOAD_BYTES * PAYLOAD_BYTES);
+        if most == 0 {
+            if self.unsent > 0 || !self.noticed.is_empty() {
+                self.limited_at = wire.now;
+            }
+            return false;
+        }
+        if let Some(hole) = self.noticed.front_mut() {
+            let (piece, bytes) = (hole.piece, hole.bytes.min(most));
+            hole.bytes -= bytes;
+            self.noticed.pop_front_if(|hole| hole.bytes == 0);
+            self.launch(wire, piece, bytes, None);
+            return true;
+        }
+        let (bytes, content) = match self.handshakes {
+            0 => self.next_piece(most),
+            _ => (if self.in_flight == 0 { HANDSHAKE_BYTES } else { 0 }, Content::default()),
+        };
+        if bytes > 0 {
+            self.pieces += 1;
+            self.launch(wire, self.pieces, bytes, Some(content));
+        }
+        bytes > 0
+    }
+
+    /// Takes up to `most` unsent bytes, and fills the socket again from the most urgent lane.
+    fn next_piece(&mut self, most: u64) -> (u64, Content) {
+        let mut room = (most + SOCKET_BYTES)
+            .saturating_sub(self.socket.iter().map(|part| part.bytes).sum::<u64>());
+        while let Some(part) = self.lanes.iter_mut().find_map(|lane| take(lane, room)) {
+            room -= part.bytes;
+            self.socket.push_back(part);
+        }
+        let (mut bytes, mut content) = (0, Content { streams: EVERY_STREAM, frames: Vec::new() });
+        while let Some(part) = take(&mut self.socket, most - bytes) {
+            bytes += part.bytes;
+            content.frames.extend(part.frame);
+        }
+        self.unsent -= bytes;
+        (bytes, content)
+    }
+
+    /// Puts a flight through the sender's lines and the internet's loss.
+    fn launch(&mut self, wire: &mut Wire, piece: u32, bytes: u64, content: Option<Content>) {
+        let (net, me, (to, boot)) = (wire.net, wire.me, self.to);
+        let (Some(wan), Some(internet)) = (&mut *wire.wan, &net.internet) else { return };
+        let mut packets = Packets::of(bytes);
+        let lines = wan.outwards(net, me, to).into_iter().flatten();
+        let left_at = lines.fold(wire.now, |at, line| packets.cross(line, at));
+        wan.overflows += packets.sent - packets.left;
+        if net.is_far(me, to) {
+            wire.post.wan_bytes += packets.bytes();
+            let (here, there) = (net.host(me).site as usize, net.host(to).site as usize);
+            // A handshake also fails if its answer is lost.
+            let ways = 1 + u32::from(self.handshakes > 0);
+            for behind in (0..packets.left).rev() {
+                if (0..ways).any(|_| internet.loss.happens(wire.rng)) {
+                    packets.left -= 1;
+                    packets.is_tail_lost |= behind == 0;
+                }
+            }
+            if internet.is_in_burst(here, there, Time(left_at)) {
+                packets.truncate(0);
+            }
+        }
+        if net.host(to).boot != boot || !net.passes(me, to, wire.rng) {
+            packets.truncate(0);
+        }
+        self.in_flight += bytes;
+        let jitter = wire.post.jitter(net.latency(me, to), wire.rng);
+        self.arrives_at = self.arrives_at.max(left_at + net.delay(me, to, left_at) + jitter);
+        let (flow, sent_at) = (self.id, wire.now);
+        let flight =
+            Flight { from: me, boot: wire.boot, flow, sent_at, piece, bytes, packets, content };
+        wire.post.send(net, self.arrives_at, to, boot, Happening::Flight(Box::new(flight)));
+    }
+}
