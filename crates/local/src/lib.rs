@@ -6,6 +6,7 @@
 
 mod bench;
 mod fabric;
+mod internet;
 mod load;
 mod merge;
 mod run;

@@ -1,10 +1,11 @@
 //! The processes of a fabric's peers, and what their records say.
 
 use super::{Folder, Guard};
+use crate::internet::Emulator;
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 use selvedge_live::{Happened, Record, read_records};
-use selvedge_scenario::{peer_name, role_index};
+use selvedge_scenario::{Place, peer_name, role_index};
 use selvedge_types::{Duration, Generation, ViewVersion};
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
@@ -37,6 +38,8 @@ struct Peer {
 /// Starts, signals and watches peers. They are killed when it is dropped.
 pub struct Fleet {
     pub folder: Folder,
+    /// The emulated network on which the peers run, if they are not on loopback.
+    pub network: Option<Emulator>,
     fault_switch: Option<PathBuf>,
     peers: Vec<Peer>,
     /// For each declared role, its newest generation and whether that still acts.
@@ -51,14 +54,19 @@ impl Fleet {
             roles: vec![(Generation(0), false); folder.fabric.roles as usize],
             peers: (0..peers).map(|_| Peer::default()).collect(),
             guard: Guard::of_group()?,
+            network: None,
             fault_switch,
             folder,
         })
     }
 
-    /// The process group that ends with the fleet.
-    pub fn group(&self) -> i32 {
-        self.guard.group()
+    /// Starts a process that ends with the fleet, on the host of `place` if there are hosts.
+    pub fn spawn(&self, command: &mut Command, place: Place) -> Result<Child> {
+        command.process_group(self.guard.group());
+        Ok(match &self.network {
+            Some(network) => network.namespace(place).within(|| command.spawn())?,
+            None => command.spawn(),
+        }?)
     }
 
     /// Starts every founder. Each is held until all exist, since peers that seek a majority in
@@ -86,7 +94,7 @@ impl Fleet {
         }
         command.envs(selvedge_live::PEER_ENVIRONMENT);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        let child = command.process_group(self.group()).spawn();
+        let child = self.spawn(&mut command, Place::Peer(peer));
         let child = child.with_context(|| format!("can't start {}", peer_name(peer)))?;
         let process =
             Process { child, held: Some(Vec::new()), is_ready: false, view: ViewVersion(0) };

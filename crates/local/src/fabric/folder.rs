@@ -148,7 +148,10 @@ fn found(content: &Path, scenario: &Scenario, kinds: &[SmolStr]) -> Result<Ports
     let parent = content.parent().context("it has no parent")?;
     let draft = tempfile::Builder::new().prefix("founding-").tempdir_in(parent)?;
     let (authority, peers) = (Authority::generate()?, scenario.most_peers());
-    let ports = Ports::choose(peers, &mut Rng::new(authority.fabric().0))?;
+    let ports = match scenario.network {
+        Some(_) => Ports::Hosts(crate::internet::peer_addresses(scenario)),
+        None => Ports::choose(peers, &mut Rng::new(authority.fabric().0))?,
+    };
     let view = View::found(scenario.founding(authority.fabric(), kinds, |peer| ports.links(peer)))?;
 
     let make = |peer: usize| -> Result<()> {

@@ -1,4 +1,4 @@
-//! Loopback ports that stay a fabric's own while its peers come and go.
+//! Ports that stay a fabric's own while its peers come and go.
 
 use anyhow::{Context, Result, ensure};
 use selvedge_types::Rng;
@@ -12,9 +12,17 @@ const BLOCK: u16 = 32;
 /// Each peer has a port for links and one for HTTP.
 const PEERS_PER_BLOCK: usize = BLOCK as usize / 2;
 
-/// Blocks of ports. A UDP socket on the first port of each keeps other fabrics from choosing it,
-/// and the kernel releases that however this process ends.
-pub struct Ports(Vec<(u16, UdpSocket)>);
+/// The port for links of a peer that has a host to itself.
+const USUAL: u16 = 7400;
+
+/// Where each peer listens.
+pub enum Ports {
+    /// Blocks of ports. A UDP socket on the first port of each keeps other fabrics from choosing
+    /// it, and the kernel releases that however this process ends.
+    Loopback(Vec<(u16, UdpSocket)>),
+    /// Each peer's address on an emulated network.
+    Hosts(Vec<Ipv4Addr>),
+}
 
 fn loopback(port: u16) -> SocketAddr {
     (Ipv4Addr::LOCALHOST, port).into()
@@ -41,22 +49,30 @@ impl Ports {
         let blocks: Vec<_> = free.take(wanted).collect();
         let room = blocks.len() * PEERS_PER_BLOCK;
         ensure!(room >= peers, "this machine has free ports for {room} peers, not {peers}");
-        Ok(Ports(blocks))
+        Ok(Ports::Loopback(blocks))
     }
 
     /// Claims the blocks that [`Ports::blocks`] gave before.
     pub fn reclaim(blocks: &[u16], peers: usize) -> Result<Ports> {
         ensure!(blocks.len() * PEERS_PER_BLOCK >= peers, "there are too few for {peers} peers");
-        Ok(Ports(blocks.iter().map(|&first| claim(first)).collect::<Result<_>>()?))
+        Ok(Ports::Loopback(blocks.iter().map(|&first| claim(first)).collect::<Result<_>>()?))
     }
 
     /// The first port of each block.
     pub fn blocks(&self) -> Vec<u16> {
-        self.0.iter().map(|(first, _)| *first).collect()
+        match self {
+            Ports::Loopback(blocks) => blocks.iter().map(|(first, _)| *first).collect(),
+            Ports::Hosts(_) => Vec::new(),
+        }
     }
 
     pub fn links(&self, peer: usize) -> SocketAddr {
-        loopback(self.0[peer / PEERS_PER_BLOCK].0 + (peer % PEERS_PER_BLOCK * 2) as u16)
+        match self {
+            Ports::Loopback(blocks) => {
+                loopback(blocks[peer / PEERS_PER_BLOCK].0 + (peer % PEERS_PER_BLOCK * 2) as u16)
+            }
+            Ports::Hosts(hosts) => (hosts[peer], USUAL).into(),
+        }
     }
 
     pub fn http(&self, peer: usize) -> SocketAddr {

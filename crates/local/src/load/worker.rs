@@ -47,11 +47,12 @@ pub fn work() -> Result<()> {
     let Cue::Preload(setup) = next()? else { bail!("the first cue must be to preload") };
     let scenario = Scenario::parse(&setup.scenario)?;
     let links = scenario.fabric.sites * scenario.most_peers();
+    let asked = scenario.network.as_ref().and_then(|network| network.keep_links);
     let target = Target {
         workload: Workload::new(&scenario, setup.seed, Bodies::Real, 0),
         credentials: ClientCredentials::load(&setup.credentials)?,
         seeds: setup.seeds,
-        keep_links: (links > MANY_LINKS).then(|| TIME_PER_LINK * links as u32),
+        keep_links: asked.or((links > MANY_LINKS).then(|| TIME_PER_LINK * links as u32)),
     };
     let faults = || Faults::load(&setup.faults).map(Arc::new);
     let runtime = runtime(setup.sites.len())?;

@@ -6,12 +6,14 @@ mod stage;
 mod workers;
 
 use crate::fabric::{Folder, Guard};
+use crate::internet::{Emulator, isolate};
 use crate::load::{Cue, Setup, Share};
 use crate::{Interrupt, now};
 use anyhow::{Context, Result, ensure};
 use selvedge_client::{Client, Options};
 use selvedge_scenario::{
-    Bodies, Director, Evidence, Promise, Report, SETTLE, Scenario, Violation, Workload,
+    Action, Bodies, Director, Evidence, Internet, Promise, Report, SETTLE, Scenario, Violation,
+    Workload,
 };
 use selvedge_types::net::Access;
 use selvedge_types::operation::Operation;
@@ -49,11 +51,17 @@ pub struct RunOptions {
 }
 
 /// Founds a fabric, puts it through the scenario, checks it and removes it.
+///
+/// A scenario with a `[network]` takes this process off the machine's network for good. Unless
+/// it is root's, the process must then have one thread.
 pub fn run(options: &RunOptions) -> Result<Report> {
     let (began, scenario, interrupt) = (now(), &options.scenario, Interrupt::catch()?);
     let is_live = scenario.faults.iter().all(|fault| fault.on_mark.is_none());
     ensure!(is_live, "a fault with `on_mark` works only in `selvedge sim`");
-    let sites_per_worker = Workers::capacity(scenario.most_peers())?;
+    let sites_per_worker = Workers::capacity(scenario)?;
+    if scenario.network.is_some() {
+        isolate()?;
+    }
     let (path, remover) = match &options.keep {
         Some(path) => {
             std::fs::create_dir(path)
@@ -70,13 +78,16 @@ pub fn run(options: &RunOptions) -> Result<Report> {
     eprintln!("founding {} peers", scenario.fabric.peers);
     let folder = Folder::open(&path, &options.kinds, |_| Ok(scenario.clone()))?;
     let workload = Workload::new(scenario, options.seed, Bodies::Real, 0);
+    // This comes before the runtime, whose threads must be on the runner's host.
+    let internet = Internet::of(scenario, options.seed);
+    let network = internet.map(|internet| Emulator::start(&workload, internet)).transpose()?;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let _entered = runtime.enter();
     // As far as seeds go, the clients are one more peer.
     let seeds = folder.seeds(scenario.fabric.peers);
     let observer = Options::new(folder.authority.client(Access::Admin), seeds.clone());
-    let stage = Stage::start(folder, &workload)?;
+    let stage = Stage::start(folder, network, &workload)?;
     let setup = Setup {
         scenario: scenario.to_toml(),
         seed: options.seed,
@@ -90,7 +101,7 @@ pub fn run(options: &RunOptions) -> Result<Report> {
     let report = match run.await_founding()? {
         Ok(()) => {
             eprintln!("serving after {:.1?}; preloading", now() - began);
-            let workers = Workers::start(setup, sites_per_worker, run.stage.fleet.group())?;
+            let workers = Workers::start(setup, sites_per_worker, &run.stage.fleet)?;
             run.perform(workers)?
         }
         Err(detail) => {
@@ -145,13 +156,14 @@ impl Run {
         self.evidence.start = start;
         workers.cue_all(&Cue::Load { start })?;
         let mut director = Director::new(&self.workload, start);
-        // The peers' CPU time, at the start of the load and at its end.
-        let mut cpu = Vec::new();
+        // The peers' CPU time and the relay's counts, at the start of the load and at its end.
+        let (mut cpu, mut relayed) = (Vec::new(), Vec::new());
         while !workers.have_finished(2)? || cpu.len() < 2 || director.deadline() != Time::NEVER {
             let sample_at = [start, start + duration, Time::NEVER][cpu.len()];
             self.tick(director.deadline().min(sample_at))?;
             if now() >= sample_at {
                 let fleet = &self.stage.fleet;
+                relayed.extend(fleet.network.as_ref().map(Emulator::counts));
                 cpu.push(capacity::cpu_seconds(
                     fleet.running().filter_map(|peer| fleet.pid(peer)),
                 )?);
@@ -172,7 +184,10 @@ impl Run {
         let path = |run: &Run, worker| run.stage.fleet.folder.file(&format!("load-{worker}"));
         for worker in 0..workers.count() {
             let own = sites.iter().cycle().skip(worker * workers.sites_each);
-            let sites = own.take(workers.sites_each).copied().collect();
+            let sites: Vec<_> = own.take(workers.sites_each).copied().collect();
+            if let (Some(network), Some(&site)) = (&self.stage.fleet.network, sites.first()) {
+                network.move_clients(worker, site);
+            }
             workers.cue(worker, &Cue::ReadBack { sites, share: path(self, worker) })?;
         }
         while !workers.have_finished(3)? {
@@ -188,20 +203,30 @@ impl Run {
         self.stage.hear_all()?;
         self.evidence.timeline = director.into_timeline();
         self.evidence.end = now();
-        Ok(Report { wan_bytes, peer_cpu_s: Some(cpu[1] - cpu[0]), ..self.report() })
+        let mut report = Report { wan_bytes, peer_cpu_s: Some(cpu[1] - cpu[0]), ..self.report() };
+        if let [before, after] = relayed[..] {
+            report.wan_bytes = after.bytes - before.bytes;
+            report.overflowed_packets = Some(after.overflows - before.overflows);
+        }
+        Ok(report)
     }
 
     /// Carries out the actions that are due.
     fn direct(&mut self, director: &mut Director, workers: &mut Workers) -> Result<()> {
         let (at, view) = (now(), self.view.clone().context("the runner has no view")?);
+        let mut has_cut = false;
         while let Some(action) = director.poll(at, &*view) {
+            has_cut |= matches!(action, Action::Cut(_));
             match action.order() {
                 Some(order) => self.observer.submit_with(Operation::Order(order), drop),
                 None => self.stage.act(action)?,
             }
         }
-        if self.stage.publish()? {
+        let is_published = self.stage.publish()?;
+        if is_published {
             workers.cue_all(&Cue::Faults)?;
+        }
+        if is_published || has_cut {
             self.evidence.fault_lag = self.evidence.fault_lag.max(now() - at + SIGNAL_LAG);
         }
         Ok(())

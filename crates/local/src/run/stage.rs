@@ -3,6 +3,7 @@
 use super::capacity::peak_rss_mb;
 use super::disks::{self, OldDisk};
 use crate::fabric::{Fleet, Folder, News};
+use crate::internet::Emulator;
 use crate::merge::Chronicle;
 use crate::now;
 use anyhow::Result;
@@ -52,10 +53,11 @@ pub struct Stage {
 }
 
 impl Stage {
-    /// Starts the founders.
-    pub fn start(folder: Folder, workload: &Workload) -> Result<Stage> {
+    /// Starts the founders. Delay, cuts and loss are the `network`'s to make, or else the peers' own.
+    pub fn start(folder: Folder, network: Option<Emulator>, workload: &Workload) -> Result<Stage> {
         let (topology, peers) = (workload.topology(), workload.scenario().most_peers());
-        let (sites, switch) = (0..topology.sites(), folder.file("faults"));
+        let sites = 0..if network.is_some() { 0 } else { topology.sites() };
+        let switch = folder.file("faults");
         let row = |a| sites.clone().map(|b| topology.round_trip(a, b).as_micros() as u32).collect();
         let faults = Faults {
             sites: sites.clone().map(site_name).collect(),
@@ -64,6 +66,7 @@ impl Stage {
         };
         faults.save(&switch)?;
         let mut fleet = Fleet::new(folder, peers, Some(switch.clone()))?;
+        fleet.network = network;
         fleet.start_founders()?;
         Ok(Stage {
             fleet,
@@ -84,7 +87,10 @@ impl Stage {
 
     /// Changes to the fault switch take effect at [`Stage::publish`].
     pub fn act(&mut self, action: Action) -> Result<()> {
+        let is_relayed =
+            self.fleet.network.as_ref().inspect(|network| network.act(&action)).is_some();
         match action {
+            Action::Cut(_) if is_relayed => {}
             Action::Kill(peer) => self.end(peer, Signal::KILL),
             Action::Stop(peer) => self.end(peer, Signal::TERM),
             Action::Leave(peer) => self.end(peer, Signal::USR2),
@@ -136,8 +142,9 @@ impl Stage {
                     "small_disk, dead_disk and failing_reads run only in the simulator"
                 );
                 let faults = self.faults_of(peer);
-                let is_seen_by_all = faults.loss_ppm != impairment.loss_ppm;
-                faults.loss_ppm = impairment.loss_ppm;
+                let loss_ppm = if is_relayed { 0 } else { impairment.loss_ppm };
+                let is_seen_by_all = faults.loss_ppm != loss_ppm;
+                faults.loss_ppm = loss_ppm;
                 faults.disk_delay = impairment.disk_delay;
                 faults.disk_full = impairment.disk_full;
                 faults.failing_sync_ppm = impairment.failing_sync_ppm;
@@ -254,6 +261,7 @@ impl Stage {
         for peer in peers.filter(|&peer| self.machines[peer].off_by.take().is_some()) {
             let address = self.fleet.folder.ports.links(peer);
             self.faults.peers.entry(address).or_default().powered_off = false;
+            self.fleet.network.iter().for_each(|network| network.restore_power(peer));
             is_changed = true;
         }
         if is_changed { self.faults.save(&self.switch) } else { Ok(()) }

@@ -1,9 +1,10 @@
 //! The processes that carry a live run's load.
 
+use crate::fabric::Fleet;
 use crate::load::{Cue, Setup, open_files};
 use anyhow::{Context, Result, bail, ensure};
+use selvedge_scenario::{Place, Scenario};
 use std::io::{BufRead, BufReader, Write};
-use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 
@@ -21,19 +22,19 @@ pub struct Workers {
 }
 
 impl Workers {
-    /// How many sites one worker can take.
-    pub fn capacity(peers: usize) -> Result<usize> {
-        let limit = open_files();
+    /// How many sites one worker can take. On an emulated network, each site's has its own host.
+    pub fn capacity(scenario: &Scenario) -> Result<usize> {
+        let (peers, limit) = (scenario.most_peers(), open_files());
         let sites = limit.saturating_sub(SPARE_FILES) / (peers as u64 + 1);
         ensure!(
             sites > 0,
             "a client of {peers} peers needs more than the {limit} open files allowed"
         );
-        Ok(sites as usize)
+        Ok(if scenario.network.is_some() { 1 } else { sites as usize })
     }
 
-    /// Starts workers in the process group `group`, and has them preload.
-    pub fn start(setup: Setup, capacity: usize, group: i32) -> Result<Workers> {
+    /// Starts workers that end with `fleet`, and has them preload.
+    pub fn start(setup: Setup, capacity: usize, fleet: &Fleet) -> Result<Workers> {
         let count = setup.sites.len().div_ceil(capacity);
         let (sender, lines) = mpsc::channel();
         let sites_each = setup.sites.len().div_ceil(count);
@@ -41,7 +42,9 @@ impl Workers {
         for worker in 0..count {
             let mut command = Command::new(std::env::current_exe()?);
             command.arg("load-worker").stdin(Stdio::piped()).stdout(Stdio::piped());
-            let mut child = command.process_group(group).spawn().context("can't start a worker")?;
+            let mut child = fleet
+                .spawn(&mut command, Place::Clients(worker))
+                .context("can't start a worker")?;
             let (output, sender) = (child.stdout.take().context("no pipe")?, sender.clone());
             std::thread::spawn(move || {
                 let stages = BufReader::new(output).lines().map_while(Result::ok).take(3);

@@ -7,7 +7,8 @@ use std::{path::PathBuf, process::ExitCode};
 
 /// Put live peers on this machine through a scenario, and check every answer
 ///
-/// The peers' data goes in the temporary folder, which TMPDIR can change.
+/// The peers' data goes in the temporary folder, which TMPDIR can change. A scenario with a
+/// `network` table needs iproute2, and either unprivileged user namespaces or root.
 #[derive(clap::Args)]
 pub struct Args {
     /// The scenario file
