@@ -3,7 +3,7 @@
 use super::chain::node_of;
 use super::{Checked, Promise};
 use crate::trace::seconds;
-use crate::world::{Life, Nanos, NodeId, SECOND, World};
+use crate::world::{Nanos, NodeId, SECOND, World};
 use selvedge_peer::{Cause, Condition, Pos, Trouble, Verdict};
 use selvedge_types::{Bytes, Hash, RoleId, SlotId};
 use selvedge_view::View;
@@ -116,7 +116,7 @@ impl Health {
         }
         let peers = world.shared.net.peers as usize;
         let askers = turn(self.glances / 2, peers, VERDICTS).map(|node| node as NodeId);
-        for asker in askers.filter(|&node| world.shared.net.host(node).life == Life::Running) {
+        for asker in askers.filter(|&node| can_answer(world, node)) {
             let Some(verdict) = verdict(world, asker) else { continue };
             for &(&node, (lack, since)) in &overdue {
                 let (name, asker_name) =
@@ -167,6 +167,11 @@ fn committed(world: &World, view: &View, role: RoleId) -> Option<Lack> {
     Some(Lack::Log(role, Pos { generation: status.acting?, index: status.committed? }))
 }
 
+/// Nobody can ask a process that is paused, and its clock may have stopped.
+fn can_answer(world: &World, node: NodeId) -> bool {
+    world.node(node).process.as_ref().is_some_and(|process| !process.paused)
+}
+
 fn verdict(world: &World, node: NodeId) -> Option<Verdict> {
     let node = world.node(node);
     Some(node.peer()?.health(node.clock.read(world.now)))
@@ -188,11 +193,21 @@ fn accounts_for(verdict: &Verdict, name: &str, fellows: &[&str]) -> bool {
 
 /// Names a peer that does not call the fabric healthy, though it has been mended.
 pub fn false_alarm(world: &World, view: &View) -> Option<String> {
+    let is_beyond_repair = |trouble: &Trouble| {
+        let Some(peer) = view.find(&trouble.peer) else { return false };
+        let disk = &world.node(node_of(view, peer)).disk;
+        match trouble.cause {
+            Cause::DiskFull => disk.full || disk.size.is_some(),
+            Cause::DiskFailing => disk.dead,
+            // The only copy of a write that was never acknowledged may have rotted.
+            Cause::MissingBodies => disk.rotten,
+            _ => false,
+        }
+    };
     view.members().take(VERDICTS).find_map(|(peer, member)| {
         let verdict = verdict(world, node_of(view, peer))?;
         let Verdict { condition, text, troubles, .. } = verdict;
-        let is_disk = |it: &Trouble| matches!(it.cause, Cause::DiskFull | Cause::DiskFailing);
-        (condition != Condition::Healthy && !troubles.iter().any(is_disk))
+        (condition != Condition::Healthy && !troubles.iter().any(is_beyond_repair))
             .then(|| format!("{} says {text}: {troubles:?}", member.name))
     })
 }

@@ -3,7 +3,7 @@
 //! Most fabrics are small and have few slots, so that faults often meet on one slot and a seed
 //! stays cheap. Each choice is often at an extreme, since a middling mix starves and fills nothing.
 
-use super::{hoard, mischief};
+use super::{hoard, mischief, shortfall};
 use crate::{HostSettings, Settings};
 use selvedge_scenario::{Fabric, Load, Mix, Scenario, Size, Span};
 use selvedge_types::{Duration, Rng};
@@ -25,6 +25,10 @@ pub fn draw(seed: u64) -> Scenario {
     let hoard_rng = &mut Rng::new(seed.rotate_left(32) ^ 0x686f_6172);
     if hoard_rng.one_in(25) {
         return hoard::on_thin_lines(hoard_rng, seed);
+    }
+    let shortfall_rng = &mut Rng::new(seed.rotate_left(16) ^ 0x7368_6f72);
+    if shortfall_rng.one_in(40) {
+        return shortfall::draw(shortfall_rng, seed);
     }
     let fabric = fabric(rng);
     let mut settings = settings(rng, seed);

@@ -6,6 +6,7 @@ mod heirloom;
 mod hoard;
 mod mischief;
 mod set_pieces;
+mod shortfall;
 mod shrink;
 
 pub(crate) use courier::{Courier, Couriers};

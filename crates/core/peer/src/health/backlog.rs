@@ -66,7 +66,7 @@ impl Backlog {
         let roles = pulls.behind(shelf).filter(|(_, lag)| cx.now - lag.since >= LAG);
         let slots = roles.map(|(role, _)| shelf.slot_of(role)).filter(|slot| {
             let is_held = shelf.slots.get(*slot).is_some_and(|held| is_holder(shelf, held));
-            is_held && !self.behind.contains_key(slot) && !cx.bug("health-trusts-third-log")
+            is_held && !self.behind.contains_key(slot)
         });
         slots.collect::<BTreeSet<_>>().len()
     }

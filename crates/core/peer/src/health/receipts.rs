@@ -148,10 +148,8 @@ impl Receipts {
             cx.mark("health-asks-for-receipt");
             shelf.send(cx, peer, Lane::Data, &HealthMessage::Check(writes));
         }
-        if cx.bug("health-trusts-third-chunk") {
-            late.slots.retain(|&(_, cause), _| cause != Cause::Undelivered);
-        } else if cx.bug("health-trusts-third-log") {
-            late.slots.retain(|&(_, cause), _| cause != Cause::RoleBehind);
+        if cx.bug("health-trusts-third-copy") {
+            late.slots.clear();
         }
         let slots = late.slots.into_iter();
         slots.map(|((peer, cause), slots)| Finding { peer, cause, slots: slots.len() as u32 })

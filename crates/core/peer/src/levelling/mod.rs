@@ -173,10 +173,12 @@ impl Levelling {
                 for (slot, same) in report::answer(cx, shelf, from, &questions) {
                     if same {
                         self.written.remove(&slot);
-                    } else if shelf.slots.get(slot).is_some_and(|held| !held.is_level()) {
+                    } else if shelf.slots.get(slot).is_some_and(|held| !held.is_level())
+                        && !must_level(shelf, slot)
+                        && !self.rounds.contains_key(&slot)
+                    {
                         // The asker may have restarted, and forgotten that this peer missed a write.
-                        self.unbegun.insert(slot);
-                        self.begin_at = self.begin_at.min(cx.now + LONGEST_WAIT);
+                        self.begin(cx, shelf, slot);
                     } else {
                         self.audit_later(cx, shelf, slot);
                     }
