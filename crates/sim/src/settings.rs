@@ -43,6 +43,8 @@ pub struct Settings {
     pub hoard_keeps_up: bool,
     /// Whether the run ends by starting a second process under a running peer's name.
     pub twin: bool,
+    /// How many peers read a chunk that nobody has stored, whenever a view is decided amid faults.
+    pub misses: u32,
     /// Running peers' disks are copied this often, so that `old_disk` takes back only a moment.
     pub copy_every_ms: Option<u32>,
     /// Each peer that joins or restarts draws a weight up to this.
@@ -137,6 +139,7 @@ impl Default for Settings {
             hoard_kb_s: 0,
             hoard_keeps_up: false,
             twin: false,
+            misses: 0,
             copy_every_ms: None,
             heaviest: 1,
             operator: false,
@@ -164,6 +167,7 @@ impl Settings {
             ("jitter_percent", settings.jitter_percent, 0..=1000),
             ("drift_ppm", settings.drift_ppm, 0..=100_000),
             ("couriers", settings.couriers, 0..=10_000),
+            ("misses", settings.misses, 0..=10_000),
             ("host.peers", host.peers, 1..=20_000),
             ("host.cores", host.cores, 1..=1024),
             ("host.machine_cores", host.machine_cores.unwrap_or(1), 1..=1024),

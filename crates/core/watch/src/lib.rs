@@ -27,5 +27,10 @@ pub use tuning::Tuning;
 pub use watch::{Notice, Watch};
 
 /// The bugs that a build with the `planted` feature can switch on.
-pub const PLANTED: &[&str] =
-    &["watch-proof-from-arrival", "watch-count-twice", "watch-no-lapse", "watch-misses-sleep"];
+pub const PLANTED: &[&str] = &[
+    "watch-proof-from-arrival",
+    "watch-count-twice",
+    "watch-no-lapse",
+    "watch-misses-sleep",
+    "watch-hides-vote",
+];

@@ -1,7 +1,7 @@
 //! Views form one chain, and every peer that holds a version computes the same placement.
 
 use super::{Checked, Promise, Receipt};
-use crate::world::{NodeId, node_at};
+use crate::world::{Nanos, NodeId, node_at};
 use selvedge_types::{Hash, PeerId, SlotId, Table, ViewVersion};
 use selvedge_view::View;
 use std::{collections::BTreeMap, sync::Arc};
@@ -21,6 +21,8 @@ fn is_joint_majority(view: &View, slot: SlotId, counts: impl Fn(PeerId) -> bool)
 #[derive(Default)]
 pub struct Chain {
     pub views: BTreeMap<ViewVersion, Arc<View>>,
+    /// When each was first held.
+    pub since: BTreeMap<ViewVersion, Nanos>,
     digests: Table<ViewVersion, Hash>,
     /// The version that each running process holds.
     held: Table<NodeId, ViewVersion>,
@@ -53,6 +55,18 @@ impl Chain {
             let detail = "was acknowledged without a quorum in one epoch";
             (Promise::Durability, format!("chunk {hash:?} {detail}: {receipts:?}"))
         })
+    }
+
+    /// A peer may call a chunk absent only with every view that anyone had when it was `asked`.
+    pub fn was_current(&self, view: ViewVersion, asked: Nanos) -> Checked {
+        match self.since.range(view..).find(|&(&later, &since)| later > view && since < asked) {
+            Some((later, _)) => {
+                let detail =
+                    format!("it denied a chunk in view {view}, though {later} was decided");
+                Err((Promise::Durability, detail))
+            }
+            None => Ok(()),
+        }
     }
 
     pub fn held_by(&self, node: NodeId) -> ViewVersion {

@@ -173,7 +173,8 @@ fn can_answer(world: &World, node: NodeId) -> bool {
 }
 
 fn verdict(world: &World, node: NodeId) -> Option<Verdict> {
-    let node = world.node(node);
+    // Nobody can ask a machine that sleeps, and its clock would show no time since its last news.
+    let node = Some(world.node(node)).filter(|node| !node.clock.is_stopped())?;
     Some(node.peer()?.health(node.clock.read(world.now)))
 }
 

@@ -3,7 +3,7 @@
 use super::letters::{Letter, Letters};
 use super::receipts::Receipts;
 use super::{Checked, Promise};
-use crate::world::Disk;
+use crate::world::{Disk, Nanos};
 use selvedge_peer::{DetourMessage, Pos, ReplicationMessage, Step};
 use selvedge_types::net::{Endpoint, Frame, Outgoing, Protocol};
 use selvedge_types::request::{Answer, Ask, CallId, Hop, Request, Say};
@@ -18,6 +18,8 @@ enum Question {
     Put(Hash, Bytes, bool),
     Witness(RoleId),
     Letter(Letter),
+    /// When it arrived.
+    Confirm(Nanos),
 }
 
 #[derive(Default)]
@@ -39,6 +41,8 @@ pub struct Vouching {
     bases: Table<RoleId, (Generation, Generation)>,
     /// Only a client has any.
     pub receipts: Receipts,
+    /// For each chunk that it has just confirmed absent: when it was asked, and its view.
+    pub denials: Vec<(Nanos, ViewVersion)>,
 }
 
 impl Vouching {
@@ -51,14 +55,14 @@ impl Vouching {
         self.bases.get(role).filter(|(own, _)| *own == generation).map(|(_, base)| *base)
     }
 
-    pub fn asked(&mut self, from: Endpoint, frame: &Frame) {
+    pub fn asked(&mut self, at: Nanos, from: Endpoint, frame: &Frame) {
         let has_body = !frame.body.is_empty();
         let is_storing = !self.receipts.is_empty();
         let is_watching = has_body || self.watches_roles || is_storing;
         let Some(Ok(envelope)) = is_watching.then(|| frame.open()) else { return };
         if envelope.protocol == Protocol::Detour {
             if let Ok(DetourMessage::Passed { from, head }) = envelope.message() {
-                self.asked(Endpoint::Peer(from), &Frame { head, body: frame.body.clone() });
+                self.asked(at, Endpoint::Peer(from), &Frame { head, body: frame.body.clone() });
             }
         } else if is_storing && envelope.protocol == Protocol::Answer {
             if let Ok(Answer { op, epoch, say: Say::Stored }) = envelope.message() {
@@ -77,6 +81,7 @@ impl Vouching {
                 Ask::Put { hash, fence, .. } if has_body => {
                     Question::Put(hash, frame.body.clone(), fence.is_some())
                 }
+                Ask::Confirm(_) => Question::Confirm(at),
                 Ask::Witness(role) => Question::Witness(role),
                 Ask::Call { invocation, id: CallId::Letter { from, .. }, .. } => {
                     Question::Letter(self.letters.arrived(invocation.role, from))
@@ -138,6 +143,9 @@ impl Vouching {
                     if !(is_fenced && has_moved(&hash) || disk.has_synced(&body)) =>
                 {
                     return unsynced(format!("chunk {hash:?}"));
+                }
+                (Some(Question::Confirm(at)), Say::StillAbsent) => {
+                    self.denials.push((at, envelope.sender.view));
                 }
                 (Some(Question::Letter(letter)), Say::Reply { .. }) => {
                     return self.letters.answered(letter).map_err(|why| (Promise::Fencing, why));

@@ -1,11 +1,11 @@
 //! Carries out the director's actions.
 
 use super::Runner;
-use crate::world::{Cut, Files, Happening, Life, MILLISECOND, Nanos, NodeId, nanos};
+use crate::world::{Cut, FIRST_MISS, Files, Happening, Life, MILLISECOND, Nanos, NodeId, nanos};
 use selvedge_peer::Input;
 use selvedge_scenario::{Action, Amount, Disk, Impairment, Place};
 use selvedge_types::operation::Operation;
-use selvedge_types::{OpId, Table, Time};
+use selvedge_types::{Hash, OpId, Table, Time};
 use std::collections::BTreeSet;
 
 /// The most chunks that are read through a peer when it wakes.
@@ -181,6 +181,18 @@ impl Runner<'_> {
             self.aftermath.orders += 1;
             let (op, operation) = (OpId(self.aftermath.orders), Operation::Get(hash));
             self.give(id, turn * 20 * MILLISECOND, Input::Submit { op, operation });
+        }
+    }
+
+    /// Has a few peers read chunks that nobody stored, while a new view may be known to only one.
+    pub(super) fn read_missing_chunks(&mut self) {
+        let reads = if self.has_faults_to_come() { self.world.shared.settings.misses } else { 0 };
+        for _ in 0..reads {
+            self.aftermath.orders += 1;
+            let number = self.aftermath.orders;
+            let (op, hash) = (OpId(FIRST_MISS + number), Hash::of(&number.to_le_bytes()));
+            let reader = (number % u64::from(self.world.shared.net.peers)) as NodeId;
+            self.give(reader, 0, Input::Submit { op, operation: Operation::Get(hash) });
         }
     }
 

@@ -59,6 +59,7 @@ impl Runner<'_> {
                 chain.has_one_epoch(hash, &receipts)?;
                 return chunks.acknowledged(&self.world, chain, (hash, body), since);
             }
+            Seen::Denied { asked, view } => return self.checkers.chain.was_current(view, asked),
             Seen::Outside(op, effect) => {
                 let result = self.outside.answer(&mut self.checkers.resources, &effect)?;
                 let delay = self.rng.below(20 * MILLISECOND);
@@ -103,6 +104,8 @@ impl Runner<'_> {
         let newest = self.checkers.chain.views.values().next_back().cloned();
         self.checkers.chain.holds(view)?;
         if newest.as_ref().is_none_or(|newest| view.version() > newest.version()) {
+            self.checkers.chain.since.insert(view.version(), at);
+            self.read_missing_chunks();
             self.evidence.placements.record(Time(at), &**view);
             let (up, roster, unusual) =
                 (view.up_count(), view.roster_len(), view.unusual_slots().len());

@@ -43,6 +43,7 @@ pub fn draw(seed: u64) -> Scenario {
     settings.host = hosts(rng);
     settings.cuts_refuse = rng.one_in(5);
     hoard::add(hoard_rng, &mut settings);
+    settings.misses = rng.pick(&[0, 3]);
     settings.store_in(&mut scenario);
     scenario
 }

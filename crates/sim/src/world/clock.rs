@@ -71,6 +71,10 @@ impl Clock {
         self.wall.since = self.wall.since.or(wall_too.then_some(at));
     }
 
+    pub fn is_stopped(&self) -> bool {
+        self.monotonic.since.is_some()
+    }
+
     /// Lets both clocks go on from where they stood.
     pub fn restart(&mut self, at: Nanos) {
         self.monotonic.end(at);

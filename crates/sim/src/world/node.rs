@@ -14,13 +14,16 @@ use crate::check::Promise;
 use selvedge_peer::{Input, Peer, Pressure};
 use selvedge_types::net::{Access, LinkEvent};
 use selvedge_types::operation::Done;
-use selvedge_types::{Event, Now, Outputs};
+use selvedge_types::{Event, Now, OpId, Outputs};
 
 /// The most inputs between two flushes.
 const BATCH: usize = 128;
 
 /// Decoding every request a second time is costly, so only this many peers have theirs decoded.
 const WATCHED_REPLICAS: NodeId = 300;
+
+/// From this number up, the reads that are given to a peer are of chunks that nobody has stored.
+pub const FIRST_MISS: u64 = 1 << 40;
 
 const MOST_SPINS: u32 = 10_000;
 
@@ -302,7 +305,7 @@ impl Node {
             for input in process.inbox.drain(..count) {
                 if let Input::Frame { from, frame, .. } = &input {
                     cost += wire_size(frame) * COST_PER_KB / 1000;
-                    process.vouching.asked(*from, frame);
+                    process.vouching.asked(local.now, *from, frame);
                 }
                 local.recorder.input(&shared.names, &input);
                 process.machine.handle(now, input, &mut local.out);
@@ -371,6 +374,9 @@ impl Node {
             if let Err((promise, detail)) = process.vouching.answered(&send, &self.disk, view) {
                 local.see(id, Seen::Broken(promise, detail));
             }
+            for (asked, view) in process.vouching.denials.drain(..) {
+                local.see(id, Seen::Denied { asked, view });
+            }
             if let Some(to) = shared.net.node(send.to) {
                 let wire = local.wire(shared, id, self.boot, self.hardware);
                 let mut wire = Wire { now: process.busy_until, ..wire };
@@ -385,8 +391,9 @@ impl Node {
         for (op, effect) in out.outside.drain(..) {
             local.see(id, Seen::Outside(op, Box::new(effect)));
         }
-        // A peer is asked only for orders, which show in the views, and for acknowledged chunks.
-        if id < shared.net.peers && out.outcomes.iter().any(|(_, it)| *it == Ok(Done::Absent)) {
+        // A peer is asked for orders, which show in the views, and for chunks.
+        let is_denial = |(op, it): &(OpId, _)| op.0 < FIRST_MISS && *it == Ok(Done::Absent);
+        if id < shared.net.peers && out.outcomes.iter().any(is_denial) {
             let detail = "called an acknowledged chunk absent after it had slept".into();
             local.see(id, Seen::Broken(Promise::Durability, detail));
         }

@@ -37,6 +37,11 @@ pub enum Seen {
         since: ViewVersion,
         receipts: Vec<Receipt>,
     },
+    /// A peer with this view confirmed that a chunk is absent, which it was asked to at this time.
+    Denied {
+        asked: Nanos,
+        view: ViewVersion,
+    },
     Outside(OpId, Box<OutsideEffect>),
     /// The process reached a moment at which a fault is aimed.
     Tripped(&'static str),

@@ -116,7 +116,7 @@ impl Prover {
     ) {
         self.relays.heard(cx.now, relay, Some(asked));
         // Any other lead is an age by the relay's clock, which may have stood still meanwhile.
-        let is_ordered = lead.is_zero() || cx.bug("watch-confirms-old-count");
+        let is_ordered = lead.is_zero();
         if let Some(at) = evidence(asked, lead).filter(|_| is_ordered || desk.grade == Grade::Proof)
         {
             self.count(cx, post, desk, at, votes);

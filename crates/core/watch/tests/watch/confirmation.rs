@@ -1,8 +1,10 @@
 //! A view is confirmed only by a majority that answered after the question, and has not voted on.
 
 use crate::fabric::{Fabric, ms};
-use selvedge_types::{Incarnation, PeerId, ViewVersion};
+use selvedge_types::net::{Frame, Sender};
+use selvedge_types::{Bytes, Cx, Incarnation, Outputs, PeerId, Probe, Rng, Time, ViewVersion};
 use selvedge_view::{Cause, Edit};
+use selvedge_watch::{Tuning, Watch, WatchMessage};
 
 /// One that pings directly, and one that goes through relays.
 const SHAPES: [&[usize]; 2] = [&[2, 2, 1], &[30, 30, 30]];
@@ -74,5 +76,47 @@ fn votes_of_a_minority_hold_nothing_back() {
         let (side, voters) = (fabric.site(0), fabric.site(1));
         vote(&mut fabric, &voters);
         assert_eq!(confirmed(&mut fabric, &side, 1000), side.len());
+    }
+}
+
+/// A relay that was frozen reports a count of any age as a moment old.
+#[test]
+fn a_count_that_began_before_its_question_confirms_nothing_however_young() {
+    let view = Fabric::new(SHAPES[1], 1).view;
+    for lead in [ms(0), ms(1)] {
+        let (mut watch, mut rng) = (Watch::new(Tuning::default()), Rng::new(1));
+        let mut at = |millis, input: &dyn Fn(&mut Watch, &mut Cx)| {
+            let (now, mut out, probe) =
+                (Time(0) + ms(millis), Outputs::default(), Probe::default());
+            let (sender, rng) = (Sender::default(), &mut rng);
+            input(
+                &mut watch,
+                &mut Cx { now, wall_ms: millis, sender, rng, probe: &probe, out: &mut out },
+            );
+            Vec::<WatchMessage>::from_iter(
+                out.sends.iter().map(|it| it.frame.open().unwrap().message().unwrap()),
+            )
+        };
+        let give = |watch: &mut Watch, cx: &mut Cx, message: WatchMessage| {
+            let sender =
+                Sender { peer: Some(PeerId(1)), view: view.version(), ..Sender::default() };
+            let frame = Frame::new(sender, &message, Bytes::new());
+            watch.on_frame(cx, view.endpoint(PeerId(1)).unwrap(), frame.open().unwrap()).unwrap();
+        };
+        let question = WatchMessage::Confirm(postcard::from_bytes(&[0; 8]).unwrap());
+        at(1000, &|watch, cx| watch.on_view(cx, view.clone(), Some(PeerId(0))));
+        at(1000, &|watch, cx| give(watch, cx, question.clone()));
+        let stamp = at(1010, &Watch::flush).into_iter().find_map(|message| match message {
+            WatchMessage::Count { stamp, .. } => Some(stamp),
+            _ => None,
+        });
+        let (peers, newest) = (view.members().map(|(peer, _)| peer).collect(), view.version());
+        let count =
+            WatchMessage::Counted { stamp: stamp.unwrap(), lead, peers, newest, ahead: vec![] };
+        let sent = at(1020, &|watch, cx| give(watch, cx, count.clone()));
+        assert_eq!(
+            sent.iter().any(|it| matches!(it, WatchMessage::Confirmed { .. })),
+            lead.is_zero()
+        );
     }
 }
