@@ -45,6 +45,10 @@ Long lines were tried only in the window's unit test, where 500 Mbit/s at 150 ms
 
 ## What is left
 
+At 1 Mbit/s a copy ends only in a fabric of few slots. With 64 slots, nine 1 MB roles took 82 s and 1.08 times their bytes.
+With three peers and 65,536 slots, nine 10 MB roles were unfinished after 113 MB, and nine of 0.5 MB after 21 MB.
+The likely cause is levelling traffic about the other slots. Putting off its retries while reports were still arriving did not help.
+
 With one holder dead, a write needs both of the others. If one of them is still copying, the role waits for the rest of the copy.
 With the owner killed about halfway through the 300 MiB copy, the other holder carried it on, and the first write took 18.3 s.
 Letting that holder log records without the state beneath them would avoid the wait, but it changes what a quorum proves, and was not tried.
