@@ -129,12 +129,12 @@ impl Exports {
         fetch: Fetch,
     ) {
         let (stream, number) = (fetch.stream, fetch.number);
-        // A stream's end must not pass its slices, whichever lane they took.
-        let (lane, bytes, rest) = self.answer(cx, shelf, from, &role, fetch).unwrap_or((
-            Lane::Bulk,
-            Bytes::new(),
-            Rest::Lost,
-        ));
+        let (lane, bytes, rest) = self.answer(cx, shelf, from, &role, fetch).unwrap_or_else(|| {
+            // This must not pass the stream's last slices, or they would be taken for lost.
+            let export = self.streams.get(&role).and_then(|all| all.get(&from));
+            let lane = export.filter(|it| it.stream == stream).map_or(Lane::Bulk, |it| it.lane);
+            (lane, Bytes::new(), Rest::Lost)
+        });
         let step = Step::Slice(Slice { stream, number, bytes, rest });
         shelf.send(cx, from, lane, &ReplicationMessage { role, epoch: ViewVersion(0), step });
     }
