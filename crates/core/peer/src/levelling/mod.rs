@@ -173,7 +173,7 @@ impl Levelling {
                 for (slot, same) in report::answer(cx, shelf, from, &questions) {
                     if same {
                         self.written.remove(&slot);
-                    } else if shelf.slots.get(slot).is_some_and(|held| !held.is_level())
+                    } else if shelf.slots.get(slot).is_some_and(|held| !held.has_gathered())
                         && !must_level(shelf, slot)
                         && !self.rounds.contains_key(&slot)
                     {
