@@ -230,7 +230,9 @@ impl Fetcher {
                 self.paused_until = cx.now + holder.tuning.pause;
             }
         }
-        search.hopeless_in.take_if(|epoch| Some(*epoch) != lacks_in);
+        if lacks_in.is_some() || !holder.may_pass_over(name.slot(holder.slots), from) {
+            search.hopeless_in.take_if(|epoch| Some(*epoch) != lacks_in);
+        }
         self.ask(cx, holder, name, search);
     }
 

@@ -6,7 +6,7 @@ use alloc::{sync::Arc, vec::Vec};
 use selvedge_store::{Pace, Segments};
 use selvedge_types::net::Endpoint;
 use selvedge_types::{Duration, Hash, PeerId, SlotConfig, SlotId, Time};
-use selvedge_view::View;
+use selvedge_view::{Condition, View};
 
 /// What a body costs against the bandwidth limit besides its bytes.
 const PER_BODY: u64 = 1024;
@@ -54,7 +54,7 @@ impl Holder {
         })
     }
 
-    /// The holders that are down and may have the only copy of an acknowledged chunk, because the
+    /// The holders that are down or failing, and may have the only copy of an acknowledged chunk, because the
     /// other copy may have been here. While there are any, no wanted name may be given up.
     pub fn awaited(&self, slot: SlotId, config: &SlotConfig) -> Vec<PeerId> {
         let Some((view, me)) = &self.seat else { return Vec::new() };
@@ -63,9 +63,26 @@ impl Holder {
         {
             return Vec::new();
         }
-        let may_return =
-            |&peer: &PeerId| view.member(peer).is_some_and(|it| !it.is_up() && !it.lost);
-        config.holders.iter().copied().filter(may_return).collect()
+        config
+            .holders
+            .iter()
+            .copied()
+            .filter(|peer| peer != me && may_return(view, *peer))
+            .collect()
+    }
+
+    /// Whether a search need not wait for a body that `source` can't read. If every other holder
+    /// is sure that it lacks the chunk, no quorum acknowledged it.
+    pub fn may_pass_over(&self, slot: SlotId, source: Endpoint) -> bool {
+        let Some(((view, _), config)) = self.seat.as_ref().zip(self.config(slot)) else {
+            return false;
+        };
+        let Some(source) = view.peer_at(source).filter(|&peer| is_failing(view, peer)) else {
+            return false;
+        };
+        let is_alone = config.holders.iter().all(|&peer| peer == source || !may_return(view, peer));
+        let is_minority = is_alone && config.holders.len() > 1 && config.missing.is_empty();
+        is_minority || !may_return(view, source)
     }
 
     /// The unfilled slots that run no role until a move has ended, those with declared roles first.
@@ -91,4 +108,13 @@ impl Holder {
         let Tuning { repair_bytes_per_s: calm, busy_repair_bytes_per_s: busy, .. } = self.tuning;
         pace.charge(now, bytes + PER_BODY, if now < self.busy_until { busy } else { calm });
     }
+}
+
+fn is_failing(view: &View, peer: PeerId) -> bool {
+    view.member(peer).is_some_and(|it| it.disk.condition == Condition::Failing)
+}
+
+/// Whether the peer's bodies may be out of reach, and no operator has given them up.
+fn may_return(view: &View, peer: PeerId) -> bool {
+    view.member(peer).is_some_and(|it| !it.lost && (!it.is_up() || is_failing(view, peer)))
 }

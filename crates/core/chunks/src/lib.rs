@@ -182,7 +182,7 @@ impl Chunks {
         self.holder.intact.insert(slot);
     }
 
-    /// The holders that are down, without whom the slot can't be filled.
+    /// The holders that are down or failing, without whom the slot can't be filled.
     pub fn waits_for(&self, slot: SlotId) -> Vec<PeerId> {
         let config = (!self.is_filled(slot)).then(|| self.holder.config(slot)).flatten();
         config.map(|config| self.holder.awaited(slot, &config)).unwrap_or_default()

@@ -1,6 +1,7 @@
 //! The peer's data plane: routes inputs among the shelf and the machines that work on it.
 
 use crate::Tuning;
+use crate::disk_report::DiskReport;
 use crate::health::Health;
 use crate::levelling::{Levelling, LevellingMessage};
 use crate::owner::{Around, Owners, Report, Work};
@@ -81,6 +82,7 @@ pub struct Holding {
     exports: Exports,
     serving: Serving,
     stall: Stall,
+    disk_report: DiskReport,
 }
 
 impl Holding {
@@ -96,6 +98,7 @@ impl Holding {
             exports: Exports::default(),
             serving: Serving::new(tuning.holding.cache_bytes),
             stall: Stall::default(),
+            disk_report: DiskReport::default(),
         }
     }
 
@@ -137,9 +140,7 @@ impl Holding {
 
     fn enter(&mut self, cx: &mut Cx, slots: &[SlotId], skipped: bool) {
         self.shelf.chunks.on_view(cx, self.shelf.view.clone(), self.shelf.me);
-        for &slot in slots {
-            self.levelling.on_epoch(cx, &mut self.shelf, slot);
-        }
+        self.levelling.on_view(cx, &mut self.shelf, &mut self.asks, (slots, skipped));
         self.levelling.take_trusted();
         let (owners, mut around) = self.owners();
         owners.on_view(cx, &mut around, skipped);
@@ -304,6 +305,7 @@ impl Holding {
         self.levelling.take_turns(cx, &mut self.shelf, is_recovering);
         self.levelling.flush(cx, &self.shelf, &mut self.asks);
         self.shelf.flush(cx);
+        self.asks.wishes.extend(self.disk_report.look(cx.now, &self.shelf));
         let (since, limit) = (self.shelf.stalled_since(), self.shelf.tuning.stall_limit);
         if let Some(stalled) = self.stall.look(cx.now, since, limit) {
             cx.mark("disk-stalls");
@@ -324,7 +326,7 @@ impl Holding {
         let stall = self.stall.deadline(self.shelf.stalled_since(), self.shelf.tuning.stall_limit);
         let machines =
             self.pulls.deadline().min(self.levelling.deadline()).min(self.owners.deadline());
-        machines.min(self.shelf.deadline()).min(stall)
+        machines.min(self.shelf.deadline()).min(stall).min(self.disk_report.deadline())
     }
 
     /// Gives up every role and slot, for an orderly stop.

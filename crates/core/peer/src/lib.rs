@@ -15,6 +15,7 @@
 //! | `door` | Passing requests on for callers that have no link to their target |
 //! | `health` | Whether everything has three durable copies |
 //! | `stall` | Noticing that the disk has stalled |
+//! | `disk_report` | Telling the view that the disk is full, failing or short of space |
 //! | `serving` | A holder's side of chunk requests |
 #![no_std]
 
@@ -24,6 +25,7 @@ mod admission;
 mod crowd;
 mod describe;
 mod detour;
+mod disk_report;
 mod door;
 mod echoes;
 mod health;
@@ -66,6 +68,7 @@ pub fn planted() -> Vec<&'static str> {
         "trust-restarted-disk",
         "level-from-any-one",
         "move-ready-before-copy",
+        "any-survivor-excuses",
         "put-ignores-fence",
         "absent-on-old-proof",
         "write-without-majority",

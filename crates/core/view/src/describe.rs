@@ -1,6 +1,6 @@
 //! A member as operators are shown it, by commands, the gateway and the web page alike.
 
-use crate::{Cause, Member, State, View};
+use crate::{Cause, Condition, Member, State, View};
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_types::{PeerId, SmolStr, ViewVersion, net::SocketAddr};
 use serde::Serialize;
@@ -24,6 +24,8 @@ pub struct Description {
     pub slots: usize,
     pub settled: bool,
     pub stalled: bool,
+    /// `sound`, `full` or `failing`, as it last said.
+    pub disk: Condition,
     pub out: bool,
     pub draining: bool,
     pub leaving: bool,
@@ -56,6 +58,7 @@ impl View {
             slots: self.slots_of(peer).len(),
             settled: member.settled,
             stalled: member.stalled,
+            disk: member.disk.condition,
             out: member.out,
             draining: member.draining,
             leaving: member.leaving,
@@ -63,7 +66,7 @@ impl View {
             notes: down_because
                 .map(why_down)
                 .into_iter()
-                .chain(oddities(member))
+                .chain(oddities(self, member))
                 .chain(stands_in)
                 .collect(),
         })
@@ -85,11 +88,19 @@ fn why_down(cause: Cause) -> &'static str {
     }
 }
 
-fn oddities(member: &Member) -> impl Iterator<Item = &'static str> {
+fn oddities(view: &View, member: &Member) -> impl Iterator<Item = &'static str> {
+    let is_small = member.is_returning() && !view.may_settle(member);
     let flags = [
-        (member.is_up() && !member.settled, "came back lately, and takes no roles back yet"),
+        (member.is_returning() && !is_small, "came back lately, and takes no roles back yet"),
+        (is_small, "its disk is too small for its share of the slots"),
+        (member.disk.condition == Condition::Full, "its disk is full"),
+        (member.disk.condition == Condition::Failing, "its disk is failing"),
         (member.stalled, "its disk has stalled"),
-        (member.out, "away past the grace time, so its slots go to others"),
+        (member.has_bad_disk() && member.out, "its slots go to peers that have room"),
+        (
+            member.out && !member.has_bad_disk() && !is_small,
+            "away past the grace time, so its slots go to others",
+        ),
         (member.draining && !member.leaving, "draining: it takes no roles or slots"),
         (member.leaving, "leaves once it holds nothing"),
         (member.lost, "declared lost"),

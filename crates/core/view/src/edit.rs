@@ -1,6 +1,6 @@
 //! The steps from one view to the next, and what peers ask the proposer for.
 
-use crate::{Applicant, Cause};
+use crate::{Applicant, Cause, Disk};
 use alloc::{boxed::Box, vec::Vec};
 use selvedge_types::operation::Order;
 use selvedge_types::{Bytes, Hash, Holders, Incarnation, PeerId, SlotId, Standing, ViewVersion};
@@ -50,6 +50,12 @@ pub enum Edit {
     Order(Order),
     /// Raises the rules version to one that every up peer knows.
     Rules(u16),
+    /// The listed incarnation's word on its disk.
+    Disk { peer: PeerId, incarnation: Incarnation, disk: Disk },
+    /// A peer that is up has been unable to write for too long, and is out.
+    Evict(PeerId),
+    /// An incomplete slot, as version `placed` left it, has everything that these missing holders had.
+    Excuse { slot: SlotId, placed: ViewVersion, peers: Holders },
 }
 
 /// What one version changes.
@@ -84,6 +90,12 @@ pub enum Wish {
     Stop { token: Hash },
     /// An operator gave me this order.
     Order(Order),
+    /// This is how my disk is doing.
+    Disk(Disk),
+    /// I have taken what my fellow holders had, after the return in version `since`.
+    CaughtUp { since: ViewVersion },
+    /// I had all that these missing holders had, and a move has copied it to the other holders.
+    Excuse { slot: SlotId, placed: ViewVersion, peers: Holders },
 }
 
 /// Why a change makes no view.

@@ -8,6 +8,7 @@
 extern crate alloc;
 
 mod describe;
+mod disk;
 mod edit;
 mod follower;
 mod member;
@@ -20,6 +21,7 @@ mod view;
 mod views;
 
 pub use describe::Description;
+pub use disk::{Condition, Disk, Space};
 pub use edit::{ApplyError, Change, Edit, Wish};
 pub use follower::{FollowMessage, Followed, Follower};
 pub use member::{Applicant, Cause, Member, State};
@@ -30,7 +32,9 @@ pub use view::{DecodeError, Founding, FoundingError, Grace, View};
 pub use views::{Unshared, Views};
 
 /// The newest rules for applying changes and placing slots that this build knows.
-pub const RULES: u16 = 1;
+///
+/// Rules 2 added the edits about disks, and [`Edit::Excuse`].
+pub const RULES: u16 = 2;
 
 /// The number of slots unless a fabric is founded with another.
 pub const DEFAULT_SLOTS: u32 = 1 << 16;
@@ -42,4 +46,10 @@ pub const MAX_SLOTS: u32 = 1 << 20;
 pub const MAX_DECLARED: u32 = 4_000_000;
 
 /// The bugs that can be planted in this crate.
-pub const PLANTED: &[&str] = &["planner-finishes-move-early", "planner-sheds-a-copy"];
+pub const PLANTED: &[&str] = &[
+    "planner-finishes-move-early",
+    "planner-sheds-a-copy",
+    "planner-keeps-bad-disk",
+    "planner-waits-for-bad-disk",
+    "planner-settles-on-a-timer",
+];

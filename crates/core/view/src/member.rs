@@ -1,5 +1,6 @@
 //! What a view records about each peer.
 
+use crate::{Condition, Disk};
 use alloc::{format, string::String, sync::Arc, vec::Vec};
 use selvedge_types::net::SocketAddr;
 use selvedge_types::{Hash, Incarnation, RoleId, SiteId, SmolStr, Standing, ViewVersion};
@@ -95,13 +96,13 @@ pub struct Member {
     pub state: State,
     /// The version that last changed its incarnation or state.
     pub since: ViewVersion,
-    /// Whether it has been back for long enough to take its roles again.
+    /// Whether it has caught up since it came back, and so takes its roles again.
     pub settled: bool,
     /// How often it has failed again before it settled.
     pub flaps: u8,
     /// Whether its disk has stalled, so that it owns only what nobody else can.
     pub stalled: bool,
-    /// Whether it was away past the grace time, so that its slots belong elsewhere.
+    /// Whether it was away, or could not write, past the grace time, so that its slots belong elsewhere.
     pub out: bool,
     /// Whether it is handing its roles and slots to others.
     pub draining: bool,
@@ -111,6 +112,9 @@ pub struct Member {
     pub lost: bool,
     /// The hash of the one-use token that its orderly stop left on its disk.
     pub stop_token: Option<Hash>,
+    /// What it last said of its disk. Snapshots list this apart, for the few that have said anything.
+    #[serde(skip)]
+    pub disk: Disk,
 }
 
 impl Member {
@@ -137,12 +141,29 @@ impl Member {
             leaving: false,
             lost: false,
             stop_token: None,
+            disk: Disk::default(),
         }
     }
 
     /// Whether its listed incarnation acts.
     pub fn is_up(&self) -> bool {
         self.state == State::Up
+    }
+
+    /// Whether it is up, and its disk is neither stalled, full nor failing.
+    pub fn can_write(&self) -> bool {
+        self.is_up() && !self.stalled && self.disk.condition == Condition::Sound
+    }
+
+    /// Whether it is up with a disk that is not worth waiting for: one that is full or failing, or
+    /// has stalled past the grace time.
+    pub fn has_bad_disk(&self) -> bool {
+        self.is_up() && (self.disk.condition != Condition::Sound || self.stalled && self.out)
+    }
+
+    /// Whether it could settle, once it has caught up.
+    pub fn is_returning(&self) -> bool {
+        self.can_write() && !self.settled
     }
 
     /// Whether it is in the roster.

@@ -17,8 +17,10 @@ pub struct Tuning {
     pub round_min: Duration,
     /// The same in a fabric of 4,000 peers or more.
     pub round_max: Duration,
-    /// How long a peer that came back waits to settle. Each flap doubles it.
+    /// The least that a peer that came back waits to settle. Each flap doubles it.
     pub probation: Duration,
+    /// How long a full or failing disk keeps its slots, unless the fabric's grace time is shorter.
+    pub disk_grace: Duration,
     /// How long a holder that yielded a slot stays away from its roles.
     pub yield_time: Duration,
     /// How long the roster must rest before slots are rebalanced.
@@ -43,6 +45,7 @@ impl Default for Tuning {
             round_min: Duration::from_millis(250),
             round_max: Duration::from_secs(10),
             probation: Duration::from_secs(20),
+            disk_grace: Duration::from_secs(15),
             yield_time: Duration::from_secs(30),
             quiet: Duration::from_secs(2),
             moves_per_peer: 16,
@@ -65,6 +68,7 @@ impl Tuning {
             round_min: rng.between(ms(20), ms(500)),
             round_max: rng.between(ms(500), ms(10_000)),
             probation: rng.pick(&[ms(100), ms(1000), ms(5000), ms(20_000)]),
+            disk_grace: rng.pick(&[ms(200), ms(3000), ms(15_000)]),
             yield_time: rng.between(ms(2000), ms(30_000)),
             quiet: rng.between(ms(0), ms(2000)),
             moves_per_peer: rng.pick(&[1, 4, 16, 1024]),

@@ -3,7 +3,7 @@
 use super::{Chain, Checked, Promise};
 use crate::Settings;
 use selvedge_types::{PeerId, SlotId};
-use selvedge_view::View;
+use selvedge_view::{Member, View};
 
 /// Placement at the end of a run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
@@ -77,7 +77,12 @@ pub fn unplaced(view: &View, must_work: impl Fn(SlotId) -> bool) -> Option<Strin
         let can_drain = |peer| view.member(peer).is_some_and(|it| it.is_up() && it.draining);
         let placed = target.iter().all(|peer| holders.contains(peer))
             && holders.iter().all(|&peer| target.contains(&peer) || !can_drain(peer));
-        let can_move = must_work(slot) && target.iter().all(|&peer| view.is_up(peer));
+        let takes = |peer| {
+            let fits =
+                |it: &Member| it.can_write() && it.disk.fits(view.slots_of(peer).len() as u64 + 1);
+            view.is_up(peer) && (holders.contains(&peer) || view.member(peer).is_some_and(fits))
+        };
+        let can_move = must_work(slot) && target.iter().all(|&peer| takes(peer));
         (!placed && can_move)
             .then(|| format!("slot {slot} is on {holders:?}, and belongs on {target:?}"))
     })

@@ -111,7 +111,13 @@ impl Chunks {
             };
             let chunks = self.acknowledged.get(&slot).into_iter().flatten();
             for (hash, body, _) in chunks.filter(|(.., version)| *version < old.placed) {
-                if let Some(peer) = new.holders.iter().find(|peer| has(peer, body) == Some(false))
+                // One that stays with a bad disk is not waited for, if two others have the chunk.
+                let lacking = || new.holders.iter().filter(|peer| has(peer, body) == Some(false));
+                let is_excused = |peer: &PeerId| {
+                    (new.holders.is_full() && lacking().count() == 1 && old.holders.contains(peer))
+                        && before.member(*peer).is_some_and(|it| it.has_bad_disk())
+                };
+                if let Some(peer) = lacking().find(|peer| !is_excused(peer))
                     && old.up.iter().any(|peer| is_source(peer, hash, body))
                     && !new.missing.iter().any(|peer| is_owed_by(peer, hash, body))
                 {

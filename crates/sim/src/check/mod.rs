@@ -13,6 +13,7 @@ mod letters;
 mod owners;
 mod receipts;
 mod recovery;
+pub mod settling;
 mod vouching;
 mod work;
 
@@ -39,6 +40,7 @@ pub struct Checkers {
     pub chunks: chunks::Chunks,
     pub health: health::Health,
     pub resources: Resources,
+    pub settling: settling::Settling,
     fences: fences::Fences,
 }
 

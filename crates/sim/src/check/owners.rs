@@ -17,6 +17,11 @@ impl Owners {
         self.highest.get(role)?.0
     }
 
+    /// The highest generation that has committed a record.
+    pub fn generation(&self, role: &RoleId) -> Option<Generation> {
+        Some(self.highest.get(role)?.1)
+    }
+
     /// `base` is the generation of the last record that the new owner kept, if that was seen.
     pub fn activated(
         &mut self,

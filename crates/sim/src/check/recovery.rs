@@ -4,7 +4,7 @@ use super::Checkers;
 use super::chain::node_of;
 use crate::world::{NodeId, World};
 use selvedge_types::{SlotConfig, SlotId};
-use selvedge_view::View;
+use selvedge_view::{Condition, View};
 
 /// The state in which the faults have left each peer. All lists are sorted.
 #[derive(Default)]
@@ -96,6 +96,9 @@ pub fn unrecovered(world: &World, checkers: &Checkers, outlook: &Outlook) -> Opt
             return Some(format!("{name} is running, and view {version} does not have it up"));
         }
     }
+    if let Some(obstacle) = misjudged_disk(world, view, outlook) {
+        return Some(obstacle);
+    }
     let owners = &checkers.owners;
     let unowned = |slot: usize| {
         let slot = SlotId(slot as u32);
@@ -125,5 +128,22 @@ pub fn unrecovered(world: &World, checkers: &Checkers, outlook: &Outlook) -> Opt
         let mut waiting = status.waiting.into_iter();
         let stuck = waiting.find(|waiting| outlook.must_work(view, &view.slot(waiting.slot)))?;
         Some(format!("peer-{node} has not caught up: {stuck:?}, {:?}", view.slot(stuck.slot)))
+    })
+}
+
+/// Names a peer whose disk the view has wrong: a dead one that is not out, or a sound one that is
+/// taken for bad.
+fn misjudged_disk(world: &World, view: &View, outlook: &Outlook) -> Option<String> {
+    view.members().filter(|(_, member)| member.is_up()).find_map(|(peer, member)| {
+        let node = node_of(view, peer);
+        let (disk, condition) = (&world.node(node).disk, member.disk.condition);
+        let is_sound = outlook.is_connected(node) && disk.size.is_none();
+        if (disk.dead || disk.full && member.has_bad_disk()) && !member.out {
+            Some(format!("{} can't write, and keeps its slots", member.name))
+        } else {
+            let is_wrong = is_sound && condition != Condition::Sound;
+            is_wrong
+                .then(|| format!("{} has a sound disk that counts as {condition:?}", member.name))
+        }
     })
 }

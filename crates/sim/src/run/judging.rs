@@ -78,7 +78,9 @@ impl Runner<'_> {
                     view.find(self.world.shared.names.of(node)).and_then(|it| view.member(it));
                 let is_removed = member.is_some_and(|it| it.leaving || !it.is_listed())
                     && reason.contains("was removed");
-                if !is_removed && self.twin() != Some(node) {
+                // A process can't start on a dead disk.
+                let is_diskless = self.world.node(node).disk.dead && reason.contains("can't list");
+                if !is_removed && !is_diskless && self.twin() != Some(node) {
                     return Err((Promise::NoCrash, format!("it gave up: {reason}")));
                 }
             }
@@ -115,6 +117,8 @@ impl Runner<'_> {
             self.trace.announce(at, text);
             if let Some(before) = newest.filter(|before| before.version().0 + 1 == version.0) {
                 copies::none_shed(&before, view)?;
+                let Checkers { settling, owners, chunks, .. } = &mut self.checkers;
+                settling.on_view(&self.world, owners, view, !chunks.damaged.is_empty())?;
                 return self.checkers.chunks.moved(&self.world, &before, view);
             }
         }

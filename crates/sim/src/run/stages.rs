@@ -2,7 +2,7 @@
 
 use super::operator::Operator;
 use super::{Halted, Runner};
-use crate::check::{Outlook, Promise, copies, health, unplaced, unrecovered};
+use crate::check::{Outlook, Promise, copies, health, settling, unplaced, unrecovered};
 use crate::trace::seconds;
 use crate::users::{Stage, Traffic, User};
 use crate::world::{MILLISECOND, Nanos, NodeId, SECOND, nanos};
@@ -212,7 +212,8 @@ impl Runner<'_> {
             };
             let moving = if view.retargeted().0 > 1 { misplaced() } else { None };
             let unrepaired = || run.checkers.chunks.unrepaired(&run.world, &view, &outlook);
-            moving.or_else(unrepaired).filter(|_| outlook.can_agree(&view))
+            let unsettled = || settling::unsettled(&view, &outlook);
+            moving.or_else(unrepaired).or_else(unsettled).filter(|_| outlook.can_agree(&view))
         };
         let (start, mut before) = (self.world.now, None);
         while let Some(left) = self.wait(REPAIR_LIMIT, &mut obstacle)? {

@@ -57,6 +57,8 @@ pub fn add(rng: &mut Rng, scenario: &mut Scenario, settings: &mut Settings) {
     match plan.rng.below(12) {
         _ if peers < 3 => {}
         5 | 6 if peers <= 5 => (settings.operator, fewest) = (plan.break_quorum(victim), 3),
+        5 if peers <= 12 => (settings.operator, fewest) = (plan.outlive_two(victim), peers),
+        6 if peers <= 20 => (settings.operator, fewest) = (plan.spoil_a_disk(victim), peers),
         0..3 => (settings.operator, fewest) = (plan.damage(victim), 3),
         8 if (4..=5).contains(&peers) => {
             (settings.operator, fewest) = (plan.interrupt_mending(victim), 3)

@@ -5,6 +5,7 @@ mod draw;
 mod heirloom;
 mod hoard;
 mod mischief;
+mod replacements;
 mod set_pieces;
 mod shortfall;
 mod shrink;

@@ -218,7 +218,7 @@ impl Plan<'_> {
     }
 
     /// Makes the load one of this mix and rate, and at least this long.
-    fn focus(&mut self, duration: Duration, mix: Mix, rate: f64) {
+    pub fn focus(&mut self, duration: Duration, mix: Mix, rate: f64) {
         self.scenario.duration = self.scenario.duration.max(duration);
         if let Some(load) = &mut self.scenario.load {
             (load.mix, load.rate) = (mix, rate);

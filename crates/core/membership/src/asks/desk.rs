@@ -25,11 +25,14 @@ enum Key {
     Down(PeerId),
     Up(PeerId),
     Stalled(PeerId),
+    Disk(PeerId),
     Yield(PeerId, SlotId),
+    Excuse(PeerId, SlotId),
     Order(Bytes),
     FirstAdmit(SmolStr),
     Conclude,
     MoveReady(PeerId, SlotId),
+    CaughtUp(PeerId),
 }
 
 impl Key {
@@ -46,6 +49,9 @@ impl Key {
                 Wish::MoveReady { slot, .. } => Key::MoveReady(peer, slot),
                 Wish::Stalled(_) => Key::Stalled(peer),
                 Wish::Yield { slot } => Key::Yield(peer, slot),
+                Wish::Disk(_) => Key::Disk(peer),
+                Wish::CaughtUp { .. } => Key::CaughtUp(peer),
+                Wish::Excuse { slot, .. } => Key::Excuse(peer, slot),
                 Wish::Stop { .. } => Key::Stop(peer),
                 Wish::Order(ref order) => Key::Order(encode(&[], order)),
             },

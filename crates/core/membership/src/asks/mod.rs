@@ -123,7 +123,7 @@ impl Ask {
 
     /// Whether only the planner can act on it, in its own time.
     pub(crate) fn is_for_planner(&self) -> bool {
-        matches!(self, Ask::Wish { wish: Wish::MoveReady { .. }, .. })
+        matches!(self, Ask::Wish { wish: Wish::MoveReady { .. } | Wish::CaughtUp { .. }, .. })
     }
 
     /// The edit that meets the ask.

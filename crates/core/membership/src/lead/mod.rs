@@ -233,7 +233,7 @@ impl Lead {
             cx.mark("member-verdicts-withdrawn");
             self.withdrawals += 1;
             let round = self.next_round(office);
-            self.proposer.iter_mut().for_each(|proposer| proposer.restart(round));
+            self.proposer.as_mut().expect("a bid is offering").restart(round);
             self.call(cx, office);
         } else if let (Some(fanout), Some(proposer)) = (&mut self.fanout, &self.proposer) {
             office.on_terrain(|terrain| fanout.retry(cx, terrain, |p| proposer.votes().has(p)));
@@ -241,12 +241,12 @@ impl Lead {
     }
 
     fn offer(&mut self, cx: &mut Cx, office: &Office, change: Bytes) {
-        self.proposer.iter_mut().for_each(|proposer| proposer.offer(change.clone()));
+        self.proposer.as_mut().expect("only a bid that is prepared makes an offer").offer(change);
         self.call(cx, office);
     }
 
     fn call(&mut self, cx: &mut Cx, office: &Office) {
-        let Some(proposer) = &self.proposer else { return };
+        let proposer = self.proposer.as_ref().expect("only a bid makes a call");
         let Call { ballot, phase, value } = proposer.call().clone();
         let version = ViewVersion(office.view.version().0 + 1);
         // Dialling members that are down is wasted while those that are up will clearly do.

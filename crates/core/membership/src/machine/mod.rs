@@ -208,6 +208,10 @@ impl Membership {
                 self.drop_own(|ask| matches!(ask, Ask::Wish { wish: Wish::Stalled(_), .. }));
                 return self.ask_for_needs(cx);
             }
+            // The view may have the new word already, and then that would not replace the old.
+            Wish::Disk(_) => {
+                self.drop_own(|ask| matches!(ask, Ask::Wish { wish: Wish::Disk(_), .. }))
+            }
             _ => {}
         }
         if let Some(peer) = self.presence.id {

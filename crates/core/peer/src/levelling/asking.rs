@@ -43,7 +43,14 @@ impl Levelling {
         let is_urgent = is_moving(shelf, slot) || has_roles && shelf.vouching(slot).is_none();
         let retry_at = cx.now + 2 * shelf.tuning.resend;
         self.retry_at = self.retry_at.min(retry_at);
-        let round = Round { sources, paged: BTreeMap::new(), retry_at, retries: 0, is_urgent };
+        let round = Round {
+            sources,
+            paged: BTreeMap::new(),
+            retry_at,
+            retries: 0,
+            is_urgent,
+            copying_since: None,
+        };
         self.rounds.insert(slot, Box::new(round));
         self.dispatch(cx, shelf, slot);
         self.review(cx, shelf, slot);

@@ -11,10 +11,11 @@ mod asking;
 mod enough;
 mod introductions;
 mod report;
+mod survivor;
 
 use crate::holding::Asks;
 use crate::replication::Pulls;
-use crate::shelf::{Pos, Shelf};
+use crate::shelf::{Pos, Shelf, Slot};
 use agenda::Agenda;
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{boxed::Box, vec::Vec};
@@ -27,12 +28,16 @@ use selvedge_store::Lsn;
 use selvedge_types::net::Lane;
 use selvedge_types::{Cx, Duration, PeerId, RoleId, SlotId, Standing, Time, ViewVersion};
 use selvedge_view::Wish;
+use survivor::Survivors;
 
 const QUESTIONS_PER_MESSAGE: usize = 2048;
 /// When peers go down, trusted holders let the roles fail over first. They wait for up to this long
 /// for each peer that is down, and within the limit, since the crowd is what has to be spread out.
 const WAIT_PER_DOWN_PEER: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
+/// Roles move on while their logs are copied. After a copy that took longer than this, a peer that
+/// is catching up compares again.
+const BRIEF_COPY: Duration = Duration::from_secs(2);
 
 /// How far the peer has got with one other member.
 enum Progress {
@@ -59,6 +64,8 @@ struct Round {
     retries: u32,
     /// Whether a role, a request or a move waits for it, so that its questions skip the agenda.
     is_urgent: bool,
+    /// Since when it has been copying role logs, if it had to.
+    copying_since: Option<Time>,
 }
 
 pub struct Levelling {
@@ -79,6 +86,9 @@ pub struct Levelling {
     written: BTreeSet<SlotId>,
     /// Moves that this peer is ready for, once the journal is durable.
     ready: VecDeque<(Lsn, SlotId, ViewVersion)>,
+    /// The return that the peer has caught up with, and what must be durable before it says so.
+    caught_up: Option<(ViewVersion, Option<Lsn>)>,
+    survivors: Survivors,
     trusted: Vec<SlotId>,
     compared: Vec<SlotId>,
     tickets: u32,
@@ -98,16 +108,32 @@ impl Levelling {
             audit_at: Time::NEVER,
             written: BTreeSet::new(),
             ready: VecDeque::new(),
+            caught_up: None,
+            survivors: Survivors::default(),
             trusted: Vec::new(),
             compared: Vec::new(),
             tickets: 0,
         }
     }
 
-    /// The slot has entered a new epoch, in which earlier answers count for nothing.
-    pub fn on_epoch(&mut self, cx: &mut Cx, shelf: &mut Shelf, slot: SlotId) {
+    /// Takes the slots that a view has put in a new epoch.
+    pub fn on_view(
+        &mut self,
+        cx: &mut Cx,
+        shelf: &mut Shelf,
+        asks: &mut Asks,
+        (entered, skipped): (&[SlotId], bool),
+    ) {
+        self.survivors.on_view(cx, shelf, (entered, skipped), |wish| asks.wishes.push(wish));
+        entered.iter().for_each(|&slot| self.on_epoch(cx, shelf, slot));
+        self.caught_up.take_if(|(since, _)| shelf.slots.caught_up() != Some(*since));
+    }
+
+    /// Earlier answers about the slot count for nothing now.
+    fn on_epoch(&mut self, cx: &mut Cx, shelf: &mut Shelf, slot: SlotId) {
         self.rounds.remove(&slot);
         let must = must_level(shelf, slot);
+        let may_settle = !must || shelf.slots.get(slot).is_some_and(Slot::has_gathered);
         if must && shelf.vouching(slot).is_none() {
             self.begin(cx, shelf, slot);
         } else if must {
@@ -121,6 +147,8 @@ impl Levelling {
             }
         } else {
             self.audit_later(cx, shelf, slot);
+        }
+        if may_settle {
             self.settle(cx, shelf, slot);
         }
     }
@@ -232,6 +260,9 @@ impl Levelling {
                 lacking.push((role, last));
             }
         }
+        if !lacking.is_empty() {
+            round.copying_since.get_or_insert(cx.now);
+        }
         let ticket = (!same_chunks && until.is_none()).then(|| {
             self.tickets = self.tickets.wrapping_add(1);
             let ticket = u64::from(self.tickets) << 32 | u64::from(slot.0);
@@ -284,16 +315,23 @@ impl Levelling {
         }
         let heard_all = claims.len() == round.sources.len();
         self.compared.extend(heard_all.then_some(slot));
+        let is_fresh = round.copying_since.is_none_or(|since| cx.now - since <= BRIEF_COPY);
         if turns_page {
             self.dispatch(cx, shelf, slot);
         }
         let (Some(me), Some(held)) = (shelf.me, shelf.slots.get(slot)) else { return };
+        let is_fellow = |(peer, _): &(PeerId, Claim)| *peer != me && held.config.up.contains(peer);
+        assert!(claims.iter().all(is_fellow), "a round counts only its own epoch's members");
         let hasty = cx.bug("level-from-any-one") && !claims.is_empty();
         claims.push((me, Claim::own(shelf, slot, held)));
         if !held.is_level()
             && (is_enough(cx, &shelf.view, &held.config, &claims, heard_all) || hasty)
             && let Some(held) = shelf.slots.get_mut(slot)
         {
+            assert!(held.config.up.contains(&me), "a holder that is down levels with nobody");
+            if held.standing != Standing::Trusted {
+                self.survivors.forget(slot);
+            }
             (held.standing, held.level) = (Standing::Trusted, held.config.epoch);
             self.trusted.push(slot);
             self.settle(cx, shelf, slot);
@@ -305,7 +343,13 @@ impl Levelling {
             held.pooled = held.config.epoch;
             self.settle(cx, shelf, slot);
         }
-        if heard_all && !must_level(shelf, slot) {
+        if heard_all && is_fresh {
+            shelf.slots.mark_caught_up(slot);
+        }
+        if heard_all && shelf.slots.is_behind(slot) {
+            cx.mark("level-catches-up-again");
+            self.begin(cx, shelf, slot);
+        } else if heard_all && !must_level(shelf, slot) {
             self.rounds.remove(&slot);
         }
     }
@@ -335,6 +379,10 @@ impl Levelling {
             && next.contains(&me)
             && next.iter().all(|peer| config.up.contains(peer))
         {
+            assert!(
+                held.standing == Standing::Trusted || !config.missing.is_empty(),
+                "only a trusted holder is ready for a complete slot's move"
+            );
             self.ready.push_back((shelf.replicas.journal().last(), slot, config.placed));
         }
     }
@@ -381,6 +429,13 @@ impl Levelling {
             cx.mark("move-ready");
             asks.wishes.push(Wish::MoveReady { slot, placed });
         }
+        if let Some(since) = shelf.slots.caught_up() {
+            let fresh = (since, Some(shelf.replicas.journal().last()));
+            let (_, lsn) = self.caught_up.get_or_insert(fresh);
+            if lsn.take_if(|lsn| *lsn <= durable).is_some() {
+                asks.wishes.push(Wish::CaughtUp { since });
+            }
+        }
     }
 
     /// The members that have yet to answer, if requests wait for the slot meanwhile.
@@ -395,11 +450,13 @@ fn is_moving(shelf: &Shelf, slot: SlotId) -> bool {
     shelf.slots.get(slot).is_some_and(|held| held.config.next.is_some())
 }
 
-/// A trusted holder among two more that are up gains nothing from being level.
+/// A trusted holder among two more that are up gains nothing from being level, unless it waits
+/// to settle.
 fn must_level(shelf: &Shelf, slot: SlotId) -> bool {
     shelf.slots.get(slot).is_some_and(|held| {
         let config = &held.config;
         let calm = config.next.is_none() && config.up.len() == config.holders.len();
         !held.has_gathered() && (held.standing != Standing::Trusted || !calm)
+            || shelf.slots.is_behind(slot)
     })
 }

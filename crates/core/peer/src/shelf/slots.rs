@@ -13,6 +13,8 @@ pub struct Slot {
     /// The last epoch in which the slot was incomplete and the peer took all that the members who
     /// were up had. That is enough to replace a holder that is down, since it then counts as missing.
     pub pooled: ViewVersion,
+    /// The epoch of a refill that the peer entered with everything that the slot had acknowledged.
+    pub outlived: ViewVersion,
 }
 
 impl Slot {
@@ -31,11 +33,12 @@ impl Slot {
     }
 
     fn enter(&mut self, config: SlotConfig, me: PeerId, skipped: bool) {
+        assert!(config.has_member(me), "a peer keeps only the slots that name it");
         // A level holder that every quorum needed has missed nothing since, so it stays level.
         let whole = self.is_level() && !self.config.is_quorum(|peer| peer != me);
-        let complete = config.missing.is_empty() && self.config.missing.is_empty();
-        if whole && complete && !skipped {
-            self.level = config.epoch;
+        if whole && self.config.missing.is_empty() && !skipped {
+            *if config.missing.is_empty() { &mut self.level } else { &mut self.outlived } =
+                config.epoch;
         }
         if !config.holders.contains(&me) && config.placed != self.config.placed {
             (self.standing, self.level) = (Standing::Blank, ViewVersion(0));
@@ -47,7 +50,7 @@ impl Slot {
 /// What a view did to the peer's slots.
 #[derive(Default)]
 pub struct Changes {
-    /// Slots in a new epoch, new ones included, in order.
+    /// Slots in a new epoch, new ones included, and those to catch up with, in order.
     pub entered: Vec<SlotId>,
     /// Slots that the peer no longer needs to keep.
     pub left: Vec<SlotId>,
@@ -60,6 +63,10 @@ pub struct Slots {
     held: Vec<Slot>,
     /// Slots that the peer is no member of, but still has data of.
     leftover: BTreeSet<SlotId>,
+    /// While the peer waits to settle: the version that brought it back.
+    returned: Option<ViewVersion>,
+    /// The slots that it has not caught up with since it began to wait.
+    behind: BTreeSet<SlotId>,
 }
 
 impl Slots {
@@ -79,6 +86,20 @@ impl Slots {
 
     pub fn iter(&self) -> impl Iterator<Item = (SlotId, &Slot)> {
         self.ids.iter().copied().zip(&self.held)
+    }
+
+    /// Whether the peer must compare the slot with all of its other members before it settles.
+    pub fn is_behind(&self, slot: SlotId) -> bool {
+        self.behind.contains(&slot)
+    }
+
+    pub fn mark_caught_up(&mut self, slot: SlotId) {
+        self.behind.remove(&slot);
+    }
+
+    /// The version that brought the peer back, if it waits to settle and is behind in no slot.
+    pub fn caught_up(&self) -> Option<ViewVersion> {
+        self.returned.filter(|_| self.behind.is_empty())
     }
 
     /// Notes slots found on disk, so that those which have moved away are dropped.
@@ -114,14 +135,23 @@ impl Slots {
             self.replace(view.slots_of(me).collect(), |id| {
                 let holder = view.slot(id).holders.contains(&me);
                 let standing = if holder { standing(id) } else { Standing::Blank };
-                let (level, pooled) = Default::default();
-                Slot { config: SlotConfig::default(), standing, level, pooled }
+                let (level, pooled, outlived) = Default::default();
+                Slot { config: SlotConfig::default(), standing, level, pooled, outlived }
             });
         }
+        let returned = view.member(me).filter(|it| it.is_returning()).map(|it| it.since);
+        let has_changed = core::mem::replace(&mut self.returned, returned) != returned;
+        if has_changed {
+            self.behind = self.ids.iter().copied().filter(|_| returned.is_some()).collect();
+        }
+        self.behind.retain(|id| self.ids.binary_search(id).is_ok());
         for (&id, slot) in self.ids.iter().zip(&mut self.held) {
             let config = view.slot(id);
-            if config.epoch != slot.config.epoch {
+            let is_new = config.epoch != slot.config.epoch;
+            if is_new {
                 slot.enter(config, me, skipped);
+            }
+            if is_new || has_changed && returned.is_some() {
                 changes.entered.push(id);
             }
         }

@@ -3,6 +3,7 @@
 //! Nothing here is agreed or durable. A new proposer starts its clocks again, which only delays.
 
 mod moves;
+mod room;
 mod roster;
 mod steps;
 
@@ -81,6 +82,10 @@ impl Planner {
             if self.moves.on_ready(now, view, slot, from) {
                 // Others started in the same view will be ready soon, and can share the next.
                 self.due = self.due.min(now + self.tuning.round_min / 4);
+            }
+        } else if let Wish::CaughtUp { .. } = wish {
+            if self.roster.on_caught_up(from) {
+                self.due = self.due.min(now);
             }
         } else if self.urgent.len() < MAX_URGENT {
             self.urgent.extend(view.edit_for(from, &wish));

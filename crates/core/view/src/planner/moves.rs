@@ -1,9 +1,13 @@
 //! When slots move towards the target.
 
-use super::steps::{has_urgent_moves, is_gone, is_repair, refill, stays, step};
+use super::room::Room;
+use super::steps::{
+    down_beside_bad_disk, has_bad_disk, has_holder, has_urgent_moves, is_gone, is_repair, refill,
+    stays, step,
+};
 use super::{Roster, Round};
 use crate::view::Row;
-use crate::{Edit, Tuning, View};
+use crate::{Edit, Member, Tuning, View};
 use alloc::{collections::BTreeMap, vec, vec::Vec};
 use selvedge_types::{Cx, Holders, PeerId, SlotId, Time, ViewVersion};
 
@@ -48,6 +52,20 @@ impl Running {
             view.member(peer).is_some_and(|m| m.is_up() && self.ready.contains(&(peer, m.admitted)))
         })
     }
+
+    /// Whether the move may end. It does not wait for a holder that stays and has a bad disk.
+    ///
+    /// What the slot acknowledged is on two of its holders, of whom one at most leaves. So with the
+    /// incoming holder it is on two of the next three. Only what a missing holder brings back must
+    /// be copied to a majority.
+    fn may_finish(&self, view: &View, row: &Row) -> bool {
+        let Some(next) = row.next() else { return false };
+        let is_excused = |peer: PeerId| {
+            next.is_full() && row.holders().contains(&peer) && has_bad_disk(view, peer)
+        };
+        let late = || next.iter().copied().filter(|&peer| !self.is_ready(view, &[peer]));
+        late().all(is_excused) && (row.missing().is_empty() || late().count() <= 1)
+    }
 }
 
 impl Moves {
@@ -72,15 +90,17 @@ impl Moves {
             (self.inputs, self.target, self.balanced) = (inputs, None, false);
             self.unrest = Some((self.unrest.map_or(now, |(first, _)| first), now));
         }
+        // A slot at its target moves too, if a fellow of such a holder goes down.
+        self.balanced &= !has_holder(view, Member::has_bad_disk);
     }
 
-    /// Notes that `from` is ready for the slot's present move. Returns whether all now are.
+    /// Notes that `from` is ready for the slot's present move. Returns whether it may now end.
     pub fn on_ready(&mut self, now: Time, view: &View, slot: SlotId, from: PeerId) -> bool {
         let (Some(row), Some(member)) = (view.row(slot), view.member(from)) else { return false };
         let running = self.running(now, slot, row);
         running.ready.retain(|(peer, _)| *peer != from);
         running.ready.push((from, member.admitted));
-        row.next().is_some_and(|next| running.is_ready(view, next))
+        running.may_finish(view, row)
     }
 
     fn running(&mut self, now: Time, slot: SlotId, row: &Row) -> &mut Running {
@@ -101,7 +121,8 @@ impl Moves {
         let mut slow = 0;
         let timeout = round.tuning.move_timeout * (1 << self.timeouts.min(MAX_TIMEOUTS));
         let mut has_timed_out = false;
-        for (slot, row) in view.unusual_slots().filter_map(|slot| Some((slot, view.row(slot)?))) {
+        for slot in view.unusual_slots() {
+            let row = view.row(slot).expect("a view indexes only its own slots");
             if !row.yielded().is_empty() {
                 let since = *self.yielded.entry(slot).or_insert(round.now);
                 if round.reached(since + round.tuning.yield_time) {
@@ -112,7 +133,11 @@ impl Moves {
             let Some(next) = row.next() else { continue };
             let running = self.running(round.now, slot, row);
             let is_slow = running.started + round.interval * 4 <= round.now;
-            if running.is_ready(view, next) || cx.bug("planner-finishes-move-early") {
+            let waits = cx.bug("planner-waits-for-bad-disk") && !running.is_ready(view, next);
+            let may_finish = running.may_finish(view, row) && !waits;
+            let has_copied = row.incoming().is_none_or(|peer| running.is_ready(view, &[peer]));
+            assert!(has_copied || !may_finish, "no move ends before its incoming holder is ready");
+            if may_finish || cx.bug("planner-finishes-move-early") {
                 round.edits.push(Edit::FinishMove { slot, placed: row.placed() });
                 finished.insert(slot, next);
             } else if round.reached(running.started + timeout) {
@@ -125,8 +150,9 @@ impl Moves {
                 // A slow move keeps repairs away only from the peers that it is waiting for.
                 // Holders that stay are soon ready, however large the slot. If one is not, it is
                 // waiting for a lost holder or an operator, and must not starve other moves.
-                let staying: Holders =
-                    next.iter().copied().filter(|it| row.holders().contains(it)).collect();
+                let is_staying =
+                    |it: &PeerId| row.holders().contains(it) && !has_bad_disk(view, *it);
+                let staying: Holders = next.iter().copied().filter(is_staying).collect();
                 if is_slow && (running.ready.is_empty() || !running.is_ready(view, &staying)) {
                     continue;
                 }
@@ -172,7 +198,7 @@ impl Moves {
             target.iter_mut().for_each(|goal| goal.retain(|peer| stays(view, *peer)));
         }
         let (mut repairs, mut others) = (Vec::new(), Vec::new());
-        let mut balanced = true;
+        let (mut balanced, mut room) = (true, Room::new(view));
         for ((slot, row), goal) in view.rows().zip(target.iter()) {
             let complete = row.missing().is_empty();
             let holders = match row.next() {
@@ -184,7 +210,8 @@ impl Moves {
                     next
                 }
             };
-            if complete && holders.len() == goal.len() && goal.iter().all(|p| holders.contains(p)) {
+            let is_placed = holders.len() == goal.len() && goal.iter().all(|p| holders.contains(p));
+            if complete && is_placed && down_beside_bad_disk(view, holders).is_none() {
                 continue;
             }
             balanced = false;
@@ -193,7 +220,7 @@ impl Moves {
                     cx.mark("planner-refill");
                     round.edits.push(Edit::Refill { slot, holders });
                 }
-            } else if let Some(next) = step(view, row, holders, goal) {
+            } else if let Some(next) = step(view, &room, (slot, row), holders, goal) {
                 let repair = is_repair(view, holders) || !complete;
                 if !repair && self.unrest.is_some() && holders.iter().all(|&p| stays(view, p)) {
                     continue;
@@ -203,16 +230,21 @@ impl Moves {
             }
         }
         self.limited = false;
-        let mut room = round.tuning.moves_per_view.max(1);
+        let mut allowance = round.tuning.moves_per_view.max(1);
         for (slot, holders, next, repair) in repairs.into_iter().chain(others) {
-            let incoming = next.iter().filter(|peer| !holders.contains(peer));
-            let members = holders.iter().chain(incoming).copied();
-            if room > 0
+            let incoming = next.iter().copied().find(|peer| !holders.contains(peer));
+            assert!(next.iter().all(|&peer| view.is_up(peer)), "a move needs every next holder up");
+            let members = holders.iter().copied().chain(incoming);
+            // A missing holder that comes back has the slot on its disk already.
+            let newcomer = incoming.filter(|peer| !view.slot(slot).missing.contains(peer));
+            if allowance > 0
+                && newcomer.is_none_or(|peer| room.admits(peer))
                 && load.allows(members.clone().filter(|&p| view.is_up(p)), repair, self.window)
             {
                 members.for_each(|peer| load.add(peer, repair));
+                incoming.into_iter().for_each(|peer| room.take(peer));
                 round.edits.push(Edit::StartMove { slot, next });
-                room -= 1;
+                allowance -= 1;
             } else {
                 self.limited = true;
             }
@@ -253,7 +285,7 @@ fn is_stuck(round: &mut Round, roster: &Roster, row: &Row) -> bool {
     let needed = |peer: &PeerId| {
         sources * 2 <= row.holders().len() || row.next().is_some_and(|next| next.contains(peer))
     };
-    row.incoming().and_then(|peer| view.member(peer)).is_some_and(|m| !m.is_up() || m.stalled)
+    row.incoming().and_then(|peer| view.member(peer)).is_some_and(|m| !m.can_write())
         || row.holders().iter().filter(|peer| needed(peer)).any(|&peer| {
             let down_since = roster.down_since(view, peer);
             is_gone(view, peer) || down_since.is_some_and(|since| round.reached(since + patience))

@@ -1,7 +1,7 @@
 //! When peers settle, go out and are removed, and when the rules rise.
 
 use super::Round;
-use crate::{Edit, Member, RULES, View};
+use crate::{Condition, Edit, Member, RULES, View};
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::{Cx, PeerId, Time, ViewVersion};
 
@@ -19,8 +19,28 @@ pub(super) struct Roster {
 
 #[derive(Clone, Copy, Debug)]
 struct Clock {
-    state: (ViewVersion, bool),
+    state: (ViewVersion, Trouble),
     started: Time,
+    /// Whether the member has said since then that it has caught up.
+    has_caught_up: bool,
+}
+
+/// What keeps a member that is up from writing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Trouble {
+    None,
+    Stalled,
+    FullOrFailing,
+}
+
+impl Trouble {
+    fn of(member: &Member) -> Trouble {
+        match member.disk.condition {
+            _ if !member.is_up() || member.can_write() => Trouble::None,
+            Condition::Sound => Trouble::Stalled,
+            Condition::Full | Condition::Failing => Trouble::FullOrFailing,
+        }
+    }
 }
 
 impl Roster {
@@ -43,11 +63,18 @@ impl Roster {
             self.watched.remove(&peer);
             return;
         };
-        let fresh = Clock { state: (member.since, member.stalled), started: now };
+        let state = (member.since, Trouble::of(member));
+        let fresh = Clock { state, started: now, has_caught_up: false };
         let clock = self.watched.entry(peer).or_insert(fresh);
         if clock.state != fresh.state {
             *clock = fresh;
         }
+    }
+
+    /// Notes that `peer` has caught up, and returns whether that is news.
+    pub fn on_caught_up(&mut self, peer: PeerId) -> bool {
+        let clock = self.watched.get_mut(&peer);
+        clock.is_some_and(|clock| !core::mem::replace(&mut clock.has_caught_up, true))
     }
 
     /// When this planner first saw `peer` down, if it is.
@@ -58,16 +85,29 @@ impl Roster {
     pub fn plan(&self, cx: &mut Cx, round: &mut Round) {
         let (view, grace) = (round.view, round.view.grace());
         let mut down_in = BTreeMap::new();
-        let watched =
-            || self.watched.iter().filter_map(|(&p, c)| Some((p, view.member(p)?, c.started)));
+        let watched = || self.watched.iter().filter_map(|(&p, c)| Some((p, view.member(p)?, *c)));
         for (_, member, _) in watched().filter(|(_, member, _)| !member.is_up()) {
             *down_in.entry(member.site).or_insert(0) += 1;
         }
         let mut settling = Vec::new();
-        for (peer, member, started) in watched() {
-            let away_too_long = if member.is_up() {
+        for (peer, member, Clock { state: (_, trouble), started, has_caught_up }) in watched() {
+            let away_too_long = if trouble != Trouble::None {
+                // A stall is more often a busy disk than a dead one, so it gets a peer's time.
+                let wait = match trouble {
+                    Trouble::Stalled => grace.peer.max(round.tuning.disk_grace),
+                    _ => grace.peer.min(round.tuning.disk_grace),
+                };
+                let is_due = !member.out && view.rules() >= 2 && round.reached(started + wait);
+                if is_due && !cx.bug("planner-keeps-bad-disk") {
+                    cx.mark("planner-evict");
+                    round.edits.push(Edit::Evict(peer));
+                }
+                false
+            } else if member.is_up() {
                 let probation = round.tuning.probation * (1 << member.flaps.min(MAX_FLAPS));
-                if !member.settled && !member.stalled && round.reached(started + probation) {
+                let has_caught_up = has_caught_up || cx.bug("planner-settles-on-a-timer");
+                let is_ready = !member.settled && has_caught_up && view.may_settle(member);
+                if is_ready && round.reached(started + probation) {
                     settling.push((started, peer));
                 }
                 false

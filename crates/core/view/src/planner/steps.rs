@@ -1,8 +1,9 @@
 //! Which single change takes a slot nearer to its target.
 
-use crate::View;
+use super::room::Room;
 use crate::view::Row;
-use selvedge_types::{Holders, PeerId};
+use crate::{Member, View};
+use selvedge_types::{Holders, PeerId, SlotId};
 
 pub(super) fn stays(view: &View, peer: PeerId) -> bool {
     view.member(peer).is_some_and(|member| member.takes_slots())
@@ -10,7 +11,22 @@ pub(super) fn stays(view: &View, peer: PeerId) -> bool {
 
 /// Whether a repair or a drain is waiting. Those are not put off for a crowd of joiners.
 pub(super) fn has_urgent_moves(view: &View) -> bool {
-    view.members().any(|(peer, member)| !member.takes_slots() && view.slots_of(peer).len() > 0)
+    has_holder(view, |member| !member.takes_slots() || member.has_bad_disk())
+}
+
+pub(super) fn has_holder(view: &View, is_such: impl Fn(&Member) -> bool) -> bool {
+    view.members().any(|(peer, member)| is_such(member) && view.slots_of(peer).len() > 0)
+}
+
+pub(super) fn has_bad_disk(view: &View, peer: PeerId) -> bool {
+    view.member(peer).is_some_and(Member::has_bad_disk)
+}
+
+/// The place of a holder that is down beside one with a bad disk. No quorum of such a slot can
+/// write, so that holder gets no grace time.
+pub(super) fn down_beside_bad_disk(view: &View, holders: &[PeerId]) -> Option<usize> {
+    let down = holders.iter().position(|&peer| !view.is_up(peer));
+    down.filter(|_| holders.iter().any(|&peer| has_bad_disk(view, peer)))
 }
 
 /// Whether the peer is down and its slots belong elsewhere.
@@ -20,19 +36,24 @@ pub(super) fn is_gone(view: &View, peer: PeerId) -> bool {
 
 /// Whether moving a slot with these holders restores a copy.
 pub(super) fn is_repair(view: &View, holders: &[PeerId]) -> bool {
-    holders.len() < 3 || holders.iter().any(|&peer| is_gone(view, peer))
+    holders.len() < 3 || holders.iter().any(|&peer| is_gone(view, peer) || has_bad_disk(view, peer))
 }
 
 /// The holders after the slot's next move, if one can start.
-pub(super) fn step(view: &View, row: &Row, holders: &Holders, goal: &Holders) -> Option<Holders> {
-    let usable = |peer: &PeerId| {
-        !holders.contains(peer) && view.member(*peer).is_some_and(|m| m.is_up() && !m.stalled)
-    };
+pub(super) fn step(
+    view: &View,
+    room: &Room,
+    (slot, row): (SlotId, &Row),
+    holders: &Holders,
+    goal: &Holders,
+) -> Option<Holders> {
     let mut next = holders.clone();
     if let Some(rare) = row.rare().filter(|rare| !rare.missing.is_empty()) {
         // Those with the old data stay in front, so that only a stand-in makes way.
         let kept_data = |peer: &PeerId| view.member(*peer).is_some_and(|m| m.wiped < rare.refilled);
-        if let Some(back) = rare.missing.iter().copied().find(|p| usable(p) && kept_data(p)) {
+        let is_back =
+            |p: &PeerId| !holders.contains(p) && view.member(*p).is_some_and(Member::can_write);
+        if let Some(back) = rare.missing.iter().copied().find(|p| is_back(p) && kept_data(p)) {
             let down = next.iter().position(|&peer| !view.is_up(peer));
             if next.is_full() || down.is_some() {
                 next.remove(down.unwrap_or(2));
@@ -40,16 +61,15 @@ pub(super) fn step(view: &View, row: &Row, holders: &Holders, goal: &Holders) ->
             next.insert(0, back);
             return next.iter().all(|&peer| view.is_up(peer)).then_some(next);
         }
+        let is_returning =
+            |peer| view.member(peer).is_some_and(|m| m.is_up() && !m.has_bad_disk() && !m.draining);
         // A refill may have made a missing peer a holder again.
         if rare.missing.iter().any(|peer| holders.contains(peer) && kept_data(peer))
             && holders.iter().all(|&peer| view.is_up(peer))
         {
             return Some(next);
         }
-        if !holders
-            .iter()
-            .any(|&peer| is_gone(view, peer) || view.member(peer).is_some_and(|m| m.draining))
-        {
+        if holders.iter().all(|&peer| stays(view, peer) || is_returning(peer)) {
             return None;
         }
         // A holder that is replaced while it is away becomes missing too, if there is room.
@@ -62,15 +82,22 @@ pub(super) fn step(view: &View, row: &Row, holders: &Holders, goal: &Holders) ->
     let surplus = (0..holders.len()).filter(|&index| !goal.contains(&holders[index]));
     let urgency = |&index: &usize| {
         let peer = holders[index];
-        (view.is_up(peer), stays(view, peer))
+        (view.is_up(peer), !has_bad_disk(view, peer), stays(view, peer))
     };
-    let outgoing = surplus.clone().min_by_key(urgency);
+    let outgoing = down_beside_bad_disk(view, holders).or(surplus.clone().min_by_key(urgency));
     // On the way to its target, a slot should not have two copies in one site either.
     let crowding = |peer: &PeerId| {
         let staying = (0..holders.len()).filter(|&index| Some(index) != outgoing);
         staying.filter(|&index| site(holders[index]) == site(*peer)).count()
     };
-    match (goal.iter().copied().filter(usable).min_by_key(crowding), outgoing) {
+    let usable = goal.iter().copied().filter(|&peer| !holders.contains(&peer) && room.admits(peer));
+    let incoming = usable.min_by_key(crowding).or_else(|| {
+        let peer = holders[outgoing?];
+        let is_lacking = !view.is_up(peer) || has_bad_disk(view, peer);
+        let must_go = !stays(view, peer) || down_beside_bad_disk(view, holders).is_some();
+        must_go.then(|| room.spare((slot, holders), is_lacking, crowding))?
+    });
+    match (incoming, outgoing) {
         (Some(incoming), _) if holders.len() < goal.len() => next.push(incoming),
         (Some(incoming), Some(index)) => next[index] = incoming,
         (None, _) if holders.len() > goal.len() && !goal.is_empty() => {

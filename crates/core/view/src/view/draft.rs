@@ -1,6 +1,6 @@
 //! Applying a change: a copy of the view that shares all it does not write.
 
-use super::snapshot::{encode, term};
+use super::snapshot::{encode, member_term, term};
 use super::{Body, Delta, Fields, Rare, Row, View};
 use crate::{ApplyError, Change, Edit, Member, RULES};
 use alloc::collections::{BTreeMap, BTreeSet};
@@ -95,6 +95,14 @@ impl<'a> Draft<'a> {
             Edit::Refill { slot, ref holders } => self.refill(slot, holders),
             Edit::Order(ref order) => self.order(order),
             Edit::Rules(rules) => self.raise_rules(rules),
+            Edit::Disk { .. } | Edit::Evict(_) | Edit::Excuse { .. }
+                if self.body.header.rules < 2 =>
+            {
+                Err("the fabric's rules are too old for this edit")
+            }
+            Edit::Disk { peer, incarnation, disk } => self.report_disk(peer, incarnation, disk),
+            Edit::Evict(peer) => self.evict(peer),
+            Edit::Excuse { slot, placed, ref peers } => self.excuse(slot, placed, peers),
         }
     }
 
@@ -111,7 +119,14 @@ impl<'a> Draft<'a> {
         let member = self.body.members.get_mut(peer.0);
         self.body.up_count -= usize::from(member.is_up());
         self.body.roster_len -= usize::from(member.is_listed());
+        let (process, was_listed) = ((member.incarnation, member.is_up()), member.is_listed());
         change(member);
+        let is_new_epoch = member.since == self.body.header.version;
+        assert!(
+            is_new_epoch || (member.incarnation, member.is_up()) == process,
+            "a holder's process changes only with its slots' epoch"
+        );
+        assert!(was_listed || !member.is_listed(), "a removal is for good");
         self.body.up_count += usize::from(member.is_up());
         self.body.roster_len += usize::from(member.is_listed());
         self.members.insert(peer);
@@ -122,9 +137,16 @@ impl<'a> Draft<'a> {
         let row = self.body.rows.get_mut(slot.0);
         let mut fields = row.fields();
         let mut rare = fields.rare.take().unwrap_or_default();
+        let config = |fields: &Fields, rare: &Rare| {
+            (fields.holders.clone(), rare.next.clone(), rare.missing.clone(), rare.floor)
+        };
+        let before = config(&fields, &rare);
         change(&mut fields, &mut rare);
+        let is_new_epoch = [fields.placed, rare.ordered].contains(&self.body.header.version);
+        assert!(is_new_epoch || config(&fields, &rare) == before, "an epoch has one config");
         fields.rare = (*rare != Rare::default()).then_some(rare);
         *row = fields.into();
+        assert!(row.is_well_formed(), "an edit left slot {slot} as {row:?}");
         self.slots.insert(slot);
     }
 
@@ -153,8 +175,9 @@ impl<'a> Draft<'a> {
         let (body, mut scratch) = (&mut self.body, Vec::new());
         for &peer in &self.members {
             let (old, new) = (self.base.member(peer), body.members.get(peer.0));
-            let mut term =
-                |member: Option<&Member>| member.map_or(0, |m| term(peer.0, m, &mut scratch));
+            let mut term = |member: Option<&Member>| {
+                member.map_or(0, |m| member_term(peer.0, m, &mut scratch))
+            };
             body.sum = body.sum.wrapping_sub(term(old)).wrapping_add(term(new));
             let share = |m: &Member| m.takes_slots().then_some((m.site, m.weight));
             if old.and_then(share) != new.and_then(share) {
@@ -172,9 +195,8 @@ impl<'a> Draft<'a> {
         // For each peer, the slots that it enters or leaves, ascending.
         let mut toggled = BTreeMap::<PeerId, Vec<SlotId>>::new();
         for &slot in &self.slots {
-            let (Some(old), Some(new)) = (self.base.row(slot), body.rows.get(slot.0)) else {
-                continue;
-            };
+            let rows = self.base.row(slot).zip(body.rows.get(slot.0));
+            let (old, new) = rows.expect("only slots that exist are changed");
             let mut term = |row| term(slot.0, row, &mut scratch);
             body.sum = body.sum.wrapping_sub(term(old)).wrapping_add(term(new));
             body.short_slots += usize::from(!new.holders().is_full());

@@ -79,7 +79,7 @@ impl Body {
         let smallest = sites.iter().map(Vec::len).filter(|&len| len > 0).min().unwrap_or(0);
         let flaws = |member: &Member| {
             let exposed = size(member) == largest && largest > smallest;
-            (member.stalled, member.draining, !member.settled, exposed)
+            (!member.can_write(), member.draining, !member.settled, exposed)
         };
         let sitting = self.header.proposer;
         if let Some(member) = sitting.and_then(|peer| self.members.get(peer.0))
@@ -136,7 +136,8 @@ impl View {
             for peers in &self.body.layout().sites {
                 let rank = |&peer: &PeerId| {
                     let member = self.member(peer)?;
-                    let class = (!member.is_up(), Some(peer) != self.proposer(), member.stalled);
+                    let is_reluctant = member.is_up() && !member.can_write();
+                    let class = (!member.is_up(), Some(peer) != self.proposer(), is_reluctant);
                     // Peers with nearby ids may share a machine, which could not serve all first ranks.
                     let spread = peer.0.reverse_bits();
                     Some((class, member.since, spread, peer, Some(member.site) != home))

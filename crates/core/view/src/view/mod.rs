@@ -251,7 +251,7 @@ impl View {
     }
 
     /// The peers that are in the target only because too few take slots for three copies: those
-    /// that are up, and of them first those that mean to stay.
+    /// that are up, and of them first those with a usable disk that mean to stay.
     pub fn stand_ins(&self) -> Holders {
         let takers = self.members().filter(|(_, member)| member.takes_slots()).take(3).count();
         if takers == 3 {
@@ -260,7 +260,8 @@ impl View {
         // Two peers decide nothing once one has stopped, so there a peer must leave while it runs.
         let may_go = |member: &Member| member.leaving && self.roster_len() < 3;
         let able = self.members().filter(|(_, it)| it.is_up() && !it.takes_slots() && !may_go(it));
-        let mut able: Vec<_> = able.map(|(peer, it)| (it.leaving, it.draining, peer)).collect();
+        let mut able: Vec<_> =
+            able.map(|(peer, it)| (it.has_bad_disk(), it.leaving, it.draining, peer)).collect();
         able.sort_unstable();
         able.into_iter().map(|(.., peer)| peer).take(3 - takers).collect()
     }

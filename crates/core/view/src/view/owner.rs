@@ -8,14 +8,14 @@ impl View {
     /// The first of the role's holders, in an order drawn from its name, that is up, runs its kind
     /// and is settled; failing that, the one that has been up longest.
     ///
-    /// A holder that has stalled, yielded or is draining comes after all others. It is not left
+    /// A holder that can't write, has yielded or is draining comes after all others. It is not left
     /// out, because a slow owner is better than none.
     pub fn owner(&self, role: &RoleId) -> Option<PeerId> {
         let row = self.row(role.slot(self.slot_count()))?;
         let (point, kind) = (role.point(), role.kind());
         let rank = |&peer: &PeerId| {
             let member = self.member(peer).filter(|member| member.is_up() && member.runs(kind))?;
-            let reluctance = (member.stalled, row.yielded().contains(&peer), member.draining);
+            let reluctance = (!member.can_write(), row.yielded().contains(&peer), member.draining);
             let newness = if member.settled { ViewVersion(0) } else { member.since };
             Some((reluctance, newness, mix(point ^ mix(peer.0.into())), peer))
         };

@@ -2,7 +2,7 @@
 
 use super::draft::{Applied, Draft, require};
 use super::founding::site_id;
-use crate::{Applicant, Cause, Member, State};
+use crate::{Applicant, Cause, Condition, Disk, Member, State};
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_types::operation::Order;
 use selvedge_types::{Hash, Incarnation, PeerId, Standing, ViewVersion};
@@ -119,9 +119,28 @@ impl Draft<'_> {
         Ok(())
     }
 
+    pub fn report_disk(&mut self, peer: PeerId, incarnation: Incarnation, disk: Disk) -> Applied {
+        require(self.listed(peer, incarnation)?.disk != disk, "nothing would change")?;
+        self.change_member(peer, |member| {
+            if member.can_write() && disk.condition != Condition::Sound {
+                unsettle(member);
+            }
+            member.disk = disk;
+        });
+        Ok(())
+    }
+
+    pub fn evict(&mut self, peer: PeerId) -> Applied {
+        let member = self.member(peer)?;
+        require(member.is_up() && !member.can_write(), "the peer is down, or can write")?;
+        require(!member.out, "the peer is out already")?;
+        self.change_member(peer, |member| member.out = true);
+        Ok(())
+    }
+
     pub fn settle(&mut self, peer: PeerId) -> Applied {
         let member = self.member(peer)?;
-        require(member.is_up() && !member.settled && !member.stalled, "the peer can't settle")?;
+        require(member.is_returning(), "the peer can't settle")?;
         self.change_member(peer, |m| (m.settled, m.flaps, m.out) = (true, 0, false));
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! What a view records about one slot.
 
+use super::slot_edits::{are_distinct, is_one_step};
 use alloc::boxed::Box;
 use selvedge_types::{Holders, PeerId, ViewVersion};
 use serde::{Deserialize, Serialize, Serializer};
@@ -20,7 +21,7 @@ pub(crate) struct Rare {
     /// The version that first made the slot incomplete, while it is.
     pub refilled: ViewVersion,
     pub floor: ViewVersion,
-    /// The version that last changed `missing` or `floor` by order.
+    /// The version that last changed `missing` or `floor` without a move or a refill.
     pub ordered: ViewVersion,
     pub yielded: Holders,
 }
@@ -100,6 +101,14 @@ impl Row {
 
     pub fn members(&self) -> impl Iterator<Item = PeerId> + '_ {
         self.holders().into_iter().chain(self.incoming())
+    }
+
+    /// Whether the slot has holders, each once, and its move changes one of them at most.
+    pub(super) fn is_well_formed(&self) -> bool {
+        let holders = self.holders();
+        !holders.is_empty()
+            && are_distinct(&holders)
+            && self.next().is_none_or(|next| *next == holders || is_one_step(&holders, next))
     }
 
     /// Whether the slot is in a state that the planner must end.

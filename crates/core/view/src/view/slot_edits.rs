@@ -97,6 +97,20 @@ impl Draft<'_> {
         Ok(())
     }
 
+    pub fn excuse(&mut self, slot: SlotId, placed: ViewVersion, peers: &Holders) -> Applied {
+        let (row, version) = (self.row(slot)?, self.version());
+        require(row.placed() == placed && row.next().is_none(), "the slot has moved on")?;
+        require(peers.iter().any(|peer| row.missing().contains(peer)), "none of them is missing")?;
+        self.change_row(slot, |_, rare| {
+            rare.missing.retain(|peer| !peers.contains(peer));
+            rare.ordered = version;
+            if rare.missing.is_empty() {
+                rare.refilled = ViewVersion(0);
+            }
+        });
+        Ok(())
+    }
+
     pub fn refill(&mut self, slot: SlotId, holders: &Holders) -> Applied {
         let (row, version) = (self.row(slot)?, self.version());
         require(row.next().is_none(), "the slot is moving")?;

@@ -1,7 +1,7 @@
 //! A whole view as bytes, and the digest that both ways of getting a view must agree on.
 
-use super::{Body, Declared, Delta, Header, Members, Row, Rows, View, slot_edits};
-use crate::{MAX_SLOTS, RULES};
+use super::{Body, Declared, Delta, Header, Members, Row, Rows, View};
+use crate::{Disk, MAX_SLOTS, Member, RULES};
 use alloc::{boxed::Box, format, string::String, sync::Arc, vec, vec::Vec};
 use once_cell::race::OnceBox;
 use selvedge_types::{Bytes, Hash, PeerId, SlotId, SmolStr};
@@ -32,28 +32,45 @@ struct Snapshot {
     rows: Rows,
 }
 
+/// Follows the snapshot if any member has said something of its disk, which takes rules 2.
+type Disks = Vec<(PeerId, Disk)>;
+
 impl View {
     /// The whole view, for a disk or for a peer that is far behind. It is encoded only once.
     pub fn snapshot(&self) -> Bytes {
         let encode = || {
             let Body { header, sites, declared, members, rows, .. } = &self.body;
             let fields = (FORMAT, self.digest, header, sites, &declared.kinds, members, rows);
-            Box::new(encode(&fields, Vec::new()).into_boxed_slice().into())
+            let mut bytes = encode(&fields, Vec::new());
+            let disks = (0..).map(PeerId).zip(members.iter().map(|member| member.disk));
+            let disks: Disks = disks.filter(|(_, disk)| *disk != Disk::default()).collect();
+            if !disks.is_empty() {
+                bytes = encode(&disks, bytes);
+            }
+            Box::new(bytes.into_boxed_slice().into())
         };
         self.snapshot.get_or_init(encode).clone()
     }
 
     /// Reads a snapshot, and checks it against the digest that it carries.
     pub fn decode(bytes: Bytes) -> Result<View, DecodeError> {
-        let snapshot: Snapshot = match bytes.split_first() {
-            Some((&FORMAT, rest)) => postcard::from_bytes(rest)
-                .map_err(|error| DecodeError::Damaged(format!("{error}")))?,
+        let damaged = |error| DecodeError::Damaged(format!("{error}"));
+        let (snapshot, rest): (Snapshot, _) = match bytes.split_first() {
+            Some((&FORMAT, rest)) => postcard::take_from_bytes(rest).map_err(damaged)?,
             Some((&format, _)) => return Err(DecodeError::Format(format)),
             None => return Err(DecodeError::Damaged("it is empty".into())),
         };
-        let Snapshot { digest, header, sites, declared, members, rows } = snapshot;
+        let Snapshot { digest, header, sites, declared, mut members, rows } = snapshot;
         if header.rules > RULES {
             return Err(DecodeError::Rules(header.rules));
+        }
+        if !rest.is_empty() {
+            for (peer, disk) in postcard::from_bytes::<Disks>(rest).map_err(damaged)? {
+                if members.get(peer.0).is_none() {
+                    return Err(DecodeError::Damaged("it lists the disk of no member".into()));
+                }
+                members.get_mut(peer.0).disk = disk;
+            }
         }
         let body = Declared::new(declared)
             .and_then(|declared| Body::assemble(header, members, rows, sites.into(), declared));
@@ -74,6 +91,15 @@ pub(super) fn term(id: u32, record: &impl Serialize, scratch: &mut Vec<u8>) -> u
     scratch.clear();
     *scratch = encode(&(id, record), core::mem::take(scratch));
     xxhash_rust::xxh3::xxh3_128(scratch)
+}
+
+/// A member's term. A disk with nothing to report adds nothing, as under rules 1.
+pub(super) fn member_term(id: u32, member: &Member, scratch: &mut Vec<u8>) -> u128 {
+    let disk = (member.disk != Disk::default()).then_some(member.disk);
+    match disk {
+        Some(disk) => term(id, &(member, disk), scratch),
+        None => term(id, member, scratch),
+    }
 }
 
 /// Each member's slots. They are counted first, so that no list is grown or copied.
@@ -102,11 +128,7 @@ impl Body {
     ) -> Result<Body, String> {
         let known = |peer: &PeerId| (peer.0 as usize) < members.len();
         let sound = |row: &Row| {
-            !row.holders().is_empty()
-                && slot_edits::are_distinct(&row.holders())
-                && row.next().is_none_or(|next| {
-                    *next == row.holders() || slot_edits::is_one_step(&row.holders(), next)
-                })
+            row.is_well_formed()
                 && row.members().all(|peer| known(&peer))
                 && row.missing().iter().all(known)
         };
@@ -134,7 +156,7 @@ impl Body {
         }
         let (mut sum, mut scratch) = (0u128, Vec::new());
         for (id, member) in (0..).zip(members.iter()) {
-            sum = sum.wrapping_add(term(id, member, &mut scratch));
+            sum = sum.wrapping_add(member_term(id, member, &mut scratch));
         }
         for (id, row) in (0..).zip(rows.iter()) {
             sum = sum.wrapping_add(term(id, row, &mut scratch));

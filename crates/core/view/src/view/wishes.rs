@@ -27,15 +27,26 @@ impl View {
                 .is_none_or(|row| !row.holders().contains(&peer) || row.yielded().contains(&peer)),
             Wish::Stop { .. } => member.stop_token.is_some(),
             Wish::Order(ref order) => self.has_order(order) != Ok(false),
+            Wish::Disk(disk) => member.disk == disk,
+            Wish::CaughtUp { since } => !member.is_returning() || member.since != since,
+            Wish::Excuse { slot, placed, ref peers } => self.row(slot).is_none_or(|row| {
+                row.placed() != placed
+                    || !row.holders().contains(&peer)
+                    || !peers.iter().any(|peer| row.missing().contains(peer))
+            }),
         }
     }
 
     /// The edit that meets the wish of `peer`'s listed incarnation, unless it is met already or
-    /// takes several peers' wishes, as a move does.
+    /// is for the planner to act on.
     pub fn edit_for(&self, peer: PeerId, wish: &Wish) -> Option<Edit> {
         let incarnation = self.member(peer)?.incarnation.filter(|_| !self.reflects(peer, wish))?;
         match *wish {
-            Wish::MoveReady { .. } => None,
+            Wish::MoveReady { .. } | Wish::CaughtUp { .. } => None,
+            Wish::Disk(disk) => Some(Edit::Disk { peer, incarnation, disk }),
+            Wish::Excuse { slot, placed, ref peers } => {
+                Some(Edit::Excuse { slot, placed, peers: peers.clone() })
+            }
             Wish::Stalled(stalled) => Some(Edit::Stalled { peer, incarnation, stalled }),
             Wish::Yield { slot } => Some(Edit::Yield { slot, peer }),
             Wish::Stop { token } => Some(Edit::Stop { peer, incarnation, token }),

@@ -36,7 +36,7 @@ pub struct Fabric {
     pub planner: Planner,
     pub now: Time,
     pub sites: u32,
-    /// The peers that never say that a move is ready.
+    /// The peers that never say that a move is ready, or that they have caught up.
     pub slow: Vec<PeerId>,
     pub moves: usize,
 }
@@ -106,6 +106,14 @@ impl Fabric {
                 for peer in next.into_iter().flatten().filter(able) {
                     self.planner.wish(self.now, &self.view, peer, Wish::MoveReady { slot, placed });
                 }
+            }
+            for (peer, member) in self.view.members().filter(|(it, _)| !self.slow.contains(it)) {
+                self.planner.wish(
+                    self.now,
+                    &self.view,
+                    peer,
+                    Wish::CaughtUp { since: member.since },
+                );
             }
             self.now = self.now.max(self.planner.deadline().min(end));
             if self.now == end {

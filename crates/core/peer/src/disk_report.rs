@@ -1,0 +1,83 @@
+//! Tells the view how the disk is doing, once that has lasted or has changed by enough to matter.
+
+use crate::shelf::Shelf;
+use selvedge_types::disk::{DiskHealth, DiskState};
+use selvedge_types::{Duration, PeerId, Time};
+use selvedge_view::{Condition, Disk, Member, Space, Wish};
+
+/// Trouble is reported once it has lasted this long, or has come back this long after it began.
+const TROUBLE_AFTER: Duration = Duration::from_secs(1);
+/// It is over once the disk has been sound for this long.
+const SOUND_AFTER: Duration = Duration::from_secs(5);
+/// Space is worked out this often at most, when the peer is awake anyway.
+const MEASURE_EVERY: Duration = Duration::from_secs(1);
+/// A figure is reported again when it has changed by one part in this many.
+const TOLERANCE: u64 = 16;
+
+#[derive(Default)]
+pub struct DiskReport {
+    /// What the view should say, and what it did say, at the last look.
+    last: Option<(Disk, Disk)>,
+    troubled_since: Option<Time>,
+    /// When the condition changes, unless the disk does.
+    due: Option<Time>,
+    measure_at: Time,
+}
+
+impl DiskReport {
+    pub fn look(&mut self, now: Time, shelf: &Shelf) -> Option<Wish> {
+        self.due = None;
+        let (me, member) = shelf.me.and_then(|me| Some((me, shelf.view.member(me)?)))?;
+        let last = *self.last.get_or_insert((member.disk, member.disk));
+        let mut disk = last.0;
+        disk.condition = self.condition(now, shelf.disk_health(), disk.condition);
+        if now >= self.measure_at && shelf.disk_health().total > 0 {
+            self.measure_at = now + MEASURE_EVERY;
+            disk.space = space(shelf, (me, member), disk.space);
+        }
+        self.last = Some((disk, member.disk));
+        (self.last != Some(last)).then_some(Wish::Disk(disk))
+    }
+
+    fn condition(&mut self, now: Time, health: &DiskHealth, told: Condition) -> Condition {
+        let (condition, from) = match health.state {
+            DiskState::Sound => (Condition::Sound, health.since + SOUND_AFTER),
+            ref state => {
+                let since = *self.troubled_since.get_or_insert(health.since);
+                let is_full = *state == DiskState::Full;
+                (if is_full { Condition::Full } else { Condition::Failing }, since + TROUBLE_AFTER)
+            }
+        };
+        if now < from {
+            self.due = (condition != told || self.troubled_since.is_some()).then_some(from);
+            return told;
+        }
+        self.troubled_since.take_if(|_| condition == Condition::Sound);
+        condition
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.due.unwrap_or(Time::NEVER)
+    }
+}
+
+/// What to say of the disk's space, given what was `told` last.
+fn space(shelf: &Shelf, (me, member): (PeerId, &Member), told: Option<Space>) -> Option<Space> {
+    let (chunks, roles) = (shelf.chunks.stats(), shelf.replicas.journal().bytes());
+    let held = chunks.bytes + roles;
+    let capacity = (chunks.disk_bytes + roles).saturating_add(shelf.disk_health().room());
+    let slot_bytes = match told {
+        // A peer that is losing its slots, or has yet to get any, can't tell how large they are.
+        Some(told) if member.out => told.slot_bytes,
+        None if capacity >= 2 * held => return None,
+        Some(_) if capacity >= 3 * held => return None,
+        _ => {
+            let slots = shelf.slots.iter().filter(|(_, slot)| slot.config.holders.contains(&me));
+            held.checked_div(slots.count() as u64)?
+        }
+    };
+    let is_near = |old: u64, new: u64| old.abs_diff(new) <= old / TOLERANCE;
+    let same =
+        told.filter(|it| is_near(it.capacity, capacity) && is_near(it.slot_bytes, slot_bytes));
+    same.or(Some(Space { capacity, slot_bytes }))
+}

@@ -1,0 +1,78 @@
+//! When the survivor of a refilled slot can stand for the holders that are missing.
+//!
+//! If it was level while every quorum needed it, and had every body, the missing holders have
+//! nothing that it lacks. Once a move has copied that to the other holders, it has the view stop
+//! waiting for them. Only a process that has seen every view since, and found no rot, can know this.
+
+use crate::shelf::Shelf;
+use alloc::collections::BTreeMap;
+use selvedge_types::{Cx, Holders, SlotConfig, SlotId, Standing};
+use selvedge_view::Wish;
+
+struct Survivor {
+    /// The missing holders that have acknowledged nothing since the refill.
+    covered: Holders,
+    /// The slot's last config, until a move has pooled the holders' data.
+    unpooled: Option<SlotConfig>,
+    /// How many rotten chunks the process had found at the refill.
+    rotten: u64,
+}
+
+#[derive(Default)]
+pub struct Survivors(BTreeMap<SlotId, Survivor>);
+
+impl Survivors {
+    /// Follows the slots that have `entered` a new epoch.
+    pub fn on_view(
+        &mut self,
+        cx: &mut Cx,
+        shelf: &Shelf,
+        (entered, skipped): (&[SlotId], bool),
+        mut wish: impl FnMut(Wish),
+    ) {
+        if skipped {
+            self.0.clear();
+        }
+        self.0.retain(|&slot, _| shelf.slots.get(slot).is_some());
+        let mut rotten = None;
+        let mut rotten = || *rotten.get_or_insert_with(|| shelf.chunks.stats().rotten);
+        for &slot in entered {
+            let held = shelf.slots.get(slot).expect("a slot that the peer enters is its own");
+            let config = &held.config;
+            let is_refilled = held.outlived == config.epoch
+                || !config.missing.is_empty()
+                    && !self.0.contains_key(&slot)
+                    && cx.bug("any-survivor-excuses");
+            if is_refilled && shelf.chunks.is_filled(slot) {
+                let (covered, unpooled) = (config.missing.clone(), Some(config.clone()));
+                self.0.insert(slot, Survivor { covered, unpooled, rotten: rotten() });
+            }
+            let Some(survivor) = self.0.get_mut(&slot) else { continue };
+            survivor.covered.retain(|it| config.missing.contains(it) && !config.has_member(*it));
+            let is_whole = held.standing == Standing::Trusted && survivor.rotten == rotten();
+            if survivor.covered.is_empty() || survivor.unpooled.is_some() && !is_whole {
+                self.0.remove(&slot);
+                continue;
+            }
+            let last = survivor.unpooled.take();
+            survivor.unpooled = last.filter(|it| !has_pooled(it, config)).map(|_| config.clone());
+            if survivor.unpooled.is_none() && config.next.is_none() {
+                cx.mark("survivor-excuses");
+                wish(Wish::Excuse { slot, placed: config.placed, peers: survivor.covered.clone() });
+            }
+        }
+    }
+
+    /// The peer's copy of the slot has been in doubt.
+    pub fn forget(&mut self, slot: SlotId) {
+        self.0.remove(&slot);
+    }
+}
+
+/// Whether a move ended that took a missing holder back. Only that, or an order, shortens the list.
+fn has_pooled(before: &SlotConfig, after: &SlotConfig) -> bool {
+    let is_back = |peer| !after.missing.contains(peer) && after.holders.contains(peer);
+    before.next.as_ref() == Some(&after.holders)
+        && before.floor == after.floor
+        && before.missing.iter().any(is_back)
+}

@@ -1,0 +1,59 @@
+//! Which peers can take another slot.
+
+use crate::View;
+use alloc::{collections::BTreeMap, vec::Vec};
+use selvedge_types::{PeerId, SlotId};
+
+/// The search for a spare looks at so many that have room, for one in a site of its own.
+const SPARES_COMPARED: usize = 16;
+
+/// The peers' room during one pass of housekeeping.
+pub(super) struct Room<'a> {
+    view: &'a View,
+    /// The moves to each peer that this pass has started.
+    taken: BTreeMap<PeerId, u64>,
+    /// Those that had room at first, and mean to stay: the ones that take slots, and those that are out.
+    spares: [Vec<PeerId>; 2],
+}
+
+impl<'a> Room<'a> {
+    pub fn new(view: &'a View) -> Room<'a> {
+        let (taken, spares) = Default::default();
+        let mut room = Room { view, taken, spares };
+        for (peer, member) in view.members() {
+            if !member.draining && room.admits(peer) {
+                room.spares[usize::from(member.out)].push(peer);
+            }
+        }
+        room
+    }
+
+    /// Whether a move to `peer` may start.
+    pub fn admits(&self, peer: PeerId) -> bool {
+        let taken = self.taken.get(&peer).copied().unwrap_or(0);
+        let slots = self.view.slots_of(peer).len() as u64 + taken + 1;
+        self.view.member(peer).is_some_and(|member| member.can_write() && member.disk.fits(slots))
+    }
+
+    /// Counts a move to `peer`.
+    pub fn take(&mut self, peer: PeerId) {
+        *self.taken.entry(peer).or_default() += 1;
+    }
+
+    /// A peer for a slot that can't wait for those of its target, with the least `crowding`. One
+    /// that is out will have to pass the slot on, so it serves only if a copy `is_lacking`.
+    pub fn spare(
+        &self,
+        (slot, holders): (SlotId, &[PeerId]),
+        is_lacking: bool,
+        crowding: impl Fn(&PeerId) -> usize,
+    ) -> Option<PeerId> {
+        self.spares.iter().take(1 + usize::from(is_lacking)).find_map(|peers| {
+            let start = crate::target::mix(slot.0.into()).checked_rem(peers.len() as u64)?;
+            let (before, after) = peers.split_at(start as usize);
+            let turns = after.iter().chain(before).copied();
+            let usable = turns.filter(|&peer| !holders.contains(&peer) && self.admits(peer));
+            usable.take(SPARES_COMPARED).min_by_key(&crowding)
+        })
+    }
+}

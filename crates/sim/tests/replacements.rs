@@ -1,0 +1,130 @@
+//! Holders that can't write, or that come back late, cost a while and no operator.
+
+use selvedge_role::Registry;
+use selvedge_sim::{Run, Scenario, Simulator};
+
+fn run(fabric: &str, seconds: u32, faults: &[&str]) -> Vec<Run> {
+    let faults: String = faults.iter().map(|fault| format!("{{ {fault} }},")).collect();
+    let scenario = format!(
+        "name = 'replacements'
+        duration = '{seconds}s'
+        fabric = {{ {fabric}, roles = 100, slots = 256, wan_rtt = ['2ms', '20ms'] }}
+        fault = [{faults}]
+        [load]
+        rate = 100
+        preload_chunks = 500
+        mix = {{ chunk_get = 1, chunk_put = 1, role_read = 1, role_write = 1 }}
+        chunk_sizes = {{ 4KiB = 1 }}"
+    );
+    let scenario = Scenario::parse(&scenario).unwrap();
+    let run = |seed| {
+        let run = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap();
+        assert!(run.report.ok, "seed {seed}: {}", run.report);
+        run
+    };
+    (1..=3).map(run).collect()
+}
+
+/// Whether every request that was due from this second on was answered.
+fn serves_from(report: &selvedge_scenario::Report, second: usize) -> bool {
+    let seconds = report.p99_ms_by_second.values().flat_map(|p99s| &p99s[second..]);
+    seconds.flatten().all(|&p99| p99 < 10_000.0)
+}
+
+#[test]
+fn after_a_disk_dies_or_fills_the_fabric_can_lose_another_peer() {
+    for kind in ["dead_disk", "full_disk"] {
+        let bad = format!("at = '1s', kind = '{kind}', who = 'peer:0'");
+        for Run { report, .. } in
+            run("peers = 6, sites = 3", 40, &[&bad, "at = '30s', kind = 'kill', who = 'peer:2'"])
+        {
+            assert!(serves_from(&report, 0) && report.slots_moved >= 100, "{report}");
+        }
+    }
+}
+
+#[test]
+fn schedule_6_roles_are_served_beside_a_full_disk_and_a_peer_that_is_gone() {
+    for (full, gone) in [(1, 3), (3, 1)] {
+        let full = format!("at = '{full}s', kind = 'full_disk', who = 'peer:0'");
+        let gone = format!("at = '{gone}s', kind = 'kill', who = 'peer:1'");
+        for Run { report, .. } in run("peers = 5, sites = 5", 20, &[&full, &gone]) {
+            assert!(serves_from(&report, 4), "{report}");
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_fails_for_a_moment_moves_no_slot() {
+    let fault = "at = '1s', kind = 'full_disk', who = 'peer:0', lasts = '3s'";
+    for Run { report, .. } in run("peers = 6, sites = 3", 40, &[fault]) {
+        assert!(serves_from(&report, 0) && report.slots_moved == 0, "{report}");
+    }
+}
+
+const TWO_AWAY: &str = "peers = 7, sites = 7, grace = '5s'";
+const AWAY_AND_BACK: &str = "at = '4s', kind = 'kill', who = 'peer:1', lasts = '12s'";
+
+#[test]
+fn a_survivor_that_was_level_stands_for_the_holder_that_never_returns() {
+    let gone = "at = '1s', kind = 'kill', who = 'peer:0'";
+    for Run { report, marks, .. } in run(TWO_AWAY, 30, &[gone, AWAY_AND_BACK]) {
+        assert!(marks.contains_key("planner-refill") && serves_from(&report, 18), "{report}");
+    }
+}
+
+/// The two may have acknowledged what the survivor lacks, and the one that is back may have lost it.
+#[test]
+fn a_survivor_that_had_no_time_to_level_stands_for_nobody() {
+    let gone = "at = '4s', kind = 'kill', who = 'peer:0'";
+    for Run { report, marks, .. } in run(TWO_AWAY, 30, &[gone, AWAY_AND_BACK]) {
+        assert!(!marks.contains_key("survivor-excuses") && !serves_from(&report, 18));
+    }
+}
+
+/// Its disk may have been rolled back.
+#[test]
+fn a_survivor_that_has_crashed_since_stands_for_nobody() {
+    let gone = "at = '1s', kind = 'kill', who = 'peer:0'";
+    let crashes: Vec<_> = (2..7)
+        .map(|peer| {
+            format!("at = '{}s', kind = 'kill', who = 'peer:{peer}', lasts = '10ms'", 8 + peer * 2)
+        })
+        .collect();
+    let mut faults = vec![gone, "at = '4s', kind = 'kill', who = 'peer:1', lasts = '20s'"];
+    faults.extend(crashes.iter().map(String::as_str));
+    for Run { marks, .. } in run("peers = 7, sites = 7, grace = '5s'", 40, &faults) {
+        assert!(marks.contains_key("planner-refill"));
+        assert!(!marks.contains_key("survivor-excuses"));
+    }
+}
+
+#[test]
+fn a_survivor_that_has_found_rot_stands_for_nobody() {
+    let gone = "at = '1s', kind = 'kill', who = 'peer:0'";
+    let rot = "at = '5s', kind = 'corrupt', who = 'peer:2', amount = '100%'";
+    let count = |run: &Run| run.marks["survivor-excuses"];
+    let whole = run(TWO_AWAY, 30, &[gone, AWAY_AND_BACK]);
+    for (rotten, whole) in run(TWO_AWAY, 30, &[gone, AWAY_AND_BACK, rot]).iter().zip(&whole) {
+        assert!(count(rotten) < count(whole), "{}", count(rotten));
+    }
+}
+
+/// The role takes 32 s on the line, which is longer than the least time to settle.
+#[test]
+fn a_peer_that_returns_takes_a_large_role_back_only_once_it_has_it() {
+    let handbacks = (0..3).filter(|peer| {
+        let text = format!(
+            "name = 'x'
+            duration = '120s'
+            fabric = {{ peers = 3, sites = 3, roles = 0, slots = 4, wan_rtt = '40ms' }}
+            fault = [{{ at = '1s', kind = 'wipe', who = 'peer:{peer}', lasts = '1s' }}]
+            sim = {{ hoard_kb = 4000, hoard_kb_s = 10, hoard_keeps_up = true, host = {{ card_mbit_s = 1 }} }}"
+        );
+        let scenario = Scenario::parse(&text).unwrap();
+        let Run { report, marks, .. } = Simulator::new(Registry::stock()).run(&scenario, 1).unwrap();
+        assert!(report.ok && !marks.contains_key("owner-yields-to-sound-copy"), "{report}");
+        marks["owner-seals"] == 3
+    });
+    assert_eq!(handbacks.count(), 1);
+}
