@@ -52,7 +52,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Map<K, V> {
     /// Removes the value under `key`, and says whether there was one.
     pub fn remove(&self, cx: &mut Context, key: &K) -> bool {
         let Some(old) = cx.store.take(&self.locate(key)) else { return false };
-        let noted = skew::remove(cx, &old, Self::decode);
+        let noted = skew::remove(cx, old, Self::decode);
         cx.require(noted);
         true
     }

@@ -8,7 +8,11 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// An old build may refuse the changes from this one on, which it can't follow a record through.
 const UNCLEAR: u64 = 12;
-const CHANGES: u64 = 18;
+const CHANGES: u64 = 21;
+
+fn sorted<T>(map: &mut HashMap<u64, T>) -> Vec<&mut T> {
+    map.iter_mut().collect::<BTreeMap<_, _>>().into_values().collect()
+}
 
 macro_rules! build {
     ($module:ident $(, $credit:ident)?) => {
@@ -83,6 +87,22 @@ macro_rules! build {
                         15 => {
                             if let Some(item) = self.named.remove(&least) {
                                 SHELF.insert(cx, &id, &Item { edits: id, ..item });
+                            }
+                        }
+                        18 => {
+                            if let [one, other, ..] = &mut sorted(&mut self.named)[..] {
+                                std::mem::swap(*one, *other);
+                            }
+                        }
+                        19 => {
+                            if let Some((group, next)) = self.group.as_mut().zip(self.queue.pop()) {
+                                group.flat = next;
+                            }
+                        }
+                        20 => {
+                            if let Some(Flat { flat }) = &mut self.group {
+                                self.done.push(flat.clone());
+                                flat.edits += 1;
                             }
                         }
                         _ => {

@@ -22,6 +22,7 @@ pub(super) fn carry<'a>(known: &Node<'a>, new: &mut Node<'a>, moves: &mut Moves)
         let written = new.by_name();
         let added = known.added.iter().filter(|(name, _)| !written.contains_key(name));
         new.added = added.copied().collect();
+        moves.note_change(known, new);
     } else if known.is_array() && new.is_array() {
         carry_elements(known, new, moves)?;
     } else {

@@ -61,7 +61,7 @@ pub(crate) fn replace<T: Serialize>(
     let new = merged.map_or(new, Bytes::from);
     within("the value, with the fields of other builds,", new.len(), limits::VALUE_BYTES)?;
     if has_parts(&new) {
-        cx.moves.note_write(old, new.clone());
+        cx.moves.note_write(old, Some(new.clone()));
     }
     Ok(new)
 }
@@ -69,10 +69,14 @@ pub(crate) fn replace<T: Serialize>(
 /// Notes the unknown fields of a value that is removed, in case it is only being moved.
 pub(crate) fn remove<T: Serialize>(
     cx: &mut Context,
-    old: &[u8],
+    old: Bytes,
     decode: impl Fn(&[u8]) -> Result<T>,
 ) -> Result {
-    rewrite(cx, old, None, decode).map(drop)
+    rewrite(cx, &old, None, decode)?;
+    if has_parts(&old) {
+        cx.moves.note_write(Some(old), None);
+    }
+    Ok(())
 }
 
 fn has_parts(json: &[u8]) -> bool {

@@ -1,8 +1,7 @@
-//! Notices a record that a method takes from one place and puts in another, without the fields
-//! that its build does not know.
+//! Notices a record that a method takes from one place and puts in another, where it would lack
+//! the fields that its build does not know, or get another record's.
 
 use super::refusal;
-use super::unknown::first_name;
 use crate::Result;
 use crate::api::fingerprint::mix;
 use crate::api::tree::{Node, hash};
@@ -14,42 +13,85 @@ use selvedge_types::Bytes;
 pub(crate) struct Moves {
     /// The traits of each removed record that had unknown fields, with the name of one.
     removed: BTreeMap<u64, String>,
+    /// The contents that such records had before they were changed or removed.
+    departed: BTreeMap<u64, Unknown>,
+    /// The contents that such records were changed to.
+    arrived: BTreeMap<u64, Unknown>,
     /// Each value that has parts, before and after.
-    writes: Vec<(Option<Bytes>, Bytes)>,
+    writes: Vec<[Option<Bytes>; 2]>,
+}
+
+/// The unknown fields of the records that had certain contents.
+struct Unknown {
+    /// The name of one.
+    name: String,
+    /// Their hash, if all the records had the same.
+    hash: Option<u64>,
 }
 
 impl Moves {
     pub(super) fn note_removal(&mut self, known: &Node) {
         known.each(&mut |record| {
-            if let Some(name) = first_name(record).filter(|_| !record.added.is_empty()) {
+            if let Some(&(name, _)) = record.added.first() {
                 self.removed.extend(traits(record).map(|it| (it, name.into())));
+                note(&mut self.departed, record, name);
             }
         });
     }
 
-    pub(super) fn note_write(&mut self, old: Option<Bytes>, new: Bytes) {
-        self.writes.push((old, new));
+    /// `new` has taken the place and the unknown fields of `known`.
+    pub(super) fn note_change(&mut self, known: &Node, new: &Node) {
+        if let Some(&(name, _)) = known.added.first()
+            && known.digest() != new.digest()
+        {
+            note(&mut self.departed, known, name);
+            note(&mut self.arrived, new, name);
+        }
     }
 
-    /// Refuses a new record that has the known fields of a removed one, and a value in common.
+    pub(super) fn note_write(&mut self, old: Option<Bytes>, new: Option<Bytes>) {
+        self.writes.push([old, new]);
+    }
+
+    /// Refuses a record that has the contents that another had, without its unknown fields. For a
+    /// removed one, the same known fields and one value in common are enough.
     pub(crate) fn check(self) -> Result {
-        if self.removed.is_empty() {
+        if self.departed.is_empty() {
             return Ok(());
         }
-        let mut gained = BTreeMap::<(u64, &String), i64>::new();
-        for (old, new) in &self.writes {
-            for (json, sign) in [(old.as_deref(), -1), (Some(&new[..]), 1)] {
-                let Some(value) = json.and_then(Node::parse) else { continue };
-                value.each(&mut |record| {
-                    if let Some(name) = traits(record).find_map(|it| self.removed.get(&it)) {
-                        *gained.entry((record.digest(), name)).or_default() += sign;
-                    }
-                });
+        for (contents, given) in &self.arrived {
+            let is_other = |owed: &&Unknown| owed.hash.is_none() || owed.hash != given.hash;
+            if let Some(owed) = self.departed.get(contents).filter(is_other) {
+                return Err(refusal(&owed.name));
             }
         }
-        let moved = gained.into_iter().find(|(_, count)| *count > 0);
-        moved.map_or(Ok(()), |((_, name), _)| Err(refusal(name)))
+        // Only records without unknown fields match here. One that appears may be a record that
+        // departed, and one that vanishes may be a record that arrived.
+        let mut suspects = BTreeMap::<(u64, bool, &String), i64>::new();
+        for (json, sign) in self.writes.iter().flat_map(|write| write.iter().zip([-1, 1])) {
+            let Some(value) = json.as_deref().and_then(Node::parse) else { continue };
+            value.each(&mut |record| {
+                let contents = record.digest();
+                let exact = self.departed.get(&contents).map(|it| &it.name);
+                let alike = || traits(record).find_map(|it| self.removed.get(&it));
+                if let Some(name) = exact.or_else(alike) {
+                    *suspects.entry((contents, true, name)).or_default() += sign;
+                }
+                if let Some(given) = self.arrived.get(&contents) {
+                    *suspects.entry((contents, false, &given.name)).or_default() -= sign;
+                }
+            });
+        }
+        let moved = suspects.into_iter().find(|(_, count)| *count > 0);
+        moved.map_or(Ok(()), |((.., name), _)| Err(refusal(name)))
     }
+}
+
+fn note(records: &mut BTreeMap<u64, Unknown>, record: &Node, name: &str) {
+    let add = |all, &(name, value): &(&str, &str)| mix(mix(all, hash(name)), hash(value));
+    let hash = Some(record.added.iter().fold(0, add));
+    let all = records.entry(record.digest()).or_insert_with(|| Unknown { name: name.into(), hash });
+    all.hash = all.hash.filter(|_| all.hash == hash);
 }
 
 /// A hash for each field of an object, of its value and the object's shape.
