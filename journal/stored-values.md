@@ -32,5 +32,6 @@ Taking those for unknown would refuse edits for ever. So each is tried with an a
 We first watched only removed records. The property test, given swaps and replacements, then found records with another's fields at seed 1.
 After that fix it failed at seed 2, where a record that the old build had made took the place of one with more fields. Both are refused now.
 The price is a needless refusal when an edit gives one record exactly the contents that another had before the turn.
+At 5,000 seeds it found a needless refusal on the new build, in a set with elements of both builds. Elements are now paired in rounds.
 
 Two cases can't be seen at all: a copy that is stored in a later turn, and a new record written over an old one, which looks like an edit.

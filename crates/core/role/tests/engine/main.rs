@@ -5,6 +5,7 @@ mod flows;
 mod letters;
 mod maps;
 mod released;
+mod shuffled;
 mod skew;
 mod timers;
 mod upgrades;

@@ -1,10 +1,11 @@
 //! A role that old and new builds take turns with ends up as if only the new one had run it.
 
+use crate::shuffled::{HashMap, HashSet};
 use crate::world::World;
 use selvedge_role::{Context, Map, Registry, Result, Value, role};
 use selvedge_types::Rng;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::BTreeMap;
 
 /// An old build may refuse the changes from this one on, which it can't follow a record through.
 const UNCLEAR: u64 = 12;
@@ -182,6 +183,21 @@ fn no_mix_of_builds_loses_a_field_or_gives_it_to_another_record() {
         }
     }
     assert!(refused > 100, "only {refused} turns met an unclear record");
+}
+
+#[test]
+fn a_set_whose_elements_have_different_fields_is_followed_through_a_removal() {
+    let mut world = World::new(Registry::default().with_role::<new::Shop>());
+    let shop = new::Shop::at(0);
+    world.call(shop.change(7, 1)).unwrap();
+    world.deploy(Registry::default().with_role::<old::Shop>());
+    (2..=12).for_each(|id| world.call(shop.change(7, id)).unwrap());
+    world.deploy(Registry::default().with_role::<new::Shop>());
+    world.call(shop.change(8, 0)).unwrap();
+    let items = world.call(shop.dump()).unwrap()[0]["inner"]["items"].take();
+    let ids = items.as_array().unwrap().iter().map(|item| item["id"].as_u64().unwrap());
+    assert_eq!(ids.map(|id| id % 3).filter(|&rest| rest > 0).count(), 8, "{items}");
+    assert_eq!(items.as_array().unwrap().len(), 8);
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -1,10 +1,11 @@
 //! Any value that serde can describe comes back as it was stored, or its turn is refused.
 
+use crate::shuffled::HashSet;
 use crate::world::World;
 use selvedge_role::{Context, Error, Flow, Json, Map, Registry, Result, Value, role};
 use selvedge_types::{Bytes, Duration, Rng};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 /// Two of these are the same value if `Debug` prints them alike.

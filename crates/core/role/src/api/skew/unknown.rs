@@ -9,6 +9,8 @@ use alloc::vec::Vec;
 /// A value that changes or breaks whichever field reads it.
 const PROBE: &str = r#"[{"\u0000":[]},-1.5]"#;
 
+const ROUNDS: usize = 8;
+
 /// Adds to `known`, which is `old` read and written again, whatever vanished on the way.
 pub(super) fn attach<'a>(old: &Node<'a>, known: &mut Node<'a>) -> Result {
     if old.text == known.text {
@@ -29,37 +31,57 @@ pub(super) fn attach<'a>(old: &Node<'a>, known: &mut Node<'a>) -> Result {
     Ok(())
 }
 
-/// A set comes back in another order, so elements are paired by the fields that both sides have.
+/// A set comes back in another order, so elements are paired by their contents.
 fn attach_elements<'a>(old: &Node<'a>, known: &mut Node<'a>) -> Result {
-    let (mut in_old, mut in_known) = (BTreeSet::new(), BTreeSet::new());
-    old.parts.iter().for_each(|element| paths(element, 0, &mut in_old));
-    known.parts.iter().for_each(|element| paths(element, 0, &mut in_known));
-    let is_shared = |path| in_old.contains(&path) && in_known.contains(&path);
-    let digests = |array: &Node| -> Vec<u64> {
-        array.parts.iter().map(|element| element.digest_of(0, &is_shared)).collect()
-    };
-    let (olds, knowns) = (digests(old), digests(known));
-    let has_stayed = |index: usize| olds.get(index) == knowns.get(index);
-    let mut moved = BTreeMap::<u64, VecDeque<usize>>::new();
-    for index in (0..olds.len()).filter(|&index| !has_stayed(index)) {
-        moved.entry(olds[index]).or_default().push_back(index);
+    let (mut olds, mut knowns) = ((0..old.parts.len()).collect(), (0..known.parts.len()).collect());
+    let mut pairs = Vec::new();
+    // Several builds may have written the elements, and each round pairs those of one more.
+    for _ in 0..ROUNDS {
+        pairs.extend(pair_alike((old, &mut olds), (known, &mut knowns)));
     }
-    let source = |index| match has_stayed(index) {
-        true => Some(index),
-        false => moved.get_mut(&knowns[index])?.pop_front(),
-    };
-    let sources: Vec<_> = (0..knowns.len()).map(source).collect();
-    let mut rest: BTreeSet<usize> = moved.into_values().flatten().collect();
-    for (element, source) in known.parts.iter_mut().zip(sources) {
-        if let Some(source) = source.or_else(|| rest.pop_first()) {
-            attach(&old.parts[source], element)?;
-        }
+    pairs.extend(knowns.into_iter().map_while(|index| Some((olds.pop_first()?, index))));
+    for (source, index) in pairs {
+        attach(&old.parts[source], &mut known.parts[index])?;
     }
     // A set has merged elements that differ only in what this build can't see.
-    match rest.is_empty() || in_old.is_subset(&in_known) {
+    match olds.is_empty()
+        || paths_in(old, 0..old.parts.len()).is_subset(&paths_in(known, 0..known.parts.len()))
+    {
         true => Ok(()),
         false => Err(refusal("elements of a set")),
     }
+}
+
+/// An array, and the places of its elements that have no partner yet.
+type Unpaired<'n> = (&'n Node<'n>, &'n mut BTreeSet<usize>);
+
+/// Takes out the pairs that agree in the fields that both sides have, in the same place if it can.
+fn pair_alike((old, olds): Unpaired, (known, knowns): Unpaired) -> Vec<(usize, usize)> {
+    let in_old = paths_in(old, olds.iter().copied());
+    let in_known = paths_in(known, knowns.iter().copied());
+    let is_shared = |path| in_old.contains(&path) && in_known.contains(&path);
+    let digests = |array: &Node, places: &BTreeSet<usize>| -> BTreeMap<usize, u64> {
+        places.iter().map(|&place| (place, array.parts[place].digest_of(0, &is_shared))).collect()
+    };
+    let (was, is) = (digests(old, olds), digests(known, knowns));
+    let has_stayed = |place: &usize| was.get(place) == is.get(place);
+    let mut moved = BTreeMap::<u64, VecDeque<usize>>::new();
+    for (&place, &digest) in was.iter().filter(|(place, _)| !has_stayed(place)) {
+        moved.entry(digest).or_default().push_back(place);
+    }
+    let pair = |(&place, digest)| {
+        let source = if has_stayed(&place) { place } else { moved.get_mut(digest)?.pop_front()? };
+        olds.remove(&source);
+        knowns.remove(&place);
+        Some((source, place))
+    };
+    is.iter().filter_map(pair).collect()
+}
+
+fn paths_in(array: &Node, places: impl Iterator<Item = usize>) -> BTreeSet<u64> {
+    let mut found = BTreeSet::new();
+    places.for_each(|place| paths(&array.parts[place], 0, &mut found));
+    found
 }
 
 fn paths(node: &Node, path: u64, found: &mut BTreeSet<u64>) {
