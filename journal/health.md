@@ -52,7 +52,7 @@ Its first 1,000 seeds had nine failures, and later ranges a few more.
 - The holder that waited for a receipt restarted, and forgot. Its own catching up showed its fellow a difference, but the fellow waited for its next audit.
   A holder that has not compared a slot in this epoch now does so at once. A first fix, within 3 s, left one seed in 7,500 calling itself healthy.
 - A disk that had been full stayed "full" on an idle peer, since no write came to show otherwise.
-- The check itself asked too much in four ways. Nobody can know of a write that only peers that are down have. Nobody can ask a frozen process.
+- The check itself asked too much in four ways. Nobody can know of a write that only peers that are down have. A process whose clock stopped can't know what time it lost, so its 10 s begin when it wakes.
   While a fellow holder comes and goes, naming it as refilling will do. And a peer goes on reporting a rotten body that nobody else ever had, until its slot's epoch ends.
 
 We expected the usual seeds to catch the planted bugs. Counting names as copies was caught once in 1,000 seeds, and ignoring the disk never:

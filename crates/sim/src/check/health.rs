@@ -34,8 +34,10 @@ pub struct Health {
     acknowledged: Vec<(Hash, Bytes)>,
     /// One thing that each holder lacks, and since when.
     lacking: BTreeMap<NodeId, (Lack, Nanos)>,
-    /// Who failed to name whom at the last glance. One that has just woken has had no time to hear.
+    /// Who failed to name whom at the last glance.
     silent: BTreeSet<(NodeId, NodeId)>,
+    /// When each peer was last seen paused. If its clock stopped too, it can't know what time it lost.
+    paused: BTreeMap<NodeId, Nanos>,
     glances: usize,
     next: Nanos,
 }
@@ -108,6 +110,10 @@ impl Health {
     pub fn glance(&mut self, world: &World, view: &View) -> Checked {
         (self.glances, self.next) = (self.glances + 1, world.now + GLANCE);
         self.survey(world, view);
+        let is_paused =
+            |node: &NodeId| world.node(*node).process.as_ref().is_some_and(|it| it.paused);
+        let paused = (0..world.shared.net.peers).filter(is_paused);
+        self.paused.extend(paused.map(|node| (node, world.now)));
         let before = std::mem::take(&mut self.silent);
         let overdue = self.lacking.iter().filter(|(_, (_, since))| world.now - since >= LIMIT);
         let overdue: Vec<_> = overdue.collect();
@@ -115,8 +121,10 @@ impl Health {
             return Ok(());
         }
         let peers = world.shared.net.peers as usize;
+        let is_awake =
+            |node: &NodeId| self.paused.get(node).is_none_or(|at| world.now - at >= LIMIT);
         let askers = turn(self.glances / 2, peers, VERDICTS).map(|node| node as NodeId);
-        for asker in askers.filter(|&node| can_answer(world, node)) {
+        for asker in askers.filter(is_awake) {
             let Some(verdict) = verdict(world, asker) else { continue };
             for &(&node, (lack, since)) in &overdue {
                 let (name, asker_name) =
@@ -168,11 +176,6 @@ impl Health {
 fn committed(world: &World, view: &View, role: RoleId) -> Option<Lack> {
     let status = world.node(node_of(view, view.owner(&role)?)).peer()?.explain_role(&role);
     Some(Lack::Log(role, Pos { generation: status.acting?, index: status.committed? }))
-}
-
-/// Nobody can ask a process that is paused, and its clock may have stopped.
-fn can_answer(world: &World, node: NodeId) -> bool {
-    world.node(node).process.as_ref().is_some_and(|process| !process.paused)
 }
 
 fn verdict(world: &World, node: NodeId) -> Option<Verdict> {
