@@ -1,2 +1,25 @@
 //! Every decision about reaching a peer: which way a frame goes, and how fast a link may send.
 #![no_std]
+
+extern crate alloc;
+
+mod crossing;
+mod custody;
+mod detour;
+mod links;
+mod message;
+mod paths;
+mod rtt;
+#[cfg(test)]
+mod tests;
+mod trunks;
+
+pub use crossing::Crossing;
+pub use links::LINK_LIFE;
+pub use message::{Cause, Forward, Leg, PathMessage};
+pub use paths::{Delivery, Notice, Paths};
+pub use rtt::RttEstimator;
+pub use trunks::WIDE_AREA;
+
+/// The bugs that can be planted in this crate.
+pub const PLANTED: &[&str] = &["trunk-repeats-writes"];

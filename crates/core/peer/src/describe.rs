@@ -1,10 +1,12 @@
 //! Frames as text, for traces.
 
-use crate::{DetourMessage, LevellingMessage, ReplicationMessage};
+use crate::{LevellingMessage, ReplicationMessage};
 use alloc::{format, string::String};
 use core::fmt::Debug;
+use selvedge_net::{Forward, PathMessage};
+use selvedge_types::Bytes;
 use selvedge_types::net::{Envelope, Frame, Message, Protocol, WireError};
-use selvedge_types::request::{Answer, Hop, Request};
+use selvedge_types::request::{Answer, Request};
 
 /// The message in `frame`, or what is wrong with it.
 pub fn describe(frame: &Frame) -> Result<String, WireError> {
@@ -15,8 +17,19 @@ pub fn describe(frame: &Frame) -> Result<String, WireError> {
     match envelope.protocol {
         Protocol::Request => text::<Request>(envelope),
         Protocol::Answer => text::<Answer>(envelope),
-        Protocol::Hop => text::<Hop>(envelope),
-        Protocol::Detour => text::<DetourMessage>(envelope),
+        Protocol::Path => match envelope.message()? {
+            PathMessage::Forward(forward) => {
+                let (Forward { from, to, leg, .. }, inner) =
+                    (&forward, forward.inner(Bytes::new()));
+                // Nothing is forwarded twice over, so a trace need not look deeper.
+                let inner = match inner.open()? {
+                    inner if inner.protocol == Protocol::Path => text::<PathMessage>(inner)?,
+                    _ => describe(&inner)?,
+                };
+                Ok(format!("{leg:?} from {from:?} to {to:?}: {inner}"))
+            }
+            message => Ok(format!("{message:?}")),
+        },
         Protocol::Health => text::<crate::health::HealthMessage>(envelope),
         Protocol::Follow => text::<selvedge_view::FollowMessage>(envelope),
         Protocol::Membership => text::<selvedge_membership::MembershipMessage>(envelope),

@@ -5,7 +5,7 @@
 
 use arrayvec::ArrayVec;
 use selvedge_types::net::{Endpoint, Lane};
-use selvedge_types::request::{Answer, Ask, Request};
+use selvedge_types::request::{Ask, Request};
 use selvedge_types::{Cx, Duration, OpId, PeerId, Time, ViewVersion};
 use selvedge_view::View;
 
@@ -33,8 +33,9 @@ struct Echo {
 pub struct Echoes(ArrayVec<Echo, PEERS>);
 
 impl Echoes {
-    pub fn is_pong(answer: &Answer) -> bool {
-        answer.op.0 & ECHO == ECHO
+    /// Whether this is the id of one of these pings.
+    pub fn is_echo(op: OpId) -> bool {
+        op.0 & ECHO == ECHO
     }
 
     /// Pings each of the peers that has answered its last ping.

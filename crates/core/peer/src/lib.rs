@@ -11,8 +11,6 @@
 //! | `replication` | A replica's side of seals and role logs |
 //! | `owner` | Activating roles, running their turns and gating their outputs |
 //! | `admission` | How much of the offered load the peer takes |
-//! | `detour` | Reaching a member through a third, when the link to it is cut |
-//! | `door` | Passing requests on for callers that have no link to their target |
 //! | `health` | Whether everything has three durable copies |
 //! | `stall` | Noticing that the disk has stalled |
 //! | `disk_report` | Telling the view that the disk is full, failing or short of space |
@@ -24,9 +22,7 @@ extern crate alloc;
 mod admission;
 mod crowd;
 mod describe;
-mod detour;
 mod disk_report;
-mod door;
 mod echoes;
 mod health;
 mod holding;
@@ -47,12 +43,12 @@ mod tuning;
 pub use admission::{AdmissionTuning, Pressure};
 use alloc::vec::Vec;
 pub use describe::describe;
-pub use detour::DetourMessage;
 pub use health::{Cause, Condition, Drain, Trouble, Verdict};
 pub use levelling::LevellingMessage;
 pub use peer::{Config, Input, Peer};
 pub use replication::{ReplicationMessage, Step};
 pub use selvedge_membership::{Identity, founding_files};
+pub use selvedge_net::Crossing;
 pub use shelf::{Pos, Record};
 pub use status::{Counters, DiskStatus, RoleStatus, SlotCounts, Status, WaitingSlot};
 pub use tuning::{HoldingTuning, Tuning};
@@ -92,6 +88,7 @@ pub fn planted() -> Vec<&'static str> {
         selvedge_chunks::PLANTED,
         selvedge_role::PLANTED,
         selvedge_router::PLANTED,
+        selvedge_net::PLANTED,
     ]
     .concat()
 }

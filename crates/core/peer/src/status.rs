@@ -228,7 +228,7 @@ impl Parts {
             site: identity.site.clone(),
             build: self.build.clone(),
             majority: membership.has_majority(now),
-            detours: self.detours.count(now),
+            detours: self.paths.detours(now),
             gap_ms: self.crowd.gap(Duration::ZERO).as_millis() as u32,
             shedding_percent: (u32::from(self.admission.bar()) * 100).div_ceil(1 << 16),
             counters: self.counters,

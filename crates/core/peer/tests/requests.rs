@@ -1,8 +1,9 @@
 //! What a peer refuses before it looks at what a request is for.
 
+use selvedge_net::{Forward, Leg, PathMessage};
 use selvedge_peer::{Config, Identity, Input, Peer, Pressure, Tuning};
-use selvedge_types::net::{Access, Endpoint, Frame, Message, Sender};
-use selvedge_types::request::{Answer, Ask, Hop, Refusal, Request, Say};
+use selvedge_types::net::{Access, Endpoint, Frame, Lane, Message, Sender};
+use selvedge_types::request::{Answer, Ask, Refusal, Request, Say};
 use selvedge_types::*;
 use std::sync::Arc;
 
@@ -35,10 +36,12 @@ fn request(ask: Ask) -> Request {
 }
 
 #[test]
-fn a_door_does_not_lend_its_access_to_a_caller() {
+fn a_forwarder_does_not_lend_its_access_to_a_caller() {
     let request = request(Ask::Put { hash: Hash::of(b""), fence: None, has_body: true });
-    let hop = Hop::Out { to: PeerId(0), request };
-    assert_eq!(answer_to(&hop, 0), Say::Refused(Refusal::Forbidden));
+    let head = Frame::new(Sender::default(), &request, Bytes::new()).head;
+    let to = Endpoint::Peer(([127, 0, 0, 1], 7001).into());
+    let forward = Forward { leg: Leg::ToTrunk, ..Forward::new(to, to, Lane::Data, head) };
+    assert_eq!(answer_to(&PathMessage::Forward(forward), 0), Say::Refused(Refusal::Forbidden));
 }
 
 #[test]

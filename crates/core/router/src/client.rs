@@ -2,7 +2,10 @@
 
 use crate::{Counters, Router, Tuning};
 use alloc::{format, sync::Arc, vec::Vec};
-use selvedge_types::net::{Endpoint, Frame, LinkEvent, Protocol, Sender, SocketAddr, WireError};
+use selvedge_net::{Delivery, Notice, Paths};
+use selvedge_types::net::{
+    Access, Endpoint, Frame, LinkEvent, Protocol, Sender, SocketAddr, WireError,
+};
 use selvedge_types::operation::{Failure, Operation};
 use selvedge_types::{Cx, Duration, Event, Now, OpId, Outputs, Probe, Rng, SmolStr, Time};
 use selvedge_view::{Followed, Follower, View, Views};
@@ -58,6 +61,7 @@ pub struct Client {
 #[derive(Clone)]
 struct Core {
     router: Router,
+    paths: Paths,
     follower: Follower,
     seeds: Vec<SocketAddr>,
     /// How often a view was asked for since the last one came, and when last.
@@ -71,9 +75,10 @@ impl Client {
     pub fn new(now: Now, config: ClientConfig, out: &mut Outputs) -> Client {
         let ClientConfig { seeds, site, seed, views, probe, tuning } = config;
         let mut rng = Rng::new(seed);
+        let paths = Paths::new(&mut rng, None, site.clone(), tuning.crossing);
         let router = Router::new(&mut rng, site, tuning);
         let follower = Follower::new(views, None, tuning.follow);
-        let core = Core { router, follower, seeds, asks: 0, asked: None, first_seed: 0 };
+        let core = Core { router, paths, follower, seeds, asks: 0, asked: None, first_seed: 0 };
         let mut client = Client { rng, probe, core };
         client.flush(now, out);
         client
@@ -82,13 +87,18 @@ impl Client {
     /// Takes one input.
     pub fn handle(&mut self, now: Now, input: ClientInput, out: &mut Outputs) {
         let (mut cx, core) = self.split(now, out);
+        let first = cx.out.sends.len();
         core.handle(&mut cx, input);
+        core.route(&mut cx, first);
     }
 
     /// Ends a batch of inputs. Returns when the next [`ClientInput::Tick`] is due.
     pub fn flush(&mut self, now: Now, out: &mut Outputs) -> Time {
         let (mut cx, core) = self.split(now, out);
-        core.subscribe(&mut cx).min(core.router.deadline()).min(core.follower.deadline())
+        let first = cx.out.sends.len();
+        let due = core.subscribe(&mut cx).min(core.router.deadline());
+        core.route(&mut cx, first);
+        due.min(core.follower.deadline()).min(core.paths.deadline())
     }
 
     /// The newest view that the client has.
@@ -115,10 +125,17 @@ impl Client {
 }
 
 impl Core {
+    fn route(&mut self, cx: &mut Cx, first: usize) {
+        self.router.advise(cx, &mut self.paths);
+        self.paths.route(cx, first);
+    }
+
     fn handle(&mut self, cx: &mut Cx, input: ClientInput) {
         match input {
             ClientInput::Frame { from, frame, unsent } => {
-                if let Err(error) = self.on_frame(cx, (from, unsent), &frame) {
+                if let Err(error) =
+                    self.on_frame(cx, Delivery { from, access: Access::Peer, unsent, frame }, true)
+                {
                     cx.warn(format!("from {from:?}, {error}"));
                 }
             }
@@ -126,12 +143,21 @@ impl Core {
             ClientInput::Link { .. } if self.follower.view().is_none() => {
                 self.asked.take_if(|_| self.asks < self.seeds.len());
             }
-            ClientInput::Link { to, event } => self.router.on_link(cx, to, event),
+            ClientInput::Link { to, event } => self.paths.on_link(cx, to, event),
             ClientInput::Tick => {
                 self.follower.tick(cx);
+                self.paths.tick(cx, Duration::ZERO);
                 self.router.tick(cx);
             }
             ClientInput::Submit { op, operation } => self.router.submit(cx, op, operation),
+        }
+        while let Some(notice) = self.paths.poll() {
+            match notice {
+                Notice::Link(to, event) | Notice::ForwarderLink(to, event) => {
+                    self.router.on_link(cx, to, event)
+                }
+                Notice::Lost(to) | Notice::Found(to) => self.router.on_rerouted(cx, to),
+            }
         }
         self.take_views(cx);
         while let Some(outcome) = self.router.poll() {
@@ -148,10 +174,14 @@ impl Core {
     fn on_frame(
         &mut self,
         cx: &mut Cx,
-        (from, unsent): (Endpoint, usize),
-        frame: &Frame,
+        delivery: Delivery,
+        is_direct: bool,
     ) -> Result<(), WireError> {
+        let Delivery { from, unsent, ref frame, .. } = delivery;
         let (envelope, body) = (frame.open()?, frame.body.clone());
+        if is_direct {
+            self.paths.heard(cx.now, from, envelope.sender);
+        }
         match envelope.protocol {
             Protocol::Answer => {
                 self.router.on_answer(
@@ -162,13 +192,20 @@ impl Core {
                     body,
                 );
             }
-            Protocol::Hop => {
-                self.router.on_hop(cx, (from, unsent), envelope.sender, envelope.message()?, body);
+            Protocol::Path => {
+                if let Some(inner) =
+                    self.paths.on_message(cx, delivery.clone(), envelope.message()?)
+                {
+                    self.on_frame(cx, inner, false)?;
+                }
             }
             Protocol::Follow => self.follower.on_frame(cx, from, envelope, body)?,
             _ => return Ok(()),
         }
-        self.follower.heard(cx, from, envelope.sender);
+        // Views are fetched on a link that is open already.
+        if is_direct {
+            self.follower.heard(cx, from, envelope.sender);
+        }
         Ok(())
     }
 
@@ -187,6 +224,7 @@ impl Core {
             cx.sender.view = view.version();
             self.first_seed += self.asks;
             (self.asks, self.asked) = (0, None);
+            self.paths.on_view(cx, &view);
             self.router.on_view(cx, view);
         }
     }

@@ -17,6 +17,7 @@ mod tuning;
 
 pub use client::{Client, ClientConfig, ClientInput};
 pub use router::{Counters, Router};
+pub use selvedge_net::Crossing;
 pub use tuning::Tuning;
 
 /// The bugs that can be planted in this crate.

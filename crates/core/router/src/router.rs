@@ -2,16 +2,17 @@
 
 use crate::Tuning;
 use crate::allowance::Allowance;
-use crate::health::{Health, PING};
+use crate::health::{Health, PING, PathHint};
 use crate::heat::{Bulk, Heat};
 use crate::keeper::Keeper;
 use crate::op::{ATTEMPT_BITS, Contacts, Op, Run, Task, weigh};
 use alloc::collections::{BinaryHeap, VecDeque};
 use alloc::{boxed::Box, sync::Arc, vec::Vec};
 use core::cmp::Reverse;
+use selvedge_net::{Crossing, Paths};
 use selvedge_types::net::{Endpoint, LinkEvent, Sender};
 use selvedge_types::operation::{Done, Failure, Operation, Outcome};
-use selvedge_types::request::{Answer, CallId, Hop, Say};
+use selvedge_types::request::{Answer, CallId, Say};
 use selvedge_types::{Bytes, Cx, Duration, OpId, PeerId, Rng, SmolStr, Table, Time, ViewVersion};
 use selvedge_view::View;
 
@@ -91,7 +92,8 @@ impl Router {
             allowance: Allowance::default(),
             heat: Heat::default(),
             bulk: Bulk::default(),
-            keeper: tuning.keep_links.map(|period| Keeper::new(period, rng.u64() as u32)),
+            keeper: (tuning.keep_links.filter(|_| tuning.crossing != Crossing::Trunks))
+                .map(|period| Keeper::new(period, rng.u64() as u32)),
             counters: Counters::default(),
             outcomes: VecDeque::new(),
         }
@@ -156,31 +158,7 @@ impl Router {
     ) {
         if let Some(peer) = self.identify(from, sender) {
             self.measure(cx.now, peer, &answer);
-            self.note_link(cx.now, peer, sender, unsent);
-            self.hear(cx, (peer, sender), answer, body);
-        }
-    }
-
-    /// Takes an answer that came through a door, as [`Router::on_answer`] does.
-    pub fn on_hop(
-        &mut self,
-        cx: &mut Cx,
-        (door, unsent): (Endpoint, usize),
-        envelope: Sender,
-        hop: Hop,
-        body: Bytes,
-    ) {
-        if let Hop::Back { from, sender, answer } = hop
-            && let Some(door) = self.identify(door, envelope)
-            && let Some(peer) = self.identify(from, sender)
-        {
-            self.health.reached_through(cx.now, peer, door);
-            self.measure(cx.now, peer, &answer);
-            self.note_link(cx.now, door, envelope, unsent);
-            self.health.set_bar(cx.now, peer, sender.bar, false);
-            if let Some(member) = self.view.as_ref().and_then(|view| view.member(door)) {
-                self.health.heard(cx.now, door, member, None, false);
-            }
+            self.health.set_bar(cx.now, peer, sender.bar, unsent > self.tuning.link_bytes);
             self.hear(cx, (peer, sender), answer, body);
         }
     }
@@ -188,13 +166,6 @@ impl Router {
     fn identify(&self, from: Endpoint, sender: Sender) -> Option<PeerId> {
         let view = self.view.as_ref().filter(|_| matches!(from, Endpoint::Peer(_)))?;
         sender.peer.or_else(|| view.peer_at(from))
-    }
-
-    fn note_link(&mut self, now: Time, peer: PeerId, sender: Sender, unsent: usize) {
-        if let Some(member) = self.view.as_ref().and_then(|view| view.member(peer)) {
-            self.health.linked(now, peer, member);
-            self.health.set_bar(now, peer, sender.bar, unsent > self.tuning.link_bytes);
-        }
     }
 
     fn measure(&mut self, now: Time, peer: PeerId, answer: &Answer) {
@@ -231,11 +202,35 @@ impl Router {
             return;
         }
         let Some(peer) = self.view.as_ref().and_then(|view| view.peer_at(to)) else { return };
-        if self.health.broke(cx.now, peer) && !self.ops.is_empty() {
+        if self.health.broke(cx.now, peer) {
+            self.ask_again(cx, peer);
+        }
+    }
+
+    /// Notes that frames to `to` may have been lost, through no fault of that peer's.
+    pub fn on_rerouted(&mut self, cx: &mut Cx, to: Endpoint) {
+        let peer = self.view.as_ref().and_then(|view| view.peer_at(to));
+        if let Some(peer) = peer.filter(|&peer| self.health.rerouted(peer)) {
+            self.ask_again(cx, peer);
+        }
+    }
+
+    fn ask_again(&mut self, cx: &mut Cx, peer: PeerId) {
+        if !self.ops.is_empty() {
             if let Err(place) = self.broken.binary_search(&peer) {
                 self.broken.insert(place, peer);
             }
             self.tick(cx);
+        }
+    }
+
+    /// Tells the path table what the router has learnt of its paths.
+    pub fn advise(&mut self, cx: &mut Cx, paths: &mut Paths) {
+        for hint in self.health.hints.drain(..) {
+            match hint {
+                PathHint::Unanswered(peer) => paths.on_unanswered(cx, peer),
+                PathHint::Wanted(peer) => paths.want_link(cx, peer),
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 //! A router's times and limits.
 
+use selvedge_net::Crossing;
 use selvedge_types::{Duration, Rng};
 
 /// No answer's correctness depends on any of these.
@@ -26,6 +27,8 @@ pub struct Tuning {
     pub hot_reads: u16,
     /// Keeps a link to every peer, by pinging the quiet ones once in this time.
     pub keep_links: Option<Duration>,
+    /// Which of the process's frames go by trunk between distant sites.
+    pub crossing: Crossing,
     /// How a client follows views.
     pub follow: selvedge_view::Tuning,
 }
@@ -43,6 +46,7 @@ impl Default for Tuning {
             backoff: Duration::from_millis(5),
             hot_reads: 24,
             keep_links: None,
+            crossing: Crossing::default(),
             follow: selvedge_view::Tuning::default(),
         }
     }
@@ -59,6 +63,7 @@ impl Tuning {
             backoff: rng.between(ms(2), ms(10)),
             hot_reads: rng.pick(&[2, 24]),
             follow: selvedge_view::Tuning::draw(rng),
+            crossing: rng.pick(&[Crossing::Direct, Crossing::Trunks, Crossing::Mixed]),
             ..Tuning::default()
         }
     }

@@ -2,8 +2,8 @@
 //!
 //! Sending to a peer opens a link to it if there is none. Sending to a client works only while
 //! that client has a link open here. Frames of one lane arrive once and in order while the link
-//! lasts. Any frame may be lost, with or without a [`LinkEvent`], and one that takes a detour may
-//! pass those sent before it.
+//! lasts. Any frame may be lost, with or without a [`LinkEvent`]. One that other peers forward may
+//! pass those sent before it, and may arrive twice unless it is a request to write.
 
 use crate::{ClientId, Duration, MAX_CHUNK_BYTES, PeerId, ViewVersion};
 use alloc::vec::Vec;
@@ -24,6 +24,9 @@ pub enum Endpoint {
     Peer(SocketAddr),
     /// A native client.
     Client(ClientId),
+    /// A native client whose frames came through `via`. Only the core sees these, never the port.
+    #[allow(missing_docs)]
+    Relayed { client: ClientId, via: PeerId },
 }
 
 /// What the other end proved when the link opened. Each level includes those before it.
@@ -106,10 +109,8 @@ pub enum Protocol {
     Levelling,
     /// Comparing and fetching chunks.
     Mending,
-    /// Requests and answers that pass through another peer, mostly one of the target's site.
-    Hop,
-    /// Frames between two peers that can't reach each other, carried by a third.
-    Detour,
+    /// Frames that other peers forward, and the upkeep of their paths. Clients speak it too.
+    Path,
     /// Receipts for third copies, and reports on every peer's copies.
     Health,
 }
@@ -189,8 +190,13 @@ impl Frame {
 }
 
 impl Envelope<'_> {
+    /// Decodes only the start of the message.
+    pub fn peek<T: DeserializeOwned>(&self) -> Result<T, WireError> {
+        postcard::from_bytes(self.message).map_err(WireError::Malformed)
+    }
+
     /// Decodes the message, which the caller has matched with [`Envelope::protocol`].
     pub fn message<M: Message>(&self) -> Result<M, WireError> {
-        postcard::from_bytes(self.message).map_err(WireError::Malformed)
+        self.peek()
     }
 }

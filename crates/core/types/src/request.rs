@@ -3,7 +3,7 @@
 //! A peer holds back a request whose `epoch` is newer than its own view until it has caught up.
 //! Answers carry the epoch in which they were given, and only those of one epoch form a quorum.
 
-use crate::net::{Endpoint, Message, Protocol, Sender};
+use crate::net::{Message, Protocol};
 use crate::operation::{Invocation, Order, RoleError, Topic};
 use crate::{Fence, Generation, Hash, OpId, PeerId, RoleId, ViewVersion};
 use alloc::{format, string::String};
@@ -167,21 +167,6 @@ pub enum Refusal {
     Forbidden,
     #[error("{0}")]
     Invalid(String),
-}
-
-/// A request or answer on its way through a *door*: a peer to which the caller has a link, and
-/// mostly one of the target's site. The frame's body is the request's or the answer's.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs)]
-pub enum Hop {
-    /// From the caller to the door.
-    Out { to: PeerId, request: Request },
-    /// From the door to the caller, with where the answer came from and what its envelope said.
-    Back { from: Endpoint, sender: Sender, answer: Answer },
-}
-
-impl Message for Hop {
-    const PROTOCOL: Protocol = Protocol::Hop;
 }
 
 impl Message for Request {

@@ -62,7 +62,7 @@ impl Shaper {
             || faults.round_trip_us.get(index(site)?)?.get(index(self.site.as_ref())?).copied();
         let inside = |cut: &Cut, who, site: Option<&SmolStr>| match who {
             Endpoint::Peer(address) => cut.peers.contains(&address),
-            Endpoint::Client(_) => site.is_some_and(|site| cut.client_sites.contains(site)),
+            _ => site.is_some_and(|site| cut.client_sites.contains(site)),
         };
         let cuts = |cut: &Cut| {
             let sender = inside(cut, from, site);
@@ -73,7 +73,7 @@ impl Shaper {
         };
         let loss = |who| match who {
             Endpoint::Peer(address) => faults.of(address).loss_ppm,
-            Endpoint::Client(_) => 0,
+            _ => 0,
         };
         Path {
             one_way: Duration::from_micros(round_trip().unwrap_or(0).into()) / 2,

@@ -4,9 +4,10 @@ use super::letters::{Letter, Letters};
 use super::receipts::Receipts;
 use super::{Checked, Promise};
 use crate::world::{Disk, Nanos};
-use selvedge_peer::{DetourMessage, Pos, ReplicationMessage, Step};
+use selvedge_net::PathMessage;
+use selvedge_peer::{Pos, ReplicationMessage, Step};
 use selvedge_types::net::{Endpoint, Frame, Outgoing, Protocol};
-use selvedge_types::request::{Answer, Ask, CallId, Hop, Request, Say};
+use selvedge_types::request::{Answer, Ask, CallId, Request, Say};
 use selvedge_types::{Bytes, Generation, Hash, OpId, RoleId, Table, ViewVersion};
 use selvedge_view::View;
 
@@ -60,18 +61,14 @@ impl Vouching {
         let is_storing = !self.receipts.is_empty();
         let is_watching = has_body || self.watches_roles || is_storing;
         let Some(Ok(envelope)) = is_watching.then(|| frame.open()) else { return };
-        if envelope.protocol == Protocol::Detour {
-            if let Ok(DetourMessage::Passed { from, head }) = envelope.message() {
-                self.asked(at, Endpoint::Peer(from), &Frame { head, body: frame.body.clone() });
+        if envelope.protocol == Protocol::Path {
+            if let Ok(PathMessage::Forward(forward)) = envelope.message()
+                && forward.is_delivery()
+            {
+                self.asked(at, forward.from, &forward.inner(frame.body.clone()));
             }
         } else if is_storing && envelope.protocol == Protocol::Answer {
             if let Ok(Answer { op, epoch, say: Say::Stored }) = envelope.message() {
-                self.receipts.stored(op, (from, epoch));
-            }
-        } else if is_storing && envelope.protocol == Protocol::Hop {
-            if let Ok(Hop::Back { from, answer: Answer { op, epoch, say: Say::Stored }, .. }) =
-                envelope.message()
-            {
                 self.receipts.stored(op, (from, epoch));
             }
         } else if envelope.protocol == Protocol::Request
@@ -108,12 +105,17 @@ impl Vouching {
         let is_storing = !self.receipts.is_empty();
         let is_watching = self.watches_roles || is_storing || !self.open.is_empty();
         let Some(Ok(envelope)) = is_watching.then(|| send.frame.open()) else { return Ok(()) };
-        if envelope.protocol == Protocol::Detour {
-            let Ok(DetourMessage::Pass { to, lane, head }) = envelope.message() else {
-                return Ok(());
+        if envelope.protocol == Protocol::Path {
+            let Ok(PathMessage::Forward(forward)) = envelope.message() else { return Ok(()) };
+            let (to, lane, frame) =
+                (forward.to, forward.lane, forward.inner(send.frame.body.clone()));
+            // What it passes on for others is not its own word.
+            let is_own = frame.open().is_ok_and(|inner| inner.sender.peer == envelope.sender.peer);
+            return if is_own {
+                self.answered(&Outgoing { to, lane, frame }, disk, view)
+            } else {
+                Ok(())
             };
-            let frame = Frame { head, body: send.frame.body.clone() };
-            return self.answered(&Outgoing { to: Endpoint::Peer(to), lane, frame }, disk, view);
         }
         // A fenced write's answer waits for the journal, and a later view may take the slot away.
         let has_moved = |hash: &Hash| {
@@ -126,13 +128,6 @@ impl Vouching {
         };
         if is_storing && envelope.protocol == Protocol::Request {
             if let Ok(Request { op, ask: Ask::Put { hash, .. }, .. }) = envelope.message() {
-                self.receipts.requested(op, hash);
-            }
-        } else if is_storing && envelope.protocol == Protocol::Hop {
-            if let Ok(Hop::Out {
-                request: Request { op, ask: Ask::Put { hash, .. }, .. }, ..
-            }) = envelope.message()
-            {
                 self.receipts.requested(op, hash);
             }
         } else if envelope.protocol == Protocol::Answer

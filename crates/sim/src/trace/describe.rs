@@ -23,7 +23,7 @@ impl Names {
     pub fn node(&self, endpoint: Endpoint) -> NodeId {
         match endpoint {
             Endpoint::Peer(address) => node_at(address).unwrap_or(NodeId::MAX),
-            Endpoint::Client(id) => id.0 as NodeId,
+            Endpoint::Client(id) | Endpoint::Relayed { client: id, .. } => id.0 as NodeId,
         }
     }
 

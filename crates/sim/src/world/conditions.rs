@@ -101,6 +101,7 @@ impl Conditions {
     pub fn node(&self, endpoint: Endpoint) -> Option<NodeId> {
         match endpoint {
             Endpoint::Peer(address) => node_at(address).filter(|&node| node < self.peers),
+            Endpoint::Relayed { .. } => None,
             Endpoint::Client(id) => (id.0 < self.hosts.len() as u64).then_some(id.0 as NodeId),
         }
     }

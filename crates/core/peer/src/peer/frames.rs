@@ -1,18 +1,17 @@
 //! Checks each frame that arrives, and gives it to its machine or holds it back.
 
 use super::Parts;
-use crate::detour::Outcome;
-use crate::door::Door;
+use crate::ReplicationMessage;
 use crate::echoes::Echoes;
 use crate::holding::Caller;
 use crate::parking::Arrival;
-use crate::{DetourMessage, ReplicationMessage};
 use alloc::format;
 use selvedge_membership::Wish;
-use selvedge_types::net::{Access, Endpoint, Envelope, LinkEvent, Protocol, Sender, WireError};
+use selvedge_net::{Delivery, Forward, PathMessage};
+use selvedge_types::net::{Access, Envelope, Lane, Protocol, WireError};
 use selvedge_types::operation::Order;
-use selvedge_types::request::{Ask, CallId, Hop, Refusal, Request, Say};
-use selvedge_types::{Cx, ViewVersion};
+use selvedge_types::request::{Answer, Ask, CallId, Refusal, Request, Say};
+use selvedge_types::{Bytes, Cx, ViewVersion};
 
 impl Parts {
     pub(super) fn on_arrival(&mut self, cx: &mut Cx, arrival: Arrival) {
@@ -41,9 +40,16 @@ impl Parts {
     ) -> Result<Taken, WireError> {
         let (from, sender, body) = (arrival.from, envelope.sender, arrival.frame.body.clone());
         if arrival.access == Access::Peer {
-            self.membership.heard(cx, from, sender);
-        } else if !matches!(envelope.protocol, Protocol::Request | Protocol::Follow | Protocol::Hop)
-        {
+            // Views are fetched on a link that is open already, where a forwarder has them.
+            if arrival.link == from
+                || !matches!(envelope.protocol, Protocol::Request | Protocol::Answer)
+            {
+                self.membership.heard(cx, from, sender);
+            }
+        } else if !matches!(
+            envelope.protocol,
+            Protocol::Request | Protocol::Follow | Protocol::Path
+        ) {
             self.counters.bad_frames += 1;
             return Ok(Taken::Yes);
         }
@@ -54,20 +60,16 @@ impl Parts {
             |version| holding.as_ref().is_some_and(|(it, _)| it.shelf.view.version() >= version);
         match envelope.protocol {
             Protocol::Request => {
-                self.crowd.on_request(from);
+                self.crowd.on_request(arrival.link);
                 return Ok(self.on_request(cx, arrival, envelope.message()?, may_wait));
             }
-            Protocol::Answer => match envelope.message()? {
-                answer if Door::is_for_door(&answer) => {
-                    self.door.on_answer(cx, (from, sender), answer, body)
-                }
-                answer if Echoes::is_pong(&answer) => {
+            Protocol::Answer => match envelope.message::<Answer>()? {
+                answer if Echoes::is_echo(answer.op) => {
                     self.crowd.echoes.on_pong(cx.now, from, answer.op)
                 }
                 answer => self.router.on_answer(cx, (from, arrival.unsent), sender, answer, body),
             },
-            Protocol::Hop => self.on_hop(cx, arrival, sender, envelope.message()?),
-            Protocol::Detour => self.on_detour(cx, arrival, envelope.message()?),
+            Protocol::Path => self.on_path_message(cx, arrival, envelope.message()?)?,
             Protocol::Follow | Protocol::Membership | Protocol::Watch => {
                 self.membership.on_frame(cx, from, envelope, body)?;
             }
@@ -100,43 +102,26 @@ impl Parts {
         Ok(Taken::Yes)
     }
 
-    fn on_detour(&mut self, cx: &mut Cx, arrival: &Arrival, message: DetourMessage) {
-        let (Some(view), Endpoint::Peer(from)) = (self.membership.view(), arrival.from) else {
-            return;
-        };
-        match self.detours.on_message(cx, view, from, (message, arrival.frame.body.clone())) {
-            Outcome::Nothing => {}
-            Outcome::Carried => self.counters.carried += 1,
-            Outcome::Found(peer) => {
-                self.on_link(cx, peer, LinkEvent::Broken);
-                self.holding.iter_mut().for_each(|holding| holding.on_detour(cx));
-            }
-            Outcome::Arrived(from, frame) => {
-                self.on_arrival(cx, Arrival { from, frame, ..*arrival })
-            }
+    fn on_path_message(
+        &mut self,
+        cx: &mut Cx,
+        arrival: &Arrival,
+        message: PathMessage,
+    ) -> Result<(), WireError> {
+        let &Arrival { from, access, unsent, .. } = arrival;
+        if let PathMessage::Forward(forward) = &message
+            && access != Access::Peer
+            && !may_forward(cx, arrival, forward)?
+        {
+            return Ok(());
         }
-    }
-
-    fn on_hop(&mut self, cx: &mut Cx, arrival: &Arrival, sender: Sender, hop: Hop) {
-        let (from, body) = (arrival.from, arrival.frame.body.clone());
-        match hop {
-            // The target takes this peer's word, so the caller's access is checked here.
-            Hop::Out { request, .. } if arrival.access < access_needed(&request.ask) => {
-                Caller { to: from, op: request.op }.refuse(cx, ViewVersion(0), Refusal::Forbidden);
-            }
-            // A request that is dropped here is soon sent again directly.
-            Hop::Out { to, request } => {
-                let to = self.membership.view().and_then(|view| view.endpoint(to));
-                if let Some(to) =
-                    to.filter(|_| self.admission.admits(&request.ask, u16::MAX, arrival.unsent))
-                {
-                    self.door.pass(cx, (from, to), request, body);
-                }
-            }
-            back @ Hop::Back { .. } => {
-                self.router.on_hop(cx, (from, arrival.unsent), sender, back, body)
-            }
+        let outer = Delivery { from, access, unsent, frame: arrival.frame.clone() };
+        if let Some(Delivery { from, access, unsent, frame }) =
+            self.paths.on_message(cx, outer, message)
+        {
+            self.on_arrival(cx, Arrival { from, access, unsent, frame, ..*arrival });
         }
+        Ok(())
     }
 
     fn on_request(
@@ -164,7 +149,9 @@ impl Parts {
                 return Taken::Yes;
             }
             (Ask::Ping, _) => {
-                caller.answer(cx, ViewVersion(0), Say::Pong);
+                // A ping that measures the two machines' queues must meet no third one's.
+                let lane = if Echoes::is_echo(op) { Lane::Control } else { Lane::Data };
+                cx.send(caller.to, lane, &Answer { op, epoch: ViewVersion(0), say: Say::Pong });
                 return Taken::Yes;
             }
             (Ask::Inspect(topic), _) => {
@@ -231,6 +218,23 @@ impl Parts {
 enum Taken {
     Yes,
     NotYet,
+}
+
+/// Whether a client may have this frame passed on. Its receiver checks the access again.
+fn may_forward(cx: &mut Cx, arrival: &Arrival, forward: &Forward) -> Result<bool, WireError> {
+    let inner = forward.inner(Bytes::new());
+    let envelope = inner.open()?;
+    if envelope.protocol != Protocol::Request {
+        return Ok(
+            envelope.protocol == Protocol::Path && envelope.message() == Ok(PathMessage::Probe)
+        );
+    }
+    let Request { op, ask, .. } = envelope.message()?;
+    let is_allowed = arrival.access >= access_needed(&ask);
+    if !is_allowed {
+        Caller { to: arrival.from, op }.refuse(cx, ViewVersion(0), Refusal::Forbidden);
+    }
+    Ok(is_allowed)
 }
 
 fn access_needed(ask: &Ask) -> Access {

@@ -7,8 +7,6 @@ mod notices;
 use crate::Tuning;
 use crate::admission::{Admission, Pressure};
 use crate::crowd::Crowd;
-use crate::detour::Detours;
-use crate::door::Door;
 use crate::holding::{Contact, Holding};
 use crate::orders::Orders;
 use crate::parking::{Arrival, Parking};
@@ -16,6 +14,7 @@ use crate::shelf::Admitted;
 use crate::status::Counters;
 use alloc::{format, string::String, sync::Arc};
 use selvedge_membership::{Identity, Membership, Wish};
+use selvedge_net::Paths;
 use selvedge_role::Registry;
 use selvedge_router::Router;
 use selvedge_types::disk::{Area, DiskDone, DiskHealth};
@@ -101,8 +100,7 @@ pub(crate) struct Parts {
     admitted: Option<Admitted>,
     pub admission: Admission,
     pub crowd: Crowd,
-    door: Door,
-    pub detours: Detours,
+    pub paths: Paths,
     parking: Parking,
     orders: Orders,
     stage: Stage,
@@ -118,7 +116,8 @@ impl Peer {
         let Config { identity, registry, views, tuning, probe, seed } = config;
         let mut rng = Rng::new(seed);
         let router = Router::new(&mut rng, Some(identity.site.clone()), tuning.router);
-        let door = Door::new(&mut rng);
+        let (address, site) = (Some(identity.address), Some(identity.site.clone()));
+        let paths = Paths::new(&mut rng, address, site, tuning.router.crossing);
         let sender = Sender::default();
         let mut cx =
             Cx { now: now.time, wall_ms: now.wall_ms, sender, rng: &mut rng, probe: &probe, out };
@@ -134,8 +133,7 @@ impl Peer {
             holding: None,
             admitted: None,
             crowd: Crowd::default(),
-            door,
-            detours: Detours::default(),
+            paths,
             parking: Parking::default(),
             orders: Orders::default(),
             stage: Stage::Running,
@@ -181,7 +179,7 @@ impl Peer {
             parts.refresh_contact(&cx);
             let first = cx.out.sends.len();
             step(parts, &mut cx);
-            parts.detours.divert(&mut cx, first);
+            parts.route(&mut cx, first);
             *sender = cx.sender;
         }
     }
@@ -210,18 +208,13 @@ impl Parts {
             Input::Frame { from, access, frame, pressure: Pressure { arrived, unsent } } => {
                 self.publish_load(cx, arrived);
                 self.counters.frames += 1;
-                if access == Access::Peer {
-                    self.detours.last_heard = Some(from);
+                if let (Access::Peer, Ok(envelope)) = (access, frame.open()) {
+                    self.paths.heard(cx.now, from, envelope.sender);
                 }
                 let until = cx.now + self.tuning.holding.patience;
-                self.on_arrival(cx, Arrival { from, access, frame, until, unsent });
+                self.on_arrival(cx, Arrival { from, link: from, access, frame, until, unsent });
             }
-            Input::Link { to, event } => {
-                let view = self.membership.view();
-                if view.is_none_or(|view| self.detours.on_link(cx, view, to, event)) {
-                    self.on_link(cx, to, event);
-                }
-            }
+            Input::Link { to, event } => self.paths.on_link(cx, to, event),
             Input::Disk(done) => match (done.tag.area, &mut self.holding) {
                 (Area::Views, _) => self.membership.on_disk(cx, done),
                 (Area::Roles, Some(holding)) => {
@@ -277,9 +270,13 @@ impl Parts {
         cx.sender = Sender { bar, gap_ms, ..cx.sender };
     }
 
-    fn on_link(&mut self, cx: &mut Cx, to: Endpoint, event: LinkEvent) {
-        self.membership.on_link(cx, to, event);
-        self.router.on_link(cx, to, event);
+    /// Puts the frames from index `first` on their paths.
+    fn route(&mut self, cx: &mut Cx, first: usize) {
+        // A process that waits to be admitted needs paths too.
+        self.membership.view().into_iter().for_each(|view| self.paths.on_view(cx, view));
+        self.router.advise(cx, &mut self.paths);
+        self.paths.route(cx, first);
+        self.counters.carried = self.paths.carried();
     }
 
     fn ask_to_leave(&mut self, cx: &mut Cx) {
@@ -328,10 +325,8 @@ impl Parts {
         if cx.now >= self.router.deadline() {
             self.router.tick(cx);
         }
-        if let Some(view) = self.membership.view().filter(|_| cx.now >= self.detours.deadline()) {
-            // A process that waits to be admitted needs its detours checked too.
-            let me = view.find(&self.identity.name);
-            self.detours.tick(cx, view, me, self.membership.allowance());
+        if cx.now >= self.paths.deadline() {
+            self.paths.tick(cx, self.membership.allowance());
         }
         if let Some(holding) = &mut self.holding {
             holding.tick(cx);
@@ -351,6 +346,6 @@ impl Parts {
         let holding = self.holding.as_ref().map(|it| it.deadline().min(it.health.deadline()));
         let holding = holding.unwrap_or(Time::NEVER);
         let own = self.router.deadline().min(self.parking.deadline()).min(closing);
-        self.membership.deadline().min(self.detours.deadline()).min(holding).min(own)
+        self.membership.deadline().min(self.paths.deadline()).min(holding).min(own)
     }
 }

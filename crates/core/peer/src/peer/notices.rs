@@ -6,8 +6,9 @@ use crate::parking::Arrival;
 use crate::shelf::Admitted;
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_membership::Notice;
+use selvedge_net::Notice as PathNotice;
 use selvedge_types::Cx;
-use selvedge_types::net::{Access, Endpoint};
+use selvedge_types::net::{Access, Endpoint, LinkEvent};
 use selvedge_view::View;
 
 impl Parts {
@@ -21,6 +22,10 @@ impl Parts {
             while let Some(notice) = self.membership.poll() {
                 busy = true;
                 self.on_membership(cx, notice);
+            }
+            while let Some(notice) = self.paths.poll() {
+                busy = true;
+                self.on_path(cx, notice);
             }
             while let Some((op, outcome)) = self.router.poll() {
                 busy = true;
@@ -42,6 +47,7 @@ impl Parts {
                     cx,
                     Arrival {
                         from: own,
+                        link: own,
                         access: Access::Peer,
                         frame: send.frame,
                         until,
@@ -68,7 +74,7 @@ impl Parts {
             self.membership.wish(cx, wish);
         }
         for peer in holding.asks.unanswered.drain(..) {
-            self.detours.on_unanswered(cx, &holding.shelf.view, peer);
+            self.paths.on_unanswered(cx, peer);
         }
         for (op, operation) in holding.asks.operations.drain(..) {
             busy = true;
@@ -90,6 +96,23 @@ impl Parts {
         busy
     }
 
+    fn on_path(&mut self, cx: &mut Cx, notice: PathNotice) {
+        match notice {
+            PathNotice::Link(to, event) => {
+                self.membership.on_link(cx, to, event);
+                self.router.on_link(cx, to, event);
+            }
+            // Failure detection goes by this peer's own links.
+            PathNotice::ForwarderLink(to, event) => self.router.on_link(cx, to, event),
+            PathNotice::Lost(to) => self.router.on_rerouted(cx, to),
+            PathNotice::Found(to) => {
+                self.membership.on_link(cx, to, LinkEvent::Broken);
+                self.router.on_rerouted(cx, to);
+                self.holding.iter_mut().for_each(|holding| holding.on_detour(cx));
+            }
+        }
+    }
+
     fn on_membership(&mut self, cx: &mut Cx, notice: Notice) {
         match notice {
             Notice::Admitted(standing) => {
@@ -107,7 +130,7 @@ impl Parts {
                 }
                 holding.on_view(cx, view.clone(), skipped);
                 self.orders.on_view(cx, &view);
-                self.detours.on_view(cx, &view);
+                self.paths.on_view(cx, &view);
                 self.ask_to_leave(cx);
                 self.router.on_view(cx, view);
                 self.refresh_contact(cx);
@@ -119,11 +142,7 @@ impl Parts {
                 self.holding.iter_mut().for_each(|holding| holding.on_proof(cx));
                 self.unpark(cx);
             }
-            Notice::Unanswered(peer) => {
-                if let Some(view) = self.membership.view() {
-                    self.detours.on_unanswered(cx, view, peer);
-                }
-            }
+            Notice::Unanswered(peer) => self.paths.on_unanswered(cx, peer),
             Notice::MayStop if self.stage == Stage::Running => {
                 self.stage = Stage::Closing(cx.now + CLOSE_LIMIT);
                 self.holding.iter_mut().for_each(|holding| holding.close(cx));

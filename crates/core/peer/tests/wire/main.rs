@@ -13,16 +13,17 @@ mod transfers;
 
 use fabric::{CLIENT, Fabric, Letter, PEERS, endpoint, list};
 use mutate::mutate;
-use selvedge_peer::{DetourMessage, Input, describe};
+use selvedge_net::{Forward, Leg, PathMessage};
+use selvedge_peer::{Input, describe};
 use selvedge_types::net::{Access, Endpoint, Frame, Lane, Protocol, Sender};
 use selvedge_types::operation::{Done, Operation, Order};
-use selvedge_types::request::{Answer, Ask, CallId, Hop, Refusal, Request, Say};
+use selvedge_types::request::{Answer, Ask, CallId, Refusal, Request, Say};
 use selvedge_types::*;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 const STRANGER: Endpoint = Endpoint::Client(ClientId(99));
-const PROTOCOLS: usize = 11;
+const PROTOCOLS: usize = 10;
 
 /// The frames seen so far, by protocol, so that rare ones are drawn as often as heartbeats.
 #[derive(Default)]
@@ -45,32 +46,19 @@ impl Corpus {
     }
 }
 
-/// A request or an answer as it would pass through a third peer, which so small a fabric seldom needs.
-fn through_a_door(Letter { from, to, frame }: &Letter) -> Option<Frame> {
-    let envelope = frame.open().ok()?;
-    let (from, sender) = (endpoint(*from), envelope.sender);
-    let hop = match envelope.protocol {
-        Protocol::Request => Hop::Out { to: PeerId(*to as u32), request: envelope.message().ok()? },
-        Protocol::Answer => Hop::Back { from, sender, answer: envelope.message().ok()? },
-        _ => return None,
-    };
-    Some(Frame::new(sender, &hop, frame.body.clone()))
+/// A frame as it would be on one leg of a way through other peers, which so small a fabric seldom
+/// needs. It claims a peer's access.
+fn forwarded(Letter { from, to, frame }: &Letter, leg: Leg) -> Frame {
+    let to = if matches!(leg, Leg::Last | Leg::FromDetour) { *to } else { (to + 1) % PEERS };
+    let forward = Forward::new(endpoint(*from), endpoint(to), Lane::Data, frame.head.clone());
+    let message = PathMessage::Forward(Forward { leg, ..forward });
+    Frame::new(frame.open().unwrap().sender, &message, frame.body.clone())
 }
 
-/// A frame as it is, through a door, and on each leg of a detour.
+/// A frame as it is, and on each leg.
 fn disguises(letter: &Letter) -> Vec<Frame> {
-    let Frame { head, body } = &letter.frame;
-    let address = |node| match endpoint(node % PEERS) {
-        Endpoint::Peer(address) => address,
-        Endpoint::Client(_) => unreachable!(),
-    };
-    let legs = [
-        DetourMessage::Pass { to: address(letter.to + 1), lane: Lane::Data, head: head.clone() },
-        DetourMessage::Passed { from: address(letter.from), head: head.clone() },
-    ];
-    let sender = letter.frame.open().unwrap().sender;
-    let legs = legs.map(|leg| Frame::new(sender, &leg, body.clone()));
-    legs.into_iter().chain(through_a_door(letter)).chain([letter.frame.clone()]).collect()
+    let legs = [Leg::ToTrunk, Leg::Trunk, Leg::Last, Leg::ToDetour, Leg::FromDetour];
+    legs.map(|leg| forwarded(letter, leg)).into_iter().chain([letter.frame.clone()]).collect()
 }
 
 /// Runs every seed, and names all that fail.
@@ -128,14 +116,15 @@ fn temptations() -> impl Iterator<Item = Frame> {
 
 /// Whether `frame` asks for work that `access` allows. This does not use the peer's own table.
 fn is_allowed(frame: &Frame, access: Access) -> bool {
-    let request = frame.open().ok().and_then(|envelope| match envelope.protocol {
-        Protocol::Request => envelope.message().ok(),
-        Protocol::Hop => match envelope.message() {
-            Ok(Hop::Out { request, .. }) => Some(request),
-            _ => None,
-        },
+    let Ok(envelope) = frame.open() else { return false };
+    let request: Option<Request> = match (envelope.protocol, envelope.message()) {
+        (Protocol::Request, _) => envelope.message().ok(),
+        (Protocol::Path, Ok(PathMessage::Forward(it))) => {
+            return !it.is_delivery() && is_allowed(&it.inner(Bytes::new()), access);
+        }
+        (Protocol::Path, Ok(PathMessage::Probe | PathMessage::Ping { .. })) => return true,
         _ => None,
-    });
+    };
     match request.map(|request| request.ask) {
         Some(Ask::Put { fence: Some(_), .. } | Ask::Call { id: CallId::Letter { .. }, .. }) => {
             false
@@ -170,7 +159,8 @@ fn a_client_tries_everything(access: Access, seed: u64) {
         let model = if rng.one_in(4) { rng.pick(&temptations) } else { corpus.draw(rng) };
         let frame = if rng.one_in(4) { model } else { mutate(rng, &model, &other) };
         // The best forgery is the very frame that the peer is waiting for.
-        let forged = through_a_door(letter).filter(|_| letter.to < PEERS && rng.one_in(2));
+        let forged =
+            Some(forwarded(letter, Leg::Last)).filter(|_| letter.to < PEERS && rng.one_in(2));
         let (to, frame) = forged.map_or((to, frame), |forged| (letter.to, forged));
         // Whatever was due anyway must not be taken for the frame's doing.
         fabric.give(to, Input::Tick);

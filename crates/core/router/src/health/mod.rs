@@ -3,10 +3,10 @@
 //! There are no timers. A peer is silent while it owes an answer that is overdue, and a site is
 //! while two of its peers are and none has been heard since. Any answer ends that.
 
-mod doors;
 mod gaps;
 
 use alloc::vec::Vec;
+use selvedge_net::{LINK_LIFE, WIDE_AREA};
 use selvedge_types::net::Lane;
 use selvedge_types::request::{Ask, Request};
 use selvedge_types::{Cx, Duration, OpId, PeerId, SiteId, Table, Time, ViewVersion};
@@ -45,16 +45,20 @@ const HEDGE_BURST: u32 = 16;
 /// What a first request to a peer costs on top, for TCP's handshake and TLS's.
 const HANDSHAKE_ROUND_TRIPS: u32 = 2;
 
-/// A link that has brought nothing for this long may have been closed.
-const LINK_LIFE: Duration = Duration::from_secs(120);
+/// A peer whose answer is this long overdue may need another path.
+const CUT_AFTER: Duration = Duration::from_millis(500);
 
-/// Shorter round trips are not worth a hop or a handover.
-pub(crate) const WIDE_AREA: Duration = Duration::from_millis(5);
+/// What a router asks of the path table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PathHint {
+    /// This peer's answer is long overdue.
+    Unanswered(PeerId),
+    /// This peer could hand a reply over, if it had a link to the caller.
+    Wanted(PeerId),
+}
 
 #[derive(Clone, Debug)]
 struct Site {
-    /// The last two of its peers that answered on their own links.
-    doors: [Option<PeerId>; 2],
     round_trip: Option<Duration>,
     measured: Time,
     /// When it first answered, for as long as every timed request was sent before then. Those
@@ -67,7 +71,6 @@ struct Site {
 }
 
 const NEW_SITE: Site = Site {
-    doors: [None; 2],
     round_trip: None,
     measured: Time(0),
     rough_since: Some(Time::NEVER),
@@ -80,12 +83,8 @@ const NEW_SITE: Site = Site {
 struct Peer {
     /// The member's `since` when this record began. It says nothing of a later one.
     since: ViewVersion,
-    /// Until when a link to it is probably open.
+    /// Until when the path to it is probably open.
     linked_until: Time,
-    /// How often a link to it has been missed, and since when.
-    uses: (u8, Time),
-    /// The door that reached it when its own link did not.
-    rescuer: Option<PeerId>,
     /// Whether its link has failed, and it has not answered since.
     is_broken: bool,
     /// When it may be sent a request, if it is on trial.
@@ -120,6 +119,7 @@ pub(crate) type Rank = (bool, bool, Duration);
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Health {
     pub home: Option<SiteId>,
+    pub hints: Vec<PathHint>,
     sites: Vec<Site>,
     peers: Table<PeerId, Peer>,
     /// The smoothed lag of all answers, and its deviation. Under load both rise, so that hedges
@@ -151,8 +151,6 @@ impl Health {
         let fresh = Peer {
             since,
             linked_until: Time(0),
-            uses: (0, Time(0)),
-            rescuer: None,
             is_broken: false,
             next_trial: Time(0),
             heard: Time(0),
@@ -189,6 +187,20 @@ impl Health {
         round_trip + round_trip / 8 + least_slack.max(self.lag + 4 * self.deviation)
     }
 
+    /// Whether the peers of `site` are reached without a handshake each.
+    fn has_trunk(&self, site: SiteId) -> bool {
+        self.round_trip(site) >= Some(WIDE_AREA)
+    }
+
+    /// Asks for another path to `peer`, if its own may be cut.
+    pub fn check_path(&mut self, now: Time, peer: PeerId) {
+        // Probes would only bring a crowded peer more packets.
+        let is_silent = |record: &Peer| now - record.due > CUT_AFTER + 4 * record.gap(now);
+        if self.peers.get(&peer).is_some_and(is_silent) {
+            self.hints.push(PathHint::Unanswered(peer));
+        }
+    }
+
     /// Ranks `peer` as a source of answers, and pings it if that would improve the next ranking.
     pub fn rank(&mut self, cx: &mut Cx, view: &View, peer: PeerId) -> Rank {
         let Some(member) = view.member(peer) else { return (true, true, Duration::MAX) };
@@ -197,8 +209,7 @@ impl Health {
         let silent = record.is_some_and(|record| record.due <= now);
         let lag = record.filter(|r| now - r.measured < GRUDGE).map_or(Duration::ZERO, |r| r.lag);
         let linked = record.is_some_and(|record| now < record.linked_until);
-        let reached = linked || self.door(cx, view, member.site).is_some();
-        let silent_link = silent || record.is_some_and(|record| record.rescuer.is_some());
+        let reached = linked || self.has_trunk(member.site);
         let pingable = member.is_up() && record.is_none_or(|record| record.next_ping <= now);
         let site = self.site(member.site);
         let site_silent = site.second_due <= now;
@@ -207,9 +218,9 @@ impl Health {
         let trips = if reached { 1 } else { 1 + HANDSHAKE_ROUND_TRIPS };
         let time = site.round_trip.unwrap_or(guess) * trips + lag;
         let rank = (!member.is_up(), silent || site_silent, time);
-        if pingable && if unsure { site.next_ping <= now } else { silent_link || !reached } {
+        if pingable && if unsure { site.next_ping <= now } else { silent || !reached } {
             site.next_ping = now + SITE_PING_GAP;
-            self.ping(cx, peer, member);
+            self.ping(cx, peer, member, Lane::Data);
         }
         rank
     }
@@ -219,11 +230,12 @@ impl Health {
         let Some(member) = view.member(peer).filter(|member| member.is_up()) else { return };
         let record = self.peer(peer, member);
         if record.linked_until < cx.now + LINK_LIFE / 2 || cx.now - record.heard >= quiet {
-            self.ping(cx, peer, member);
+            // This lane keeps to the peer's own link.
+            self.ping(cx, peer, member, Lane::Control);
         }
     }
 
-    fn ping(&mut self, cx: &mut Cx, peer: PeerId, member: &Member) {
+    fn ping(&mut self, cx: &mut Cx, peer: PeerId, member: &Member, lane: Lane) {
         let record = self.peer(peer, member);
         record.next_ping = cx.now + record.trial_gap(cx.now);
         let ping = Request {
@@ -232,22 +244,21 @@ impl Health {
             priority: 0,
             ask: Ask::Ping,
         };
-        cx.send(selvedge_types::net::Endpoint::Peer(member.address), Lane::Data, &ping);
+        cx.send(selvedge_types::net::Endpoint::Peer(member.address), lane, &ping);
     }
 
     /// Notes that `peer` owes an answer by `due`, or later if a link must first be opened for it.
-    pub fn expect(&mut self, now: Time, peer: PeerId, member: &Member, due: Time, hopped: bool) {
+    pub fn expect(&mut self, now: Time, peer: PeerId, member: &Member, due: Time) {
+        let has_trunk = self.has_trunk(member.site);
         let handshake = self.round_trip(member.site).unwrap_or(UNMEASURED) * HANDSHAKE_ROUND_TRIPS;
         let record = self.peer(peer, member);
         let on_trial = record.is_broken || now - record.due > TRIAL_AFTER;
-        let due = if hopped || due < record.linked_until { due } else { due + handshake };
+        let due = if has_trunk || due < record.linked_until { due } else { due + handshake };
         record.due = record.due.min(due);
         if on_trial {
             record.next_trial = now + record.trial_gap(now);
-            // On the peer's own link, the request does a ping's work.
-            if !hopped {
-                record.next_ping = record.next_trial + TRIAL_GAP;
-            }
+            // The request does a ping's work.
+            record.next_ping = record.next_trial + TRIAL_GAP;
             self.trials_until = now + LONGEST_TRIAL_GAP;
         }
         let site = self.site(member.site);
@@ -285,7 +296,7 @@ impl Health {
         let record = self.peer(peer, member);
         (record.due, record.heard) = (Time::NEVER, now);
         (record.is_broken, record.next_trial) = (false, Time(0));
-        let was_linked = now < record.linked_until;
+        let was_linked = now < core::mem::replace(&mut record.linked_until, now + LINK_LIFE);
         // A peer that wakes answers all the pings of its pause, which says nothing about load.
         if let Some(lag) = lag.filter(|_| was_linked && !is_pong).map(|lag| lag.min(limit)) {
             (record.lag, record.measured) = ((3 * record.lag + lag) / 4, now);
@@ -349,8 +360,13 @@ impl Health {
     pub fn broke(&mut self, now: Time, peer: PeerId) -> bool {
         let Some(record) = self.peers.get_mut(&peer) else { return false };
         record.due = record.due.min(now);
-        record.is_broken |= record.rescuer.is_none();
+        record.is_broken = true;
         true
+    }
+
+    /// Notes that `peer` has a new path, which may be tried at once.
+    pub fn rerouted(&mut self, peer: PeerId) -> bool {
+        self.peers.get_mut(&peer).map(|record| record.next_trial = Time(0)).is_some()
     }
 
     /// Whether `peer` is on trial, and another request is already trying it. Any more would only

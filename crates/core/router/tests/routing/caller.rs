@@ -3,7 +3,7 @@
 use selvedge_router::{Router, Tuning};
 use selvedge_types::net::{Sender, SocketAddr};
 use selvedge_types::operation::{Operation, Outcome};
-use selvedge_types::request::{Answer, Ask, Hop, Request, Say};
+use selvedge_types::request::{Answer, Ask, Request, Say};
 use selvedge_types::*;
 use selvedge_view::{Applicant, Cause, Edit, Founding, Grace, RULES, View};
 use std::sync::Arc;
@@ -11,7 +11,6 @@ use std::sync::Arc;
 #[derive(Clone, Debug)]
 pub struct Sent {
     pub to: PeerId,
-    pub door: Option<PeerId>,
     pub request: Request,
     pub body: Bytes,
 }
@@ -115,13 +114,8 @@ impl Caller {
 
     pub fn all_sent(&mut self) -> Vec<Sent> {
         let read = |sent: net::Outgoing| {
-            let (link, body) = (self.view.peer_at(sent.to).unwrap(), sent.frame.body.clone());
-            let envelope = sent.frame.open().unwrap();
-            if envelope.protocol == net::Protocol::Request {
-                return Sent { to: link, door: None, request: envelope.message().unwrap(), body };
-            }
-            let Ok(Hop::Out { to, request }) = envelope.message() else { panic!("{sent:?}") };
-            Sent { to, door: Some(link), request, body }
+            let (to, body) = (self.view.peer_at(sent.to).unwrap(), sent.frame.body.clone());
+            Sent { to, request: sent.frame.open().unwrap().message().unwrap(), body }
         };
         self.out.sends.drain(..).map(read).collect()
     }
@@ -150,13 +144,7 @@ impl Caller {
             gap_ms: self.gap_ms,
         };
         let answer = Answer { op: sent.request.op, epoch: sent.request.epoch, say };
-        let Some(door) = sent.door else {
-            return self.act(|router, cx| router.on_answer(cx, from, sender, answer, body));
-        };
-        let link = (self.view.endpoint(door).unwrap(), self.unsent);
-        let envelope = Sender { peer: Some(door), ..sender };
-        let back = Hop::Back { from: from.0, sender, answer };
-        self.act(|router, cx| router.on_hop(cx, link, envelope, back, body));
+        self.act(|router, cx| router.on_answer(cx, from, sender, answer, body));
     }
 
     pub fn outcome(&mut self) -> Option<Outcome> {

@@ -1,4 +1,5 @@
 use crate::caller::Caller;
+use selvedge_net::PathMessage;
 use selvedge_router::{Client, ClientConfig, ClientInput, Tuning};
 use selvedge_types::net::{Endpoint, Frame, LinkEvent, Outgoing, Protocol, Sender, SocketAddr};
 use selvedge_types::operation::{Failure, Invocation, Operation};
@@ -43,6 +44,14 @@ impl Bench {
     }
 
     fn sent(&mut self, protocol: Protocol) -> Vec<Outgoing> {
+        for sent in &mut self.out.sends {
+            let envelope = sent.frame.open().unwrap();
+            if let (Protocol::Path, Ok(PathMessage::Forward(it))) =
+                (envelope.protocol, envelope.message())
+            {
+                (sent.to, sent.frame) = (it.to, it.inner(sent.frame.body.clone()));
+            }
+        }
         self.out
             .sends
             .extract_if(.., |sent| sent.frame.open().unwrap().protocol == protocol)

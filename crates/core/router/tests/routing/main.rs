@@ -3,6 +3,5 @@
 mod caller;
 mod chunks;
 mod client;
-mod doors;
 mod overload;
 mod roles;

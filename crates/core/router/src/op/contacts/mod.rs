@@ -34,8 +34,6 @@ pub(crate) enum Heard {
 #[derive(Clone, Debug)]
 struct Contact {
     peer: PeerId,
-    /// The peer whose link the request went by: this one, or a door.
-    link: PeerId,
     /// The view in which it was last asked.
     view: ViewVersion,
     /// Whether it was last asked as the owner.
@@ -132,7 +130,7 @@ impl Contacts {
     pub fn on_broken(&mut self, now: Time, broken: &[PeerId], tuning: &Tuning) -> bool {
         let mut any = false;
         for contact in self.list.iter_mut().filter(|contact| contact.heard == Heard::Nothing) {
-            if broken.binary_search(&contact.link).is_ok() {
+            if broken.binary_search(&contact.peer).is_ok() {
                 contact.fail(now, tuning, Duration::ZERO);
                 any = true;
             }

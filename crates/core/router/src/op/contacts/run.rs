@@ -2,11 +2,12 @@
 
 use super::{ATTEMPT_BITS, Contact, Contacts, Heard, LAST_ATTEMPT, attempt_of};
 use crate::allowance::Allowance;
-use crate::health::{BAR_LIFE, Health, Rank, WIDE_AREA};
+use crate::health::{BAR_LIFE, Health, PathHint, Rank};
 use crate::{Counters, Tuning};
 use arrayvec::ArrayVec;
+use selvedge_net::WIDE_AREA;
 use selvedge_types::net::{Endpoint, Frame, Lane, Outgoing};
-use selvedge_types::request::{Ask, Hop, Refusal, Request, RoundTrips};
+use selvedge_types::request::{Ask, Refusal, Request, RoundTrips};
 use selvedge_types::{
     Bytes, Cx, Duration, Generation, OpId, PeerId, SlotConfig, Time, ViewVersion,
 };
@@ -94,6 +95,9 @@ impl Run<'_, '_> {
         let Some(overdue) = waiting.map(|contact| contact.overdue) else { return false };
         let late = self.reached(overdue);
         self.worried |= late;
+        if late {
+            self.health.check_path(self.cx.now, peer);
+        }
         !late
     }
 
@@ -190,7 +194,7 @@ impl Run<'_, '_> {
         false
     }
 
-    pub fn ask(&mut self, peer: PeerId, epoch: ViewVersion, mut ask: Ask, body: Bytes) {
+    pub fn ask(&mut self, peer: PeerId, epoch: ViewVersion, ask: Ask, body: Bytes) {
         let Some(member) = self.view.member(peer) else { return };
         let (now, attempt) = (self.cx.now, self.contacts.attempts);
         if self.needs_allowance(peer) {
@@ -217,22 +221,9 @@ impl Run<'_, '_> {
 
         let tries = self.contacts.of(peer).map_or(1, |contact| contact.tries.saturating_add(1));
         let repeated = self.contacts.heard(peer) == Some(Heard::Nothing);
-        let is_cut_off = self.health.is_cut_off(now, peer);
-        let door = if is_cut_off {
-            self.cx.mark("router-goes-round");
-            // Its pings show when its own link works again.
-            self.rank(peer);
-            let failed = self.contacts.of(peer).is_some_and(|contact| contact.link != peer);
-            self.health.rescue(self.cx, self.view, peer, failed)
-        } else if tries == 1 {
-            // Only a first request hops, so a door that has failed costs no more than a hedge's wait.
-            self.health.route(self.cx, self.view, (peer, member), overdue)
-        } else {
-            None
-        };
-        self.health.expect(now, peer, member, overdue, door.is_some());
-        let waits = if door.is_some() { u32::from(is_cut_off) } else { 1 + u32::from(repeated) };
-        let again = overdue + self.tuning.resend * waits;
+        self.health.check_path(now, peer);
+        self.health.expect(now, peer, member, overdue);
+        let again = overdue + self.tuning.resend * (1 + u32::from(repeated));
         self.contacts.forget(peer);
         if self.contacts.list.is_full() {
             self.contacts.list.remove(0);
@@ -240,7 +231,6 @@ impl Run<'_, '_> {
         let (view, heard) = (self.view.version(), Heard::Nothing);
         let contact = Contact {
             peer,
-            link: door.unwrap_or(peer),
             view,
             as_owner,
             as_witness,
@@ -257,20 +247,11 @@ impl Run<'_, '_> {
         self.counters.requests += 1;
         self.counters.retries += u64::from(tries > 1);
 
-        if let (Some(_), Ask::Call { round_trips, .. } | Ask::Query { round_trips, .. }) =
-            (door, &mut ask)
-        {
-            // A replica would have to open a link to the door to hand the reply over.
-            round_trips.clear();
-        }
         let (op, lane) =
             (OpId(self.id << ATTEMPT_BITS | u64::from(attempt)), Lane::for_body(&body));
         let request = Request { op, epoch, priority: self.contacts.claim.priority, ask };
-        let sender = self.cx.sender;
-        let (to, frame) = match door.and_then(|door| self.view.endpoint(door)) {
-            Some(door) => (door, Frame::new(sender, &Hop::Out { to: peer, request }, body)),
-            None => (Endpoint::Peer(member.address), Frame::new(sender, &request, body)),
-        };
+        let (to, frame) =
+            (Endpoint::Peer(member.address), Frame::new(self.cx.sender, &request, body));
         self.health.dispatch(self.cx, sent, Outgoing { to, lane, frame });
     }
 
@@ -308,13 +289,13 @@ impl Run<'_, '_> {
         if self.view.site_count() > 1 {
             for &peer in &config.up {
                 let (_, silent, _) = self.rank(peer);
-                if peer != owner {
-                    self.health.want_link(self.cx, self.view, peer);
-                }
                 let measured = self.view.member(peer).and_then(|m| self.health.round_trip(m.site));
                 // A reply that is handed over costs the owner and the replica more packets.
                 if let Some(time) = measured.filter(|_| !silent && !self.is_crowded(peer)) {
                     far |= time >= WIDE_AREA;
+                    if peer != owner && time >= WIDE_AREA {
+                        self.health.hints.push(PathHint::Wanted(peer));
+                    }
                     trips.push((peer, time.as_millis().try_into().unwrap_or(u16::MAX)));
                 }
             }

@@ -1,8 +1,9 @@
-//! Whom to try as the go-between.
+//! Whom to try as the forwarder.
 
+use crate::trunks;
 use alloc::collections::BTreeSet;
 use arrayvec::ArrayVec;
-use selvedge_types::{PeerId, Rng};
+use selvedge_types::{PeerId, Rng, SiteId};
 use selvedge_view::View;
 
 /// How many of its own slots a peer looks through for one that it shares with the target.
@@ -23,30 +24,34 @@ pub struct Turn {
 }
 
 /// What one search keeps between its steps.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Choice {
     /// A peer for each step that shares a slot with both ends, once a step has needed one.
     mutual: Option<ArrayVec<PeerId, 3>>,
 }
 
 impl Choice {
-    /// The peers to try in one step. `known` are peers that `me` is known to reach: a go-between that
+    /// The peers to try in one step. `known` are peers that `me` is known to reach: a forwarder that
     /// is in use, and any other.
     ///
     /// Silence mostly means a pause or an overload, which thousands of peers then see together. In a
     /// large fabric each stranger costs two handshakes, so a first search keeps to standing links.
     /// So does any search on an overloaded machine, where those handshakes would make more peers late.
-    pub fn go_betweens(
+    pub fn forwarders(
         &mut self,
         view: &View,
-        (me, target): (PeerId, PeerId),
+        (me, home): (Option<PeerId>, Option<SiteId>),
+        target: PeerId,
         known: [Option<PeerId>; 2],
         Turn { step, is_sure, is_strained }: Turn,
         rng: &mut Rng,
     ) -> ArrayVec<PeerId, 4> {
-        let is_fit = |peer: &PeerId| *peer != me && *peer != target && view.is_up(*peer);
+        let is_fit = |peer: &PeerId| Some(*peer) != me && *peer != target && view.is_up(*peer);
         if is_strained || (view.roster_len() > SMALL_ROSTER && !is_sure) {
-            let find = || mutual_fellows(view, me, target).filter(is_fit).take(3).collect();
+            let find = || match me {
+                Some(me) => mutual_fellows(view, me, target).filter(is_fit).take(3).collect(),
+                None => trunk_ends(view, home, target).filter(is_fit).take(3).collect(),
+            };
             let mutual = self.mutual.get_or_insert_with(find).get(usize::from(step) - 1).copied();
             let other = match step {
                 1 => known[0],
@@ -61,7 +66,7 @@ impl Choice {
         // A peer that is marked down may still run, and without it there may be no view to say so.
         let down = &view.succession()[view.up_count()..];
         let fallen = (is_sure && step > 1 && !down.is_empty()).then(|| rng.pick(down));
-        let fallen = fallen.filter(|peer| *peer != me && *peer != target);
+        let fallen = fallen.filter(|peer| Some(*peer) != me && *peer != target);
         candidates.into_iter().skip(skipped).take(count).chain(fallen).collect()
     }
 }
@@ -74,15 +79,23 @@ fn mutual_fellows(view: &View, one: PeerId, other: PeerId) -> impl Iterator<Item
     (&fellows(one) & &fellows(other)).into_iter()
 }
 
+/// The ends of the trunk from a client's site to `target`'s, the far ones first.
+fn trunk_ends(view: &View, home: Option<SiteId>, target: PeerId) -> impl Iterator<Item = PeerId> {
+    let site = view.member(target).map_or(SiteId(0), |member| member.site);
+    let home = home.unwrap_or(site);
+    trunks::ends(view, site, home).into_iter().chain(trunks::ends(view, home, site))
+}
+
 /// Fit peers, those first that are likeliest to have both links open.
 fn candidates(
     view: &View,
-    (me, target): (PeerId, PeerId),
+    (me, target): (Option<PeerId>, PeerId),
     known: [Option<PeerId>; 2],
     is_fit: impl Fn(&PeerId) -> bool + Copy,
     rng: &mut Rng,
 ) -> ArrayVec<PeerId, 5> {
-    let slots = view.slots_of(me).take(SLOTS_SEARCHED).map(|slot| view.slot(slot));
+    let slots = me.into_iter().flat_map(|me| view.slots_of(me).take(SLOTS_SEARCHED));
+    let slots = slots.map(|slot| view.slot(slot));
     let mut shared = slots.filter(|slot| slot.holders.contains(&target));
     let fellow = shared.find_map(|slot| slot.holders.iter().copied().find(is_fit));
     let mut found = ArrayVec::new();

@@ -1,21 +1,16 @@
-//! Detours: two members that can't reach each other talk through a third, the go-between.
+//! Detours: a process that can't reach a member talks to it through a third, the forwarder.
 //!
-//! A detour carries whole frames, so no other protocol knows of it. To them it is a link that
-//! broke and came back. A peer probes only after a link has failed, or when an answer that it can't
-//! do without is late, so a healthy fabric sends nothing for this.
+//! To the protocols a detour is a link that broke and came back. A process probes only after a link
+//! has failed, or when an answer that it can't do without is late, so a healthy fabric sends
+//! nothing for this.
 
 mod choice;
-mod message;
-#[cfg(test)]
-mod tests;
 
+use crate::{Forward, Leg, PathMessage};
 use alloc::collections::{BTreeMap, VecDeque};
 use choice::{Choice, Turn};
-pub use message::DetourMessage;
-use selvedge_types::net::{
-    Endpoint, Frame, Lane, LinkEvent, Outgoing, Protocol, Sender, SocketAddr,
-};
-use selvedge_types::{Bytes, Cx, Duration, PeerId, Time};
+use selvedge_types::net::{Endpoint, Frame, Lane, LinkEvent, SocketAddr};
+use selvedge_types::{Bytes, Cx, Duration, PeerId, SiteId, Time};
 use selvedge_view::View;
 
 /// The time between the steps of a search. The first tries only the ways that are known.
@@ -32,9 +27,10 @@ const CRASH_NEWS: Duration = Duration::from_secs(1);
 /// A detour is checked only while it is used, so after this long unused its link may have healed.
 const IDLE: Duration = Duration::from_secs(10);
 /// A peer that is cut off from everyone must not answer that with a flood.
-const MOST_SEARCHES: usize = 16;
+pub const MOST_SEARCHES: usize = 16;
 
 /// The way to a member whose link is in doubt.
+#[derive(Clone)]
 struct Path {
     peer: PeerId,
     via: Option<SocketAddr>,
@@ -47,14 +43,16 @@ struct Path {
     is_refused: bool,
 }
 
+#[derive(Clone)]
 struct Search {
     steps: u8,
     next: Time,
     choice: Choice,
 }
 
-#[derive(Default)]
+#[derive(Clone)]
 pub struct Detours {
+    own: Endpoint,
     paths: BTreeMap<SocketAddr, Path>,
     searches: BTreeMap<SocketAddr, Search>,
     /// Members that have lately echoed directly, and may not yet have ended their own detours.
@@ -63,19 +61,18 @@ pub struct Detours {
     pub last_heard: Option<Endpoint>,
 }
 
-/// What a [`DetourMessage`] came to.
-pub enum Outcome {
-    Nothing,
-    /// A frame was passed on for two others.
-    Carried,
-    /// This member can be reached again, and earlier frames to it may have been lost.
-    Found(Endpoint),
-    /// A frame from this member.
-    Arrived(Endpoint, Frame),
-}
-
 impl Detours {
-    /// How many members have lately been sent frames through a go-between.
+    pub fn new(own: Endpoint) -> Detours {
+        let (paths, searches, mended) = Default::default();
+        Detours { own, paths, searches, mended, last_heard: None }
+    }
+
+    /// Whether no link is in doubt.
+    pub fn is_empty(&self) -> bool {
+        self.paths.is_empty()
+    }
+
+    /// How many members have lately been sent frames through a forwarder.
     pub fn count(&self, now: Time) -> usize {
         self.paths.values().filter(|path| path.via.is_some() && now - path.used < IDLE).count()
     }
@@ -126,103 +123,81 @@ impl Detours {
         }
     }
 
-    /// Takes a message that came directly from the member at `from`.
-    pub fn on_message(
-        &mut self,
-        cx: &mut Cx,
-        view: &View,
-        from: SocketAddr,
-        (message, body): (DetourMessage, Bytes),
-    ) -> Outcome {
-        match message {
-            DetourMessage::Probe => send(cx, from, None, &DetourMessage::Echo),
-            DetourMessage::Echo => {
-                self.searches.remove(&from);
-                if self.paths.remove(&from).is_some_and(|path| path.via.is_some()) {
-                    cx.mark("detour-ends");
-                    while self.mended.pop_front_if(|(until, _)| *until <= cx.now).is_some() {}
-                    self.mended.push_back((cx.now + 2 * RECHECK, from));
-                }
-            }
-            DetourMessage::Pass { to, lane, head } => {
-                if view.peer_at(Endpoint::Peer(to)).is_some() {
-                    let passed = DetourMessage::Passed { from, head };
-                    cx.send_with(Endpoint::Peer(to), lane, &passed, body);
-                    return Outcome::Carried;
-                }
-            }
-            DetourMessage::Passed { from: origin, head } => {
-                return self.on_passed(cx, view, (origin, from), Frame { head, body });
-            }
+    /// A forwarder could not reach `to`, so a detour to it needs checking.
+    pub fn on_forwarder_failure(&mut self, now: Time, to: Endpoint) {
+        if let Endpoint::Peer(to) = to
+            && let Some(path) = self.paths.get_mut(&to).filter(|path| path.via.is_some())
+        {
+            path.check_at = now;
         }
-        Outcome::Nothing
     }
 
-    fn on_passed(
-        &mut self,
-        cx: &mut Cx,
-        view: &View,
-        (from, via): (SocketAddr, SocketAddr),
-        frame: Frame,
-    ) -> Outcome {
-        let origin = Endpoint::Peer(from);
-        let Some((peer, envelope)) = view.peer_at(origin).zip(frame.open().ok()) else {
-            return Outcome::Nothing;
-        };
-        if envelope.protocol != Protocol::Detour {
-            // The answer must find its way back.
-            if !self.mended.iter().any(|&(until, mended)| mended == from && cx.now < until) {
-                let path = self.path(cx.now, from, peer);
-                path.via.get_or_insert(via);
-                // That ends any rest after a search that found nothing.
-                path.check_at = path.check_at.min(cx.now + RECHECK);
-            }
-            return Outcome::Arrived(origin, frame);
+    /// The member at `from` has answered a probe on its own link.
+    pub fn on_direct_echo(&mut self, cx: &mut Cx, from: SocketAddr) {
+        self.searches.remove(&from);
+        if self.paths.remove(&from).is_some_and(|path| path.via.is_some()) {
+            cx.mark("detour-ends");
+            while self.mended.pop_front_if(|(until, _)| *until <= cx.now).is_some() {}
+            self.mended.push_back((cx.now + 2 * RECHECK, from));
         }
-        match (envelope.message(), self.paths.get_mut(&from)) {
-            (Ok(DetourMessage::Probe), _) => send(cx, from, Some(via), &DetourMessage::Echo),
-            // The first echo of a search came by the quickest way.
-            (Ok(DetourMessage::Echo), Some(path))
-                if self.searches.remove(&from).is_some() || path.via.is_none() =>
-            {
-                (path.check_at, path.failures) = (cx.now + RECHECK, 0);
-                if path.via.replace(via) != Some(via) {
-                    cx.mark("detour-found");
-                    return Outcome::Found(origin);
-                }
-            }
-            _ => {}
-        }
-        Outcome::Nothing
     }
 
-    /// Sends the frames from index `first` on through their go-betweens, where they have any.
-    pub fn divert(&mut self, cx: &mut Cx, first: usize) {
-        if self.paths.is_empty() {
-            return;
+    /// It has answered through `via`. Returns whether that is a new way.
+    pub fn on_echo(&mut self, cx: &mut Cx, from: SocketAddr, via: SocketAddr) -> bool {
+        let Some(path) = self.paths.get_mut(&from) else { return false };
+        // The first echo of a search came by the quickest way.
+        if self.searches.remove(&from).is_none() && path.via.is_some() {
+            return false;
         }
-        for index in first..cx.out.sends.len() {
-            let send = &mut cx.out.sends[index];
-            let Endpoint::Peer(to) = send.to else { continue };
-            let Some(path) = self.paths.get_mut(&to) else { continue };
-            let Ok(envelope) = send.frame.open() else { continue };
-            if envelope.protocol == Protocol::Detour {
-                continue;
-            }
-            path.used = cx.now;
-            if let Some(via) = path.via {
-                *send = pass(cx.sender, (to, via), send.lane, core::mem::take(&mut send.frame));
-            }
-            self.search_if_due(cx.now, to);
+        (path.check_at, path.failures) = (cx.now + RECHECK, 0);
+        let is_new = path.via.replace(via) != Some(via);
+        if is_new {
+            cx.mark("detour-found");
         }
+        is_new
+    }
+
+    /// A frame has come by a detour, and its answer must find the way back.
+    pub fn adopt(&mut self, now: Time, view: &View, from: SocketAddr, via: SocketAddr) {
+        if let Some(peer) = view.peer_at(Endpoint::Peer(from))
+            && !self.mended.iter().any(|&(until, mended)| mended == from && now < until)
+        {
+            let path = self.path(now, from, peer);
+            path.via.get_or_insert(via);
+            // That ends any rest after a search that found nothing.
+            path.check_at = path.check_at.min(now + RECHECK);
+        }
+    }
+
+    /// The forwarder for a frame to the member at `to`, if it has one.
+    pub fn take(&mut self, now: Time, to: SocketAddr) -> Option<SocketAddr> {
+        let path = self.paths.get_mut(&to)?;
+        path.used = now;
+        let via = path.via;
+        self.search_if_due(now, to);
+        via
+    }
+
+    /// Sends a message of a search on the link to `to`, or through `via`.
+    pub fn send(&self, cx: &mut Cx, to: Endpoint, via: Option<SocketAddr>, message: &PathMessage) {
+        send(cx, (self.own, to), via, message);
     }
 
     /// Takes each search a step further. Overload adds `allowance` to every wait.
-    pub fn tick(&mut self, cx: &mut Cx, view: &View, me: Option<PeerId>, allowance: Duration) {
+    pub fn tick(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        me: (Option<PeerId>, Option<SiteId>),
+        allowance: Duration,
+    ) {
         let in_use = self.paths.values().filter_map(|path| path.via).next_back();
         let known = [in_use.map(Endpoint::Peer), self.last_heard].map(|at| view.peer_at(at?));
         self.searches.retain(|&to, search| {
-            let Some((path, me)) = self.paths.get_mut(&to).zip(me) else { return false };
+            let Some(path) = self.paths.get_mut(&to) else { return false };
+            let probe = |cx: &mut Cx, via| {
+                send(cx, (self.own, Endpoint::Peer(to)), via, &PathMessage::Probe)
+            };
             if cx.now < search.next {
                 return true;
             }
@@ -233,14 +208,14 @@ impl Detours {
                 return false;
             }
             if search.steps == 0 {
-                send(cx, to, None, &DetourMessage::Probe);
-                path.via.into_iter().for_each(|via| send(cx, to, Some(via), &DetourMessage::Probe));
+                probe(cx, None);
+                path.via.into_iter().for_each(|via| probe(cx, Some(via)));
             } else {
                 let is_sure = path.failures > 0 || path.is_refused || path.via.is_some();
                 let turn = Turn { step: search.steps, is_sure, is_strained: allowance > STEP };
-                let tried = search.choice.go_betweens(view, (me, path.peer), known, turn, cx.rng);
+                let tried = search.choice.forwarders(view, me, path.peer, known, turn, cx.rng);
                 for via in tried.into_iter().filter_map(|peer| view.member(peer)) {
-                    send(cx, to, Some(via.address), &DetourMessage::Probe);
+                    probe(cx, Some(via.address));
                 }
             }
             search.steps += 1;
@@ -283,21 +258,25 @@ impl Detours {
     }
 }
 
-fn send(cx: &mut Cx, to: SocketAddr, via: Option<SocketAddr>, message: &DetourMessage) {
-    let (lane, frame) = (Lane::Control, Frame::new(cx.sender, message, Bytes::new()));
-    cx.out.sends.push(match via {
-        Some(via) => pass(cx.sender, (to, via), lane, frame),
-        None => Outgoing { to: Endpoint::Peer(to), lane, frame },
-    });
+fn send(
+    cx: &mut Cx,
+    (own, to): (Endpoint, Endpoint),
+    via: Option<SocketAddr>,
+    message: &PathMessage,
+) {
+    let Some(via) = via else { return cx.send(to, Lane::Control, message) };
+    let Frame { head, body } = Frame::new(cx.sender, message, Bytes::new());
+    let forward = Forward::new(own, to, Lane::Control, head);
+    cx.out.sends.push(forward.by(cx.sender, (Endpoint::Peer(via), Leg::ToDetour), body));
 }
 
-/// What asks `via` to pass a frame on to `to`.
-fn pass(
-    sender: Sender,
-    (to, via): (SocketAddr, SocketAddr),
-    lane: Lane,
-    Frame { head, body }: Frame,
-) -> Outgoing {
-    let frame = Frame::new(sender, &DetourMessage::Pass { to, lane, head }, body);
-    Outgoing { to: Endpoint::Peer(via), lane, frame }
+#[cfg(test)]
+impl Detours {
+    pub fn via(&self, to: SocketAddr) -> Option<SocketAddr> {
+        self.paths.get(&to)?.via
+    }
+
+    pub fn searches(&self) -> usize {
+        self.searches.len()
+    }
 }

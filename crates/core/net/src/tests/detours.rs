@@ -1,10 +1,9 @@
 //! The life of a detour, apart from the protocols that use it.
 
-mod mesh;
-
-use super::{DetourMessage, MOST_SEARCHES, Outcome};
+use super::mesh::{Mesh, endpoint};
+use crate::detour::MOST_SEARCHES;
+use crate::{Forward, Leg, PathMessage};
 use alloc::{collections::BTreeSet, vec, vec::Vec};
-use mesh::{Mesh, address};
 use selvedge_types::net::{Frame, Lane, Sender};
 use selvedge_types::{Bytes, Rng, Time};
 
@@ -54,7 +53,7 @@ fn a_detour_that_nothing_uses_is_not_reported_and_ends_at_its_next_use() {
 }
 
 #[test]
-fn a_go_between_that_loses_either_leg_is_replaced() {
+fn a_forwarder_that_loses_either_leg_is_replaced() {
     for end in [0, 1] {
         let mut mesh = with_a_detour(5);
         let via = mesh.via((0, 1)).unwrap();
@@ -66,7 +65,7 @@ fn a_go_between_that_loses_either_leg_is_replaced() {
 }
 
 #[test]
-fn a_go_between_that_is_marked_down_is_dropped_at_once() {
+fn a_forwarder_that_is_marked_down_is_dropped_at_once() {
     let mut mesh = with_a_detour(5);
     let via = mesh.via((0, 1)).unwrap();
     (0..5).for_each(|other| mesh.cut(via, other));
@@ -114,26 +113,29 @@ fn a_peer_that_is_cut_off_from_all_searches_little_and_forgets_those_that_go_dow
     (1..41).for_each(|other| mesh.cut(0, other));
     for _ in 0..600 {
         mesh.run(100);
-        assert!(mesh.peers[0].searches.len() <= MOST_SEARCHES);
+        assert!(mesh.peers[0].detours.searches() <= MOST_SEARCHES);
     }
     // A search is nine probes, and each member has at most three in this time.
     assert!((40 * 2..=40 * 3 * 9).contains(&mesh.run(48_000).overhead));
     (1..41).for_each(|other| mesh.mark_down(other));
-    assert!(mesh.peers[0].paths.is_empty() && mesh.peers[0].searches.is_empty());
+    assert!(mesh.peers[0].detours.is_empty() && mesh.peers[0].detours.searches() == 0);
 }
 
 #[test]
-fn nothing_is_carried_to_a_stranger_or_from_one_or_over_a_second_go_between() {
+fn nothing_is_carried_to_a_stranger_or_from_one_or_over_a_second_forwarder() {
     let mut mesh = Mesh::new(3, 1);
     let head_of = |message| Frame::new(Sender::default(), &message, Bytes::new()).head;
-    let pass = |to, head| DetourMessage::Pass { to: address(to), lane: Lane::Data, head };
-    let passed = |from, head| DetourMessage::Passed { from: address(from), head };
-    let probe = || head_of(DetourMessage::Probe);
+    let on_leg = |leg, from, to, head| {
+        let forward = Forward::new(endpoint(from), endpoint(to), Lane::Data, head);
+        PathMessage::Forward(Forward { leg, ..forward })
+    };
+    let pass = |to, head| on_leg(Leg::ToDetour, 1, to, head);
+    let passed = |from, head| on_leg(Leg::FromDetour, from, 0, head);
+    let probe = || head_of(PathMessage::Probe);
     let nested = [pass(2, probe()), passed(2, probe())].map(|inner| passed(2, head_of(inner)));
     for message in [pass(9, probe()), passed(9, probe())].into_iter().chain(nested) {
-        let outcome =
-            mesh.at(0, |it, cx, view| it.on_message(cx, view, address(1), (message, Bytes::new())));
-        assert!(matches!(outcome, Outcome::Nothing));
+        let frame = Frame::new(Sender::default(), &message, Bytes::new());
+        assert!(mesh.receive((1, 0), frame).is_none());
     }
     assert!(is_calm(&mut mesh));
 }

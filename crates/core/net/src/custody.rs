@@ -1,0 +1,108 @@
+//! What this process has lately passed on, in case the next peer does not take it.
+
+use crate::Forward;
+use crate::links::Links;
+use crate::trunks::WIDE_AREA;
+use alloc::{collections::VecDeque, vec::Vec};
+use selvedge_types::net::Endpoint;
+use selvedge_types::{Bytes, Duration, PeerId, Time};
+
+/// How often the frames that are held are looked through.
+const REVIEW: Duration = Duration::from_millis(200);
+/// A frame's own protocol has sent it again by this time.
+const HELD_FOR: Duration = Duration::from_secs(1);
+const MOST_BYTES: usize = 32 << 20;
+/// What a held frame takes beyond its own bytes, roughly.
+const OVERHEAD: usize = 256;
+/// A link that brings no acknowledgement has been given up by this time.
+const SENDERS_KEPT_FOR: Duration = Duration::from_secs(6);
+const MOST_SENDERS: usize = 8192;
+
+/// A frame that has been given to a trunk's end.
+#[derive(Clone)]
+pub struct Held {
+    pub sent: Time,
+    pub end: PeerId,
+    pub forward: Forward,
+    pub body: Bytes,
+}
+
+impl Held {
+    fn size(&self) -> usize {
+        self.forward.head.len() + self.body.len() + OVERHEAD
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Custody {
+    held: VecDeque<Held>,
+    bytes: usize,
+    review_at: Time,
+    /// When a frame was passed to its receiver, who that is, and whose frame it was.
+    senders: VecDeque<(Time, PeerId, Endpoint)>,
+}
+
+impl Custody {
+    pub fn hold(&mut self, links: &Links, held: Held) {
+        if self.held.is_empty() {
+            self.review_at = held.sent + REVIEW;
+        }
+        self.bytes += held.size();
+        self.held.push_back(held);
+        while let Some(old) =
+            self.held.pop_front_if(|it| self.bytes > MOST_BYTES || links.has_taken(it.end, it.sent))
+        {
+            self.bytes -= old.size();
+        }
+    }
+
+    /// The frames that `end` may have swallowed, oldest first.
+    pub fn reclaim(&mut self, links: &Links, end: PeerId) -> Vec<Held> {
+        let is_swallowed = |it: &Held| it.end == end && !links.has_taken(end, it.sent);
+        let swallowed = self.held.iter().filter(|it| is_swallowed(it)).cloned().collect();
+        self.keep(|it| it.end != end);
+        swallowed
+    }
+
+    /// Lets go of what it can. Returns the distant ends that have yet to show that they took theirs.
+    /// A near one was heard so shortly before that it is not worth a ping.
+    pub fn review(&mut self, now: Time, links: &Links) -> Vec<PeerId> {
+        self.review_at = now + REVIEW;
+        self.keep(|it| now - it.sent < HELD_FOR && !links.has_taken(it.end, it.sent));
+        let is_owed = |it: &&Held| {
+            links.distance(it.end).is_some_and(|far| far >= WIDE_AREA && now - it.sent > far)
+        };
+        self.held.iter().filter(is_owed).map(|it| it.end).collect()
+    }
+
+    fn keep(&mut self, keep: impl Fn(&Held) -> bool) {
+        self.held.retain(keep);
+        self.bytes = self.held.iter().map(Held::size).sum();
+    }
+
+    pub fn deadline(&self) -> Time {
+        if self.held.is_empty() { Time::NEVER } else { self.review_at }
+    }
+
+    /// Notes that a frame of `sender`'s was passed to its `receiver`.
+    pub fn delivered(&mut self, now: Time, receiver: PeerId, sender: Endpoint) {
+        while self.senders.len() >= MOST_SENDERS
+            || self.senders.front().is_some_and(|(at, ..)| now - *at > SENDERS_KEPT_FOR)
+        {
+            self.senders.pop_front();
+        }
+        self.senders.push_back((now, receiver, sender));
+    }
+
+    /// Those whose frames may have been lost with the link to `receiver`.
+    pub fn take_senders(&mut self, now: Time, receiver: PeerId) -> Vec<Endpoint> {
+        let mut senders = Vec::new();
+        self.senders.retain(|&(at, to, sender)| {
+            senders.extend((to == receiver && now - at <= SENDERS_KEPT_FOR).then_some(sender));
+            to != receiver
+        });
+        senders.sort_unstable();
+        senders.dedup();
+        senders
+    }
+}

@@ -1,0 +1,119 @@
+//! What is said in order to find a path, to watch it and to use it.
+
+use selvedge_types::net::{
+    Access, Endpoint, Envelope, Frame, Lane, Message, Outgoing, Protocol, Sender, SocketAddr,
+};
+use selvedge_types::request::{Ask, Request};
+use selvedge_types::{Bytes, Duration, SiteId};
+use serde::{Deserialize, Serialize};
+
+/// The messages of [`Protocol::Path`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum PathMessage {
+    /// Another frame's head. Its body is this frame's body.
+    Forward(Forward),
+    /// From a forwarder to the origin of frames for `to` that may not have got there.
+    Undelivered { to: SocketAddr, cause: Cause },
+    /// Asks for an `Echo` by the way that this came.
+    Probe,
+    /// Shows that a way works in both directions.
+    Echo,
+    /// Asks a trunk's end whether it is running, and to keep its trunk to a site warm.
+    Ping { stamp: u64, trunk: Option<SiteId> },
+    /// Returns the stamp, and the shortest round trip to that site if it is known.
+    Pong { stamp: u64, trunk: Option<(SiteId, Duration)> },
+}
+
+impl Message for PathMessage {
+    const PROTOCOL: Protocol = Protocol::Path;
+}
+
+impl PathMessage {
+    /// Whether `envelope` holds a report, which finds its way like any other protocol's frame.
+    pub(crate) fn is_report(envelope: &Envelope) -> bool {
+        // The variant's index comes first, so a forwarded head is not decoded for this.
+        envelope.peek::<u8>() == Ok(1)
+    }
+}
+
+/// Why frames may have been lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    /// The last forwarder's dial was refused.
+    Refused,
+    /// The last forwarder's link broke.
+    Broken,
+    /// A trunk's end fell silent, and has been passed over.
+    EndStalled,
+}
+
+/// The envelope of a frame that goes through other peers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forward {
+    /// Who sent the frame. For a client, the first peer fills this in.
+    pub from: Endpoint,
+    /// Whom it is for.
+    pub to: Endpoint,
+    /// What the sender proved to the first peer.
+    pub access: Access,
+    /// The lane on every link.
+    pub lane: Lane,
+    /// What the next peer is to do with it.
+    pub leg: Leg,
+    /// The most bytes that wait to be sent on any link of the way back.
+    pub unsent: u32,
+    /// The frame's head.
+    pub head: Bytes,
+}
+
+/// Where a frame is on its way. Legs only advance, so no frame goes round in circles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Leg {
+    /// To the trunk's end in the sender's site.
+    ToTrunk,
+    /// To the trunk's end in the receiver's site.
+    Trunk,
+    /// To the receiver, or to the peer that has the link to it.
+    Last,
+    /// To the forwarder of a detour.
+    ToDetour,
+    /// From that forwarder. Answers should go back through it.
+    FromDetour,
+}
+
+impl Forward {
+    /// Wraps the head of a frame that starts at `from`.
+    pub fn new(from: Endpoint, to: Endpoint, lane: Lane, head: Bytes) -> Forward {
+        Forward { from, to, access: Access::Peer, lane, leg: Leg::Last, unsent: 0, head }
+    }
+
+    /// Whether the process that this is sent to is its receiver.
+    pub fn is_delivery(&self) -> bool {
+        matches!(self.leg, Leg::Last | Leg::FromDetour)
+            && !matches!(self.to, Endpoint::Relayed { .. })
+    }
+
+    /// The frame inside.
+    pub fn inner(&self, body: Bytes) -> Frame {
+        Frame { head: self.head.clone(), body }
+    }
+
+    /// Whether the frame may arrive twice. A write may not: its caller takes one refusal to mean
+    /// that it has not run.
+    pub(crate) fn is_repeatable(&self) -> bool {
+        let ask = ask_in(&self.inner(Bytes::new()));
+        !matches!(ask, Some(Ask::Put { .. } | Ask::Call { .. } | Ask::Order(_)))
+    }
+
+    pub(crate) fn by(self, sender: Sender, (link, leg): (Endpoint, Leg), body: Bytes) -> Outgoing {
+        let (lane, message) = (self.lane, PathMessage::Forward(Forward { leg, ..self }));
+        Outgoing { to: link, lane, frame: Frame::new(sender, &message, body) }
+    }
+}
+
+/// What `frame` asks for, if it is a request.
+pub(crate) fn ask_in(frame: &Frame) -> Option<Ask> {
+    let envelope = frame.open().ok().filter(|it| it.protocol == Protocol::Request)?;
+    Some(envelope.message::<Request>().ok()?.ask)
+}

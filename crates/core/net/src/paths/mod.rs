@@ -1,0 +1,152 @@
+//! The path table: one for each process, below every protocol.
+
+mod receiving;
+mod sending;
+
+use crate::custody::Custody;
+use crate::detour::Detours;
+use crate::links::Links;
+use crate::trunks::Trunks;
+use crate::{Cause, Crossing, PathMessage};
+use alloc::{collections::VecDeque, sync::Arc};
+pub use receiving::Delivery;
+use selvedge_types::net::{Endpoint, Lane, LinkEvent, SocketAddr};
+use selvedge_types::{ClientId, Cx, Duration, PeerId, Rng, SmolStr, Time};
+use selvedge_view::View;
+
+/// What the protocols above should know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Notice {
+    /// This process's own link failed.
+    Link(Endpoint, LinkEvent),
+    /// A forwarder's link to this peer failed.
+    ForwarderLink(Endpoint, LinkEvent),
+    /// Writes for this peer may have been lost on the way, and the way is clear again.
+    Lost(Endpoint),
+    /// This peer can be reached again, by a detour. Earlier frames to it may have been lost.
+    Found(Endpoint),
+}
+
+/// Decides which way each frame goes, and passes on those of others.
+#[derive(Clone)]
+pub struct Paths {
+    crossing: Crossing,
+    /// A client has a stand-in, which the first peer replaces.
+    own: Endpoint,
+    site: Option<SmolStr>,
+    view: Option<Arc<View>>,
+    me: Option<PeerId>,
+    links: Links,
+    trunks: Trunks,
+    custody: Custody,
+    pub(crate) detours: Detours,
+    notices: VecDeque<Notice>,
+    carried: u64,
+}
+
+impl Paths {
+    /// The table of a peer at `address`, or of a client if there is none.
+    pub fn new(
+        rng: &mut Rng,
+        address: Option<SocketAddr>,
+        site: Option<SmolStr>,
+        crossing: Crossing,
+    ) -> Paths {
+        let own = address.map_or(Endpoint::Client(ClientId(0)), Endpoint::Peer);
+        Paths {
+            crossing,
+            own,
+            site,
+            view: None,
+            me: None,
+            links: Links::default(),
+            trunks: Trunks::new(rng),
+            custody: Custody::default(),
+            detours: Detours::new(own),
+            notices: VecDeque::new(),
+            carried: 0,
+        }
+    }
+
+    /// Routes by `view` from now on. It costs nothing if that is the one in use.
+    pub fn on_view(&mut self, cx: &Cx, view: &Arc<View>) {
+        if self.view.as_ref().is_some_and(|old| Arc::ptr_eq(old, view)) {
+            return;
+        }
+        let old = self.view.replace(view.clone());
+        self.me = view.peer_at(self.own);
+        self.trunks.home = self.site.as_ref().and_then(|site| view.find_site(site));
+        self.detours.on_view(cx, view);
+        let is_next = old.as_ref().is_some_and(|old| old.version().0 + 1 == view.version().0);
+        if !is_next || view.changed_members().is_none_or(|changed| !changed.is_empty()) {
+            self.trunks.forget_ends();
+            old.into_iter().for_each(|old| self.links.on_view(&old, view));
+        }
+    }
+
+    /// Takes news of one of this process's links.
+    pub fn on_link(&mut self, cx: &mut Cx, to: Endpoint, event: LinkEvent) {
+        let Some(view) = self.view.clone() else {
+            return self.notices.push_back(Notice::Link(to, event));
+        };
+        if self.detours.on_link(cx, &view, to, event) {
+            self.notices.push_back(Notice::Link(to, event));
+        }
+        let (Some(peer), Endpoint::Peer(to)) = (view.peer_at(to), to) else { return };
+        self.links.failed(peer);
+        self.pass_over(cx, &view, peer);
+        let cause = if event == LinkEvent::Refused { Cause::Refused } else { Cause::Broken };
+        for sender in self.custody.take_senders(cx.now, peer) {
+            cx.send(sender, Lane::Data, &PathMessage::Undelivered { to, cause });
+        }
+    }
+
+    /// `peer` is late with an answer that can't wait for a link to be given up.
+    pub fn on_unanswered(&mut self, cx: &Cx, peer: PeerId) {
+        if let Some(view) = &self.view {
+            self.detours.on_unanswered(cx, view, peer);
+        }
+    }
+
+    /// A link to `peer` would have been of use.
+    pub fn want_link(&mut self, cx: &mut Cx, peer: PeerId) {
+        if let Some(view) = self.view.as_ref().filter(|_| self.crossing != Crossing::Trunks) {
+            self.links.miss(cx, view, peer);
+        }
+    }
+
+    /// Does what is due. Overload adds `allowance` to the waits of a search for a detour.
+    pub fn tick(&mut self, cx: &mut Cx, allowance: Duration) {
+        let Some(view) = self.view.clone() else { return };
+        while let Some(end) = self.links.poll_silent(cx.now) {
+            cx.mark("trunk-end-silent");
+            self.pass_over(cx, &view, end);
+        }
+        if cx.now >= self.custody.deadline() {
+            for end in self.custody.review(cx.now, &self.links) {
+                self.links.ping(cx, &view, end, None);
+            }
+        }
+        self.detours.tick(cx, &view, (self.me, self.trunks.home), allowance);
+    }
+
+    /// When [`Paths::tick`] is due.
+    pub fn deadline(&self) -> Time {
+        self.links.deadline().min(self.custody.deadline()).min(self.detours.deadline())
+    }
+
+    /// The next notice.
+    pub fn poll(&mut self) -> Option<Notice> {
+        self.notices.pop_front()
+    }
+
+    /// How many peers have lately been sent frames by a detour.
+    pub fn detours(&self, now: Time) -> usize {
+        self.detours.count(now)
+    }
+
+    /// How many frames have been passed on for others.
+    pub fn carried(&self) -> u64 {
+        self.carried
+    }
+}

@@ -1,0 +1,186 @@
+//! Takes the path layer's own messages, and passes on the frames of others.
+
+use super::sending::member_at;
+use super::{Notice, Paths};
+use crate::trunks::Side;
+use crate::{Cause, Forward, Leg, PathMessage};
+use selvedge_types::net::{Access, Endpoint, Frame, Lane, LinkEvent, Protocol, Sender, SocketAddr};
+use selvedge_types::{Bytes, Cx, SiteId, Time};
+use selvedge_view::View;
+
+/// A frame, and where it came from.
+#[derive(Clone, Debug)]
+pub struct Delivery {
+    /// Its sender, and where answers go.
+    pub from: Endpoint,
+    /// What its sender has proved.
+    pub access: Access,
+    /// The most bytes that wait to be sent on any link of the way back.
+    pub unsent: usize,
+    /// The frame.
+    pub frame: Frame,
+}
+
+impl Paths {
+    /// Notes a frame of any protocol that came on a link from a peer.
+    pub fn heard(&mut self, now: Time, link: Endpoint, sender: Sender) {
+        self.detours.last_heard = Some(link);
+        if let Some((peer, view)) = sender.peer.zip(self.view.as_ref())
+            && view.site_count() > 1
+            && view.endpoint(peer) == Some(link)
+        {
+            self.links.heard(now, peer, sender);
+        }
+    }
+
+    /// Takes the message of a frame that came on a link. Returns the frame inside it, if that is
+    /// for a protocol of this process.
+    pub fn on_message(
+        &mut self,
+        cx: &mut Cx,
+        outer: Delivery,
+        message: PathMessage,
+    ) -> Option<Delivery> {
+        let (view, link) = (self.view.clone()?, outer.from);
+        match (message, link) {
+            (PathMessage::Forward(forward), _) => {
+                return self.on_forward(cx, &view, outer, forward);
+            }
+            (PathMessage::Ping { stamp, trunk }, _) => self.on_ping(cx, &view, link, stamp, trunk),
+            (PathMessage::Probe, _) => {
+                self.bypass(cx.now, &view, link);
+                cx.send(link, Lane::Control, &PathMessage::Echo);
+            }
+            (PathMessage::Echo, Endpoint::Peer(from)) => {
+                self.bypass(cx.now, &view, link);
+                self.detours.on_direct_echo(cx, from);
+            }
+            (PathMessage::Pong { stamp, trunk }, Endpoint::Peer(_)) => {
+                let (peer, site) = member_at(&view, link)?;
+                if self.links.on_pong(cx.now, peer, Time(stamp)) {
+                    self.links.ping(cx, &view, peer, trunk.map(|(site, _)| site));
+                }
+                let own = self.links.distance(peer).map(|distance| (site, distance));
+                for (site, distance) in own.into_iter().chain(trunk) {
+                    if usize::from(site.0) < view.site_count() {
+                        self.trunks.measure(site, distance);
+                    }
+                }
+            }
+            (PathMessage::Undelivered { to, cause }, Endpoint::Peer(_)) => {
+                self.on_undelivered(cx, &view, to, cause)
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// Whoever probes has had no answer by the usual path, so the link that works is used instead.
+    fn bypass(&mut self, now: Time, view: &View, link: Endpoint) {
+        view.peer_at(link).into_iter().for_each(|peer| self.links.bypass(now, peer));
+    }
+
+    fn on_ping(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        from: Endpoint,
+        stamp: u64,
+        to: Option<SiteId>,
+    ) {
+        let site = to.filter(|&it| usize::from(it.0) < view.site_count());
+        let site = site.filter(|&it| Some(it) != self.trunks.home);
+        site.into_iter().for_each(|site| self.keep_warm(cx, view, site, Side::Remote));
+        let trunk = site.and_then(|site| Some((site, self.trunks.distance(site)?)));
+        cx.send(from, Lane::Control, &PathMessage::Pong { stamp, trunk });
+    }
+
+    fn on_undelivered(&mut self, cx: &mut Cx, view: &View, to: SocketAddr, cause: Cause) {
+        let to = Endpoint::Peer(to);
+        let event = match cause {
+            Cause::EndStalled => return self.notices.push_back(Notice::Lost(to)),
+            Cause::Refused => LinkEvent::Refused,
+            Cause::Broken => LinkEvent::Broken,
+        };
+        cx.mark("forwarder-reports-link");
+        // The fault may be the forwarder's alone, so the next frames try this process's own link.
+        self.bypass(cx.now, view, to);
+        self.detours.on_forwarder_failure(cx.now, to);
+        self.notices.push_back(Notice::ForwarderLink(to, event));
+    }
+
+    fn on_forward(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        Delivery { from: link, access, unsent, frame }: Delivery,
+        mut forward: Forward,
+    ) -> Option<Delivery> {
+        forward.unsent = forward.unsent.max(unsent.try_into().unwrap_or(u32::MAX));
+        if let Endpoint::Client(client) = link {
+            // The others take this peer's word for who the client is, and for what it may do.
+            (forward.from, forward.access) = (Endpoint::Relayed { client, via: self.me? }, access);
+            if forward.is_delivery() || !matches!(forward.to, Endpoint::Peer(_)) {
+                return None;
+            }
+        }
+        if forward.is_delivery() {
+            return self.on_delivery(cx, view, link, forward, frame.body);
+        }
+        // Only members are dialled, and only a member's frames take a detour.
+        let (receiver, _) = member_at(view, forward.to)?;
+        let is_behind_me = Some(receiver) == self.me;
+        if self.me.is_none() || forward.to == self.own {
+            return None;
+        }
+        self.carried += 1;
+        match forward.leg {
+            _ if is_behind_me => self.deliver(cx, view, Leg::Last, forward, frame.body),
+            Leg::ToTrunk => self.cross(cx, view, Side::Remote, forward, frame.body),
+            Leg::Trunk => self.deliver(cx, view, Leg::Last, forward, frame.body),
+            Leg::ToDetour => self.deliver(cx, view, Leg::FromDetour, forward, frame.body),
+            Leg::Last | Leg::FromDetour => {}
+        }
+        None
+    }
+
+    fn on_delivery(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        link: Endpoint,
+        forward: Forward,
+        body: Bytes,
+    ) -> Option<Delivery> {
+        let (Endpoint::Peer(via), frame) = (link, forward.inner(body)) else { return None };
+        let (from, is_detour) = (forward.from, forward.leg == Leg::FromDetour);
+        if matches!(from, Endpoint::Client(_)) || is_detour && member_at(view, from).is_none() {
+            return None;
+        }
+        if is_detour {
+            self.bypass(cx.now, view, link);
+        }
+        let Some(envelope) = frame.open().ok().filter(|it| it.protocol == Protocol::Path) else {
+            if let (Endpoint::Peer(from), true) = (from, is_detour) {
+                self.detours.adopt(cx.now, view, from, via);
+            }
+            let (access, unsent) = (forward.access, forward.unsent as usize);
+            return Some(Delivery { from, access, unsent, frame });
+        };
+        match (envelope.message().ok()?, from) {
+            (PathMessage::Probe, _) if is_detour => {
+                self.detours.send(cx, from, Some(via), &PathMessage::Echo)
+            }
+            (PathMessage::Echo, Endpoint::Peer(address)) => {
+                if self.detours.on_echo(cx, address, via) {
+                    self.notices.push_back(Notice::Found(from));
+                }
+            }
+            (PathMessage::Undelivered { to, cause }, Endpoint::Peer(_)) => {
+                self.on_undelivered(cx, view, to, cause)
+            }
+            _ => {}
+        }
+        None
+    }
+}

@@ -1,0 +1,229 @@
+//! Chooses the next link for a frame.
+
+use super::{Notice, Paths};
+use crate::custody::Held;
+use crate::message::ask_in;
+use crate::trunks::{Side, WIDE_AREA};
+use crate::{Cause, Crossing, Forward, Leg, PathMessage};
+use selvedge_types::net::{Endpoint, Lane, Outgoing, Protocol};
+use selvedge_types::request::Ask;
+use selvedge_types::{Bytes, Cx, Duration, PeerId, SiteId};
+use selvedge_view::View;
+
+/// The member that `to` is, or that has the link to it.
+pub(super) fn member_at(view: &View, to: Endpoint) -> Option<(PeerId, SiteId)> {
+    let peer = match to {
+        Endpoint::Relayed { via, .. } => via,
+        _ => view.peer_at(to)?,
+    };
+    Some((peer, view.member(peer)?.site))
+}
+
+impl Paths {
+    /// Puts each of the frames from index `first` on its path. Their order is kept.
+    pub fn route(&mut self, cx: &mut Cx, first: usize) {
+        let is_plain =
+            self.detours.is_empty() && self.view.as_ref().is_none_or(|view| view.site_count() == 1);
+        let stays = |send: &Outgoing| match send.to {
+            Endpoint::Client(_) => true,
+            Endpoint::Peer(_) => is_plain,
+            Endpoint::Relayed { .. } => false,
+        };
+        if cx.out.sends[first..].iter().all(stays) {
+            return;
+        }
+        let view = self.view.clone();
+        for send in cx.out.sends.split_off(first) {
+            match &view {
+                _ if stays(&send) => cx.out.sends.push(send),
+                Some(view) => self.send(cx, view, send),
+                None => {}
+            }
+        }
+    }
+
+    fn send(&mut self, cx: &mut Cx, view: &View, send: Outgoing) {
+        let is_relayed = matches!(send.to, Endpoint::Relayed { .. });
+        if send.lane == Lane::Control && self.detours.is_empty() && !is_relayed {
+            return cx.out.sends.push(send);
+        }
+        let protocol = send.frame.open().map_or(Protocol::Path, |envelope| envelope.protocol);
+        // The path layer has chosen the link for its own frames, except for its reports.
+        let is_placed = protocol == Protocol::Path
+            && !is_relayed
+            && !send.frame.open().is_ok_and(|envelope| PathMessage::is_report(&envelope));
+        let Some((peer, site)) = member_at(view, send.to).filter(|_| !is_placed) else {
+            return cx.out.sends.extend((!is_relayed).then_some(send));
+        };
+        let detour = view.member(peer).and_then(|it| self.detours.take(cx.now, it.address));
+        let crosses = detour.is_none() && self.crosses(cx, view, (peer, site), protocol, &send);
+        if detour.is_none() && !crosses && !is_relayed {
+            return cx.out.sends.push(send);
+        }
+        let Outgoing { to, lane, frame } = send;
+        let forward = Forward::new(self.own, to, lane, frame.head);
+        match detour {
+            Some(via) => {
+                let next = (Endpoint::Peer(via), Leg::ToDetour);
+                cx.out.sends.push(forward.by(cx.sender, next, frame.body));
+            }
+            None if crosses => self.cross(cx, view, Side::Local, forward, frame.body),
+            None => self.deliver(cx, view, Leg::Last, forward, frame.body),
+        }
+    }
+
+    /// Whether a frame for `peer` goes by the trunk to its site.
+    fn crosses(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        (peer, site): (PeerId, SiteId),
+        protocol: Protocol,
+        send: &Outgoing,
+    ) -> bool {
+        let distance = self.trunks.distance(site);
+        // Failure detection and views keep their own links, and must not rest on third peers.
+        if send.lane == Lane::Control
+            || matches!(protocol, Protocol::Watch | Protocol::Membership | Protocol::Follow)
+            || Some(site) == self.trunks.home
+            || distance.is_some_and(|distance| distance < WIDE_AREA)
+            || !view.is_up(peer)
+            || self.links.is_bypassed(cx.now, peer)
+        {
+            return false;
+        }
+        let is_cold = !self.links.is_open(cx.now, peer) || cx.rare("link-seems-cold");
+        let is_call = matches!(protocol, Protocol::Request | Protocol::Answer | Protocol::Path);
+        let is_wanted = match self.crossing {
+            Crossing::Trunks => true,
+            // An answer to a client goes back by the way that the request came.
+            _ if matches!(send.to, Endpoint::Relayed { .. }) => true,
+            Crossing::Direct => is_cold && is_call,
+            Crossing::Mixed => {
+                is_cold
+                    || send.lane == Lane::Bulk
+                    || self.me.is_none()
+                        && matches!(ask_in(&send.frame), Some(Ask::Get(_) | Ask::GetCached(_)))
+            }
+        };
+        if !is_wanted {
+            return false;
+        }
+        if distance.is_none() && self.trunks.home.is_none() {
+            // This frame opens a link that can measure the site.
+            if self.trunks.take_upkeep(cx.now, site, Side::Local) {
+                self.links.ping(cx, view, peer, None);
+            }
+            return false;
+        }
+        self.keep_warm(cx, view, site, Side::Local);
+        if is_cold && !matches!(protocol, Protocol::Answer | Protocol::Path) {
+            self.want_link(cx, peer);
+        }
+        distance.is_some() || is_cold
+    }
+
+    /// Pings a trunk's end and its spare on one side, if that has not been done lately.
+    pub(super) fn keep_warm(&mut self, cx: &mut Cx, view: &View, site: SiteId, side: Side) {
+        if self.trunks.take_upkeep(cx.now, site, side) {
+            for end in self.trunks.ends(view, site, side) {
+                if Some(end) != self.me {
+                    self.links.ping(cx, view, end, (side == Side::Local).then_some(site));
+                } else if side == Side::Local {
+                    self.keep_warm(cx, view, site, Side::Remote);
+                }
+            }
+        }
+    }
+
+    /// Gives a frame to the first fit end on `side`. Where there is none, that hop is left out.
+    pub(super) fn cross(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        side: Side,
+        mut forward: Forward,
+        body: Bytes,
+    ) {
+        let Some((peer, site)) = member_at(view, forward.to) else { return };
+        let mut ends = self.trunks.ends(view, site, side);
+        let (leg, nearer) = match side {
+            // A client may name a site that it is far from.
+            Side::Local => {
+                let half = self.trunks.distance(site).map_or(Duration::MAX, |it| it / 2);
+                (Leg::ToTrunk, half.max(WIDE_AREA))
+            }
+            Side::Remote => {
+                self.keep_warm(cx, view, site, side);
+                (Leg::Trunk, Duration::MAX)
+            }
+        };
+        // A client that came through one end has a link to the other as well.
+        let is_clients_end = matches!(forward.to, Endpoint::Relayed { .. }) && ends.contains(&peer);
+        if is_clients_end {
+            ends.sort_unstable_by_key(|&end| end != peer);
+        }
+        let is_fit =
+            |&end: &PeerId| Some(end) == self.me || self.links.is_fit(cx, view, end, nearer);
+        let end = ends.into_iter().find(is_fit).filter(|&end| Some(end) != self.me);
+        let end = end.filter(|&end| end != peer || is_clients_end);
+        let Some((end, link)) = end.and_then(|end| Some((end, view.endpoint(end)?))) else {
+            return match side {
+                Side::Local => self.cross(cx, view, Side::Remote, forward, body),
+                Side::Remote => self.deliver(cx, view, Leg::Last, forward, body),
+            };
+        };
+        if let (Endpoint::Relayed { via, .. }, true) = (&mut forward.to, is_clients_end) {
+            *via = end;
+        }
+        forward.leg = leg;
+        let held = Held { sent: cx.now, end, forward: forward.clone(), body: body.clone() };
+        self.custody.hold(&self.links, held);
+        cx.out.sends.push(forward.by(cx.sender, (link, leg), body));
+        self.links.watch(cx, view, end, (side == Side::Local).then_some(site));
+    }
+
+    /// Sends a frame to its receiver, or to the peer that has the link to it.
+    pub(super) fn deliver(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        mut leg: Leg,
+        mut forward: Forward,
+        body: Bytes,
+    ) {
+        let Some((peer, _)) = member_at(view, forward.to) else { return };
+        let link = match forward.to {
+            Endpoint::Relayed { client, via } if Some(via) == self.me => {
+                (forward.to, leg) = (Endpoint::Client(client), Leg::Last);
+                forward.to
+            }
+            Endpoint::Peer(_) if forward.from != self.own => {
+                self.custody.delivered(cx.now, peer, forward.from);
+                forward.to
+            }
+            _ => view.endpoint(peer).unwrap_or(forward.to),
+        };
+        cx.out.sends.push(if forward.from == self.own && link == forward.to {
+            Outgoing { to: link, lane: forward.lane, frame: forward.inner(body) }
+        } else {
+            forward.by(cx.sender, (link, leg), body)
+        });
+    }
+
+    /// Finds another way for what `end` may have swallowed.
+    pub(super) fn pass_over(&mut self, cx: &mut Cx, view: &View, end: PeerId) {
+        for Held { forward, body, .. } in self.custody.reclaim(&self.links, end) {
+            if forward.is_repeatable() || cx.bug("trunk-repeats-writes") {
+                cx.mark("trunk-sends-again");
+                let side = if forward.leg == Leg::ToTrunk { Side::Local } else { Side::Remote };
+                self.cross(cx, view, side, forward, body);
+            } else if forward.from == self.own {
+                self.notices.push_back(Notice::Lost(forward.to));
+            } else if let Endpoint::Peer(to) = forward.to {
+                let report = PathMessage::Undelivered { to, cause: Cause::EndStalled };
+                cx.send(forward.from, Lane::Data, &report);
+            }
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! Frames between distant sites.
+
+use super::mesh::{CLIENT, Mesh, endpoint};
+use crate::{Crossing, Delivery, Notice, trunks};
+use alloc::{collections::BTreeSet, vec, vec::Vec};
+use selvedge_types::net::{Access, Endpoint, Lane, LinkEvent};
+use selvedge_types::request::Ask;
+use selvedge_types::{Bytes, Hash, SiteId, Time};
+
+const BODY: Bytes = Bytes::from_static(b"a body");
+
+/// The trunk between the first two sites, once it is warm, and a peer in each that is not an end.
+struct Trunk {
+    mesh: Mesh,
+    near: [usize; 2],
+    far: [usize; 2],
+    from: usize,
+    to: usize,
+}
+
+fn ends(mesh: &Mesh, site: u16, other: u16) -> [usize; 2] {
+    let ends = trunks::ends(&mesh.view, SiteId(site), SiteId(other));
+    [0, 1].map(|place| ends[place].0 as usize)
+}
+
+fn warm(crossing: Crossing) -> Trunk {
+    let mut mesh = Mesh::wide(18, crossing);
+    let (near, far) = (ends(&mesh, 0, 1), ends(&mesh, 1, 0));
+    let other = |site, ends: [_; 2]| (site..).step_by(3).find(|it| !ends.contains(it)).unwrap();
+    let (from, to) = (other(0, near), other(1, far));
+    [from, CLIENT].into_iter().for_each(|at| mesh.send(at, endpoint(far[0]), Ask::Ping, BODY));
+    mesh.run(500);
+    mesh.delivered.clear();
+    Trunk { mesh, near, far, from, to }
+}
+
+fn chain(nodes: &[usize]) -> BTreeSet<(usize, usize)> {
+    nodes.windows(2).map(|pair| (pair[0], pair[1])).collect()
+}
+
+fn only_delivery(mesh: &mut Mesh, at: usize) -> Delivery {
+    let [(to, delivery)] = core::mem::take(&mut mesh.delivered).try_into().unwrap();
+    assert_eq!(to, at);
+    delivery
+}
+
+fn put() -> Ask {
+    Ask::Put { hash: Hash::of(b""), fence: None, has_body: true }
+}
+
+#[test]
+fn a_frame_crosses_by_the_same_two_ends_each_way_and_its_body_is_not_copied() {
+    let Trunk { mut mesh, near, far, from, to } = warm(Crossing::Trunks);
+    let body = Bytes::from(vec![1; 100]);
+    mesh.send(from, endpoint(to), put(), body.clone());
+    assert_eq!(mesh.run(25).bodies, chain(&[from, near[0], far[0], to]));
+    let delivery = only_delivery(&mut mesh, to);
+    assert_eq!((delivery.from, delivery.frame.body.as_ptr()), (endpoint(from), body.as_ptr()));
+    mesh.send(to, delivery.from, Ask::Ping, BODY);
+    assert_eq!(mesh.run(25).bodies, chain(&[to, far[0], near[0], from]));
+    mesh.run(2000);
+    assert!(mesh.peers.iter().all(|peer| peer.deadline() == Time::NEVER));
+}
+
+#[test]
+fn a_busy_trunk_costs_next_to_no_frames_of_its_own() {
+    let Trunk { mut mesh, from, to, .. } = warm(Crossing::Trunks);
+    mesh.talking = vec![(from, to), (to, from)];
+    let forwarded = 2 * 3 * 5000;
+    assert!((forwarded - 200..forwarded + 100).contains(&mesh.run(5000).overhead));
+}
+
+#[test]
+fn heartbeats_and_frames_for_near_sites_keep_their_own_links() {
+    let Trunk { mut mesh, from, to, .. } = warm(Crossing::Trunks);
+    mesh.at(from, |_, cx| {
+        cx.send_with(endpoint(to), Lane::Control, &crate::PathMessage::Echo, BODY)
+    });
+    assert_eq!(mesh.run(25).bodies, chain(&[from, to]));
+
+    let mut mesh = Mesh::wide(18, Crossing::Trunks);
+    mesh.shrink();
+    mesh.talking = vec![(from, to), (CLIENT, to)];
+    mesh.run(500);
+    assert_eq!(mesh.run(2000).overhead, 0);
+}
+
+#[test]
+fn a_client_keeps_its_own_access_and_any_peer_can_answer_it() {
+    let Trunk { mut mesh, near, far, to, .. } = warm(Crossing::Trunks);
+    mesh.send(CLIENT, endpoint(to), Ask::Ping, BODY);
+    assert_eq!(mesh.run(25).bodies, chain(&[CLIENT, near[0], far[0], to]));
+    let Delivery { from: client, access, .. } = only_delivery(&mut mesh, to);
+    assert_eq!(access, Access::Read);
+    // The second is in a third site, as a replica that hands a reply over is.
+    for peer in [to, 2] {
+        mesh.send(peer, client, Ask::Ping, BODY);
+        assert!(mesh.run(30).bodies.contains(&(near[0], CLIENT)));
+        assert_eq!(only_delivery(&mut mesh, CLIENT).from, endpoint(peer));
+    }
+    mesh.paused.insert(near[0]);
+    mesh.send(to, client, Ask::Ping, BODY);
+    assert!(mesh.run(150).bodies.contains(&(near[1], CLIENT)));
+}
+
+#[test]
+fn what_a_paused_or_killed_end_swallows_is_soon_sent_another_way() {
+    for stuck in 1..16 {
+        for is_killed in [false, true] {
+            let Trunk { mut mesh, near, far, from, to } = warm(Crossing::Trunks);
+            let ends = near.into_iter().chain(far).enumerate();
+            let stuck =
+                BTreeSet::from_iter(ends.filter(|it| stuck >> it.0 & 1 == 1).map(|it| it.1));
+            let limit = 25 + 100 * stuck.len() as u64;
+            *(if is_killed { &mut mesh.killed } else { &mut mesh.paused }) = stuck;
+            mesh.send(from, endpoint(to), Ask::Ping, BODY);
+            mesh.run(limit);
+            only_delivery(&mut mesh, to);
+            mesh.send(from, endpoint(to), Ask::Ping, BODY);
+            mesh.run(25);
+            only_delivery(&mut mesh, to);
+        }
+    }
+}
+
+#[test]
+fn a_swallowed_write_is_reported_to_its_caller_and_never_sent_twice() {
+    for side in 0..2 {
+        let Trunk { mut mesh, near, far, to, .. } = warm(Crossing::Trunks);
+        mesh.paused.insert([near, far][side][0]);
+        mesh.send(CLIENT, endpoint(to), put(), BODY);
+        mesh.run(100);
+        assert_eq!(mesh.notices, [(CLIENT, Notice::Lost(endpoint(to)))]);
+        mesh.paused.clear();
+        mesh.run(100);
+        only_delivery(&mut mesh, to);
+    }
+}
+
+#[test]
+fn an_overloaded_end_is_spared_until_it_has_recovered() {
+    let Trunk { mut mesh, near, far, from, to } = warm(Crossing::Trunks);
+    let send = |mesh: &mut Mesh| {
+        mesh.send(from, endpoint(to), Ask::Ping, BODY);
+        mesh.run(1100).bodies
+    };
+    mesh.overloaded.insert(far[0]);
+    send(&mut mesh);
+    assert_eq!(send(&mut mesh), chain(&[from, near[0], far[1], to]));
+    mesh.overloaded.clear();
+    assert_eq!(send(&mut mesh), chain(&[from, near[0], far[0], to]));
+}
+
+#[test]
+fn a_forwarders_refused_dial_reaches_the_sender_in_one_round_trip() {
+    let Trunk { mut mesh, from, to, .. } = warm(Crossing::Trunks);
+    mesh.killed.insert(to);
+    for sender in [from, CLIENT] {
+        mesh.send(sender, endpoint(to), put(), BODY);
+        mesh.run(48);
+        let refused = Notice::ForwarderLink(endpoint(to), LinkEvent::Refused);
+        assert!(mesh.notices.contains(&(sender, refused)), "{:?}", mesh.notices);
+    }
+}
+
+#[test]
+fn steady_use_opens_a_link_where_only_cold_frames_are_forwarded() {
+    let Trunk { mut mesh, to, .. } = warm(Crossing::Direct);
+    let links = [(); 4].map(|()| {
+        mesh.send(CLIENT, endpoint(to), Ask::Ping, BODY);
+        mesh.run(100).bodies.len()
+    });
+    assert_eq!(links, [3, 3, 3, 1]);
+}
+
+#[test]
+fn a_client_whose_link_is_cut_goes_round_until_it_heals() {
+    let mut mesh = Mesh::new(3, 1);
+    mesh.cut(CLIENT, 1);
+    mesh.at(CLIENT, |paths, cx| paths.on_unanswered(cx, selvedge_types::PeerId(1)));
+    mesh.run(400);
+    assert_eq!(mesh.notices, [(CLIENT, Notice::Found(endpoint(1)))]);
+    mesh.send(CLIENT, endpoint(1), Ask::Ping, BODY);
+    mesh.run(60);
+    let client = only_delivery(&mut mesh, 1).from;
+    assert!(matches!(client, Endpoint::Relayed { .. }));
+    mesh.send(1, client, Ask::Ping, BODY);
+    mesh.run(60);
+    only_delivery(&mut mesh, CLIENT);
+    mesh.heal_all();
+    mesh.talking = vec![(CLIENT, 1)];
+    mesh.run(2300);
+    assert_eq!(mesh.run(1000).overhead, 0);
+}
+
+#[test]
+fn ends_are_spread_over_a_site_and_only_those_of_a_lost_peer_move() {
+    let mut mesh = Mesh::wide(60, Crossing::Trunks);
+    let firsts = |mesh: &Mesh| Vec::from_iter((1..61).map(|other| ends(mesh, 0, other)));
+    let before = firsts(&mesh);
+    assert!(BTreeSet::from_iter(before.iter().map(|ends| ends[0])).len() >= 16);
+    let lost = before[0][0];
+    mesh.mark_down(lost);
+    for (before, after) in before.iter().zip(firsts(&mesh)) {
+        assert_eq!(after[0], before[usize::from(before[0] == lost)]);
+    }
+}
