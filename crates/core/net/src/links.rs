@@ -20,8 +20,10 @@ const FRESH: Duration = Duration::from_millis(25);
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// What an end may take beyond its round trip, for the rest of its batch and its scheduler.
 const SLACK: Duration = Duration::from_millis(20);
-/// The round trip assumed until one is measured.
+/// The round trip assumed for an end until it is measured, unless a better guess is given.
 const UNMEASURED: Duration = Duration::from_millis(250);
+/// A receiver that has said nothing for this long after a frame may be cut off from its forwarder.
+const OWED_FOR: Duration = Duration::from_millis(300);
 /// For how long an end is spared after it has said that it is overloaded.
 const SPARED: Duration = Duration::from_secs(2);
 
@@ -31,6 +33,8 @@ struct Link {
     bypass_until: Time,
     /// How often it has been missed, and since when.
     uses: (u8, Time),
+    /// When it was first passed another's frame since it was last heard.
+    owed_since: Option<Time>,
     end: Option<Box<End>>,
 }
 
@@ -38,6 +42,7 @@ struct Link {
 #[derive(Clone, Default)]
 struct End {
     rtt: RttEstimator,
+    guess: Option<Duration>,
     heard: Time,
     pinged: Option<Time>,
     is_silent: bool,
@@ -45,8 +50,13 @@ struct End {
 }
 
 impl End {
+    /// How long this many round trips may take.
+    fn time_for(&self, trips: u32) -> Duration {
+        self.rtt.timeout().or(self.guess).unwrap_or(UNMEASURED) * trips + SLACK
+    }
+
     fn timeout(&self) -> Duration {
-        self.rtt.timeout().unwrap_or(UNMEASURED) + SLACK
+        self.time_for(1)
     }
 }
 
@@ -83,10 +93,13 @@ impl Links {
     /// Notes a frame that came on the link to `peer`.
     pub fn heard(&mut self, now: Time, peer: PeerId, sender: Sender) {
         let link = self.links.entry(peer).or_default();
-        link.open_until = now + LINK_LIFE;
+        (link.open_until, link.owed_since) = (now + LINK_LIFE, None);
+        if sender.is_overloaded() && now < link.bypass_until {
+            link.bypass_until = now + BYPASS;
+        }
         if let Some(end) = &mut link.end {
             end.heard = now;
-            if sender.bar > 0 || sender.gap_ms > 0 {
+            if sender.is_overloaded() {
                 end.spared_until = now + SPARED;
             }
         }
@@ -127,6 +140,19 @@ impl Links {
         }
     }
 
+    /// Notes that `peer` is being passed another's frame. Returns whether its link is in doubt.
+    pub fn owes(&mut self, now: Time, peer: PeerId) -> bool {
+        let since = &mut self.links.entry(peer).or_default().owed_since;
+        let is_late = since.take_if(|since| now - *since > OWED_FOR).is_some();
+        since.get_or_insert(now);
+        is_late
+    }
+
+    /// Takes `round_trip` for an end's, until that has been measured.
+    pub fn guess(&mut self, peer: PeerId, round_trip: Duration) {
+        self.end_mut(peer).guess = Some(round_trip);
+    }
+
     /// The shortest round trip to an end.
     pub fn distance(&self, peer: PeerId) -> Option<Duration> {
         self.end(peer)?.rtt.min()
@@ -160,8 +186,9 @@ impl Links {
         let trips = if self.is_open(cx.now, peer) { 1 } else { 3 };
         let end = self.end_mut(peer);
         end.pinged = Some(cx.now);
-        let wait = if cx.rare("trunk-end-seems-late") { Duration::ZERO } else { end.timeout() };
-        let due = cx.now + wait * trips;
+        let wait =
+            if cx.rare("trunk-end-seems-late") { Duration::ZERO } else { end.time_for(trips) };
+        let due = cx.now + wait;
         self.awaited.push(Awaited { peer, sent: cx.now, due, is_excused: false });
         cx.send(to, Lane::Control, &PathMessage::Ping { stamp: cx.now.0, trunk });
     }

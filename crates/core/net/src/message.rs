@@ -74,6 +74,8 @@ pub enum Leg {
     ToTrunk,
     /// To the trunk's end in the receiver's site.
     Trunk,
+    /// From that end to a third peer, since its own link to the receiver is cut.
+    Aside,
     /// To the receiver, or to the peer that has the link to it.
     Last,
     /// To the forwarder of a detour.

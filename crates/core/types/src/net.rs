@@ -135,6 +135,13 @@ pub struct Sender {
     pub gap_ms: u16,
 }
 
+impl Sender {
+    /// Whether it is refusing requests, or asking for them to be spaced.
+    pub fn is_overloaded(&self) -> bool {
+        self.bar > 0 || self.gap_ms > 0
+    }
+}
+
 /// The most that a peer asks for as [`Sender::gap_ms`].
 pub const LONGEST_GAP: Duration = Duration::from_millis(800);
 

@@ -130,14 +130,15 @@ impl Paths {
         // Only members are dialled, and only a member's frames take a detour.
         let (receiver, _) = member_at(view, forward.to)?;
         let is_behind_me = Some(receiver) == self.me;
-        if self.me.is_none() || forward.to == self.own {
+        if self.me.is_none() || forward.to == self.own || forward.from == self.own {
             return None;
         }
         self.carried += 1;
         match forward.leg {
             _ if is_behind_me => self.deliver(cx, view, Leg::Last, forward, frame.body),
             Leg::ToTrunk => self.cross(cx, view, Side::Remote, forward, frame.body),
-            Leg::Trunk => self.deliver(cx, view, Leg::Last, forward, frame.body),
+            Leg::Trunk => self.land(cx, view, forward, frame.body),
+            Leg::Aside => self.deliver(cx, view, Leg::Last, forward, frame.body),
             Leg::ToDetour => self.deliver(cx, view, Leg::FromDetour, forward, frame.body),
             Leg::Last | Leg::FromDetour => {}
         }
@@ -160,13 +161,18 @@ impl Paths {
         if is_detour {
             self.bypass(cx.now, view, link);
         }
-        let Some(envelope) = frame.open().ok().filter(|it| it.protocol == Protocol::Path) else {
+        let envelope = frame.open().ok()?;
+        if envelope.protocol != Protocol::Path {
+            // An overloaded peer counts on each caller's packets coming on that caller's own link.
+            if envelope.sender.is_overloaded() {
+                self.bypass(cx.now, view, from);
+            }
             if let (Endpoint::Peer(from), true) = (from, is_detour) {
                 self.detours.adopt(cx.now, view, from, via);
             }
             let (access, unsent) = (forward.access, forward.unsent as usize);
             return Some(Delivery { from, access, unsent, frame });
-        };
+        }
         match (envelope.message().ok()?, from) {
             (PathMessage::Probe, _) if is_detour => {
                 self.detours.send(cx, from, Some(via), &PathMessage::Echo)

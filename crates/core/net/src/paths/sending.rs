@@ -88,6 +88,8 @@ impl Paths {
             || Some(site) == self.trunks.home
             || distance.is_some_and(|distance| distance < WIDE_AREA)
             || !view.is_up(peer)
+            // Forwarding costs the fabric more packets than it can spare under overload.
+            || cx.sender.is_overloaded()
             || self.links.is_bypassed(cx.now, peer)
         {
             return false;
@@ -128,6 +130,9 @@ impl Paths {
         if self.trunks.take_upkeep(cx.now, site, side) {
             for end in self.trunks.ends(view, site, side) {
                 if Some(end) != self.me {
+                    let distance = self.trunks.distance(site).map(|it| it + it / 8);
+                    let guess = if side == Side::Local { Some(WIDE_AREA) } else { distance };
+                    guess.into_iter().for_each(|guess| self.links.guess(end, guess));
                     self.links.ping(cx, view, end, (side == Side::Local).then_some(site));
                 } else if side == Side::Local {
                     self.keep_warm(cx, view, site, Side::Remote);
@@ -209,6 +214,20 @@ impl Paths {
         } else {
             forward.by(cx.sender, (link, leg), body)
         });
+    }
+
+    /// Passes a frame from a trunk on to its receiver, round this end's own link if that is cut.
+    pub(super) fn land(&mut self, cx: &mut Cx, view: &View, forward: Forward, body: Bytes) {
+        let Some((peer, _)) = member_at(view, forward.to) else { return };
+        if self.links.owes(cx.now, peer) {
+            self.detours.on_unanswered(cx, view, peer);
+        }
+        match view.member(peer).and_then(|member| self.detours.take(cx.now, member.address)) {
+            Some(via) => {
+                cx.out.sends.push(forward.by(cx.sender, (Endpoint::Peer(via), Leg::Aside), body))
+            }
+            None => self.deliver(cx, view, Leg::Last, forward, body),
+        }
     }
 
     /// Finds another way for what `end` may have swallowed.

@@ -152,6 +152,28 @@ fn an_overloaded_end_is_spared_until_it_has_recovered() {
 }
 
 #[test]
+fn an_end_that_is_cut_from_the_receiver_goes_round() {
+    let Trunk { mut mesh, far, from, to, .. } = warm(Crossing::Trunks);
+    mesh.cut(far[0], to);
+    mesh.talking = vec![(from, to)];
+    mesh.run(1200);
+    assert_eq!(mesh.run(50).carried, chain(&[from, to]));
+}
+
+#[test]
+fn an_overloaded_receiver_is_sent_to_directly() {
+    let Trunk { mut mesh, to, .. } = warm(Crossing::Trunks);
+    mesh.overloaded.insert(to);
+    mesh.send(CLIENT, endpoint(to), Ask::Ping, BODY);
+    mesh.run(25);
+    let (_, Delivery { from: client, .. }) = mesh.delivered.pop().unwrap();
+    mesh.send(to, client, Ask::Ping, BODY);
+    mesh.run(25);
+    mesh.send(CLIENT, endpoint(to), Ask::Ping, BODY);
+    assert_eq!(mesh.run(25).bodies, chain(&[CLIENT, to]));
+}
+
+#[test]
 fn a_forwarders_refused_dial_reaches_the_sender_in_one_round_trip() {
     let Trunk { mut mesh, from, to, .. } = warm(Crossing::Trunks);
     mesh.killed.insert(to);

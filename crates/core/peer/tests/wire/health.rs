@@ -128,7 +128,7 @@ fn any_peer_that_is_down_is_named_even_the_one_that_gathers() {
 #[test]
 fn silence_is_not_health() {
     let mut fabric = healthy_fabric();
-    let hidden = [Protocol::Health, Protocol::Detour];
+    let hidden = [Protocol::Health, Protocol::Path];
     fabric.loses = Box::new(move |it| it.from == 3 && is_for(it, it.to, &hidden));
     fabric.wait(12);
     verdicts(&fabric).for_each(|it| assert_eq!(it.condition, Condition::Unknown, "{it:?}"));

@@ -57,7 +57,7 @@ fn forwarded(Letter { from, to, frame }: &Letter, leg: Leg) -> Frame {
 
 /// A frame as it is, and on each leg.
 fn disguises(letter: &Letter) -> Vec<Frame> {
-    let legs = [Leg::ToTrunk, Leg::Trunk, Leg::Last, Leg::ToDetour, Leg::FromDetour];
+    let legs = [Leg::ToTrunk, Leg::Trunk, Leg::Aside, Leg::Last, Leg::ToDetour, Leg::FromDetour];
     legs.map(|leg| forwarded(letter, leg)).into_iter().chain([letter.frame.clone()]).collect()
 }
 
