@@ -3,7 +3,8 @@
 use crate::trust::tls::ANY_PEER;
 use crate::wire::Outbox;
 use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
-use socket2::SockRef;
+use selvedge_types::net::KEEPALIVE;
+use socket2::{SockRef, TcpKeepalive};
 use std::io::{self, ErrorKind, IoSlice, Write};
 use std::net::SocketAddr;
 use std::pin::Pin;
@@ -56,6 +57,9 @@ impl Stream {
         socket.set_nodelay(true)?;
         let options = SockRef::from(&socket);
         options.set_tcp_user_timeout(Some(UNACKNOWLEDGED))?;
+        options.set_tcp_keepalive(
+            &TcpKeepalive::new().with_time(KEEPALIVE).with_interval(UNACKNOWLEDGED),
+        )?;
         options.set_tcp_notsent_lowat(WRITE_BYTES as u32)?;
         tls.set_buffer_limit(None);
         Ok(Stream { socket, tls })

@@ -8,6 +8,7 @@ mod custody;
 mod detour;
 mod links;
 mod message;
+mod nat;
 mod paths;
 mod rtt;
 #[cfg(test)]
@@ -17,7 +18,8 @@ mod trunks;
 pub use crossing::Crossing;
 pub use links::LINK_LIFE;
 pub use message::{Cause, Forward, Leg, PathMessage};
-pub use paths::{Delivery, Notice, Paths};
+pub use nat::Listing;
+pub use paths::{Delivery, Notice, Paths, Reach};
 pub use rtt::RttEstimator;
 pub use trunks::WIDE_AREA;
 

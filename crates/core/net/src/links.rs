@@ -24,6 +24,8 @@ const SLACK: Duration = Duration::from_millis(20);
 const UNMEASURED: Duration = Duration::from_millis(250);
 /// A receiver that has said nothing for this long after a frame may be cut off from its forwarder.
 const OWED_FOR: Duration = Duration::from_millis(300);
+/// For how long a silent peer is not tried as a relay.
+const SILENCE_COUNTS_FOR: Duration = Duration::from_secs(4);
 /// For how long an end is spared after it has said that it is overloaded.
 const SPARED: Duration = Duration::from_secs(2);
 
@@ -38,7 +40,22 @@ struct Link {
     end: Option<Box<End>>,
 }
 
-/// A peer that is used as a trunk's end.
+impl Link {
+    fn heard_of(&mut self, now: Time, sender: Sender) {
+        self.owed_since = None;
+        if sender.is_overloaded() && now < self.bypass_until {
+            self.bypass_until = now + BYPASS;
+        }
+        if let Some(end) = &mut self.end {
+            end.heard = now;
+            if sender.is_overloaded() {
+                end.spared_until = now + SPARED;
+            }
+        }
+    }
+}
+
+/// A peer that is used as a trunk's end, or as a relay.
 #[derive(Clone, Default)]
 struct End {
     rtt: RttEstimator,
@@ -84,25 +101,46 @@ impl Links {
         self.links.entry(peer).or_default().end.get_or_insert_default()
     }
 
-    /// Forgets the links to processes that `view` has replaced or marked down since `old`.
+    /// Forgets what `view` has outdated since `old`. A peer that has come up keeps its link.
     pub fn on_view(&mut self, old: &View, view: &View) {
         let since = |view: &View, peer| view.member(peer).map(|member| member.since);
-        self.links.retain(|&peer, _| since(old, peer) == since(view, peer));
+        self.links.retain(|&peer, link| {
+            let is_same = since(old, peer) == since(view, peer);
+            link.end.take_if(|end| !is_same && end.is_silent);
+            is_same || view.is_up(peer)
+        });
     }
 
-    /// Notes a frame that came on the link to `peer`.
-    pub fn heard(&mut self, now: Time, peer: PeerId, sender: Sender) {
+    /// Notes a frame that came on the link to `peer`. Returns whether that link is new.
+    pub fn heard(&mut self, now: Time, peer: PeerId, sender: Sender) -> bool {
         let link = self.links.entry(peer).or_default();
-        (link.open_until, link.owed_since) = (now + LINK_LIFE, None);
-        if sender.is_overloaded() && now < link.bypass_until {
-            link.bypass_until = now + BYPASS;
-        }
-        if let Some(end) = &mut link.end {
-            end.heard = now;
-            if sender.is_overloaded() {
-                end.spared_until = now + SPARED;
-            }
-        }
+        link.heard_of(now, sender);
+        core::mem::replace(&mut link.open_until, now + LINK_LIFE) <= now
+    }
+
+    /// Notes a frame that came from `peer` through a relay.
+    pub fn heard_of(&mut self, now: Time, peer: PeerId, sender: Sender) {
+        self.links.entry(peer).or_default().heard_of(now, sender);
+    }
+
+    /// Up to `count` fit peers to which links are open, at random.
+    pub fn draw_open(
+        &self,
+        cx: &mut Cx,
+        count: usize,
+        is_fit: impl Fn(PeerId) -> bool,
+    ) -> Vec<PeerId> {
+        let open = self.links.iter().filter(|(_, link)| cx.now < link.open_until);
+        let mut peers: Vec<_> = open.map(|(&peer, _)| peer).filter(|&peer| is_fit(peer)).collect();
+        cx.rng.shuffle(&mut peers);
+        peers.truncate(count);
+        peers
+    }
+
+    /// Whether `peer` has left a recent ping unanswered.
+    pub fn is_lately_silent(&self, now: Time, peer: PeerId) -> bool {
+        let is_recent = |at| now - at < SILENCE_COUNTS_FOR;
+        self.end(peer).is_some_and(|end| end.is_silent && end.pinged.is_some_and(is_recent))
     }
 
     /// Notes that the link to `peer` has failed.

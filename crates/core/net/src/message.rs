@@ -1,5 +1,7 @@
 //! What is said in order to find a path, to watch it and to use it.
 
+use crate::Listing;
+use alloc::vec::Vec;
 use selvedge_types::net::{
     Access, Endpoint, Envelope, Frame, Lane, Message, Outgoing, Protocol, Sender, SocketAddr,
 };
@@ -23,6 +25,16 @@ pub enum PathMessage {
     Ping { stamp: u64, trunk: Option<SiteId> },
     /// Returns the stamp, and the shortest round trip to that site if it is known.
     Pong { stamp: u64, trunk: Option<(SiteId, Duration)> },
+    /// Asks the receiver to find out whether it can dial the sender.
+    DialMe,
+    /// What it found.
+    Dialled { connected: bool },
+    /// How peers behind NAT are reached.
+    Listings(Vec<Listing>),
+    /// A sum of all the sender's listings.
+    Digest(u64),
+    /// Asks for all of them.
+    Fetch,
 }
 
 impl Message for PathMessage {
@@ -82,6 +94,10 @@ pub enum Leg {
     ToDetour,
     /// From that forwarder. Answers should go back through it.
     FromDetour,
+    /// To the relay of a peer that can't be dialled. The frame inside may be a `Forward` itself.
+    ToRelay,
+    /// From that relay.
+    FromRelay,
 }
 
 impl Forward {
@@ -92,13 +108,22 @@ impl Forward {
 
     /// Whether the process that this is sent to is its receiver.
     pub fn is_delivery(&self) -> bool {
-        matches!(self.leg, Leg::Last | Leg::FromDetour)
+        matches!(self.leg, Leg::Last | Leg::FromDetour | Leg::FromRelay)
             && !matches!(self.to, Endpoint::Relayed { .. })
     }
 
     /// The frame inside.
     pub fn inner(&self, body: Bytes) -> Frame {
         Frame { head: self.head.clone(), body }
+    }
+
+    /// The envelope that a relay's envelope holds, or else this one.
+    pub(crate) fn innermost(&self) -> Forward {
+        let inner = self.inner(Bytes::new());
+        match inner.open().ok().filter(|it| it.protocol == Protocol::Path).map(|it| it.message()) {
+            Some(Ok(PathMessage::Forward(inner))) => inner,
+            _ => self.clone(),
+        }
     }
 
     /// Whether the frame may arrive twice. A write may not: its caller takes one refusal to mean

@@ -87,11 +87,16 @@ impl Trunks {
 
 /// The ends in `site` of its trunk to `other`, by rendezvous hashing over the peers that are up.
 pub fn ends(view: &View, site: SiteId, other: SiteId) -> Ends {
+    rendezvous(view.site_members(site), other.0.into(), |peer| view.is_up(peer))
+}
+
+/// The two of `peers` that are fit and score highest for `key`.
+pub fn rendezvous(peers: &[PeerId], key: u32, is_fit: impl Fn(PeerId) -> bool) -> Ends {
     let mut best = ArrayVec::<_, 3>::new();
-    for &peer in view.site_members(site) {
-        let score = Rng::new(u64::from(other.0) << 32 | u64::from(peer.0)).u64();
+    for &peer in peers {
+        let score = Rng::new(u64::from(key) << 32 | u64::from(peer.0)).u64();
         let place = best.partition_point(|&(better, _)| better > score);
-        if place < 2 && view.is_up(peer) {
+        if place < 2 && is_fit(peer) {
             best.insert(place, (score, peer));
             best.truncate(2);
         }

@@ -134,6 +134,12 @@ pub struct Status {
     pub peers_up: usize,
     /// The peers that it has no working link to, and has lately reached through a third.
     pub detours: usize,
+    /// Whether other sites can't dial it.
+    pub behind_nat: bool,
+    /// The peers through which they then reach it.
+    pub relays: Vec<SmolStr>,
+    /// How many peers of the fabric are behind NAT.
+    pub peers_behind_nat: usize,
     /// The peers whose votes a stuck view waits for.
     pub view_waits_for: Vec<SmolStr>,
     /// Its slots.
@@ -223,12 +229,17 @@ impl Parts {
 
     fn status(&self, now: Time) -> Status {
         let (identity, membership) = (&self.identity, &self.membership);
+        let reach = self.paths.reach();
+        let relays = membership.view().map(|view| names(view, reach.relays)).unwrap_or_default();
         let mut status = Status {
             id: identity.name.clone(),
             site: identity.site.clone(),
             build: self.build.clone(),
             majority: membership.has_majority(now),
             detours: self.paths.detours(now),
+            behind_nat: reach.is_behind_nat,
+            relays,
+            peers_behind_nat: reach.peers_behind_nat,
             gap_ms: self.crowd.gap(Duration::ZERO).as_millis() as u32,
             shedding_percent: (u32::from(self.admission.bar()) * 100).div_ceil(1 << 16),
             counters: self.counters,

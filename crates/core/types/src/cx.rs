@@ -1,7 +1,7 @@
 //! What a handler is given, and where its outputs go.
 
 use crate::disk::{DiskOp, DiskRequest, DiskTag};
-use crate::net::{Endpoint, Frame, Lane, Message, Outgoing, Sender};
+use crate::net::{Endpoint, Frame, Lane, Message, Outgoing, Sender, SocketAddr};
 use crate::operation::{Outcome, OutsideEffect};
 use crate::{Event, OpId, Probe, Rng, Severity, Time};
 use alloc::{string::String, vec::Vec};
@@ -12,6 +12,9 @@ use bytes::Bytes;
 pub struct Outputs {
     /// Frames to send.
     pub sends: Vec<Outgoing>,
+    /// Addresses to open a bare connection to and close again, whatever links there are, to see
+    /// whether they can be dialled. Each is given [`DIAL_BACK_TIMEOUT`](crate::net::DIAL_BACK_TIMEOUT).
+    pub dials: Vec<SocketAddr>,
     /// File operations to start.
     pub disk: Vec<DiskRequest>,
     /// Submitted operations that have finished.

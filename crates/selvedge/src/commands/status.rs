@@ -42,6 +42,8 @@ struct Report {
     sites: usize,
     peers: usize,
     peers_up: usize,
+    /// The peers that other sites can't dial, and reach through relays.
+    peers_behind_nat: u64,
     peers_asked: usize,
     /// Of those asked.
     peers_ready: usize,
@@ -115,6 +117,10 @@ async fn survey(session: &Session, all: bool) -> Report {
         sites: view.site_count(),
         peers: view.roster_len(),
         peers_up: view.up_count(),
+        peers_behind_nat: (answers.iter())
+            .filter_map(|(_, status)| status.as_ref()?["peers_behind_nat"].as_u64())
+            .max()
+            .unwrap_or(0),
         peers_asked: answers.len(),
         peers_ready: count("ready"),
         majority: count("majority") > 0,
@@ -199,6 +205,10 @@ impl Report {
                 ),
             ),
         ];
+        if self.peers_behind_nat > 0 {
+            let (hidden, peers) = (self.peers_behind_nat, self.peers);
+            rows.push(("NAT", format!("{hidden} of {peers} peers are reached through relays")));
+        }
         if !self.redundant {
             rows.push(("Warning", "not redundant: some slots have fewer than 3 holders".into()));
         }

@@ -38,6 +38,9 @@ pub struct Vouching {
     open: Table<(Endpoint, OpId), Question>,
     replicas: Table<RoleId, Replica>,
     letters: Letters,
+    /// The requests to write that have arrived, and one that has done so twice.
+    writes: Table<OpId, ()>,
+    repeated: Option<OpId>,
     /// For each role that it has owned: its generation, and that of the log that it began on.
     bases: Table<RoleId, (Generation, Generation)>,
     /// Only a client has any.
@@ -74,6 +77,14 @@ impl Vouching {
         } else if envelope.protocol == Protocol::Request
             && let Ok(Request { op, ask, .. }) = envelope.message()
         {
+            // An operation's requests from the 128th on share one id.
+            if self.watches_roles
+                && matches!(ask, Ask::Put { .. } | Ask::Call { .. } | Ask::Order(_))
+                && op.0 & 127 != 127
+                && self.writes.insert(op, ()).is_some()
+            {
+                self.repeated = Some(op);
+            }
             let question = match ask {
                 Ask::Put { hash, fence, .. } if has_body => {
                     Question::Put(hash, frame.body.clone(), fence.is_some())
@@ -102,6 +113,10 @@ impl Vouching {
 
     /// `view` is the one that the process holds now.
     pub fn answered(&mut self, send: &Outgoing, disk: &Disk, view: Option<&View>) -> Checked {
+        if let Some(op) = self.repeated.take() {
+            let detail = format!("write {op} arrived twice, so a refusal of it proves nothing");
+            return Err((Promise::RightAnswers, detail));
+        }
         let is_storing = !self.receipts.is_empty();
         let is_watching = self.watches_roles || is_storing || !self.open.is_empty();
         let Some(Ok(envelope)) = is_watching.then(|| send.frame.open()) else { return Ok(()) };

@@ -12,7 +12,7 @@ use selvedge_peer::{Config, Identity, Peer, Tuning, founding_files};
 use selvedge_role::Registry;
 use selvedge_router::{Client, ClientConfig};
 use selvedge_scenario::{Internet, Workload, peer_name, site_name};
-use selvedge_types::net::SocketAddr;
+use selvedge_types::net::{Endpoint, SocketAddr};
 use selvedge_types::{Duration, FabricId, Probe, Rng, SmolStr};
 use selvedge_view::{Unshared, View, Views};
 use std::sync::Arc;
@@ -151,7 +151,16 @@ impl Fleet {
         let is_independent = id < peers && id.is_multiple_of(peers.div_ceil(INDEPENDENT_PEERS));
         let views = if is_independent { Arc::new(Unshared) } else { self.views.clone() };
         world.with(id, |node, local, shared| {
-            let (seed, seeds) = (local.rng.u64(), seeds(view, id, &mut local.rng));
+            let (seed, mut seeds) = (local.rng.u64(), seeds(view, id, &mut local.rng));
+            // An operator names at least one seed that is not behind NAT.
+            let net = &shared.net;
+            let is_open =
+                |at: &_| net.node(Endpoint::Peer(*at)).is_some_and(|it| net.nat(it, id).is_none());
+            if !seeds.is_empty() && !seeds.iter().any(is_open) {
+                let others =
+                    view.members().map(|(_, it)| it.address).filter(|&at| at != address(id));
+                seeds.extend(others.filter(is_open).take(1));
+            }
             let (probe, tuning) = (self.probe, self.tuning.clone());
             // A founder's weight is 1 in the founding view, so any other makes slots move.
             let heaviest = if is_first { 1 } else { shared.settings.heaviest.max(1) };

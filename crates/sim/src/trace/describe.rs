@@ -2,6 +2,7 @@
 
 use super::Detail;
 use crate::world::{NodeId, node_at};
+use selvedge_net::{Forward, PathMessage};
 use selvedge_peer::Input;
 use selvedge_types::disk::{DiskOp, DiskReply, DiskRequest};
 use selvedge_types::net::{Endpoint, Frame, Outgoing, Protocol};
@@ -96,12 +97,24 @@ pub fn input(names: &Names, me: NodeId, input: &Input) -> Text {
     .into()
 }
 
+/// The envelope of a frame that others have forwarded to its receiver.
+fn delivery(frame: &Frame) -> Option<Forward> {
+    match frame.open().ok().filter(|it| it.protocol == Protocol::Path)?.message() {
+        Ok(PathMessage::Forward(forward)) if forward.is_delivery() => Some(forward),
+        _ => None,
+    }
+}
+
 /// The kind of an input, and the role's method where it runs one.
 pub fn handler(names: &Names, input: &Input) -> String {
     match input {
         Input::Frame { from, frame, .. } => {
+            let (mut from, mut frame) = (*from, frame.clone());
+            while let Some(forward) = delivery(&frame) {
+                (from, frame) = (forward.from, forward.inner(frame.body));
+            }
             let Ok(envelope) = frame.open() else { return "an unreadable frame".into() };
-            let from = names.at(*from);
+            let from = names.at(from);
             let request = (envelope.protocol == Protocol::Request).then(|| envelope.message());
             match request {
                 Some(Ok(Request {
@@ -118,6 +131,7 @@ pub fn handler(names: &Names, input: &Input) -> String {
         Input::Outside { op, .. } => format!("outside answer {op}"),
         Input::Stop => "stop".into(),
         Input::Leave => "leave".into(),
+        Input::Dialled { to, connected } => format!("dial back to {to}: connected {connected}"),
         Input::Removed => "removed".into(),
     }
 }

@@ -2,7 +2,7 @@
 
 use super::clock::{MICROSECOND, Nanos, nanos};
 use selvedge_scenario::{Gateway, Internet};
-use selvedge_types::net::{Endpoint, SocketAddr};
+use selvedge_types::net::{DIAL_BACK_TIMEOUT, Endpoint, SocketAddr};
 use selvedge_types::{ClientId, Rng, Time};
 use std::net::Ipv4Addr;
 
@@ -138,6 +138,18 @@ impl Conditions {
     /// If a NAT hides `node` from `other`, how long it remembers an idle link between them.
     pub fn nat(&self, node: NodeId, other: NodeId) -> Option<Nanos> {
         self.gateway(node, other)?.nat.map(nanos)
+    }
+
+    /// How long a bare dial takes, and whether it connects.
+    pub fn dial(&self, from: NodeId, to: SocketAddr) -> (Nanos, bool) {
+        let is_open = |&to: &NodeId| {
+            let is_cut = self.is_cut(from, to) || self.is_cut(to, from);
+            self.host(to).life == Life::Running && self.nat(to, from).is_none() && !is_cut
+        };
+        match self.node(Endpoint::Peer(to)).filter(is_open) {
+            Some(to) => (2 * self.latency(from, to), true),
+            None => (nanos(DIAL_BACK_TIMEOUT), false),
+        }
     }
 
     pub fn is_cut(&self, from: NodeId, to: NodeId) -> bool {

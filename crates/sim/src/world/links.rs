@@ -13,7 +13,7 @@ use super::post::{Happening, Packet, Post};
 use super::wan::{Flow, Receipt, Wan};
 use crate::HostSettings;
 use selvedge_scenario::nominal_len;
-use selvedge_types::net::{Frame, Lane, LinkEvent};
+use selvedge_types::net::{Frame, KEEPALIVE, Lane, LinkEvent};
 use selvedge_types::{Rng, Table};
 
 /// TCP's handshake and TLS 1.3's.
@@ -224,6 +224,7 @@ impl Links {
 impl Link {
     fn is_forgotten(&self, wire: &Wire, to: NodeId) -> bool {
         let timeout = wire.net.nat(wire.me, to).or(wire.net.nat(to, wire.me));
+        let timeout = timeout.filter(|&timeout| u128::from(timeout) <= KEEPALIVE.as_nanos());
         self.boot != 0 && timeout.is_some_and(|timeout| wire.now > self.used_at + timeout)
     }
 

@@ -384,6 +384,11 @@ impl Node {
                 process.busy_until = wire.now;
             }
         }
+        for to in out.dials.drain(..) {
+            let (takes, connected) = shared.net.dial(id, to);
+            let input = Happening::Input(Box::new(Input::Dialled { to, connected }));
+            local.post.send(&shared.net, at + takes, id, self.boot, input);
+        }
         let used = process.busy_until - local.now - wait.cpu;
         self.cpu += used;
         local.effort.cpu += used;

@@ -1,15 +1,18 @@
 //! The path table: one for each process, below every protocol.
 
 mod receiving;
+mod relaying;
 mod sending;
 
 use crate::custody::Custody;
 use crate::detour::Detours;
 use crate::links::Links;
+use crate::nat::{DialBack, Directory, Relays};
 use crate::trunks::Trunks;
 use crate::{Cause, Crossing, PathMessage};
-use alloc::{collections::VecDeque, sync::Arc};
+use alloc::{collections::VecDeque, sync::Arc, vec::Vec};
 pub use receiving::Delivery;
+pub use relaying::Reach;
 use selvedge_types::net::{Endpoint, Lane, LinkEvent, SocketAddr};
 use selvedge_types::{ClientId, Cx, Duration, PeerId, Rng, SmolStr, Time};
 use selvedge_view::View;
@@ -40,6 +43,13 @@ pub struct Paths {
     trunks: Trunks,
     custody: Custody,
     pub(crate) detours: Detours,
+    directory: Directory,
+    /// Only a peer has this.
+    dial_back: Option<DialBack>,
+    /// Only a peer behind NAT has these.
+    relays: Option<Relays>,
+    /// The peers that this one is dialling back.
+    dialling: Vec<SocketAddr>,
     notices: VecDeque<Notice>,
     carried: u64,
 }
@@ -63,6 +73,10 @@ impl Paths {
             trunks: Trunks::new(rng),
             custody: Custody::default(),
             detours: Detours::new(own),
+            directory: Directory::default(),
+            dial_back: None,
+            relays: None,
+            dialling: Vec::new(),
             notices: VecDeque::new(),
             carried: 0,
         }
@@ -80,6 +94,7 @@ impl Paths {
         let is_next = old.as_ref().is_some_and(|old| old.version().0 + 1 == view.version().0);
         if !is_next || view.changed_members().is_none_or(|changed| !changed.is_empty()) {
             self.trunks.forget_ends();
+            self.directory.on_view(view);
             old.into_iter().for_each(|old| self.links.on_view(&old, view));
         }
     }
@@ -89,6 +104,9 @@ impl Paths {
         let Some(view) = self.view.clone() else {
             return self.notices.push_back(Notice::Link(to, event));
         };
+        // A NAT that refuses a dial says nothing of the peer behind it.
+        let is_undialable = view.peer_at(to).is_some_and(|it| self.undialable(&view, it).is_some());
+        let event = if is_undialable { LinkEvent::Broken } else { event };
         if self.detours.on_link(cx, &view, to, event) {
             self.notices.push_back(Notice::Link(to, event));
         }
@@ -127,12 +145,14 @@ impl Paths {
                 self.links.ping(cx, &view, end, None);
             }
         }
+        self.tick_nat(cx, &view);
         self.detours.tick(cx, &view, (self.me, self.trunks.home), allowance);
     }
 
     /// When [`Paths::tick`] is due.
     pub fn deadline(&self) -> Time {
-        self.links.deadline().min(self.custody.deadline()).min(self.detours.deadline())
+        let trunks = self.links.deadline().min(self.custody.deadline());
+        trunks.min(self.detours.deadline()).min(self.nat_deadline())
     }
 
     /// The next notice.

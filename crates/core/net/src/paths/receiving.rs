@@ -23,13 +23,16 @@ pub struct Delivery {
 
 impl Paths {
     /// Notes a frame of any protocol that came on a link from a peer.
-    pub fn heard(&mut self, now: Time, link: Endpoint, sender: Sender) {
+    pub fn heard(&mut self, cx: &mut Cx, link: Endpoint, sender: Sender) {
         self.detours.last_heard = Some(link);
-        if let Some((peer, view)) = sender.peer.zip(self.view.as_ref())
-            && view.site_count() > 1
-            && view.endpoint(peer) == Some(link)
+        let Some(view) = &self.view else { return };
+        let named = sender.peer.filter(|&peer| view.endpoint(peer) == Some(link));
+        if let Some(peer) = named.or_else(|| view.peer_at(link))
+            && self.links.heard(cx.now, peer, sender)
+            && self.me.is_some()
         {
-            self.links.heard(now, peer, sender);
+            // It may have just started, and know of no peer behind NAT.
+            self.directory.send_digest(cx, link);
         }
     }
 
@@ -41,7 +44,11 @@ impl Paths {
         outer: Delivery,
         message: PathMessage,
     ) -> Option<Delivery> {
-        let (view, link) = (self.view.clone()?, outer.from);
+        let link = outer.from;
+        if let (PathMessage::Listings(listings), Endpoint::Peer(_)) = (&message, link) {
+            self.on_listings(cx, listings);
+        }
+        let view = self.view.clone()?;
         match (message, link) {
             (PathMessage::Forward(forward), _) => {
                 return self.on_forward(cx, &view, outer, forward);
@@ -60,6 +67,7 @@ impl Paths {
                 if self.links.on_pong(cx.now, peer, Time(stamp)) {
                     self.links.ping(cx, &view, peer, trunk.map(|(site, _)| site));
                 }
+                self.relays.iter_mut().for_each(|relays| relays.on_pong(cx.now, peer));
                 let own = self.links.distance(peer).map(|distance| (site, distance));
                 for (site, distance) in own.into_iter().chain(trunk) {
                     if usize::from(site.0) < view.site_count() {
@@ -70,13 +78,23 @@ impl Paths {
             (PathMessage::Undelivered { to, cause }, Endpoint::Peer(_)) => {
                 self.on_undelivered(cx, &view, to, cause)
             }
+            (PathMessage::DialMe, Endpoint::Peer(from)) if self.me.is_some() => {
+                self.on_dial_me(cx, &view, from)
+            }
+            (PathMessage::Dialled { connected }, _) => {
+                self.on_dial_report(cx, &view, link, connected)
+            }
+            (PathMessage::Digest(digest), Endpoint::Peer(_)) => {
+                self.directory.on_digest(cx, link, digest)
+            }
+            (PathMessage::Fetch, _) => self.directory.send_all(cx, link),
             _ => {}
         }
         None
     }
 
     /// Whoever probes has had no answer by the usual path, so the link that works is used instead.
-    fn bypass(&mut self, now: Time, view: &View, link: Endpoint) {
+    pub(super) fn bypass(&mut self, now: Time, view: &View, link: Endpoint) {
         view.peer_at(link).into_iter().for_each(|peer| self.links.bypass(now, peer));
     }
 
@@ -140,7 +158,10 @@ impl Paths {
             Leg::Trunk => self.land(cx, view, forward, frame.body),
             Leg::Aside => self.deliver(cx, view, Leg::Last, forward, frame.body),
             Leg::ToDetour => self.deliver(cx, view, Leg::FromDetour, forward, frame.body),
-            Leg::Last | Leg::FromDetour => {}
+            Leg::ToRelay if self.unlinked(cx.now, view, receiver).is_none() => {
+                self.deliver(cx, view, Leg::FromRelay, forward, frame.body)
+            }
+            Leg::Last | Leg::FromDetour | Leg::ToRelay | Leg::FromRelay => {}
         }
         None
     }
@@ -157,6 +178,9 @@ impl Paths {
         let (from, is_detour) = (forward.from, forward.leg == Leg::FromDetour);
         if matches!(from, Endpoint::Client(_)) || is_detour && member_at(view, from).is_none() {
             return None;
+        }
+        if forward.leg == Leg::FromRelay {
+            return self.me.and_then(|_| self.on_relayed(cx, view, (link, forward), frame));
         }
         if is_detour {
             self.bypass(cx.now, view, link);
@@ -178,9 +202,8 @@ impl Paths {
                 self.detours.send(cx, from, Some(via), &PathMessage::Echo)
             }
             (PathMessage::Echo, Endpoint::Peer(address)) => {
-                if self.detours.on_echo(cx, address, via) {
-                    self.notices.push_back(Notice::Found(from));
-                }
+                let is_new = self.detours.on_echo(cx, address, via);
+                self.notices.extend(is_new.then_some(Notice::Found(from)));
             }
             (PathMessage::Undelivered { to, cause }, Endpoint::Peer(_)) => {
                 self.on_undelivered(cx, view, to, cause)

@@ -3,7 +3,7 @@
 use super::{Notice, Paths};
 use crate::custody::Held;
 use crate::message::ask_in;
-use crate::trunks::{Side, WIDE_AREA};
+use crate::trunks::{Ends, Side, WIDE_AREA};
 use crate::{Cause, Crossing, Forward, Leg, PathMessage};
 use selvedge_types::net::{Endpoint, Lane, Outgoing, Protocol};
 use selvedge_types::request::Ask;
@@ -22,6 +22,12 @@ pub(super) fn member_at(view: &View, to: Endpoint) -> Option<(PeerId, SiteId)> {
 impl Paths {
     /// Puts each of the frames from index `first` on its path. Their order is kept.
     pub fn route(&mut self, cx: &mut Cx, first: usize) {
+        self.steer(cx, first);
+        self.relay(cx, first);
+    }
+
+    /// Puts frames on trunks and detours.
+    fn steer(&mut self, cx: &mut Cx, first: usize) {
         let is_plain =
             self.detours.is_empty() && self.view.as_ref().is_none_or(|view| view.site_count() == 1);
         let stays = |send: &Outgoing| match send.to {
@@ -125,10 +131,22 @@ impl Paths {
         distance.is_some() || is_cold
     }
 
+    /// The ends on one side of the trunk to `site`, without those that NAT makes useless. A way
+    /// through a relay is worth it only for the trunk itself, between two peers.
+    fn ends(&mut self, view: &View, site: SiteId, side: Side) -> Ends {
+        let mut ends = self.trunks.ends(view, site, side);
+        ends.retain(|&mut end| {
+            let is_alone = self.directory.hidden(end).is_some_and(|it| !it.is_open_to_site);
+            let is_out_of_reach = self.me.is_none() && self.undialable(view, end).is_some();
+            Some(end) == self.me || !(is_alone || is_out_of_reach)
+        });
+        ends
+    }
+
     /// Pings a trunk's end and its spare on one side, if that has not been done lately.
     pub(super) fn keep_warm(&mut self, cx: &mut Cx, view: &View, site: SiteId, side: Side) {
         if self.trunks.take_upkeep(cx.now, site, side) {
-            for end in self.trunks.ends(view, site, side) {
+            for end in self.ends(view, site, side) {
                 if Some(end) != self.me {
                     let distance = self.trunks.distance(site).map(|it| it + it / 8);
                     let guess = if side == Side::Local { Some(WIDE_AREA) } else { distance };
@@ -151,7 +169,7 @@ impl Paths {
         body: Bytes,
     ) {
         let Some((peer, site)) = member_at(view, forward.to) else { return };
-        let mut ends = self.trunks.ends(view, site, side);
+        let mut ends = self.ends(view, site, side);
         let (leg, nearer) = match side {
             // A client may name a site that it is far from.
             Side::Local => {
@@ -232,16 +250,25 @@ impl Paths {
 
     /// Finds another way for what `end` may have swallowed.
     pub(super) fn pass_over(&mut self, cx: &mut Cx, view: &View, end: PeerId) {
+        self.on_relay_lost(cx.now, end);
         for Held { forward, body, .. } in self.custody.reclaim(&self.links, end) {
-            if forward.is_repeatable() || cx.bug("trunk-repeats-writes") {
+            let inner = forward.innermost();
+            if inner.is_repeatable() || cx.bug("trunk-repeats-writes") {
                 cx.mark("trunk-sends-again");
-                let side = if forward.leg == Leg::ToTrunk { Side::Local } else { Side::Remote };
-                self.cross(cx, view, side, forward, body);
-            } else if forward.from == self.own {
-                self.notices.push_back(Notice::Lost(forward.to));
-            } else if let Endpoint::Peer(to) = forward.to {
+                match forward.leg {
+                    Leg::ToTrunk => self.cross(cx, view, Side::Local, forward, body),
+                    Leg::Trunk => self.cross(cx, view, Side::Remote, forward, body),
+                    // The way through a relay is chosen last, for whatever is sent.
+                    _ => {
+                        let (to, lane) = (forward.to, forward.lane);
+                        cx.out.sends.push(Outgoing { to, lane, frame: forward.inner(body) });
+                    }
+                }
+            } else if inner.from == self.own {
+                self.notices.push_back(Notice::Lost(inner.to));
+            } else if let Endpoint::Peer(to) = inner.to {
                 let report = PathMessage::Undelivered { to, cause: Cause::EndStalled };
-                cx.send(forward.from, Lane::Data, &report);
+                cx.send(inner.from, Lane::Data, &report);
             }
         }
     }

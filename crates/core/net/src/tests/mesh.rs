@@ -214,7 +214,7 @@ impl Mesh {
         let envelope = frame.open().unwrap();
         self.at(to, |paths, cx| {
             if from != CLIENT {
-                paths.heard(cx.now, outer.from, envelope.sender);
+                paths.heard(cx, outer.from, envelope.sender);
             }
             match envelope.protocol {
                 Protocol::Path => paths.on_message(cx, outer, envelope.message().unwrap()),

@@ -28,8 +28,11 @@ fn warm(crossing: Crossing) -> Trunk {
     let (near, far) = (ends(&mesh, 0, 1), ends(&mesh, 1, 0));
     let other = |site, ends: [_; 2]| (site..).step_by(3).find(|it| !ends.contains(it)).unwrap();
     let (from, to) = (other(0, near), other(1, far));
-    [from, CLIENT].into_iter().for_each(|at| mesh.send(at, endpoint(far[0]), Ask::Ping, BODY));
-    mesh.run(500);
+    // The second time, the local end can say how long the trunk is.
+    for _ in 0..2 {
+        [from, CLIENT].into_iter().for_each(|at| mesh.send(at, endpoint(far[0]), Ask::Ping, BODY));
+        mesh.run(500);
+    }
     mesh.delivered.clear();
     Trunk { mesh, near, far, from, to }
 }
@@ -115,6 +118,13 @@ fn what_a_paused_or_killed_end_swallows_is_soon_sent_another_way() {
             *(if is_killed { &mut mesh.killed } else { &mut mesh.paused }) = stuck;
             mesh.send(from, endpoint(to), Ask::Ping, BODY);
             mesh.run(limit);
+            assert_eq!(
+                mesh.delivered.len(),
+                1,
+                "{near:?} {far:?} {:?} {:?}",
+                mesh.paused,
+                mesh.killed
+            );
             only_delivery(&mut mesh, to);
             mesh.send(from, endpoint(to), Ask::Ping, BODY);
             mesh.run(25);

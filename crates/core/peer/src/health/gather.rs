@@ -114,7 +114,7 @@ impl Gather {
             HealthMessage::Group(summary)
         };
         let parent = self.place.parent?;
-        shelf.send(cx, parent, Lane::Data, &message);
+        shelf.send(cx, parent, Lane::Control, &message);
         self.unanswered = self.unanswered.saturating_add(1);
         (self.unanswered > UNANSWERED).then_some(parent)
     }

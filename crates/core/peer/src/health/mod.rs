@@ -117,7 +117,7 @@ impl Health {
         }
         if let Some((summary, age)) = self.gather.fabric(cx.now) {
             let answer = HealthMessage::Fabric(summary.clone(), age.as_millis() as u32);
-            shelf.send(cx, from, Lane::Data, &answer);
+            shelf.send(cx, from, Lane::Control, &answer);
         }
     }
 

@@ -71,6 +71,9 @@ impl Parts {
             },
             Protocol::Path => self.on_path_message(cx, arrival, envelope.message()?)?,
             Protocol::Follow | Protocol::Membership | Protocol::Watch => {
+                if arrival.access != Access::Peer {
+                    self.paths.brief(cx, from, sender.view == ViewVersion(0));
+                }
                 self.membership.on_frame(cx, from, envelope, body)?;
             }
             Protocol::Replication => {

@@ -18,7 +18,7 @@ use selvedge_net::Paths;
 use selvedge_role::Registry;
 use selvedge_router::Router;
 use selvedge_types::disk::{Area, DiskDone, DiskHealth};
-use selvedge_types::net::{Access, Endpoint, Frame, LinkEvent, Sender};
+use selvedge_types::net::{Access, Endpoint, Frame, LinkEvent, Sender, SocketAddr};
 use selvedge_types::operation::Operation;
 use selvedge_types::{Bytes, Cx, Duration, Event, Now, OpId, Outputs, Probe, Rng, SmolStr, Time};
 use selvedge_view::{View, Views};
@@ -53,6 +53,8 @@ pub enum Input {
     Frame { from: Endpoint, access: Access, frame: Frame, pressure: Pressure },
     /// A link failed.
     Link { to: Endpoint, event: LinkEvent },
+    /// A dial that was asked for in [`Outputs::dials`] has ended.
+    Dialled { to: SocketAddr, connected: bool },
     /// A file operation finished.
     Disk(DiskDone),
     /// The time that [`Peer::flush`] returned has come.
@@ -117,7 +119,8 @@ impl Peer {
         let mut rng = Rng::new(seed);
         let router = Router::new(&mut rng, Some(identity.site.clone()), tuning.router);
         let (address, site) = (Some(identity.address), Some(identity.site.clone()));
-        let paths = Paths::new(&mut rng, address, site, tuning.router.crossing);
+        let mut paths = Paths::new(&mut rng, address, site, tuning.router.crossing);
+        paths.check_reach(now.time);
         let sender = Sender::default();
         let mut cx =
             Cx { now: now.time, wall_ms: now.wall_ms, sender, rng: &mut rng, probe: &probe, out };
@@ -209,12 +212,13 @@ impl Parts {
                 self.publish_load(cx, arrived);
                 self.counters.frames += 1;
                 if let (Access::Peer, Ok(envelope)) = (access, frame.open()) {
-                    self.paths.heard(cx.now, from, envelope.sender);
+                    self.paths.heard(cx, from, envelope.sender);
                 }
                 let until = cx.now + self.tuning.holding.patience;
                 self.on_arrival(cx, Arrival { from, link: from, access, frame, until, unsent });
             }
             Input::Link { to, event } => self.paths.on_link(cx, to, event),
+            Input::Dialled { to, connected } => self.paths.on_dialled(cx, to, connected),
             Input::Disk(done) => match (done.tag.area, &mut self.holding) {
                 (Area::Views, _) => self.membership.on_disk(cx, done),
                 (Area::Roles, Some(holding)) => {

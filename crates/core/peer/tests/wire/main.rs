@@ -49,7 +49,11 @@ impl Corpus {
 /// A frame as it would be on one leg of a way through other peers, which so small a fabric seldom
 /// needs. It claims a peer's access.
 fn forwarded(Letter { from, to, frame }: &Letter, leg: Leg) -> Frame {
-    let to = if matches!(leg, Leg::Last | Leg::FromDetour) { *to } else { (to + 1) % PEERS };
+    let to = if matches!(leg, Leg::Last | Leg::FromDetour | Leg::FromRelay) {
+        *to
+    } else {
+        (to + 1) % PEERS
+    };
     let forward = Forward::new(endpoint(*from), endpoint(to), Lane::Data, frame.head.clone());
     let message = PathMessage::Forward(Forward { leg, ..forward });
     Frame::new(frame.open().unwrap().sender, &message, frame.body.clone())
@@ -58,7 +62,8 @@ fn forwarded(Letter { from, to, frame }: &Letter, leg: Leg) -> Frame {
 /// A frame as it is, and on each leg.
 fn disguises(letter: &Letter) -> Vec<Frame> {
     let legs = [Leg::ToTrunk, Leg::Trunk, Leg::Aside, Leg::Last, Leg::ToDetour, Leg::FromDetour];
-    legs.map(|leg| forwarded(letter, leg)).into_iter().chain([letter.frame.clone()]).collect()
+    let legs = legs.into_iter().chain([Leg::ToRelay, Leg::FromRelay]);
+    legs.map(|leg| forwarded(letter, leg)).chain([letter.frame.clone()]).collect()
 }
 
 /// Runs every seed, and names all that fail.
@@ -122,7 +127,10 @@ fn is_allowed(frame: &Frame, access: Access) -> bool {
         (Protocol::Path, Ok(PathMessage::Forward(it))) => {
             return !it.is_delivery() && is_allowed(&it.inner(Bytes::new()), access);
         }
-        (Protocol::Path, Ok(PathMessage::Probe | PathMessage::Ping { .. })) => return true,
+        (
+            Protocol::Path,
+            Ok(PathMessage::Probe | PathMessage::Ping { .. } | PathMessage::Fetch),
+        ) => return true,
         _ => None,
     };
     match request.map(|request| request.ask) {

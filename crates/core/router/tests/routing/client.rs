@@ -97,7 +97,14 @@ fn a_client_passes_over_a_dead_seed_and_then_rests() {
 #[test]
 fn a_client_that_keeps_links_pings_each_peer_once_a_period_and_not_all_at_once() {
     let period = Duration::from_secs(6);
-    let mut bench = Bench::tuned(&[0], Tuning { keep_links: Some(period), ..Tuning::default() });
+    let mut bench = Bench::tuned(
+        &[0],
+        Tuning {
+            keep_links: Some(period),
+            crossing: selvedge_net::Crossing::Direct,
+            ..Tuning::default()
+        },
+    );
     bench.serve();
     let (end, mut pinged) = (bench.now.time + period, Vec::new());
     while bench.now.time < end {

@@ -1,0 +1,98 @@
+//! Finding out whether this peer can be dialled, by asking others to try.
+
+use crate::PathMessage;
+use crate::links::Links;
+use alloc::vec::Vec;
+use selvedge_types::net::{DIAL_BACK_TIMEOUT, Lane};
+use selvedge_types::{Cx, Duration, PeerId, Time};
+use selvedge_view::View;
+
+/// The time after the first round of asking. It doubles with each.
+const FIRST_WAIT: Duration = Duration::from_millis(250);
+const LONGEST_WAIT: Duration = Duration::from_secs(64);
+/// One failure may be that helper's own. It is believed only after this many rounds.
+const ROUNDS_FOR_ONE_WITNESS: u32 = 5;
+
+/// What the helpers' dials have shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finding {
+    Dialable,
+    BehindNat { is_open_to_site: bool },
+}
+
+#[derive(Clone)]
+pub struct DialBack {
+    due: Time,
+    rounds: u32,
+    asked: Vec<(PeerId, Time)>,
+    /// The first helper whose dial failed.
+    failed: Option<PeerId>,
+    is_open_to_site: bool,
+    pub finding: Option<Finding>,
+}
+
+impl DialBack {
+    /// By the first round the peer has links on which to ask.
+    pub fn new(now: Time) -> DialBack {
+        let (due, asked) = (now + FIRST_WAIT, Vec::new());
+        DialBack { due, rounds: 0, asked, failed: None, is_open_to_site: false, finding: None }
+    }
+
+    /// Asks again, until a dial gets through. Most peers ask once.
+    pub fn ask(&mut self, cx: &mut Cx, view: &View, me: PeerId, links: &Links) {
+        self.asked.retain(|&(_, at)| cx.now - at < 2 * DIAL_BACK_TIMEOUT);
+        let count = if self.rounds == 0 || self.finding.is_some() { 1 } else { 2 };
+        let asks_site = self.rounds > 0 && !self.is_open_to_site && view.site_count() > 1;
+        for is_outsider in [true].into_iter().chain(asks_site.then_some(false)) {
+            let is_fit = |peer| {
+                peer != me
+                    && is_outside(view, me, peer) == Some(is_outsider)
+                    && self.asked.iter().all(|(asked, _)| *asked != peer)
+            };
+            let mut helpers = links.draw_open(cx, count, is_fit);
+            if helpers.is_empty() {
+                let others: Vec<_> =
+                    view.members().map(|it| it.0).filter(|&it| is_fit(it)).collect();
+                helpers.extend((!others.is_empty()).then(|| cx.rng.pick(&others)));
+            }
+            for (helper, to) in helpers.into_iter().filter_map(|it| Some((it, view.endpoint(it)?)))
+            {
+                self.asked.push((helper, cx.now));
+                cx.send(to, Lane::Control, &PathMessage::DialMe);
+            }
+        }
+        self.due = cx.now + (FIRST_WAIT * (1 << self.rounds.min(8))).min(LONGEST_WAIT);
+        self.rounds += 1;
+    }
+
+    /// Takes a helper's report. One that is late may have met a cut, and says nothing.
+    pub fn on_report(&mut self, now: Time, view: &View, (me, helper): (PeerId, PeerId), ok: bool) {
+        let is_awaited =
+            |&(peer, at): &(_, Time)| peer == helper && now - at < 2 * DIAL_BACK_TIMEOUT;
+        if self.finding == Some(Finding::Dialable) || !self.asked.iter().any(is_awaited) {
+            return;
+        }
+        let mut is_behind_nat = self.finding.is_some();
+        match (is_outside(view, me, helper), ok) {
+            (Some(true), true) => return self.finding = Some(Finding::Dialable),
+            (Some(true), false) => {
+                is_behind_nat |= *self.failed.get_or_insert(helper) != helper
+                    || self.rounds >= ROUNDS_FOR_ONE_WITNESS;
+            }
+            (Some(false), true) => self.is_open_to_site = true,
+            _ => {}
+        }
+        if is_behind_nat {
+            self.finding = Some(Finding::BehindNat { is_open_to_site: self.is_open_to_site });
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        if self.finding == Some(Finding::Dialable) { Time::NEVER } else { self.due }
+    }
+}
+
+/// Whether `peer`'s dial would come from outside. In a fabric of one site, any other's does.
+fn is_outside(view: &View, me: PeerId, peer: PeerId) -> Option<bool> {
+    Some(view.member(peer)?.site != view.member(me)?.site || view.site_count() == 1)
+}

@@ -1,0 +1,9 @@
+//! Peers that can only dial out: how they find that out, and how the others learn of it.
+
+mod dialback;
+mod directory;
+mod relays;
+
+pub use dialback::{DialBack, Finding};
+pub use directory::{Directory, Listing};
+pub use relays::Relays;

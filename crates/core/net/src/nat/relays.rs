@@ -1,0 +1,96 @@
+//! The two peers that a peer behind NAT keeps links to. The nearer they are, the less the way
+//! through them adds.
+
+use super::Directory;
+use crate::links::Links;
+use crate::trunks::{Trunks, rendezvous};
+use alloc::vec::Vec;
+use arrayvec::ArrayVec;
+use selvedge_types::{Cx, Duration, PeerId, SiteId, Time};
+use selvedge_view::View;
+
+/// How often the relays are pinged, and how often candidates are while one is missing.
+const KEEPALIVE: Duration = Duration::from_secs(5);
+const SEARCH: Duration = Duration::from_millis(300);
+/// How many sites of unknown distance are tried in each round.
+const SURVEYED: usize = 8;
+/// Every change is gossiped, so a relay is replaced only by one that is this much nearer.
+const WORTH_A_CHANGE: Duration = Duration::from_millis(10);
+/// A second relay in the first one's site fails with it, which counts as this much distance.
+const SAME_SITE: Duration = Duration::from_millis(150);
+
+#[derive(Clone, Default)]
+pub struct Relays {
+    pub chosen: ArrayVec<PeerId, 2>,
+    /// Those that were pinged in the last round.
+    candidates: Vec<PeerId>,
+    pub due: Time,
+    /// Rounds in a row with a relay missing.
+    misses: u32,
+}
+
+impl Relays {
+    /// A peer with no relay can't be reached, so it takes the first that answers.
+    pub fn on_pong(&mut self, now: Time, peer: PeerId) {
+        if self.chosen.is_empty() && self.candidates.contains(&peer) {
+            self.due = now;
+        }
+    }
+
+    /// Chooses among those that answered the last round, and pings the next round's.
+    pub fn renew(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        (me, shunned): (PeerId, Option<SiteId>),
+        (links, trunks, directory): (&mut Links, &Trunks, &Directory),
+    ) {
+        let is_fit = |peer| {
+            peer != me
+                && view.member(peer).is_some_and(|it| Some(it.site) != shunned)
+                && directory.hidden(peer).is_none()
+                && !links.is_lately_silent(cx.now, peer)
+        };
+        self.chosen.retain(|&mut relay| is_fit(relay));
+        let old = core::mem::take(&mut self.chosen);
+        for _ in 0..2 {
+            let first = self.chosen.first().and_then(|&first| view.member(first));
+            let cost = |peer| {
+                let is_beside = first.zip(view.member(peer)).is_some_and(|(a, b)| a.site == b.site);
+                let distance = links.distance(peer).filter(|_| links.is_open(cx.now, peer));
+                let distance = match old.contains(&peer) {
+                    true => distance.unwrap_or_default(),
+                    false => distance? + WORTH_A_CHANGE,
+                };
+                Some((!view.is_up(peer), distance + SAME_SITE * is_beside.into(), peer))
+            };
+            let known = old.iter().chain(&self.candidates).copied();
+            let best =
+                known.filter(|&it| is_fit(it) && !self.chosen.contains(&it)).filter_map(cost);
+            self.chosen.extend(best.min().map(|(.., peer)| peer));
+        }
+
+        // Before the first view nobody is up, and that view may need these relays.
+        let is_usable = |peer| is_fit(peer) && (view.is_up(peer) || self.chosen.is_empty());
+        let sites = (0..view.site_count() as u16).map(SiteId);
+        let mut offers: Vec<_> = sites
+            .map(|site| {
+                (trunks.distance(site), rendezvous(view.site_members(site), me.0, is_usable))
+            })
+            .filter(|(_, peers)| !peers.is_empty())
+            .collect();
+        cx.rng.shuffle(&mut offers);
+        offers.sort_by_key(|(distance, _)| *distance);
+        let (unknown, known) = offers.split_at(offers.partition_point(|it| it.0.is_none()));
+        let firsts = unknown.iter().take(SURVEYED).chain(known.iter().take(2)).map(|it| it.1[0]);
+        let second = known.first().and_then(|it| it.1.get(1)).filter(|_| self.chosen.len() < 2);
+        self.candidates = firsts.chain(second.copied()).collect();
+        for &peer in self.chosen.iter().chain(&self.candidates) {
+            links.ping(cx, view, peer, None);
+        }
+        let is_settled = self.chosen.is_full() && self.chosen == old;
+        self.misses = if self.chosen == old { self.misses.saturating_add(1) } else { 0 };
+        let search = (SEARCH * (1 << self.misses.min(5))).min(KEEPALIVE);
+        self.due = cx.now + if is_settled { KEEPALIVE } else { search };
+    }
+}
