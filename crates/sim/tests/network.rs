@@ -5,7 +5,7 @@ use selvedge_scenario::{Kind, Report, Scenario};
 use selvedge_sim::{Options, Simulator};
 
 /// Each site's client stores chunks of 64 KiB, on a peer at each of three sites 40 ms apart.
-fn run(rate: u32, network: &str, threads: usize) -> Report {
+fn attempt(rate: u32, network: &str, threads: usize) -> Report {
     let text = format!(
         r#"
         name = "network"
@@ -18,7 +18,11 @@ fn run(rate: u32, network: &str, threads: usize) -> Report {
     );
     let (scenario, options) =
         (Scenario::parse(&text).unwrap(), Options { threads, ..Options::default() });
-    let report = Simulator::new(Registry::stock()).run_with(&scenario, 1, options).unwrap().report;
+    Simulator::new(Registry::stock()).run_with(&scenario, 1, options).unwrap().report
+}
+
+fn run(rate: u32, network: &str, threads: usize) -> Report {
+    let report = attempt(rate, network, threads);
     assert!(report.ok, "{:?}", report.violations);
     report
 }
@@ -55,6 +59,12 @@ fn a_download_fills_the_queue_of_its_line() {
     let (alone, beside) =
         (median_ms(30, &line), median_ms(30, &format!("{line}\ndownload = true")));
     assert!(beside > alone + 100.0, "{alone}, {beside}");
+}
+
+#[test]
+fn sites_that_are_all_behind_nat_never_meet() {
+    let report = attempt(3, "[[network.site]]\nsites = [0, 1, 2]\nnat = true", 1);
+    assert_eq!((report.ok, report.wan_bytes), (false, 0));
 }
 
 #[test]

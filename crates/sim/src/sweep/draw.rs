@@ -44,6 +44,7 @@ pub fn draw(seed: u64) -> Scenario {
     settings.cuts_refuse = rng.one_in(5);
     hoard::add(hoard_rng, &mut settings);
     settings.misses = rng.pick(&[0, 3]);
+    super::network::add(&mut scenario, seed);
     settings.store_in(&mut scenario);
     scenario
 }

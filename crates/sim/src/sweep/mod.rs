@@ -5,6 +5,7 @@ mod draw;
 mod heirloom;
 mod hoard;
 mod mischief;
+mod network;
 mod replacements;
 mod set_pieces;
 mod shortfall;

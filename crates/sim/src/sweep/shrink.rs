@@ -24,7 +24,9 @@ const FAULT_CHANGES: [Change<Fault>; 6] = [
     },
 ];
 
-const SCENARIO_CHANGES: [Change<Scenario>; 10] = [
+const SCENARIO_CHANGES: [Change<Scenario>; 12] = [
+    |scenario| scenario.network = None,
+    |scenario| scenario.network.iter_mut().for_each(|network| network.sites.clear()),
     |scenario| resize(scenario, scenario.fabric.peers / 2),
     |scenario| resize(scenario, scenario.fabric.peers - 1),
     |scenario| (scenario.fabric.sites, scenario.fabric.largest_site) = (1, None),

@@ -59,7 +59,8 @@ impl Cubic {
         if self.epoch.replace((began, regain)).is_none() {
             self.peak = self.peak.max(self.window);
         }
-        let past = (now + self.least_round_trip - began) as f64 / SECOND as f64 - regain;
+        let past =
+            (now + self.least_round_trip).saturating_sub(began) as f64 / SECOND as f64 - regain;
         let target = self.peak + C * past * past * past;
         let growth = (target - self.window).clamp(RENO_GROWTH, (self.window / 2.0).max(1.0));
         self.window += growth * packets / self.window;
