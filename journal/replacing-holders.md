@@ -42,6 +42,17 @@ and the survivor speaks only after the move that takes one holder back. Speaking
 
 If both went down together and one returns in the same process, it and the survivor have everything as well. That case still waits, because a peer forgets its standing in a slot that it leaves.
 
+## Results
+
+These are from `eac64eb` or just before it, on a busy machine.
+
+| Case | Result |
+|---|---|
+| Live: one ext4 volume of six aborts under load | It holds no slot after 100 s, all 600 chunks have three copies, and none of 15,157 calls failed |
+| Live: two disks of six have 30 MiB, and 96 MiB are written | Both are out and empty after 60 s. None of 100 more writes is refused |
+| Live: three disks fill, and three roomy peers join | 30 of 30 writes succeed after 60 s |
+| Simulated: the owner of a busy 100 MB role comes back wiped, at 10 Mbit/s | It settles after 83 s, and the handback takes 0.13 s. On a timer it is named after 20 s, and the role changes generation again and again |
+
 ## What the sweep found
 
 | Seen | Cause |

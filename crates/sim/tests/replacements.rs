@@ -128,3 +128,13 @@ fn a_peer_that_returns_takes_a_large_role_back_only_once_it_has_it() {
     });
     assert_eq!(handbacks.count(), 1);
 }
+
+#[test]
+fn disks_too_small_for_their_share_lose_their_slots_once() {
+    let small =
+        |peer| format!("at = '0s', kind = 'small_disk', who = 'peer:{peer}', amount = 3145728");
+    for Run { report, marks, .. } in run("peers = 6, sites = 3", 120, &[&small(0), &small(2)]) {
+        assert!(serves_from(&report, 60), "{report}");
+        assert_eq!(marks["planner-evict"], 2, "{report}");
+    }
+}

@@ -16,9 +16,10 @@ impl Plan<'_> {
     pub fn spoil_a_disk(&mut self, victim: usize) -> bool {
         let peers = self.scenario.fabric.peers;
         let other = (victim + within(self.rng, 1, peers - 1)) % peers;
-        let at = self.rng.below(self.scenario.duration.as_millis() as u64 / 2);
+        let half = self.scenario.duration.as_millis() as u64 / 2;
+        let at = self.rng.below(half);
         self.strike(at, &[FullDisk, DeadDisk], victim, None);
-        let (at, lasts) = (at + self.rng.below(3000), self.rng.pick(&[500, 8000]));
+        let (at, lasts) = (at + self.rng.below(half.min(3000)), self.rng.pick(&[500, 8000]));
         self.strike(at, &[Stop, Pause, Partition], other, Some(lasts));
         true
     }
