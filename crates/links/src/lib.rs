@@ -1,7 +1,7 @@
 //! What a live peer and a native client share: credentials, links, clocks and the event loop.
 //!
-//! [`Links`] implements the core's network port over TCP and TLS 1.3. It belongs to one task,
-//! which [`drive`] wakes once for each batch of inputs: the task reads everything that is ready,
+//! [`Links`] implements the core's network port over TCP and TLS 1.3, and over QUIC
+//! between distant peers. It belongs to one task, which [`drive`] wakes once for each batch of inputs: the task reads everything that is ready,
 //! hands it to the core, and then writes once to each link.
 
 mod alarm;
@@ -10,6 +10,7 @@ mod drive;
 mod faults;
 mod mailbox;
 mod pool;
+mod quic;
 mod socket;
 mod stream;
 mod trust;

@@ -1,13 +1,20 @@
 //! New TCP sockets, for both dialling and listening.
 
-use nix::sys::socket::setsockopt;
+use nix::sys::socket::{getsockopt, setsockopt};
 use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
 use selvedge_types::MAX_CHUNK_BYTES;
 use std::io;
 use std::net::SocketAddr;
-use tokio::net::TcpSocket;
+use std::time::Duration;
+use tokio::net::{TcpSocket, TcpStream};
 
 sockopt_impl!(ReceiveLowWater, Both, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
+sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, libc::tcp_info);
+
+/// The round trip as the kernel has timed it, which a busy process does not lengthen.
+pub fn round_trip(socket: &TcpStream) -> io::Result<Duration> {
+    Ok(Duration::from_micros(getsockopt(socket, TcpInfo)?.tcpi_rtt.into()))
+}
 
 /// A socket for `address` whose first receive window has room for any chunk.
 ///
@@ -24,7 +31,6 @@ pub fn open(address: SocketAddr) -> io::Result<TcpSocket> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use nix::sys::socket::getsockopt;
 
     #[test]
     fn the_buffer_grows_and_one_byte_still_wakes_the_reader() {

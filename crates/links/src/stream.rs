@@ -20,7 +20,7 @@ const WRITE_BYTES: usize = 256 << 10;
 
 /// A link whose bytes go unacknowledged for this long breaks, so that a new one is dialled
 /// instead of waiting out TCP's backoff. It is longer than the pauses that a fabric rides out.
-const UNACKNOWLEDGED: Duration = Duration::from_secs(5);
+pub const UNACKNOWLEDGED: Duration = Duration::from_secs(5);
 
 /// A connection that is being made.
 pub type Dial = Pin<Box<dyn Future<Output = io::Result<TcpStream>> + Send>>;
@@ -41,6 +41,8 @@ pub fn dial(address: SocketAddr) -> Dial {
 pub struct Stream {
     socket: TcpStream,
     pub tls: Connection,
+    /// Of TCP's handshake.
+    pub round_trip: Duration,
 }
 
 impl Stream {
@@ -62,7 +64,7 @@ impl Stream {
         )?;
         options.set_tcp_notsent_lowat(WRITE_BYTES as u32)?;
         tls.set_buffer_limit(None);
-        Ok(Stream { socket, tls })
+        Ok(Stream { round_trip: crate::socket::round_trip(&socket)?, socket, tls })
     }
 
     /// Reads once into `scratch`, and gives the encrypted bytes.

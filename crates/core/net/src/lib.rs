@@ -3,6 +3,10 @@
 
 extern crate alloc;
 
+pub mod congestion;
+pub mod fec;
+pub mod transport;
+
 mod crossing;
 mod custody;
 mod detour;

@@ -4,6 +4,7 @@
 //! that client has a link open here. Frames of one lane arrive once and in order while the link
 //! lasts. Any frame may be lost, with or without a [`LinkEvent`]. One that other peers forward may
 //! pass those sent before it, and may arrive twice unless it is a request to write.
+//! A frame may also pass others at the moment when its link changes from TCP to QUIC.
 
 use crate::{ClientId, Duration, MAX_CHUNK_BYTES, PeerId, ViewVersion};
 use alloc::vec::Vec;
@@ -12,7 +13,7 @@ pub use core::net::SocketAddr;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The first byte of every frame.
-pub const WIRE_VERSION: u8 = 1;
+pub const WIRE_VERSION: u8 = 2;
 
 /// The most that a frame's head and body may hold together.
 pub const MAX_FRAME_BYTES: usize = 4 * MAX_CHUNK_BYTES;

@@ -45,6 +45,7 @@ impl Links {
         }
         if !dialled {
             self.links[key].outbox.signal(&Signal::Hello(self.hello.clone()));
+            self.offer_quic(key);
             self.route(key, endpoint, hello.instance);
         }
         self.failed.remove(&endpoint);

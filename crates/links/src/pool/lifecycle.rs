@@ -158,6 +158,7 @@ impl Links {
         self.note_rejection(key, cause);
         self.report(key, LinkEvent::Broken);
         self.unroute(key);
+        self.end_quic(key);
         let link = &mut self.links[key];
         self.traffic.queued_bytes -= link.outbox.bytes();
         link.outbox = Outbox::default();
@@ -215,6 +216,7 @@ impl Links {
     pub(super) fn remove(&mut self, key: Key) {
         self.unroute(key);
         self.set_deadline(key, None);
+        self.end_quic(key);
         let Some(link) = self.links.remove(key) else { return };
         self.traffic.queued_bytes -= link.outbox.bytes();
         if let Some(&next) = link.endpoint.and_then(|endpoint| self.routes.get(&endpoint)) {

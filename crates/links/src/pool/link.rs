@@ -1,11 +1,13 @@
 //! What the pool knows about one link.
 
 use crate::faults::Path;
+use crate::quic::Connection;
 use crate::stream::{Dial, Stream};
 use crate::wake::Key;
-use crate::wire::{Inbox, Outbox};
+use crate::wire::{Inbox, Outbox, Ticket};
+use selvedge_net::transport::Usage;
 use selvedge_types::SmolStr;
-use selvedge_types::net::{Access, Endpoint};
+use selvedge_types::net::{Access, Endpoint, Frame};
 use std::task::Waker;
 use std::time::Instant;
 
@@ -61,6 +63,11 @@ pub struct Link {
     pub dirty: bool,
     /// Whether reading has stopped until the client takes its answers.
     pub throttled: bool,
+    /// Lets the dialler add a QUIC connection. It is spent by the first attempt.
+    pub ticket: Option<Ticket>,
+
+    pub usage: Usage,
+    pub quic: Option<Box<Connection>>,
     pub emulated: Emulated,
 }
 
@@ -100,6 +107,9 @@ impl Link {
             used: now,
             dirty: false,
             throttled: false,
+            ticket: None,
+            usage: Usage::default(),
+            quic: None,
             emulated: Emulated {
                 path: Path::default(),
                 last_due: now,
@@ -112,6 +122,12 @@ impl Link {
     /// Whether this end may have sent anything but its side of the handshake.
     pub fn has_spoken(&self) -> bool {
         matches!(&self.socket, Socket::Open(stream) if !stream.tls.is_handshaking())
+    }
+
+    /// Notes a frame in either direction.
+    pub fn note(&mut self, frame: &Frame, now: Instant) {
+        self.used = now;
+        self.usage.note(frame);
     }
 
     pub fn site(&self) -> Option<&SmolStr> {

@@ -4,8 +4,10 @@ mod greet;
 mod lifecycle;
 mod link;
 mod transfer;
+mod upgrade;
 
 use crate::faults::{Faults, Shaper};
+use crate::quic::Quic;
 use crate::trust::{ClientCredentials, Credentials, TokenDigests, tls};
 use crate::wake::{Key, ReadyList};
 use crate::wire::{Hello, Who};
@@ -50,6 +52,8 @@ pub struct Limits {
     pub lane_bytes: usize,
     /// The most that may wait in all links. Beyond that only short queues take frames.
     pub queued_bytes: usize,
+    /// A link with at least this round trip adds a QUIC connection once it has a use for one.
+    pub quic_from: Duration,
 }
 
 impl Default for Limits {
@@ -60,15 +64,18 @@ impl Default for Limits {
             idle: Duration::from_secs(600),
             lane_bytes: 128 << 20,
             queued_bytes: 512 << 20,
+            quic_from: selvedge_net::transport::DISTANT,
         }
     }
 }
 
-/// Counts since the start, but for `links` and `queued_bytes`.
+/// Counts since the start, but for `links`, `quic_links` and `queued_bytes`.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Traffic {
     /// Links that are open or being opened.
     pub links: usize,
+    /// Those of them that send by QUIC.
+    pub quic_links: usize,
     /// Bytes waiting to be sent.
     pub queued_bytes: usize,
     /// Links dialled.
@@ -89,6 +96,8 @@ pub struct Traffic {
     pub bytes_received: u64,
     /// Those of them that came from another site.
     pub wan_bytes: u64,
+    /// Lost packets that parity restored.
+    pub packets_repaired: u64,
 }
 
 /// What only a peer has.
@@ -114,6 +123,7 @@ pub struct Links {
     hello: Hello,
     config: Arc<ClientConfig>,
     door: Option<Door>,
+    quic: Quic,
     limits: Limits,
     is_removed: IsRemoved,
     links: SlotMap<Key, Box<Link>>,
@@ -158,9 +168,13 @@ impl Links {
         limits: Limits,
     ) -> anyhow::Result<Links> {
         let (dial, accept) = tls::peer(credentials)?;
+        let mut quic = Quic::new(dial.clone())?;
+        if let Err(error) = quic.listen(listener.local_addr()?, accept.clone()) {
+            tracing::warn!("distant peers will reach this one by TCP alone: {error:#}");
+        }
         let door = Door { listener, config: accept, tokens: credentials.tokens.clone() };
         let who = Who::Peer { name: credentials.name.clone(), address };
-        Ok(Links::new(who, Some(site), dial, Some(door), limits))
+        Ok(Links::new(who, Some(site), dial, Some(door), quic, limits))
     }
 
     /// The links of a native client.
@@ -170,7 +184,8 @@ impl Links {
         limits: Limits,
     ) -> anyhow::Result<Links> {
         let who = Who::Client { token: credentials.token.clone() };
-        Ok(Links::new(who, site, tls::client(credentials)?, None, limits))
+        let dial = tls::client(credentials)?;
+        Ok(Links::new(who, site, dial.clone(), None, Quic::new(dial)?, limits))
     }
 
     fn new(
@@ -178,6 +193,7 @@ impl Links {
         site: Option<SmolStr>,
         config: Arc<ClientConfig>,
         door: Option<Door>,
+        quic: Quic,
         limits: Limits,
     ) -> Links {
         let now = Instant::now();
@@ -185,6 +201,7 @@ impl Links {
             hello: Hello { instance: crate::random(), site, who },
             config,
             door,
+            quic,
             limits,
             is_removed: Box::new(|_| false),
             links: SlotMap::with_key(),
@@ -218,6 +235,7 @@ impl Links {
         if self.ready.is_empty() {
             self.ready = ready;
         }
+        self.poll_quic(cx);
         self.expire();
         if let Some(shaper) = &mut self.shaper {
             shaper.release(self.now, &mut self.arrivals);
@@ -256,9 +274,9 @@ impl Links {
         self.traffic.frames_sent += 1;
         self.traffic.bytes_sent += frame.size() as u64;
         let before = link.outbox.bytes();
+        link.note(&frame, self.now);
         link.outbox.push(lane, frame);
         self.traffic.queued_bytes += link.outbox.bytes() - before;
-        link.used = self.now;
         self.touch(key);
     }
 
@@ -284,19 +302,23 @@ impl Links {
 
     /// Whether work is left for another round at once.
     pub fn is_busy(&self) -> bool {
-        !(self.ready.is_empty() && self.dirty.is_empty() && self.arrivals.is_empty())
+        self.quic.is_busy()
+            || !(self.ready.is_empty() && self.dirty.is_empty() && self.arrivals.is_empty())
     }
 
     /// When to poll again if nothing wakes the task.
     pub fn deadline(&self) -> Instant {
         let first = self.deadlines.first().map(|&(at, _)| at);
         let delayed = self.shaper.as_ref().and_then(Shaper::deadline);
-        first.into_iter().chain(delayed).fold(self.next_sweep, Instant::min)
+        [first, delayed, self.quic.deadline()]
+            .into_iter()
+            .flatten()
+            .fold(self.next_sweep, Instant::min)
     }
 
     /// The counters.
     pub fn traffic(&self) -> Traffic {
-        Traffic { links: self.links.len(), ..self.traffic }
+        Traffic { links: self.links.len(), packets_repaired: self.quic.repaired, ..self.traffic }
     }
 
     /// Says which peers have been removed. They are refused from now on, and their open links

@@ -16,7 +16,7 @@ pub const READ_BYTES: usize = 128 << 10;
 /// How many reads, and how many writes, one link gets before the others have their turn.
 const TURNS: usize = 8;
 /// A client's requests are left unread while this much waits to be sent to it.
-const THROTTLE_BYTES: usize = 64 << 20;
+pub const THROTTLE_BYTES: usize = 64 << 20;
 
 impl Links {
     /// Does what a link's socket is ready for.
@@ -40,13 +40,13 @@ impl Links {
         match result {
             Ok(socket) => {
                 self.links[key].socket = socket;
-                self.touch(key);
+                self.read_quic(key);
             }
             Err(error) => self.fail(key, &error),
         }
     }
 
-    fn fail(&mut self, key: Key, error: &io::Error) {
+    pub(super) fn fail(&mut self, key: Key, error: &io::Error) {
         let link = &self.links[key];
         match error.kind() {
             _ if link.heard_bye && link.phase == Phase::SaidBye => self.remove(key),
@@ -113,6 +113,12 @@ impl Links {
                 Ok(Some(Received::Signal(Signal::Refuse(cause)))) => {
                     return Err(io::Error::new(ErrorKind::InvalidData, cause));
                 }
+                Ok(Some(Received::Signal(Signal::Quic(ticket)))) => {
+                    let link = &mut self.links[key];
+                    if link.dialled && stream.round_trip >= self.limits.quic_from {
+                        link.ticket = Some(ticket);
+                    }
+                }
                 Ok(Some(Received::Signal(Signal::Bye))) => {
                     self.links[key].heard_bye = true;
                     self.retire(key);
@@ -123,8 +129,9 @@ impl Links {
         Ok(())
     }
 
-    fn deliver(&mut self, key: Key, frame: Frame) -> io::Result<()> {
+    pub(super) fn deliver(&mut self, key: Key, frame: Frame) -> io::Result<()> {
         let link = &mut self.links[key];
+        link.note(&frame, self.now);
         let (Some(from), Some(remote)) = (link.endpoint, &link.remote) else { return Ok(()) };
         let (size, emulated) = (frame.size(), &mut link.emulated);
         let arrival = Arrival::Frame { from, access: remote.access, frame };
@@ -142,7 +149,6 @@ impl Links {
                 Fate::Reset => return Err(ErrorKind::ConnectionReset.into()),
             },
         }
-        link.used = self.now;
         self.traffic.frames_received += 1;
         self.traffic.bytes_received += size as u64;
         if remote.site.is_some() && self.hello.site.is_some() && remote.site != self.hello.site {
@@ -157,15 +163,20 @@ impl Links {
         let held = ahead.is_some_and(|ahead| self.links.contains_key(ahead));
         let Some(link) = self.links.get_mut(key) else { return };
         link.dirty = false;
+        self.write_quic(key, held);
+        let Some(link) = self.links.get_mut(key) else { return };
+        let quic = link.quic.as_ref().filter(|quic| quic.is_ready());
+        let (only_signals, is_settled) =
+            (held || quic.is_some(), quic.is_none_or(|it| it.is_settled()));
         let Socket::Open(stream) = &mut link.socket else { return };
         let cx = &mut Context::from_waker(&link.waker);
         for _ in 0..TURNS {
             let before = link.outbox.bytes();
-            if link.phase == Phase::Draining && before == 0 {
+            if link.phase == Phase::Draining && before == 0 && is_settled {
                 link.outbox.signal(&Signal::Bye);
                 link.phase = Phase::SaidBye;
             }
-            let written = stream.write(cx, &mut link.outbox, held, &mut self.stage);
+            let written = stream.write(cx, &mut link.outbox, only_signals, &mut self.stage);
             self.traffic.queued_bytes -= before - link.outbox.bytes();
             if link.throttled && link.outbox.bytes() <= THROTTLE_BYTES {
                 link.throttled = false;

@@ -40,7 +40,7 @@ fn take<'a>(input: &mut &'a [u8], most: usize) -> &'a [u8] {
 
 /// The frame that one lane is in the middle of.
 #[derive(Default)]
-struct Partial {
+pub struct Partial {
     lengths: Field<LENGTHS_BYTES>,
     /// The length of the head and of the whole, once known.
     sizes: Option<(usize, usize)>,
@@ -48,7 +48,8 @@ struct Partial {
 }
 
 impl Partial {
-    fn fill(&mut self, input: &mut &[u8], limit: usize) -> Result<Option<Frame>, StreamError> {
+    /// Consumes `input` up to the end of the frame, which may have `limit` bytes.
+    pub fn fill(&mut self, input: &mut &[u8], limit: usize) -> Result<Option<Frame>, StreamError> {
         if self.sizes.is_none() {
             let Some(lengths) = self.lengths.fill(input).map(u64::from_le_bytes) else {
                 return Ok(None);

@@ -5,14 +5,15 @@
 //! what follows in the low 24. The pieces of one lane, joined, are that lane's frames: the head's
 //! and the body's lengths in four bytes each, then the head, then the body. Lane 0 carries the
 //! link's own [`Signal`]s, and lanes 1 to 3 the core's control, data and bulk frames.
+//! A QUIC connection has a stream for each lane, which holds its frames with no pieces.
 
 mod inbox;
 mod outbox;
 mod signal;
 
-pub use inbox::{Inbox, Received};
-pub use outbox::Outbox;
-pub use signal::{Hello, Signal, Who};
+pub use inbox::{Inbox, Partial, Received};
+pub use outbox::{Outbox, lengths};
+pub use signal::{Hello, Signal, Ticket, Who};
 
 const LANES: usize = 4;
 const SIGNAL_LANE: usize = 0;

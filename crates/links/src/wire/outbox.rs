@@ -15,6 +15,11 @@ const BY_REFERENCE_BYTES: usize = 8 << 10;
 /// What a queued frame costs beyond its bytes.
 const FRAME_OVERHEAD_BYTES: usize = 128;
 
+/// What goes before a frame in its lane.
+pub fn lengths(frame: &Frame) -> [u8; LENGTHS_BYTES] {
+    (frame.head.len() as u64 | (frame.body.len() as u64) << 32).to_le_bytes()
+}
+
 #[derive(Default)]
 struct Queue {
     frames: VecDeque<Frame>,
@@ -50,6 +55,14 @@ impl Outbox {
         self.lanes[1..].swap_with_slice(&mut other.lanes[1..]);
     }
 
+    /// Takes the first frame of `lane` that has not begun to go.
+    pub fn pop(&mut self, lane: Lane) -> Option<Frame> {
+        let queue = &mut self.lanes[lane as usize + 1];
+        let frame = queue.frames.remove((queue.sent > 0).into())?;
+        queue.bytes -= frame.size() + FRAME_OVERHEAD_BYTES;
+        Some(frame)
+    }
+
     /// The memory that `lane` holds.
     pub fn bytes_in(&self, lane: Lane) -> usize {
         self.lanes[lane as usize + 1].bytes
@@ -66,7 +79,8 @@ impl Outbox {
     }
 
     /// Cuts about `budget` bytes of pieces, most urgent first, and hands them to `write` as pairs
-    /// of slices. `stage` is scratch space. Returns how many bytes were cut.
+    /// of slices. With `only_signals`, no frame is begun. `stage` is scratch space. Returns how
+    /// many bytes were cut.
     pub fn cut(
         &mut self,
         only_signals: bool,
@@ -76,15 +90,17 @@ impl Outbox {
     ) -> usize {
         let mut total = 0;
         stage.clear();
-        let lanes = if only_signals { 1 } else { LANES };
-        for (lane, queue) in self.lanes.iter_mut().enumerate().take(lanes) {
-            while let Some(frame) = queue.frames.front().filter(|_| total < budget) {
+        for (lane, queue) in self.lanes.iter_mut().enumerate() {
+            let may_begin = lane == SIGNAL_LANE || !only_signals;
+            while let Some(frame) = queue.frames.front()
+                && total < budget
+                && (may_begin || queue.sent > 0)
+            {
                 let (from, to) = (queue.sent, frame.size().min(queue.sent + PIECE_BYTES));
                 let length = to - from + if from == 0 { LENGTHS_BYTES } else { 0 };
                 stage.extend(((lane << 24 | length) as u32).to_le_bytes());
                 if from == 0 {
-                    stage.extend((frame.head.len() as u32).to_le_bytes());
-                    stage.extend((frame.body.len() as u32).to_le_bytes());
+                    stage.extend(lengths(frame));
                 }
                 let split = frame.head.len();
                 stage.extend_from_slice(&frame.head[from.min(split)..to.min(split)]);

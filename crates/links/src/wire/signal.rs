@@ -6,7 +6,7 @@ use selvedge_types::{Bytes, SmolStr};
 use serde::{Deserialize, Serialize};
 
 /// The first byte of every signal.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 
 /// A message on lane 0.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,6 +20,17 @@ pub enum Signal {
     /// The link is about to be closed, as the receiver was removed from the fabric. The hello says
     /// who claims so.
     Removed(Hello),
+    /// The dialler may add a QUIC connection to this link. It follows the answering hello.
+    Quic(Ticket),
+}
+
+/// Ties a QUIC connection to the link whose hello was checked.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ticket {
+    /// The connection's first id, which anyone on the path can read.
+    pub id: [u8; 16],
+    /// The first bytes that the dialler sends in it.
+    pub secret: [u8; 16],
 }
 
 /// Who is at one end.

@@ -1,0 +1,71 @@
+//! How long the queue on a path is, and how long it may be.
+
+use selvedge_types::{Duration, Time};
+
+/// The round trip with no queue is the least of this many periods, so it follows a new route.
+const PERIODS: usize = 6;
+const PERIOD: Duration = Duration::from_secs(10);
+/// The present round trip is the least of this many samples, which hides late acknowledgements.
+const SAMPLES: usize = 4;
+
+/// The queue that a link may keep at `REFERENCE_RATE`. It goes with the inverse square root of
+/// the rate, so that a slow link gains on a fast one, and holds its own beside a loss-based flow.
+const REFERENCE_TARGET: Duration = Duration::from_millis(40);
+/// In bytes a second.
+const REFERENCE_RATE: u64 = 1_250_000;
+const LEAST_TARGET: Duration = Duration::from_millis(12);
+const LONGEST_TARGET: Duration = Duration::from_millis(80);
+
+#[derive(Clone, Debug)]
+pub(super) struct Delay {
+    /// The least round trip of each period, the present one first.
+    least: [Duration; PERIODS],
+    period_began: Time,
+    recent: [Duration; SAMPLES],
+    /// Until when the sender holds back, to see the path without its own queue.
+    draining_until: Option<Time>,
+}
+
+impl Delay {
+    pub fn new(now: Time) -> Delay {
+        let (least, recent) = ([Duration::MAX; PERIODS], [Duration::MAX; SAMPLES]);
+        Delay { least, period_began: now, recent, draining_until: None }
+    }
+
+    pub fn on_sample(&mut self, now: Time, sent: Time) {
+        let round_trip = (now - sent).max(Duration::from_micros(1));
+        self.recent.rotate_right(1);
+        self.recent[0] = round_trip;
+        self.least[0] = self.least[0].min(round_trip);
+        self.draining_until.take_if(|until| now >= *until);
+        if now - self.period_began >= PERIOD {
+            if self.least[0] - self.base() > LEAST_TARGET / 2 {
+                self.draining_until = Some(now + self.current());
+            }
+            self.least.rotate_right(1);
+            (self.least[0], self.period_began) = (round_trip, now);
+        }
+    }
+
+    fn base(&self) -> Duration {
+        self.least.into_iter().fold(Duration::MAX, Duration::min)
+    }
+
+    pub fn current(&self) -> Duration {
+        self.recent.into_iter().fold(Duration::MAX, Duration::min)
+    }
+
+    pub fn queue(&self) -> Duration {
+        self.current().saturating_sub(self.base())
+    }
+
+    pub fn target(&self, window: u64) -> Duration {
+        let rate = (window as f64 / self.current().as_secs_f64()) as u64;
+        let scale = REFERENCE_RATE.isqrt() as f64 / rate.isqrt().max(1) as f64;
+        REFERENCE_TARGET.mul_f64(scale).clamp(LEAST_TARGET, LONGEST_TARGET)
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.draining_until.is_some()
+    }
+}

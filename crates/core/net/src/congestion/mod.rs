@@ -1,0 +1,203 @@
+//! How much a link between sites may have in flight. The transport paces that over a round trip.
+//!
+//! The window answers to queueing delay, as in Swift and LEDBAT, and to loss beyond what the path
+//! shows with no queue. It also grows on bursts that only the pacing held back, so a link that is
+//! mostly idle still learns how fast it may send a chunk.
+
+mod delay;
+mod loss;
+
+use alloc::collections::VecDeque;
+use delay::Delay;
+use loss::Loss;
+use selvedge_types::{Duration, Time};
+
+/// The unit of windows and of loss.
+pub const PACKET_BYTES: u64 = 1450;
+const INITIAL_WINDOW: u64 = 32 * PACKET_BYTES;
+const LEAST_WINDOW: u64 = 4 * PACKET_BYTES;
+/// Enough for 1 Gbit/s over 250 ms.
+pub const LARGEST_WINDOW: u64 = 32 << 20;
+
+/// The window is at most this many times what a round trip has lately carried.
+const UNPROVEN_FACTOR: u64 = 4;
+/// That proof loses half of its weight in this time.
+const PROOF_HALF_LIFE: Duration = Duration::from_secs(120);
+
+/// Each round trip with no queue adds one part in this to the rate of growth, up to doubling.
+const GROWTH_STEPS: u64 = 16;
+/// Fewer bytes than this say nothing of the path's rate, and make no queue.
+const LEAST_SAMPLE: u64 = 16 * PACKET_BYTES;
+
+/// One round trip's acknowledgements.
+#[derive(Clone, Copy, Debug, Default)]
+struct Round {
+    began: Time,
+    acked: u64,
+    grew: bool,
+    queued: bool,
+    congested: bool,
+}
+
+/// Acknowledgements of packets that left as fast as they were allowed to.
+#[derive(Clone, Copy, Debug)]
+struct Train {
+    /// When the sender began to be held back.
+    burst: Time,
+    first_ack: Time,
+    bytes: u64,
+}
+
+/// The congestion controller of one direction of one link.
+#[derive(Clone, Debug)]
+pub struct Congestion {
+    window: u64,
+    delay: Delay,
+    loss: Loss,
+    /// The spans in which the sender had more to send than it was allowed.
+    bursts: VecDeque<(Time, Time)>,
+    train: Option<Train>,
+    round: Round,
+    last_round_acked: u64,
+    calm_rounds: u64,
+    backed_off: Time,
+    /// The most that a round trip has lately carried, and since when.
+    proof: (u64, Time),
+}
+
+impl Congestion {
+    /// The controller of a link that knows nothing of its path.
+    pub fn new(now: Time) -> Congestion {
+        Congestion {
+            window: INITIAL_WINDOW,
+            delay: Delay::new(now),
+            loss: Loss::default(),
+            bursts: VecDeque::new(),
+            train: None,
+            round: Round { began: now, ..Round::default() },
+            last_round_acked: 0,
+            calm_rounds: GROWTH_STEPS,
+            backed_off: Time(0),
+            proof: (0, now),
+        }
+    }
+
+    /// The bytes that may be in flight.
+    pub fn window(&self) -> u64 {
+        if self.delay.is_draining() { (self.window / 2).max(LEAST_WINDOW) } else { self.window }
+    }
+
+    /// The share of packets that the path loses when it has no queue.
+    pub fn random_loss(&self) -> f64 {
+        self.loss.random()
+    }
+
+    /// Notes that the sender has sent what it may, and whether it had more.
+    pub fn on_sent(&mut self, now: Time, is_held_back: bool) {
+        match self.bursts.back_mut().filter(|(_, end)| *end == Time::NEVER) {
+            Some((_, end)) if !is_held_back => *end = now,
+            None if is_held_back => self.bursts.push_back((now, Time::NEVER)),
+            _ => {}
+        }
+        while now - self.proof.1 >= PROOF_HALF_LIFE {
+            self.proof = (self.proof.0 / 2, self.proof.1 + PROOF_HALF_LIFE);
+            self.window = self.window.min(self.ceiling());
+        }
+    }
+
+    /// Takes one acknowledgement, of `packets` with `bytes`, of which the last was sent at `sent`.
+    pub fn on_ack(&mut self, now: Time, sent: Time, packets: u64, bytes: u64) {
+        self.delay.on_sample(now, sent);
+        if sent >= self.round.began {
+            self.end_round(now);
+        }
+        self.round.acked += bytes;
+        if self.round.acked >= self.proof.0 {
+            self.proof = (self.round.acked, now);
+        }
+        let was_held_back = self.follow_train(now, sent, bytes);
+        let (queue, target) = (self.delay.queue(), self.delay.target(self.window));
+        let has_queue = self.has_queue();
+        self.round.queued |= has_queue;
+        self.loss.on_delivered(packets, has_queue);
+        if queue > target {
+            if was_held_back || self.round.acked.max(self.last_round_acked) >= LEAST_SAMPLE {
+                let wanted = self.delay.current() - queue + target * 3 / 4;
+                self.back_off(now, sent, wanted.div_duration_f64(self.delay.current()).max(0.5));
+            }
+        } else if was_held_back && sent > self.backed_off {
+            let growth = if has_queue {
+                bytes * 2 * PACKET_BYTES / self.window
+            } else {
+                bytes * (1 + self.calm_rounds).min(GROWTH_STEPS) / GROWTH_STEPS
+            };
+            self.window = (self.window + growth).min(self.ceiling().max(self.window));
+            self.round.grew = true;
+        }
+    }
+
+    /// Takes the loss of `bytes`, of which the last were sent at `sent`. Repaired packets count.
+    pub fn on_loss(&mut self, now: Time, sent: Time, bytes: u64) {
+        if self.loss.is_excessive(bytes, self.window, self.has_queue()) {
+            self.round.congested = true;
+            self.back_off(now, sent, 0.7);
+        }
+    }
+
+    /// Starts again, after several round trips in which everything was lost.
+    pub fn on_outage(&mut self, now: Time) {
+        self.window = (self.window / 2).clamp(LEAST_WINDOW, INITIAL_WINDOW);
+        (self.calm_rounds, self.backed_off, self.round.congested) = (GROWTH_STEPS, now, true);
+    }
+
+    fn has_queue(&self) -> bool {
+        self.delay.queue() > self.delay.target(self.window) / 2
+    }
+
+    fn ceiling(&self) -> u64 {
+        (self.proof.0 * UNPROVEN_FACTOR).clamp(INITIAL_WINDOW, LARGEST_WINDOW)
+    }
+
+    fn end_round(&mut self, now: Time) {
+        let round = core::mem::replace(&mut self.round, Round { began: now, ..Round::default() });
+        self.loss.end_round(!round.queued && !round.congested);
+        self.last_round_acked = round.acked;
+        if round.grew {
+            self.calm_rounds =
+                if round.queued { self.calm_rounds / 2 } else { self.calm_rounds + 1 }
+                    .min(GROWTH_STEPS);
+        }
+    }
+
+    /// Says whether packets sent at `sent` were part of a burst.
+    fn follow_train(&mut self, now: Time, sent: Time, bytes: u64) -> bool {
+        while self.bursts.front().is_some_and(|&(_, end)| end < sent) {
+            self.bursts.pop_front();
+        }
+        let burst = self.bursts.front().map(|&(start, _)| start).filter(|&start| start <= sent);
+        let recent = 2 * self.delay.current();
+        self.train = burst.map(|burst| match self.train {
+            Some(train) if train.burst == burst && now - train.first_ack < recent => {
+                Train { bytes: train.bytes + bytes, ..train }
+            }
+            _ => Train { burst, first_ack: now, bytes: 0 },
+        });
+        burst.is_some()
+    }
+
+    /// Shrinks the window, once for each round trip, from no more than the path just delivered.
+    fn back_off(&mut self, now: Time, sent: Time, factor: f64) {
+        if sent <= self.backed_off {
+            return;
+        }
+        let train = self.train.filter(|train| train.bytes >= LEAST_SAMPLE && now > train.first_ack);
+        let delivered = train.map_or(self.window, |train| {
+            let round_trips = (now - train.first_ack).div_duration_f64(self.delay.current());
+            (train.bytes as f64 / round_trips) as u64
+        });
+        // A receiver that stalls for a moment makes the path look far slower than it is.
+        let from = delivered.clamp(self.window / 2, self.window);
+        self.window = ((from as f64 * factor) as u64).max(LEAST_WINDOW);
+        (self.backed_off, self.calm_rounds) = (now, 0);
+    }
+}

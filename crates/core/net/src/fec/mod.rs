@@ -1,0 +1,71 @@
+//! Forward error correction for datagrams, so that a lost packet does not cost a round trip.
+//!
+//! Packets are sent unchanged, in groups of up to 32, behind a header of five bytes: the group's
+//! number, the packet's place in it, the group's size (in parity packets only), and the payload's
+//! length. Parity packets follow each group. They are a Cauchy Reed-Solomon code over the lengths
+//! and payloads, so any `n` of them restore any `n` lost packets. For a lone packet, parity is a copy.
+//!
+//! Nothing here is authenticated. A forged packet can only yield another that fails decryption.
+
+mod decoder;
+mod encoder;
+
+pub use decoder::Decoder;
+pub use encoder::Encoder;
+
+use reed_solomon_erasure::galois_8;
+
+/// What each datagram has before its payload.
+pub const HEADER_BYTES: usize = 5;
+/// The header's first bytes, which parity does not cover.
+const LABEL_BYTES: usize = 3;
+const GROUP_PACKETS: u8 = 32;
+const MOST_PARITY: u8 = 4;
+/// The place of a packet that is in no group.
+const UNPROTECTED: u8 = u8::MAX;
+/// Parity is added until a group is lost no more often than this.
+const RESIDUAL_LOSS: f64 = 1e-3;
+
+/// The payload of a datagram, unless it is parity or malformed.
+pub fn payload(datagram: &[u8]) -> Option<&[u8]> {
+    let ([_, place, _], symbol) = datagram.split_first_chunk::<LABEL_BYTES>()?;
+    unpad(symbol).filter(|_| *place < GROUP_PACKETS || *place == UNPROTECTED)
+}
+
+fn unpad(symbol: &[u8]) -> Option<&[u8]> {
+    let (length, rest) = symbol.split_first_chunk()?;
+    rest.get(..usize::from(u16::from_le_bytes(*length)))
+}
+
+/// How many parity packets a group of `packets` needs on a path that loses this share of them.
+fn parity_for(packets: u8, loss: f64) -> u8 {
+    let is_enough = |parity: &u8| {
+        let sent = packets + parity;
+        // The binomial chance of each number of losses, from none to `parity`.
+        let mut chance: f64 = (0..sent).map(|_| 1.0 - loss).product();
+        let mut repairable = 0.0;
+        for lost in 0..=*parity {
+            repairable += chance;
+            chance *= f64::from(sent - lost) / f64::from(lost + 1) * loss / (1.0 - loss);
+        }
+        1.0 - repairable <= RESIDUAL_LOSS
+    };
+    (0..MOST_PARITY).find(is_enough).unwrap_or(MOST_PARITY)
+}
+
+/// The weight of the packet at `place` in parity `row`. The first row is a plain XOR.
+fn weight(row: u8, place: u8) -> u8 {
+    let column = MOST_PARITY + place;
+    galois_8::div(column, column ^ row)
+}
+
+/// Adds `factor` times `symbol` to `sum`. The shorter counts as padded with zeros.
+fn add_scaled(sum: &mut alloc::vec::Vec<u8>, factor: u8, symbol: &[u8]) {
+    if sum.len() < symbol.len() {
+        sum.resize(symbol.len(), 0);
+    }
+    match factor {
+        1 => sum.iter_mut().zip(symbol).for_each(|(sum, byte)| *sum ^= byte),
+        _ => galois_8::mul_slice_xor(factor, symbol, &mut sum[..symbol.len()]),
+    }
+}

@@ -1,0 +1,107 @@
+//! Adding a QUIC connection to a link, and moving frames through it.
+
+use super::Links;
+use super::link::{Link, Phase};
+use super::transfer::THROTTLE_BYTES;
+use crate::quic::{Connection, Owners};
+use crate::wake::Key;
+use crate::wire::{Signal, Ticket};
+use selvedge_types::net::Endpoint;
+use slotmap::{Key as _, KeyData, SlotMap};
+use std::io;
+use std::task::Context;
+use std::time::Instant;
+
+impl Owners for SlotMap<Key, Box<Link>> {
+    fn connection(&mut self, key: Key) -> Option<&mut Connection> {
+        self.get_mut(key)?.quic.as_deref_mut()
+    }
+
+    fn redeem(&mut self, id: &[u8]) -> Option<(Key, Ticket)> {
+        let key = KeyData::from_ffi(u64::from_le_bytes(*id.first_chunk()?)).into();
+        let link = self.get_mut(key).filter(|link| !link.dialled && link.phase == Phase::InUse)?;
+        Some((key, link.ticket.take_if(|ticket| ticket.id == id)?))
+    }
+
+    fn adopt(&mut self, key: Key, connection: Connection) {
+        self[key].quic = Some(Box::new(connection));
+    }
+}
+
+impl Links {
+    /// Gives the dialler of a link that has been admitted its ticket.
+    pub(super) fn offer_quic(&mut self, key: Key) {
+        if self.quic.is_listening() {
+            let join = |low, high| (u128::from(high) << 64 | u128::from(low)).to_le_bytes();
+            let id = join(key.data().as_ffi(), crate::random());
+            let ticket = Ticket { id, secret: join(crate::random(), crate::random()) };
+            self.links[key].ticket = Some(ticket);
+            self.links[key].outbox.signal(&Signal::Quic(ticket));
+        }
+    }
+
+    pub(super) fn poll_quic(&mut self, cx: &mut Context) {
+        let mut stirred = Vec::new();
+        self.quic.poll(cx, &mut self.links, &mut stirred);
+        stirred.sort_unstable();
+        stirred.dedup();
+        stirred.into_iter().for_each(|key| self.read_quic(key));
+    }
+
+    /// Delivers the frames that the link's connection has, and has the link written to.
+    pub(super) fn read_quic(&mut self, key: Key) {
+        self.touch(key);
+        let Some(link) = self.links.get_mut(key) else { return };
+        let Some(quic) = &mut link.quic else { return };
+        let (was_ready, mut frames) = (quic.is_ready(), Vec::new());
+        let is_client = matches!(link.endpoint, Some(Endpoint::Client(_)));
+        link.throttled |= is_client && link.outbox.bytes() > THROTTLE_BYTES;
+        let mut result = quic.advance(Instant::now());
+        let is_ready = quic.is_ready();
+        self.traffic.quic_links += usize::from(is_ready && !was_ready);
+        if !link.throttled {
+            result = result.and_then(|()| quic.read(&mut frames));
+        }
+        let delivered: io::Result<()> = frames.into_iter().try_for_each(|it| self.deliver(key, it));
+        match result.and(delivered) {
+            Ok(()) => {}
+            Err(error) if is_ready => self.fail(key, &error),
+            Err(error) => {
+                tracing::debug!(%error, "a link stays on TCP");
+                self.end_quic(key);
+            }
+        }
+    }
+
+    /// Dials a connection if the link has a use for one, and sends what it has. No frame goes
+    /// while the link is `held`.
+    pub(super) fn write_quic(&mut self, key: Key, held: bool) {
+        let link = &mut self.links[key];
+        if let Some(Endpoint::Peer(to)) = link.endpoint
+            && link.dialled
+            && link.usage.is_worth_quic()
+            && link.phase == Phase::InUse
+            && link.quic.is_none()
+            && let Some(ticket) = link.ticket.take()
+        {
+            match self.quic.dial(Instant::now(), key, to, ticket) {
+                Ok(connection) => link.quic = Some(Box::new(connection)),
+                Err(error) => tracing::debug!(%to, %error, "a link stays on TCP"),
+            }
+        }
+        let Some(connection) = &mut link.quic else { return };
+        let before = link.outbox.bytes();
+        let is_unfinished = self.quic.write(key, connection, (!held).then_some(&mut link.outbox));
+        self.traffic.queued_bytes -= before - link.outbox.bytes();
+        if is_unfinished {
+            self.touch(key);
+        }
+    }
+
+    pub(super) fn end_quic(&mut self, key: Key) {
+        if let Some(connection) = self.links.get_mut(key).and_then(|link| link.quic.take()) {
+            self.traffic.quic_links -= usize::from(connection.is_ready());
+            self.quic.end(key, *connection);
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! The QUIC connection of one link.
+
+use super::control::Control;
+use super::streams::Streams;
+use super::udp::{Batch, Udp, Way};
+use crate::stream::UNACKNOWLEDGED;
+use crate::wire::{Outbox, Ticket};
+use quinn_proto::{ConnectionHandle, Event};
+use selvedge_net::fec::{Decoder, Encoder, HEADER_BYTES};
+use selvedge_types::net::{Frame, Lane};
+use std::io::{self, ErrorKind};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::{Duration, Instant};
+
+/// The most packets that one link sends before the others have their turn.
+const PACKETS_PER_TURN: usize = 512;
+/// With this many windows waiting, a lost packet is sent again long before the end, and parity
+/// would only slow the transfer.
+const LONG_BACKLOG: usize = 8;
+const PING_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Handshake,
+    /// Each end waits for the other to send the ticket's secret.
+    Proving,
+    Ready,
+}
+
+pub struct Connection {
+    pub(super) handle: ConnectionHandle,
+    pub(super) inner: quinn_proto::Connection,
+    /// Which of the pool's sockets it uses.
+    pub(super) socket: usize,
+    /// The address under which the pool looks for it when parity comes.
+    pub(super) heard_from: SocketAddr,
+    pub(super) decoder: Decoder,
+    /// Its entry among the pool's timers.
+    pub(super) timer: Option<Instant>,
+    control: Control,
+    secret: [u8; 16],
+    stage: Stage,
+    streams: Streams,
+    encoder: Encoder,
+    /// Whether quinn has frames that it has not sent.
+    has_unsent: bool,
+    pinged: Option<Instant>,
+}
+
+impl Connection {
+    pub(super) fn new(
+        (handle, inner): (ConnectionHandle, quinn_proto::Connection),
+        socket: usize,
+        control: Control,
+        ticket: Ticket,
+    ) -> Connection {
+        Connection {
+            handle,
+            inner,
+            socket,
+            heard_from: (Ipv4Addr::UNSPECIFIED, 0).into(),
+            decoder: Decoder::default(),
+            timer: None,
+            control,
+            secret: ticket.secret,
+            stage: Stage::Handshake,
+            streams: Streams::default(),
+            encoder: Encoder::default(),
+            has_unsent: false,
+            pinged: None,
+        }
+    }
+
+    /// Whether it carries the link's frames.
+    pub fn is_ready(&self) -> bool {
+        self.stage == Stage::Ready
+    }
+
+    /// Whether the other end has acknowledged every frame that it was given.
+    pub fn is_settled(&self) -> bool {
+        !self.has_unsent && self.streams.is_written() && self.control.lock().waiting_since.is_none()
+    }
+
+    /// When to send a ping, if nothing is acknowledged by then. What is awaited may have been a
+    /// probe that quinn has written off.
+    fn pings_at(&self) -> Option<Instant> {
+        let since = self.control.lock().waiting_since?;
+        Some(self.pinged.map_or(since, |pinged| pinged.max(since)) + PING_AFTER)
+    }
+
+    pub(super) fn deadline(&mut self) -> Option<Instant> {
+        self.inner.poll_timeout().into_iter().chain(self.pings_at()).min()
+    }
+
+    /// Runs its timers, and follows the handshake. Fails if the connection has ended.
+    pub fn advance(&mut self, now: Instant) -> io::Result<()> {
+        if self.inner.poll_timeout().is_some_and(|due| due <= now) {
+            self.inner.handle_timeout(now);
+        }
+        while let Some(event) = self.inner.poll() {
+            match event {
+                Event::ConnectionLost { reason } => return Err(reason.into()),
+                Event::Connected => self.stage = Stage::Proving,
+                _ => continue,
+            }
+            if self.inner.side().is_client() {
+                Streams::open(&mut self.inner, &self.secret)?;
+                self.has_unsent = true;
+            }
+        }
+        if self.stage == Stage::Proving {
+            self.prove()?;
+        }
+        if self.pings_at().is_some_and(|due| due <= now) {
+            if self.control.lock().waiting_since.is_some_and(|since| since + UNACKNOWLEDGED <= now)
+            {
+                return Err(ErrorKind::TimedOut.into());
+            }
+            self.pinged = Some(now);
+            self.inner.ping();
+        }
+        Ok(())
+    }
+
+    /// The dialler sends the secret, and the other end repeats it once it has checked it.
+    fn prove(&mut self) -> io::Result<()> {
+        let shown = Streams::read_first(&mut self.inner)?;
+        if shown.is_empty() {
+            return Ok(());
+        }
+        // A hash compares in constant time.
+        if blake3::hash(&shown) != blake3::hash(&self.secret) {
+            return Err(ErrorKind::PermissionDenied.into());
+        }
+        if self.inner.side().is_server() {
+            Streams::open(&mut self.inner, &self.secret)?;
+            self.has_unsent = true;
+        }
+        self.stage = Stage::Ready;
+        Ok(())
+    }
+
+    /// Adds the frames that have arrived to `frames`.
+    pub fn read(&mut self, frames: &mut Vec<Frame>) -> io::Result<()> {
+        if self.is_ready() { self.streams.read(&mut self.inner, frames) } else { Ok(()) }
+    }
+
+    /// Sends what the path allows. Says whether it stopped only to give others their turn.
+    pub(super) fn write(
+        &mut self,
+        now: Instant,
+        mut outbox: Option<&mut Outbox>,
+        out: &mut Output,
+    ) -> bool {
+        let (mut sent, mut is_empty, mut is_held_back) = (0, !self.has_unsent, false);
+        while sent < PACKETS_PER_TURN {
+            let fed = (outbox.as_deref_mut().filter(|_| self.stage == Stage::Ready))
+                .is_some_and(|outbox| self.streams.feed(&mut self.inner, outbox, is_empty));
+            self.has_unsent |= fed;
+            let backlog = outbox.as_ref().map_or(0, |outbox| outbox.bytes_in(Lane::Bulk));
+            match self.transmit(now, backlog, out) {
+                Sent::Packets(packets) => (sent, is_empty) = (sent + packets, false),
+                Sent::HeldBack => {
+                    is_held_back = true;
+                    break;
+                }
+                Sent::Nothing if is_empty && !fed => break,
+                Sent::Nothing => (self.has_unsent, is_empty) = (false, true),
+            }
+        }
+        let is_unfinished = sent >= PACKETS_PER_TURN;
+        if !is_held_back && !is_unfinished {
+            self.has_unsent = false;
+            self.send_parity((self.inner.remote_address(), self.inner.local_ip()), out);
+        }
+        out.udp.send(out.batch);
+        let mut state = self.control.lock();
+        let time = state.time(now);
+        state.congestion.on_sent(time, is_held_back || is_unfinished);
+        is_unfinished
+    }
+
+    fn transmit(&mut self, now: Instant, backlog: usize, out: &mut Output) -> Sent {
+        self.control.lock().was_asked = false;
+        out.packets.clear();
+        let transmit = self.inner.poll_transmit(now, self.encoder.room(), out.packets);
+        let mut state = self.control.lock();
+        let Some(transmit) = transmit else {
+            return if state.was_asked { Sent::HeldBack } else { Sent::Nothing };
+        };
+        // Acknowledgements, probes and second tries go without parity.
+        let has_frames = self.has_unsent && state.was_asked;
+        if has_frames {
+            state.waiting_since.get_or_insert(now);
+        }
+        let is_protected =
+            has_frames && backlog < LONG_BACKLOG * state.congestion.window() as usize;
+        let loss = state.congestion.random_loss();
+        drop(state);
+        self.streams.on_sent(transmit.size);
+        let way = (transmit.destination, transmit.src_ip);
+        let packets =
+            out.packets[..transmit.size].chunks(transmit.segment_size.unwrap_or(usize::MAX));
+        let count = packets.len();
+        for packet in packets {
+            let datagram = out.batch.next(out.udp, way, HEADER_BYTES + packet.len());
+            match is_protected {
+                true => self.encoder.protected(packet, loss, datagram),
+                false => Encoder::unprotected(packet, datagram),
+            }
+        }
+        if self.encoder.room() == 0 {
+            self.send_parity(way, out);
+        }
+        Sent::Packets(count)
+    }
+
+    fn send_parity(&mut self, way: Way, out: &mut Output) {
+        for (label, symbol) in self.encoder.close() {
+            let datagram = out.batch.next(out.udp, way, label.len() + symbol.len());
+            datagram.extend(label);
+            datagram.extend(symbol);
+        }
+    }
+}
+
+enum Sent {
+    Packets(usize),
+    /// By the window or by pacing.
+    HeldBack,
+    Nothing,
+}
+
+/// A socket, and the buffers that all connections share.
+pub(super) struct Output<'a> {
+    pub udp: &'a Udp,
+    pub batch: &'a mut Batch,
+    pub packets: &'a mut Vec<u8>,
+}

@@ -1,0 +1,100 @@
+//! Puts the core's congestion controller under quinn.
+
+use quinn_proto::RttEstimator;
+use quinn_proto::congestion::{Controller, ControllerFactory};
+use selvedge_net::congestion::{Congestion, PACKET_BYTES};
+use selvedge_types::Time;
+use std::any::Any;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
+
+pub struct State {
+    epoch: Instant,
+    pub congestion: Congestion,
+    /// Set when quinn asks for the window, which it does only when it has something to send.
+    pub was_asked: bool,
+    /// The acknowledgement being read: its newest packet's time, its packets and its bytes.
+    acked: (Time, u64, u64),
+    /// Since when something has been in flight with no acknowledgement.
+    pub waiting_since: Option<Instant>,
+}
+
+impl State {
+    fn new(epoch: Instant) -> State {
+        let (congestion, acked) = (Congestion::new(Time(0)), Default::default());
+        State { epoch, congestion, was_asked: false, acked, waiting_since: None }
+    }
+
+    pub fn time(&self, instant: Instant) -> Time {
+        Time(0) + instant.saturating_duration_since(self.epoch)
+    }
+}
+
+/// One connection's controller, shared between quinn and the code that feeds it.
+#[derive(Clone)]
+pub struct Control(Arc<Mutex<State>>);
+
+impl Control {
+    pub fn new(now: Instant) -> Control {
+        Control(Arc::new(Mutex::new(State::new(now))))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl ControllerFactory for Control {
+    /// Called again when the other end moves to a new address, whose path is unknown.
+    fn build(self: Arc<Self>, now: Instant, _mtu: u16) -> Box<dyn Controller> {
+        *self.lock() = State::new(now);
+        self.clone_box()
+    }
+}
+
+impl Controller for Control {
+    fn on_ack(&mut self, _: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
+        let mut state = self.lock();
+        let (newest, packets, sum) = state.acked;
+        state.acked = (newest.max(state.time(sent)), packets + 1, sum + bytes);
+    }
+
+    fn on_end_acks(&mut self, now: Instant, in_flight: u64, _: bool, _: Option<u64>) {
+        let mut state = self.lock();
+        state.waiting_since = (in_flight > 0).then_some(now);
+        let (now, (sent, packets, bytes)) = (state.time(now), std::mem::take(&mut state.acked));
+        if packets > 0 {
+            state.congestion.on_ack(now, sent, packets, bytes);
+        }
+    }
+
+    /// The receiver marks a packet that parity restored as congested, which comes with no bytes.
+    fn on_congestion_event(&mut self, now: Instant, sent: Instant, is_outage: bool, bytes: u64) {
+        let mut state = self.lock();
+        let (now, sent) = (state.time(now), state.time(sent));
+        match is_outage {
+            true => state.congestion.on_outage(now),
+            false => state.congestion.on_loss(now, sent, bytes.max(PACKET_BYTES)),
+        }
+    }
+
+    fn on_mtu_update(&mut self, _: u16) {}
+
+    fn window(&self) -> u64 {
+        let mut state = self.lock();
+        state.was_asked = true;
+        state.congestion.window()
+    }
+
+    fn initial_window(&self) -> u64 {
+        Congestion::new(Time(0)).window()
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}

@@ -1,0 +1,262 @@
+//! QUIC for distant links: quinn's protocol, the core's congestion control, and parity below both.
+//!
+//! A connection is only ever added to a TCP link whose hello has been checked. That link still
+//! says who is at the other end, and when the process there has died.
+
+mod connection;
+mod control;
+mod settings;
+mod streams;
+mod udp;
+
+pub use connection::Connection;
+
+use crate::trust::tls::ANY_PEER;
+use crate::wake::Key;
+use crate::wire::{Outbox, Ticket};
+use anyhow::{Context as _, Result};
+use connection::Output;
+use control::Control;
+use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn_proto::{
+    ClientConfig, ConnectionHandle, ConnectionId, DatagramEvent, EcnCodepoint, Endpoint,
+    EndpointEvent, Incoming, ServerConfig,
+};
+use quinn_udp::RecvMeta;
+use selvedge_net::fec;
+use selvedge_types::Table;
+use std::collections::BTreeSet;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Instant;
+use udp::{Batch, READ_BYTES, READS, Udp};
+
+/// The place of the listening socket. Those for dialling by IPv4 and by IPv6 follow it.
+const LISTENER: usize = 0;
+/// How many batches one socket gives in a round.
+const TURNS: usize = 32;
+
+/// The links that connections belong to.
+pub trait Owners {
+    fn connection(&mut self, key: Key) -> Option<&mut Connection>;
+    /// Spends the ticket with this id, if a link has offered it.
+    fn redeem(&mut self, id: &[u8]) -> Option<(Key, Ticket)>;
+    fn adopt(&mut self, key: Key, connection: Connection);
+}
+
+/// What the connections of one pool share.
+pub struct Quic {
+    endpoint: Endpoint,
+    dial: ClientConfig,
+    accept: Option<ServerConfig>,
+    sockets: [Option<Udp>; 3],
+    by_handle: Table<ConnectionHandle, Key>,
+    /// Parity names no connection, so it goes to the one last heard from its address.
+    by_address: Table<(usize, SocketAddr), Key>,
+    timers: BTreeSet<(Instant, Key)>,
+    /// Whether a socket must be polled again at once.
+    is_busy: bool,
+    read_buffer: Vec<u8>,
+    batch: Batch,
+    packets: Vec<u8>,
+    pub repaired: u64,
+}
+
+impl Quic {
+    pub fn new(tls: Arc<rustls::ClientConfig>) -> Result<Quic> {
+        Ok(Quic {
+            endpoint: Endpoint::new(Arc::default(), None, true, None),
+            dial: ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls)?)),
+            accept: None,
+            sockets: Default::default(),
+            by_handle: Table::default(),
+            by_address: Table::default(),
+            timers: BTreeSet::new(),
+            is_busy: false,
+            read_buffer: vec![0; READS * READ_BYTES],
+            batch: Batch::default(),
+            packets: Vec::new(),
+            repaired: 0,
+        })
+    }
+
+    pub fn listen(&mut self, address: SocketAddr, tls: Arc<rustls::ServerConfig>) -> Result<()> {
+        let socket = Udp::bind(address).with_context(|| format!("can't use UDP on {address}"))?;
+        let config = ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(tls)?));
+        self.endpoint.set_server_config(Some(Arc::new(config.clone())));
+        (self.sockets[LISTENER], self.accept) = (Some(socket), Some(config));
+        Ok(())
+    }
+
+    pub fn is_listening(&self) -> bool {
+        self.accept.is_some()
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.is_busy
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.timers.first().map(|&(at, _)| at)
+    }
+
+    pub fn dial(
+        &mut self,
+        now: Instant,
+        key: Key,
+        to: SocketAddr,
+        ticket: Ticket,
+    ) -> Result<Connection> {
+        let socket = if to.is_ipv4() { 1 } else { 2 };
+        if self.sockets[socket].is_none() {
+            let any = if to.is_ipv4() {
+                Ipv4Addr::UNSPECIFIED.into()
+            } else {
+                Ipv6Addr::UNSPECIFIED.into()
+            };
+            self.sockets[socket] = Some(Udp::bind(SocketAddr::new(any, 0))?);
+            self.is_busy = true;
+        }
+        let (control, mut config) = (Control::new(now), self.dial.clone());
+        config.transport_config(settings::transport(control.clone(), true));
+        config.initial_dst_cid_provider(Arc::new(move || ConnectionId::new(&ticket.id)));
+        let opened = self.endpoint.connect(now, config, to, ANY_PEER)?;
+        self.by_handle.insert(opened.0, key);
+        Ok(Connection::new(opened, socket, control, ticket))
+    }
+
+    /// Reads the sockets, and adds the links that got a packet or have a timer due to `stirred`.
+    pub fn poll(&mut self, cx: &mut Context, owners: &mut impl Owners, stirred: &mut Vec<Key>) {
+        self.is_busy = false;
+        let mut buffer = std::mem::take(&mut self.read_buffer);
+        for socket in 0..self.sockets.len() {
+            for turn in 1..=TURNS {
+                let Some(udp) = &self.sockets[socket] else { break };
+                let mut metas = [RecvMeta::default(); READS];
+                let Poll::Ready(filled) = udp.poll_read(cx, &mut buffer, &mut metas) else { break };
+                self.is_busy |= turn == TURNS;
+                let now = Instant::now();
+                let reads = metas.iter().zip(buffer.chunks(READ_BYTES)).take(filled.unwrap_or(0));
+                for (meta, bytes) in reads {
+                    for datagram in bytes[..meta.len].chunks(meta.stride.max(1)) {
+                        let key = self.receive(&Arrived { now, socket, meta }, datagram, owners);
+                        stirred.extend(key.filter(|key| stirred.last() != Some(key)));
+                    }
+                }
+            }
+        }
+        self.read_buffer = buffer;
+        let now = Instant::now();
+        stirred.extend(self.timers.iter().take_while(|(at, _)| *at <= now).map(|&(_, key)| key));
+    }
+
+    fn receive(&mut self, at: &Arrived, datagram: &[u8], owners: &mut impl Owners) -> Option<Key> {
+        let from = (at.socket, at.meta.addr);
+        let key = match fec::payload(datagram) {
+            Some(packet) => self.handle(at, packet, EcnCodepoint::Ect0, owners)?,
+            None => *self.by_address.get(&from)?,
+        };
+        let connection = owners.connection(key)?;
+        if connection.heard_from != from.1 && connection.inner.remote_address() == from.1 {
+            self.by_address.remove(&(at.socket, connection.heard_from));
+            self.by_address.insert(from, key);
+            connection.heard_from = from.1;
+        }
+        for packet in connection.decoder.receive(datagram) {
+            self.repaired += 1;
+            // The mark tells the sender of the loss, which it must not overlook.
+            self.handle(at, &packet, EcnCodepoint::Ce, owners);
+        }
+        Some(key)
+    }
+
+    fn handle(
+        &mut self,
+        at: &Arrived,
+        packet: &[u8],
+        mark: EcnCodepoint,
+        owners: &mut impl Owners,
+    ) -> Option<Key> {
+        let RecvMeta { addr, dst_ip, .. } = *at.meta;
+        self.packets.clear();
+        match self.endpoint.handle(
+            at.now,
+            addr,
+            dst_ip,
+            Some(mark),
+            packet.into(),
+            &mut self.packets,
+        )? {
+            DatagramEvent::ConnectionEvent(handle, event) => {
+                let key = *self.by_handle.get(&handle)?;
+                owners.connection(key)?.inner.handle_event(event);
+                Some(key)
+            }
+            DatagramEvent::NewConnection(incoming) => self.admit(at, incoming, owners),
+            // Strangers get no answer, and the TCP link tells of a connection that has ended.
+            DatagramEvent::Response(_) => None,
+        }
+    }
+
+    fn admit(&mut self, at: &Arrived, incoming: Incoming, owners: &mut impl Owners) -> Option<Key> {
+        let redeemed = owners.redeem(incoming.orig_dst_cid());
+        let Some(((key, ticket), mut config)) = redeemed.zip(self.accept.clone()) else {
+            self.endpoint.ignore(incoming);
+            return None;
+        };
+        let control = Control::new(at.now);
+        config.transport_config(settings::transport(control.clone(), false));
+        let config = Some(Arc::new(config));
+        let opened = self.endpoint.accept(incoming, at.now, &mut self.packets, config).ok()?;
+        self.by_handle.insert(opened.0, key);
+        owners.adopt(key, Connection::new(opened, at.socket, control, ticket));
+        Some(key)
+    }
+
+    /// Sends what the connection has, and frames from `outbox`. Says whether more could go at once.
+    pub fn write(
+        &mut self,
+        key: Key,
+        connection: &mut Connection,
+        outbox: Option<&mut Outbox>,
+    ) -> bool {
+        while let Some(event) = connection.inner.poll_endpoint_events() {
+            if let Some(answer) = self.endpoint.handle_event(connection.handle, event) {
+                connection.inner.handle_event(answer);
+            }
+        }
+        let udp = self.sockets[connection.socket].as_ref().expect("a connection has its socket");
+        let mut out = Output { udp, batch: &mut self.batch, packets: &mut self.packets };
+        let is_unfinished = connection.write(Instant::now(), outbox, &mut out);
+        let deadline = connection.deadline();
+        self.set_timer(key, connection, deadline);
+        is_unfinished
+    }
+
+    /// Forgets a connection.
+    pub fn end(&mut self, key: Key, mut connection: Connection) {
+        self.set_timer(key, &mut connection, None);
+        self.by_handle.remove(&connection.handle);
+        let address = (connection.socket, connection.heard_from);
+        if self.by_address.get(&address) == Some(&key) {
+            self.by_address.remove(&address);
+        }
+        self.endpoint.handle_event(connection.handle, EndpointEvent::drained());
+    }
+
+    fn set_timer(&mut self, key: Key, connection: &mut Connection, timer: Option<Instant>) {
+        let old = std::mem::replace(&mut connection.timer, timer);
+        if old != timer {
+            old.into_iter().for_each(|at| _ = self.timers.remove(&(at, key)));
+            self.timers.extend(timer.map(|at| (at, key)));
+        }
+    }
+}
+
+/// When and how a datagram came.
+struct Arrived<'a> {
+    now: Instant,
+    socket: usize,
+    meta: &'a RecvMeta,
+}

@@ -1,0 +1,47 @@
+//! How quinn is set up.
+
+use super::control::Control;
+use super::streams::STREAMS;
+use quinn_proto::{AckFrequencyConfig, MtuDiscoveryConfig, TransportConfig, VarInt};
+use selvedge_net::congestion::LARGEST_WINDOW;
+use selvedge_net::fec::HEADER_BYTES;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// What fits a packet of 1,500 bytes, behind IPv6's and UDP's headers.
+const LARGEST_DATAGRAM: u16 = 1452;
+/// The dialler sends something this often, since a NAT may forget a mapping after 30 s.
+const KEEPALIVE: Duration = Duration::from_secs(20);
+const IDLE_MS: u32 = 60_000;
+/// An acknowledgement costs as much CPU as any packet, so one waits for so many, or so long.
+const PACKETS_PER_ACK: u32 = 12;
+const ACK_DELAY: Duration = Duration::from_millis(10);
+/// A packet counts as lost only when its group's parity has had the chance to restore it.
+const REORDERING: u32 = 48;
+/// Assumed until measured, which sets how soon a lost handshake is repeated.
+const FIRST_ROUND_TRIP: Duration = Duration::from_millis(100);
+
+pub fn transport(control: Control, is_dialler: bool) -> Arc<TransportConfig> {
+    let mut acks = AckFrequencyConfig::default();
+    acks.ack_eliciting_threshold((PACKETS_PER_ACK - 1).into())
+        .max_ack_delay(Some(ACK_DELAY))
+        .reordering_threshold((REORDERING - 1).into());
+    let mut discovery = MtuDiscoveryConfig::default();
+    discovery.upper_bound(LARGEST_DATAGRAM - HEADER_BYTES as u16);
+    let mut config = TransportConfig::default();
+    config
+        .congestion_controller_factory(Arc::new(control))
+        .max_concurrent_bidi_streams(0_u8.into())
+        .max_concurrent_uni_streams(STREAMS.into())
+        // A stream's window also covers what waits behind a loss.
+        .stream_receive_window(VarInt::from_u32(2 * LARGEST_WINDOW as u32))
+        .send_window(u64::from(STREAMS) * 2 * LARGEST_WINDOW)
+        .datagram_receive_buffer_size(None)
+        .packet_threshold(REORDERING)
+        .ack_frequency_config(Some(acks))
+        .mtu_discovery_config(Some(discovery))
+        .initial_rtt(FIRST_ROUND_TRIP)
+        .keep_alive_interval(is_dialler.then_some(KEEPALIVE))
+        .max_idle_timeout(Some(VarInt::from_u32(IDLE_MS).into()));
+    Arc::new(config)
+}
