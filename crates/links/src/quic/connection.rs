@@ -45,6 +45,8 @@ pub struct Connection {
     /// Whether quinn has frames that it has not sent.
     has_unsent: bool,
     pinged: Option<Instant>,
+    /// When pacing next lets it send what it has.
+    next_turn: Option<Instant>,
 }
 
 impl Connection {
@@ -68,6 +70,7 @@ impl Connection {
             encoder: Encoder::default(),
             has_unsent: false,
             pinged: None,
+            next_turn: None,
         }
     }
 
@@ -89,7 +92,7 @@ impl Connection {
     }
 
     pub(super) fn deadline(&mut self) -> Option<Instant> {
-        self.inner.poll_timeout().into_iter().chain(self.pings_at()).min()
+        [self.inner.poll_timeout(), self.pings_at(), self.next_turn].into_iter().flatten().min()
     }
 
     /// Runs its timers, and follows the handshake. Fails if the connection has ended.
@@ -153,6 +156,7 @@ impl Connection {
         out: &mut Output,
     ) -> bool {
         let (mut sent, mut is_empty, mut is_held_back) = (0, !self.has_unsent, false);
+        self.next_turn = None;
         while sent < PACKETS_PER_TURN {
             let fed = (outbox.as_deref_mut().filter(|_| self.stage == Stage::Ready))
                 .is_some_and(|outbox| self.streams.feed(&mut self.inner, outbox, is_empty));
@@ -176,22 +180,27 @@ impl Connection {
         out.udp.send(out.batch);
         let mut state = self.control.lock();
         let time = state.time(now);
-        state.congestion.on_sent(time, is_held_back || is_unfinished);
+        state.congestion.on_stopped(time, is_held_back || is_unfinished);
         is_unfinished
     }
 
     fn transmit(&mut self, now: Instant, backlog: usize, out: &mut Output) -> Sent {
-        self.control.lock().was_asked = false;
+        let pace = self.control.lock().pace(now);
+        let most = self.encoder.room().min(pace.unwrap_or(1) as usize);
         out.packets.clear();
-        let transmit = self.inner.poll_transmit(now, self.encoder.room(), out.packets);
+        let transmit = self.inner.poll_transmit(now, most, out.packets);
         let mut state = self.control.lock();
+        state.is_paced = false;
         let Some(transmit) = transmit else {
+            self.next_turn = pace.err().filter(|_| state.was_asked);
             return if state.was_asked { Sent::HeldBack } else { Sent::Nothing };
         };
         // Acknowledgements, probes and second tries go without parity.
-        let has_frames = self.has_unsent && state.was_asked;
+        let has_frames = self.has_unsent && state.was_asked && pace.is_ok();
         if has_frames {
             state.waiting_since.get_or_insert(now);
+            let time = state.time(now);
+            state.congestion.on_sent(time, transmit.size as u64);
         }
         let is_protected =
             has_frames && backlog < LONG_BACKLOG * state.congestion.window() as usize;

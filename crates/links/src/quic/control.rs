@@ -13,6 +13,8 @@ pub struct State {
     pub congestion: Congestion,
     /// Set when quinn asks for the window, which it does only when it has something to send.
     pub was_asked: bool,
+    /// Whether pacing holds everything back but acknowledgements.
+    pub is_paced: bool,
     /// The acknowledgement being read: its newest packet's time, its packets and its bytes.
     acked: (Time, u64, u64),
     /// Since when something has been in flight with no acknowledgement.
@@ -22,7 +24,14 @@ pub struct State {
 impl State {
     fn new(epoch: Instant) -> State {
         let (congestion, acked) = (Congestion::new(Time(0)), Default::default());
-        State { epoch, congestion, was_asked: false, acked, waiting_since: None }
+        State { epoch, congestion, was_asked: false, is_paced: false, acked, waiting_since: None }
+    }
+
+    /// How many packets pacing lets go, or else when to ask again.
+    pub fn pace(&mut self, now: Instant) -> Result<u64, Instant> {
+        let pace = self.congestion.pace(self.time(now));
+        (self.is_paced, self.was_asked) = (pace.is_err(), false);
+        pace.map_err(|turn| self.epoch + (turn - Time(0)))
     }
 
     pub fn time(&self, instant: Instant) -> Time {
@@ -83,7 +92,7 @@ impl Controller for Control {
     fn window(&self) -> u64 {
         let mut state = self.lock();
         state.was_asked = true;
-        state.congestion.window()
+        if state.is_paced { 1 } else { state.congestion.window() }
     }
 
     fn initial_window(&self) -> u64 {

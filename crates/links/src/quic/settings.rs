@@ -3,23 +3,21 @@
 use super::control::Control;
 use super::streams::STREAMS;
 use quinn_proto::{AckFrequencyConfig, MtuDiscoveryConfig, TransportConfig, VarInt};
-use selvedge_net::congestion::LARGEST_WINDOW;
+use selvedge_net::congestion::{FIRST_ROUND_TRIP, LARGEST_WINDOW};
 use selvedge_net::fec::HEADER_BYTES;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// What fits a packet of 1,500 bytes, behind IPv6's and UDP's headers.
 const LARGEST_DATAGRAM: u16 = 1452;
-/// The dialler sends something this often, since a NAT may forget a mapping after 30 s.
-const KEEPALIVE: Duration = Duration::from_secs(20);
+/// The dialler sends something this often, since a NAT may forget a mapping within 20 s.
+const KEEPALIVE: Duration = Duration::from_secs(10);
 const IDLE_MS: u32 = 60_000;
 /// An acknowledgement costs as much CPU as any packet, so one waits for so many, or so long.
 const PACKETS_PER_ACK: u32 = 12;
 const ACK_DELAY: Duration = Duration::from_millis(10);
 /// A packet counts as lost only when its group's parity has had the chance to restore it.
 const REORDERING: u32 = 48;
-/// Assumed until measured, which sets how soon a lost handshake is repeated.
-const FIRST_ROUND_TRIP: Duration = Duration::from_millis(100);
 
 pub fn transport(control: Control, is_dialler: bool) -> Arc<TransportConfig> {
     let mut acks = AckFrequencyConfig::default();

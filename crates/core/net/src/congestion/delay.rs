@@ -8,6 +8,11 @@ const PERIOD: Duration = Duration::from_secs(10);
 /// The present round trip is the least of this many samples, which hides late acknowledgements.
 const SAMPLES: usize = 4;
 
+/// Assumed until the first sample.
+pub const FIRST_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// Less than this may be the hosts' own delay.
+const LEAST_QUEUE: Duration = Duration::from_millis(4);
+
 /// The queue that a link may keep at `REFERENCE_RATE`. It goes with the inverse square root of
 /// the rate, so that a slow link gains on a fast one, and holds its own beside a loss-based flow.
 const REFERENCE_TARGET: Duration = Duration::from_millis(40);
@@ -52,7 +57,12 @@ impl Delay {
     }
 
     pub fn current(&self) -> Duration {
-        self.recent.into_iter().fold(Duration::MAX, Duration::min)
+        let samples = self.recent.into_iter().filter(|&sample| sample != Duration::MAX);
+        samples.min().unwrap_or(FIRST_ROUND_TRIP)
+    }
+
+    pub fn has_queue(&self) -> bool {
+        self.queue() > LEAST_QUEUE
     }
 
     pub fn queue(&self) -> Duration {

@@ -1,4 +1,4 @@
-//! How much a link between sites may have in flight. The transport paces that over a round trip.
+//! How much a link between sites may have in flight, and how fast it may send that.
 //!
 //! The window answers to queueing delay, as in Swift and LEDBAT, and to loss beyond what the path
 //! shows with no queue. It also grows on bursts that only the pacing held back, so a link that is
@@ -6,10 +6,14 @@
 
 mod delay;
 mod loss;
+mod rivals;
+
+pub use delay::FIRST_ROUND_TRIP;
 
 use alloc::collections::VecDeque;
 use delay::Delay;
 use loss::Loss;
+use rivals::Rivals;
 use selvedge_types::{Duration, Time};
 
 /// The unit of windows and of loss.
@@ -29,13 +33,20 @@ const GROWTH_STEPS: u64 = 16;
 /// Fewer bytes than this say nothing of the path's rate, and make no queue.
 const LEAST_SAMPLE: u64 = 16 * PACKET_BYTES;
 
+/// A window is sent in this share of a round trip.
+const PACING_SHARE: f64 = 0.8;
+/// Packets leave in bursts of this much time, or of two packets.
+const BURST: Duration = Duration::from_millis(4);
+
 /// One round trip's acknowledgements.
 #[derive(Clone, Copy, Debug, Default)]
 struct Round {
     began: Time,
     acked: u64,
     grew: bool,
+    /// Whether the queue came near its target.
     queued: bool,
+    /// Whether a loss in it may have been a full queue's.
     congested: bool,
 }
 
@@ -54,6 +65,9 @@ pub struct Congestion {
     window: u64,
     delay: Delay,
     loss: Loss,
+    rivals: Rivals,
+    /// When all that has been sent would have left at the pacing rate.
+    paced_until: Time,
     /// The spans in which the sender had more to send than it was allowed.
     bursts: VecDeque<(Time, Time)>,
     train: Option<Train>,
@@ -72,6 +86,8 @@ impl Congestion {
             window: INITIAL_WINDOW,
             delay: Delay::new(now),
             loss: Loss::default(),
+            rivals: Rivals::default(),
+            paced_until: now,
             bursts: VecDeque::new(),
             train: None,
             round: Round { began: now, ..Round::default() },
@@ -92,8 +108,27 @@ impl Congestion {
         self.loss.random()
     }
 
+    /// How many packets pacing lets go now, or else when to ask again.
+    pub fn pace(&self, now: Time) -> Result<u64, Time> {
+        let each = self.time_to_send(PACKET_BYTES);
+        let (burst, ahead) = (BURST.max(2 * each), self.paced_until - now);
+        match burst.saturating_sub(ahead).as_nanos() / each.as_nanos().max(1) {
+            0 => Err(now + (ahead - burst / 4).max(each / 2)),
+            packets => Ok(packets as u64),
+        }
+    }
+
+    fn time_to_send(&self, bytes: u64) -> Duration {
+        self.delay.current().mul_f64(PACING_SHARE * bytes as f64 / self.window() as f64)
+    }
+
+    /// Notes packets that count against the window.
+    pub fn on_sent(&mut self, now: Time, bytes: u64) {
+        self.paced_until = self.paced_until.max(now) + self.time_to_send(bytes);
+    }
+
     /// Notes that the sender has sent what it may, and whether it had more.
-    pub fn on_sent(&mut self, now: Time, is_held_back: bool) {
+    pub fn on_stopped(&mut self, now: Time, is_held_back: bool) {
         match self.bursts.back_mut().filter(|(_, end)| *end == Time::NEVER) {
             Some((_, end)) if !is_held_back => *end = now,
             None if is_held_back => self.bursts.push_back((now, Time::NEVER)),
@@ -116,31 +151,45 @@ impl Congestion {
             self.proof = (self.round.acked, now);
         }
         let was_held_back = self.follow_train(now, sent, bytes);
-        let (queue, target) = (self.delay.queue(), self.delay.target(self.window));
-        let has_queue = self.has_queue();
-        self.round.queued |= has_queue;
-        self.loss.on_delivered(packets, has_queue);
-        if queue > target {
-            if was_held_back || self.round.acked.max(self.last_round_acked) >= LEAST_SAMPLE {
-                let wanted = self.delay.current() - queue + target * 3 / 4;
-                self.back_off(now, sent, wanted.div_duration_f64(self.delay.current()).max(0.5));
-            }
-        } else if was_held_back && sent > self.backed_off {
-            let growth = if has_queue {
-                bytes * 2 * PACKET_BYTES / self.window
-            } else {
-                bytes * (1 + self.calm_rounds).min(GROWTH_STEPS) / GROWTH_STEPS
+        let queue = self.delay.queue();
+        let target = self.rivals.target(now, self.delay.target(self.window));
+        self.round.queued |= queue > target / 2;
+        self.round.congested |= self.delay.has_queue();
+        self.loss.on_delivered(packets, self.delay.has_queue());
+        if queue <= target {
+            self.rivals.on_short_queue();
+        }
+        if sent <= self.backed_off {
+            return;
+        }
+        if queue <= target && was_held_back {
+            let growth = match queue > self.delay.target(self.window) / 2 {
+                true => bytes * PACKET_BYTES / self.window,
+                false => bytes * (1 + self.calm_rounds).min(GROWTH_STEPS) / GROWTH_STEPS,
             };
-            self.window = (self.window + growth).min(self.ceiling().max(self.window));
+            let most = self.ceiling().min(self.rivals.ceiling(now, self.delay.current()));
+            self.window = (self.window + growth).min(most.max(self.window));
             self.round.grew = true;
+        } else if queue > target
+            && (was_held_back || self.round.acked.max(self.last_round_acked) >= LEAST_SAMPLE)
+        {
+            let wanted = self.delay.current() - queue + target * 3 / 4;
+            match self.rivals.on_long_queue(now, queue, self.window) {
+                Some(earlier) => self.window = earlier,
+                None => self.back_off(now, wanted.div_duration_f64(self.delay.current()).max(0.5)),
+            }
         }
     }
 
     /// Takes the loss of `bytes`, of which the last were sent at `sent`. Repaired packets count.
     pub fn on_loss(&mut self, now: Time, sent: Time, bytes: u64) {
-        if self.loss.is_excessive(bytes, self.window, self.has_queue()) {
-            self.round.congested = true;
-            self.back_off(now, sent, 0.7);
+        let is_excessive = self.loss.is_excessive(bytes, self.window, self.delay.has_queue());
+        self.round.congested |= is_excessive;
+        if is_excessive && sent > self.backed_off {
+            self.back_off(now, rivals::BETA);
+            if self.delay.has_queue() {
+                self.rivals.on_overflow(now, self.window);
+            }
         }
     }
 
@@ -150,17 +199,13 @@ impl Congestion {
         (self.calm_rounds, self.backed_off, self.round.congested) = (GROWTH_STEPS, now, true);
     }
 
-    fn has_queue(&self) -> bool {
-        self.delay.queue() > self.delay.target(self.window) / 2
-    }
-
     fn ceiling(&self) -> u64 {
         (self.proof.0 * UNPROVEN_FACTOR).clamp(INITIAL_WINDOW, LARGEST_WINDOW)
     }
 
     fn end_round(&mut self, now: Time) {
         let round = core::mem::replace(&mut self.round, Round { began: now, ..Round::default() });
-        self.loss.end_round(!round.queued && !round.congested);
+        self.loss.end_round(!round.congested);
         self.last_round_acked = round.acked;
         if round.grew {
             self.calm_rounds =
@@ -185,11 +230,8 @@ impl Congestion {
         burst.is_some()
     }
 
-    /// Shrinks the window, once for each round trip, from no more than the path just delivered.
-    fn back_off(&mut self, now: Time, sent: Time, factor: f64) {
-        if sent <= self.backed_off {
-            return;
-        }
+    /// Shrinks the window, from no more than the path just delivered.
+    fn back_off(&mut self, now: Time, factor: f64) {
         let train = self.train.filter(|train| train.bytes >= LEAST_SAMPLE && now > train.first_ack);
         let delivered = train.map_or(self.window, |train| {
             let round_trips = (now - train.first_ack).div_duration_f64(self.delay.current());

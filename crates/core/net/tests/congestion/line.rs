@@ -39,7 +39,7 @@ pub struct Sender {
     pub delivered: u64,
     pub lost: u64,
     flights: VecDeque<Flight>,
-    tokens: f64,
+    next_turn: Time,
     round_trip: Duration,
 }
 
@@ -54,7 +54,7 @@ impl Sender {
 
     fn new(control: Control, backlog: u64) -> Sender {
         let (flights, round_trip) = (VecDeque::new(), Duration::from_millis(100));
-        Sender { control, backlog, delivered: 0, lost: 0, flights, tokens: 10.0, round_trip }
+        Sender { control, backlog, delivered: 0, lost: 0, flights, next_turn: Time(0), round_trip }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -71,6 +71,26 @@ impl Sender {
             Control::Ours(ours) => ours.window() as f64 / PACKET,
             Control::Cubic { window, .. } => *window,
         }
+    }
+
+    fn take_turn(&mut self, now: Time) -> bool {
+        let interval = self.round_trip.div_f64(1.2 * self.window());
+        if now < self.next_turn {
+            return false;
+        }
+        match &mut self.control {
+            Control::Ours(ours) => match ours.pace(now) {
+                Ok(_) => ours.on_sent(now, PACKET_BYTES),
+                Err(turn) => {
+                    self.next_turn = turn;
+                    return false;
+                }
+            },
+            Control::Cubic { .. } => {
+                self.next_turn = self.next_turn.max(Time(now.0 - STEP.as_nanos() as u64)) + interval
+            }
+        }
+        true
     }
 
     fn learn(&mut self, now: Time) {
@@ -130,15 +150,11 @@ impl Network {
         for turn in 0..count {
             let sender = &mut self.senders[(first + turn) % count];
             sender.learn(now);
-            // As quinn paces: a quarter over the window's rate, in bursts of 2 ms or ten packets.
-            let rate = sender.window() / sender.round_trip.as_secs_f64();
-            let burst = (rate * 0.002).clamp(10.0, 256.0);
-            sender.tokens = (sender.tokens + 1.25 * rate * STEP.as_secs_f64()).min(burst);
             while sender.backlog > 0
-                && sender.tokens >= 1.0
                 && (sender.flights.len() as f64) < sender.window()
+                && sender.take_turn(now)
             {
-                (sender.backlog, sender.tokens) = (sender.backlog - 1, sender.tokens - 1.0);
+                sender.backlog -= 1;
                 let fits = self.free_at - now <= line.buffer;
                 if fits {
                     let crossing = Duration::from_secs_f64(PACKET * 8e-6 / line.mbit);
@@ -149,7 +165,7 @@ impl Network {
                 sender.flights.push_back(Flight { sent: now, known, is_lost });
             }
             if let Control::Ours(ours) = &mut sender.control {
-                ours.on_sent(now, sender.backlog > 0);
+                ours.on_stopped(now, sender.backlog > 0);
             }
         }
     }

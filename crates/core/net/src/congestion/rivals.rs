@@ -1,0 +1,70 @@
+//! Sharing a line with flows that answer only to loss.
+//!
+//! In a deep buffer they would starve a sender that yields to delay, and in a shallow one a sender
+//! that grows back quickly would starve them.
+
+use super::PACKET_BYTES;
+use selvedge_types::{Duration, Time};
+
+/// Cubic's constants, from RFC 9438.
+pub const BETA: f64 = 0.7;
+const C: f64 = 0.4;
+const ALPHA: f64 = 3.0 * (1.0 - BETA) / (1.0 + BETA);
+
+/// A queue that so many back-offs in a row have not shortened is someone else's.
+const FUTILE_BACK_OFFS: u8 = 3;
+/// The sender then puts up with this queue for this long, before it tries yielding again.
+const COMPETING_TARGET: Duration = Duration::from_millis(300);
+const COMPETES_FOR: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug)]
+struct Yielding {
+    back_offs: u8,
+    /// The queue and the window before the first.
+    queue: Duration,
+    window: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Rivals {
+    yielding: Option<Yielding>,
+    competes_until: Time,
+    /// When a full queue last lost packets, and the window after that, in packets.
+    overflow: Option<(Time, f64)>,
+}
+
+impl Rivals {
+    pub fn target(&self, now: Time, usual: Duration) -> Duration {
+        if now < self.competes_until { COMPETING_TARGET } else { usual }
+    }
+
+    pub fn on_short_queue(&mut self) {
+        self.yielding = None;
+    }
+
+    /// Notes a queue over its target. Gives the window to go back to, if yielding has been futile.
+    pub fn on_long_queue(&mut self, now: Time, queue: Duration, window: u64) -> Option<u64> {
+        let first = Yielding { back_offs: 0, queue, window };
+        let run = self.yielding.filter(|run| queue >= run.queue * 7 / 8).unwrap_or(first);
+        self.yielding = Some(Yielding { back_offs: run.back_offs.saturating_add(1), ..run });
+        let is_futile = run.back_offs >= FUTILE_BACK_OFFS && window <= run.window * 3 / 4;
+        (is_futile && now >= self.competes_until && queue < COMPETING_TARGET).then(|| {
+            (self.yielding, self.competes_until) = (None, now + COMPETES_FOR);
+            run.window
+        })
+    }
+
+    pub fn on_overflow(&mut self, now: Time, window: u64) {
+        (self.yielding, self.overflow) = (None, Some((now, window as f64 / PACKET_BYTES as f64)));
+    }
+
+    /// The window that Cubic would have by now, since the last overflow.
+    pub fn ceiling(&self, now: Time, round_trip: Duration) -> u64 {
+        let Some((at, window)) = self.overflow else { return u64::MAX };
+        let (peak, since) = (window / BETA, now - at);
+        let past_peak = since.as_secs_f64() - libm::cbrt((peak - window) / C);
+        let cubic = peak + C * past_peak * past_peak * past_peak;
+        let reno = window + ALPHA * since.div_duration_f64(round_trip);
+        (cubic.max(reno) * PACKET_BYTES as f64) as u64
+    }
+}
