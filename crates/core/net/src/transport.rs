@@ -18,11 +18,11 @@ pub struct Usage(u8);
 impl Usage {
     /// Counts a frame.
     pub fn note(&mut self, frame: &Frame) {
-        use Protocol::{Follow, Levelling, Membership, Mending, Watch};
-        let is_upkeep = |it| matches!(it, Follow | Levelling | Membership | Mending | Watch);
+        use Protocol::{Answer, Path, Replication, Request};
+        let is_awaited = |it| matches!(it, Request | Answer | Replication | Path);
         if self.is_worth_quic() || frame.body.len() >= LARGE_BYTES {
             self.0 = STEADY_FRAMES;
-        } else if frame.open().is_ok_and(|envelope| !is_upkeep(envelope.protocol)) {
+        } else if frame.open().is_ok_and(|envelope| is_awaited(envelope.protocol)) {
             self.0 += 1;
         }
     }

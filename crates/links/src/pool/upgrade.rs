@@ -90,6 +90,11 @@ impl Links {
             }
         }
         let Some(connection) = &mut link.quic else { return };
+        // A client may name any site, so only a peer's word counts.
+        let peer = link.remote.as_ref().filter(|remote| remote.name.is_some());
+        if let Some(site) = peer.and_then(|peer| peer.site.as_ref()) {
+            self.quic.share(site, connection);
+        }
         let before = link.outbox.bytes();
         let is_unfinished = self.quic.write(key, connection, (!held).then_some(&mut link.outbox));
         self.traffic.queued_bytes -= before - link.outbox.bytes();

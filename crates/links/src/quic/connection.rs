@@ -37,7 +37,7 @@ pub struct Connection {
     pub(super) decoder: Decoder,
     /// Its entry among the pool's timers.
     pub(super) timer: Option<Instant>,
-    control: Control,
+    pub(super) control: Control,
     secret: [u8; 16],
     stage: Stage,
     streams: Streams,

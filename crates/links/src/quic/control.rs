@@ -22,8 +22,8 @@ pub struct State {
 }
 
 impl State {
-    fn new(epoch: Instant) -> State {
-        let (congestion, acked) = (Congestion::new(Time(0)), Default::default());
+    fn new(epoch: Instant, now: Instant) -> State {
+        let (congestion, acked) = (Congestion::new(Time(0) + (now - epoch)), Default::default());
         State { epoch, congestion, was_asked: false, is_paced: false, acked, waiting_since: None }
     }
 
@@ -44,8 +44,9 @@ impl State {
 pub struct Control(Arc<Mutex<State>>);
 
 impl Control {
-    pub fn new(now: Instant) -> Control {
-        Control(Arc::new(Mutex::new(State::new(now))))
+    /// Controllers with the same `epoch` can share what they learn.
+    pub fn new(epoch: Instant) -> Control {
+        Control(Arc::new(Mutex::new(State::new(epoch, epoch))))
     }
 
     pub fn lock(&self) -> MutexGuard<'_, State> {
@@ -56,7 +57,8 @@ impl Control {
 impl ControllerFactory for Control {
     /// Called again when the other end moves to a new address, whose path is unknown.
     fn build(self: Arc<Self>, now: Instant, _mtu: u16) -> Box<dyn Controller> {
-        *self.lock() = State::new(now);
+        let epoch = self.lock().epoch;
+        *self.lock() = State::new(epoch, now);
         self.clone_box()
     }
 }

@@ -23,8 +23,9 @@ use quinn_proto::{
     EndpointEvent, Incoming, ServerConfig,
 };
 use quinn_udp::RecvMeta;
+use selvedge_net::congestion::Congestion;
 use selvedge_net::fec;
-use selvedge_types::Table;
+use selvedge_types::{SmolStr, Table, Time};
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
@@ -55,6 +56,9 @@ pub struct Quic {
     /// Parity names no connection, so it goes to the one last heard from its address.
     by_address: Table<(usize, SocketAddr), Key>,
     timers: BTreeSet<(Instant, Key)>,
+    epoch: Instant,
+    /// What the connections to each site have learned of the path there.
+    sites: Table<SmolStr, Congestion>,
     /// Whether a socket must be polled again at once.
     is_busy: bool,
     read_buffer: Vec<u8>,
@@ -73,6 +77,8 @@ impl Quic {
             by_handle: Table::default(),
             by_address: Table::default(),
             timers: BTreeSet::new(),
+            epoch: Instant::now(),
+            sites: Table::default(),
             is_busy: false,
             read_buffer: vec![0; READS * READ_BYTES],
             batch: Batch::default(),
@@ -118,7 +124,7 @@ impl Quic {
             self.sockets[socket] = Some(Udp::bind(SocketAddr::new(any, 0))?);
             self.is_busy = true;
         }
-        let (control, mut config) = (Control::new(now), self.dial.clone());
+        let (control, mut config) = (Control::new(self.epoch), self.dial.clone());
         config.transport_config(settings::transport(control.clone(), true));
         config.initial_dst_cid_provider(Arc::new(move || ConnectionId::new(&ticket.id)));
         let opened = self.endpoint.connect(now, config, to, ANY_PEER)?;
@@ -205,13 +211,19 @@ impl Quic {
             self.endpoint.ignore(incoming);
             return None;
         };
-        let control = Control::new(at.now);
+        let control = Control::new(self.epoch);
         config.transport_config(settings::transport(control.clone(), false));
         let config = Some(Arc::new(config));
         let opened = self.endpoint.accept(incoming, at.now, &mut self.packets, config).ok()?;
         self.by_handle.insert(opened.0, key);
         owners.adopt(key, Connection::new(opened, at.socket, control, ticket));
         Some(key)
+    }
+
+    /// Lets a connection to a peer of `site` learn from the others, and they from it.
+    pub fn share(&mut self, site: &SmolStr, connection: &Connection) {
+        let known = self.sites.entry(site.clone()).or_insert_with(|| Congestion::new(Time(0)));
+        connection.control.lock().congestion.share(known);
     }
 
     /// Sends what the connection has, and frames from `outbox`. Says whether more could go at once.

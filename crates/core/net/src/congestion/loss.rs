@@ -18,7 +18,7 @@ struct Tally {
     sent: f64,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Loss {
     /// Of the round trips that had neither a queue nor excessive loss.
     calm: Tally,

@@ -11,6 +11,7 @@ mod rivals;
 pub use delay::FIRST_ROUND_TRIP;
 
 use alloc::collections::VecDeque;
+use core::cmp::Ordering;
 use delay::Delay;
 use loss::Loss;
 use rivals::Rivals;
@@ -75,6 +76,8 @@ pub struct Congestion {
     last_round_acked: u64,
     calm_rounds: u64,
     backed_off: Time,
+    /// When the path last changed the window.
+    learned: Time,
     /// The most that a round trip has lately carried, and since when.
     proof: (u64, Time),
 }
@@ -94,8 +97,21 @@ impl Congestion {
             last_round_acked: 0,
             calm_rounds: GROWTH_STEPS,
             backed_off: Time(0),
+            learned: Time(0),
             proof: (0, now),
         }
+    }
+
+    /// Trades with `site`, which stands for all of this process's links to one site: the one that
+    /// has learned something more recently tells the other. A link in a burst goes by its own word.
+    pub fn share(&mut self, site: &mut Congestion) {
+        let (from, to) = match self.learned.cmp(&site.learned) {
+            Ordering::Greater => (&*self, site),
+            Ordering::Less if self.bursts.is_empty() => (&*site, self),
+            _ => return,
+        };
+        (to.window, to.proof, to.learned) = (from.window, from.proof, from.learned);
+        (to.calm_rounds, to.loss, to.rivals) = (from.calm_rounds, from.loss, from.rivals);
     }
 
     /// The bytes that may be in flight.
@@ -169,7 +185,7 @@ impl Congestion {
             };
             let most = self.ceiling().min(self.rivals.ceiling(now, self.delay.current()));
             self.window = (self.window + growth).min(most.max(self.window));
-            self.round.grew = true;
+            (self.round.grew, self.learned) = (true, now);
         } else if queue > target
             && (was_held_back || self.round.acked.max(self.last_round_acked) >= LEAST_SAMPLE)
         {
@@ -240,6 +256,6 @@ impl Congestion {
         // A receiver that stalls for a moment makes the path look far slower than it is.
         let from = delivered.clamp(self.window / 2, self.window);
         self.window = ((from as f64 * factor) as u64).max(LEAST_WINDOW);
-        (self.backed_off, self.calm_rounds) = (now, 0);
+        (self.backed_off, self.learned, self.calm_rounds) = (now, now, 0);
     }
 }

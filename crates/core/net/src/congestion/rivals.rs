@@ -25,7 +25,7 @@ struct Yielding {
     window: u64,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Rivals {
     yielding: Option<Yielding>,
     competes_until: Time,

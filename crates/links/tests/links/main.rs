@@ -1,5 +1,7 @@
 //! Real links on loopback.
 
+mod quic;
+
 use selvedge_links::{
     Arrival, Authority, ClientCredentials, Credentials, Cut, Faults, Limits, Links, listen,
 };

@@ -1,0 +1,140 @@
+//! Links that add a QUIC connection, through a proxy that can lose datagrams.
+
+use super::{End, any_port, until};
+use selvedge_links::{Arrival, Authority, Limits, Links, listen};
+use selvedge_types::Rng;
+use selvedge_types::net::{LinkEvent, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
+
+const ALL: u64 = 100;
+
+/// A TCP and a UDP socket on one port.
+async fn bind() -> (TcpListener, UdpSocket) {
+    loop {
+        let tcp = listen(any_port()).unwrap();
+        if let Ok(udp) = UdpSocket::bind(tcp.local_addr().unwrap()).await {
+            return (tcp, udp);
+        }
+    }
+}
+
+/// Passes on one dialler's traffic to `target`, and loses `percent` of its datagrams.
+async fn proxy(target: SocketAddr, percent: Arc<AtomicU64>) -> SocketAddr {
+    let (tcp, udp) = bind().await;
+    let address = tcp.local_addr().unwrap();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = tcp.accept().await {
+            let Ok(mut far) = TcpStream::connect(target).await else { continue };
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    tokio::spawn(async move {
+        let (mut rng, mut dialler, mut buffer) = (Rng::new(1), target, [0; 2048]);
+        while let Ok((size, from)) = udp.recv_from(&mut buffer).await {
+            let to = if from == target { dialler } else { target };
+            dialler = if from == target { dialler } else { from };
+            if rng.below(ALL) >= percent.load(Relaxed) {
+                udp.send_to(&buffer[..size], to).await.unwrap();
+            }
+        }
+    });
+    address
+}
+
+/// Two peers that take each other for distant, and the second one's own address.
+async fn distant_pair(percent: &Arc<AtomicU64>) -> (End, End, SocketAddr) {
+    let (authority, limits) =
+        (Authority::generate().unwrap(), Limits { quic_from: Duration::ZERO, ..Limits::default() });
+    let (listener, _) = bind().await;
+    let hidden = listener.local_addr().unwrap();
+    let address = proxy(hidden, percent.clone()).await;
+    let links =
+        Links::of_peer(&authority.issue("b").unwrap(), "b".into(), address, listener, limits);
+    let b = End { links: links.unwrap(), address, arrivals: Vec::new() };
+    (End::at(&authority.issue("a").unwrap(), any_port(), limits), b, hidden)
+}
+
+async fn upgrade(a: &mut End, b: &mut End) {
+    a.send(b.address, 0, 20_000);
+    let is_upgraded = |end: &End| end.links.traffic().quic_links == 1;
+    until(a, b, |a, b| is_upgraded(a) && is_upgraded(b) && b.numbers() == [0]).await;
+    b.arrivals.clear();
+}
+
+/// Sends frames of many sizes both ways, and checks that they all arrive, whole and in order.
+async fn exchange(a: &mut End, b: &mut End) {
+    let sizes = [0, 1, 1400, 5000, 70_000, 300_000].repeat(10);
+    for (number, &size) in (0..).zip(&sizes) {
+        a.send(b.address, number, size);
+        b.send(a.address, number, size);
+        a.turn().await;
+    }
+    until(a, b, |a, b| a.arrivals.len().min(b.arrivals.len()) >= sizes.len()).await;
+    for end in [a, b] {
+        assert_eq!(end.numbers(), Vec::from_iter(0..sizes.len() as u32));
+        for (arrival, &size) in end.arrivals.iter().zip(&sizes) {
+            assert!(matches!(arrival, Arrival::Frame { frame, .. } if frame.body == vec![7; size]));
+        }
+    }
+}
+
+#[tokio::test]
+async fn frames_arrive_in_order_through_loss_and_parity_restores_packets() {
+    let (mut a, mut b, _) = distant_pair(&Arc::new(3.into())).await;
+    upgrade(&mut a, &mut b).await;
+    exchange(&mut a, &mut b).await;
+    assert!([a, b].iter().all(|end| end.links.traffic().packets_repaired > 0));
+}
+
+#[tokio::test]
+async fn a_link_stays_on_tcp_where_udp_is_blocked() {
+    let (mut a, mut b, _) = distant_pair(&Arc::new(ALL.into())).await;
+    a.send(b.address, 0, 20_000);
+    until(&mut a, &mut b, |_, b| b.numbers() == [0]).await;
+    b.arrivals.clear();
+    exchange(&mut a, &mut b).await;
+    assert_eq!(a.links.traffic().quic_links, 0);
+}
+
+#[tokio::test]
+async fn a_link_whose_udp_stops_breaks_and_comes_back_on_tcp() {
+    let percent = Arc::default();
+    let (mut a, mut b, _) = distant_pair(&percent).await;
+    upgrade(&mut a, &mut b).await;
+    percent.store(ALL, Relaxed);
+    a.send(b.address, 1, 0);
+    until(&mut a, &mut b, |a, _| a.saw(LinkEvent::Broken)).await;
+    a.send(b.address, 2, 20_000);
+    until(&mut a, &mut b, |_, b| b.numbers() == [2]).await;
+}
+
+#[tokio::test]
+async fn a_dead_peer_ends_its_connection_through_tcp() {
+    let (mut a, mut b, _) = distant_pair(&Arc::default()).await;
+    upgrade(&mut a, &mut b).await;
+    b = End::peer(&Authority::generate().unwrap(), "c");
+    until(&mut a, &mut b, |a, _| a.saw(LinkEvent::Broken)).await;
+    assert_eq!((a.open(), a.links.traffic().quic_links), (0, 0));
+}
+
+#[tokio::test]
+async fn a_stranger_gets_no_answer_and_disturbs_nothing() {
+    let (mut a, mut b, hidden) = distant_pair(&Arc::default()).await;
+    upgrade(&mut a, &mut b).await;
+    let (stranger, mut rng) = (UdpSocket::bind(any_port()).await.unwrap(), Rng::new(2));
+    for _ in 0..2000 {
+        let size = rng.pick(&[0, 3, 40, 1300_u16]);
+        // The headers of a plain packet and of parity, and then the start of a QUIC handshake.
+        let mut datagram = vec![0, rng.pick(&[0, 32, 255]), 1];
+        datagram.extend(size.to_le_bytes());
+        datagram.extend([rng.pick(&[0xc0, 0x40]), 0, 0, 0, 1, 16]);
+        datagram.extend((0..size).map(|_| rng.u64() as u8));
+        stranger.send_to(&datagram[..usize::from(size) + rng.pick(&[0, 5])], hidden).await.unwrap();
+        b.turn().await;
+    }
+    exchange(&mut a, &mut b).await;
+    assert!(stranger.try_recv(&mut [0; 1]).is_err());
+}
