@@ -19,7 +19,8 @@ use reed_solomon_erasure::galois_8;
 pub const HEADER_BYTES: usize = 5;
 /// The header's first bytes, which parity does not cover.
 const LABEL_BYTES: usize = 3;
-const GROUP_PACKETS: u8 = 32;
+/// The most packets that share their parity.
+pub const GROUP_PACKETS: u8 = 32;
 const MOST_PARITY: u8 = 4;
 /// The place of a packet that is in no group.
 const UNPROTECTED: u8 = u8::MAX;
@@ -38,7 +39,7 @@ fn unpad(symbol: &[u8]) -> Option<&[u8]> {
 }
 
 /// How many parity packets a group of `packets` needs on a path that loses this share of them.
-fn parity_for(packets: u8, loss: f64) -> u8 {
+pub fn parity_for(packets: u8, loss: f64) -> u8 {
     let is_enough = |parity: &u8| {
         let sent = packets + parity;
         // The binomial chance of each number of losses, from none to `parity`.
