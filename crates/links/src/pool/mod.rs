@@ -302,8 +302,7 @@ impl Links {
 
     /// Whether work is left for another round at once.
     pub fn is_busy(&self) -> bool {
-        self.quic.is_busy()
-            || !(self.ready.is_empty() && self.dirty.is_empty() && self.arrivals.is_empty())
+        !(self.ready.is_empty() && self.dirty.is_empty() && self.arrivals.is_empty())
     }
 
     /// When to poll again if nothing wakes the task.

@@ -27,16 +27,17 @@ use selvedge_net::congestion::Congestion;
 use selvedge_net::fec;
 use selvedge_types::{SmolStr, Table, Time};
 use std::collections::BTreeSet;
+use std::mem::take;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::Context;
 use std::time::Instant;
 use udp::{Batch, READ_BYTES, READS, Udp};
 
 /// The place of the listening socket. Those for dialling by IPv4 and by IPv6 follow it.
 const LISTENER: usize = 0;
-/// How many batches one socket gives in a round.
-const TURNS: usize = 32;
+/// QUIC's packets may always have this size, so a smaller one ends what its sender had.
+const FULL_PACKET_BYTES: usize = 1200;
 
 /// The links that connections belong to.
 pub trait Owners {
@@ -59,8 +60,6 @@ pub struct Quic {
     epoch: Instant,
     /// What the connections to each site have learned of the path there.
     sites: Table<SmolStr, Congestion>,
-    /// Whether a socket must be polled again at once.
-    is_busy: bool,
     read_buffer: Vec<u8>,
     batch: Batch,
     packets: Vec<u8>,
@@ -79,7 +78,6 @@ impl Quic {
             timers: BTreeSet::new(),
             epoch: Instant::now(),
             sites: Table::default(),
-            is_busy: false,
             read_buffer: vec![0; READS * READ_BYTES],
             batch: Batch::default(),
             packets: Vec::new(),
@@ -99,12 +97,9 @@ impl Quic {
         self.accept.is_some()
     }
 
-    pub fn is_busy(&self) -> bool {
-        self.is_busy
-    }
-
     pub fn deadline(&self) -> Option<Instant> {
-        self.timers.first().map(|&(at, _)| at)
+        let sockets = self.sockets.iter().flatten().filter_map(Udp::deadline);
+        sockets.chain(self.timers.first().map(|&(at, _)| at)).min()
     }
 
     pub fn dial(
@@ -122,7 +117,6 @@ impl Quic {
                 Ipv6Addr::UNSPECIFIED.into()
             };
             self.sockets[socket] = Some(Udp::bind(SocketAddr::new(any, 0))?);
-            self.is_busy = true;
         }
         let (control, mut config) = (Control::new(self.epoch), self.dial.clone());
         config.transport_config(settings::transport(control.clone(), true));
@@ -134,24 +128,16 @@ impl Quic {
 
     /// Reads the sockets, and adds the links that got a packet or have a timer due to `stirred`.
     pub fn poll(&mut self, cx: &mut Context, owners: &mut impl Owners, stirred: &mut Vec<Key>) {
-        self.is_busy = false;
-        let mut buffer = std::mem::take(&mut self.read_buffer);
-        for socket in 0..self.sockets.len() {
-            for turn in 1..=TURNS {
-                let Some(udp) = &self.sockets[socket] else { break };
-                let mut metas = [RecvMeta::default(); READS];
-                let Poll::Ready(filled) = udp.poll_read(cx, &mut buffer, &mut metas) else { break };
-                self.is_busy |= turn == TURNS;
-                let now = Instant::now();
-                let reads = metas.iter().zip(buffer.chunks(READ_BYTES)).take(filled.unwrap_or(0));
-                for (meta, bytes) in reads {
-                    for datagram in bytes[..meta.len].chunks(meta.stride.max(1)) {
-                        let key = self.receive(&Arrived { now, socket, meta }, datagram, owners);
-                        stirred.extend(key.filter(|key| stirred.last() != Some(key)));
-                    }
-                }
-            }
+        let (mut buffer, mut sockets) = (take(&mut self.read_buffer), take(&mut self.sockets));
+        for (socket, udp) in sockets.iter_mut().enumerate() {
+            let Some(udp) = udp else { continue };
+            udp.poll(cx, &mut buffer, |now, meta, datagram| {
+                let key = self.receive(&Arrived { now, socket, meta }, datagram, owners)?;
+                stirred.extend((stirred.last() != Some(&key)).then_some(key));
+                Some(fec::payload(datagram)?.len() >= FULL_PACKET_BYTES)
+            });
         }
+        self.sockets = sockets;
         self.read_buffer = buffer;
         let now = Instant::now();
         stirred.extend(self.timers.iter().take_while(|(at, _)| *at <= now).map(|&(_, key)| key));

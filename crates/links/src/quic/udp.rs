@@ -2,53 +2,104 @@
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use std::io::{self, IoSliceMut};
-use std::net::{IpAddr, SocketAddr};
-use std::task::{Context, Poll, ready};
-use tokio::io::Interest;
-use tokio::net::UdpSocket;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+use tokio::io::{Interest, unix::AsyncFd};
 
 /// Asked for in both directions. The kernel grants what it allows, often only 208 KiB.
 const BUFFER_BYTES: usize = 4 << 20;
 /// How many reads one system call makes.
 pub const READS: usize = 16;
+/// How many calls one socket gets in a round.
+const TURNS: usize = 32;
 /// The kernel may join the datagrams of one sender into this much.
 pub const READ_BYTES: usize = 64 << 10;
 /// The most datagrams in one write, which keeps it within 64 KiB.
 const MOST_SEGMENTS: usize = 40;
 
+/// Packets come one by one, and waking for each costs far more than the packet. So in the middle
+/// of a body the socket is left alone for this long, unless a read finds plenty anyway.
+const REST: Duration = Duration::from_millis(1);
+const PLENTY_BYTES: usize = 96 << 10;
+
+enum Watch {
+    /// Each arrival wakes the task.
+    Awake(AsyncFd<Arc<UdpSocket>>),
+    /// Nothing does, and the socket is read again at this time.
+    Resting(Instant),
+}
+
 pub struct Udp {
-    socket: UdpSocket,
+    socket: Arc<UdpSocket>,
     state: UdpSocketState,
+    watch: Watch,
 }
 
 impl Udp {
     pub fn bind(address: SocketAddr) -> io::Result<Udp> {
-        let socket = std::net::UdpSocket::bind(address)?;
+        let socket = Arc::new(UdpSocket::bind(address)?);
         let state = UdpSocketState::new((&socket).into())?;
         state.set_recv_buffer_size((&socket).into(), BUFFER_BYTES)?;
         state.set_send_buffer_size((&socket).into(), BUFFER_BYTES)?;
-        Ok(Udp { socket: UdpSocket::from_std(socket)?, state })
+        Ok(Udp { socket, state, watch: Watch::Resting(Instant::now()) })
     }
 
-    /// Reads into the `READS` parts of `buffer`, and says how many it filled.
-    pub fn poll_read(
-        &self,
+    /// When it must be polled, though nothing wakes the task.
+    pub fn deadline(&self) -> Option<Instant> {
+        if let Watch::Resting(until) = self.watch { Some(until) } else { None }
+    }
+
+    /// Gives `take` each datagram that has come, which says whether more are about to follow it.
+    pub fn poll(
+        &mut self,
         cx: &mut Context,
         buffer: &mut [u8],
-        metas: &mut [RecvMeta; READS],
-    ) -> Poll<io::Result<usize>> {
-        ready!(self.socket.poll_recv_ready(cx))?;
-        let mut parts = buffer.chunks_mut(READ_BYTES).map(IoSliceMut::new);
-        let mut parts: [_; READS] = std::array::from_fn(|_| parts.next().expect("it is sized so"));
-        let mut filled = 0;
-        // A short batch has emptied the socket, and saying so spares a call that finds nothing.
-        let result = self.socket.try_io(Interest::READABLE, || {
-            filled = self.state.recv((&self.socket).into(), &mut parts, metas)?;
-            if filled < READS { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
-        });
-        match result {
-            Err(error) if error.kind() != io::ErrorKind::WouldBlock => Poll::Ready(Err(error)),
-            _ => Poll::Ready(Ok(filled)),
+        mut take: impl FnMut(Instant, &RecvMeta, &[u8]) -> Option<bool>,
+    ) {
+        match &self.watch {
+            Watch::Awake(watched) => match watched.poll_read_ready(cx) {
+                Poll::Ready(ready) => ready.into_iter().for_each(|mut it| it.clear_ready()),
+                Poll::Pending => return,
+            },
+            Watch::Resting(until) if Instant::now() < *until => return,
+            Watch::Resting(_) => {}
+        }
+        let (mut total, mut is_drained, mut expects_more) = (0, false, false);
+        for _ in 0..TURNS {
+            let mut metas = [RecvMeta::default(); READS];
+            let mut parts = buffer.chunks_mut(READ_BYTES).map(IoSliceMut::new);
+            let mut parts = [(); READS].map(|()| parts.next().expect("it is sized so"));
+            let filled =
+                self.state.recv((&self.socket).into(), &mut parts, &mut metas).unwrap_or(0);
+            let now = Instant::now();
+            for (meta, bytes) in metas.iter().zip(&parts).take(filled) {
+                total += meta.len;
+                for datagram in bytes[..meta.len].chunks(meta.stride.max(1)) {
+                    expects_more = take(now, meta, datagram).unwrap_or(expects_more);
+                }
+            }
+            is_drained = filled < READS;
+            if is_drained {
+                break;
+            }
+        }
+        if !is_drained || expects_more && total < PLENTY_BYTES {
+            self.watch = Watch::Resting(Instant::now() + REST * is_drained.into());
+        } else {
+            self.wake_on_arrival(cx);
+        }
+    }
+
+    #[expect(deprecated, reason = "it is sound for a socket that it keeps open")]
+    fn wake_on_arrival(&mut self, cx: &mut Context) {
+        if let Watch::Resting(_) = self.watch {
+            let watched = AsyncFd::with_interest(self.socket.clone(), Interest::READABLE);
+            self.watch = watched.map_or(Watch::Resting(Instant::now() + REST), Watch::Awake);
+        }
+        if matches!(&self.watch, Watch::Awake(watched) if watched.poll_read_ready(cx).is_ready()) {
+            cx.waker().wake_by_ref();
         }
     }
 

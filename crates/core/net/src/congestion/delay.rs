@@ -15,11 +15,11 @@ const LEAST_QUEUE: Duration = Duration::from_millis(4);
 
 /// The queue that a link may keep at `REFERENCE_RATE`. It goes with the inverse square root of
 /// the rate, so that a slow link gains on a fast one, and holds its own beside a loss-based flow.
-const REFERENCE_TARGET: Duration = Duration::from_millis(40);
+const REFERENCE_TARGET: Duration = Duration::from_millis(30);
 /// In bytes a second.
 const REFERENCE_RATE: u64 = 1_250_000;
 const LEAST_TARGET: Duration = Duration::from_millis(12);
-const LONGEST_TARGET: Duration = Duration::from_millis(80);
+const LONGEST_TARGET: Duration = Duration::from_millis(60);
 
 #[derive(Clone, Debug)]
 pub(super) struct Delay {

@@ -179,7 +179,7 @@ impl Congestion {
             return;
         }
         if queue <= target && was_held_back {
-            let growth = match queue > self.delay.target(self.window) / 2 {
+            let growth = match queue > target / 2 {
                 true => bytes * PACKET_BYTES / self.window,
                 false => bytes * (1 + self.calm_rounds).min(GROWTH_STEPS) / GROWTH_STEPS,
             };

@@ -3,7 +3,7 @@
 //! In a deep buffer they would starve a sender that yields to delay, and in a shallow one a sender
 //! that grows back quickly would starve them.
 
-use super::PACKET_BYTES;
+use super::{LEAST_WINDOW, PACKET_BYTES};
 use selvedge_types::{Duration, Time};
 
 /// Cubic's constants, from RFC 9438.
@@ -11,16 +11,16 @@ pub const BETA: f64 = 0.7;
 const C: f64 = 0.4;
 const ALPHA: f64 = 3.0 * (1.0 - BETA) / (1.0 + BETA);
 
-/// A queue that so many back-offs in a row have not shortened is someone else's.
-const FUTILE_BACK_OFFS: u8 = 3;
+/// A queue that outlasts this much yielding is someone else's. Bursts of chunks end sooner.
+const FUTILE_AFTER: Duration = Duration::from_secs(2);
 /// The sender then puts up with this queue for this long, before it tries yielding again.
 const COMPETING_TARGET: Duration = Duration::from_millis(300);
 const COMPETES_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug)]
 struct Yielding {
-    back_offs: u8,
-    /// The queue and the window before the first.
+    since: Time,
+    /// The queue and the window then.
     queue: Duration,
     window: u64,
 }
@@ -44,12 +44,14 @@ impl Rivals {
 
     /// Notes a queue over its target. Gives the window to go back to, if yielding has been futile.
     pub fn on_long_queue(&mut self, now: Time, queue: Duration, window: u64) -> Option<u64> {
-        let first = Yielding { back_offs: 0, queue, window };
+        let first = Yielding { since: now, queue, window };
         let run = self.yielding.filter(|run| queue >= run.queue * 7 / 8).unwrap_or(first);
-        self.yielding = Some(Yielding { back_offs: run.back_offs.saturating_add(1), ..run });
-        let is_futile = run.back_offs >= FUTILE_BACK_OFFS && window <= run.window * 3 / 4;
+        self.yielding = Some(run);
+        let is_futile =
+            now - run.since >= FUTILE_AFTER && window <= (run.window * 3 / 4).max(LEAST_WINDOW);
         (is_futile && now >= self.competes_until && queue < COMPETING_TARGET).then(|| {
-            (self.yielding, self.competes_until) = (None, now + COMPETES_FOR);
+            self.competes_until = now + COMPETES_FOR;
+            self.on_overflow(now, run.window);
             run.window
         })
     }

@@ -38,6 +38,8 @@ pub struct Sender {
     pub backlog: u64,
     pub delivered: u64,
     pub lost: u64,
+    /// How much longer its path is than the line's round trip.
+    pub farther: Duration,
     flights: VecDeque<Flight>,
     next_turn: Time,
     round_trip: Duration,
@@ -54,7 +56,20 @@ impl Sender {
 
     fn new(control: Control, backlog: u64) -> Sender {
         let (flights, round_trip) = (VecDeque::new(), Duration::from_millis(100));
-        Sender { control, backlog, delivered: 0, lost: 0, flights, next_turn: Time(0), round_trip }
+        Sender {
+            control,
+            backlog,
+            delivered: 0,
+            lost: 0,
+            farther: Duration::ZERO,
+            flights,
+            next_turn: Time(0),
+            round_trip,
+        }
+    }
+
+    pub fn farther_by(self, farther: Duration) -> Sender {
+        Sender { farther, ..self }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -161,7 +176,7 @@ impl Network {
                     self.free_at = self.free_at.max(now) + crossing;
                 }
                 let is_lost = !fits || self.rng.below(1_000_000) < line.loss_ppm;
-                let known = self.free_at.max(now) + line.round_trip;
+                let known = self.free_at.max(now) + line.round_trip + sender.farther;
                 sender.flights.push_back(Flight { sent: now, known, is_lost });
             }
             if let Control::Ours(ours) = &mut sender.control {

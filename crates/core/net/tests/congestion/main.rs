@@ -4,7 +4,8 @@ mod line;
 
 use line::{Line, Network, Sender};
 use selvedge_net::congestion::PACKET_BYTES;
-use selvedge_types::Duration;
+use selvedge_types::{Duration, Rng};
+use std::collections::VecDeque;
 
 const ENDLESS: u64 = u64::MAX / 2;
 
@@ -104,4 +105,50 @@ fn a_line_that_slows_is_followed_down() {
     let share = network.run(10)[0];
     let lost = network.senders[0].lost - lost;
     assert!(share > 0.85 && lost < 100, "{share}, with {lost} lost");
+}
+
+/// Chunks of the main job's sizes come at random for seven links, most for the nearest. Gives the
+/// p99 of the time that they take beyond the round trip, and the share of packets lost.
+fn chunks_on_a_shared_line(mbit: u32, load: f64) -> (Duration, f64) {
+    let sender = |farther| Sender::ours(0).farther_by(Duration::from_millis(farther));
+    let mut network =
+        Network::new(line(mbit, 10, 50, 1_000), [0, 15, 15, 70, 70, 110, 110].map(sender).into());
+    let sizes = [(3, 40), (12, 25), (46, 25), (181, 9), (724, 1)];
+    let sizes: Vec<u64> =
+        sizes.into_iter().flat_map(|(packets, share)| vec![packets; share]).collect();
+    let mean = (sizes.iter().sum::<u64>() * PACKET_BYTES) as f64 / 100.0;
+    let per_million_steps = (load * f64::from(mbit) * 1e6 / 8.0 / mean * 500.0) as u64;
+    let (mut rng, mut waiting, mut times) = (Rng::new(3), vec![VecDeque::new(); 7], Vec::new());
+    for _ in 0..300 * 2000 {
+        if rng.below(1_000_000) < per_million_steps {
+            let (link, packets) =
+                (rng.pick(&[0, 0, 0, 0, 0, 0, 1, 1, 2, 2, 3, 4, 5, 6]), rng.pick(&sizes));
+            let ahead =
+                waiting[link].back().map_or(network.senders[link].delivered, |&(end, _)| end);
+            waiting[link].push_back((ahead + packets, network.now));
+            network.senders[link].backlog += packets;
+        }
+        network.step();
+        for (sender, waiting) in network.senders.iter().zip(&mut waiting) {
+            while let Some((_, came)) = waiting.pop_front_if(|(end, _)| *end <= sender.delivered) {
+                times.push(network.now - came - network.line.round_trip - sender.farther);
+            }
+        }
+    }
+    times.sort_unstable();
+    let sum = |count: fn(&Sender) -> u64| network.senders.iter().map(count).sum::<u64>() as f64;
+    (times[times.len() * 99 / 100], sum(|it| it.lost) / sum(|it| it.delivered))
+}
+
+#[test]
+fn bursts_on_several_links_share_a_thin_line() {
+    all([(100, 0.4, 400), (100, 0.6, 600), (100, 0.8, 1000), (20, 0.5, 2000)].map(
+        |(mbit, load, most)| {
+            let (p99, lost) = chunks_on_a_shared_line(mbit, load);
+            (
+                p99.as_millis() < most && lost < 0.02,
+                format!("{mbit} Mbit/s at {load}: {p99:?}, {lost:.3} lost"),
+            )
+        },
+    ));
 }
