@@ -15,7 +15,7 @@ use anyhow::Context as _;
 use link::Link;
 use rustls::{ClientConfig, ServerConfig};
 use selvedge_types::net::{
-    Access, Endpoint, Frame, Lane, LinkEvent, MAX_FRAME_BYTES, Outgoing, SocketAddr,
+    Access, Endpoint, Frame, Lane, LinkEvent, MAX_FRAME_BYTES, Outgoing, SocketAddr, WIRE_VERSION,
 };
 use selvedge_types::{ClientId, SmolStr, Table};
 use slotmap::{Key as _, SlotMap};
@@ -198,7 +198,7 @@ impl Links {
     ) -> Links {
         let now = Instant::now();
         Links {
-            hello: Hello { instance: crate::random(), site, who },
+            hello: Hello { instance: crate::random(), site, who, wire: WIRE_VERSION },
             config,
             door,
             quic,

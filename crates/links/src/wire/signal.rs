@@ -5,7 +5,8 @@ use selvedge_types::net::{Frame, SocketAddr};
 use selvedge_types::{Bytes, SmolStr};
 use serde::{Deserialize, Serialize};
 
-/// The first byte of every signal.
+/// The first byte of every signal: the oldest version that can read it. A later release may add
+/// fields at the end of a signal and keep this, since what follows the known fields is ignored.
 pub const VERSION: u8 = 2;
 
 /// A message on lane 0.
@@ -40,6 +41,8 @@ pub struct Hello {
     pub instance: u64,
     pub site: Option<SmolStr>,
     pub who: Who,
+    /// The newest wire version that it reads. A later release can talk down to this one by it.
+    pub wire: u8,
 }
 
 /// A claim, which the other end checks.

@@ -27,6 +27,11 @@ pub(super) struct Delay {
     least: [Duration; PERIODS],
     period_began: Time,
     recent: [Duration; SAMPLES],
+    /// How far the round trip usually falls within one round trip, with no help from the sender.
+    /// The sender's own queue does not do that, so this much delay is not taken for one.
+    jitter: Duration,
+    /// The present round trip's longest sample, and the deepest fall since that.
+    swing: (Duration, Duration),
     /// Until when the sender holds back, to see the path without its own queue.
     draining_until: Option<Time>,
 }
@@ -34,13 +39,22 @@ pub(super) struct Delay {
 impl Delay {
     pub fn new(now: Time) -> Delay {
         let (least, recent) = ([Duration::MAX; PERIODS], [Duration::MAX; SAMPLES]);
-        Delay { least, period_began: now, recent, draining_until: None }
+        Delay {
+            least,
+            period_began: now,
+            recent,
+            jitter: Duration::ZERO,
+            swing: Default::default(),
+            draining_until: None,
+        }
     }
 
     pub fn on_sample(&mut self, now: Time, sent: Time) {
         let round_trip = (now - sent).max(Duration::from_micros(1));
         self.recent.rotate_right(1);
         self.recent[0] = round_trip;
+        let peak = self.swing.0.max(round_trip);
+        self.swing = (peak, self.swing.1.max(peak - round_trip));
         self.least[0] = self.least[0].min(round_trip);
         self.draining_until.take_if(|until| now >= *until);
         if now - self.period_began >= PERIOD {
@@ -50,6 +64,20 @@ impl Delay {
             self.least.rotate_right(1);
             (self.least[0], self.period_began) = (round_trip, now);
         }
+    }
+
+    /// Ends a round trip. Its swing counts only if the sender `was_steady`.
+    pub fn end_round(&mut self, was_steady: bool) {
+        let (_, fall) = core::mem::take(&mut self.swing);
+        if was_steady && !self.is_draining() {
+            // One stall of the other process is not jitter.
+            self.jitter = (3 * self.jitter + fall.min(2 * self.jitter + 2 * LEAST_TARGET)) / 4;
+        }
+    }
+
+    /// Notes that a queue has overflowed, so the swings were a queue's after all.
+    pub fn forget_jitter(&mut self) {
+        self.jitter = Duration::ZERO;
     }
 
     fn base(&self) -> Duration {
@@ -66,7 +94,7 @@ impl Delay {
     }
 
     pub fn queue(&self) -> Duration {
-        self.current().saturating_sub(self.base())
+        self.current().saturating_sub(self.base()).saturating_sub(self.jitter * 5 / 4)
     }
 
     pub fn target(&self, window: u64) -> Duration {

@@ -203,6 +203,7 @@ impl Congestion {
         self.round.congested |= is_excessive;
         if is_excessive && sent > self.backed_off {
             self.back_off(now, rivals::BETA);
+            self.delay.forget_jitter();
             if self.delay.has_queue() {
                 self.rivals.on_overflow(now, self.window);
             }
@@ -222,6 +223,9 @@ impl Congestion {
     fn end_round(&mut self, now: Time) {
         let round = core::mem::replace(&mut self.round, Round { began: now, ..Round::default() });
         self.loss.end_round(!round.congested);
+        let since_back_off = round.began - self.backed_off;
+        let is_steady = since_back_off > self.delay.current() * 3 / 2;
+        self.delay.end_round(is_steady && !self.rivals.has_overflowed_lately(now));
         self.last_round_acked = round.acked;
         if round.grew {
             self.calm_rounds =

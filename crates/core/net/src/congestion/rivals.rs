@@ -16,6 +16,7 @@ const FUTILE_AFTER: Duration = Duration::from_secs(2);
 /// The sender then puts up with this queue for this long, before it tries yielding again.
 const COMPETING_TARGET: Duration = Duration::from_millis(300);
 const COMPETES_FOR: Duration = Duration::from_secs(10);
+const LATELY: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Copy, Debug)]
 struct Yielding {
@@ -58,6 +59,10 @@ impl Rivals {
 
     pub fn on_overflow(&mut self, now: Time, window: u64) {
         (self.yielding, self.overflow) = (None, Some((now, window as f64 / PACKET_BYTES as f64)));
+    }
+
+    pub fn has_overflowed_lately(&self, now: Time) -> bool {
+        self.overflow.is_some_and(|(at, _)| now - at < LATELY)
     }
 
     /// The window that Cubic would have by now, since the last overflow.

@@ -13,6 +13,8 @@ pub struct Line {
     pub round_trip: Duration,
     pub buffer: Duration,
     pub loss_ppm: u64,
+    /// Every few milliseconds the path takes a new extra delay, up to this. It keeps packets in order.
+    pub jitter: Duration,
 }
 
 pub enum Control {
@@ -146,12 +148,20 @@ pub struct Network {
     pub senders: Vec<Sender>,
     pub now: Time,
     free_at: Time,
+    jitter: Duration,
     rng: Rng,
 }
 
 impl Network {
     pub fn new(line: Line, senders: Vec<Sender>) -> Network {
-        Network { line, senders, now: Time(1), free_at: Time(0), rng: Rng::new(1) }
+        Network {
+            line,
+            senders,
+            now: Time(1),
+            free_at: Time(0),
+            jitter: Duration::ZERO,
+            rng: Rng::new(1),
+        }
     }
 
     pub fn queue(&self) -> Duration {
@@ -161,6 +171,9 @@ impl Network {
     pub fn step(&mut self) {
         let (now, line) = (self.now + STEP, self.line);
         self.now = now;
+        if !line.jitter.is_zero() && self.rng.one_in(20) {
+            self.jitter = self.rng.between(Duration::ZERO, line.jitter);
+        }
         let (count, first) = (self.senders.len(), self.rng.below(64) as usize);
         for turn in 0..count {
             let sender = &mut self.senders[(first + turn) % count];
@@ -176,7 +189,7 @@ impl Network {
                     self.free_at = self.free_at.max(now) + crossing;
                 }
                 let is_lost = !fits || self.rng.below(1_000_000) < line.loss_ppm;
-                let known = self.free_at.max(now) + line.round_trip + sender.farther;
+                let known = self.free_at.max(now) + line.round_trip + sender.farther + self.jitter;
                 sender.flights.push_back(Flight { sent: now, known, is_lost });
             }
             if let Control::Ours(ours) = &mut sender.control {

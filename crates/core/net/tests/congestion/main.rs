@@ -11,7 +11,13 @@ const ENDLESS: u64 = u64::MAX / 2;
 
 fn line(mbit: u32, round_trip: u64, buffer: u64, loss_ppm: u64) -> Line {
     let ms = Duration::from_millis;
-    Line { mbit: mbit.into(), round_trip: ms(round_trip), buffer: ms(buffer), loss_ppm }
+    Line {
+        mbit: mbit.into(),
+        round_trip: ms(round_trip),
+        buffer: ms(buffer),
+        loss_ppm,
+        jitter: Duration::ZERO,
+    }
 }
 
 /// Prints each case with its verdict, and fails if any is false.
@@ -151,4 +157,13 @@ fn bursts_on_several_links_share_a_thin_line() {
             )
         },
     ));
+}
+
+#[test]
+fn jitter_is_not_taken_for_a_queue() {
+    all([(20, 10), (20, 40), (100, 10), (100, 30)].map(|(mbit, jitter)| {
+        let line = Line { jitter: Duration::from_millis(jitter), ..line(mbit, 100, 50, 5_000) };
+        let share = Network::new(line, vec![Sender::ours(ENDLESS)]).run(20)[0];
+        (share > 0.6, format!("{mbit} Mbit/s with {jitter} ms of jitter: {share:.2}"))
+    }));
 }
