@@ -17,7 +17,7 @@ const USUAL: u16 = 7400;
 
 /// Where each peer listens.
 pub enum Ports {
-    /// Blocks of ports. A UDP socket on the first port of each keeps other fabrics from choosing
+    /// Blocks of ports. A UDP socket on the last port of each keeps other fabrics from choosing
     /// it, and the kernel releases that however this process ends.
     Loopback(Vec<(u16, UdpSocket)>),
     /// Each peer's address on an emulated network.
@@ -31,7 +31,8 @@ fn loopback(port: u16) -> SocketAddr {
 fn claim(first: u16) -> Result<(u16, UdpSocket)> {
     let taken = |port| move || format!("port {port} is in use");
     ensure!(RANGE.contains(&first), "port {first} is not from {} to {}", RANGE.start, RANGE.end);
-    let marker = UdpSocket::bind(loopback(first)).with_context(taken(first))?;
+    let marker =
+        UdpSocket::bind(loopback(first + BLOCK - 1)).with_context(taken(first + BLOCK - 1))?;
     for port in first..first + BLOCK {
         TcpListener::bind(loopback(port)).with_context(taken(port))?;
     }
