@@ -12,7 +12,7 @@ use selvedge_scenario::{Amount, Fault, Phase, Scenario, Span, Who};
 use selvedge_types::{Duration, Rng};
 
 /// The kinds that lose nothing that was synced, with how likely each is to be in a seed's mix.
-const PASSING: [(FaultKind, usize); 11] = [
+const PASSING: [(FaultKind, usize); 14] = [
     (Kill, 2),
     (PowerLoss, 2),
     (Stop, 1),
@@ -21,7 +21,10 @@ const PASSING: [(FaultKind, usize); 11] = [
     (Lossy, 1),
     (SlowDisk, 1),
     (FullDisk, 1),
+    (SmallDisk, 1),
+    (DeadDisk, 1),
     (FailingSync, 1),
+    (FailingReads, 1),
     (ClockJump, 1),
     (Drain, 1),
 ];
@@ -160,6 +163,8 @@ impl Plan<'_> {
             fault.amount = match kind {
                 Lossy => Some(Amount::Share(plan.rng.pick(&[10_000, 100_000, 400_000]))),
                 FailingSync => Some(Amount::Share(plan.rng.pick(&[50_000, 500_000, 1_000_000]))),
+                FailingReads => Some(Amount::Share(plan.rng.pick(&[700_000, 1_000_000]))),
+                SmallDisk => Some(Amount::Count(plan.rng.pick(&[8, 32, 128, 512, 2048]) << 10)),
                 SlowDisk => Some(Amount::Micros(plan.rng.pick(&[20_000, 300_000, 4_000_000]))),
                 ClockJump => {
                     Some(Amount::Micros(plan.rng.pick(&[-3600, -40, -2, 2, 40, 3600]) * 1_000_000))
@@ -179,6 +184,11 @@ impl Plan<'_> {
             if plan.rng.one_in(3) {
                 fault.on_mark = plan.moment();
                 fault.who = if plan.rng.one_in(4) { who } else { Who::Marked };
+            } else if kind == FailingReads {
+                // Most files are read only at a start.
+                let (restart, who) = (plan.rng.pick(&[Kill, Stop]), plan.who());
+                let lasts = Some(Span { low: ms(1), high: ms(300) });
+                plan.scenario.faults.push(Fault { lasts, ..Fault::new(fault.at, restart, who) });
             }
         });
     }
@@ -209,17 +219,19 @@ impl Plan<'_> {
             return true;
         }
         for _ in 0..within(self.rng, 1, 2) {
-            let kind = self.rng.pick(&[Wipe, OldDisk, OldDisk, Corrupt]);
+            let kind = self.rng.pick(&[Wipe, OldDisk, OldDisk, Corrupt, LoseFiles]);
             self.push(kind, Who::Peer(victim), |plan, fault| {
                 if kind == Corrupt {
                     fault.amount = Some(plan.rng.pick(&[Amount::Count(1), Amount::Share(300_000)]));
+                } else if kind == LoseFiles {
+                    fault.amount = Some(Amount::Share(plan.rng.pick(&[1, 400_000, 1_000_000])));
                 } else {
                     fault.lasts = Some(plan.span());
                 }
                 fault.on_mark = plan.moment().filter(|_| plan.rng.one_in(4));
             });
             // Most rot is met only when a restart reads it.
-            if kind == Corrupt && !self.rng.one_in(3) {
+            if matches!(kind, Corrupt | LoseFiles) && !self.rng.one_in(3) {
                 self.push(Kill, Who::Peer(victim), |plan, fault| fault.lasts = Some(plan.span()));
             }
         }
