@@ -191,7 +191,7 @@ impl Receipts {
             for &peer in &*peers {
                 late.note((slot, config), peer, Write::Chunk(*hash), *looks);
             }
-            shelf.holds(hash)
+            is_known(shelf, hash)
         });
     }
 
@@ -224,6 +224,11 @@ impl Receipts {
             !lagging.is_empty()
         });
     }
+}
+
+/// A body that fails to read here is still owed to the others.
+fn is_known(shelf: &Shelf, hash: &Hash) -> bool {
+    shelf.chunks.lookup(hash) != selvedge_chunks::Presence::Absent
 }
 
 /// Says which of the writes this peer has, once that is on disk.
