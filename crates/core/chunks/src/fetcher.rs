@@ -225,7 +225,8 @@ impl Fetcher {
         };
         search.sources.pop();
         if lacks_in.is_none() {
-            self.idle_passes = 0;
+            // It is busy, or its disk fails. Any body that comes ends the backoff.
+            self.idle_passes = self.idle_passes.min(3);
             if search.sources.is_empty() {
                 self.paused_until = cx.now + holder.tuning.pause;
             }

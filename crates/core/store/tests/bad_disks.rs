@@ -104,10 +104,23 @@ fn a_failure_ends_without_another_put() {
     rig.bench.disk.failing_syncs = u32::MAX;
     assert!(!rig.keep(40));
     for is_failing in [true, false] {
-        rig.store.try_writing();
+        rig.store.try_again(&mut rig.bench.cx());
         rig.wait(MINUTE);
         assert_eq!(rig.store.failure().is_some(), is_failing);
         rig.bench.disk.failing_syncs = 0;
     }
     assert_eq!(rig.bench.disk.files().count(), 2);
+}
+
+#[test]
+fn a_disk_that_writes_but_does_not_read_is_failing_until_it_does() {
+    let mut rig = filled(1, Tuning::default());
+    rig.bench.disk.failing_reads = u32::MAX;
+    assert!(!rig.reads_back(1) && rig.store.failure().is_none());
+    rig.wait(MINUTE);
+    assert!((1..40).all(|number| rig.keep(number)) && rig.store.failure().is_some());
+    rig.bench.disk.failing_reads = 0;
+    rig.store.try_again(&mut rig.bench.cx());
+    rig.settle();
+    assert_eq!(rig.store.failure(), None);
 }

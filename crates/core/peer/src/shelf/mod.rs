@@ -105,7 +105,7 @@ impl Shelf {
     pub fn on_journal_disk(&mut self, cx: &mut Cx, done: DiskDone) {
         if done.tag == gauge::SURVEY {
             self.gauge.on_surveyed(cx, done);
-            return self.chunks.store_mut().try_writing();
+            return self.chunks.store_mut().try_again(cx);
         }
         self.replicas.journal.on_disk(cx, done);
         while let Some(notice) = self.replicas.journal.poll() {

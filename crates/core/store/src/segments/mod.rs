@@ -23,7 +23,7 @@ use alloc::collections::{BTreeSet, VecDeque};
 use alloc::{boxed::Box, format, vec::Vec};
 use format::File;
 use holdings::Holdings;
-use reading::{Purpose, Read};
+use reading::{Purpose, Read, Unreadable};
 use recovery::{Recovery, Scan};
 use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskTag};
 use selvedge_types::request::Refusal;
@@ -134,6 +134,7 @@ pub struct Segments<T> {
     writer: Writer<T>,
     upkeep: Upkeep,
     rechecking: BTreeSet<Hash>,
+    unreadable: Unreadable,
     rotten: u64,
     removed: u64,
     notices: VecDeque<SegmentNotice<T>>,
@@ -158,6 +159,7 @@ impl<T> Segments<T> {
             writer: Writer::new(),
             upkeep: Upkeep::new(),
             rechecking: BTreeSet::new(),
+            unreadable: Unreadable::default(),
             rotten: 0,
             removed: 0,
             notices: VecDeque::new(),
@@ -188,8 +190,9 @@ impl<T> Segments<T> {
         (self.writer.written, self.removed)
     }
 
-    /// Tries an empty write if the last one failed, since no other may come to end the failure.
-    pub fn try_writing(&mut self) {
+    /// Tries an empty write or a read if those fail, since no other may come to end the failure.
+    pub fn try_again(&mut self, cx: &mut Cx) {
+        self.try_reading(cx);
         if self.is_failing() && self.is_idle() && self.space.for_copies > 0 {
             self.writer.push(Write::Trial);
         }
@@ -377,9 +380,10 @@ impl<T> Segments<T> {
         self.writer.backoff.is_failing()
     }
 
-    /// Why the last write or recovery failed, if it did.
+    /// Why the last write, recovery or a run of reads failed, if any did.
     pub fn failure(&self) -> Option<&DiskError> {
-        self.recovery.as_ref().map_or(&self.writer.backoff, |it| &it.backoff).error.as_ref()
+        let backoff = self.recovery.as_ref().map_or(&self.writer.backoff, |it| &it.backoff);
+        self.unreadable.failure.as_ref().or(backoff.error.as_ref())
     }
 
     /// Whether a put would be taken now with most of the queue to spare.

@@ -7,6 +7,17 @@ use alloc::format;
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
 use selvedge_types::{Bytes, Cx, Hash};
 
+/// The disk counts as failing once this many bodies in a row could not be read.
+const UNREADABLE_BODIES: u32 = 8;
+
+/// A run of bodies that could not be read.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Unreadable {
+    bodies: u32,
+    /// Why, once there are enough of them.
+    pub failure: Option<DiskError>,
+}
+
 /// Why a body is read. All but `Serve` check it.
 #[derive(Clone, Debug)]
 pub(super) enum Purpose<T> {
@@ -36,6 +47,17 @@ impl<T> Segments<T> {
         }
     }
 
+    /// Reads some body, to see whether a run of failed reads is over. Salvage does the same.
+    pub(super) fn try_reading(&mut self, cx: &mut Cx) {
+        if self.unreadable.failure.is_some() && self.holdings.salvage.is_empty() {
+            let held = self.holdings.index().after(None).find(|it| it.place().body.is_some());
+            match held.map(|entry| entry.name) {
+                Some(name) => self.recheck(cx, name),
+                None => self.unreadable = Unreadable::default(),
+            }
+        }
+    }
+
     pub(super) fn read_at(&mut self, cx: &mut Cx, name: Hash, place: Place, purpose: Purpose<T>) {
         self.start_read(cx, Read { name, place, purpose, failures: 0 });
     }
@@ -58,7 +80,12 @@ impl<T> Segments<T> {
         result: Result<DiskReply, DiskError>,
     ) {
         let failures = read.failures + 1;
-        if matches!(result, Err(DiskError::Failed(_))) && failures < crate::READ_TRIES {
+        if result.is_ok() {
+            self.unreadable = Unreadable::default();
+        } else if matches!(result, Err(DiskError::Failed(_)))
+            && failures < crate::READ_TRIES
+            && self.unreadable.failure.is_none()
+        {
             return self.start_read(cx, Read { failures, ..read });
         }
         let Read { name, place, purpose, .. } = read;
@@ -96,7 +123,12 @@ impl<T> Segments<T> {
         self.holdings.lose(name, place);
         match &error {
             // The fault may pass, and this may be the only copy.
-            Some(DiskError::Failed(_)) => {
+            Some(DiskError::Failed(why)) => {
+                self.unreadable.bodies += u32::from(held);
+                if self.unreadable.bodies >= UNREADABLE_BODIES {
+                    self.unreadable.failure =
+                        Some(DiskError::Failed(format!("can't read chunks: {why}")));
+                }
                 self.holdings.salvage.insert((name, place));
                 self.upkeep.salvage_by(cx.now + self.tuning.retry * 32);
             }
