@@ -37,8 +37,5 @@ We did not let a checkpoint replace a batch that is stuck on a full disk. Part o
 
 - A holder whose reads failed answered fetches with "ask again", which reset the asker's backoff. One seed made 6.3 million events in 44 s. Such a disk also counted as sound, because it could write.
 - A holder stopped waiting for a fellow's receipt when its own read of the chunk failed, so health missed a lacking copy.
-
-## What is left
-
-A holder that loses the only copy of an unacknowledged chunk wants it until the slot's epoch ends, because a writer may still count its word. Health says "refilling" until then. One seed in 6,000 showed it.
-The cure is an edit that begins a new epoch on request.
+- A holder that lost the only copy of an unacknowledged chunk wanted it until the slot's epoch ended, because a writer may still count its word. In a quiet fabric that is never,
+  and health said "refilling" for good. One seed in 6,000 showed it. A time limit would rest on a clock, so the holder now asks for a new epoch.

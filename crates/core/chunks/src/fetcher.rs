@@ -191,14 +191,15 @@ impl Fetcher {
             self.searches.insert(name, Search { deadline, ..search });
             return self.asks.entry(source).or_default().push(name);
         }
-        let epoch = holder.config(name.slot(holder.slots)).map(|config| config.epoch);
-        if epoch.is_some()
-            && search.hopeless_in == epoch
-            && self.rotted.get(&name).copied() != epoch
-        {
+        let slot = name.slot(holder.slots);
+        let epoch = holder.config(slot).map(|config| config.epoch);
+        let Some(epoch) = epoch.filter(|_| search.hopeless_in == epoch) else { return };
+        if self.rotted.get(&name) != Some(&epoch) {
             self.rotted.remove(&name);
             cx.mark("mending-want-dropped");
             holder.store.give_up(cx, &name);
+        } else if holder.store.size(&name).is_none() {
+            holder.notices.push_back(crate::Notice::Orphaned(slot, epoch));
         }
     }
 

@@ -49,6 +49,8 @@ pub enum Notice {
     Learned { ticket: u64, ok: bool },
     /// Nothing is wanted in the slot any more.
     Filled(SlotId),
+    /// A body that was lost here is nowhere else, and must stay wanted until this epoch ends.
+    Orphaned(SlotId, ViewVersion),
 }
 
 /// A holder's chunk work. The peer checks view, epoch, standing and fences before calling it.

@@ -293,6 +293,7 @@ impl Holding {
                 }
             }
             Notice::Learned { ticket, ok } => levelling.on_learned(cx, shelf, ticket, ok),
+            Notice::Orphaned(slot, epoch) => self.asks.wishes.push(Wish::Renew { slot, epoch }),
             Notice::Filled(slot) => levelling.settle(cx, shelf, slot),
         }
     }

@@ -56,6 +56,8 @@ pub enum Edit {
     Evict(PeerId),
     /// An incomplete slot, as version `placed` left it, has everything that these missing holders had.
     Excuse { slot: SlotId, placed: ViewVersion, peers: Holders },
+    /// Begins a new epoch of a slot that is not moving, which ends the writes under way.
+    Renew(SlotId),
 }
 
 /// What one version changes.
@@ -96,6 +98,8 @@ pub enum Wish {
     CaughtUp { since: ViewVersion },
     /// I had all that these missing holders had, and a move has copied it to the other holders.
     Excuse { slot: SlotId, placed: ViewVersion, peers: Holders },
+    /// I have lost a chunk that nobody else has, and a write in `epoch` may still count my word.
+    Renew { slot: SlotId, epoch: ViewVersion },
 }
 
 /// Why a change makes no view.

@@ -48,6 +48,12 @@ fn copies(fabric: &Fabric, bytes: &[u8]) -> usize {
     FOUNDERS.filter(has).count()
 }
 
+fn delete_files(fabric: &mut Fabric, node: usize) {
+    let gone: Vec<_> = fabric.disks[node].files().map(|(name, _)| name.clone()).collect();
+    gone.iter().for_each(|name| fabric.disks[node].remove(name));
+    DiskDone::vanished(gone).for_each(|done| drop(fabric.give(node, Input::Disk(done))));
+}
+
 fn state(fabric: &Fabric, node: usize) -> DiskState {
     fabric.peers[node].as_ref().unwrap().disk_health().unwrap().state.clone()
 }
@@ -69,9 +75,7 @@ fn failed_reads_at_every_holders_start_lose_nothing() {
 fn peers_whose_files_are_deleted_write_them_again_with_no_restart() {
     let mut fabric = stocked(None);
     for node in FOUNDERS {
-        let gone: Vec<_> = fabric.disks[node].files().map(|(name, _)| name.clone()).collect();
-        gone.iter().for_each(|name| fabric.disks[node].remove(name));
-        DiskDone::vanished(gone).for_each(|done| drop(fabric.give(node, Input::Disk(done))));
+        delete_files(&mut fabric, node);
         fabric.wait(5);
         assert_eq!([&CHUNK[..], b"precious"].map(|it| copies(&fabric, it)), [3, 3]);
     }
@@ -136,5 +140,22 @@ fn a_role_grows_only_while_it_can_still_be_compacted() {
     assert!((size / 3..size / 2).contains(&(appended * 1000)), "{appended}");
     FOUNDERS.for_each(|node| fabric.start(node));
     fabric.wait(10);
+    assert_stocked(&mut fabric);
+}
+
+#[test]
+fn the_lost_only_copy_of_an_unfinished_write_is_not_wanted_for_ever() {
+    let (mut fabric, bytes) = (stocked(None), Bytes::from_static(b"only one holder gets this"));
+    let (hash, view) = (Hash::of(&bytes), fabric.peers[0].as_ref().unwrap().view().unwrap());
+    let node = view.slot(hash.slot(view.slot_count())).holders[0].0 as usize;
+    fabric.loses = Box::new(move |letter| {
+        letter.to != node && letter.frame.body.ends_with(b"only one holder gets this")
+    });
+    assert!(run(&mut fabric, Operation::Put { bytes: bytes.clone(), fence: None }).is_err());
+    assert_eq!(copies(&fabric, &bytes), 1);
+    delete_files(&mut fabric, node);
+    fabric.wait(40);
+    let status = fabric.peers[node].as_ref().unwrap().status(fabric.now());
+    assert_eq!((status.chunks.wanted, status.ready), (0, true));
     assert_stocked(&mut fabric);
 }

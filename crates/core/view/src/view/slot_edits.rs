@@ -97,6 +97,13 @@ impl Draft<'_> {
         Ok(())
     }
 
+    pub fn renew(&mut self, slot: SlotId) -> Applied {
+        require(self.row(slot)?.next().is_none(), "the slot is moving")?;
+        let version = self.version();
+        self.change_row(slot, |row, _| row.placed = version);
+        Ok(())
+    }
+
     pub fn excuse(&mut self, slot: SlotId, placed: ViewVersion, peers: &Holders) -> Applied {
         let (row, version) = (self.row(slot)?, self.version());
         require(row.placed() == placed && row.next().is_none(), "the slot has moved on")?;

@@ -29,6 +29,11 @@ impl View {
             Wish::Order(ref order) => self.has_order(order) != Ok(false),
             Wish::Disk(disk) => member.disk == disk,
             Wish::CaughtUp { since } => !member.is_returning() || member.since != since,
+            // A move ends with a new epoch anyway.
+            Wish::Renew { slot, epoch } => {
+                self.row(slot).is_none_or(|row| row.next().is_some())
+                    || self.slot(slot).epoch != epoch
+            }
             Wish::Excuse { slot, placed, ref peers } => self.row(slot).is_none_or(|row| {
                 row.placed() != placed
                     || !row.holders().contains(&peer)
@@ -48,6 +53,7 @@ impl View {
                 Some(Edit::Excuse { slot, placed, peers: peers.clone() })
             }
             Wish::Stalled(stalled) => Some(Edit::Stalled { peer, incarnation, stalled }),
+            Wish::Renew { slot, .. } => Some(Edit::Renew(slot)),
             Wish::Yield { slot } => Some(Edit::Yield { slot, peer }),
             Wish::Stop { token } => Some(Edit::Stop { peer, incarnation, token }),
             Wish::Order(ref order) => Some(Edit::Order(order.clone())),
