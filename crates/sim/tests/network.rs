@@ -54,6 +54,13 @@ fn loss_bursts_and_jitter_each_slow_tcp() {
 }
 
 #[test]
+fn quic_hides_random_loss_wherever_udp_passes() {
+    let (clean, lossy) = (median_ms(30, ""), median_ms(30, "loss = '2%'"));
+    assert!(lossy < 1.2 * clean, "{clean}, {lossy}");
+    assert!(median_ms(30, &format!("loss = '2%'\n{ONLY_TCP}")) > 2.0 * lossy);
+}
+
+#[test]
 fn a_download_fills_the_queue_of_its_line() {
     let line = format!("line = '50Mbit/s'\nqueue = '100ms'\n{ONLY_TCP}");
     let (alone, beside) =

@@ -12,6 +12,8 @@ use super::conditions::{Conditions, Life, NodeId};
 use super::post::{Happening, Packet, Post};
 use super::wan::{Flow, Receipt, Wan};
 use crate::HostSettings;
+use selvedge_net::congestion::Congestion;
+use selvedge_net::transport::Usage;
 use selvedge_scenario::nominal_len;
 use selvedge_types::net::{Frame, KEEPALIVE, Lane, LinkEvent};
 use selvedge_types::{Rng, Table};
@@ -67,11 +69,14 @@ struct Link {
     /// When it last carried a frame, either way.
     used_at: Nanos,
     flow: Option<Box<Flow>>,
+    usage: Usage,
 }
 
 #[derive(Default)]
 pub struct Links {
     open: Table<NodeId, Link>,
+    /// What its QUIC connections have learned of the path to each site.
+    sites: Table<u32, Congestion>,
 }
 
 /// What a link needs of the world.
@@ -165,7 +170,9 @@ impl Links {
 
     /// Lets the flow to `to` send. Returns what the process learns, if the link has ended.
     pub fn pump(&mut self, wire: &mut Wire, to: NodeId) -> Option<LinkEvent> {
-        if self.open.get_mut(&to)?.flow.as_mut()?.pump(wire) {
+        let flow = self.open.get_mut(&to)?.flow.as_mut()?;
+        flow.share(wire.net, &mut self.sites);
+        if flow.pump(wire) {
             return None;
         }
         wire.reset(to, &self.open.remove(&to)?);
@@ -174,7 +181,7 @@ impl Links {
 
     /// A frame came from this start of `from`. Returns whether that replaced a link to an
     /// earlier start or one that a NAT had forgotten, whose frames are lost.
-    pub fn accept(&mut self, wire: &mut Wire, from: NodeId, boot: u32) -> bool {
+    pub fn accept(&mut self, wire: &mut Wire, from: NodeId, boot: u32, frame: &Frame) -> bool {
         let used_at = wire.now;
         let fresh = || Link { boot, used_at, ..Link::default() };
         let link = self.open.entry(from).or_insert_with(fresh);
@@ -189,6 +196,10 @@ impl Links {
             }
         }
         link.used_at = link.used_at.max(used_at);
+        if wire.wan.is_some() && link.boot == boot {
+            link.usage.note(frame);
+            link.flow(wire, from, 0);
+        }
         replaced
     }
 
@@ -226,6 +237,18 @@ impl Link {
         let timeout = wire.net.nat(wire.me, to).or(wire.net.nat(to, wire.me));
         let timeout = timeout.filter(|&timeout| u128::from(timeout) <= KEEPALIVE.as_nanos());
         self.boot != 0 && timeout.is_some_and(|timeout| wire.now > self.used_at + timeout)
+    }
+
+    /// Its flow, if it crosses a line. A new one begins with these round trips of handshake.
+    fn flow(&mut self, wire: &mut Wire, to: NodeId, handshakes: u64) -> Option<&mut Flow> {
+        if self.flow.is_none() {
+            self.flow = Flow::open(wire, (to, self.boot), handshakes);
+        }
+        let flow = self.flow.as_deref_mut()?;
+        if self.usage.is_worth_quic() {
+            flow.ask_for_quic(wire);
+        }
+        Some(flow)
     }
 
     /// Dials if need be. An error is the answer that comes back, or `None` for silence.
@@ -315,14 +338,14 @@ impl Link {
         wire.now += u64::from(toll) * MICROSECOND * wire.slowness / 100;
         // The core chose the lane by a stand-in's own length.
         let is_bulk = nominal_len(&frame.body) > frame.body.len().max(LARGEST_DATA_BODY);
-        let frame = Happening::Frame { from: me, boot: wire.boot, toll, parcel: frame.into() };
-        if self.flow.is_none() {
-            self.flow =
-                Flow::open(wire, (to, self.boot), u64::from(is_new) * HANDSHAKE_ROUND_TRIPS);
+        if wire.wan.is_some() {
+            self.usage.note(&frame);
         }
-        if let Some(flow) = &mut self.flow {
+        let frame = Happening::Frame { from: me, boot: wire.boot, toll, parcel: frame.into() };
+        if let Some(flow) = self.flow(wire, to, u64::from(is_new) * HANDSHAKE_ROUND_TRIPS) {
+            flow.push(wire, if is_bulk { Lane::Bulk as usize } else { lane }, size, frame);
             self.used_at = wire.now;
-            return flow.push(wire, if is_bulk { Lane::Bulk as usize } else { lane }, size, frame);
+            return;
         }
         let mut sent = wire.now.max(self.free_at[lane]) + self.slow_start(wire, 2 * latency, size);
         if net.host(me).site != net.host(to).site {

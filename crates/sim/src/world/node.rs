@@ -195,7 +195,7 @@ impl Node {
                 let frame = parcel.into();
                 self.messages += 1;
                 let mut wire = local.wire(shared, self.id, self.boot, self.hardware);
-                if process.links.accept(&mut wire, from, boot) {
+                if process.links.accept(&mut wire, from, boot, &frame) {
                     process.inbox.push_back(link(from, LinkEvent::Broken));
                 }
                 let access = if from < net.peers { Access::Peer } else { Access::Admin };

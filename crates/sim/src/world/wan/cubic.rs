@@ -25,6 +25,8 @@ pub struct Cubic {
     epoch: Option<(Nanos, f64)>,
     /// Losses of what was sent before this have been answered.
     reduced_at: Nanos,
+    /// When the sender last had more than the window allowed. Only then does that grow.
+    limited_at: Nanos,
     least_round_trip: Nanos,
 }
 
@@ -36,6 +38,7 @@ impl Default for Cubic {
             peak: 0.0,
             epoch: None,
             reduced_at: 0,
+            limited_at: 0,
             least_round_trip: NEVER,
         }
     }
@@ -81,15 +84,14 @@ impl Transport for Cubic {
         }
     }
 
-    fn acknowledged(&mut self, now: Nanos, bytes: u64, round_trip: Nanos, is_limited: bool) {
+    fn acknowledged(&mut self, now: Nanos, bytes: u64, round_trip: Nanos) {
         let least = self.least_round_trip.min(round_trip);
         self.least_round_trip = least;
         let is_queueing = round_trip > least + (least / 8).clamp(4 * MILLISECOND, 16 * MILLISECOND);
         if is_queueing && self.window >= HYSTART_WINDOW {
             self.threshold = self.threshold.min(self.window);
         }
-        let is_recovering = now - round_trip < self.reduced_at;
-        if !is_limited || is_recovering {
+        if !(self.reduced_at..=self.limited_at).contains(&(now - round_trip)) {
             return;
         }
         let packets = bytes.div_ceil(PAYLOAD_BYTES) as f64;
@@ -100,12 +102,18 @@ impl Transport for Cubic {
         }
     }
 
-    fn lost(&mut self, now: Nanos, sent_at: Nanos) {
+    fn lost(&mut self, now: Nanos, sent_at: Nanos, _: u64) {
         if sent_at >= self.reduced_at {
             let is_falling = self.window < self.peak;
             self.peak = self.window * if is_falling { (1.0 + BETA) / 2.0 } else { 1.0 };
             self.window = (self.window * BETA).max(2.0);
             (self.threshold, self.epoch, self.reduced_at) = (self.window, None, now);
+        }
+    }
+
+    fn stopped(&mut self, now: Nanos, is_held_back: bool) {
+        if is_held_back {
+            self.limited_at = now;
         }
     }
 
@@ -126,7 +134,8 @@ mod tests {
         while left > 0 {
             let sent = cubic.window().min(left);
             (left, trips) = (left - sent, trips + 1);
-            cubic.acknowledged(now + trips * TRIP, sent, TRIP, left > 0);
+            cubic.stopped(now + (trips - 1) * TRIP, left > 0);
+            cubic.acknowledged(now + trips * TRIP, sent, TRIP);
         }
         trips
     }
@@ -134,10 +143,10 @@ mod tests {
     #[test]
     fn an_idle_link_starts_slowly_again_and_more_slowly_after_a_loss() {
         let mut cubic = Cubic::default();
-        assert_eq!((trips(&mut cubic, 0), trips(&mut cubic, SECOND)), (5, 2));
+        assert_eq!((trips(&mut cubic, TRIP), trips(&mut cubic, SECOND)), (5, 2));
         cubic.resume(10 * SECOND, 3 * TRIP);
         assert_eq!(cubic.window(), 10 * PAYLOAD_BYTES);
-        cubic.lost(12 * SECOND, 11 * SECOND);
+        cubic.lost(12 * SECOND, 11 * SECOND, PAYLOAD_BYTES);
         cubic.resume(10 * SECOND, 3 * TRIP);
         assert!(trips(&mut cubic, 22 * SECOND) > 12);
     }

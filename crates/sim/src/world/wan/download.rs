@@ -42,15 +42,16 @@ impl Download {
             let Sent { at, answered_at, bytes, lost } = sent;
             self.in_flight -= bytes;
             if lost > 0 {
-                self.cubic.lost(answered_at, at);
+                self.cubic.lost(answered_at, at, lost);
             } else {
-                self.cubic.acknowledged(answered_at, bytes, answered_at - at, true);
+                self.cubic.acknowledged(answered_at, bytes, answered_at - at);
             }
             self.send(answered_at, line);
         }
     }
 
     fn send(&mut self, at: Nanos, line: &mut Line) {
+        self.cubic.stopped(at, true);
         let window = self.cubic.window();
         let bytes = (window / FLIGHTS_IN_A_WINDOW).next_multiple_of(PAYLOAD_BYTES);
         while self.in_flight + bytes <= window {

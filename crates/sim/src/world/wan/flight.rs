@@ -19,6 +19,8 @@ pub struct Packets {
     pub left: u64,
     /// Whether the last is lost, so that none of these reveals the loss.
     pub is_tail_lost: bool,
+    /// Those that were lost, and count as left since parity restored them.
+    pub restored: u8,
     each: u64,
 }
 
@@ -26,7 +28,17 @@ impl Packets {
     /// Those that carry `bytes`.
     pub fn of(bytes: u64) -> Packets {
         let sent = bytes.div_ceil(PAYLOAD_BYTES).max(1);
-        Packets { sent, left: sent, is_tail_lost: false, each: bytes / sent + HEADER_BYTES }
+        Packets {
+            sent,
+            left: sent,
+            is_tail_lost: false,
+            restored: 0,
+            each: bytes / sent + HEADER_BYTES,
+        }
+    }
+
+    pub fn enlarge(&mut self, percent: u64) {
+        self.each += self.each * percent / 100;
     }
 
     /// Loses all but the first `kept`.
@@ -84,6 +96,8 @@ pub struct Receipt {
     pub sent_at: Nanos,
     pub arrived: u32,
     pub lost: u32,
+    /// In packets.
+    pub restored: u8,
     pub is_tail_lost: bool,
 }
 
@@ -92,7 +106,8 @@ impl Flight {
         let lost = self.packets.lost_of(self.bytes);
         let Flight { flow, piece, sent_at, .. } = *self;
         let (arrived, lost) = ((self.bytes - lost) as u32, lost as u32);
-        Receipt { flow, piece, sent_at, arrived, lost, is_tail_lost: self.packets.is_tail_lost }
+        let Packets { restored, is_tail_lost, .. } = self.packets;
+        Receipt { flow, piece, sent_at, arrived, lost, restored, is_tail_lost }
     }
 }
 

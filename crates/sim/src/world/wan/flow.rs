@@ -2,19 +2,23 @@
 
 use super::cubic::Cubic;
 use super::flight::{Content, Flight, PAYLOAD_BYTES, Packets, Receipt};
+use super::parity::Group;
 use super::transport::Transport;
-use crate::world::clock::{MILLISECOND, NEVER, Nanos, SECOND};
-use crate::world::conditions::NodeId;
+use crate::world::clock::{MILLISECOND, NEVER, Nanos, SECOND, nanos};
+use crate::world::conditions::{Conditions, NodeId};
 use crate::world::links::{FIRST_REDIAL, FIRST_RETRANSMISSION, STALL_TIMEOUT, Wire};
 use crate::world::post::Happening;
-use selvedge_types::Time;
-use std::collections::VecDeque;
+use selvedge_net::congestion::Congestion;
+use selvedge_net::transport::DISTANT;
+use selvedge_scenario::Share;
+use selvedge_types::{Table, Time};
+use std::{collections::VecDeque, slice};
 
 /// What the live adapter lets wait in a socket, where no lane can pass it.
 const SOCKET_BYTES: u64 = 256 << 10;
 /// What a round trip of a handshake carries.
 const HANDSHAKE_BYTES: u64 = 700;
-const EVERY_STREAM: u8 = u8::MAX;
+const QUIC_ACK_DELAY: Nanos = 10 * MILLISECOND;
 
 /// A frame, or the start of one.
 struct Part {
@@ -56,8 +60,9 @@ pub struct Flow {
     timeouts: u32,
     /// When something was last acknowledged, or the flow last began to wait for that.
     progress_at: Nanos,
-    /// When it last had more to send than its window allowed.
-    limited_at: Nanos,
+    /// When its QUIC connection is ready, if it has asked for one.
+    quic_at: Nanos,
+    group: Group,
     /// When its last flight reaches the other site.
     arrives_at: Nanos,
     /// The earliest `Pump` on its way.
@@ -94,7 +99,8 @@ impl Flow {
             round_trip: 2 * wire.net.latency(wire.me, to.0),
             timeouts: 0,
             progress_at: wire.now,
-            limited_at: 0,
+            quic_at: NEVER,
+            group: Group::default(),
             arrives_at: 0,
             pump_at: NEVER,
         }))
@@ -102,11 +108,34 @@ impl Flow {
 
     /// The bytes that the socket has had no room for.
     pub fn unsent(&self) -> u64 {
-        self.unsent.saturating_sub(SOCKET_BYTES)
+        self.unsent.saturating_sub(if self.transport.has_streams() { 0 } else { SOCKET_BYTES })
     }
 
     pub fn arrives_at(&self) -> Nanos {
         self.arrives_at
+    }
+
+    /// Sets up a QUIC connection in the background, if the path is distant and passes UDP.
+    pub fn ask_for_quic(&mut self, wire: &Wire) {
+        let (net, me, to) = (wire.net, wire.me, self.to.0);
+        let passes_udp = |here, there| net.gateway(here, there).is_some_and(|gateway| gateway.udp);
+        let is_distant = 2 * net.latency(me, to) >= nanos(DISTANT);
+        if self.quic_at == NEVER && is_distant && passes_udp(me, to) && passes_udp(to, me) {
+            self.quic_at = wire.now + (self.handshakes + 1) * self.round_trip;
+        }
+    }
+
+    /// Trades what it has learned with the other links to the same site, if it leads to a peer.
+    pub fn share(&mut self, net: &Conditions, sites: &mut Table<u32, Congestion>) {
+        if self.transport.has_streams() && self.to.0 < net.peers {
+            let known = sites.entry(net.host(self.to.0).site);
+            self.transport.share(known.or_insert_with(|| Congestion::new(Time(0))));
+        }
+    }
+
+    /// Whether QUIC is ready, and waits only for TCP to deliver what it has taken.
+    fn is_moving(&self, now: Nanos) -> bool {
+        now >= self.quic_at && self.handshakes == 0 && !self.transport.has_streams()
     }
 
     /// Queues a frame of `bytes`. Those of one batch leave together.
@@ -130,7 +159,7 @@ impl Flow {
 
     /// Takes in what became of a flight. [`Flow::pump`] is to follow.
     pub fn hear(&mut self, now: Nanos, receipt: Receipt) {
-        let Receipt { flow, piece, sent_at, arrived, lost, is_tail_lost } = receipt;
+        let Receipt { flow, piece, sent_at, arrived, lost, restored, is_tail_lost } = receipt;
         if flow != self.id {
             return;
         }
@@ -140,8 +169,8 @@ impl Flow {
             (self.progress_at, self.timeouts) = (self.progress_at.max(now), 0);
             self.in_flight -= u64::from(arrived);
             self.round_trip = (7 * self.round_trip + now - sent_at) / 8;
-            let is_limited = self.limited_at >= sent_at;
-            self.transport.acknowledged(now, arrived.into(), now - sent_at, is_limited);
+            self.transport.acknowledged(now, arrived.into(), now - sent_at);
+            (0..restored).for_each(|_| self.transport.lost(now, sent_at, PAYLOAD_BYTES));
             self.handshakes = self.handshakes.saturating_sub(1);
             for hole in &mut self.unnoticed {
                 (hole.due, hole.is_revealed) = (hole.due.min(revealed_at), true);
@@ -158,6 +187,7 @@ impl Flow {
     fn patience(&self) -> Nanos {
         let first = match self.timeouts {
             _ if self.handshakes > 1 => FIRST_REDIAL,
+            _ if self.transport.has_streams() => 3 * self.round_trip / 2 + QUIC_ACK_DELAY,
             // A tail loss probe. A lone packet's acknowledgement may have been delayed.
             0 if self.in_flight > PAYLOAD_BYTES => 2 * self.round_trip + 2 * MILLISECOND,
             _ => FIRST_RETRANSMISSION + self.round_trip,
@@ -178,14 +208,19 @@ impl Flow {
         for hole in self.unnoticed.extract_if(.., |hole| hole.due <= now) {
             has_timed_out |= !hole.is_revealed;
             self.in_flight -= hole.bytes;
-            self.transport.lost(now, hole.sent_at);
+            self.transport.lost(now, hole.sent_at, hole.bytes);
             self.noticed.push_back(hole);
         }
         self.timeouts += u32::from(has_timed_out);
         if has_timed_out && self.timeouts > 1 {
             self.transport.timed_out(now);
         }
+        let is_drained = self.in_flight == 0 && self.socket.is_empty() && self.noticed.is_empty();
+        if is_drained && self.is_moving(now) {
+            self.transport = Box::new(Congestion::new(Time(now)));
+        }
         while self.send_next(wire) {}
+        self.transport.stopped(now, self.unsent > 0 || !self.noticed.is_empty());
         if let Some(due) = self.unnoticed.iter().map(|hole| hole.due).min() {
             self.pump_by(wire, due.min(self.progress_at + STALL_TIMEOUT));
         }
@@ -197,13 +232,16 @@ impl Flow {
         let Some(wan) = wire.wan else { return false };
         let largest = wan.flight_packets(wire.net, wire.me, self.to.0) * PAYLOAD_BYTES;
         let room = self.transport.window().saturating_sub(self.in_flight);
-        let most = largest.min(room / PAYLOAD_BYTES * PAYLOAD_BYTES);
-        if most == 0 {
-            if self.unsent > 0 || !self.noticed.is_empty() {
-                self.limited_at = wire.now;
-            }
+        if room < PAYLOAD_BYTES || self.unsent == 0 && self.noticed.is_empty() {
             return false;
         }
+        let most = match self.transport.pace(wire.now) {
+            Ok(paced) => largest.min(paced.min(room / PAYLOAD_BYTES) * PAYLOAD_BYTES),
+            Err(turn) => {
+                self.pump_by(wire, turn.max(wire.now + 1));
+                return false;
+            }
+        };
         if let Some(hole) = self.noticed.front_mut() {
             let (piece, bytes) = (hole.piece, hole.bytes.min(most));
             hole.bytes -= bytes;
@@ -212,7 +250,7 @@ impl Flow {
             return true;
         }
         let (bytes, content) = match self.handshakes {
-            0 => self.next_piece(most),
+            0 => self.next_piece(wire.now, most),
             _ => (if self.in_flight == 0 { HANDSHAKE_BYTES } else { 0 }, Content::default()),
         };
         if bytes > 0 {
@@ -222,18 +260,26 @@ impl Flow {
         bytes > 0
     }
 
-    /// Takes up to `most` unsent bytes, and fills the socket again from the most urgent lane.
-    fn next_piece(&mut self, most: u64) -> (u64, Content) {
-        let mut room = (most + SOCKET_BYTES)
-            .saturating_sub(self.socket.iter().map(|part| part.bytes).sum::<u64>());
-        while let Some(part) = self.lanes.iter_mut().find_map(|lane| take(lane, room)) {
-            room -= part.bytes;
-            self.socket.push_back(part);
+    /// Takes up to `most` unsent bytes, from the most urgent lane or through TCP's socket.
+    fn next_piece(&mut self, now: Nanos, most: u64) -> (u64, Content) {
+        let has_streams = self.transport.has_streams();
+        if !has_streams && !self.is_moving(now) {
+            let mut room = (most + SOCKET_BYTES)
+                .saturating_sub(self.socket.iter().map(|part| part.bytes).sum::<u64>());
+            while let Some(part) = self.lanes.iter_mut().find_map(|lane| take(lane, room)) {
+                room -= part.bytes;
+                self.socket.push_back(part);
+            }
         }
-        let (mut bytes, mut content) = (0, Content { streams: EVERY_STREAM, frames: Vec::new() });
-        while let Some(part) = take(&mut self.socket, most - bytes) {
-            bytes += part.bytes;
-            content.frames.extend(part.frame);
+        let (mut bytes, mut content) = (0, Content::default());
+        let sources =
+            if has_streams { &mut self.lanes[..] } else { slice::from_mut(&mut self.socket) };
+        for (stream, parts) in sources.iter_mut().enumerate() {
+            while let Some(part) = take(parts, most - bytes) {
+                bytes += part.bytes;
+                content.streams |= 1 << stream;
+                content.frames.extend(part.frame);
+            }
         }
         self.unsent -= bytes;
         (bytes, content)
@@ -243,21 +289,20 @@ impl Flow {
     fn launch(&mut self, wire: &mut Wire, piece: u32, bytes: u64, content: Option<Content>) {
         let (net, me, (to, boot)) = (wire.net, wire.me, self.to);
         let (Some(wan), Some(internet)) = (&mut *wire.wan, &net.internet) else { return };
+        // A handshake also fails if its answer is lost.
+        let loss = Share(internet.loss.0 << u32::from(self.handshakes > 0));
         let mut packets = Packets::of(bytes);
+        let waiting = (bytes + self.unsent).div_ceil(PAYLOAD_BYTES);
+        self.group.open(&*self.transport, waiting, loss, wire.rng);
+        self.group.protect(&mut packets);
+        self.transport.sent(wire.now, bytes);
         let lines = wan.outwards(net, me, to).into_iter().flatten();
         let left_at = lines.fold(wire.now, |at, line| packets.cross(line, at));
         wan.overflows += packets.sent - packets.left;
         if net.is_far(me, to) {
             wire.post.wan_bytes += packets.bytes();
             let (here, there) = (net.host(me).site as usize, net.host(to).site as usize);
-            // A handshake also fails if its answer is lost.
-            let ways = 1 + u32::from(self.handshakes > 0);
-            for behind in (0..packets.left).rev() {
-                if (0..ways).any(|_| internet.loss.happens(wire.rng)) {
-                    packets.left -= 1;
-                    packets.is_tail_lost |= behind == 0;
-                }
-            }
+            self.group.lose(&mut packets, loss, wire.rng);
             if internet.is_in_burst(here, there, Time(left_at)) {
                 packets.truncate(0);
             }

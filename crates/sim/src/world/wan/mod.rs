@@ -9,6 +9,8 @@ mod cubic;
 mod download;
 mod flight;
 mod flow;
+mod parity;
+mod quic;
 mod transport;
 
 pub use flight::{Flight, Receipt};
