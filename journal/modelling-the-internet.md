@@ -27,6 +27,8 @@ No constant was tuned. The window is Cubic's as Linux has it, and the timers and
 
 So the model is 7 to 18% too kind on `ordinary`, and on `thin` it collapses too, but by an amount that varies more with the seed. The relay's runs go on after a preload that is incomplete, and the simulator's don't.
 
+With QUIC on distant links (the controller of `de9c2b1`), the same seeds give a storm p99 of 164, 156 and 152 ms on `clean`, and 154, 174 and 157 ms on `ordinary`. That half of the model has not been fitted to real packets.
+
 ### Wrong guesses
 
 - The first runs of `ordinary` gave 1.5 to 9.2 s and failed their read-back, and we looked for a stuck flow. The cause was the stand-ins for chunks. The core chooses a frame's lane, and which chunks are worth caching, by a body's length, and a stand-in has 28 bytes. Correcting the lane alone left 91 to 213 failed requests, and real bodies 6. So a run with a network uses real bodies up to 8 GiB.

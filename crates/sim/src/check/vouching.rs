@@ -49,6 +49,14 @@ pub struct Vouching {
     pub denials: Vec<(Nanos, ViewVersion)>,
 }
 
+/// An answer may go back to a client through another peer than its question came by.
+fn asker(endpoint: Endpoint) -> Endpoint {
+    match endpoint {
+        Endpoint::Relayed { client, .. } => Endpoint::Client(client),
+        other => other,
+    }
+}
+
 impl Vouching {
     pub fn new(watches_roles: bool) -> Vouching {
         Vouching { watches_roles, ..Vouching::default() }
@@ -96,7 +104,7 @@ impl Vouching {
                 }
                 _ => return,
             };
-            self.open.insert((from, op), question);
+            self.open.insert((asker(from), op), question);
         } else if envelope.protocol == Protocol::Replication
             && let Ok(ReplicationMessage { role, step: Step::Append { mut records, .. }, .. }) =
                 envelope.message()
@@ -148,7 +156,7 @@ impl Vouching {
         } else if envelope.protocol == Protocol::Answer
             && let Ok(Answer { op, epoch, say }) = envelope.message()
         {
-            match (self.open.remove(&(send.to, op)), say) {
+            match (self.open.remove(&(asker(send.to), op)), say) {
                 (Some(Question::Put(hash, body, is_fenced)), Say::Stored)
                     if !(is_fenced && has_moved(&hash) || disk.has_synced(&body)) =>
                 {
