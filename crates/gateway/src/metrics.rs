@@ -44,6 +44,7 @@ impl Metrics {
         add_health(registry.sub_registry_with_prefix("fabric"), health);
         for (name, help, value) in [
             ("links", "Links that are open or being opened", traffic.links),
+            ("quic_links", "Links that send by QUIC", traffic.quic_links),
             ("link_queued_bytes", "Bytes waiting to be sent", traffic.queued_bytes),
         ] {
             registry.register(name, help, ConstGauge::new(value as i64));
@@ -52,6 +53,7 @@ impl Metrics {
             ("link_dials", "Links dialled", traffic.dials),
             ("link_breaks", "Links that broke or could not be opened", traffic.broken),
             ("link_rejections", "Links refused for credentials or bad input", traffic.rejected),
+            ("repaired_packets", "Lost packets that parity restored", traffic.packets_repaired),
             ("sent_frames", "Frames given to links", traffic.frames_sent),
             ("sent_bytes", "Bytes given to links", traffic.bytes_sent),
             ("dropped_frames", "Frames dropped because a queue was full", traffic.frames_dropped),
