@@ -22,6 +22,27 @@ struct Search {
     deadline: Time,
     /// The slot's epoch, while every answer so far says that there is no body in it.
     hopeless_in: Option<ViewVersion>,
+    /// The view that the search began in, while this peer and all who answered have held it.
+    steady_in: Option<ViewVersion>,
+    /// Whether it has done without a failing holder's answer. The others must then all have known
+    /// that the holder fails, which the epoch does not show.
+    has_passed_over: bool,
+}
+
+/// A source that was asked for a body, and brought none.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Miss {
+    pub source: Endpoint,
+    /// The view that it held, if it said so.
+    pub view: Option<ViewVersion>,
+    /// The epoch in which it is sure that it never had the body.
+    pub lacks_in: Option<ViewVersion>,
+}
+
+impl Miss {
+    fn unexplained(source: Endpoint) -> Miss {
+        Miss { source, view: None, lacks_in: None }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -110,7 +131,7 @@ impl Fetcher {
         for (name, source) in late {
             cx.mark("mending-fetch-timed-out");
             self.silent = Some(source);
-            self.on_unserved(cx, holder, source, name, None);
+            self.on_unserved(cx, holder, name, Miss::unexplained(source));
         }
         let deadlines = self.searches.values().map(|search| search.deadline);
         self.expire_at = deadlines.min().unwrap_or(Time::NEVER);
@@ -167,8 +188,14 @@ impl Fetcher {
             cx.rng.shuffle(&mut sources);
             sources.sort_by_key(|&source| Some(source) != self.silent);
             let is_final = all_can_answer(&config) && holder.awaited(slot, &config).is_empty();
-            let hopeless_in = is_final.then_some(config.epoch);
-            self.ask(cx, holder, name, Search { sources, deadline: Time::NEVER, hopeless_in });
+            let search = Search {
+                sources,
+                deadline: Time::NEVER,
+                hopeless_in: is_final.then_some(config.epoch),
+                steady_in: holder.version(),
+                has_passed_over: false,
+            };
+            self.ask(cx, holder, name, search);
         }
         Some(name)
     }
@@ -191,6 +218,9 @@ impl Fetcher {
             self.searches.insert(name, Search { deadline, ..search });
             return self.asks.entry(source).or_default().push(name);
         }
+        if search.has_passed_over && search.steady_in.is_none() {
+            return;
+        }
         let slot = name.slot(holder.slots);
         let epoch = holder.config(slot).map(|config| config.epoch);
         let Some(epoch) = epoch.filter(|_| search.hopeless_in == epoch) else { return };
@@ -212,14 +242,8 @@ impl Fetcher {
         Some(search)
     }
 
-    pub fn on_unserved(
-        &mut self,
-        cx: &mut Cx,
-        holder: &mut Holder,
-        from: Endpoint,
-        name: Hash,
-        lacks_in: Option<ViewVersion>,
-    ) {
+    pub fn on_unserved(&mut self, cx: &mut Cx, holder: &mut Holder, name: Hash, miss: Miss) {
+        let Miss { source: from, view, lacks_in } = miss;
         let was_asked = self.searches.get(&name).is_some_and(|s| s.sources.last() == Some(&from));
         let Some(mut search) = was_asked.then(|| self.take(cx.now, &name)).flatten() else {
             return;
@@ -232,7 +256,12 @@ impl Fetcher {
                 self.paused_until = cx.now + holder.tuning.pause;
             }
         }
-        if lacks_in.is_some() || !holder.may_pass_over(name.slot(holder.slots), from) {
+        search.steady_in.take_if(|began| {
+            Some(*began) != holder.version() || view.is_some_and(|it| it != *began)
+        });
+        if lacks_in.is_none() && holder.may_pass_over(name.slot(holder.slots), from) {
+            search.has_passed_over = true;
+        } else {
             search.hopeless_in.take_if(|epoch| Some(*epoch) != lacks_in);
         }
         self.ask(cx, holder, name, search);
@@ -253,7 +282,7 @@ impl Fetcher {
         if Hash::of(&body) != name {
             cx.mark("mending-rotten-source");
             cx.send(from, Lane::Data, &MendingMessage::Rotten(name));
-            return self.on_unserved(cx, holder, from, name, None);
+            return self.on_unserved(cx, holder, name, Miss::unexplained(from));
         }
         self.take(cx.now, &name);
         self.rotted.remove(&name);

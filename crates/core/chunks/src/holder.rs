@@ -5,7 +5,7 @@ use alloc::collections::{BTreeSet, VecDeque};
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_store::{Pace, Segments};
 use selvedge_types::net::Endpoint;
-use selvedge_types::{Duration, Hash, PeerId, SlotConfig, SlotId, Time};
+use selvedge_types::{Duration, Hash, PeerId, SlotConfig, SlotId, Time, ViewVersion};
 use selvedge_view::{Condition, View};
 
 /// What a body costs against the bandwidth limit besides its bytes.
@@ -93,6 +93,10 @@ impl Holder {
         slots.retain(|&slot| !view.slot(slot).missing.is_empty());
         slots.sort_by_cached_key(|&slot| view.declared_in(slot).next().is_none());
         slots
+    }
+
+    pub fn version(&self) -> Option<ViewVersion> {
+        Some(self.seat.as_ref()?.0.version())
     }
 
     pub fn endpoint(&self, peer: PeerId) -> Option<Endpoint> {

@@ -21,7 +21,7 @@ pub use selvedge_store::{Extent, Presence, Span, Stats, Summary};
 pub use tuning::Tuning;
 
 use alloc::{sync::Arc, vec::Vec};
-use fetcher::Fetcher;
+use fetcher::{Fetcher, Miss};
 use holder::{Holder, Ticket};
 use learner::Learner;
 use selvedge_store::{SegmentNotice, Segments};
@@ -106,7 +106,8 @@ impl Chunks {
             MendingMessage::Body(name) => self.fetcher.on_body(cx, holder, from, name, body),
             MendingMessage::Unserved(names) => {
                 for (name, lacks_in) in names {
-                    self.fetcher.on_unserved(cx, holder, from, name, lacks_in);
+                    let miss = Miss { source: from, view: Some(envelope.sender.view), lacks_in };
+                    self.fetcher.on_unserved(cx, holder, name, miss);
                 }
             }
             MendingMessage::Rotten(name) => holder.store.recheck(cx, name),
