@@ -13,7 +13,7 @@ mod run;
 mod up;
 
 pub use bench::{BenchOptions, Case, Cores, Figures, Rate, Resumption, bench};
-pub use load::{LoadOptions, Reach, load, read_back, work};
+pub use load::{GatewayOptions, LoadOptions, Reach, load, read_back, work};
 pub use merge::{MergeOptions, merge, planned_faults};
 pub use run::{RunOptions, run};
 pub use up::{DEFAULT_DIR, UpOptions, up};

@@ -175,6 +175,32 @@ fn shares_of_a_load_merge_into_one_report() {
 }
 
 #[test]
+fn a_load_goes_through_gateways_and_a_peer_that_never_returns_fails_the_report() {
+    let (fabric, start) = (Loaded::start("2s"), seconds_from_now(5));
+    let gateway = fabric.up.peers("http").remove(0);
+    let flags = format!("--start {start} --settle 5s --out a --gateway {gateway}");
+    assert!(fabric.client("load", &flags).status().unwrap().success());
+    let report = report(fabric.merge("a").output().unwrap());
+    let kinds = report["requests"].as_object().unwrap().values();
+    assert_eq!(kinds.map(|kind| kind["ok"].as_u64().unwrap()).sum::<u64>(), 600);
+    let token = fabric.up.1["token"].as_str().unwrap();
+    let (_, metrics) = support::get(&gateway, "/metrics", token).unwrap();
+    let served: u64 = (metrics.lines())
+        .filter(|line| line.starts_with("selvedge_http_request_seconds_count"))
+        .filter(|line| line.contains("chunk") || line.contains("role"))
+        .map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap())
+        .sum();
+    assert!(served >= 120, "a fifth of 600 requests, but the gateway served {served}");
+
+    let path = fabric.scratch.path().join("x.toml");
+    let fault = "fault = [{ at = '1s', kind = 'kill', who = 'peer:2', lasts = '1s' }]";
+    std::fs::write(&path, format!("{}\n{fault}", std::fs::read_to_string(&path).unwrap())).unwrap();
+    let output = fabric.merge("a").output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stdout).contains("did not start again"));
+}
+
+#[test]
 fn a_read_back_is_finished_elsewhere_and_a_missing_preload_is_not_called_lost() {
     let (fabric, start) = (Loaded::start("1s"), seconds_from_now(5));
     // Site 2's client never runs, and this one dies before its read-back.

@@ -1,5 +1,6 @@
 //! Native clients that carry a scenario's requests.
 
+use super::gateways::Gateways;
 use crate::now;
 use anyhow::Result;
 use selvedge_client::{Client, ClientCredentials, Faults, Options};
@@ -28,6 +29,8 @@ pub struct Target {
 pub struct Clients {
     workload: Arc<Workload>,
     pub at: Vec<(usize, Client)>,
+    /// They carry some of the requests in the clients' place.
+    gateways: Option<Arc<Gateways>>,
 }
 
 impl Clients {
@@ -48,7 +51,11 @@ impl Clients {
             };
             at.push((site, Client::start(options)?));
         }
-        Ok(Clients { workload: target.workload.clone(), at })
+        Ok(Clients { workload: target.workload.clone(), at, gateways: None })
+    }
+
+    pub fn through(&self, gateways: Gateways) -> Clients {
+        Clients { gateways: Some(Arc::new(gateways)), ..self.clone() }
     }
 
     pub async fn preload(&self, part: Part) -> Result<Vec<Findings>> {
@@ -114,7 +121,7 @@ impl Clients {
         end: Time,
     ) -> Result<Vec<S>> {
         let spawn = |(source, (_, client)): (S, &(usize, Client))| {
-            tokio::spawn(drive(client.clone(), source, end))
+            tokio::spawn(drive(client.clone(), self.gateways.clone(), source, end))
         };
         let mut sources_done = Vec::new();
         for task in sources.zip(&self.at).map(spawn).collect::<Vec<_>>() {
@@ -124,14 +131,25 @@ impl Clients {
     }
 }
 
-async fn drive<S: Source>(client: Client, mut source: S, end: Time) -> S {
+async fn drive<S: Source>(
+    client: Client,
+    gateways: Option<Arc<Gateways>>,
+    mut source: S,
+    end: Time,
+) -> S {
     // It holds one entry at most for each open request, and those end within their patience.
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let mut outcomes = Vec::new();
     loop {
         while let Some((op, operation)) = source.poll(now()) {
             let sender = sender.clone();
-            client.submit_with(operation, move |outcome| drop(sender.send((now(), op, outcome))));
+            let done = move |outcome| drop(sender.send((now(), op, outcome)));
+            match gateways.clone().filter(|gateways| gateways.carries(op.0)) {
+                Some(gateways) => {
+                    drop(tokio::spawn(async move { done(gateways.execute(operation).await) }))
+                }
+                None => client.submit_with(operation, done),
+            }
         }
         if source.is_done() || now() >= end {
             return source;

@@ -2,10 +2,12 @@
 
 mod clients;
 mod clock;
+mod gateways;
 mod share;
 mod worker;
 
 pub(crate) use clock::Reading;
+pub use gateways::GatewayOptions;
 pub(crate) use share::Share;
 pub use worker::work;
 pub(crate) use worker::{Cue, Setup};
@@ -14,6 +16,7 @@ use crate::now;
 use anyhow::{Context, Result, ensure};
 use clients::{Clients, Target};
 use clock::read_clocks;
+use gateways::Gateways;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use selvedge_client::{Client, ClientCredentials, Options};
 use selvedge_scenario::{Bodies, Errands, Part, PlacementLog, Scenario, Workload};
@@ -53,6 +56,8 @@ pub struct LoadOptions {
     pub part: Part,
     /// Clients open a link to every peer within this time, and ping the quiet ones as often.
     pub keep_links: Duration,
+    /// Gateways that carry some of the load, though none of the preload or the read-back.
+    pub gateways: GatewayOptions,
     /// From the end of the load to the read-back.
     pub settle: Duration,
     /// Where the record goes.
@@ -77,7 +82,7 @@ fn runtime(sites: usize) -> Result<tokio::runtime::Runtime> {
 /// Preloads, loads from the start time, reads back, and writes the record for [`crate::merge`].
 pub fn load(reach: Reach, options: LoadOptions) -> Result<()> {
     let Reach { scenario, credentials, peers, patience } = reach;
-    let LoadOptions { seed, start, sites, part, keep_links, settle, out } = options;
+    let LoadOptions { seed, start, sites, part, keep_links, gateways, settle, out } = options;
     let count = scenario.fabric.sites;
     ensure!(sites.iter().all(|&site| site < count), "the scenario's sites are 0 to {}", count - 1);
     ensure!(start > now(), "the start time passed {:.1?} ago", now() - start);
@@ -101,8 +106,10 @@ pub fn load(reach: Reach, options: LoadOptions) -> Result<()> {
         }
 
         let (before, mut placements) = (clients.wan_bytes().await, PlacementLog::default());
+        let salt = start.0 + ((sites[0] as u64) << 16 | u64::from(part.index));
+        let callers = clients.through(Gateways::new(gateways, &target.credentials.token, salt));
         let records = tokio::select! {
-            records = clients.load(part, start) => records?,
+            records = callers.load(part, start) => records?,
             () = follow(&clients.at[0].1, &mut placements), if part.index == 0 => unreachable!(),
         };
         let wan_bytes = clients.wan_bytes().await - before;

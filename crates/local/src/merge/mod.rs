@@ -13,6 +13,9 @@ use selvedge_types::{Duration, RoleId, SlotId, Time, ViewVersion};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
+/// A start that is due this near the end of a run may come after it.
+const TIME_TO_START: Duration = Duration::from_secs(2);
+
 /// What to check.
 #[derive(Clone, Debug)]
 pub struct MergeOptions {
@@ -139,6 +142,7 @@ pub fn merge(options: &MergeOptions) -> Result<Report> {
 
     // Only the load's shape matters here, so the chunks need not be made again.
     let workload = Workload::new(scenario, seed, Bodies::StandIn, start.0);
+    let absent = never_returned(&evidence, &starts);
     use_real_starts(&mut evidence, starts);
     let wall_s = (end - start).as_secs_f64();
     if let Some(path) = &options.slowest {
@@ -153,11 +157,32 @@ pub fn merge(options: &MergeOptions) -> Result<Report> {
         );
         report.add_violation(Violation { promise: Promise::Evidence, detail });
     }
+    if let Some(first) = absent.first() {
+        let count = absent.len();
+        let detail = format!(
+            "{count} peers did not start again as the scenario says, peer-{first} among them"
+        );
+        report.add_violation(Violation { promise: Promise::Liveness, detail });
+    }
     Ok(Report { wan_bytes, wall_s, stand_in_bodies: false, hosts: Some(hosts), ..report })
 }
 
 fn peer_of(path: &Path) -> Option<usize> {
     path.ancestors().take(2).find_map(|path| peer_index(path.file_stem()?.to_str()?))
+}
+
+/// The peers that started less often than the scenario has them start.
+fn never_returned(evidence: &Evidence, starts: &[(Time, usize)]) -> Vec<usize> {
+    let mut owed = BTreeMap::<usize, i32>::new();
+    for (at, action) in &evidence.timeline {
+        if let Action::Start { peer, .. } | Action::Join { peer, .. } = *action
+            && *at + evidence.fault_lag + TIME_TO_START < evidence.end
+        {
+            *owed.entry(peer).or_default() += 1;
+        }
+    }
+    starts.iter().for_each(|&(_, peer)| *owed.entry(peer).or_default() -= 1);
+    owed.into_iter().filter(|&(_, count)| count > 0).map(|(peer, _)| peer).collect()
 }
 
 /// Peers say when they started again, which is better than the scenario's draw.

@@ -3,7 +3,7 @@
 use super::scenario_file;
 use crate::Program;
 use selvedge_live::ClientCredentials;
-use selvedge_local::{LoadOptions, Reach};
+use selvedge_local::{GatewayOptions, LoadOptions, Reach};
 use selvedge_scenario::Part;
 use selvedge_types::{Duration, Time};
 use std::{net::SocketAddr, path::PathBuf, process::ExitCode};
@@ -36,6 +36,12 @@ pub struct Args {
     /// Open a link to every peer within this time, and ping the quiet ones as often
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "15s")]
     keep_links: Duration,
+    /// The HTTP address of a peer near this host, to send some of the requests through; give several
+    #[arg(long = "gateway", value_name = "ADDRESS", value_delimiter = ',')]
+    gateways: Vec<SocketAddr>,
+    /// How many in 100 requests go through the gateways
+    #[arg(long, value_name = "N", default_value_t = 20, requires = "gateways", value_parser = clap::value_parser!(u8).range(..=100))]
+    gateway_percent: u8,
     /// The record file to create
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -83,6 +89,10 @@ pub fn run(args: Args, _: &Program) -> anyhow::Result<ExitCode> {
     sites.sort_unstable();
     sites.dedup();
     let start = Time(0) + Duration::from_secs(args.start.into());
-    selvedge_local::load(reach, LoadOptions { seed, start, sites, part, keep_links, settle, out })?;
+    let gateways = GatewayOptions { addresses: args.gateways, percent: args.gateway_percent };
+    selvedge_local::load(
+        reach,
+        LoadOptions { gateways, seed, start, sites, part, keep_links, settle, out },
+    )?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,0 +1,152 @@
+//! Sending a load's operations through peers' HTTP gateways.
+
+use crate::now;
+use anyhow::{Context, Result, bail};
+use http_body_util::{BodyExt, Full};
+use hyper::header::AUTHORIZATION;
+use hyper::{Request, Response, StatusCode};
+use hyper_util::client::legacy::{Client, connect::HttpConnector};
+use hyper_util::rt::TokioExecutor;
+use parking_lot::Mutex;
+use selvedge_scenario::PATIENCE;
+use selvedge_types::net::SocketAddr;
+use selvedge_types::operation::{Done, Failure, Invocation, Operation, Outcome};
+use selvedge_types::{Bytes, Duration, Generation};
+use serde::Deserialize;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+/// A gateway answers within its own deadline, so one that takes this long is paused or gone.
+const ATTEMPT: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Which gateways to use, and how much.
+#[derive(Clone, Debug, Default)]
+pub struct GatewayOptions {
+    /// Their HTTP addresses. They take turns.
+    pub addresses: Vec<SocketAddr>,
+    /// How many in 100 requests go through them.
+    pub percent: u8,
+}
+
+/// Idempotency keys that only one call at a time uses.
+struct Series {
+    name: String,
+    number: u32,
+}
+
+/// Kept-alive connections to some gateways.
+pub struct Gateways {
+    options: GatewayOptions,
+    http: Client<HttpConnector, Full<Bytes>>,
+    authorization: String,
+    turn: AtomicUsize,
+    /// Tells this process's series from those of others.
+    salt: u64,
+    series_made: AtomicU64,
+    idle_series: Mutex<Vec<Series>>,
+}
+
+impl Gateways {
+    pub fn new(options: GatewayOptions, token: &str, salt: u64) -> Gateways {
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        Gateways {
+            options,
+            http: Client::builder(TokioExecutor::new()).build(connector),
+            authorization: format!("Bearer {token}"),
+            turn: AtomicUsize::new(0),
+            salt,
+            series_made: AtomicU64::new(0),
+            idle_series: Mutex::default(),
+        }
+    }
+
+    /// Whether the request with this number goes through a gateway. Those that do are evenly spaced.
+    pub fn carries(&self, request: u64) -> bool {
+        let percent = u64::from(self.options.percent);
+        !self.options.addresses.is_empty() && request * percent % 100 < percent
+    }
+
+    /// Tries one gateway after another, for as long as a native client would.
+    pub async fn execute(&self, operation: Operation) -> Outcome {
+        let series = matches!(operation, Operation::Call { .. }).then(|| self.take_series());
+        let key = series.as_ref().map(|it| format!("selvedge-series:{}:{}", it.name, it.number));
+        let (deadline, addresses) = (now() + PATIENCE, &self.options.addresses);
+        let mut turn = self.turn.fetch_add(1, Relaxed);
+        loop {
+            let attempt = self.attempt(addresses[turn % addresses.len()], &operation, &key);
+            let error = match tokio::time::timeout(ATTEMPT.min(deadline - now()), attempt).await {
+                Ok(Ok(done)) => {
+                    let next = series.map(|it| Series { number: it.number + 1, ..it });
+                    self.idle_series.lock().extend(next);
+                    return Ok(done);
+                }
+                Ok(Err(error)) => error.to_string(),
+                Err(_) => "no answer".into(),
+            };
+            if now() + RETRY_INTERVAL >= deadline {
+                return Err(Failure::Unknown(format!("through HTTP: {error}")));
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+            turn += 1;
+        }
+    }
+
+    fn take_series(&self) -> Series {
+        self.idle_series.lock().pop().unwrap_or_else(|| {
+            let name = format!("{:x}-{}", self.salt, self.series_made.fetch_add(1, Relaxed));
+            Series { name, number: 1 }
+        })
+    }
+
+    async fn attempt(
+        &self,
+        gateway: SocketAddr,
+        operation: &Operation,
+        key: &Option<String>,
+    ) -> Result<Done> {
+        let post = |path: String| Request::post(format!("http://{gateway}/v1/{path}"));
+        let method = |it: &Invocation| post(format!("roles/{}/{}", it.role, it.method));
+        let (mut request, body) = match operation {
+            Operation::Get(hash) => {
+                (Request::get(format!("http://{gateway}/v1/chunks/{hash}")), Bytes::new())
+            }
+            Operation::Put { bytes, .. } => (post("chunks".into()), bytes.clone()),
+            Operation::Call { invocation, .. } | Operation::Query(invocation) => {
+                (method(invocation), invocation.args.clone())
+            }
+            _ => bail!("a load has no such operation"),
+        };
+        if let Some(key) = key {
+            request = request.header("idempotency-key", key);
+        }
+        let request = request.header(AUTHORIZATION, &self.authorization).body(Full::new(body))?;
+        let (head, body) = self.http.request(request).await?.into_parts();
+        read(operation, Response::from_parts(head, body.collect().await?.to_bytes()))
+    }
+}
+
+/// What a gateway's response says. Any error is worth another try.
+fn read(operation: &Operation, response: Response<Bytes>) -> Result<Done> {
+    #[derive(Deserialize)]
+    struct Stored<'a> {
+        hash: &'a str,
+    }
+    let status = response.status();
+    match operation {
+        Operation::Get(_) if status == StatusCode::NOT_FOUND => Ok(Done::Absent),
+        _ if !status.is_success() => {
+            bail!("{status}: {}", String::from_utf8_lossy(response.body()))
+        }
+        Operation::Get(_) => Ok(Done::Chunk(response.into_body())),
+        Operation::Put { .. } => {
+            let Stored { hash } = serde_json::from_slice(response.body())?;
+            Ok(Done::Stored(hash.parse().ok().context("the answer has no hash")?))
+        }
+        _ => {
+            let header = response.headers().get("selvedge-generation");
+            let generation = header.context("the answer has no generation")?.to_str()?.parse()?;
+            Ok(Done::Reply { generation: Generation(generation), result: Ok(response.into_body()) })
+        }
+    }
+}
