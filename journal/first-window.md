@@ -34,8 +34,7 @@ grows the buffer without either effect, so that is what every socket now does.
 ## What it does not mend
 
 With ordinary packets the sender's first window of 14 kB is the limit, and no socket option changes it. So **the gain
-shows only with large packets, or once the operator raises `initcwnd`**, and [the deployment guide](../docs/deploy.md#wide-area-links)
-says so. Under BBR a link pays this once. Under Cubic it pays after every idle spell.
+shows only with large packets, or once the operator raises `initcwnd`**. [Trunks](crossing-between-sites.md) later mended that. Under BBR a link pays this once. Under Cubic it pays after every idle spell.
 
 Sending large chunks through one busy [door](reaching-peers.md) in each site would keep a few links warm on any network.
 It was not built: a tenth of the chunks, with three fifths of the bytes, would pass through one more peer.
