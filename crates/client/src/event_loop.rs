@@ -5,7 +5,7 @@ use anyhow::Result;
 use selvedge_links::{
     Arrival, Clock, Command, Handle, Limits, Links, Mailbox, Next, drive, random,
 };
-use selvedge_router::{Client as Core, ClientConfig, ClientInput, Crossing, Tuning};
+use selvedge_router::{Client as Core, ClientConfig, ClientInput, Tuning};
 use selvedge_types::net::SocketAddr;
 use selvedge_types::{Event, Outputs, Probe, Time};
 use selvedge_view::View;
@@ -42,8 +42,7 @@ pub fn spawn(options: Options) -> Result<(Handle<State>, watch::Receiver<Contact
     if let Some(faults) = options.faults {
         links.set_faults(faults);
     }
-    let crossing = Crossing::named(std::env::var(Crossing::VARIABLE).ok().as_deref());
-    let (probe, tuning) = (Probe::default(), Tuning { keep_links, crossing, ..Tuning::default() });
+    let (probe, tuning) = (Probe::default(), Tuning { keep_links, ..Tuning::default() });
     let config = ClientConfig { seeds, site, seed: random(), views, probe, tuning };
     let (clock, mut out) = (Clock::default(), Outputs::default());
     let core = Core::new(clock.now(), config, &mut out);

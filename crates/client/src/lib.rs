@@ -40,8 +40,8 @@ pub struct Options {
     pub site: Option<SmolStr>,
     /// Beyond this many links, the quietest are closed.
     pub max_links: usize,
-    /// Opens a link to every peer in the background, within this time, and keeps it open with a
-    /// ping as often. It spares first requests a handshake. `max_links` must cover the roster.
+    /// Opens the trunks to every site in the background, within this time, and keeps them open. It
+    /// spares first requests a handshake.
     pub keep_links: Option<Duration>,
     /// How long [`Client::connect`] waits for a view.
     pub connect_timeout: Duration,

@@ -1,16 +1,15 @@
 //! What this process has lately passed on, in case the next peer does not take it.
 
 use crate::Forward;
-use crate::links::Links;
-use crate::trunks::WIDE_AREA;
+use crate::ends::Ends;
 use alloc::{collections::VecDeque, vec::Vec};
 use selvedge_types::net::Endpoint;
 use selvedge_types::{Bytes, Duration, PeerId, Time};
 
 /// How often the frames that are held are looked through.
-const REVIEW: Duration = Duration::from_millis(200);
-/// A frame's own protocol has sent it again by this time.
-const HELD_FOR: Duration = Duration::from_secs(1);
+const REVIEW: Duration = Duration::from_secs(1);
+/// An end has been passed over by this time, if it is going to be.
+const HELD_FOR: Duration = Duration::from_secs(3);
 const MOST_BYTES: usize = 32 << 20;
 /// What a held frame takes beyond its own bytes, roughly.
 const OVERHEAD: usize = 256;
@@ -43,36 +42,31 @@ pub struct Custody {
 }
 
 impl Custody {
-    pub fn hold(&mut self, links: &Links, held: Held) {
+    pub fn hold(&mut self, ends: &Ends, held: Held) {
         if self.held.is_empty() {
             self.review_at = held.sent + REVIEW;
         }
         self.bytes += held.size();
         self.held.push_back(held);
         while let Some(old) =
-            self.held.pop_front_if(|it| self.bytes > MOST_BYTES || links.has_taken(it.end, it.sent))
+            self.held.pop_front_if(|it| self.bytes > MOST_BYTES || ends.has_taken(it.end, it.sent))
         {
             self.bytes -= old.size();
         }
     }
 
     /// The frames that `end` may have swallowed, oldest first.
-    pub fn reclaim(&mut self, links: &Links, end: PeerId) -> Vec<Held> {
-        let is_swallowed = |it: &Held| it.end == end && !links.has_taken(end, it.sent);
+    pub fn reclaim(&mut self, ends: &Ends, end: PeerId) -> Vec<Held> {
+        let is_swallowed = |it: &Held| it.end == end && !ends.has_taken(end, it.sent);
         let swallowed = self.held.iter().filter(|it| is_swallowed(it)).cloned().collect();
         self.keep(|it| it.end != end);
         swallowed
     }
 
-    /// Lets go of what it can. Returns the distant ends that have yet to show that they took theirs.
-    /// A near one was heard so shortly before that it is not worth a ping.
-    pub fn review(&mut self, now: Time, links: &Links) -> Vec<PeerId> {
+    /// Lets go of what it can.
+    pub fn review(&mut self, now: Time, ends: &Ends) {
         self.review_at = now + REVIEW;
-        self.keep(|it| now - it.sent < HELD_FOR && !links.has_taken(it.end, it.sent));
-        let is_owed = |it: &&Held| {
-            links.distance(it.end).is_some_and(|far| far >= WIDE_AREA && now - it.sent > far)
-        };
-        self.held.iter().filter(is_owed).map(|it| it.end).collect()
+        self.keep(|it| now - it.sent < HELD_FOR && !ends.has_taken(it.end, it.sent));
     }
 
     fn keep(&mut self, keep: impl Fn(&Held) -> bool) {

@@ -7,9 +7,9 @@ pub mod congestion;
 pub mod fec;
 pub mod transport;
 
-mod crossing;
 mod custody;
 mod detour;
+mod ends;
 mod links;
 mod message;
 mod nat;
@@ -19,7 +19,6 @@ mod rtt;
 mod tests;
 mod trunks;
 
-pub use crossing::Crossing;
 pub use links::LINK_LIFE;
 pub use message::{Cause, Forward, Leg, PathMessage};
 pub use nat::Listing;

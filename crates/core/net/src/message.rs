@@ -25,8 +25,8 @@ pub enum PathMessage {
     Ping { stamp: u64, trunk: Option<SiteId> },
     /// Returns the stamp, and the shortest round trip to that site if it is known.
     Pong { stamp: u64, trunk: Option<(SiteId, Duration)> },
-    /// Asks the receiver to find out whether it can dial the sender.
-    DialMe,
+    /// Asks the receiver to find out whether it can dial the sender, in a hurry or not.
+    DialMe { is_hurried: bool },
     /// What it found.
     Dialled { connected: bool },
     /// How peers behind NAT are reached.
@@ -140,7 +140,7 @@ impl Forward {
 }
 
 /// What `frame` asks for, if it is a request.
-pub(crate) fn ask_in(frame: &Frame) -> Option<Ask> {
+fn ask_in(frame: &Frame) -> Option<Ask> {
     let envelope = frame.open().ok().filter(|it| it.protocol == Protocol::Request)?;
     Some(envelope.message::<Request>().ok()?.ask)
 }

@@ -8,13 +8,12 @@ use selvedge_view::View;
 /// Shorter round trips are not worth going through another peer.
 pub const WIDE_AREA: Duration = Duration::from_millis(5);
 
-/// How often the ends of a trunk that is in use are pinged, so that the spare's link stays open.
-const UPKEEP: Duration = Duration::from_secs(20);
-/// The same while the trunk's length is unknown.
-const SURVEY: Duration = Duration::from_millis(100);
+/// The time between pings to the ends of a trunk in use doubles from the first to the second. The
+/// early ones measure it, and the later ones keep the spare's link open.
+const UPKEEP: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(25)];
 
 /// A trunk's end in one site, and its spare.
-pub type Ends = ArrayVec<PeerId, 2>;
+pub type Pair = ArrayVec<PeerId, 2>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Side {
@@ -25,8 +24,9 @@ pub enum Side {
 #[derive(Clone, Default)]
 struct Trunk {
     /// For each side. They are chosen when first needed in a view.
-    ends: [Option<Ends>; 2],
-    upkept: [Option<Time>; 2],
+    ends: [Option<Pair>; 2],
+    /// When they are next pinged, and the time before that.
+    upkeep: [(Time, Duration); 2],
     distance: Option<Duration>,
 }
 
@@ -35,12 +35,14 @@ pub struct Trunks {
     pub home: Option<SiteId>,
     /// Stands for the site of a client that has none, so that such clients choose different ends.
     stand_in: SiteId,
+    /// A site with fewer peers has no ends.
+    least_peers: usize,
     trunks: Vec<Trunk>,
 }
 
 impl Trunks {
-    pub fn new(rng: &mut Rng) -> Trunks {
-        Trunks { home: None, stand_in: SiteId(rng.u64() as u16), trunks: Vec::new() }
+    pub fn new(rng: &mut Rng, least_peers: usize) -> Trunks {
+        Trunks { home: None, stand_in: SiteId(rng.u64() as u16), least_peers, trunks: Vec::new() }
     }
 
     fn trunk(&mut self, site: SiteId) -> &mut Trunk {
@@ -51,16 +53,28 @@ impl Trunks {
         &mut self.trunks[index]
     }
 
-    pub fn forget_ends(&mut self) {
-        self.trunks.iter_mut().for_each(|trunk| trunk.ends = [None, None]);
+    /// Chooses again the ends that have been chosen. New ones are due for their first pings.
+    pub fn on_view(&mut self, view: &View) {
+        for (index, side) in
+            (0..self.trunks.len()).flat_map(|it| [(it, Side::Local), (it, Side::Remote)])
+        {
+            if let Some(old) = self.trunks[index].ends[side as usize].take()
+                && old != self.ends(view, SiteId(index as u16), side)
+            {
+                self.trunks[index].upkeep[side as usize] = Default::default();
+            }
+        }
     }
 
     /// The ends, on one side, of the trunk to `site`.
-    pub fn ends(&mut self, view: &View, site: SiteId, side: Side) -> Ends {
-        let (home, stand_in) = (self.home, self.stand_in);
+    pub fn ends(&mut self, view: &View, site: SiteId, side: Side) -> Pair {
+        let (home, own) = (self.home, self.home.unwrap_or(self.stand_in));
+        let has_ends = |site: &SiteId| view.site_members(*site).len() >= self.least_peers;
+        let (home, is_large) = (home.filter(has_ends), has_ends(&site));
         let choose = || match side {
             Side::Local => home.map(|home| ends(view, home, site)).unwrap_or_default(),
-            Side::Remote => ends(view, site, home.unwrap_or(stand_in)),
+            Side::Remote if is_large => ends(view, site, own),
+            Side::Remote => Pair::new(),
         };
         self.trunk(site).ends[side as usize].get_or_insert_with(choose).clone()
     }
@@ -78,20 +92,26 @@ impl Trunks {
     /// Whether it is time to ping the ends on one side. If so, that counts as done.
     pub fn take_upkeep(&mut self, now: Time, site: SiteId, side: Side) -> bool {
         let trunk = self.trunk(site);
-        let interval = if trunk.distance.is_some() { UPKEEP } else { SURVEY };
-        let last = &mut trunk.upkept[side as usize];
-        last.take_if(|last| now - *last >= interval);
-        last.is_none() && last.replace(now).is_none()
+        let (due, interval) = &mut trunk.upkeep[side as usize];
+        if now < *due {
+            return false;
+        }
+        // A busy machine can make a near site seem a little way off, but not far.
+        let is_settled = side == Side::Local && trunk.distance > Some(2 * WIDE_AREA);
+        *interval =
+            if is_settled { UPKEEP[1] } else { (2 * *interval).clamp(UPKEEP[0], UPKEEP[1]) };
+        *due = now + *interval;
+        true
     }
 }
 
 /// The ends in `site` of its trunk to `other`, by rendezvous hashing over the peers that are up.
-pub fn ends(view: &View, site: SiteId, other: SiteId) -> Ends {
+pub fn ends(view: &View, site: SiteId, other: SiteId) -> Pair {
     rendezvous(view.site_members(site), other.0.into(), |peer| view.is_up(peer))
 }
 
 /// The two of `peers` that are fit and score highest for `key`.
-pub fn rendezvous(peers: &[PeerId], key: u32, is_fit: impl Fn(PeerId) -> bool) -> Ends {
+pub fn rendezvous(peers: &[PeerId], key: u32, is_fit: impl Fn(PeerId) -> bool) -> Pair {
     let mut best = ArrayVec::<_, 3>::new();
     for &peer in peers {
         let score = Rng::new(u64::from(key) << 32 | u64::from(peer.0)).u64();

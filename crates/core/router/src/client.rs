@@ -75,7 +75,8 @@ impl Client {
     pub fn new(now: Now, config: ClientConfig, out: &mut Outputs) -> Client {
         let ClientConfig { seeds, site, seed, views, probe, tuning } = config;
         let mut rng = Rng::new(seed);
-        let paths = Paths::new(&mut rng, None, site.clone(), tuning.crossing);
+        let mut paths = Paths::new(&mut rng, None, site.clone(), tuning.least_trunk_peers);
+        tuning.keep_links.into_iter().for_each(|period| paths.keep_trunks(period));
         let router = Router::new(&mut rng, site, tuning);
         let follower = Follower::new(views, None, tuning.follow);
         let core = Core { router, paths, follower, seeds, asks: 0, asked: None, first_seed: 0 };

@@ -10,14 +10,12 @@ mod allowance;
 mod client;
 mod health;
 mod heat;
-mod keeper;
 mod op;
 mod router;
 mod tuning;
 
 pub use client::{Client, ClientConfig, ClientInput};
 pub use router::{Counters, Router};
-pub use selvedge_net::Crossing;
 pub use tuning::Tuning;
 
 /// The bugs that can be planted in this crate.

@@ -2,14 +2,13 @@
 
 use crate::Tuning;
 use crate::allowance::Allowance;
-use crate::health::{Health, PING, PathHint};
+use crate::health::{Health, PING};
 use crate::heat::{Bulk, Heat};
-use crate::keeper::Keeper;
 use crate::op::{ATTEMPT_BITS, Contacts, Op, Run, Task, weigh};
 use alloc::collections::{BinaryHeap, VecDeque};
 use alloc::{boxed::Box, sync::Arc, vec::Vec};
 use core::cmp::Reverse;
-use selvedge_net::{Crossing, Paths};
+use selvedge_net::Paths;
 use selvedge_types::net::{Endpoint, LinkEvent, Sender};
 use selvedge_types::operation::{Done, Failure, Operation, Outcome};
 use selvedge_types::request::{Answer, CallId, Say};
@@ -39,8 +38,7 @@ pub struct Counters {
     pub shed: u64,
 }
 
-/// Carries operations through to their outcomes. While it has none it sends nothing, unless it
-/// [keeps links](Tuning::keep_links).
+/// Carries operations through to their outcomes. While it has none it sends nothing.
 #[derive(Clone, Debug)]
 pub struct Router {
     tuning: Tuning,
@@ -65,7 +63,6 @@ pub struct Router {
     allowance: Allowance,
     heat: Heat,
     bulk: Bulk,
-    keeper: Option<Keeper>,
     counters: Counters,
     outcomes: VecDeque<(OpId, Outcome)>,
 }
@@ -92,8 +89,6 @@ impl Router {
             allowance: Allowance::default(),
             heat: Heat::default(),
             bulk: Bulk::default(),
-            keeper: (tuning.keep_links.filter(|_| tuning.crossing != Crossing::Trunks))
-                .map(|period| Keeper::new(period, rng.u64() as u32)),
             counters: Counters::default(),
             outcomes: VecDeque::new(),
         }
@@ -226,20 +221,12 @@ impl Router {
 
     /// Tells the path table what the router has learnt of its paths.
     pub fn advise(&mut self, cx: &mut Cx, paths: &mut Paths) {
-        for hint in self.health.hints.drain(..) {
-            match hint {
-                PathHint::Unanswered(peer) => paths.on_unanswered(cx, peer),
-                PathHint::Wanted(peer) => paths.want_link(cx, peer),
-            }
-        }
+        self.health.unanswered.drain(..).for_each(|peer| paths.on_unanswered(cx, peer));
     }
 
     /// Hedges, resends and gives up where it is time to.
     pub fn tick(&mut self, cx: &mut Cx) {
         self.health.release(cx);
-        if let Some((keeper, view)) = self.keeper.as_mut().zip(self.view.as_ref()) {
-            keeper.tick(cx, view, &mut self.health);
-        }
         if !self.broken.is_empty() && self.next_sweep <= cx.now {
             let (broken, now, tuning) = (core::mem::take(&mut self.broken), cx.now, self.tuning);
             self.next_sweep = now + SWEEP_GAP;
@@ -263,9 +250,7 @@ impl Router {
     /// When [`Router::tick`] is due.
     pub fn deadline(&self) -> Time {
         let sweep = if self.broken.is_empty() { Time::NEVER } else { self.next_sweep };
-        let keeper = self.keeper.as_ref().filter(|_| self.view.is_some());
-        let upkeep = keeper.map_or(sweep, |keeper| sweep.min(keeper.deadline()));
-        let upkeep = upkeep.min(self.health.next_departure());
+        let upkeep = sweep.min(self.health.next_departure());
         self.timers.peek().map_or(upkeep, |top| upkeep.min(top.0.0))
     }
 

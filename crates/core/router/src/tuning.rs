@@ -1,6 +1,5 @@
 //! A router's times and limits.
 
-use selvedge_net::Crossing;
 use selvedge_types::{Duration, Rng};
 
 /// No answer's correctness depends on any of these.
@@ -25,10 +24,11 @@ pub struct Tuning {
     /// A chunk is read through caches once it has this many of the last 1,000 to 2,000 reads,
     /// within a second or two.
     pub hot_reads: u16,
-    /// Keeps a link to every peer, by pinging the quiet ones once in this time.
+    /// Has a client open its trunks to every site within this time, and keep them open.
     pub keep_links: Option<Duration>,
-    /// Which of the process's frames go by trunk between distant sites.
-    pub crossing: Crossing,
+    /// A site with fewer peers is reached on their own links. A trunk would merge few of those, and
+    /// load two of its peers with all the traffic.
+    pub least_trunk_peers: usize,
     /// How a client follows views.
     pub follow: selvedge_view::Tuning,
 }
@@ -46,7 +46,7 @@ impl Default for Tuning {
             backoff: Duration::from_millis(5),
             hot_reads: 24,
             keep_links: None,
-            crossing: Crossing::default(),
+            least_trunk_peers: 5,
             follow: selvedge_view::Tuning::default(),
         }
     }
@@ -63,7 +63,7 @@ impl Tuning {
             backoff: rng.between(ms(2), ms(10)),
             hot_reads: rng.pick(&[2, 24]),
             follow: selvedge_view::Tuning::draw(rng),
-            crossing: rng.pick(&[Crossing::Direct, Crossing::Trunks, Crossing::Mixed]),
+            least_trunk_peers: rng.pick(&[1, 1, 2, 5]),
             ..Tuning::default()
         }
     }

@@ -3,7 +3,7 @@
 use crate::disk::{DiskOp, DiskRequest, DiskTag};
 use crate::net::{Endpoint, Frame, Lane, Message, Outgoing, Sender, SocketAddr};
 use crate::operation::{Outcome, OutsideEffect};
-use crate::{Event, OpId, Probe, Rng, Severity, Time};
+use crate::{Duration, Event, OpId, Probe, Rng, Severity, Time};
 use alloc::{string::String, vec::Vec};
 use bytes::Bytes;
 
@@ -13,8 +13,8 @@ pub struct Outputs {
     /// Frames to send.
     pub sends: Vec<Outgoing>,
     /// Addresses to open a bare connection to and close again, whatever links there are, to see
-    /// whether they can be dialled. Each is given [`DIAL_BACK_TIMEOUT`](crate::net::DIAL_BACK_TIMEOUT).
-    pub dials: Vec<SocketAddr>,
+    /// whether they can be dialled. Each has its own timeout.
+    pub dials: Vec<(SocketAddr, Duration)>,
     /// File operations to start.
     pub disk: Vec<DiskRequest>,
     /// Submitted operations that have finished.

@@ -18,9 +18,6 @@ pub const WIRE_VERSION: u8 = 2;
 /// The most that a frame's head and body may hold together.
 pub const MAX_FRAME_BYTES: usize = 4 * MAX_CHUNK_BYTES;
 
-/// How long a dial back may take. It allows for one lost packet.
-pub const DIAL_BACK_TIMEOUT: Duration = Duration::from_millis(1500);
-
 /// An idle link carries a packet this often, so that no NAT forgets it.
 pub const KEEPALIVE: Duration = Duration::from_secs(10);
 

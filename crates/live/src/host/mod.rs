@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use logbook::Logbook;
 use round::EventLoop;
 use selvedge_links::{Clock, Credentials, Handle, Limits, Links, Mailbox, Traffic, drive, random};
-use selvedge_peer::{Config, Crossing, Identity, Input, Peer, Tuning};
+use selvedge_peer::{Config, Identity, Input, Peer, Tuning};
 use selvedge_role::Registry;
 use selvedge_types::net::SocketAddr;
 use selvedge_types::{Now, Outputs, Probe, SmolStr};
@@ -87,13 +87,11 @@ pub fn start(settings: Settings) -> Result<Running> {
     let links = Links::of_peer(&credentials, site.clone(), address, listener, settings.limits)?;
     let disk = Disk::start(folder).context("can't start the disk threads")?;
     let logbook = Logbook::open(settings.record.as_deref())?;
-    let mut tuning = Tuning::default();
-    tuning.router.crossing = Crossing::named(std::env::var(Crossing::VARIABLE).ok().as_deref());
     let config = Config {
         identity: Identity { fabric, name, site, address, weight, kinds, seeds: settings.seeds },
         registry: registry.clone(),
         views: Arc::new(Unshared),
-        tuning,
+        tuning: Tuning::default(),
         probe: Probe::default(),
         seed: random(),
     };

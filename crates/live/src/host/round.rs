@@ -6,7 +6,7 @@ use selvedge_links::{Arrival, Command, Mailbox, Next};
 use selvedge_peer::{Input, Pressure};
 use selvedge_role::Registry;
 use selvedge_types::disk::{DiskOp, DiskRequest};
-use selvedge_types::net::{DIAL_BACK_TIMEOUT, SocketAddr};
+use selvedge_types::net::SocketAddr;
 use selvedge_types::operation::OutsideEffect;
 use selvedge_types::{Duration, Event, OpId, Time};
 use std::collections::VecDeque;
@@ -171,8 +171,8 @@ impl EventLoop {
             logbook.record_wan_bytes(links.traffic().wan_bytes);
         }
         out.sends.drain(..).for_each(|outgoing| links.send(outgoing));
-        for to in out.dials.drain(..) {
-            tokio::spawn(dial_back(self.handle.clone(), to));
+        for (to, timeout) in out.dials.drain(..) {
+            tokio::spawn(dial_back(self.handle.clone(), to, timeout));
         }
         out.outcomes.drain(..).for_each(|(op, outcome)| self.mailbox.finish(op, outcome));
         for (op, effect) in out.outside.drain(..) {
@@ -187,8 +187,8 @@ impl EventLoop {
 }
 
 /// Tells the core whether a new connection to `to` opens.
-async fn dial_back(handle: PeerHandle, to: SocketAddr) {
-    let dial = tokio::time::timeout(DIAL_BACK_TIMEOUT, tokio::net::TcpStream::connect(to));
+async fn dial_back(handle: PeerHandle, to: SocketAddr, timeout: Duration) {
+    let dial = tokio::time::timeout(timeout, tokio::net::TcpStream::connect(to));
     let connected = matches!(dial.await, Ok(Ok(_)));
     handle.visit(move |host| host.handle(Input::Dialled { to, connected })).await;
 }

@@ -33,7 +33,7 @@ pub struct Args {
     /// From the end of the load to the read-back; let it outlast the faults and the retries
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "15s")]
     settle: Duration,
-    /// Open a link to every peer within this time, and ping the quiet ones as often
+    /// Open the trunks to every site within this time, and keep them open
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "15s")]
     keep_links: Duration,
     /// The HTTP address of a peer near this host, to send some of the requests through; give several

@@ -7,7 +7,6 @@ use crate::world::{
     SharedViews, Site, Wan, Wings, World, address, nanos,
 };
 use crate::{Error, Settings};
-use selvedge_net::Crossing;
 use selvedge_peer::{Config, Identity, Peer, Tuning, founding_files};
 use selvedge_role::Registry;
 use selvedge_router::{Client, ClientConfig};
@@ -116,7 +115,6 @@ impl Fleet {
     ) -> Result<Fleet, Error> {
         let (fabric, settings) = (&workload.scenario().fabric, &world.shared.settings);
         let mut tuning = Tuning::default();
-        tuning.router.crossing = Crossing::named(std::env::var(Crossing::VARIABLE).ok().as_deref());
         let first = previous.unwrap_or_else(|| registry.clone());
         if let Some(rng) = &mut settings.tuning.map(|seed| Rng::new(seed.into())) {
             tuning = Tuning::draw(rng);

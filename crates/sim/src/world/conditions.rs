@@ -2,8 +2,8 @@
 
 use super::clock::{MICROSECOND, Nanos, nanos};
 use selvedge_scenario::{Gateway, Internet};
-use selvedge_types::net::{DIAL_BACK_TIMEOUT, Endpoint, SocketAddr};
-use selvedge_types::{ClientId, Rng, Time};
+use selvedge_types::net::{Endpoint, SocketAddr};
+use selvedge_types::{ClientId, Duration, Rng, Time};
 use std::net::Ipv4Addr;
 
 /// A peer's or a client's machine. Peers come first, under their numbers in the scenario.
@@ -141,14 +141,17 @@ impl Conditions {
     }
 
     /// How long a bare dial takes, and whether it connects.
-    pub fn dial(&self, from: NodeId, to: SocketAddr) -> (Nanos, bool) {
+    pub fn dial(&self, from: NodeId, to: SocketAddr, timeout: Duration) -> (Nanos, bool) {
         let is_open = |&to: &NodeId| {
             let is_cut = self.is_cut(from, to) || self.is_cut(to, from);
-            self.host(to).life == Life::Running && self.nat(to, from).is_none() && !is_cut
+            self.host(to).life == Life::Running
+                && self.nat(to, from).is_none()
+                && !is_cut
+                && 2 * self.latency(from, to) < nanos(timeout)
         };
         match self.node(Endpoint::Peer(to)).filter(is_open) {
             Some(to) => (2 * self.latency(from, to), true),
-            None => (nanos(DIAL_BACK_TIMEOUT), false),
+            None => (nanos(timeout), false),
         }
     }
 

@@ -384,8 +384,8 @@ impl Node {
                 process.busy_until = wire.now;
             }
         }
-        for to in out.dials.drain(..) {
-            let (takes, connected) = shared.net.dial(id, to);
+        for (to, timeout) in out.dials.drain(..) {
+            let (takes, connected) = shared.net.dial(id, to, timeout);
             let input = Happening::Input(Box::new(Input::Dialled { to, connected }));
             local.post.send(&shared.net, at + takes, id, self.boot, input);
         }

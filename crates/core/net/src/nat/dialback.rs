@@ -3,15 +3,23 @@
 use crate::PathMessage;
 use crate::links::Links;
 use alloc::vec::Vec;
-use selvedge_types::net::{DIAL_BACK_TIMEOUT, Lane};
+use selvedge_types::net::Lane;
 use selvedge_types::{Cx, Duration, PeerId, Time};
 use selvedge_view::View;
 
 /// The time after the first round of asking. It doubles with each.
-const FIRST_WAIT: Duration = Duration::from_millis(250);
+const FIRST_WAIT: Duration = Duration::from_millis(150);
 const LONGEST_WAIT: Duration = Duration::from_secs(64);
-/// One failure may be that helper's own. It is believed only after this many rounds.
-const ROUNDS_FOR_ONE_WITNESS: u32 = 5;
+/// The first rounds hurry, since nobody reaches a peer behind NAT until it knows. If they misjudge
+/// it, a later round puts that right.
+const HURRIED_ROUNDS: u32 = 3;
+/// A report that takes longer may have met a cut, and says nothing.
+const REPORT_WITHIN: Duration = Duration::from_secs(3);
+
+/// How long a helper waits for its dial. Without hurry it allows for one lost packet.
+pub fn dial_timeout(is_hurried: bool) -> Duration {
+    Duration::from_millis(if is_hurried { 400 } else { 1500 })
+}
 
 /// What the helpers' dials have shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,8 +33,8 @@ pub struct DialBack {
     due: Time,
     rounds: u32,
     asked: Vec<(PeerId, Time)>,
-    /// The first helper whose dial failed.
-    failed: Option<PeerId>,
+    /// Whether a dial from outside has failed. One may have lost a packet.
+    has_failed: bool,
     is_open_to_site: bool,
     pub finding: Option<Finding>,
 }
@@ -35,12 +43,12 @@ impl DialBack {
     /// By the first round the peer has links on which to ask.
     pub fn new(now: Time) -> DialBack {
         let (due, asked) = (now + FIRST_WAIT, Vec::new());
-        DialBack { due, rounds: 0, asked, failed: None, is_open_to_site: false, finding: None }
+        DialBack { due, rounds: 0, asked, has_failed: false, is_open_to_site: false, finding: None }
     }
 
     /// Asks again, until a dial gets through. Most peers ask once.
     pub fn ask(&mut self, cx: &mut Cx, view: &View, me: PeerId, links: &Links) {
-        self.asked.retain(|&(_, at)| cx.now - at < 2 * DIAL_BACK_TIMEOUT);
+        self.asked.retain(|&(_, at)| cx.now - at < REPORT_WITHIN);
         let count = if self.rounds == 0 || self.finding.is_some() { 1 } else { 2 };
         let asks_site = self.rounds > 0 && !self.is_open_to_site && view.site_count() > 1;
         for is_outsider in [true].into_iter().chain(asks_site.then_some(false)) {
@@ -58,27 +66,28 @@ impl DialBack {
             for (helper, to) in helpers.into_iter().filter_map(|it| Some((it, view.endpoint(it)?)))
             {
                 self.asked.push((helper, cx.now));
-                cx.send(to, Lane::Control, &PathMessage::DialMe);
+                cx.send(
+                    to,
+                    Lane::Control,
+                    &PathMessage::DialMe { is_hurried: self.rounds < HURRIED_ROUNDS },
+                );
             }
         }
-        self.due = cx.now + (FIRST_WAIT * (1 << self.rounds.min(8))).min(LONGEST_WAIT);
+        self.due = cx.now + (FIRST_WAIT * (1 << self.rounds.min(9))).min(LONGEST_WAIT);
         self.rounds += 1;
     }
 
-    /// Takes a helper's report. One that is late may have met a cut, and says nothing.
+    /// Takes a helper's report.
     pub fn on_report(&mut self, now: Time, view: &View, (me, helper): (PeerId, PeerId), ok: bool) {
-        let is_awaited =
-            |&(peer, at): &(_, Time)| peer == helper && now - at < 2 * DIAL_BACK_TIMEOUT;
+        let is_awaited = |&(peer, at): &(_, Time)| peer == helper && now - at < REPORT_WITHIN;
         if self.finding == Some(Finding::Dialable) || !self.asked.iter().any(is_awaited) {
             return;
         }
+        self.asked.retain(|(asked, _)| *asked != helper);
         let mut is_behind_nat = self.finding.is_some();
         match (is_outside(view, me, helper), ok) {
             (Some(true), true) => return self.finding = Some(Finding::Dialable),
-            (Some(true), false) => {
-                is_behind_nat |= *self.failed.get_or_insert(helper) != helper
-                    || self.rounds >= ROUNDS_FOR_ONE_WITNESS;
-            }
+            (Some(true), false) => is_behind_nat |= core::mem::replace(&mut self.has_failed, true),
             (Some(false), true) => self.is_open_to_site = true,
             _ => {}
         }

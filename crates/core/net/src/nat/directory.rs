@@ -47,6 +47,7 @@ impl Listing {
 pub struct Directory {
     listings: BTreeMap<PeerId, Listing>,
     digest: u64,
+    hidden: usize,
     news: Vec<PeerId>,
     gossip_at: Time,
     interval: Duration,
@@ -65,12 +66,13 @@ impl Directory {
     }
 
     pub fn hidden_count(&self) -> usize {
-        self.listings.values().filter(|listing| listing.is_behind_nat).count()
+        self.hidden
     }
 
     pub fn on_view(&mut self, view: &View) {
         for (_, gone) in self.listings.extract_if(.., |&peer, _| has_left(view, peer)) {
             self.digest ^= gone.hash();
+            self.hidden -= usize::from(gone.is_behind_nat);
         }
     }
 
@@ -102,6 +104,8 @@ impl Directory {
                 self.gossip_at = now + BATCH;
             }
             self.digest ^= known.map_or(0, Listing::hash) ^ listing.hash();
+            self.hidden += usize::from(listing.is_behind_nat);
+            self.hidden -= usize::from(known.is_some_and(|known| known.is_behind_nat));
             self.news.push(listing.peer);
             self.listings.insert(listing.peer, listing);
         }

@@ -4,6 +4,6 @@ mod dialback;
 mod directory;
 mod relays;
 
-pub use dialback::{DialBack, Finding};
+pub use dialback::{DialBack, Finding, dial_timeout};
 pub use directory::{Directory, Listing};
 pub use relays::Relays;

@@ -2,7 +2,7 @@
 //! through them adds.
 
 use super::Directory;
-use crate::links::Links;
+use crate::ends::Ends;
 use crate::trunks::{Trunks, rendezvous};
 use alloc::vec::Vec;
 use arrayvec::ArrayVec;
@@ -43,13 +43,13 @@ impl Relays {
         cx: &mut Cx,
         view: &View,
         (me, shunned): (PeerId, Option<SiteId>),
-        (links, trunks, directory): (&mut Links, &Trunks, &Directory),
+        (ends, trunks, directory): (&mut Ends, &Trunks, &Directory),
     ) {
         let is_fit = |peer| {
             peer != me
                 && view.member(peer).is_some_and(|it| Some(it.site) != shunned)
                 && directory.hidden(peer).is_none()
-                && !links.is_lately_silent(cx.now, peer)
+                && !ends.is_lately_silent(cx.now, peer)
         };
         self.chosen.retain(|&mut relay| is_fit(relay));
         let old = core::mem::take(&mut self.chosen);
@@ -57,7 +57,7 @@ impl Relays {
             let first = self.chosen.first().and_then(|&first| view.member(first));
             let cost = |peer| {
                 let is_beside = first.zip(view.member(peer)).is_some_and(|(a, b)| a.site == b.site);
-                let distance = links.distance(peer).filter(|_| links.is_open(cx.now, peer));
+                let distance = ends.distance(peer).filter(|_| !ends.is_silent(peer));
                 let distance = match old.contains(&peer) {
                     true => distance.unwrap_or_default(),
                     false => distance? + WORTH_A_CHANGE,
@@ -86,7 +86,7 @@ impl Relays {
         let second = known.first().and_then(|it| it.1.get(1)).filter(|_| self.chosen.len() < 2);
         self.candidates = firsts.chain(second.copied()).collect();
         for &peer in self.chosen.iter().chain(&self.candidates) {
-            links.ping(cx, view, peer, None);
+            ends.ping(cx, view, peer, None);
         }
         let is_settled = self.chosen.is_full() && self.chosen == old;
         self.misses = if self.chosen == old { self.misses.saturating_add(1) } else { 0 };

@@ -6,15 +6,16 @@ mod sending;
 
 use crate::custody::Custody;
 use crate::detour::Detours;
+use crate::ends::Ends;
 use crate::links::Links;
 use crate::nat::{DialBack, Directory, Relays};
-use crate::trunks::Trunks;
-use crate::{Cause, Crossing, PathMessage};
+use crate::trunks::{Side, Trunks};
+use crate::{Cause, PathMessage};
 use alloc::{collections::VecDeque, sync::Arc, vec::Vec};
 pub use receiving::Delivery;
 pub use relaying::Reach;
 use selvedge_types::net::{Endpoint, Lane, LinkEvent, SocketAddr};
-use selvedge_types::{ClientId, Cx, Duration, PeerId, Rng, SmolStr, Time};
+use selvedge_types::{ClientId, Cx, Duration, PeerId, Rng, SiteId, SmolStr, Time};
 use selvedge_view::View;
 
 /// What the protocols above should know.
@@ -30,16 +31,24 @@ pub enum Notice {
     Found(Endpoint),
 }
 
+/// A walk round the sites that keeps every trunk open.
+#[derive(Clone)]
+struct Warming {
+    period: Duration,
+    next_site: u16,
+    due: Time,
+}
+
 /// Decides which way each frame goes, and passes on those of others.
 #[derive(Clone)]
 pub struct Paths {
-    crossing: Crossing,
     /// A client has a stand-in, which the first peer replaces.
     own: Endpoint,
     site: Option<SmolStr>,
     view: Option<Arc<View>>,
     me: Option<PeerId>,
     links: Links,
+    ends: Ends,
     trunks: Trunks,
     custody: Custody,
     pub(crate) detours: Detours,
@@ -52,25 +61,27 @@ pub struct Paths {
     dialling: Vec<SocketAddr>,
     notices: VecDeque<Notice>,
     carried: u64,
+    warming: Option<Warming>,
 }
 
 impl Paths {
-    /// The table of a peer at `address`, or of a client if there is none.
+    /// The table of a peer at `address`, or of a client if there is none. A site with fewer than
+    /// `least_trunk_peers` has no trunk ends.
     pub fn new(
         rng: &mut Rng,
         address: Option<SocketAddr>,
         site: Option<SmolStr>,
-        crossing: Crossing,
+        least_trunk_peers: usize,
     ) -> Paths {
         let own = address.map_or(Endpoint::Client(ClientId(0)), Endpoint::Peer);
         Paths {
-            crossing,
             own,
             site,
             view: None,
             me: None,
             links: Links::default(),
-            trunks: Trunks::new(rng),
+            ends: Ends::default(),
+            trunks: Trunks::new(rng, least_trunk_peers),
             custody: Custody::default(),
             detours: Detours::new(own),
             directory: Directory::default(),
@@ -79,6 +90,7 @@ impl Paths {
             dialling: Vec::new(),
             notices: VecDeque::new(),
             carried: 0,
+            warming: None,
         }
     }
 
@@ -93,9 +105,12 @@ impl Paths {
         self.detours.on_view(cx, view);
         let is_next = old.as_ref().is_some_and(|old| old.version().0 + 1 == view.version().0);
         if !is_next || view.changed_members().is_none_or(|changed| !changed.is_empty()) {
-            self.trunks.forget_ends();
+            self.trunks.on_view(view);
             self.directory.on_view(view);
-            old.into_iter().for_each(|old| self.links.on_view(&old, view));
+            if let Some(old) = old {
+                self.links.on_view(&old, view);
+                self.ends.on_view(&old, view);
+            }
         }
     }
 
@@ -112,6 +127,7 @@ impl Paths {
         }
         let (Some(peer), Endpoint::Peer(to)) = (view.peer_at(to), to) else { return };
         self.links.failed(peer);
+        self.ends.failed(peer);
         self.pass_over(cx, &view, peer);
         let cause = if event == LinkEvent::Refused { Cause::Refused } else { Cause::Broken };
         for sender in self.custody.take_senders(cx.now, peer) {
@@ -126,32 +142,43 @@ impl Paths {
         }
     }
 
-    /// A link to `peer` would have been of use.
-    pub fn want_link(&mut self, cx: &mut Cx, peer: PeerId) {
-        if let Some(view) = self.view.as_ref().filter(|_| self.crossing != Crossing::Trunks) {
-            self.links.miss(cx, view, peer);
+    /// Opens the trunks to all sites, one after another, and pings them once in every `period`.
+    pub fn keep_trunks(&mut self, period: Duration) {
+        self.warming = Some(Warming { period, next_site: 0, due: Time(0) });
+    }
+
+    fn warm_next(&mut self, cx: &mut Cx, view: &View) {
+        let Some(warming) = self.warming.as_mut().filter(|it| cx.now >= it.due) else { return };
+        let sites = view.site_count().max(1) as u16;
+        let site = SiteId(warming.next_site % sites);
+        warming.next_site = site.0 + 1;
+        warming.due = cx.now + (warming.period / sites.into()).max(Duration::from_millis(1));
+        if self.trunks.home != Some(site) {
+            let has_ends = !self.trunks.ends(view, site, Side::Local).is_empty();
+            self.keep_warm(cx, view, site, if has_ends { Side::Local } else { Side::Remote });
         }
     }
 
     /// Does what is due. Overload adds `allowance` to the waits of a search for a detour.
     pub fn tick(&mut self, cx: &mut Cx, allowance: Duration) {
         let Some(view) = self.view.clone() else { return };
-        while let Some(end) = self.links.poll_silent(cx.now) {
+        while let Some(end) = self.ends.poll_silent(cx, &view) {
             cx.mark("trunk-end-silent");
             self.pass_over(cx, &view, end);
         }
         if cx.now >= self.custody.deadline() {
-            for end in self.custody.review(cx.now, &self.links) {
-                self.links.ping(cx, &view, end, None);
-            }
+            self.custody.review(cx.now, &self.ends);
         }
+        self.warm_next(cx, &view);
         self.tick_nat(cx, &view);
         self.detours.tick(cx, &view, (self.me, self.trunks.home), allowance);
     }
 
     /// When [`Paths::tick`] is due.
     pub fn deadline(&self) -> Time {
-        let trunks = self.links.deadline().min(self.custody.deadline());
+        let warming = self.warming.as_ref().filter(|_| self.view.is_some());
+        let warming = warming.map_or(Time::NEVER, |warming| warming.due);
+        let trunks = self.ends.deadline().min(self.custody.deadline()).min(warming);
         trunks.min(self.detours.deadline()).min(self.nat_deadline())
     }
 

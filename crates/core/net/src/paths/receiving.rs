@@ -27,10 +27,9 @@ impl Paths {
         self.detours.last_heard = Some(link);
         let Some(view) = &self.view else { return };
         let named = sender.peer.filter(|&peer| view.endpoint(peer) == Some(link));
-        if let Some(peer) = named.or_else(|| view.peer_at(link))
-            && self.links.heard(cx.now, peer, sender)
-            && self.me.is_some()
-        {
+        let Some(peer) = named.or_else(|| view.peer_at(link)) else { return };
+        self.ends.heard(cx.now, peer, sender);
+        if self.links.heard(cx.now, peer, sender) && self.me.is_some() {
             // It may have just started, and know of no peer behind NAT.
             self.directory.send_digest(cx, link);
         }
@@ -64,11 +63,11 @@ impl Paths {
             }
             (PathMessage::Pong { stamp, trunk }, Endpoint::Peer(_)) => {
                 let (peer, site) = member_at(&view, link)?;
-                if self.links.on_pong(cx.now, peer, Time(stamp)) {
-                    self.links.ping(cx, &view, peer, trunk.map(|(site, _)| site));
+                if self.ends.on_pong(cx.now, peer, Time(stamp)) {
+                    self.ends.ping(cx, &view, peer, trunk.map(|(site, _)| site));
                 }
                 self.relays.iter_mut().for_each(|relays| relays.on_pong(cx.now, peer));
-                let own = self.links.distance(peer).map(|distance| (site, distance));
+                let own = self.ends.distance(peer).map(|distance| (site, distance));
                 for (site, distance) in own.into_iter().chain(trunk) {
                     if usize::from(site.0) < view.site_count() {
                         self.trunks.measure(site, distance);
@@ -78,8 +77,8 @@ impl Paths {
             (PathMessage::Undelivered { to, cause }, Endpoint::Peer(_)) => {
                 self.on_undelivered(cx, &view, to, cause)
             }
-            (PathMessage::DialMe, Endpoint::Peer(from)) if self.me.is_some() => {
-                self.on_dial_me(cx, &view, from)
+            (PathMessage::DialMe { is_hurried }, Endpoint::Peer(from)) if self.me.is_some() => {
+                self.on_dial_me(cx, &view, from, is_hurried)
             }
             (PathMessage::Dialled { connected }, _) => {
                 self.on_dial_report(cx, &view, link, connected)

@@ -6,7 +6,7 @@
 
 use super::{Delivery, Notice, Paths};
 use crate::custody::Held;
-use crate::nat::{DialBack, Finding, Listing};
+use crate::nat::{DialBack, Finding, Listing, dial_timeout};
 use crate::{Forward, Leg, PathMessage};
 use alloc::vec::Vec;
 use selvedge_types::net::{Endpoint, Frame, Lane, Outgoing, Protocol, SocketAddr};
@@ -70,7 +70,9 @@ impl Paths {
 
     /// Sends each of the frames from index `first` on through a relay, if it needs one.
     pub(super) fn relay(&mut self, cx: &mut Cx, first: usize) {
-        let Some(view) = self.view.clone().filter(|_| !self.directory.is_empty()) else { return };
+        let Some(view) = self.view.clone().filter(|_| self.directory.hidden_count() > 0) else {
+            return;
+        };
         for send in cx.out.sends.split_off(first) {
             let listing = view.peer_at(send.to).and_then(|peer| self.unlinked(cx.now, &view, peer));
             let Some(relays) = listing.map(|listing| listing.relays.clone()) else {
@@ -85,7 +87,7 @@ impl Paths {
             }
             let mut known = relays.iter().copied().filter(|&it| view.member(it).is_some());
             let last_resort = known.clone().find(|&relay| view.is_up(relay));
-            let fit = known.find(|&relay| self.links.is_fit(cx, &view, relay, Duration::MAX));
+            let fit = known.find(|&relay| self.ends.is_fit(cx, &view, relay, Duration::MAX));
             let relay = fit.or(last_resort).and_then(|it| Some((it, view.endpoint(it)?)));
             let Some((relay, link)) = relay else {
                 cx.out.sends.push(send);
@@ -96,8 +98,8 @@ impl Paths {
             if fit.is_some() {
                 let held =
                     Held { sent: cx.now, end: relay, forward: forward.clone(), body: body.clone() };
-                self.custody.hold(&self.links, held);
-                self.links.watch(cx, &view, relay, None);
+                self.custody.hold(&self.ends, held);
+                self.ends.watch(cx.now, relay, None);
             }
             cx.out.sends.push(forward.by(cx.sender, (link, Leg::ToRelay), body));
         }
@@ -120,7 +122,7 @@ impl Paths {
             return None;
         }
         match view.peer_at(forward.from) {
-            Some(peer) => self.links.heard_of(cx.now, peer, envelope.sender),
+            Some(peer) => self.ends.heard(cx.now, peer, envelope.sender),
             // The answer to a client goes straight back to the relay.
             None => self.bypass(cx.now, view, relay),
         }
@@ -142,10 +144,16 @@ impl Paths {
         }
     }
 
-    pub(super) fn on_dial_me(&mut self, cx: &mut Cx, view: &View, from: SocketAddr) {
+    pub(super) fn on_dial_me(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        from: SocketAddr,
+        is_hurried: bool,
+    ) {
         if view.peer_at(Endpoint::Peer(from)).is_some() && !self.dialling.contains(&from) {
             self.dialling.push(from);
-            cx.out.dials.push(from);
+            cx.out.dials.push((from, dial_timeout(is_hurried)));
         }
     }
 
@@ -191,7 +199,7 @@ impl Paths {
             // Peers that can dial it when others can't are behind the same NAT.
             let is_open_to_site = self.directory.hidden(me).is_some_and(|it| it.is_open_to_site);
             let shunned = self.trunks.home.filter(|_| is_open_to_site);
-            relays.renew(cx, view, (me, shunned), (&mut self.links, &self.trunks, &self.directory));
+            relays.renew(cx, view, (me, shunned), (&mut self.ends, &self.trunks, &self.directory));
             self.publish(cx);
         }
         if cx.now >= self.directory.deadline() {

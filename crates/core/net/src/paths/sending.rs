@@ -2,11 +2,9 @@
 
 use super::{Notice, Paths};
 use crate::custody::Held;
-use crate::message::ask_in;
-use crate::trunks::{Ends, Side, WIDE_AREA};
-use crate::{Cause, Crossing, Forward, Leg, PathMessage};
+use crate::trunks::{Pair, Side, WIDE_AREA};
+use crate::{Cause, Forward, Leg, PathMessage};
 use selvedge_types::net::{Endpoint, Lane, Outgoing, Protocol};
-use selvedge_types::request::Ask;
 use selvedge_types::{Bytes, Cx, Duration, PeerId, SiteId};
 use selvedge_view::View;
 
@@ -97,43 +95,25 @@ impl Paths {
             // Forwarding costs the fabric more packets than it can spare under overload.
             || cx.sender.is_overloaded()
             || self.links.is_bypassed(cx.now, peer)
+            || self.trunks.ends(view, site, Side::Remote).is_empty()
         {
             return false;
         }
-        let is_cold = !self.links.is_open(cx.now, peer) || cx.rare("link-seems-cold");
-        let is_call = matches!(protocol, Protocol::Request | Protocol::Answer | Protocol::Path);
-        let is_wanted = match self.crossing {
-            Crossing::Trunks => true,
-            // An answer to a client goes back by the way that the request came.
-            _ if matches!(send.to, Endpoint::Relayed { .. }) => true,
-            Crossing::Direct => is_cold && is_call,
-            Crossing::Mixed => {
-                is_cold
-                    || send.lane == Lane::Bulk
-                    || self.me.is_none()
-                        && matches!(ask_in(&send.frame), Some(Ask::Get(_) | Ask::GetCached(_)))
-            }
-        };
-        if !is_wanted {
-            return false;
-        }
-        if distance.is_none() && self.trunks.home.is_none() {
+        if distance.is_none() && self.pair(view, site, Side::Local).is_empty() {
             // This frame opens a link that can measure the site.
             if self.trunks.take_upkeep(cx.now, site, Side::Local) {
-                self.links.ping(cx, view, peer, None);
+                self.ends.ping(cx, view, peer, None);
             }
             return false;
         }
         self.keep_warm(cx, view, site, Side::Local);
-        if is_cold && !matches!(protocol, Protocol::Answer | Protocol::Path) {
-            self.want_link(cx, peer);
-        }
-        distance.is_some() || is_cold
+        // Until a site is known to be far, a link that is open already is as good.
+        distance.is_some() || !self.links.is_open(cx.now, peer)
     }
 
     /// The ends on one side of the trunk to `site`, without those that NAT makes useless. A way
     /// through a relay is worth it only for the trunk itself, between two peers.
-    fn ends(&mut self, view: &View, site: SiteId, side: Side) -> Ends {
+    fn pair(&mut self, view: &View, site: SiteId, side: Side) -> Pair {
         let mut ends = self.trunks.ends(view, site, side);
         ends.retain(|&mut end| {
             let is_alone = self.directory.hidden(end).is_some_and(|it| !it.is_open_to_site);
@@ -146,12 +126,18 @@ impl Paths {
     /// Pings a trunk's end and its spare on one side, if that has not been done lately.
     pub(super) fn keep_warm(&mut self, cx: &mut Cx, view: &View, site: SiteId, side: Side) {
         if self.trunks.take_upkeep(cx.now, site, side) {
-            for end in self.ends(view, site, side) {
+            let pair = self.pair(view, site, side);
+            for &end in &pair {
                 if Some(end) != self.me {
-                    let distance = self.trunks.distance(site).map(|it| it + it / 8);
-                    let guess = if side == Side::Local { Some(WIDE_AREA) } else { distance };
-                    guess.into_iter().for_each(|guess| self.links.guess(end, guess));
-                    self.links.ping(cx, view, end, (side == Side::Local).then_some(site));
+                    let (guess, fellow) = match side {
+                        Side::Local => (Some(WIDE_AREA), None),
+                        Side::Remote => {
+                            let distance = self.trunks.distance(site).map(|it| it + it / 8);
+                            (distance, pair.iter().copied().find(|&other| other != end))
+                        }
+                    };
+                    self.ends.expect(end, guess, fellow);
+                    self.ends.ping(cx, view, end, (side == Side::Local).then_some(site));
                 } else if side == Side::Local {
                     self.keep_warm(cx, view, site, Side::Remote);
                 }
@@ -169,7 +155,7 @@ impl Paths {
         body: Bytes,
     ) {
         let Some((peer, site)) = member_at(view, forward.to) else { return };
-        let mut ends = self.ends(view, site, side);
+        let mut ends = self.pair(view, site, side);
         let (leg, nearer) = match side {
             // A client may name a site that it is far from.
             Side::Local => {
@@ -187,7 +173,7 @@ impl Paths {
             ends.sort_unstable_by_key(|&end| end != peer);
         }
         let is_fit =
-            |&end: &PeerId| Some(end) == self.me || self.links.is_fit(cx, view, end, nearer);
+            |&end: &PeerId| Some(end) == self.me || self.ends.is_fit(cx, view, end, nearer);
         let end = ends.into_iter().find(is_fit).filter(|&end| Some(end) != self.me);
         let end = end.filter(|&end| end != peer || is_clients_end);
         let Some((end, link)) = end.and_then(|end| Some((end, view.endpoint(end)?))) else {
@@ -201,9 +187,9 @@ impl Paths {
         }
         forward.leg = leg;
         let held = Held { sent: cx.now, end, forward: forward.clone(), body: body.clone() };
-        self.custody.hold(&self.links, held);
+        self.custody.hold(&self.ends, held);
         cx.out.sends.push(forward.by(cx.sender, (link, leg), body));
-        self.links.watch(cx, view, end, (side == Side::Local).then_some(site));
+        self.ends.watch(cx.now, end, self.trunks.distance(site));
     }
 
     /// Sends a frame to its receiver, or to the peer that has the link to it.
@@ -251,7 +237,7 @@ impl Paths {
     /// Finds another way for what `end` may have swallowed.
     pub(super) fn pass_over(&mut self, cx: &mut Cx, view: &View, end: PeerId) {
         self.on_relay_lost(cx.now, end);
-        for Held { forward, body, .. } in self.custody.reclaim(&self.links, end) {
+        for Held { forward, body, .. } in self.custody.reclaim(&self.ends, end) {
             let inner = forward.innermost();
             if inner.is_repeatable() || cx.bug("trunk-repeats-writes") {
                 cx.mark("trunk-sends-again");

@@ -1,6 +1,6 @@
 //! Processes that have nothing but their [`Paths`], on links that can be cut.
 
-use crate::{Crossing, Delivery, Notice, Paths};
+use crate::{Delivery, Notice, Paths};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{boxed::Box, format, sync::Arc, vec, vec::Vec};
 use selvedge_types::net::{Access, Endpoint, Frame, Lane, LinkEvent, Protocol, Sender, SocketAddr};
@@ -71,15 +71,15 @@ fn node(endpoint: Endpoint) -> usize {
 impl Mesh {
     /// One site, in which every frame takes a step.
     pub fn new(size: usize, seed: u64) -> Mesh {
-        Mesh::build((size, 1), seed, HOP, Crossing::default())
+        Mesh::build((size, 1), seed, HOP)
     }
 
     /// Three distant sites. Peer `n` is in site `n % 3`.
-    pub fn wide(size: usize, crossing: Crossing) -> Mesh {
-        Mesh::build((size, 3), 1, Duration::from_millis(1), crossing)
+    pub fn wide(size: usize) -> Mesh {
+        Mesh::build((size, 3), 1, Duration::from_millis(1))
     }
 
-    fn build((size, sites): (usize, usize), seed: u64, step: Duration, crossing: Crossing) -> Mesh {
+    fn build((size, sites): (usize, usize), seed: u64, step: Duration) -> Mesh {
         let site = |peer: usize| SmolStr::from(format!("s{}", peer % sites));
         let applicant = |peer| {
             let (name, site) = (format!("p{peer}").into(), site(peer));
@@ -98,8 +98,7 @@ impl Mesh {
         let mut rng = Rng::new(seed);
         let places =
             (0..size).map(|peer| (Some(address(peer)), site(peer))).chain([(None, site(0))]);
-        let peers =
-            places.map(|(at, site)| Paths::new(&mut rng, at, Some(site), crossing)).collect();
+        let peers = places.map(|(at, site)| Paths::new(&mut rng, at, Some(site), 1)).collect();
         let view = View::found(founding).unwrap().prepare((0..size).map(admit).collect()).1;
         Mesh {
             now: Time(1),

@@ -1,7 +1,7 @@
 //! Frames between distant sites.
 
 use super::mesh::{CLIENT, Mesh, endpoint};
-use crate::{Crossing, Delivery, Notice, trunks};
+use crate::{Delivery, Notice, trunks};
 use alloc::{collections::BTreeSet, vec, vec::Vec};
 use selvedge_types::net::{Access, Endpoint, Lane, LinkEvent};
 use selvedge_types::request::Ask;
@@ -23,8 +23,8 @@ fn ends(mesh: &Mesh, site: u16, other: u16) -> [usize; 2] {
     [0, 1].map(|place| ends[place].0 as usize)
 }
 
-fn warm(crossing: Crossing) -> Trunk {
-    let mut mesh = Mesh::wide(18, crossing);
+fn warm() -> Trunk {
+    let mut mesh = Mesh::wide(18);
     let (near, far) = (ends(&mesh, 0, 1), ends(&mesh, 1, 0));
     let other = |site, ends: [_; 2]| (site..).step_by(3).find(|it| !ends.contains(it)).unwrap();
     let (from, to) = (other(0, near), other(1, far));
@@ -53,7 +53,7 @@ fn put() -> Ask {
 
 #[test]
 fn a_frame_crosses_by_the_same_two_ends_each_way_and_its_body_is_not_copied() {
-    let Trunk { mut mesh, near, far, from, to } = warm(Crossing::Trunks);
+    let Trunk { mut mesh, near, far, from, to } = warm();
     let body = Bytes::from(vec![1; 100]);
     mesh.send(from, endpoint(to), put(), body.clone());
     assert_eq!(mesh.run(25).bodies, chain(&[from, near[0], far[0], to]));
@@ -67,7 +67,7 @@ fn a_frame_crosses_by_the_same_two_ends_each_way_and_its_body_is_not_copied() {
 
 #[test]
 fn a_busy_trunk_costs_next_to_no_frames_of_its_own() {
-    let Trunk { mut mesh, from, to, .. } = warm(Crossing::Trunks);
+    let Trunk { mut mesh, from, to, .. } = warm();
     mesh.talking = vec![(from, to), (to, from)];
     let forwarded = 2 * 3 * 5000;
     assert!((forwarded - 200..forwarded + 100).contains(&mesh.run(5000).overhead));
@@ -75,13 +75,13 @@ fn a_busy_trunk_costs_next_to_no_frames_of_its_own() {
 
 #[test]
 fn heartbeats_and_frames_for_near_sites_keep_their_own_links() {
-    let Trunk { mut mesh, from, to, .. } = warm(Crossing::Trunks);
+    let Trunk { mut mesh, from, to, .. } = warm();
     mesh.at(from, |_, cx| {
         cx.send_with(endpoint(to), Lane::Control, &crate::PathMessage::Echo, BODY)
     });
     assert_eq!(mesh.run(25).bodies, chain(&[from, to]));
 
-    let mut mesh = Mesh::wide(18, Crossing::Trunks);
+    let mut mesh = Mesh::wide(18);
     mesh.shrink();
     mesh.talking = vec![(from, to), (CLIENT, to)];
     mesh.run(500);
@@ -90,7 +90,7 @@ fn heartbeats_and_frames_for_near_sites_keep_their_own_links() {
 
 #[test]
 fn a_client_keeps_its_own_access_and_any_peer_can_answer_it() {
-    let Trunk { mut mesh, near, far, to, .. } = warm(Crossing::Trunks);
+    let Trunk { mut mesh, near, far, to, .. } = warm();
     mesh.send(CLIENT, endpoint(to), Ask::Ping, BODY);
     assert_eq!(mesh.run(25).bodies, chain(&[CLIENT, near[0], far[0], to]));
     let Delivery { from: client, access, .. } = only_delivery(&mut mesh, to);
@@ -110,7 +110,7 @@ fn a_client_keeps_its_own_access_and_any_peer_can_answer_it() {
 fn what_a_paused_or_killed_end_swallows_is_soon_sent_another_way() {
     for stuck in 1..16 {
         for is_killed in [false, true] {
-            let Trunk { mut mesh, near, far, from, to } = warm(Crossing::Trunks);
+            let Trunk { mut mesh, near, far, from, to } = warm();
             let ends = near.into_iter().chain(far).enumerate();
             let stuck =
                 BTreeSet::from_iter(ends.filter(|it| stuck >> it.0 & 1 == 1).map(|it| it.1));
@@ -136,7 +136,7 @@ fn what_a_paused_or_killed_end_swallows_is_soon_sent_another_way() {
 #[test]
 fn a_swallowed_write_is_reported_to_its_caller_and_never_sent_twice() {
     for side in 0..2 {
-        let Trunk { mut mesh, near, far, to, .. } = warm(Crossing::Trunks);
+        let Trunk { mut mesh, near, far, to, .. } = warm();
         mesh.paused.insert([near, far][side][0]);
         mesh.send(CLIENT, endpoint(to), put(), BODY);
         mesh.run(100);
@@ -149,7 +149,7 @@ fn a_swallowed_write_is_reported_to_its_caller_and_never_sent_twice() {
 
 #[test]
 fn an_overloaded_end_is_spared_until_it_has_recovered() {
-    let Trunk { mut mesh, near, far, from, to } = warm(Crossing::Trunks);
+    let Trunk { mut mesh, near, far, from, to } = warm();
     let send = |mesh: &mut Mesh| {
         mesh.send(from, endpoint(to), Ask::Ping, BODY);
         mesh.run(1100).bodies
@@ -163,7 +163,7 @@ fn an_overloaded_end_is_spared_until_it_has_recovered() {
 
 #[test]
 fn an_end_that_is_cut_from_the_receiver_goes_round() {
-    let Trunk { mut mesh, far, from, to, .. } = warm(Crossing::Trunks);
+    let Trunk { mut mesh, far, from, to, .. } = warm();
     mesh.cut(far[0], to);
     mesh.talking = vec![(from, to)];
     mesh.run(1200);
@@ -172,7 +172,7 @@ fn an_end_that_is_cut_from_the_receiver_goes_round() {
 
 #[test]
 fn an_overloaded_receiver_is_sent_to_directly() {
-    let Trunk { mut mesh, to, .. } = warm(Crossing::Trunks);
+    let Trunk { mut mesh, to, .. } = warm();
     mesh.overloaded.insert(to);
     mesh.send(CLIENT, endpoint(to), Ask::Ping, BODY);
     mesh.run(25);
@@ -185,7 +185,7 @@ fn an_overloaded_receiver_is_sent_to_directly() {
 
 #[test]
 fn a_forwarders_refused_dial_reaches_the_sender_in_one_round_trip() {
-    let Trunk { mut mesh, from, to, .. } = warm(Crossing::Trunks);
+    let Trunk { mut mesh, from, to, .. } = warm();
     mesh.killed.insert(to);
     for sender in [from, CLIENT] {
         mesh.send(sender, endpoint(to), put(), BODY);
@@ -193,16 +193,6 @@ fn a_forwarders_refused_dial_reaches_the_sender_in_one_round_trip() {
         let refused = Notice::ForwarderLink(endpoint(to), LinkEvent::Refused);
         assert!(mesh.notices.contains(&(sender, refused)), "{:?}", mesh.notices);
     }
-}
-
-#[test]
-fn steady_use_opens_a_link_where_only_cold_frames_are_forwarded() {
-    let Trunk { mut mesh, to, .. } = warm(Crossing::Direct);
-    let links = [(); 4].map(|()| {
-        mesh.send(CLIENT, endpoint(to), Ask::Ping, BODY);
-        mesh.run(100).bodies.len()
-    });
-    assert_eq!(links, [3, 3, 3, 1]);
 }
 
 #[test]
@@ -227,7 +217,7 @@ fn a_client_whose_link_is_cut_goes_round_until_it_heals() {
 
 #[test]
 fn ends_are_spread_over_a_site_and_only_those_of_a_lost_peer_move() {
-    let mut mesh = Mesh::wide(60, Crossing::Trunks);
+    let mut mesh = Mesh::wide(60);
     let firsts = |mesh: &Mesh| Vec::from_iter((1..61).map(|other| ends(mesh, 0, other)));
     let before = firsts(&mesh);
     assert!(BTreeSet::from_iter(before.iter().map(|ends| ends[0])).len() >= 16);

@@ -119,7 +119,7 @@ impl Peer {
         let mut rng = Rng::new(seed);
         let router = Router::new(&mut rng, Some(identity.site.clone()), tuning.router);
         let (address, site) = (Some(identity.address), Some(identity.site.clone()));
-        let mut paths = Paths::new(&mut rng, address, site, tuning.router.crossing);
+        let mut paths = Paths::new(&mut rng, address, site, tuning.router.least_trunk_peers);
         paths.check_reach(now.time);
         let sender = Sender::default();
         let mut cx =

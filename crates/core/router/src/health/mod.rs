@@ -48,15 +48,6 @@ const HANDSHAKE_ROUND_TRIPS: u32 = 2;
 /// A peer whose answer is this long overdue may need another path.
 const CUT_AFTER: Duration = Duration::from_millis(500);
 
-/// What a router asks of the path table.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PathHint {
-    /// This peer's answer is long overdue.
-    Unanswered(PeerId),
-    /// This peer could hand a reply over, if it had a link to the caller.
-    Wanted(PeerId),
-}
-
 #[derive(Clone, Debug)]
 struct Site {
     round_trip: Option<Duration>,
@@ -119,7 +110,8 @@ pub(crate) type Rank = (bool, bool, Duration);
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Health {
     pub home: Option<SiteId>,
-    pub hints: Vec<PathHint>,
+    /// The peers that may need another path.
+    pub unanswered: Vec<PeerId>,
     sites: Vec<Site>,
     peers: Table<PeerId, Peer>,
     /// The smoothed lag of all answers, and its deviation. Under load both rise, so that hedges
@@ -197,7 +189,7 @@ impl Health {
         // Probes would only bring a crowded peer more packets.
         let is_silent = |record: &Peer| now - record.due > CUT_AFTER + 4 * record.gap(now);
         if self.peers.get(&peer).is_some_and(is_silent) {
-            self.hints.push(PathHint::Unanswered(peer));
+            self.unanswered.push(peer);
         }
     }
 
@@ -220,22 +212,12 @@ impl Health {
         let rank = (!member.is_up(), silent || site_silent, time);
         if pingable && if unsure { site.next_ping <= now } else { silent || !reached } {
             site.next_ping = now + SITE_PING_GAP;
-            self.ping(cx, peer, member, Lane::Data);
+            self.ping(cx, peer, member);
         }
         rank
     }
 
-    /// Pings `peer` if it is up and has not answered anything for `quiet`.
-    pub fn ping_if_quiet(&mut self, cx: &mut Cx, view: &View, peer: PeerId, quiet: Duration) {
-        let Some(member) = view.member(peer).filter(|member| member.is_up()) else { return };
-        let record = self.peer(peer, member);
-        if record.linked_until < cx.now + LINK_LIFE / 2 || cx.now - record.heard >= quiet {
-            // This lane keeps to the peer's own link.
-            self.ping(cx, peer, member, Lane::Control);
-        }
-    }
-
-    fn ping(&mut self, cx: &mut Cx, peer: PeerId, member: &Member, lane: Lane) {
+    fn ping(&mut self, cx: &mut Cx, peer: PeerId, member: &Member) {
         let record = self.peer(peer, member);
         record.next_ping = cx.now + record.trial_gap(cx.now);
         let ping = Request {
@@ -244,7 +226,7 @@ impl Health {
             priority: 0,
             ask: Ask::Ping,
         };
-        cx.send(selvedge_types::net::Endpoint::Peer(member.address), lane, &ping);
+        cx.send(selvedge_types::net::Endpoint::Peer(member.address), Lane::Data, &ping);
     }
 
     /// Notes that `peer` owes an answer by `due`, or later if a link must first be opened for it.

@@ -30,7 +30,7 @@ impl Call {
                 *seq = run.cx.rng.u64();
             }
             let (invocation, id) = (self.invocation.clone(), self.id.clone());
-            let ask = Ask::Call { invocation, id, round_trips: run.round_trips(owner, &config) };
+            let ask = Ask::Call { invocation, id, round_trips: run.round_trips(&config) };
             run.ask(owner, run.view.version(), ask, Bytes::new());
         } else {
             run.is_awaited(owner);

@@ -37,7 +37,7 @@ impl Query {
             run.discard(owner);
         }
         if run.may_ask(owner, config.epoch) {
-            let round_trips = run.round_trips(owner, &config);
+            let round_trips = run.round_trips(&config);
             let ask = Ask::Query { invocation: self.invocation.clone(), round_trips };
             run.ask(owner, run.view.version(), ask, Bytes::new());
         } else {

@@ -95,26 +95,27 @@ fn a_client_passes_over_a_dead_seed_and_then_rests() {
 }
 
 #[test]
-fn a_client_that_keeps_links_pings_each_peer_once_a_period_and_not_all_at_once() {
+fn a_client_that_keeps_links_warms_one_trunk_after_another() {
     let period = Duration::from_secs(6);
-    let mut bench = Bench::tuned(
-        &[0],
-        Tuning {
-            keep_links: Some(period),
-            crossing: selvedge_net::Crossing::Direct,
-            ..Tuning::default()
-        },
-    );
+    let tuning = Tuning { keep_links: Some(period), least_trunk_peers: 1, ..Tuning::default() };
+    let mut bench = Bench::tuned(&[0], tuning);
     bench.serve();
-    let (end, mut pinged) = (bench.now.time + period, Vec::new());
+    let (end, mut warmed) = (bench.now.time + period, Vec::new());
     while bench.now.time < end {
+        let now = bench.now.time;
         bench.now.time = bench.input(ClientInput::Tick);
-        let sent = bench.sent(Protocol::Request);
-        assert_eq!(sent.len(), 1);
-        pinged.push(sent[0].to);
+        for sent in bench.sent(Protocol::Path) {
+            let Ok(PathMessage::Ping { trunk, .. }) = sent.frame.open().unwrap().message() else {
+                panic!("{sent:?}")
+            };
+            warmed.push((now, trunk.unwrap()));
+        }
     }
-    pinged.sort_unstable();
-    assert_eq!(pinged, (0..12).map(|peer| Endpoint::Peer(address(peer))).collect::<Vec<_>>());
+    // Each trunk has an end and a spare.
+    assert_eq!(warmed.len(), 6);
+    warmed.dedup();
+    assert!(warmed.windows(2).all(|pair| pair[1].0 - pair[0].0 >= period / 4));
+    assert_eq!(Vec::from_iter(warmed.iter().map(|it| it.1.0)), [0, 2, 3]);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use super::{ATTEMPT_BITS, Contact, Contacts, Heard, LAST_ATTEMPT, attempt_of};
 use crate::allowance::Allowance;
-use crate::health::{BAR_LIFE, Health, PathHint, Rank};
+use crate::health::{BAR_LIFE, Health, Rank};
 use crate::{Counters, Tuning};
 use arrayvec::ArrayVec;
 use selvedge_net::WIDE_AREA;
@@ -282,8 +282,7 @@ impl Run<'_, '_> {
     }
 
     /// The round trips to the slot's members that are answering, if any of them is far away.
-    /// A replica can hand a reply over only on a link of its own, so this counts as a use of one.
-    pub fn round_trips(&mut self, owner: PeerId, config: &SlotConfig) -> RoundTrips {
+    pub fn round_trips(&mut self, config: &SlotConfig) -> RoundTrips {
         let mut trips = RoundTrips::new();
         let mut far = false;
         if self.view.site_count() > 1 {
@@ -293,9 +292,6 @@ impl Run<'_, '_> {
                 // A reply that is handed over costs the owner and the replica more packets.
                 if let Some(time) = measured.filter(|_| !silent && !self.is_crowded(peer)) {
                     far |= time >= WIDE_AREA;
-                    if peer != owner && time >= WIDE_AREA {
-                        self.health.hints.push(PathHint::Wanted(peer));
-                    }
                     trips.push((peer, time.as_millis().try_into().unwrap_or(u16::MAX)));
                 }
             }

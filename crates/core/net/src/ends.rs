@@ -1,0 +1,227 @@
+//! Watches the peers that this process gives frames to pass on: trunks' ends, and relays.
+//!
+//! Any frame from such a peer shows that it runs, so one that is in steady use is never pinged.
+
+use crate::{PathMessage, RttEstimator, WIDE_AREA};
+use alloc::collections::BTreeSet;
+use selvedge_types::net::{Lane, Sender};
+use selvedge_types::{Cx, Duration, PeerId, SiteId, Table, Time};
+use selvedge_view::View;
+
+/// A near end that was heard this lately is taken to be running. Most answers meet this.
+const FRESH: Duration = Duration::from_millis(25);
+/// An end that is passed over is pinged at most this often.
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// What an end may take beyond its round trip, for the rest of its batch and its scheduler.
+const SLACK: Duration = Duration::from_millis(20);
+/// The round trip assumed for an end until it is measured, unless a better guess is given.
+const UNMEASURED: Duration = Duration::from_millis(250);
+/// For how much longer a pong is awaited while the line, and not the end, may be at fault.
+const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(2);
+/// For how long an end is spared after it has said that it is overloaded.
+const SPARED: Duration = Duration::from_secs(2);
+/// For how long a silent peer is not tried as a relay.
+const SILENCE_COUNTS_FOR: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Copy, Default)]
+enum Watch {
+    #[default]
+    Idle,
+    /// It has been given a frame, and is pinged unless it is heard within `patience`.
+    Listening { patience: Duration },
+    /// It has been pinged. `is_excused` once this process's own timer has been late.
+    Pinged { is_excused: bool },
+}
+
+#[derive(Clone, Default)]
+struct End {
+    rtt: RttEstimator,
+    guess: Option<Duration>,
+    /// The other end on its side of a trunk, which is behind the same line.
+    fellow: Option<PeerId>,
+    watch: Watch,
+    /// When `watch` needs looking at, unless it is idle.
+    due: Time,
+    heard: Option<Time>,
+    given: Time,
+    pinged: Option<Time>,
+    is_silent: bool,
+    spared_until: Time,
+}
+
+impl End {
+    /// How long this many round trips may take.
+    fn time_for(&self, trips: u32) -> Duration {
+        self.rtt.timeout().or(self.guess).unwrap_or(UNMEASURED) * trips + SLACK
+    }
+
+    fn has_taken(&self, sent: Time) -> bool {
+        self.rtt.min().is_some_and(|min| Some(sent + min) <= self.heard)
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Ends {
+    ends: Table<PeerId, End>,
+    timers: BTreeSet<(Time, PeerId)>,
+}
+
+impl Ends {
+    fn set(&mut self, peer: PeerId, watch: Watch, due: Time) {
+        let end = self.ends.entry(peer).or_default();
+        self.timers.remove(&(end.due, peer));
+        (end.watch, end.due) = (watch, due);
+        self.timers.extend((due != Time::NEVER).then_some((due, peer)));
+    }
+
+    /// Forgets the processes that `view` has replaced or marked down since `old`.
+    pub fn on_view(&mut self, old: &View, view: &View) {
+        let since = |view: &View, peer| view.member(peer).map(|member| member.since);
+        self.ends.retain(|&peer, end| {
+            since(old, peer) == since(view, peer) || view.is_up(peer) && !end.is_silent
+        });
+        self.timers.retain(|(_, peer)| self.ends.contains_key(peer));
+    }
+
+    /// Notes a frame from `peer`, on its own link or through a relay.
+    pub fn heard(&mut self, now: Time, peer: PeerId, sender: Sender) {
+        let Some(end) = self.ends.get_mut(&peer) else { return };
+        end.heard = Some(now);
+        if sender.is_overloaded() {
+            end.spared_until = now + SPARED;
+        }
+        match end.watch {
+            Watch::Listening { .. } if end.has_taken(end.given) => {
+                self.set(peer, Watch::Idle, Time::NEVER)
+            }
+            watch @ Watch::Listening { patience } => self.set(peer, watch, now + patience),
+            _ => {}
+        }
+    }
+
+    /// Notes that the link to `peer` has failed.
+    pub fn failed(&mut self, peer: PeerId) {
+        if let Some(end) = self.ends.get_mut(&peer) {
+            end.is_silent = true;
+            self.set(peer, Watch::Idle, Time::NEVER);
+        }
+    }
+
+    /// Says what to expect of an end: its round trip until that is measured, and its fellow.
+    pub fn expect(&mut self, peer: PeerId, guess: Option<Duration>, fellow: Option<PeerId>) {
+        let end = self.ends.entry(peer).or_default();
+        (end.guess, end.fellow) = (guess, fellow);
+    }
+
+    /// The shortest round trip to `peer`.
+    pub fn distance(&self, peer: PeerId) -> Option<Duration> {
+        self.ends.get(&peer)?.rtt.min()
+    }
+
+    pub fn is_silent(&self, peer: PeerId) -> bool {
+        self.ends.get(&peer).is_some_and(|end| end.is_silent)
+    }
+
+    /// Whether `peer` has left a recent ping unanswered.
+    pub fn is_lately_silent(&self, now: Time, peer: PeerId) -> bool {
+        let is_recent = |at| now - at < SILENCE_COUNTS_FOR;
+        self.ends.get(&peer).is_some_and(|end| end.is_silent && end.pinged.is_some_and(is_recent))
+    }
+
+    /// Whether `peer` has run since a frame that it was sent at `sent` got there.
+    pub fn has_taken(&self, peer: PeerId, sent: Time) -> bool {
+        self.ends.get(&peer).is_some_and(|end| end.has_taken(sent))
+    }
+
+    /// Whether frames can be given to `peer`. One that is in doubt is pinged now and then.
+    pub fn is_fit(&mut self, cx: &mut Cx, view: &View, peer: PeerId, nearer: Duration) -> bool {
+        let Some(end) = self.ends.get(&peer) else { return true };
+        let is_doubted = end.is_silent || end.rtt.min().is_some_and(|min| min > nearer);
+        let is_fit = !is_doubted && cx.now >= end.spared_until;
+        if is_doubted && end.pinged.is_none_or(|at| cx.now - at >= PING_INTERVAL) {
+            self.ping(cx, view, peer, None);
+        }
+        is_fit
+    }
+
+    /// Notes that `peer` has been given a frame, whose answer would come within `round_trip`.
+    pub fn watch(&mut self, now: Time, peer: PeerId, round_trip: Option<Duration>) {
+        let end = self.ends.entry(peer).or_default();
+        end.given = now;
+        let is_near = end.rtt.min().is_some_and(|min| min < WIDE_AREA);
+        let is_fresh = is_near && end.heard.is_some_and(|heard| now - heard < FRESH);
+        if matches!(end.watch, Watch::Idle) && !is_fresh {
+            let patience = round_trip.or(end.rtt.min()).unwrap_or_default() + FRESH;
+            self.set(peer, Watch::Listening { patience }, now + patience);
+        }
+    }
+
+    /// Pings `peer`, unless its answer to the last ping is still awaited.
+    pub fn ping(&mut self, cx: &mut Cx, view: &View, peer: PeerId, trunk: Option<SiteId>) {
+        let end = self.ends.entry(peer).or_default();
+        let Some(to) = view.endpoint(peer).filter(|_| !matches!(end.watch, Watch::Pinged { .. }))
+        else {
+            return;
+        };
+        end.pinged = Some(cx.now);
+        // TCP's handshake and TLS's take a round trip each.
+        let wait = end.time_for(if end.rtt.min().is_some() { 1 } else { 3 });
+        let wait = if cx.rare("trunk-end-seems-late") { Duration::ZERO } else { wait };
+        self.set(peer, Watch::Pinged { is_excused: false }, cx.now + wait);
+        cx.send(to, Lane::Control, &PathMessage::Ping { stamp: cx.now.0, trunk });
+    }
+
+    /// Takes a pong. Returns whether it is the first, which may have waited for a handshake.
+    pub fn on_pong(&mut self, now: Time, peer: PeerId, sent: Time) -> bool {
+        let Some(end) = self.ends.get_mut(&peer).filter(|end| Some(sent) <= end.pinged) else {
+            return false;
+        };
+        let is_first = end.rtt.min().is_none();
+        // One pause must not make the next take long to notice.
+        end.rtt.update((now - sent).min(end.time_for(3)));
+        end.is_silent = false;
+        if end.pinged == Some(sent) {
+            let is_owed = end.given > sent;
+            self.set(peer, Watch::Idle, Time::NEVER);
+            if is_owed {
+                self.watch(now, peer, None);
+            }
+        }
+        is_first
+    }
+
+    /// Pings those that have been quiet for too long. Returns the next that has fallen silent.
+    pub fn poll_silent(&mut self, cx: &mut Cx, view: &View) -> Option<PeerId> {
+        let now = cx.now;
+        while let Some(&(due, peer)) = self.timers.first().filter(|(due, _)| *due <= now) {
+            let end = self.ends[&peer].clone();
+            self.set(peer, Watch::Idle, Time::NEVER);
+            let (Watch::Pinged { is_excused }, Some(sent)) = (end.watch, end.pinged) else {
+                for peer in [peer].into_iter().chain(end.fellow) {
+                    self.ping(cx, view, peer, None);
+                }
+                continue;
+            };
+            let timeout = end.time_for(1);
+            // Its other frames show that it runs. If its fellow is as late, the line is full or
+            // down, and sending everything again would only add to its queue.
+            let is_lively = end.heard.is_some_and(|heard| heard > sent && now - heard < timeout);
+            let is_line_late = end.fellow.is_some_and(|fellow| !self.has_taken(fellow, sent));
+            if !is_excused && now - due > SLACK {
+                // This process was paused or starved, and the pong may be waiting for it.
+                self.set(peer, Watch::Pinged { is_excused: true }, now + timeout);
+            } else if (is_lively || is_line_late) && now - sent < timeout + BENEFIT_OF_DOUBT {
+                self.set(peer, end.watch, now + timeout / 2);
+                end.fellow.into_iter().for_each(|fellow| self.ping(cx, view, fellow, None));
+            } else {
+                self.ends.entry(peer).or_default().is_silent = true;
+                return Some(peer);
+            }
+        }
+        None
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.timers.first().map_or(Time::NEVER, |&(due, _)| due)
+    }
+}
