@@ -17,7 +17,9 @@ const SLACK: Duration = Duration::from_millis(20);
 /// The round trip assumed for an end until it is measured, unless a better guess is given.
 const UNMEASURED: Duration = Duration::from_millis(250);
 /// For how much longer a pong is awaited while the line, and not the end, may be at fault.
-const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(2);
+const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(1);
+/// A link that has not got its QUIC connection in this time is behind a firewall.
+const UPGRADE_WITHIN: Duration = Duration::from_millis(1500);
 /// For how long an end is spared after it has said that it is overloaded.
 const SPARED: Duration = Duration::from_secs(2);
 /// For how long a silent peer is not tried as a relay.
@@ -47,6 +49,8 @@ struct End {
     pinged: Option<Time>,
     is_silent: bool,
     spared_until: Time,
+    /// Since when its link has wanted a QUIC connection in vain, and when that was last so.
+    lacks_quic: Option<(Time, Time)>,
 }
 
 impl End {
@@ -99,10 +103,23 @@ impl Ends {
         }
     }
 
+    /// Notes whether the link on which `peer` was heard wants a QUIC connection, and has none.
+    pub fn note_transport(&mut self, now: Time, peer: PeerId, lacks_quic: bool) {
+        if let Some(end) = self.ends.get_mut(&peer) {
+            end.lacks_quic = lacks_quic.then(|| (end.lacks_quic.map_or(now, |it| it.0), now));
+        }
+    }
+
+    /// Whether the link to `peer` stays on TCP, which can't carry a trunk's load through loss.
+    pub fn is_tcp_only(&self, peer: PeerId) -> bool {
+        let span = self.ends.get(&peer).and_then(|end| end.lacks_quic);
+        span.is_some_and(|(since, until)| until - since >= UPGRADE_WITHIN)
+    }
+
     /// Notes that the link to `peer` has failed.
     pub fn failed(&mut self, peer: PeerId) {
         if let Some(end) = self.ends.get_mut(&peer) {
-            end.is_silent = true;
+            (end.is_silent, end.lacks_quic) = (true, None);
             self.set(peer, Watch::Idle, Time::NEVER);
         }
     }

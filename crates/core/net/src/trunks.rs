@@ -12,6 +12,9 @@ pub const WIDE_AREA: Duration = Duration::from_millis(5);
 /// early ones measure it, and the later ones keep the spare's link open.
 const UPKEEP: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(25)];
 
+/// For how long a sender keeps off a trunk that has only TCP.
+const CLOSED_FOR: Duration = Duration::from_secs(30);
+
 /// A trunk's end in one site, and its spare.
 pub type Pair = ArrayVec<PeerId, 2>;
 
@@ -28,6 +31,7 @@ struct Trunk {
     /// When they are next pinged, and the time before that.
     upkeep: [(Time, Duration); 2],
     distance: Option<Duration>,
+    closed_until: Time,
 }
 
 #[derive(Clone)]
@@ -82,6 +86,14 @@ impl Trunks {
     /// The shortest round trip to `site` that has been measured, here or by the local end.
     pub fn distance(&self, site: SiteId) -> Option<Duration> {
         self.trunks.get(usize::from(site.0))?.distance
+    }
+
+    pub fn close(&mut self, now: Time, site: SiteId) {
+        self.trunk(site).closed_until = now + CLOSED_FOR;
+    }
+
+    pub fn is_closed(&self, now: Time, site: SiteId) -> bool {
+        self.trunks.get(usize::from(site.0)).is_some_and(|trunk| now < trunk.closed_until)
     }
 
     pub fn measure(&mut self, site: SiteId, round_trip: Duration) {

@@ -27,6 +27,8 @@ pub struct Pressure {
     pub arrived: Time,
     /// The bytes that wait to be sent on the link that it came by.
     pub unsent: usize,
+    /// Whether that link is distant and busy enough for a QUIC connection, and has none.
+    pub lacks_quic: bool,
 }
 
 /// When a peer counts as overloaded.

@@ -181,7 +181,7 @@ impl Core {
         let Delivery { from, unsent, ref frame, .. } = delivery;
         let (envelope, body) = (frame.open()?, frame.body.clone());
         if is_direct {
-            self.paths.heard(cx, from, envelope.sender);
+            self.paths.heard(cx, from, envelope.sender, false);
         }
         match envelope.protocol {
             Protocol::Answer => {

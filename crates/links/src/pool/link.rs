@@ -67,6 +67,8 @@ pub struct Link {
     pub ticket: Option<Ticket>,
 
     pub usage: Usage,
+    /// Whether its round trip is long enough for QUIC.
+    pub is_distant: bool,
     pub quic: Option<Box<Connection>>,
     pub emulated: Emulated,
 }
@@ -109,6 +111,7 @@ impl Link {
             throttled: false,
             ticket: None,
             usage: Usage::default(),
+            is_distant: false,
             quic: None,
             emulated: Emulated {
                 path: Path::default(),

@@ -103,6 +103,7 @@ impl Links {
                 Ok(None) => {}
                 Ok(Some(Received::Frame(frame))) => self.deliver(key, frame)?,
                 Ok(Some(Received::Signal(Signal::Hello(hello)))) => {
+                    self.links[key].is_distant = stream.round_trip >= self.limits.quic_from;
                     self.greet(key, &stream.tls, hello)
                 }
                 Ok(Some(Received::Signal(Signal::Removed(by)))) => {
@@ -115,7 +116,7 @@ impl Links {
                 }
                 Ok(Some(Received::Signal(Signal::Quic(ticket)))) => {
                     let link = &mut self.links[key];
-                    if link.dialled && stream.round_trip >= self.limits.quic_from {
+                    if link.dialled && link.is_distant {
                         link.ticket = Some(ticket);
                     }
                 }

@@ -29,6 +29,15 @@ impl Owners for SlotMap<Key, Box<Link>> {
 }
 
 impl Links {
+    /// Whether the link to `to` should have a QUIC connection, and has none yet.
+    pub fn lacks_quic(&self, to: Endpoint) -> bool {
+        let link = self.routes.get(&to).and_then(|&key| self.links.get(key));
+        link.is_some_and(|link| {
+            let has_quic = link.quic.as_ref().is_some_and(|quic| quic.is_ready());
+            link.is_distant && link.usage.is_worth_quic() && !has_quic
+        })
+    }
+
     /// Gives the dialler of a link that has been admitted its ticket.
     pub(super) fn offer_quic(&mut self, key: Key) {
         if self.quic.is_listening() {

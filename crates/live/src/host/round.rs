@@ -96,7 +96,9 @@ impl EventLoop {
         for arrival in self.arrivals.drain(..) {
             match arrival {
                 Arrival::Frame { from, access, frame } => {
-                    let pressure = Pressure { arrived, unsent: host.links.unsent(from) };
+                    let (unsent, lacks_quic) =
+                        (host.links.unsent(from), host.links.lacks_quic(from));
+                    let pressure = Pressure { arrived, unsent, lacks_quic };
                     host.handle(Input::Frame { from, access, frame, pressure })
                 }
                 Arrival::Link { to, event } => host.handle(Input::Link { to, event }),

@@ -201,7 +201,10 @@ impl Node {
                 let access = if from < net.peers { Access::Peer } else { Access::Admin };
                 let (arrived, unsent) =
                     (self.clock.read(now).time, process.links.unsent(from, now));
-                let (from, pressure) = (net.endpoint(from), Pressure { arrived, unsent });
+                let gateways = [net.gateway(from, self.id), net.gateway(self.id, from)];
+                let lacks_quic = gateways.into_iter().flatten().any(|gateway| !gateway.udp);
+                let (from, pressure) =
+                    (net.endpoint(from), Pressure { arrived, unsent, lacks_quic });
                 process.inbox.push_back(Input::Frame { from, access, frame, pressure });
             }
             Happening::Reset { from, boot } => {

@@ -132,6 +132,14 @@ impl Detours {
         }
     }
 
+    /// `to` is reached through its relays, so what its own link did says nothing.
+    pub fn forget(&mut self, to: Endpoint) {
+        if let Endpoint::Peer(to) = to {
+            self.paths.remove(&to);
+            self.searches.remove(&to);
+        }
+    }
+
     /// The member at `from` has answered a probe on its own link.
     pub fn on_direct_echo(&mut self, cx: &mut Cx, from: SocketAddr) {
         self.searches.remove(&from);

@@ -10,13 +10,11 @@ use selvedge_view::View;
 /// The time after the first round of asking. It doubles with each.
 const FIRST_WAIT: Duration = Duration::from_millis(150);
 const LONGEST_WAIT: Duration = Duration::from_secs(64);
-/// The first rounds hurry, since nobody reaches a peer behind NAT until it knows. If they misjudge
-/// it, a later round puts that right.
-const HURRIED_ROUNDS: u32 = 3;
 /// A report that takes longer may have met a cut, and says nothing.
 const REPORT_WITHIN: Duration = Duration::from_secs(3);
 
-/// How long a helper waits for its dial. Without hurry it allows for one lost packet.
+/// How long a helper waits for its dial. The first dials hurry, since nobody reaches a peer behind
+/// NAT until it knows. If they misjudge it, a later one, which allows for a lost packet, does not.
 pub fn dial_timeout(is_hurried: bool) -> Duration {
     Duration::from_millis(if is_hurried { 400 } else { 1500 })
 }
@@ -49,7 +47,7 @@ impl DialBack {
     /// Asks again, until a dial gets through. Most peers ask once.
     pub fn ask(&mut self, cx: &mut Cx, view: &View, me: PeerId, links: &Links) {
         self.asked.retain(|&(_, at)| cx.now - at < REPORT_WITHIN);
-        let count = if self.rounds == 0 || self.finding.is_some() { 1 } else { 2 };
+        let count = if self.rounds == 0 || self.finding.is_some() { 1 } else { 3 };
         let asks_site = self.rounds > 0 && !self.is_open_to_site && view.site_count() > 1;
         for is_outsider in [true].into_iter().chain(asks_site.then_some(false)) {
             let is_fit = |peer| {
@@ -58,10 +56,12 @@ impl DialBack {
                     && self.asked.iter().all(|(asked, _)| *asked != peer)
             };
             let mut helpers = links.draw_open(cx, count, is_fit);
-            if helpers.is_empty() {
-                let others: Vec<_> =
-                    view.members().map(|it| it.0).filter(|&it| is_fit(it)).collect();
-                helpers.extend((!others.is_empty()).then(|| cx.rng.pick(&others)));
+            if helpers.len() < count {
+                let others = view.members().map(|(peer, _)| peer);
+                let mut others: Vec<_> =
+                    others.filter(|it| is_fit(*it) && !helpers.contains(it)).collect();
+                cx.rng.shuffle(&mut others);
+                helpers.extend(others.into_iter().take(count - helpers.len()));
             }
             for (helper, to) in helpers.into_iter().filter_map(|it| Some((it, view.endpoint(it)?)))
             {
@@ -69,7 +69,7 @@ impl DialBack {
                 cx.send(
                     to,
                     Lane::Control,
-                    &PathMessage::DialMe { is_hurried: self.rounds < HURRIED_ROUNDS },
+                    &PathMessage::DialMe { is_hurried: self.finding.is_none() },
                 );
             }
         }
@@ -87,12 +87,16 @@ impl DialBack {
         let mut is_behind_nat = self.finding.is_some();
         match (is_outside(view, me, helper), ok) {
             (Some(true), true) => return self.finding = Some(Finding::Dialable),
-            (Some(true), false) => is_behind_nat |= core::mem::replace(&mut self.has_failed, true),
+            (Some(true), false) if self.has_failed => is_behind_nat = true,
+            (Some(true), false) => (self.has_failed, self.due) = (true, now),
             (Some(false), true) => self.is_open_to_site = true,
             _ => {}
         }
         if is_behind_nat {
-            self.finding = Some(Finding::BehindNat { is_open_to_site: self.is_open_to_site });
+            // Clients that name a lone peer's site are taken to be beside it.
+            let is_lone = view.member(me).is_some_and(|it| view.site_members(it.site).len() == 1);
+            let is_open_to_site = self.is_open_to_site || is_lone;
+            self.finding = Some(Finding::BehindNat { is_open_to_site });
         }
     }
 

@@ -122,6 +122,10 @@ impl Paths {
         // A NAT that refuses a dial says nothing of the peer behind it.
         let is_undialable = view.peer_at(to).is_some_and(|it| self.undialable(&view, it).is_some());
         let event = if is_undialable { LinkEvent::Broken } else { event };
+        // A dial that began before the peer's listing came has nothing to do with its relays.
+        if view.peer_at(to).is_some_and(|peer| self.unlinked(cx.now, &view, peer).is_some()) {
+            return self.notices.push_back(Notice::Lost(to));
+        }
         if self.detours.on_link(cx, &view, to, event) {
             self.notices.push_back(Notice::Link(to, event));
         }

@@ -23,12 +23,13 @@ pub struct Delivery {
 
 impl Paths {
     /// Notes a frame of any protocol that came on a link from a peer.
-    pub fn heard(&mut self, cx: &mut Cx, link: Endpoint, sender: Sender) {
+    pub fn heard(&mut self, cx: &mut Cx, link: Endpoint, sender: Sender, lacks_quic: bool) {
         self.detours.last_heard = Some(link);
         let Some(view) = &self.view else { return };
         let named = sender.peer.filter(|&peer| view.endpoint(peer) == Some(link));
         let Some(peer) = named.or_else(|| view.peer_at(link)) else { return };
         self.ends.heard(cx.now, peer, sender);
+        self.ends.note_transport(cx.now, peer, lacks_quic);
         if self.links.heard(cx.now, peer, sender) && self.me.is_some() {
             // It may have just started, and know of no peer behind NAT.
             self.directory.send_digest(cx, link);
@@ -74,9 +75,6 @@ impl Paths {
                     }
                 }
             }
-            (PathMessage::Undelivered { to, cause }, Endpoint::Peer(_)) => {
-                self.on_undelivered(cx, &view, to, cause)
-            }
             (PathMessage::DialMe { is_hurried }, Endpoint::Peer(from)) if self.me.is_some() => {
                 self.on_dial_me(cx, &view, from, is_hurried)
             }
@@ -87,6 +85,7 @@ impl Paths {
                 self.directory.on_digest(cx, link, digest)
             }
             (PathMessage::Fetch, _) => self.directory.send_all(cx, link),
+            (report, Endpoint::Peer(_)) => self.on_report(cx, &view, report),
             _ => {}
         }
         None
@@ -110,6 +109,17 @@ impl Paths {
         site.into_iter().for_each(|site| self.keep_warm(cx, view, site, Side::Remote));
         let trunk = site.and_then(|site| Some((site, self.trunks.distance(site)?)));
         cx.send(from, Lane::Control, &PathMessage::Pong { stamp, trunk });
+    }
+
+    /// Takes what a forwarder says to the sender of a frame, by whatever way that has come.
+    fn on_report(&mut self, cx: &mut Cx, view: &View, report: PathMessage) {
+        match report {
+            PathMessage::Undelivered { to, cause } => self.on_undelivered(cx, view, to, cause),
+            PathMessage::TrunkClosed(site) if usize::from(site.0) < view.site_count() => {
+                self.trunks.close(cx.now, site)
+            }
+            _ => {}
+        }
     }
 
     fn on_undelivered(&mut self, cx: &mut Cx, view: &View, to: SocketAddr, cause: Cause) {
@@ -204,9 +214,7 @@ impl Paths {
                 let is_new = self.detours.on_echo(cx, address, via);
                 self.notices.extend(is_new.then_some(Notice::Found(from)));
             }
-            (PathMessage::Undelivered { to, cause }, Endpoint::Peer(_)) => {
-                self.on_undelivered(cx, view, to, cause)
-            }
+            (report, Endpoint::Peer(_)) => self.on_report(cx, view, report),
             _ => {}
         }
         None

@@ -79,12 +79,6 @@ impl Paths {
                 cx.out.sends.push(send);
                 continue;
             };
-            // A relay passes on only a client's requests.
-            if self.me.is_none()
-                && send.frame.open().is_ok_and(|it| it.protocol != Protocol::Request)
-            {
-                continue;
-            }
             let mut known = relays.iter().copied().filter(|&it| view.member(it).is_some());
             let last_resort = known.clone().find(|&relay| view.is_up(relay));
             let fit = known.find(|&relay| self.ends.is_fit(cx, &view, relay, Duration::MAX));
@@ -93,6 +87,16 @@ impl Paths {
                 cx.out.sends.push(send);
                 continue;
             };
+            // A relay passes on only a client's requests, and has the views itself.
+            match send.frame.open().map(|it| it.protocol).ok().filter(|_| self.me.is_none()) {
+                None | Some(Protocol::Request) => {}
+                Some(protocol) => {
+                    cx.out.sends.extend(
+                        (protocol == Protocol::Follow).then_some(Outgoing { to: link, ..send }),
+                    );
+                    continue;
+                }
+            }
             let Outgoing { to, lane, frame: Frame { head, body } } = send;
             let forward = Forward { leg: Leg::ToRelay, ..Forward::new(self.own, to, lane, head) };
             if fit.is_some() {
@@ -136,6 +140,7 @@ impl Paths {
             // What was sent by the old listing waits for a dial that can't succeed.
             let is_unlinked = |view: &&View| self.unlinked(cx.now, view, peer).is_some();
             let to = view.as_deref().filter(is_unlinked).and_then(|view| view.endpoint(peer));
+            to.into_iter().for_each(|to| self.detours.forget(to));
             self.notices.extend(to.map(Notice::Lost));
         }
         match self.me {

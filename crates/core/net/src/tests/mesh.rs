@@ -28,6 +28,7 @@ pub struct Mesh {
     /// The client is the last.
     pub peers: Vec<Paths>,
     pub paused: BTreeSet<usize>,
+    pub blocks_udp: bool,
     pub killed: BTreeSet<usize>,
     pub overloaded: BTreeSet<usize>,
     /// What has reached each process's protocols.
@@ -108,6 +109,7 @@ impl Mesh {
             view: Arc::new(view),
             peers,
             paused: BTreeSet::new(),
+            blocks_udp: false,
             killed: BTreeSet::new(),
             overloaded: BTreeSet::new(),
             delivered: Vec::new(),
@@ -211,9 +213,10 @@ impl Mesh {
         let access = if from == CLIENT { Access::Read } else { Access::Peer };
         let outer = Delivery { from: endpoint(from), access, unsent: 0, frame: frame.clone() };
         let envelope = frame.open().unwrap();
+        let lacks_quic = self.blocks_udp && from % CLIENT % 3 != to % CLIENT % 3;
         self.at(to, |paths, cx| {
             if from != CLIENT {
-                paths.heard(cx, outer.from, envelope.sender);
+                paths.heard(cx, outer.from, envelope.sender, lacks_quic);
             }
             match envelope.protocol {
                 Protocol::Path => paths.on_message(cx, outer, envelope.message().unwrap()),

@@ -114,7 +114,9 @@ fn what_a_paused_or_killed_end_swallows_is_soon_sent_another_way() {
             let ends = near.into_iter().chain(far).enumerate();
             let stuck =
                 BTreeSet::from_iter(ends.filter(|it| stuck >> it.0 & 1 == 1).map(|it| it.1));
-            let limit = 25 + 100 * stuck.len() as u64;
+            // Two distant ends that are both late may only be behind a full line.
+            let doubt = !is_killed && far.iter().all(|end| stuck.contains(end));
+            let limit = 25 + 150 * stuck.len() as u64 + 2100 * u64::from(doubt);
             *(if is_killed { &mut mesh.killed } else { &mut mesh.paused }) = stuck;
             mesh.send(from, endpoint(to), Ask::Ping, BODY);
             mesh.run(limit);
@@ -158,6 +160,7 @@ fn an_overloaded_end_is_spared_until_it_has_recovered() {
     send(&mut mesh);
     assert_eq!(send(&mut mesh), chain(&[from, near[0], far[1], to]));
     mesh.overloaded.clear();
+    mesh.run(2000);
     assert_eq!(send(&mut mesh), chain(&[from, near[0], far[0], to]));
 }
 
@@ -181,6 +184,27 @@ fn an_overloaded_receiver_is_sent_to_directly() {
     mesh.run(25);
     mesh.send(CLIENT, endpoint(to), Ask::Ping, BODY);
     assert_eq!(mesh.run(25).bodies, chain(&[CLIENT, to]));
+}
+
+#[test]
+fn a_line_that_delays_both_ends_has_nothing_sent_again() {
+    let Trunk { mut mesh, near, far, from, to } = warm();
+    mesh.paused.extend(far);
+    mesh.send(from, endpoint(to), Ask::Ping, BODY);
+    let mut bodies = mesh.run(900).bodies;
+    mesh.paused.clear();
+    bodies.extend(mesh.run(2000).bodies);
+    assert_eq!(bodies, chain(&[from, near[0], far[0], to]));
+}
+
+#[test]
+fn a_trunk_that_gets_no_quic_is_left_for_the_senders_own_links() {
+    let Trunk { mut mesh, from, to, .. } = warm();
+    mesh.blocks_udp = true;
+    mesh.talking = vec![(from, to), (to, from), (CLIENT, to)];
+    mesh.run(2000);
+    let traffic = mesh.run(1000);
+    assert_eq!((traffic.direct.len(), traffic.carried.len()), (3, 0));
 }
 
 #[test]

@@ -208,11 +208,12 @@ impl Parts {
 
     fn handle(&mut self, cx: &mut Cx, input: Input) {
         match input {
-            Input::Frame { from, access, frame, pressure: Pressure { arrived, unsent } } => {
+            Input::Frame { from, access, frame, pressure } => {
+                let Pressure { arrived, unsent, lacks_quic } = pressure;
                 self.publish_load(cx, arrived);
                 self.counters.frames += 1;
                 if let (Access::Peer, Ok(envelope)) = (access, frame.open()) {
-                    self.paths.heard(cx, from, envelope.sender);
+                    self.paths.heard(cx, from, envelope.sender, lacks_quic);
                 }
                 let until = cx.now + self.tuning.holding.patience;
                 self.on_arrival(cx, Arrival { from, link: from, access, frame, until, unsent });

@@ -195,7 +195,7 @@ impl Fabric {
         (from, access): (Endpoint, Access),
         frame: Frame,
     ) -> Outputs {
-        let pressure = Pressure { arrived: self.time, unsent: 0 };
+        let pressure = Pressure { arrived: self.time, unsent: 0, lacks_quic: false };
         self.give(node, Input::Frame { from, access, frame, pressure })
     }
 
