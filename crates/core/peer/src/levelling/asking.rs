@@ -1,13 +1,15 @@
 //! When rounds begin, and when their questions are asked and asked again.
 
+use super::flow::BatchNumber;
 use super::introductions::Introductions;
-use super::report::Question;
+use super::report::{LevellingMessage, Question};
 use super::{Levelling, Progress, Round, is_moving, must_level};
 use crate::holding::Asks;
 use crate::replication::Pulls;
 use crate::shelf::Shelf;
 use alloc::{boxed::Box, collections::BTreeMap, vec::Vec};
 use arrayvec::ArrayVec;
+use selvedge_types::net::Lane;
 use selvedge_types::{Cx, Duration, PeerId, SlotId, Time};
 
 /// Rounds that no request waits for begin in steps, of this many for each member of the roster. In
@@ -52,7 +54,7 @@ impl Levelling {
             copying_since: None,
         };
         self.rounds.insert(slot, Box::new(round));
-        self.dispatch(cx, shelf, slot);
+        self.dispatch(cx, slot);
         self.review(cx, shelf, slot);
     }
 
@@ -62,46 +64,62 @@ impl Levelling {
         if !round.is_urgent && shelf.vouching(slot).is_none() {
             cx.mark("level-hurried");
             round.is_urgent = true;
-            self.dispatch(cx, shelf, slot);
+            self.dispatch(cx, slot);
         }
     }
 
     /// Puts the round's listed questions on the agenda, or if it is urgent, asks them.
-    pub(super) fn dispatch(&mut self, cx: &Cx, shelf: &Shelf, slot: SlotId) {
+    pub(super) fn dispatch(&mut self, cx: &Cx, slot: SlotId) {
         let Some(round) = self.rounds.get(&slot) else { return };
         let listed = round.sources.iter().filter(|(_, it)| matches!(it, Progress::Listed));
-        let is_urgent = round.is_urgent;
-        for fellow in listed.map(|&(fellow, _)| fellow).collect::<ArrayVec<_, 3>>() {
-            if is_urgent {
-                self.ask(cx, shelf, fellow, slot);
+        for &(fellow, _) in listed {
+            if round.is_urgent {
+                self.flow.add(cx.now, fellow, slot, true);
             } else {
                 self.agenda.add(fellow, slot);
             }
         }
     }
 
-    /// Asks `fellow` about the slot, if that is still listed.
-    fn ask(&mut self, cx: &Cx, shelf: &Shelf, fellow: PeerId, slot: SlotId) {
-        let (Some(held), Some(round)) = (shelf.slots.get(slot), self.rounds.get_mut(&slot)) else {
-            return;
-        };
-        if let Some((_, progress @ Progress::Listed)) =
-            round.sources.iter_mut().find(|(peer, _)| *peer == fellow)
-        {
-            *progress = Progress::Asked;
-            round.retry_at = cx.now + shelf.tuning.resend * (2 << round.retries.min(2));
+    /// Sends as many of the questions that are still listed as the fellows' windows have room for.
+    pub(super) fn send_questions(&mut self, cx: &mut Cx, shelf: &Shelf) {
+        let now = cx.now;
+        let mut question = |fellow, slot, number| {
+            let (held, round) = (shelf.slots.get(slot)?, self.rounds.get_mut(&slot)?);
+            let (_, progress @ Progress::Listed) =
+                round.sources.iter_mut().find(|(peer, _)| *peer == fellow)?
+            else {
+                return None;
+            };
+            *progress = Progress::Asked(number);
+            round.retry_at = now + shelf.tuning.resend * (2 << round.retries.min(2));
             self.retry_at = self.retry_at.min(round.retry_at);
             let after = round.paged.get(&fellow).map(|(role, _)| role.clone());
-            let question = Question::about(shelf, slot, held, after);
-            self.questions.entry(fellow).or_default().push(question);
+            Some(Question::about(shelf, slot, held, after))
+        };
+        while let Some((fellow, number, batch)) = self.flow.next(now, &mut question) {
+            shelf.send(cx, fellow, Lane::Data, &LevellingMessage::Ask(batch, number));
         }
     }
 
-    pub(super) fn ask_all(&mut self, cx: &Cx, shelf: &Shelf, fellow: PeerId, gap: Duration) {
-        self.agenda
-            .take(cx.now, gap, fellow)
-            .into_iter()
-            .for_each(|slot| self.ask(cx, shelf, fellow, slot));
+    /// `fellow` has answered a batch, so the questions of earlier ones are asked again.
+    pub(super) fn on_answer(&mut self, cx: &mut Cx, fellow: PeerId, number: BatchNumber) {
+        for slot in self.flow.on_answer(cx.now, fellow, number) {
+            let Some(round) = self.rounds.get_mut(&slot) else { continue };
+            for (_, progress) in round.sources.iter_mut().filter(|(peer, _)| *peer == fellow) {
+                if matches!(progress, Progress::Asked(earlier) if *earlier < number) {
+                    cx.mark("level-loses-question");
+                    *progress = Progress::Listed;
+                    self.flow.add(cx.now, fellow, slot, round.is_urgent);
+                }
+            }
+        }
+    }
+
+    pub(super) fn ask_all(&mut self, cx: &Cx, fellow: PeerId, gap: Duration) {
+        for slot in self.agenda.take(cx.now, gap, fellow) {
+            self.flow.add(cx.now, fellow, slot, false);
+        }
     }
 
     /// Asks the fellows whose turn has come. `is_recovering` says whether the peer lacks a proof of
@@ -128,7 +146,7 @@ impl Levelling {
         let slowdown = if is_recovering { RECOVERY_SLOWDOWN } else { crowd.min(RECOVERY_SLOWDOWN) };
         let gap = gap(shelf) * slowdown;
         while let Some(fellow) = self.agenda.turn(cx.now, shelf.me.unwrap_or(PeerId(0))) {
-            self.ask_all(cx, shelf, fellow, gap);
+            self.ask_all(cx, fellow, gap);
         }
     }
 
@@ -179,15 +197,17 @@ impl Levelling {
         let stuck =
             round.sources.iter().all(|(_, progress)| matches!(progress, Progress::Taken(_)));
         for (peer, progress) in &mut round.sources {
+            self.flow.probe(cx.now, *peer, shelf.tuning.resend);
             match progress {
                 Progress::Taking { logs, .. } => {
                     logs.iter().for_each(|(role, last)| pulls.queue(role, *peer, *last));
                 }
                 Progress::Taken(_) if !stuck => {}
+                Progress::Asked(number) if self.flow.is_awaited(*peer, *number) => {}
                 _ => *progress = Progress::Listed,
             }
         }
-        self.dispatch(cx, shelf, slot);
+        self.dispatch(cx, slot);
         if stuck {
             cx.mark("level-waits-for-holder");
         }

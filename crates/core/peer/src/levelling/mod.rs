@@ -9,6 +9,7 @@
 mod agenda;
 mod asking;
 mod enough;
+mod flow;
 mod introductions;
 mod report;
 mod survivor;
@@ -21,16 +22,15 @@ use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{boxed::Box, vec::Vec};
 use arrayvec::ArrayVec;
 use enough::{Claim, is_enough};
+use flow::{BatchNumber, Flow};
 use introductions::Introductions;
 pub use report::LevellingMessage;
-use report::{Question, Report};
+use report::Report;
 use selvedge_store::Lsn;
-use selvedge_types::net::Lane;
 use selvedge_types::{Cx, Duration, PeerId, RoleId, SlotId, Standing, Time, ViewVersion};
 use selvedge_view::Wish;
 use survivor::Survivors;
 
-const QUESTIONS_PER_MESSAGE: usize = 2048;
 /// When peers go down, trusted holders let the roles fail over first. They wait for up to this long
 /// for each peer that is down, and within the limit, since the crowd is what has to be spread out.
 const WAIT_PER_DOWN_PEER: Duration = Duration::from_millis(100);
@@ -41,9 +41,9 @@ const BRIEF_COPY: Duration = Duration::from_secs(2);
 
 /// How far the peer has got with one other member.
 enum Progress {
-    /// The question is on the agenda.
+    /// The question is on the agenda, or waits for room in the window.
     Listed,
-    Asked,
+    Asked(BatchNumber),
     /// Waiting for these logs, and for the chunk names if there is a ticket.
     Taking {
         claim: Claim,
@@ -75,7 +75,7 @@ pub struct Levelling {
     unbegun: BTreeSet<SlotId>,
     begin_at: Time,
     /// Questions wait for the end of the batch, so that each pair of peers shares a message.
-    questions: BTreeMap<PeerId, Vec<Question>>,
+    flow: Flow,
     agenda: Agenda,
     introductions: Option<Introductions>,
     /// Slots whose copies may differ, and when to compare them.
@@ -101,7 +101,7 @@ impl Levelling {
             retry_at: Time::NEVER,
             unbegun: BTreeSet::new(),
             begin_at: Time::NEVER,
-            questions: BTreeMap::new(),
+            flow: Flow::default(),
             agenda: Agenda::default(),
             introductions: None,
             unaudited: BTreeSet::new(),
@@ -124,6 +124,7 @@ impl Levelling {
         asks: &mut Asks,
         (entered, skipped): (&[SlotId], bool),
     ) {
+        self.flow.on_view(&shelf.view);
         self.survivors.on_view(cx, shelf, (entered, skipped), |wish| asks.wishes.push(wish));
         entered.iter().for_each(|&slot| self.on_epoch(cx, shelf, slot));
         self.caught_up.take_if(|(since, _)| shelf.slots.caught_up() != Some(*since));
@@ -197,8 +198,8 @@ impl Levelling {
         message: LevellingMessage,
     ) {
         match message {
-            LevellingMessage::Ask(questions) => {
-                for (slot, same) in report::answer(cx, shelf, from, &questions) {
+            LevellingMessage::Ask(questions, number) => {
+                for (slot, same) in report::answer(cx, shelf, from, &questions, number) {
                     if same {
                         self.written.remove(&slot);
                     } else if shelf.slots.get(slot).is_some_and(|held| !held.has_gathered())
@@ -212,11 +213,14 @@ impl Levelling {
                     }
                 }
                 // The link is open now, and the questions share a packet with the answers.
-                self.ask_all(cx, shelf, from, asking::gap(shelf));
+                self.ask_all(cx, from, asking::gap(shelf));
             }
-            LevellingMessage::Tell(reports) => {
+            LevellingMessage::Tell(reports, number) => {
                 for report in reports {
                     self.take(cx, shelf, pulls, from, report);
+                }
+                if let Some(number) = number {
+                    self.on_answer(cx, from, number);
                 }
             }
         }
@@ -246,7 +250,7 @@ impl Levelling {
         }
         let claim = paged.map_or(claim, |(_, earlier)| claim.least(*earlier));
         let asked = |(peer, progress): &&mut (PeerId, Progress)| {
-            *peer == from && matches!(progress, Progress::Asked | Progress::Listed)
+            *peer == from && matches!(progress, Progress::Asked(_) | Progress::Listed)
         };
         let Some((_, progress)) = round.sources.iter_mut().find(asked) else { return };
         for fence in &fences {
@@ -281,7 +285,7 @@ impl Levelling {
             match progress {
                 Progress::Taking { ticket, .. } if *ticket == Some(learned) && ok => *ticket = None,
                 Progress::Taking { ticket, .. } if *ticket == Some(learned) => {
-                    *progress = Progress::Asked
+                    *progress = Progress::Asked(0)
                 }
                 _ => {}
             }
@@ -317,7 +321,7 @@ impl Levelling {
         self.compared.extend(heard_all.then_some(slot));
         let is_fresh = round.copying_since.is_none_or(|since| cx.now - since <= BRIEF_COPY);
         if turns_page {
-            self.dispatch(cx, shelf, slot);
+            self.dispatch(cx, slot);
         }
         let (Some(me), Some(held)) = (shelf.me, shelf.slots.get(slot)) else { return };
         let is_fellow = |(peer, _): &(PeerId, Claim)| *peer != me && held.config.up.contains(peer);
@@ -416,14 +420,7 @@ impl Levelling {
     }
 
     pub fn flush(&mut self, cx: &mut Cx, shelf: &Shelf, asks: &mut Asks) {
-        // An emptied map keeps a node, which `pop_first` would fetch after every batch.
-        while !self.questions.is_empty()
-            && let Some((peer, questions)) = self.questions.pop_first()
-        {
-            for batch in questions.chunks(QUESTIONS_PER_MESSAGE) {
-                shelf.send(cx, peer, Lane::Data, &LevellingMessage::Ask(batch.to_vec()));
-            }
-        }
+        self.send_questions(cx, shelf);
         let durable = shelf.replicas.journal().durable();
         while let Some((_, slot, placed)) = self.ready.pop_front_if(|(lsn, ..)| *lsn <= durable) {
             cx.mark("move-ready");
@@ -442,7 +439,11 @@ impl Levelling {
     fn blockers(&self, shelf: &Shelf, slot: SlotId) -> impl Iterator<Item = PeerId> + '_ {
         let round = self.rounds.get(&slot).filter(|_| shelf.vouching(slot).is_none());
         let sources = round.into_iter().flat_map(|round| &round.sources);
-        sources.filter(|(_, progress)| matches!(progress, Progress::Asked)).map(|(peer, _)| *peer)
+        let is_late = |(peer, progress): &&(PeerId, Progress)| match progress {
+            Progress::Listed => self.flow.is_silent(*peer),
+            _ => matches!(progress, Progress::Asked(_)),
+        };
+        sources.filter(is_late).map(|(peer, _)| *peer)
     }
 }
 

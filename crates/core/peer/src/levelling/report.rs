@@ -1,6 +1,7 @@
 //! What members ask and tell each other about their slots.
 
 use super::enough::Claim;
+use super::flow::BatchNumber;
 use crate::shelf::{Pos, Shelf, Slot};
 use alloc::vec::Vec;
 use selvedge_chunks::Summary;
@@ -18,9 +19,10 @@ const ROLE_BYTES: u64 = 256;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LevellingMessage {
     /// What do you have of these slots?
-    Ask(Vec<Question>),
-    /// Answers for those that are in the same epoch here.
-    Tell(Vec<Report>),
+    Ask(Vec<Question>, BatchNumber),
+    /// Answers for those that are in the same epoch here. The last message of an answer has the
+    /// batch's number.
+    Tell(Vec<Report>, Option<BatchNumber>),
 }
 
 impl Message for LevellingMessage {
@@ -103,6 +105,7 @@ pub fn answer(
     shelf: &Shelf,
     from: PeerId,
     questions: &[Question],
+    number: BatchNumber,
 ) -> Vec<(SlotId, bool)> {
     let (mut compared, mut reports, mut items) = (Vec::new(), Vec::new(), 0);
     for &Question { slot, epoch, chunks, roles, ref after } in questions {
@@ -126,13 +129,11 @@ pub fn answer(
                 cx,
                 from,
                 Lane::Data,
-                &LevellingMessage::Tell(core::mem::take(&mut reports)),
+                &LevellingMessage::Tell(core::mem::take(&mut reports), None),
             );
             items = 0;
         }
     }
-    if !reports.is_empty() {
-        shelf.send(cx, from, Lane::Data, &LevellingMessage::Tell(reports));
-    }
+    shelf.send(cx, from, Lane::Data, &LevellingMessage::Tell(reports, Some(number)));
     compared
 }

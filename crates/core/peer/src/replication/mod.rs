@@ -21,6 +21,7 @@ use selvedge_types::operation::RoleError;
 use selvedge_types::{Bytes, Generation, OpId, RoleId, ViewVersion};
 use serde::{Deserialize, Serialize};
 use stream::{Fetch, Slice};
+pub use window::{Flight, Window};
 
 /// Both ends give a stream up after this many times `pull_timeout` without a word.
 const SILENCES_TO_GIVE_UP: u32 = 20;

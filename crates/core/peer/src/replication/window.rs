@@ -1,4 +1,4 @@
-//! How many bytes the pulls from one source may have asked for and not yet received.
+//! How many bytes may have been asked of one peer and not yet received.
 //!
 //! The window is what the path delivers in a target time, as in FAST TCP: a round trip, so that
 //! a long line is full, and little more, so that heartbeats and calls wait behind a short queue.

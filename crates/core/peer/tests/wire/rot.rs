@@ -10,7 +10,7 @@ use selvedge_types::{Bytes, Hash};
 fn is_news(letter: &Letter) -> bool {
     let envelope = letter.frame.open().unwrap();
     match envelope.protocol {
-        Protocol::Levelling => matches!(envelope.message(), Ok(LevellingMessage::Tell(_))),
+        Protocol::Levelling => matches!(envelope.message(), Ok(LevellingMessage::Tell(..))),
         protocol => protocol == Protocol::Request,
     }
 }
