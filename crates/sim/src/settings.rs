@@ -14,6 +14,8 @@ pub struct Settings {
     pub tuning: Option<u32>,
     /// Picks by this number which rare but legal branches are taken on purpose.
     pub rare: Option<u32>,
+    /// Peers take the branches of a fabric with this many times the members.
+    pub scale: u32,
     /// Whether chunks are short stand-ins, charged at their full size. By default they are when
     /// the real ones would take over 256 MiB, or 8 GiB with a `[network]`.
     pub stand_ins: Option<bool>,
@@ -125,6 +127,7 @@ impl Default for Settings {
             seed: 1,
             tuning: None,
             rare: None,
+            scale: 1,
             stand_ins: None,
             cpu_cost_percent: 100,
             sync_us: 1000,
@@ -162,6 +165,7 @@ impl Settings {
         }
         let (host, [fastest, slowest]) = (&settings.host, settings.host.slowness_percent);
         let limits = [
+            ("scale", settings.scale, 1..=10_000),
             ("cpu_cost_percent", settings.cpu_cost_percent, 0..=1_000_000),
             ("sync_us", settings.sync_us, 0..=10_000_000),
             ("jitter_percent", settings.jitter_percent, 0..=1000),

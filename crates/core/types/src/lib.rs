@@ -18,6 +18,7 @@ pub mod operation;
 mod probe;
 pub mod request;
 mod rng;
+mod scale;
 mod slot;
 mod time;
 
@@ -30,6 +31,7 @@ pub use ids::{
 };
 pub use probe::Probe;
 pub use rng::Rng;
+pub use scale::Scale;
 pub use slot::{Holders, SlotConfig, Standing};
 pub use smol_str::SmolStr;
 pub use time::{Duration, Now, Time};

@@ -1,5 +1,6 @@
 //! The switches through which a simulation looks into the core and steers it.
 
+use crate::Scale;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// All off by default, as on a live peer.
@@ -11,6 +12,8 @@ pub struct Probe {
     pub rare: Option<u64>,
     /// The planted bug to switch on. Only builds with the `planted` feature have any.
     pub bug: Option<&'static str>,
+    /// The sizes at which the fabric counts as large.
+    pub scale: Scale,
 }
 
 impl Probe {

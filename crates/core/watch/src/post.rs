@@ -5,11 +5,8 @@ use crate::strain::Strain;
 use crate::{Stamp, Tuning, WatchMessage};
 use alloc::{collections::VecDeque, sync::Arc};
 use selvedge_types::net::{Endpoint, Lane};
-use selvedge_types::{Cx, Duration, PeerId, Time, ViewVersion};
+use selvedge_types::{Cx, Duration, PeerId, Scale, Time, ViewVersion};
 use selvedge_view::View;
-
-/// A fabric with more groups than this is large.
-const FEW_GROUPS: usize = 12;
 
 /// This process's place in its view.
 #[derive(Clone)]
@@ -17,6 +14,7 @@ pub(crate) struct Post {
     pub view: Arc<View>,
     pub me: PeerId,
     pub tuning: Tuning,
+    pub scale: Scale,
     pub strain: Strain,
     pub rush: Option<Rush>,
     /// The newest view that it has, or that any peer it has heard from or heard of in a count had.
@@ -32,9 +30,10 @@ pub(crate) struct Post {
 impl Post {
     pub fn new(cx: &mut Cx, view: Arc<View>, me: PeerId, tuning: Tuning) -> Post {
         let (strain, newest, voted, loopback) = Default::default();
-        let rush =
-            Rush::on_admission(cx.now, &view, me).filter(|_| view.groups().len() > FEW_GROUPS);
-        Post { view, me, tuning, strain, rush, newest, voted, loopback, salt: cx.rng.u64() }
+        let scale = cx.probe.scale;
+        let rush = Rush::on_admission(cx.now, &view, me)
+            .filter(|_| view.groups().len() > scale.sparing_groups);
+        Post { view, me, tuning, scale, strain, rush, newest, voted, loopback, salt: cx.rng.u64() }
     }
 
     /// What overload may add to an exchange.
@@ -44,7 +43,7 @@ impl Post {
 
     /// Whether every new relay costs so many links that they must be taken on sparingly.
     pub fn is_large(&self) -> bool {
-        self.view.groups().len() > FEW_GROUPS
+        self.view.groups().len() > self.scale.sparing_groups
     }
 
     /// How long a relay may take before another is asked too.

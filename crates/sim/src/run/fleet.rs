@@ -12,7 +12,7 @@ use selvedge_role::Registry;
 use selvedge_router::{Client, ClientConfig};
 use selvedge_scenario::{Internet, Workload, peer_name, site_name};
 use selvedge_types::net::{Endpoint, SocketAddr};
-use selvedge_types::{Duration, FabricId, Probe, Rng, SmolStr};
+use selvedge_types::{Duration, FabricId, Probe, Rng, Scale, SmolStr};
 use selvedge_view::{Unshared, View, Views};
 use std::sync::Arc;
 
@@ -119,7 +119,8 @@ impl Fleet {
         if let Some(rng) = &mut settings.tuning.map(|seed| Rng::new(seed.into())) {
             tuning = Tuning::draw(rng);
         }
-        let probe = Probe { marks: true, rare: settings.rare.map(u64::from), bug };
+        let scale = Scale::divided_by(settings.scale as usize);
+        let probe = Probe { marks: true, rare: settings.rare.map(u64::from), bug, scale };
         let id = FabricId(Rng::new(workload.seed()).u64());
         let mut founding =
             workload.scenario().founding(id, &first.kinds(), |peer| address(peer as NodeId));

@@ -44,6 +44,7 @@ pub fn draw(seed: u64) -> Scenario {
     settings.cuts_refuse = rng.one_in(5);
     hoard::add(hoard_rng, &mut settings);
     settings.misses = rng.pick(&[0, 3]);
+    settings.scale = scale(rng, scenario.fabric.peers);
     super::network::add(&mut scenario, seed);
     settings.store_in(&mut scenario);
     scenario
@@ -108,6 +109,11 @@ fn settings(rng: &mut Rng, seed: u64) -> Settings {
         heaviest: rng.pick(&[1, 1, 1, 1, 3, 100]),
         ..Settings::default()
     }
+}
+
+/// A third of the fabrics act as if they had hundreds or thousands of members.
+fn scale(rng: &mut Rng, peers: usize) -> u32 {
+    if rng.one_in(3) { rng.pick(&[200, 600, 4000usize]).div_ceil(peers) as u32 } else { 1 }
 }
 
 /// In a quarter of the seeds, peers share hosts whose network costs CPU.

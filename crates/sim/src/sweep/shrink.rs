@@ -49,7 +49,7 @@ const LOAD_CHANGES: [Change<Load>; 7] = [
     |load| _ = load.chunk_sizes.pop_last(),
 ];
 
-const SETTINGS_CHANGES: [Change<Settings>; 14] = [
+const SETTINGS_CHANGES: [Change<Settings>; 15] = [
     |settings| (settings.hoard_kb, settings.hoard_keeps_up) = (0, false),
     |settings| settings.upgrade = false,
     |settings| settings.twin = false,
@@ -58,6 +58,7 @@ const SETTINGS_CHANGES: [Change<Settings>; 14] = [
     |settings| settings.couriers = 0,
     |settings| settings.tuning = None,
     |settings| settings.rare = None,
+    |settings| settings.scale = 1,
     |settings| settings.reordered_writes = false,
     |settings| settings.flaky_reads = false,
     |settings| settings.cpu_cost_percent = Settings::default().cpu_cost_percent,

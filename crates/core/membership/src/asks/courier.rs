@@ -311,7 +311,8 @@ mod tests {
         let (mut rng, probe, mut out) = (Rng::new(1), Probe::default(), Outputs::default());
         let (sender, rng, out) = (Default::default(), &mut rng, &mut out);
         let cx = &mut Cx { now: Time(0), wall_ms: 0, sender, rng, probe: &probe, out };
-        let (mut courier, mut desk, tuning) = (Courier::new(0), Desk::new(), Tuning::default());
+        let (mut courier, mut desk, tuning) =
+            (Courier::new(0), Desk::new(Default::default()), Tuning::default());
         let me = view.succession()[139];
         let dated = Dated { view: view.version(), ask: admit(me.0 as u16, 2) };
         desk.add(cx.now, &view, dated, Origin::Own, &tuning);

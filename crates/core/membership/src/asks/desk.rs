@@ -1,13 +1,13 @@
 //! The asks that this peer holds: its own, and those that it is to pass on or propose.
 
 use super::stalls::{Stall, Stalls};
-use super::{Ask, Dated, LARGE_ROSTER};
+use super::{Ask, Dated};
 use crate::Tuning;
 use crate::wire::encode;
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use selvedge_types::operation::Order;
-use selvedge_types::{Bytes, Duration, PeerId, SlotId, SmolStr, Time};
+use selvedge_types::{Bytes, Duration, PeerId, Scale, SlotId, SmolStr, Time};
 use selvedge_view::{View, Wish};
 
 /// Others' asks are dropped past this many. Those who made them repeat them.
@@ -96,13 +96,14 @@ pub(crate) struct Desk {
     fresh: BTreeSet<Key>,
     pub arrivals: Option<Arrivals>,
     pub sweep_at: Time,
+    pub scale: Scale,
     stalls: Stalls,
 }
 
 impl Desk {
-    pub fn new() -> Desk {
+    pub fn new(scale: Scale) -> Desk {
         let (entries, fresh, stalls) = Default::default();
-        Desk { entries, fresh, arrivals: None, sweep_at: Time::NEVER, stalls }
+        Desk { entries, fresh, arrivals: None, sweep_at: Time::NEVER, scale, stalls }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -209,7 +210,7 @@ impl Desk {
 
     /// Whether the roster is large and nothing is urgent, so that slowness is best waited out.
     pub fn is_patient(&self, view: &View) -> bool {
-        view.roster_len() > LARGE_ROSTER && !self.is_urgent()
+        view.roster_len() > self.scale.patient && !self.is_urgent()
     }
 
     /// The peers that are to give up their roles for a stalled disk.
@@ -222,7 +223,7 @@ impl Desk {
             _ => None,
         };
         let stalls: Vec<_> = self.entries_for_views().filter_map(stall).collect();
-        self.stalls.heeded(now, view, tuning, stalls)
+        self.stalls.heeded(now, view, tuning, self.scale, stalls)
     }
 
     pub fn has_verdict_on(&self, peer: PeerId) -> bool {

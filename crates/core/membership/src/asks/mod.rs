@@ -17,9 +17,6 @@ use selvedge_types::{Incarnation, PeerId, Standing, ViewVersion};
 use selvedge_view::{Applicant, Cause, Edit, Member, State, View, Wish};
 use serde::{Deserialize, Serialize};
 
-/// In a larger roster, silence more likely means overload than death.
-pub(crate) const LARGE_ROSTER: usize = 128;
-
 /// One thing for a view to do. It is not an [`Edit`], because any peer may ask for these, while
 /// most edits are the planner's alone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

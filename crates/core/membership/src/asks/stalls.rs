@@ -4,10 +4,9 @@
 //! shows that a stall lasts. Stalls in several sites probably have one cause, such as a shared
 //! disk, and must last longer. Among hundreds, no role has a better home.
 
-use super::LARGE_ROSTER;
 use crate::Tuning;
 use alloc::{collections::BTreeSet, vec::Vec};
-use selvedge_types::{PeerId, Time};
+use selvedge_types::{PeerId, Scale, Time};
 use selvedge_view::View;
 
 /// Stalls that begin together in more sites than this have one cause, which is no disk of theirs.
@@ -33,6 +32,7 @@ impl Stalls {
         now: Time,
         view: &View,
         tuning: &Tuning,
+        scale: Scale,
         stalls: Vec<Stall>,
     ) -> BTreeSet<PeerId> {
         let sites = stalls.iter().filter_map(|stall| Some(view.member(stall.peer)?.site));
@@ -40,13 +40,13 @@ impl Stalls {
         if sites > 1 {
             self.several_at = now;
         }
-        if sites > SCATTERED_SITES || stalls.len() > LARGE_ROSTER.max(view.roster_len() / 10) {
+        if sites > SCATTERED_SITES || stalls.len() > scale.patient.max(view.roster_len() / 10) {
             self.shared_at = now;
         }
         let lasts = |&Stall { since, heard, .. }: &Stall| {
             let is_alone = since > self.several_at.max(self.shared_at);
             let proof = if is_alone { tuning.repeat * 3 / 4 } else { tuning.repeat * 5 };
-            view.roster_len() <= LARGE_ROSTER || heard >= since.max(self.shared_at) + proof
+            view.roster_len() <= scale.patient || heard >= since.max(self.shared_at) + proof
         };
         stalls.into_iter().filter(lasts).map(|stall| stall.peer).collect()
     }

@@ -2,7 +2,7 @@
 
 use super::LONGEST_GRACE;
 use crate::Tuning;
-use crate::asks::{Arrivals, Courier, Desk, LARGE_ROSTER, RollCalls};
+use crate::asks::{Arrivals, Courier, Desk, RollCalls};
 use crate::paxos::{Ballot, PeerSet};
 use crate::tree::Terrain;
 use alloc::sync::Arc;
@@ -60,7 +60,7 @@ impl Office<'_> {
     /// members down, many slots need them for a quorum.
     fn is_at_leisure(&self) -> bool {
         let roster = self.view.roster_len();
-        roster > LARGE_ROSTER
+        roster > self.desk.scale.patient
             && roster - self.view.up_count() <= roster / 10
             && self.desk.has_only_returns()
     }

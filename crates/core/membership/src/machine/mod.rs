@@ -94,7 +94,7 @@ impl Membership {
             voter: Voter::default(),
             early_call: None,
             relay: Relay::default(),
-            desk: Desk::new(),
+            desk: Desk::new(cx.probe.scale),
             courier: Courier::new(cx.rng.below(1 << 31) as usize),
             roll_calls: RollCalls::default(),
             lead: Lead::default(),

@@ -2,7 +2,6 @@
 
 use super::is_audience;
 use crate::Tuning;
-use crate::asks::LARGE_ROSTER;
 use crate::paxos::PeerSet;
 use crate::wire::{Hop, MembershipMessage, Topic};
 use alloc::{sync::Arc, vec::Vec};
@@ -147,7 +146,7 @@ impl Fanout {
             0..count
         };
         let is_decision = matches!(self.news, News::Decided(_));
-        let is_large = self.view.roster_len() > LARGE_ROSTER;
+        let is_large = self.view.roster_len() > cx.probe.scale.patient;
         for at in turn {
             let branch = &mut self.branches[at];
             branch.is_done |= branch.members.iter().all(|&peer| accounted(peer));

@@ -9,9 +9,6 @@ use selvedge_view::View;
 /// How many of its own slots a peer looks through for one that it shares with the target.
 const SLOTS_SEARCHED: usize = 256;
 
-/// In a larger roster, two members picked at random seldom have a link.
-const SMALL_ROSTER: usize = 512;
-
 /// How far a search has come.
 #[derive(Clone, Copy)]
 pub struct Turn {
@@ -21,6 +18,8 @@ pub struct Turn {
     pub is_sure: bool,
     /// Whether this peer's own machine is overloaded.
     pub is_strained: bool,
+    /// Whether the roster is so large that two members picked at random seldom have a link.
+    pub is_sparse: bool,
 }
 
 /// What one search keeps between its steps.
@@ -43,11 +42,11 @@ impl Choice {
         (me, home): (Option<PeerId>, Option<SiteId>),
         target: PeerId,
         known: [Option<PeerId>; 2],
-        Turn { step, is_sure, is_strained }: Turn,
+        Turn { step, is_sure, is_strained, is_sparse }: Turn,
         rng: &mut Rng,
     ) -> ArrayVec<PeerId, 4> {
         let is_fit = |peer: &PeerId| Some(*peer) != me && *peer != target && view.is_up(*peer);
-        if is_strained || (view.roster_len() > SMALL_ROSTER && !is_sure) {
+        if is_strained || (is_sparse && !is_sure) {
             let find = || match me {
                 Some(me) => mutual_fellows(view, me, target).filter(is_fit).take(3).collect(),
                 None => trunk_ends(view, home, target).filter(is_fit).take(3).collect(),

@@ -220,7 +220,9 @@ impl Detours {
                 path.via.into_iter().for_each(|via| probe(cx, Some(via)));
             } else {
                 let is_sure = path.failures > 0 || path.is_refused || path.via.is_some();
-                let turn = Turn { step: search.steps, is_sure, is_strained: allowance > STEP };
+                let is_sparse = view.roster_len() > cx.probe.scale.sparse_links;
+                let turn =
+                    Turn { step: search.steps, is_sure, is_strained: allowance > STEP, is_sparse };
                 let tried = search.choice.forwarders(view, me, path.peer, known, turn, cx.rng);
                 for via in tried.into_iter().filter_map(|peer| view.member(peer)) {
                     probe(cx, Some(via.address));

@@ -14,9 +14,6 @@ use selvedge_view::View;
 /// The most peers in a group.
 const GROUP: usize = 128;
 
-/// In a roster larger than this, a peer with no news reports at every second look.
-const SMALL_ROSTER: usize = 256;
-
 /// How long a report stands for its peers. That outlasts a pause which marks nobody down.
 const REPORT_LIFE: Duration = Duration::from_secs(7);
 
@@ -99,7 +96,9 @@ impl Gather {
         }
         let message = if self.place.group.is_empty() {
             let is_same = |sent: Summary| sent.view == own.view && sent.findings == own.findings;
-            if self.just_sent.take().is_some_and(is_same) && view.roster_len() > SMALL_ROSTER {
+            if self.just_sent.take().is_some_and(is_same)
+                && view.roster_len() > cx.probe.scale.terse_health
+            {
                 return None;
             }
             self.just_sent = Some(own.clone());

@@ -20,9 +20,6 @@ const ROUNDS_PER_MEMBER: usize = 40;
 const STEP: Duration = Duration::from_millis(2);
 /// How many times further apart the turns are while the peer recovers.
 const RECOVERY_SLOWDOWN: u32 = 10;
-/// They are also one more time further apart for this many members. In a larger roster more peers
-/// restart together, and each turn is then a handshake. Each has fewer fellows, so it ends no later.
-const MEMBERS_PER_SLOWDOWN: usize = 1000;
 /// With fewer members than this the turns are closer together. Each fellow then shares thousands
 /// of slots, and the questions of many steps in one message would hold up the requests behind it.
 const FULL_GAP_ROSTER: u32 = 32;
@@ -142,7 +139,7 @@ impl Levelling {
             }
             self.introductions.take_if(|introductions| introductions.is_over());
         }
-        let crowd = ((shelf.view.roster_len() / MEMBERS_PER_SLOWDOWN) as u32).max(1);
+        let crowd = ((shelf.view.roster_len() / cx.probe.scale.members_per_slowdown) as u32).max(1);
         let slowdown = if is_recovering { RECOVERY_SLOWDOWN } else { crowd.min(RECOVERY_SLOWDOWN) };
         let gap = gap(shelf) * slowdown;
         while let Some(fellow) = self.agenda.turn(cx.now, shelf.me.unwrap_or(PeerId(0))) {

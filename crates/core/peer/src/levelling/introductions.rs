@@ -7,9 +7,6 @@ use crate::shelf::Shelf;
 use alloc::vec::Vec;
 use selvedge_types::{Cx, Duration, SlotId, Time};
 
-/// Up to this many members, asking one fellow at a time spreads the links as thinly, and takes one
-/// message for all the slots that two peers share.
-const SMALL_ROSTER: usize = 512;
 /// How long the introductions take, for each member of the roster and at most.
 const SPAN_PER_MEMBER: Duration = Duration::from_millis(10);
 const LONGEST_SPAN: Duration = Duration::from_secs(60);
@@ -25,7 +22,9 @@ impl Introductions {
     /// `None` if the slots may as well be compared at once.
     pub fn plan(cx: &mut Cx, shelf: &Shelf) -> Option<Introductions> {
         let members = shelf.view.roster_len();
-        if members <= SMALL_ROSTER && !cx.rare("level-introduces") {
+        // In a small roster, asking one fellow at a time spreads the links as thinly, and takes one
+        // message for all the slots that two peers share.
+        if members <= cx.probe.scale.sparse_links && !cx.rare("level-introduces") {
             return None;
         }
         let mut slots: Vec<_> = shelf.slots.iter().map(|(slot, _)| slot).collect();

@@ -10,9 +10,6 @@ use selvedge_types::operation::{Done, Outcome};
 use selvedge_types::request::{Ask, Refusal, Request};
 use selvedge_types::{Bytes, Duration, Hash, OpId, PeerId, ViewVersion};
 
-/// In a smaller fabric, the three holders are about all the peers that a cache could add.
-const CACHING_ROSTER: usize = 8;
-
 /// The most peers of one site that cache one chunk.
 const MAX_CACHES: u64 = 12;
 
@@ -89,7 +86,7 @@ impl Get {
             holders.iter().any(|&peer| run.health.was_overloaded(now, peer) || run.is_crowded(peer))
         };
         let warmth = u64::from(self.heat / run.tuning.hot_reads.max(1)).max(spares.into());
-        if warmth == 0 || run.view.roster_len() < CACHING_ROSTER {
+        if warmth == 0 || run.view.roster_len() < run.cx.probe.scale.caching {
             return None;
         }
         let peers = run.view.site_members(run.health.nearest_site()?);

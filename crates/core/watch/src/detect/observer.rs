@@ -12,16 +12,14 @@ use selvedge_view::Cause;
 const REDIALS_PER_BEAT: u8 = 3;
 /// How often a peer accuses one that is not its neighbour, before it leaves that to them.
 const SECOND_OPINIONS: u32 = 3;
-/// With more peers up than this, each beat goes to half of the neighbours, in turn. The half that
-/// was due the next beat misses it as soon as all would have, and two accusers make a verdict.
-const TAKE_TURNS_OVER: usize = 32;
 
 /// A way round is looked for from this long before an accusation. Most pauses end sooner.
 const DETOUR_LEAD: Duration = Duration::from_millis(1900);
 
-/// The time between the beats that one neighbour gets.
+/// The time between the beats that one neighbour gets. Where they take turns, the half that was due
+/// the next beat misses it as soon as all would have, and two accusers make a verdict.
 fn period(post: &Post) -> Duration {
-    post.tuning.beat * if post.view.up_count() > TAKE_TURNS_OVER { 2 } else { 1 }
+    post.tuning.beat * if post.view.up_count() > post.scale.alternate_beats { 2 } else { 1 }
 }
 
 #[derive(Clone)]
