@@ -17,9 +17,14 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
     });
     for (at, cut) in whole_cuts {
         let heal = evidence.timeline.iter().find(|(_, action)| *action == Action::Heal(cut.id));
-        let from = thawed(&evidence.timeline, at + evidence.fault_lag + evidence.clock_error);
+        let from = at + evidence.fault_lag + evidence.clock_error;
         let to = before(heal.map_or(Time::NEVER, |(at, _)| *at), evidence.clock_error);
         let is_minority = minority_test(case, cut, to);
+        let is_heard = |peer| cut.one_way || is_minority(Place::Peer(peer));
+        let starts = window_starts(&evidence.timeline, from, is_heard);
+        let is_late = |first: Time, last: Time| {
+            first > from && !starts.iter().any(|&start| last >= start && first <= start + WINDOW)
+        };
         let slowed = OnceCell::new();
         let slowed = |peer, to| {
             let side = usize::from(cut.group.contains(&Place::Peer(peer)));
@@ -33,7 +38,9 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
             }
             let requests = record.requests.iter().filter(|request| request.end == End::Ok);
             let writes = requests.filter(|op| matches!(op.kind, Kind::ChunkPut | Kind::RoleWrite));
-            for write in writes.filter(|write| write.sent() > from + WINDOW && write.ended() < to) {
+            for write in
+                writes.filter(|write| is_late(write.sent(), write.ended()) && write.ended() < to)
+            {
                 let (kind, site) = (write.kind.name(), site_name(record.site));
                 let sent = case.clock(write.sent());
                 let detail =
@@ -52,7 +59,7 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
                 {
                     // An activation that had its proof before the cut may still be committing.
                     let began_before = generation.view() <= held_at_cut[peer];
-                    if !began_before || (at > from + WINDOW && !slowed(peer, at)) {
+                    if !began_before || (is_late(at, at) && !slowed(peer, at)) {
                         let (peer, at) = (peer_name(peer), case.clock(at));
                         let detail = format_args!("after {cut}, {peer} activated {role} at {at}");
                         verdict.broke(Promise::Minority, detail);
@@ -64,19 +71,22 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
     }
 }
 
-/// When the window of a cut at `from` begins. A peer whose clocks all stood still before it had
-/// passed still takes its proof for young, so the window begins again when that peer wakes.
-fn thawed(timeline: &Timeline, mut from: Time) -> Time {
+/// When the window of a cut at `from` begins, and begins again. A peer whose clocks all stood still
+/// before the window had passed takes its proof for young when it wakes, and may lend it.
+fn window_starts(timeline: &Timeline, from: Time, is_heard: impl Fn(usize) -> bool) -> Vec<Time> {
+    let mut starts = vec![from];
     for (index, (at, action)) in timeline.iter().enumerate() {
         if let Action::Sleep { peer, is_frozen: true } = *action
-            && *at <= from + WINDOW
+            && is_heard(peer)
+            && starts.iter().any(|&start| *at <= start + WINDOW)
         {
             let ends = [Action::Resume(peer), Action::Kill(peer), Action::PowerLoss(peer)];
             let end = timeline[index..].iter().find(|(_, action)| ends.contains(action));
-            from = from.max(end.map_or(from, |(at, _)| *at));
+            let waking = end.filter(|(at, action)| *at > from && *action == Action::Resume(peer));
+            starts.extend(waking.map(|(at, _)| *at));
         }
     }
-    from
+    starts
 }
 
 /// Tells whether a place is on a side that has at most half of the roster until `to`, whichever

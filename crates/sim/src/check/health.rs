@@ -36,8 +36,8 @@ pub struct Health {
     lacking: BTreeMap<NodeId, (Lack, Nanos)>,
     /// Who failed to name whom at the last glance.
     silent: BTreeSet<(NodeId, NodeId)>,
-    /// When each peer was last seen paused. If its clock stopped too, it can't know what time it lost.
-    paused: BTreeMap<NodeId, Nanos>,
+    /// When each peer was last seen with its clock stopped. It can't know what time it lost.
+    asleep: BTreeMap<NodeId, Nanos>,
     glances: usize,
     next: Nanos,
 }
@@ -110,10 +110,9 @@ impl Health {
     pub fn glance(&mut self, world: &World, view: &View) -> Checked {
         (self.glances, self.next) = (self.glances + 1, world.now + GLANCE);
         self.survey(world, view);
-        let is_paused =
-            |node: &NodeId| world.node(*node).process.as_ref().is_some_and(|it| it.paused);
-        let paused = (0..world.shared.net.peers).filter(is_paused);
-        self.paused.extend(paused.map(|node| (node, world.now)));
+        let asleep =
+            (0..world.shared.net.peers).filter(|&node| world.node(node).clock.is_stopped());
+        self.asleep.extend(asleep.map(|node| (node, world.now)));
         let before = std::mem::take(&mut self.silent);
         let overdue = self.lacking.iter().filter(|(_, (_, since))| world.now - since >= LIMIT);
         let overdue: Vec<_> = overdue.collect();
@@ -122,7 +121,7 @@ impl Health {
         }
         let peers = world.shared.net.peers as usize;
         let is_awake =
-            |node: &NodeId| self.paused.get(node).is_none_or(|at| world.now - at >= LIMIT);
+            |node: &NodeId| self.asleep.get(node).is_none_or(|at| world.now - at >= LIMIT);
         let askers = turn(self.glances / 2, peers, VERDICTS).map(|node| node as NodeId);
         for asker in askers.filter(is_awake) {
             let Some(verdict) = verdict(world, asker) else { continue };
@@ -206,15 +205,14 @@ pub fn false_alarm(world: &World, view: &View) -> Option<String> {
         match trouble.cause {
             Cause::DiskFull => disk.full || disk.size.is_some(),
             Cause::DiskFailing => disk.dead,
-            // The only copy of a write that was never acknowledged may have rotted.
-            Cause::MissingBodies => disk.rotten,
             _ => false,
         }
     };
     view.members().take(VERDICTS).find_map(|(peer, member)| {
         let verdict = verdict(world, node_of(view, peer))?;
         let Verdict { condition, text, troubles, .. } = verdict;
-        (condition != Condition::Healthy && !troubles.iter().any(is_beyond_repair))
+        let is_excused = !troubles.is_empty() && troubles.iter().all(is_beyond_repair);
+        (condition != Condition::Healthy && !is_excused)
             .then(|| format!("{} says {text}: {troubles:?}", member.name))
     })
 }

@@ -82,14 +82,18 @@ fn absence_takes_a_quorum_of_one_epoch() {
     let [second] = caller.sent();
     caller.mark_down(PeerId(2));
     caller.answer(&second, Say::Absent);
+    let mut absent_in_this_epoch = std::collections::BTreeSet::new();
     for _ in 0..3 {
         assert_eq!(caller.outcome(), None);
         let asked = caller.drain();
         if let Some(sent) = asked.iter().find(|sent| matches!(sent.request.ask, Ask::Confirm(_))) {
             assert_eq!(sent.request.epoch, caller.view.version());
+            assert!(absent_in_this_epoch.len() >= 2, "it counted an answer from the last epoch");
             caller.answer(sent, Say::StillAbsent);
             break;
         }
+        let current = asked.iter().filter(|sent| sent.request.epoch == caller.view.version());
+        absent_in_this_epoch.extend(current.map(|sent| sent.to));
         asked.iter().for_each(|sent| caller.answer(sent, Say::Absent));
     }
     assert_eq!(caller.outcome(), Some(Ok(Done::Absent)));
