@@ -10,12 +10,13 @@ const SHORTEST: Duration = Duration::from_millis(100);
 pub(crate) struct Sleep(Option<(Time, u64)>);
 
 impl Sleep {
-    /// Whether the wall clock has run ahead since the last call. It may only have been set, and
-    /// then the mistake costs one proof.
+    /// Whether the clocks have parted since the last call. A wall clock that was set back may hide
+    /// a sleep. Either way it may only have been set, and then the mistake costs one proof.
     pub fn has_ended(&mut self, cx: &Cx) -> bool {
         self.0.replace((cx.now, cx.wall_ms)).is_some_and(|(then, wall_ms)| {
-            let (counted, passed) = (cx.now - then, cx.wall_ms.saturating_sub(wall_ms));
-            Duration::from_millis(passed) > counted + counted / 16 + SHORTEST
+            let counted = cx.now - then;
+            let expected = Duration::from_millis(wall_ms).saturating_add(counted);
+            Duration::from_millis(cx.wall_ms).abs_diff(expected) > counted / 16 + SHORTEST
         })
     }
 }
