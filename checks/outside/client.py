@@ -51,7 +51,7 @@ class Client:
         return request
 
     def get(self, peer: int, name: str, owed: str = "", *, file: bool = False) -> Request:
-        """Reads a chunk or a file."""
+        """Reads a chunk or a file. One that is `owed` must come from its holders, not a cache."""
         request = Request("get", peer, 0, target=name, owed=owed, file=file)
         self._record(request, "GET", f"/v1/{'files' if file else 'chunks'}/{name}", None)
         return request
@@ -109,6 +109,8 @@ class Client:
 
     def _record(self, request: Request, method: str, path: str, body: bytes | None) -> None:
         headers = {"Idempotency-Key": request.value} if request.keyed else {}
+        if request.kind == "get" and request.owed:
+            headers["Cache-Control"] = "no-cache"
         request.start = time.monotonic()
         request.status, head, answer = self._exchange(request.peer, method, path, body, headers)
         request.end = time.monotonic()

@@ -48,7 +48,7 @@ impl Client {
     }
 
     fn get_part(&self, hash: Hash) -> impl Future<Output = Result<Bytes>> {
-        let read = self.persist(Operation::Get(hash));
+        let read = self.persist((self.read)(hash));
         async move { Ok(read.await?.into_chunk()?.ok_or(FileError::Missing(hash))?) }
     }
 

@@ -81,6 +81,7 @@ pub struct Reply {
 pub struct Client {
     handle: Handle<State>,
     contact: watch::Receiver<Contact>,
+    read: fn(Hash) -> Operation,
 }
 
 impl Client {
@@ -104,7 +105,7 @@ impl Client {
     /// Starts the client without waiting. Operations wait for a view, within their time.
     pub fn start(options: Options) -> Result<Client> {
         let (handle, contact) = event_loop::spawn(options)?;
-        Ok(Client { handle, contact })
+        Ok(Client { handle, contact, read: Operation::Get })
     }
 
     /// Starts `operation` at once, and gives its outcome when awaited. It is retried as needed.
@@ -117,9 +118,15 @@ impl Client {
         self.handle.submit_with(operation, done);
     }
 
+    /// A clone that reads chunks and files from their holders, past every cache. Only such a read
+    /// shows that they are stored.
+    pub fn uncached(&self) -> Client {
+        Client { read: Operation::GetHeld, ..self.clone() }
+    }
+
     /// Reads a chunk. `None` means that it is certainly absent.
     pub async fn get(&self, hash: Hash) -> Result<Option<Bytes>, Failure> {
-        self.execute(Operation::Get(hash)).await?.into_chunk()
+        self.execute((self.read)(hash)).await?.into_chunk()
     }
 
     /// Stores a chunk on a quorum of its holders.

@@ -3,6 +3,7 @@
 mod auth;
 mod error;
 mod metrics;
+mod public;
 mod reply;
 mod routes;
 mod server;
@@ -28,6 +29,9 @@ pub struct Gateway {
     uploads: Uploads,
     downloads: Arc<Semaphore>,
     metrics: Metrics,
+    has_public_reads: bool,
+    /// Anonymous downloads have their own limit, so they can't crowd out those with a token.
+    public_downloads: Arc<Semaphore>,
 }
 
 impl Gateway {
@@ -40,6 +44,13 @@ impl Gateway {
             uploads: Uploads::default(),
             downloads: Arc::new(Semaphore::new(MOST_DOWNLOADS)),
             metrics: Metrics::default(),
+            has_public_reads: false,
+            public_downloads: Arc::new(Semaphore::new(MOST_DOWNLOADS)),
         }
+    }
+
+    /// Sets whether anyone may read chunks and files without a token.
+    pub fn with_public_reads(self, has_public_reads: bool) -> Gateway {
+        Gateway { has_public_reads, ..self }
     }
 }

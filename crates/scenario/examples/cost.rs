@@ -17,7 +17,9 @@ struct Fabric {
 impl Fabric {
     fn answer(&mut self, operation: Operation) -> Done {
         let reply = match operation {
-            Operation::Get(hash) => return Done::Chunk(self.chunks[&hash].clone()),
+            Operation::Get(hash) | Operation::GetHeld(hash) => {
+                return Done::Chunk(self.chunks[&hash].clone());
+            }
             Operation::Put { bytes, .. } => {
                 return Done::Stored(*self.chunks.entry(Hash::of(&bytes)).insert(bytes).key());
             }

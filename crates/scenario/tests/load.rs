@@ -30,7 +30,7 @@ struct Model {
 impl Model {
     fn answer(&mut self, operation: Operation) -> Done {
         let reply = match operation {
-            Operation::Get(hash) => {
+            Operation::Get(hash) | Operation::GetHeld(hash) => {
                 return self.chunks.get(&hash).cloned().map_or(Done::Absent, Done::Chunk);
             }
             Operation::Put { bytes, .. } => {

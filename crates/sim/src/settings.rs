@@ -58,6 +58,8 @@ pub struct Settings {
     pub fullest_percent: Option<u32>,
     /// The most slots that may move, as a share of the fewest that had to.
     pub moved_percent: Option<u32>,
+    /// What each peer gives to its site's cache, in place of the default.
+    pub cache_kib: Option<u32>,
     /// The machines that run the peers.
     pub host: HostSettings,
 }
@@ -148,6 +150,7 @@ impl Default for Settings {
             operator: false,
             fullest_percent: None,
             moved_percent: None,
+            cache_kib: None,
             host: HostSettings::default(),
         }
     }

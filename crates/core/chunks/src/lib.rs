@@ -7,7 +7,6 @@
 
 extern crate alloc;
 
-mod cache;
 mod fetcher;
 mod holder;
 mod learner;
@@ -15,7 +14,6 @@ mod message;
 mod server;
 mod tuning;
 
-pub use cache::Cache;
 pub use message::{MendingMessage, Probe, Verdict};
 pub use selvedge_store::{Extent, Presence, Span, Stats, Summary};
 pub use tuning::Tuning;

@@ -1,8 +1,6 @@
 //! Three holders of the same slots learn and fetch from each other over a lossy network.
 
-use selvedge_chunks::{
-    Cache, Chunks, MendingMessage, Notice, Presence, Probe, Span, Tuning, Verdict,
-};
+use selvedge_chunks::{Chunks, MendingMessage, Notice, Presence, Probe, Span, Tuning, Verdict};
 use selvedge_store::testing::Bench;
 use selvedge_types::net::{Endpoint, Frame, Outgoing, Sender};
 use selvedge_types::{
@@ -378,17 +376,6 @@ fn mangled_messages_never_panic() {
     }
     assert!(understood > 5000);
     assert_eq!(net.count(0, 0..200, Presence::Held), 200);
-}
-
-#[test]
-fn the_cache_is_bounded_and_keeps_what_is_read() {
-    let mut cache = Cache::new(10_000);
-    for (name, body) in (0..1000).map(chunk) {
-        cache.insert(name, body);
-        assert!(cache.bytes() <= 10_000 && cache.get(&chunk(0).0).is_some());
-    }
-    cache.insert(Hash::default(), vec![0; 20_000].into());
-    assert_eq!([1, 999].map(|number| cache.get(&chunk(number).0)), [None, Some(chunk(999).1)]);
 }
 
 #[test]

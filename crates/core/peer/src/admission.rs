@@ -90,19 +90,24 @@ impl Admission {
 
     pub fn admits(&self, ask: &Ask, priority: u16, unsent: usize) -> bool {
         match ask {
-            Ask::Get(_) | Ask::GetCached(_) | Ask::Confirm(_)
+            Ask::Get(_) | Ask::GetCached { .. } | Ask::Confirm(_)
                 if unsent > self.tuning.link_bytes =>
             {
                 false
             }
             Ask::Get(_)
-            | Ask::GetCached(_)
+            | Ask::GetCached { .. }
             | Ask::Confirm(_)
             | Ask::Put { .. }
             | Ask::Call { .. }
             | Ask::Query { .. } => priority >= self.bar(),
             // These cost no more than a refusal, or are how an operator deals with the overload.
-            Ask::Witness(_) | Ask::Rotten(_) | Ask::Ping | Ask::Order(_) | Ask::Inspect(_) => true,
+            Ask::Witness(_)
+            | Ask::AwaitCached(_)
+            | Ask::Rotten(_)
+            | Ask::Ping
+            | Ask::Order(_)
+            | Ask::Inspect(_) => true,
         }
     }
 

@@ -65,7 +65,9 @@ impl DiskReport {
 fn space(shelf: &Shelf, (me, member): (PeerId, &Member), told: Option<Space>) -> Option<Space> {
     let (chunks, roles) = (shelf.chunks.stats(), shelf.replicas.journal().bytes());
     let held = chunks.bytes + roles;
-    let capacity = (chunks.disk_bytes + roles).saturating_add(shelf.disk_health().room());
+    // The cache gives its space up as data needs it.
+    let capacity =
+        (chunks.disk_bytes + roles + shelf.cache.bytes).saturating_add(shelf.disk_health().room());
     let slot_bytes = match told {
         // A peer that is losing its slots, or has yet to get any, can't tell how large they are.
         Some(told) if member.out => told.slot_bytes,

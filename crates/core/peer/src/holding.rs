@@ -3,6 +3,7 @@
 use crate::Tuning;
 use crate::disk_report::DiskReport;
 use crate::health::Health;
+use crate::home::Home;
 use crate::levelling::{Levelling, LevellingMessage};
 use crate::owner::{Around, Owners, Report, Work};
 use crate::replication::{self, Claim, Exports, Pulls, ReplicationMessage, Step};
@@ -31,6 +32,11 @@ pub struct Caller {
 impl Caller {
     pub fn answer(self, cx: &mut Cx, epoch: ViewVersion, say: Say) {
         cx.send(self.to, Lane::Data, &Answer { op: self.op, epoch, say });
+    }
+
+    pub fn send_chunk(self, cx: &mut Cx, say: Say, bytes: Bytes) {
+        let answer = Answer { op: self.op, epoch: ViewVersion(0), say };
+        cx.send_with(self.to, Lane::for_body(&bytes), &answer, bytes);
     }
 
     pub fn refuse(self, cx: &mut Cx, epoch: ViewVersion, why: Refusal) {
@@ -75,6 +81,7 @@ pub struct Holding {
     pub levelling: Levelling,
     pub owners: Owners,
     pub health: Health,
+    pub home: Home,
     pub asks: Asks,
     /// The peer refreshes it before each input.
     pub contact: Contact,
@@ -92,11 +99,12 @@ impl Holding {
             levelling: Levelling::new(),
             owners: Owners::new(registry),
             health: Health::default(),
+            home: Home::open(cx),
             asks: Asks::default(),
             contact: Contact::default(),
             pulls: Pulls::new(),
             exports: Exports::default(),
-            serving: Serving::new(tuning.holding.cache_bytes),
+            serving: Serving::default(),
             stall: Stall::default(),
             disk_report: DiskReport::default(),
         }
@@ -147,20 +155,22 @@ impl Holding {
     }
 
     pub fn on_request(&mut self, cx: &mut Cx, caller: Caller, ask: Ask, body: Bytes) {
-        let Holding { shelf, serving, asks, contact, .. } = self;
+        let Holding { shelf, serving, home, asks, contact, .. } = self;
         let (hash, result) = match ask {
             Ask::Get(hash) => (hash, serving.get(cx, shelf, *contact, (caller, hash), Say::Absent)),
             // The peer holds this back until its view is confirmed.
             Ask::Confirm(hash) => {
                 (hash, serving.get(cx, shelf, *contact, (caller, hash), Say::StillAbsent))
             }
-            Ask::GetCached(hash) => {
-                (hash, serving.get_cached(cx, shelf, (asks, *contact), (caller, hash)))
-            }
+            Ask::GetCached { hash, homes } => return home.get(cx, asks, caller, hash, homes),
+            Ask::AwaitCached(hash) => return home.on_awaited(cx, caller, hash),
             Ask::Put { hash, fence, has_body } => {
                 (hash, serving.put(cx, shelf, (caller, hash, fence), has_body.then_some(body)))
             }
-            Ask::Rotten(hash) => return shelf.chunks.recheck(cx, hash),
+            Ask::Rotten(hash) => {
+                home.on_rotten(&hash);
+                return shelf.chunks.recheck(cx, hash);
+            }
             Ask::Witness(role) => {
                 let say = replication::witness(cx, shelf, &role);
                 return caller.answer(cx, shelf.epoch(shelf.slot_of(&role)), say);
@@ -236,7 +246,7 @@ impl Holding {
 
     /// One of the peer's own operations ended.
     pub fn on_outcome(&mut self, cx: &mut Cx, op: OpId, outcome: Outcome) {
-        let Some(outcome) = self.serving.on_outcome(cx, &self.shelf, op, outcome) else { return };
+        let Some(outcome) = self.home.on_outcome(cx, op, outcome) else { return };
         let result = match outcome {
             Ok(Done::Reply { result, .. }) => Some(result),
             Ok(Done::Chunk(bytes)) => Some(Ok(bytes)),
@@ -305,7 +315,9 @@ impl Holding {
         let is_recovering = || !self.contact.majority || self.owners.counts().1 > 0;
         self.levelling.take_turns(cx, &mut self.shelf, is_recovering);
         self.levelling.flush(cx, &self.shelf, &mut self.asks);
+        self.shelf.cache = self.home.usage();
         self.shelf.flush(cx);
+        self.home.flush(cx, self.shelf.tuning.cache_bytes, self.shelf.disk_health());
         self.asks.wishes.extend(self.disk_report.look(cx.now, &self.shelf));
         let (since, limit) = (self.shelf.stalled_since(), self.shelf.tuning.stall_limit);
         if let Some(stalled) = self.stall.look(cx.now, since, limit) {

@@ -15,6 +15,8 @@
 //! | `stall` | Noticing that the disk has stalled |
 //! | `disk_report` | Telling the view that the disk is full, failing or short of space |
 //! | `serving` | A holder's side of chunk requests |
+//! | `home` | Serving the site's cache, and fetching for it |
+//! | `heat` | Which chunks need more peers to serve them |
 #![no_std]
 
 extern crate alloc;
@@ -25,7 +27,9 @@ mod describe;
 mod disk_report;
 mod echoes;
 mod health;
+mod heat;
 mod holding;
+mod home;
 mod levelling;
 #[cfg(test)]
 mod model;
@@ -44,6 +48,7 @@ pub use admission::{AdmissionTuning, Pressure};
 use alloc::vec::Vec;
 pub use describe::describe;
 pub use health::{Cause, Condition, Drain, Trouble, Verdict};
+pub use home::CacheStatus;
 pub use levelling::LevellingMessage;
 pub use peer::{Config, Input, Peer};
 pub use replication::{ReplicationMessage, Step};
@@ -66,6 +71,7 @@ pub fn planted() -> Vec<&'static str> {
         "any-survivor-excuses",
         "put-ignores-fence",
         "absent-on-old-proof",
+        "cache-says-absent",
         "write-without-majority",
         "witness-hides-seal",
         "health-counts-names",

@@ -1,18 +1,18 @@
 //! A holder's side of chunk requests.
 
 use crate::admission::{Place, ReadQueue};
-use crate::holding::{Asks, Caller, Contact};
+use crate::heat::Heat;
+use crate::holding::{Caller, Contact};
 use crate::shelf::Shelf;
-use alloc::{format, vec::Vec};
-use selvedge_chunks::{Cache, Presence};
-use selvedge_types::net::Lane;
-use selvedge_types::operation::{Done, Operation, Outcome};
+use alloc::format;
+use selvedge_chunks::Presence;
 use selvedge_types::request::{Answer, Refusal, Say};
-use selvedge_types::{
-    Bytes, Cx, Event, Fence, Hash, MAX_CHUNK_BYTES, OpId, SlotId, Table, ViewVersion,
-};
+use selvedge_types::{Bytes, Cx, Event, Fence, Hash, MAX_CHUNK_BYTES, SlotId, Table, ViewVersion};
 
-/// The most disk operations, and the most readers of chunks being fetched, that may wait at once.
+/// How many peers share a chunk's reads, until homes do.
+const HOLDERS: u8 = 3;
+
+/// The most disk operations that may wait at once.
 const MAX_WAITING: usize = 8192;
 const BUSY: Refusal = Refusal::Busy { retry_after_ms: 50 };
 
@@ -24,31 +24,15 @@ struct Ticket {
     place: Option<Place>,
 }
 
+#[derive(Default)]
 pub struct Serving {
     tickets: Table<u64, Ticket>,
     issued: u64,
     reads: ReadQueue,
-    cache: Cache,
-    /// The hot chunks being fetched from their holders, and who waits for each.
-    fetches: Table<OpId, Hash>,
-    readers: Table<Hash, Vec<Caller>>,
-    waiting_readers: usize,
+    heat: Heat,
 }
 
 impl Serving {
-    pub fn new(cache_bytes: usize) -> Serving {
-        let (tickets, fetches, readers) = Default::default();
-        Serving {
-            tickets,
-            issued: 0,
-            reads: ReadQueue::default(),
-            cache: Cache::new(cache_bytes),
-            fetches,
-            readers,
-            waiting_readers: 0,
-        }
-    }
-
     fn ticket(&mut self, ticket: Ticket) -> Result<u64, Refusal> {
         if self.tickets.len() >= MAX_WAITING {
             return Err(BUSY);
@@ -99,56 +83,13 @@ impl Serving {
         let Some(Ticket { caller, hash, place, .. }) = self.tickets.remove(&ticket) else { return };
         place.into_iter().for_each(|place| self.reads.leave(cx.now, place));
         match bytes {
-            Some(bytes) => send_chunk(cx, caller, bytes),
+            Some(bytes) => {
+                let homes = self.heat.count(cx, hash, bytes.len(), HOLDERS);
+                let say = if homes > HOLDERS { Say::Hot { homes } } else { Say::Chunk };
+                caller.send_chunk(cx, say, bytes);
+            }
             None => caller.refuse(cx, epoch_of(shelf, &hash), Refusal::Disk),
         }
-    }
-
-    /// Serves a hot chunk that this peer may not be a holder of.
-    pub fn get_cached(
-        &mut self,
-        cx: &mut Cx,
-        shelf: &mut Shelf,
-        (asks, contact): (&mut Asks, Contact),
-        (caller, hash): (Caller, Hash),
-    ) -> Result<(), Refusal> {
-        if let Some(bytes) = self.cache.get(&hash) {
-            send_chunk(cx, caller, bytes);
-        } else if shelf.holds(&hash) {
-            return self.get(cx, shelf, contact, (caller, hash), Say::Absent);
-        } else if self.waiting_readers >= MAX_WAITING {
-            return Err(BUSY);
-        } else {
-            self.waiting_readers += 1;
-            let readers = self.readers.entry(hash).or_default();
-            if readers.is_empty() {
-                self.fetches.insert(asks.submit(Operation::Get(hash)), hash);
-            }
-            readers.push(caller);
-        }
-        Ok(())
-    }
-
-    /// Takes the outcome of `op` if it is a fetch for the cache, and otherwise gives it back.
-    pub fn on_outcome(
-        &mut self,
-        cx: &mut Cx,
-        shelf: &Shelf,
-        op: OpId,
-        outcome: Outcome,
-    ) -> Option<Outcome> {
-        let Some(hash) = self.fetches.remove(&op) else { return Some(outcome) };
-        for caller in self.readers.remove(&hash).unwrap_or_default() {
-            self.waiting_readers -= 1;
-            match &outcome {
-                Ok(Done::Chunk(bytes)) => send_chunk(cx, caller, bytes.clone()),
-                _ => caller.refuse(cx, epoch_of(shelf, &hash), Refusal::Misdirected),
-            }
-        }
-        if let Ok(Done::Chunk(bytes)) = outcome {
-            self.cache.insert(hash, bytes);
-        }
-        None
     }
 
     /// `body` is `None` when the caller only asks the holder to vouch for the chunk again.
@@ -246,10 +187,4 @@ fn slot_of(shelf: &Shelf, hash: &Hash) -> SlotId {
 
 fn epoch_of(shelf: &Shelf, hash: &Hash) -> ViewVersion {
     shelf.epoch(slot_of(shelf, hash))
-}
-
-fn send_chunk(cx: &mut Cx, caller: Caller, bytes: Bytes) {
-    let lane = Lane::for_body(&bytes);
-    let answer = Answer { op: caller.op, epoch: ViewVersion(0), say: Say::Chunk };
-    cx.send_with(caller.to, lane, &answer, bytes);
 }

@@ -50,7 +50,7 @@ pub struct Counters {
 impl Counters {
     pub(crate) fn count(&mut self, ask: &Ask) {
         match ask {
-            Ask::Get(_) | Ask::GetCached(_) => self.chunk_gets += 1,
+            Ask::Get(_) | Ask::GetCached { .. } => self.chunk_gets += 1,
             Ask::Put { .. } => self.chunk_puts += 1,
             Ask::Call { .. } => self.role_calls += 1,
             Ask::Query { .. } => self.role_queries += 1,
@@ -154,6 +154,8 @@ pub struct Status {
     pub role_replicas: usize,
     /// Its chunks.
     pub chunks: selvedge_chunks::Stats,
+    /// Its share of its site's cache.
+    pub cache: crate::CacheStatus,
     /// Its disk.
     pub disk: DiskStatus,
     /// Totals since it started.
@@ -254,6 +256,7 @@ impl Parts {
         status.redundant = view.is_redundant();
         status.view_waits_for = names(view, membership.waiting_for(now));
         (status.roles_acting, status.roles_activating) = holding.owners.counts();
+        status.cache = holding.home.status();
         (status.role_replicas, status.chunks) = (shelf.replicas.count(), shelf.chunks.stats());
         let (counts, mut waiting) = (&mut status.slots, Vec::new());
         for (id, slot) in shelf.slots.iter() {

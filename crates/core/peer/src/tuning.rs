@@ -69,8 +69,8 @@ pub struct HoldingTuning {
     pub waiting_calls: usize,
     /// The journal is not compacted below this size.
     pub checkpoint_bytes: u64,
-    /// The memory for other holders' hot chunks.
-    pub cache_bytes: usize,
+    /// The most of its disk that the peer gives to its site's cache.
+    pub cache_bytes: u64,
 }
 
 impl Default for HoldingTuning {
@@ -88,7 +88,7 @@ impl Default for HoldingTuning {
             uncommitted_bytes: 16 << 20,
             waiting_calls: 32_768,
             checkpoint_bytes: 32 << 20,
-            cache_bytes: 32 << 20,
+            cache_bytes: 4 << 30,
         }
     }
 }
@@ -107,7 +107,7 @@ impl HoldingTuning {
             uncommitted_bytes: rng.pick(&[16 << 10, usual.uncommitted_bytes]),
             waiting_calls: rng.pick(&[64, usual.waiting_calls]),
             checkpoint_bytes: rng.pick(&[2 << 10, 32 << 10, usual.checkpoint_bytes]),
-            cache_bytes: rng.pick(&[8 << 10, usual.cache_bytes]),
+            cache_bytes: rng.pick(&[0, 2 << 10, 64 << 10, usual.cache_bytes]),
             ..usual
         }
     }

@@ -9,7 +9,7 @@ extern crate alloc;
 mod allowance;
 mod client;
 mod health;
-mod heat;
+mod homes;
 mod op;
 mod router;
 mod tuning;
@@ -22,6 +22,8 @@ pub use tuning::Tuning;
 pub const PLANTED: &[&str] = &[
     "router-quorum-of-one",
     "router-absent-from-one",
+    "router-trusts-cache",
+    "router-checks-the-cache",
     "router-mixes-epochs",
     "router-skips-witnesses",
     "router-new-id-on-retry",

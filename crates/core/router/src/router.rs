@@ -3,14 +3,14 @@
 use crate::Tuning;
 use crate::allowance::Allowance;
 use crate::health::{Health, PING};
-use crate::heat::{Bulk, Heat};
+use crate::homes::Homes;
 use crate::op::{ATTEMPT_BITS, Contacts, Op, Run, Task, weigh};
 use alloc::collections::{BinaryHeap, VecDeque};
 use alloc::{boxed::Box, sync::Arc, vec::Vec};
 use core::cmp::Reverse;
 use selvedge_net::Paths;
 use selvedge_types::net::{Endpoint, LinkEvent, Sender};
-use selvedge_types::operation::{Done, Failure, Operation, Outcome};
+use selvedge_types::operation::{Failure, Operation, Outcome};
 use selvedge_types::request::{Answer, CallId, Say};
 use selvedge_types::{Bytes, Cx, Duration, OpId, PeerId, Rng, SmolStr, Table, Time, ViewVersion};
 use selvedge_view::View;
@@ -61,8 +61,7 @@ pub struct Router {
     ordered: ViewVersion,
     health: Health,
     allowance: Allowance,
-    heat: Heat,
-    bulk: Bulk,
+    homes: Homes,
     counters: Counters,
     outcomes: VecDeque<(OpId, Outcome)>,
 }
@@ -87,8 +86,7 @@ impl Router {
             ordered: ViewVersion(0),
             health: Health::default(),
             allowance: Allowance::default(),
-            heat: Heat::default(),
-            bulk: Bulk::default(),
+            homes: Homes::default(),
             counters: Counters::default(),
             outcomes: VecDeque::new(),
         }
@@ -129,11 +127,7 @@ impl Router {
         self.next_id += 1;
         self.bytes += bytes;
         let session = CallId::Session { stamp: cx.wall_ms, session: self.session, seq: id };
-        let task = Task::new(operation, session, |hash| {
-            let peers = self.view.as_ref().map_or(0, |view| view.roster_len());
-            let least = if self.bulk.is_bulky(hash, peers) { self.tuning.hot_reads } else { 0 };
-            self.heat.touch(cx.now, hash).max(least)
-        });
+        let task = Task::new(operation, session);
         let (expires, contacts) = (cx.now + self.tuning.budget, Contacts::new(id, cx.now));
         self.ops.insert(
             id,
@@ -168,9 +162,12 @@ impl Router {
         let id = answer.op.0 >> ATTEMPT_BITS;
         let sent = match answer.say {
             Say::Pong => Some(Time(answer.op.0 & !PING)).filter(|&sent| sent <= now),
-            Say::Chunk | Say::Absent | Say::Sealed(_) => {
-                self.ops.get(&id).and_then(|op| op.contacts.sent(peer, answer.op))
-            }
+            Say::Chunk
+            | Say::Hot { .. }
+            | Say::Cached { .. }
+            | Say::Coming
+            | Say::Absent
+            | Say::Sealed(_) => self.ops.get(&id).and_then(|op| op.contacts.sent(peer, answer.op)),
             _ => None,
         };
         if let Some(member) = view.member(peer) {
@@ -311,6 +308,7 @@ impl Router {
                 view,
                 tuning: &self.tuning,
                 health: &mut self.health,
+                homes: &mut self.homes,
                 counters: &mut self.counters,
                 contacts: &mut op.contacts,
                 kept_back: &mut self.kept_back,
@@ -324,9 +322,6 @@ impl Router {
                 ordered: &mut self.ordered,
             };
             if let Some(outcome) = pass(&mut op.task, &mut run) {
-                if let (Task::Get(get), Ok(Done::Chunk(bytes))) = (&op.task, &outcome) {
-                    self.bulk.add(cx.now, &get.hash, bytes.len() as u32);
-                }
                 return self.finish(id, outcome);
             }
             wake = run.wake;

@@ -21,9 +21,6 @@ pub struct Tuning {
     pub resend: Duration,
     /// The first wait after a refusal or a broken link. It doubles up to six times.
     pub backoff: Duration,
-    /// A chunk is read through caches once it has this many of the last 1,000 to 2,000 reads,
-    /// within a second or two.
-    pub hot_reads: u16,
     /// Has a client open its trunks to every site within this time, and keep them open.
     pub keep_links: Option<Duration>,
     /// A site with fewer peers is reached on their own links. A trunk would merge few of those, and
@@ -44,7 +41,6 @@ impl Default for Tuning {
             hedge_slack: Duration::from_millis(8),
             resend: Duration::from_secs(1),
             backoff: Duration::from_millis(5),
-            hot_reads: 24,
             keep_links: None,
             least_trunk_peers: 5,
             follow: selvedge_view::Tuning::default(),
@@ -61,7 +57,6 @@ impl Tuning {
             hedge_slack: rng.pick(&[ms(0), ms(8), ms(200)]),
             resend: rng.pick(&[ms(100), ms(400), ms(1000)]),
             backoff: rng.between(ms(2), ms(10)),
-            hot_reads: rng.pick(&[2, 24]),
             follow: selvedge_view::Tuning::draw(rng),
             least_trunk_peers: rng.pick(&[1, 1, 2, 5]),
             ..Tuning::default()

@@ -21,6 +21,8 @@ pub enum Area {
     Roles,
     /// Chunk segments.
     Chunks,
+    /// The site's cache, which nothing depends on.
+    Cache,
 }
 
 /// Comes back with an operation's result. No result outlives the process that asked for it.
@@ -116,7 +118,8 @@ pub struct DiskDone {
 impl DiskDone {
     /// Tells each area, unasked, that `files` are gone.
     pub fn vanished(files: Vec<SmolStr>) -> impl Iterator<Item = DiskDone> {
-        let areas = (!files.is_empty()).then_some([Area::Views, Area::Roles, Area::Chunks]);
+        let areas = [Area::Views, Area::Roles, Area::Chunks, Area::Cache];
+        let areas = (!files.is_empty()).then_some(areas);
         areas.into_iter().flatten().map(move |area| DiskDone {
             tag: DiskTag { area, id: 0 },
             result: Err(DiskError::Vanished(files.clone())),
@@ -136,7 +139,7 @@ pub enum DiskState {
     Failing(String),
 }
 
-/// How a peer's disk is doing, over all three areas.
+/// How a peer's disk is doing, over all areas that hold data.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct DiskHealth {
     /// The bytes that the peer may still write, as of a few seconds ago at most.

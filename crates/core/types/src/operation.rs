@@ -46,8 +46,12 @@ pub enum Order {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 #[allow(missing_docs)]
 pub enum Operation {
-    /// Reads a chunk.
+    /// Reads a chunk, through the site's cache where that pays.
     Get(Hash),
+    /// Reads a chunk from its holders, past every cache. Only this shows that it is stored.
+    GetHeld(Hash),
+    /// Fetches a chunk for this peer's cache. It gives up once a holder lacks the chunk.
+    Fill(Hash),
     /// Stores a chunk, on a role's behalf if there is a fence.
     Put { bytes: Bytes, fence: Option<Fence> },
     /// Runs a method once. Calls with the same `key` count as one.

@@ -73,8 +73,11 @@ pub struct Request {
 pub enum Ask {
     /// For a holder: `Chunk`, `Absent`, or a refusal.
     Get(Hash),
-    /// For any peer, which fetches the chunk if it must and keeps it: `Chunk`, or a refusal.
-    GetCached(Hash),
+    /// For one of the `homes` over which the caller spreads the chunk's reads. It fetches the chunk
+    /// if it must, and keeps it: `Cached` or a refusal, perhaps after `Coming`.
+    GetCached { hash: Hash, homes: u8 },
+    /// For a home that has said `Coming`: the same again, a refusal, or nothing if it has answered.
+    AwaitCached(Hash),
     /// For a holder, with the bytes as the frame's body: `Stored`. Without `has_body`, it asks a
     /// holder that should have them already to vouch for them again, in its present epoch.
     Put { hash: Hash, fence: Option<Fence>, has_body: bool },
@@ -136,6 +139,24 @@ pub enum Say {
     Report,
     /// As `Absent`, and no later epoch was decided before the request arrived.
     StillAbsent,
+    /// As `Chunk`, from a holder that wants the chunk's reads spread over so many homes.
+    Hot { homes: u8 },
+    /// As `Chunk`, from a home, which wants the chunk's reads spread over so many.
+    Cached { source: Source, homes: u8 },
+    /// The home is at work on the chunk.
+    Coming,
+}
+
+/// Where a home got a chunk from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Source {
+    /// It had it, or was fetching it anyway.
+    Kept,
+    /// It fetched it for this read.
+    Fetched {
+        /// Whether the chunk displaces others.
+        is_full: bool,
+    },
 }
 
 /// Why a peer did nothing.
@@ -167,6 +188,8 @@ pub enum Refusal {
     Forbidden,
     #[error("{0}")]
     Invalid(String),
+    #[error("the site's cache can't get the chunk")]
+    NotCached,
 }
 
 impl Message for Request {

@@ -32,16 +32,33 @@ pub fn created(hash: Hash) -> Reply {
     reply
 }
 
-pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash) -> Answer {
+/// The operation that reads a chunk.
+pub type Read = fn(Hash) -> Operation;
+
+/// `Cache-Control: no-cache` reads past the site's cache.
+pub fn read_for(head: &Parts) -> Read {
+    let values = head.headers.get_all(CACHE_CONTROL).into_iter().flat_map(HeaderValue::to_str);
+    let mut directives = values.flat_map(|value| value.split(','));
+    match directives.any(|it| it.trim().eq_ignore_ascii_case("no-cache")) {
+        true => Operation::GetHeld,
+        false => Operation::Get,
+    }
+}
+
+pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash, read: Read) -> Answer {
     let reply = match unchanged(head, hash) {
         Some(reply) => reply,
-        None => reply::bytes(OCTETS, fetch(&gateway.peer, hash).await?),
+        None => reply::bytes(OCTETS, fetch(&gateway.peer, hash, read).await?),
     };
     Ok(immutable(reply, hash))
 }
 
-pub fn fetch(peer: &PeerHandle, hash: Hash) -> impl Future<Output = Result<Bytes, Error>> + use<> {
-    let read = peer.execute(Operation::Get(hash));
+pub fn fetch(
+    peer: &PeerHandle,
+    hash: Hash,
+    read: Read,
+) -> impl Future<Output = Result<Bytes, Error>> + use<> {
+    let read = peer.execute(read(hash));
     async move {
         let chunk = read.await?.into_chunk()?;
         chunk.ok_or_else(|| Error::not_found(format!("the chunk {hash} is not in the fabric")))

@@ -1,7 +1,7 @@
 //! Whole files, streamed to and from their chunk lists.
 
 use super::Answer;
-use super::chunks::{OCTETS, created, etag, fetch, immutable, store, unchanged};
+use super::chunks::{OCTETS, Read, created, etag, fetch, immutable, store, unchanged};
 use crate::auth::Granted;
 use crate::error::Error;
 use crate::{Gateway, reply, upload};
@@ -16,6 +16,8 @@ use selvedge_types::file::{self, ChunkList, PART_BYTES};
 use selvedge_types::net::Access;
 use selvedge_types::{Bytes, Duration, Hash};
 use std::ops::Range;
+use std::sync::Arc;
+use tokio::sync::Semaphore;
 
 /// How many of a file's parts are under way at once.
 const WINDOW: usize = 4;
@@ -28,13 +30,19 @@ pub async fn put(gateway: &Gateway, granted: Granted, body: Incoming) -> Answer 
     Ok(created(stored.hash))
 }
 
-pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash) -> Answer {
+pub async fn get(
+    gateway: &Gateway,
+    head: &Parts,
+    hash: Hash,
+    read: Read,
+    downloads: &Arc<Semaphore>,
+) -> Answer {
     if let Some(reply) = unchanged(head, hash) {
         return Ok(immutable(reply, hash));
     }
-    let permit = (gateway.downloads.clone().try_acquire_owned())
+    let permit = (downloads.clone().try_acquire_owned())
         .map_err(|_| Error::refused("too many downloads are under way", Duration::ZERO))?;
-    let root = ChunkList::decode(&fetch(&gateway.peer, hash).await?)?;
+    let root = ChunkList::decode(&fetch(&gateway.peer, hash, read).await?)?;
     let (size, mut reply) = (root.bytes(), reply::bytes(OCTETS, Bytes::new()));
     let range = match wanted_range(head, hash, size)? {
         None => 0..size,
@@ -48,7 +56,7 @@ pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash) -> Answer {
     reply.headers_mut().insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     reply.headers_mut().insert(CONTENT_LENGTH, (range.end - range.start).into());
     let peer = gateway.peer.clone();
-    let parts = file::read(&root, range, WINDOW, move |hash| fetch(&peer, hash));
+    let parts = file::read(&root, range, WINDOW, move |hash| fetch(&peer, hash, read));
     // Once the head has gone, an error can only cut the body short of its stated length.
     let frames = parts.map_ok(Frame::data).map_err(move |error| {
         let _held_by_the_stream = &permit;

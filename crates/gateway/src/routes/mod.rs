@@ -8,15 +8,17 @@ mod page;
 mod placement;
 mod roles;
 
-use crate::Gateway;
 use crate::auth::Granted;
 use crate::error::Error;
 use crate::reply::{self, Reply};
+use crate::{Gateway, public};
 use hyper::body::Incoming;
+use hyper::header::AUTHORIZATION;
 use hyper::http::request::Parts;
 use hyper::{Method, Request};
 use percent_encoding::percent_decode_str;
 use selvedge_live::Host;
+use selvedge_types::operation::Operation;
 use selvedge_types::{Duration, Hash, RoleId};
 use selvedge_view::View;
 use std::borrow::Cow;
@@ -29,27 +31,58 @@ type Answer = Result<Reply, Error>;
 pub async fn answer(gateway: &Gateway, request: Request<Incoming>) -> Reply {
     let (began, (head, body)) = (Instant::now(), request.into_parts());
     let mut label = "other";
-    let reply = route(gateway, &head, body, &mut label).await.unwrap_or_else(Error::into_reply);
+    let mut segments = [""; 6];
+    let path = head.uri.path().split('/').skip(1);
+    let count = segments.iter_mut().zip(path).map(|(slot, segment)| *slot = segment).count();
+    let segments = &segments[..count];
+    let is_public = gateway.has_public_reads && public::covers(&head.method, segments);
+    let answer = match is_public && !head.headers.contains_key(AUTHORIZATION) {
+        true => route_anonymous(gateway, &head, segments, &mut label).await,
+        false => route(gateway, &head, segments, body, &mut label).await,
+    };
+    let mut reply = answer.unwrap_or_else(Error::into_reply);
+    if is_public {
+        public::share(&mut reply);
+    }
     gateway.metrics.observe(label, reply.status(), began.elapsed());
     reply
+}
+
+/// Such a reader can't get past the site's cache, or any browser's reload would.
+async fn route_anonymous(
+    gateway: &Gateway,
+    head: &Parts,
+    segments: &[&str],
+    label: &mut &'static str,
+) -> Answer {
+    match segments {
+        _ if head.method == Method::OPTIONS => Ok(public::preflight()),
+        [_, "chunks", hash] => {
+            *label = "chunk_get";
+            chunks::get(gateway, head, parse_hash(hash)?, Operation::Get).await
+        }
+        _ => {
+            *label = "file_get";
+            let hash = parse_hash(segments[2])?;
+            files::get(gateway, head, hash, Operation::Get, &gateway.public_downloads).await
+        }
+    }
 }
 
 async fn route(
     gateway: &Gateway,
     head: &Parts,
+    segments: &[&str],
     body: Incoming,
     label: &mut &'static str,
 ) -> Answer {
-    let mut segments = [""; 6];
-    let path = head.uri.path().split('/').skip(1);
-    let count = segments.iter_mut().zip(path).map(|(slot, segment)| *slot = segment).count();
     // Names the route for the metrics, and checks the method.
     let mut is = |name, allowed: &'static str| {
         *label = name;
         let asked = if head.method == Method::HEAD { "GET" } else { head.method.as_str() };
         if asked == allowed { Ok(()) } else { Err(Error::wrong_method(allowed)) }
     };
-    match segments[..count] {
+    match *segments {
         [""] => return is("page", "GET").and(page::file("index.html")),
         ["page", name] => return is("page", "GET").and(page::file(name)),
         ["healthz"] => return is("health", "GET").and(health::alive(gateway).await),
@@ -62,14 +95,14 @@ async fn route(
     }
     let granted = Granted::to(head, &gateway.tokens)?;
     crate::upload::check_codings(&head.headers)?;
-    match segments[..count] {
+    match *segments {
         ["v1", "chunks"] => {
             is("chunk_put", "POST")?;
             chunks::put(gateway, granted, body).await
         }
         ["v1", "chunks", hash] => {
             is("chunk_get", "GET")?;
-            chunks::get(gateway, head, parse_hash(hash)?).await
+            chunks::get(gateway, head, parse_hash(hash)?, chunks::read_for(head)).await
         }
         ["v1", "files"] => {
             is("file_put", "POST")?;
@@ -77,7 +110,8 @@ async fn route(
         }
         ["v1", "files", hash] | ["v1", "files", hash, _] => {
             is("file_get", "GET")?;
-            files::get(gateway, head, parse_hash(hash)?).await
+            files::get(gateway, head, parse_hash(hash)?, chunks::read_for(head), &gateway.downloads)
+                .await
         }
         ["v1", "roles", kind, name, method] => {
             is("role_call", "POST")?;

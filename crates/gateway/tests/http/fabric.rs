@@ -56,6 +56,7 @@ impl Fabric {
             advertise: member.address,
             seeds: members.iter().map(|member| member.address).collect(),
             weight: 1,
+            cache_bytes: None,
             registry: registry.clone(),
             limits: Limits::default(),
             record: None,

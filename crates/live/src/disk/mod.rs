@@ -109,6 +109,7 @@ pub struct Disk {
     folder: Arc<DataFolder>,
     journals: Worker,
     chunks: Worker,
+    cache: Worker,
     finished: UnboundedReceiver<Finished>,
     cached: CachedReads,
     switch: Arc<Switch>,
@@ -129,6 +130,7 @@ impl Disk {
         Ok(Disk {
             journals: worker("journals")?,
             chunks: worker("chunks")?,
+            cache: worker("cache")?,
             finished,
             cached: CachedReads::new(path),
             switch,
@@ -152,7 +154,11 @@ impl Disk {
 
     /// Starts an operation whose result [`Disk::poll`] will give.
     pub fn start_on_thread(&mut self, request: DiskRequest) {
-        let worker = if request.tag.area == Area::Chunks { &self.chunks } else { &self.journals };
+        let worker = match request.tag.area {
+            Area::Views | Area::Roles => &self.journals,
+            Area::Chunks => &self.chunks,
+            Area::Cache => &self.cache,
+        };
         let lock = request.op.changed_file().map(|_| self.folder.clone());
         worker
             .requests
@@ -193,7 +199,7 @@ impl Disk {
     /// Loses every unsynced byte. No later operation changes anything.
     pub fn cut_power(&mut self) -> io::Result<()> {
         self.switch.powered_off.store(true, SeqCst);
-        [&self.journals, &self.chunks].into_iter().try_for_each(|worker| {
+        [&self.journals, &self.chunks, &self.cache].into_iter().try_for_each(|worker| {
             worker.files.lock().unwrap_or_else(PoisonError::into_inner).drop_unsynced()
         })
     }

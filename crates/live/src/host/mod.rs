@@ -36,6 +36,8 @@ pub struct Settings {
     pub seeds: Vec<SocketAddr>,
     /// Its share of the slots, relative to others.
     pub weight: u16,
+    /// The most of its disk that it gives to its site's cache, if not the default.
+    pub cache_bytes: Option<u64>,
     /// Its roles and outside resources.
     pub registry: Registry,
     /// The bounds on its links.
@@ -87,11 +89,13 @@ pub fn start(settings: Settings) -> Result<Running> {
     let links = Links::of_peer(&credentials, site.clone(), address, listener, settings.limits)?;
     let disk = Disk::start(folder).context("can't start the disk threads")?;
     let logbook = Logbook::open(settings.record.as_deref())?;
+    let mut tuning = Tuning::default();
+    tuning.holding.cache_bytes = settings.cache_bytes.unwrap_or(tuning.holding.cache_bytes);
     let config = Config {
         identity: Identity { fabric, name, site, address, weight, kinds, seeds: settings.seeds },
         registry: registry.clone(),
         views: Arc::new(Unshared),
-        tuning: Tuning::default(),
+        tuning,
         probe: Probe::default(),
         seed: random(),
     };

@@ -254,7 +254,7 @@ impl Run {
             if fleet.running().any(|peer| fleet.view(peer) > known) {
                 // Any answer carries its sender's view version, which makes the client catch up.
                 let nowhere = Hash::of(&self.nudged.0.to_le_bytes());
-                self.observer.submit_with(Operation::Get(nowhere), drop);
+                self.observer.submit_with(Operation::GetHeld(nowhere), drop);
             }
         }
         std::thread::sleep((deadline - now()).min(TICK));

@@ -188,7 +188,7 @@ impl Source for Errands {
             Errand::Store(_, chunk) => {
                 Operation::Put { bytes: self.workload.mint.body(*chunk), fence: None }
             }
-            Errand::Fetch(hash, _) => Operation::Get(*hash),
+            Errand::Fetch(hash, _) => Operation::GetHeld(*hash),
             Errand::List(role, values) => {
                 list::read(self.workload.roles[*role as usize].clone(), Some(values.len()))
             }

@@ -3,6 +3,7 @@
 use crate::Program;
 use crate::cli::{Fabric, Session, output};
 use anyhow::{Context, Result, ensure};
+use selvedge_client::Client;
 use selvedge_types::Hash;
 use selvedge_types::file::{ChunkList, Part};
 use serde_json::json;
@@ -22,13 +23,17 @@ pub struct Args {
     /// Give the chunk itself, even if it is a file's chunk list
     #[arg(long)]
     raw: bool,
+    /// Read from the holders, past the site's cache, to check that it is stored
+    #[arg(long)]
+    no_cache: bool,
     #[command(flatten)]
     fabric: Fabric,
 }
 
-pub fn run(Args { hash, output, raw, fabric }: Args, _: &Program) -> Result<ExitCode> {
+pub fn run(Args { hash, output, raw, no_cache, fabric }: Args, _: &Program) -> Result<ExitCode> {
     fabric.run(async |session| {
-        let chunk = session.client.get(hash).await?;
+        let client = &if no_cache { session.client.uncached() } else { session.client.clone() };
+        let chunk = client.get(hash).await?;
         let chunk = chunk.ok_or_else(|| Session::failed(format!("the fabric has no {hash}")))?;
         let list = ChunkList::decode(&chunk).ok().filter(|_| !raw).unwrap_or_else(|| ChunkList {
             depth: 0,
@@ -36,22 +41,22 @@ pub fn run(Args { hash, output, raw, fabric }: Args, _: &Program) -> Result<Exit
         });
         let Some(path) = output.filter(|path| path != Path::new("-")) else {
             ensure!(!session.output.json, "with --json, name a file for --output");
-            return fetch(session, &list, tokio::io::stdout()).await;
+            return fetch(client, &list, tokio::io::stdout()).await;
         };
-        save(session, &list, &path).await?;
+        save(client, &list, &path).await?;
         let report = json!({ "hash": hash, "bytes": list.bytes(), "path": path.to_string_lossy() });
         session.output.print(&report, String::new)
     })
 }
 
 /// A file appears whole or not at all, so a failed fetch leaves what was there before.
-async fn save(session: &Session, list: &ChunkList, path: &Path) -> Result<()> {
+async fn save(client: &Client, list: &ChunkList, path: &Path) -> Result<()> {
     let cannot = || format!("can't write {}", path.display());
     let existing = path.metadata().ok();
     if existing.as_ref().is_some_and(|existing| !existing.is_file()) {
         // A device or a pipe must be written to, not replaced.
         let sink = tokio::fs::File::create(path).await.with_context(cannot)?;
-        return fetch(session, list, sink).await;
+        return fetch(client, list, sink).await;
     }
     let path = path.canonicalize().or_else(|_| std::path::absolute(path)).with_context(cannot)?;
     let mode = existing.map_or(PermissionsExt::from_mode(0o666), |old| old.permissions());
@@ -60,16 +65,16 @@ async fn save(session: &Session, list: &ChunkList, path: &Path) -> Result<()> {
         tempfile::Builder::new().permissions(mode).tempfile_in(folder).with_context(cannot)?;
     let mut file = tokio::fs::File::from_std(draft.reopen()?);
     tokio::select! {
-        fetched = fetch(session, list, &mut file) => fetched?,
+        fetched = fetch(client, list, &mut file) => fetched?,
         _ = tokio::signal::ctrl_c() => return Err(Session::failed("interrupted")),
     }
     file.sync_all().await.with_context(cannot)?;
     draft.persist(path).map(drop).with_context(cannot)
 }
 
-async fn fetch(session: &Session, list: &ChunkList, sink: impl AsyncWrite + Unpin) -> Result<()> {
+async fn fetch(client: &Client, list: &ChunkList, sink: impl AsyncWrite + Unpin) -> Result<()> {
     let bar = output::progress(Some(list.bytes()));
-    let fetched = session.client.get_file(list, sink, |bytes| bar.inc(bytes)).await;
+    let fetched = client.get_file(list, sink, |bytes| bar.inc(bytes)).await;
     bar.finish_and_clear();
     fetched.map_err(|error| match error.is::<std::io::Error>() {
         true => error,

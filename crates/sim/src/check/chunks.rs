@@ -142,7 +142,7 @@ impl Chunks {
             let lacks = |node: &NodeId| {
                 let disk = disks[*node as usize];
                 let excused = disk.rotten
-                    && disk.files.0.values().map(|file| file.len()).sum::<u64>() > SCRUBBED_SOON;
+                    && disk.files.data().map(|file| file.len()).sum::<u64>() > SCRUBBED_SOON;
                 outlook.is_connected(*node) && !excused && !disk.files.has_durably(body)
             };
             let node = nodes.find(lacks).filter(|_| outlook.must_work(view, &config))?;

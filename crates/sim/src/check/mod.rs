@@ -9,6 +9,7 @@ mod chunks;
 pub mod copies;
 mod fences;
 pub mod health;
+mod held_reads;
 mod letters;
 mod owners;
 mod receipts;

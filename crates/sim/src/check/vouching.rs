@@ -1,5 +1,6 @@
 //! A holder vouches only for what would survive a power cut, and never takes back a seal.
 
+use super::held_reads::HeldReads;
 use super::letters::{Letter, Letters};
 use super::receipts::Receipts;
 use super::{Checked, Promise};
@@ -45,6 +46,7 @@ pub struct Vouching {
     bases: Table<RoleId, (Generation, Generation)>,
     /// Only a client has any.
     pub receipts: Receipts,
+    pub held_reads: HeldReads,
     /// For each chunk that it has just confirmed absent: when it was asked, and its view.
     pub denials: Vec<(Nanos, ViewVersion)>,
 }
@@ -70,7 +72,8 @@ impl Vouching {
     pub fn asked(&mut self, at: Nanos, from: Endpoint, frame: &Frame) {
         let has_body = !frame.body.is_empty();
         let is_storing = !self.receipts.is_empty();
-        let is_watching = has_body || self.watches_roles || is_storing;
+        let is_checking = !self.held_reads.is_empty();
+        let is_watching = has_body || self.watches_roles || is_storing || is_checking;
         let Some(Ok(envelope)) = is_watching.then(|| frame.open()) else { return };
         if envelope.protocol == Protocol::Path {
             if let Ok(PathMessage::Forward(forward)) = envelope.message()
@@ -78,9 +81,15 @@ impl Vouching {
             {
                 self.asked(at, forward.from, &forward.inner(frame.body.clone()));
             }
-        } else if is_storing && envelope.protocol == Protocol::Answer {
-            if let Ok(Answer { op, epoch, say: Say::Stored }) = envelope.message() {
-                self.receipts.stored(op, (from, epoch));
+        } else if (is_storing || is_checking) && envelope.protocol == Protocol::Answer {
+            match envelope.message() {
+                Ok(Answer { op, epoch, say: Say::Stored }) => {
+                    self.receipts.stored(op, (from, epoch));
+                }
+                Ok(Answer { say: Say::Chunk | Say::Hot { .. }, .. }) if is_checking => {
+                    self.held_reads.arrived(&frame.body);
+                }
+                _ => {}
             }
         } else if envelope.protocol == Protocol::Request
             && let Ok(Request { op, ask, .. }) = envelope.message()

@@ -179,7 +179,7 @@ impl Runner<'_> {
         });
         for (turn, hash) in (0..).zip(Vec::from_iter(own.take(READS))) {
             self.aftermath.orders += 1;
-            let (op, operation) = (OpId(self.aftermath.orders), Operation::Get(hash));
+            let (op, operation) = (OpId(self.aftermath.orders), Operation::GetHeld(hash));
             self.give(id, turn * 20 * MILLISECOND, Input::Submit { op, operation });
         }
     }
@@ -192,7 +192,7 @@ impl Runner<'_> {
             let number = self.aftermath.orders;
             let (op, hash) = (OpId(FIRST_MISS + number), Hash::of(&number.to_le_bytes()));
             let reader = (number % u64::from(self.world.shared.net.peers)) as NodeId;
-            self.give(reader, 0, Input::Submit { op, operation: Operation::Get(hash) });
+            self.give(reader, 0, Input::Submit { op, operation: Operation::GetHeld(hash) });
         }
     }
 

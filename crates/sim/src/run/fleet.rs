@@ -119,6 +119,9 @@ impl Fleet {
         if let Some(rng) = &mut settings.tuning.map(|seed| Rng::new(seed.into())) {
             tuning = Tuning::draw(rng);
         }
+        if let Some(kib) = settings.cache_kib {
+            tuning.holding.cache_bytes = u64::from(kib) << 10;
+        }
         let scale = Scale::divided_by(settings.scale as usize);
         let probe = Probe { marks: true, rare: settings.rare.map(u64::from), bug, scale };
         let id = FabricId(Rng::new(workload.seed()).u64());

@@ -167,7 +167,7 @@ impl Workload for Couriers {
             ));
         }
         for hash in records.into_iter().flat_map(|receipts| receipts.parcels) {
-            user.get(hash).await?.ok_or(format!("a courier's chunk {hash:?} is absent"))?;
+            user.get_held(hash).await?.ok_or(format!("a courier's chunk {hash:?} is absent"))?;
         }
         Ok(())
     }

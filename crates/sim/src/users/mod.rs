@@ -47,6 +47,7 @@ impl Traffic {
 
 /// What the checkers need to remember of an operation until it ends.
 enum Asked {
+    Held(Hash),
     Put {
         hash: Hash,
         body: Bytes,
@@ -139,6 +140,10 @@ impl Users {
                 process.vouching.receipts.begin(hash);
                 Some(Asked::Put { hash, body: bytes.clone(), since })
             }
+            &Operation::GetHeld(hash) => {
+                process.vouching.held_reads.begin(hash);
+                Some(Asked::Held(hash))
+            }
             // A call with a key may rightly get the reply of a run long ago.
             Operation::Query(invocation) | Operation::Call { invocation, key: None } => {
                 let known = shared.generations.get(&invocation.role);
@@ -156,6 +161,13 @@ impl Users {
                 let receipts = client.process.as_mut().map(|it| it.vouching.receipts.end(hash));
                 if let Some(receipts) = receipts.filter(|_| outcome.is_ok()) {
                     local.see(client.id, Seen::Stored { hash, body, since, receipts });
+                }
+            }
+            (Some(Asked::Held(hash)), _) => {
+                let was_sent = client.process.as_mut().map(|it| it.vouching.held_reads.end(hash));
+                if was_sent == Some(false) && matches!(outcome, Ok(Done::Chunk(_))) {
+                    let detail = format!("a cache satisfied a check that {hash:?} is stored");
+                    local.see(client.id, Seen::Broken(Promise::Durability, detail));
                 }
             }
             (Some(Asked::Role(role, known)), &Ok(Done::Reply { generation, .. }))

@@ -78,6 +78,11 @@ impl User {
         Ok(self.execute(Operation::Get(hash)).await?.into_chunk()?)
     }
 
+    /// Reads a chunk from its holders, past every cache. Only this shows that it is stored.
+    pub async fn get_held(&self, hash: Hash) -> Result<Option<Bytes>, CallError> {
+        Ok(self.execute(Operation::GetHeld(hash)).await?.into_chunk()?)
+    }
+
     /// Stores a file as a live client does, and gives its name.
     pub async fn put_file(&self, bytes: &[u8]) -> Result<Hash, CallError> {
         let parts: Vec<_> = bytes.chunks(PART_BYTES).map(Bytes::copy_from_slice).map(Ok).collect();

@@ -190,11 +190,16 @@ impl Files {
         }
     }
 
+    /// A cached chunk is never a copy, even if it has outlived a power cut.
+    pub fn data(&self) -> impl Iterator<Item = &File> {
+        self.0.iter().filter(|(name, _)| !name.starts_with(selvedge_cache::PREFIX)).map(|it| it.1)
+    }
+
     /// Whether `body` was appended as one part and would survive a power cut.
     pub fn has_durable_part(&self, body: &[u8]) -> bool {
         let fingerprint = fingerprint(body);
         let found = |file: &File| Some(file.has_durably_at(*file.bodies.get(&fingerprint)?, body));
-        self.0.values().any(|file| found(file) == Some(true))
+        self.data().any(|file| found(file) == Some(true))
     }
 
     /// Whether `body` is anywhere in bytes that would survive a power cut. This knows nothing of
@@ -206,7 +211,7 @@ impl Files {
                 finder.find_iter(part).any(|found| file.has_durably_at(at + found as u64, body))
             })
         };
-        self.has_durable_part(body) || self.0.values().any(search)
+        self.has_durable_part(body) || self.data().any(search)
     }
 }
 

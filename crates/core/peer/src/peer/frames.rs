@@ -248,7 +248,8 @@ fn access_needed(ask: &Ask) -> Access {
         Ask::Order(_) => Access::Admin,
         Ask::Put { .. } | Ask::Call { .. } => Access::Write,
         Ask::Get(_)
-        | Ask::GetCached(_)
+        | Ask::GetCached { .. }
+        | Ask::AwaitCached(_)
         | Ask::Confirm(_)
         | Ask::Rotten(_)
         | Ask::Query { .. }

@@ -227,6 +227,7 @@ impl Parts {
                     holding.on_durable(cx);
                 }
                 (Area::Chunks, Some(holding)) => holding.shelf.on_chunks_disk(cx, done),
+                (Area::Cache, Some(it)) => it.home.on_disk(cx, &mut it.asks, done),
                 (_, None) => {}
             },
             Input::Tick => self.tick(cx),

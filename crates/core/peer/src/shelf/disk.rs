@@ -43,6 +43,8 @@ impl Shelf {
         budget.checkpoint = self.checkpoint.size(&self.replicas);
         budget.rewritten = progress.or(budget.rewritten);
         let (chunk_bytes, removed_segments) = self.chunks.store().traffic();
+        let (chunk_bytes, removed_segments) =
+            (chunk_bytes + self.cache.written, removed_segments + self.cache.removed);
         let (journal_bytes, is_compacting) = (journal.written_bytes(), progress.is_some());
         let traffic = Traffic { journal_bytes, chunk_bytes, removed_segments, is_compacting };
         self.gauge.reckon(cx, journal, traffic);

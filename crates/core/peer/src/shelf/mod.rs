@@ -57,6 +57,8 @@ pub struct Shelf {
     pub replicas: Replicas,
     pub chunks: Chunks,
     pub gauge: Gauge,
+    /// What the site's cache takes of the same disk.
+    pub cache: selvedge_cache::Usage,
     recovery: Recovery,
     checkpoint: Checkpoint,
     /// The most that each half of the disk allows, once it has been read.
@@ -82,6 +84,7 @@ impl Shelf {
             chunks: Chunks::open(cx, view.slot_count(), tuning.chunks.clone()),
             view,
             gauge: Gauge::default(),
+            cache: Default::default(),
             recovery: Recovery::default(),
             checkpoint: Checkpoint::default(),
             roles_opened: None,

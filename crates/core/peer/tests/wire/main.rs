@@ -107,7 +107,8 @@ fn temptations() -> impl Iterator<Item = Frame> {
         Ask::Order(Order::Remove("p3".into())),
         Ask::Order(Order::DeclareLost("p3".into())),
         Ask::Order(Order::DeclareRoles { kind: "list".into(), count: 3 }),
-        Ask::GetCached(hash),
+        Ask::GetCached { hash, homes: 1 },
+        Ask::AwaitCached(hash),
         Ask::Rotten(Hash::of(&[1; 40])),
     ];
     let sender = Sender { peer: Some(PeerId(0)), view: ViewVersion(2), ..Sender::default() };

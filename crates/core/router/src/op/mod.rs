@@ -11,13 +11,14 @@ mod order;
 mod overload;
 mod put;
 mod query;
+mod visit;
 
 pub(crate) use contacts::{ATTEMPT_BITS, Contacts, Run};
 
 use alloc::{format, string::String};
 use contacts::Heard;
 use selvedge_types::operation::{Done, Failure, Invocation, Operation, Order, Outcome, Topic};
-use selvedge_types::request::{Answer, Ask, CallId, Refusal, Say, check_key};
+use selvedge_types::request::{Answer, Ask, CallId, Refusal, Say, Source, check_key};
 use selvedge_types::{
     Bytes, Duration, Generation, Hash, MAX_CHUNK_BYTES, MAX_MESSAGE_BYTES, OpId, PeerId, RoleId,
     Time,
@@ -50,7 +51,11 @@ pub(crate) fn weigh(operation: &Operation) -> Result<usize, Failure> {
         check_key(key).map_err(Failure::Invalid)?;
     }
     let (what, size, limit) = match operation {
-        Operation::Get(_) | Operation::Order(_) | Operation::Inspect { .. } => return Ok(0),
+        Operation::Get(_)
+        | Operation::GetHeld(_)
+        | Operation::Fill(_)
+        | Operation::Order(_)
+        | Operation::Inspect { .. } => return Ok(0),
         Operation::Put { bytes, .. } => ("a chunk", bytes.len(), MAX_CHUNK_BYTES),
         // The sending role has checked a letter, which may carry a little more than its argument.
         Operation::Deliver { invocation, .. } => return Ok(invocation.args.len()),
@@ -69,12 +74,12 @@ pub(crate) fn weigh(operation: &Operation) -> Result<usize, Failure> {
 }
 
 impl Task {
-    /// `session` is the id of a call that brings none, and `heat` tells how hot a chunk is.
-    pub fn new(operation: Operation, session: CallId, heat: impl FnOnce(&Hash) -> u16) -> Task {
+    /// `session` is the id of a call that brings none.
+    pub fn new(operation: Operation, session: CallId) -> Task {
         match operation {
-            Operation::Get(hash) => {
-                Task::Get(get::Get { heat: heat(&hash), hash, cache: None, lacked: None })
-            }
+            Operation::Get(hash) => Task::Get(get::Get::new(hash, get::Purpose::Read)),
+            Operation::GetHeld(hash) => Task::Get(get::Get::new(hash, get::Purpose::Check)),
+            Operation::Fill(hash) => Task::Get(get::Get::new(hash, get::Purpose::Fill)),
             Operation::Put { bytes, fence } => {
                 Task::Put(put::Put { hash: Hash::of(&bytes), bytes, fence })
             }
@@ -101,11 +106,11 @@ impl Task {
 
     /// Sends what is missing. Returns the outcome if there is one by now.
     pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
-        // This comes first, since a read that has a cache does not depend on its holders' bars.
+        // This comes first, since a read that has a home does not depend on its holders' bars.
         if let Task::Get(get) = self
             && run.contacts.is_untried()
         {
-            get.cache = get.choose_cache(run);
+            get.choose_home(run);
         }
         match overload::admit(self, run) {
             Ok(true) => {}
@@ -139,11 +144,17 @@ impl Task {
         let Answer { op, epoch, say } = answer;
         let vouched = |sealed| Heard::Vouched { epoch, sealed };
         match (&mut *self, say) {
-            (Task::Get(get), Say::Chunk) => {
-                if Hash::of(&body) == get.hash {
+            (Task::Get(get), say @ (Say::Chunk | Say::Hot { .. } | Say::Cached { .. })) => {
+                if get.accepts(run, (peer, op), say, &body) {
                     return Some(Ok(Done::Chunk(body)));
                 }
-                get.on_rotten(run, peer, op);
+            }
+            (Task::Get(get), Say::Coming) => get.on_coming(run, peer),
+            (Task::Get(_), Say::StillAbsent) if run.cx.bug("cache-says-absent") => {
+                return Some(Ok(Done::Absent));
+            }
+            (Task::Get(get), Say::Absent) if get.purpose == get::Purpose::Fill => {
+                return Some(Err(Failure::Unknown("a holder lacks the chunk".into())));
             }
             (Task::Call(_) | Task::Query(_), Say::Reply { generation, result }) => {
                 return Some(Ok(Done::Reply { generation, result }));
@@ -181,6 +192,15 @@ impl Task {
         op: OpId,
         refusal: Refusal,
     ) -> Option<Outcome> {
+        if let Task::Get(get) = self {
+            get.on_failure(peer);
+            // What matters is why the holders can't answer.
+            if refusal == Refusal::NotCached {
+                run.homes.on_read(Source::Fetched { is_full: true }, 0);
+                run.retry_later(peer, op, Duration::ZERO);
+                return self.drive(run);
+            }
+        }
         run.contacts.rule_out(op);
         let certain = run.contacts.nothing_can_have_run();
         let wait = match refusal {

@@ -85,7 +85,7 @@ fn is_shut_out(task: &Task, run: &mut Run) -> bool {
             let has_failed =
                 |cache| run.contacts.heard(cache).is_some_and(|it| it != Heard::Nothing);
             return up.iter().any(|&peer| run.would_refuse(peer))
-                && get.cache.is_none_or(has_failed)
+                && get.home().is_none_or(has_failed)
                 && up.iter().all(|&peer| run.would_refuse(peer) || run.is_lost_on(peer));
         }
         Task::Put(put) => {

@@ -112,36 +112,6 @@ fn holders_that_the_view_calls_down_are_still_read() {
 }
 
 #[test]
-fn a_hot_chunk_is_read_through_a_few_peers_of_the_callers_site() {
-    for (peers, expected) in [(90, 4..=13), (6, 1..=1)] {
-        let mut caller = Caller::warm(peers, 3, 64);
-        let mut asked = BTreeSet::new();
-        for _ in 0..2000 {
-            caller.submit(get());
-            let [sent] = caller.sent();
-            caller.answer_with(&sent, Say::Chunk, BODY);
-            asked.insert(sent.to);
-        }
-        assert!(expected.contains(&asked.len()) && asked.iter().all(|peer| peer.0 % 3 == 0));
-    }
-}
-
-#[test]
-fn a_large_chunk_goes_through_caches_after_a_few_reads_and_a_small_one_does_not() {
-    let mut caller = Caller::warm(90, 3, 64);
-    let mut is_cached = |body: &Bytes| {
-        caller.submit(Operation::Get(Hash::of(body)));
-        let [sent] = caller.sent();
-        caller.answer_with(&sent, Say::Chunk, body.clone());
-        matches!(sent.request.ask, Ask::GetCached(_))
-    };
-    let large = Bytes::from(vec![7; 1 << 20]);
-    let rounds: Vec<_> = (0..12).map(|_| (is_cached(&large), is_cached(&BODY))).collect();
-    assert!(rounds[..3].iter().all(|(large, _)| !large));
-    assert!(rounds.iter().any(|(large, _)| *large) && rounds.iter().all(|(_, small)| !small));
-}
-
-#[test]
 fn a_copy_from_an_earlier_epoch_must_be_vouched_for_again() {
     let mut caller = Caller::new(3, 3, 1);
     caller.submit(put());

@@ -77,7 +77,9 @@ fn a_chunk_whose_holders_refuse_everything_is_read_through_a_cache() {
     caller.sent::<3>().iter().for_each(|sent| caller.answer(sent, Say::Stored));
     (0..10).for_each(|_| caller.submit(Operation::Get(Hash::of(b"popular"))));
     let sent = caller.drain();
-    assert!(sent.len() >= 5 && sent.iter().all(|it| matches!(it.request.ask, Ask::GetCached(_))));
+    assert!(
+        sent.len() >= 5 && sent.iter().all(|it| matches!(it.request.ask, Ask::GetCached { .. }))
+    );
 }
 
 #[test]

@@ -85,6 +85,7 @@ fn settings(args: &Args, program: &Program) -> Result<Settings> {
         advertise: options.advertise.as_deref().map_or(Ok(listen), resolve)?,
         seeds: options.seeds.iter().flatten().map(|seed| resolve(seed)).collect::<Result<_>>()?,
         weight: options.weight.unwrap_or(1),
+        cache_bytes: options.cache_mib.map(|mib| u64::from(mib) << 20),
         registry: program.registry().clone(),
         limits: Limits { links: options.max_links.unwrap_or(limits.links), ..limits },
         record: args.record.clone(),
@@ -116,6 +117,7 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     let _named = tracing::error_span!("peer", id = %credentials.name).entered();
     let Running { handle, mut task } = selvedge_live::start(settings)?;
     let gateway = Gateway::new(handle.clone(), credentials.tokens, program.registry().clone());
+    let gateway = gateway.with_public_reads(args.options.public_reads == Some(true));
     let server = Server::start(gateway, selvedge_live::listen(http)?, tls);
     tracing::info!(%site, %advertise, %http, "started");
 

@@ -34,6 +34,9 @@ pub struct Options {
     /// This peer's share of the data, relative to others [default: 1]
     #[arg(long, env = "SELVEDGE_PEER_WEIGHT")]
     pub weight: Option<u16>,
+    /// The most of its disk that this peer gives to its site's cache, in MiB [default: 4096]
+    #[arg(long, env = "SELVEDGE_PEER_CACHE_MIB", value_name = "MIB")]
+    pub cache_mib: Option<u32>,
     /// Where to serve HTTP [default: 127.0.0.1:8000]
     #[arg(long, env = "SELVEDGE_PEER_HTTP", value_name = "HOST:PORT")]
     pub http: Option<String>,
@@ -46,6 +49,9 @@ pub struct Options {
     /// Serves plain HTTP beyond loopback, although tokens then cross the network unencrypted.
     #[arg(long, env = "SELVEDGE_PEER_ALLOW_PLAIN_HTTP", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
     pub allow_plain_http: Option<bool>,
+    /// Lets anyone who knows a hash read that chunk or file over HTTP, with no token.
+    #[arg(long, env = "SELVEDGE_PEER_PUBLIC_READS", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
+    pub public_reads: Option<bool>,
     /// Beyond this many links, the quietest are closed [default: 512]
     #[arg(long, env = "SELVEDGE_PEER_MAX_LINKS", value_name = "N")]
     pub max_links: Option<usize>,
@@ -71,10 +77,12 @@ impl Options {
             advertise: self.advertise.or(file.advertise),
             seeds: self.seeds.or(file.seeds),
             weight: self.weight.or(file.weight),
+            cache_mib: self.cache_mib.or(file.cache_mib),
             http: self.http.or(file.http),
             https_cert: self.https_cert.or(beside(file.https_cert)),
             https_key: self.https_key.or(beside(file.https_key)),
             allow_plain_http: self.allow_plain_http.or(file.allow_plain_http),
+            public_reads: self.public_reads.or(file.public_reads),
             max_links: self.max_links.or(file.max_links),
             log: self.log.or(file.log),
             log_json: self.log_json.or(file.log_json),

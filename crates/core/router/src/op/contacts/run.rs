@@ -34,6 +34,7 @@ pub(crate) struct Run<'a, 'b> {
     pub view: &'a View,
     pub tuning: &'a Tuning,
     pub health: &'a mut Health,
+    pub homes: &'a mut crate::homes::Homes,
     pub counters: &'a mut Counters,
     pub contacts: &'a mut Contacts,
     /// How many of the router's operations have had to wait for an overloaded peer.
