@@ -100,10 +100,12 @@ impl Admission {
             | Ask::Confirm(_)
             | Ask::Put { .. }
             | Ask::Call { .. }
+            | Ask::QueryReplica { .. }
             | Ask::Query { .. } => priority >= self.bar(),
             // These cost no more than a refusal, or are how an operator deals with the overload.
             Ask::Witness(_)
             | Ask::AwaitCached(_)
+            | Ask::Progress { .. }
             | Ask::Rotten(_)
             | Ask::Ping
             | Ask::Order(_)

@@ -6,7 +6,7 @@ use crate::health::Health;
 use crate::home::Home;
 use crate::levelling::{Levelling, LevellingMessage};
 use crate::owner::{Around, Owners, Report, Work};
-use crate::replication::{self, Claim, Exports, Pulls, ReplicationMessage, Step};
+use crate::replication::{self, Claim, Exports, Inquiry, Pulls, ReplicationMessage, Step};
 use crate::serving::Serving;
 use crate::shelf::{Admitted, Shelf};
 use crate::stall::Stall;
@@ -175,6 +175,13 @@ impl Holding {
                 let say = replication::witness(cx, shelf, &role);
                 return caller.answer(cx, shelf.epoch(shelf.slot_of(&role)), say);
             }
+            Ask::Progress { role, ahead } => {
+                return self.on_inquiry(cx, Inquiry { caller, role: &role, query: None, ahead });
+            }
+            Ask::QueryReplica { invocation, ahead } => {
+                let (role, query) = (&invocation.role, Some(&invocation));
+                return self.on_inquiry(cx, Inquiry { caller, role, query, ahead });
+            }
             Ask::Call { invocation, id, round_trips } => {
                 return self.on_work(cx, caller, Work { invocation, id: Some(id), round_trips });
             }
@@ -188,6 +195,11 @@ impl Holding {
             self.levelling.hurry(cx, shelf, slot);
             caller.refuse(cx, shelf.epoch(slot), refusal);
         }
+    }
+
+    fn on_inquiry(&mut self, cx: &mut Cx, inquiry: Inquiry) {
+        let Holding { shelf, pulls, owners, contact, .. } = self;
+        replication::on_inquiry(cx, shelf, pulls, (owners.registry(), *contact), inquiry);
     }
 
     fn on_work(&mut self, cx: &mut Cx, caller: Caller, work: Work) {

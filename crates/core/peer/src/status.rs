@@ -53,7 +53,7 @@ impl Counters {
             Ask::Get(_) | Ask::GetCached { .. } => self.chunk_gets += 1,
             Ask::Put { .. } => self.chunk_puts += 1,
             Ask::Call { .. } => self.role_calls += 1,
-            Ask::Query { .. } => self.role_queries += 1,
+            Ask::Query { .. } | Ask::QueryReplica { .. } => self.role_queries += 1,
             _ => {}
         }
     }

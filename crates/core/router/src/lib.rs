@@ -27,4 +27,8 @@ pub const PLANTED: &[&str] = &[
     "router-mixes-epochs",
     "router-skips-witnesses",
     "router-new-id-on-retry",
+    "poll-ignores-move",
+    "reads-always",
+    "poll-ignores-later-record",
+    "poll-takes-lone-record",
 ];

@@ -15,6 +15,7 @@ pub mod file;
 mod ids;
 pub mod net;
 pub mod operation;
+mod pos;
 mod probe;
 pub mod request;
 mod rng;
@@ -29,6 +30,7 @@ pub use ids::{
     BadHash, BadRoleId, ClientId, FabricId, Fence, Generation, Hash, Incarnation, OpId, PeerId,
     RoleId, SiteId, SlotId, ViewVersion,
 };
+pub use pos::Pos;
 pub use probe::Probe;
 pub use rng::Rng;
 pub use scale::Scale;

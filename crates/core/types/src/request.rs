@@ -5,7 +5,7 @@
 
 use crate::net::{Message, Protocol};
 use crate::operation::{Invocation, Order, RoleError, Topic};
-use crate::{Fence, Generation, Hash, OpId, PeerId, RoleId, ViewVersion};
+use crate::{Fence, Generation, Hash, OpId, PeerId, Pos, RoleId, ViewVersion};
 use alloc::{format, string::String};
 use arrayvec::ArrayVec;
 use bytes::Bytes;
@@ -54,6 +54,25 @@ pub fn check_key(key: &str) -> Result<(), String> {
 /// a replica hand over the reply, where that is sooner than waiting for its acknowledgement.
 pub type RoundTrips = ArrayVec<(PeerId, u16), 4>;
 
+/// A member whose log is known to reach `last`. One that is behind pulls from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Ahead {
+    pub peer: PeerId,
+    pub last: Pos,
+}
+
+/// What a trusted member had of a role when it was asked. All of it is on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The highest generation that it has sealed.
+    pub seal: Generation,
+    /// Its last record.
+    pub last: Pos,
+    /// Whether it counts towards a quorum that commits that record.
+    pub is_firm: bool,
+}
+
 /// From a caller.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
@@ -97,6 +116,10 @@ pub enum Ask {
     Inspect(Topic),
     /// For a holder, once a quorum has said `Absent`: like `Get`, but `StillAbsent` in place of that.
     Confirm(Hash),
+    /// For any member of a role's slot: `Progress`, without a result.
+    Progress { role: RoleId, ahead: Option<Ahead> },
+    /// For any member of a role's slot: `Progress`, with a result if it can run the method.
+    QueryReplica { invocation: Invocation, ahead: Option<Ahead> },
 }
 
 /// To a caller.
@@ -145,6 +168,8 @@ pub enum Say {
     Cached { source: Source, homes: u8 },
     /// The home is at work on the chunk.
     Coming,
+    /// The result is as of the member's last record, which may be uncommitted or out of date.
+    Progress { progress: Progress, result: Option<Result<Bytes, RoleError>> },
 }
 
 /// Where a home got a chunk from.

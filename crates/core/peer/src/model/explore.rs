@@ -2,6 +2,7 @@
 //!
 //! Each run plays a script from the start, so the real machines need not be copied or hashed.
 
+use super::Channel::Link;
 use super::Step::{self, *};
 use super::std::{eprintln, thread};
 use super::world::World;
@@ -29,6 +30,40 @@ const SCRIPTS: &[&[Step]] = &[
     &[Append(X, 1), Put(X, 1), Append(Y, 2), Restart(A), Restart(B), Restart(C), Read(X)],
 ];
 
+/// Readers can't reach the first owner, so they poll the replicas while it goes on writing.
+const POLLED_SCRIPTS: &[&[Step]] = &[
+    &[
+        Hold(Link(Y, A)),
+        Append(X, 1),
+        Read(Y),
+        Append(X, 2),
+        Read(Y),
+        Read(X),
+        Down(A),
+        Read(Y),
+        Up(A),
+    ],
+    // A replica is replaced.
+    &[Hold(Link(Y, A)), Replace(C), Append(X, 1), Read(Y), Append(X, 2), Read(Y), Read(X)],
+    // A replica is in doubt.
+    &[Hold(Link(Y, A)), Copy(B), Append(X, 1), RollBack(B), Read(Y), Append(X, 2), Read(Y)],
+    // All lose power after a read.
+    &[
+        Hold(Link(Y, A)),
+        Append(X, 1),
+        Read(Y),
+        Kill(A),
+        Kill(B),
+        Restart(C),
+        Restart(B),
+        Restart(A),
+    ],
+];
+
+fn scripts() -> impl Iterator<Item = &'static [Step]> + Clone {
+    SCRIPTS.iter().chain(POLLED_SCRIPTS).copied()
+}
+
 /// After any script the slot must recover, and still have everything.
 const ENDING: &[Step] =
     &[Heal, Heal, Heal, Heal, Get(X, 1), Append(Y, 9), Heal, Read(X), Heal, Heal];
@@ -39,7 +74,11 @@ fn run(
     delays: &[(usize, usize)],
     bug: Option<&'static str>,
 ) -> Result<usize, String> {
-    let mut world = World::new(bug);
+    let mut world = if matches!(script, [Hold(_), Append(..), ..]) {
+        World::without_tails(bug)
+    } else {
+        World::new(bug)
+    };
     world.delays = delays.to_vec();
     let deliveries = world.play(script).deliveries;
     world.delays.clear();
@@ -73,7 +112,7 @@ fn explore(
 
 fn explore_all(stalls: usize) {
     thread::scope(|scope| {
-        for script in SCRIPTS {
+        for script in scripts() {
             scope.spawn(move || match explore(script, &[], stalls, None) {
                 Ok(runs) => eprintln!("{runs} schedules of {script:?}"),
                 Err(why) => panic!("{why}"),
@@ -82,10 +121,10 @@ fn explore_all(stalls: usize) {
     });
 }
 
-/// Runs `count` schedules with up to eight stalls each.
-fn sample(count: usize, bug: Option<&'static str>) -> Result<(), String> {
+/// Runs `count` schedules of `scripts` with up to eight stalls each.
+fn sample(scripts: &[&[Step]], count: usize, bug: Option<&'static str>) -> Result<(), String> {
     let mut rng = Rng::new(1);
-    for script in SCRIPTS.iter().cycle().take(count) {
+    for script in scripts.iter().cycle().take(count) {
         let mut delays = vec![(0, 0); 2 + rng.below(7) as usize];
         delays.fill_with(|| (1 + rng.below(200) as usize, rng.pick(&STALLS)));
         run(script, &delays, bug)?;
@@ -106,7 +145,9 @@ fn every_schedule_with_two_stalls_is_right() {
 
 #[test]
 fn sampled_schedules_with_many_stalls_are_right() {
-    sample(3000, None).unwrap_or_else(|why| panic!("{why}"));
+    for scripts in [SCRIPTS, POLLED_SCRIPTS] {
+        sample(scripts, 3000, None).unwrap_or_else(|why| panic!("{why}"));
+    }
 }
 
 #[test]
@@ -118,6 +159,14 @@ fn the_check_finds_planted_bugs() {
         "put-ignores-fence",
         "ack-before-journal-sync",
     ];
-    let missed: Vec<_> = bugs.into_iter().filter(|bug| sample(3000, Some(bug)).is_ok()).collect();
+    let missed: Vec<_> =
+        bugs.into_iter().filter(|bug| sample(SCRIPTS, 3000, Some(bug)).is_ok()).collect();
     assert_eq!(missed, [""; 0]);
+}
+
+#[test]
+fn the_check_finds_planted_bugs_in_polls() {
+    let bugs = ["poll-ignores-later-record", "replica-reads-in-doubt"];
+    let is_missed = |bug: &&'static str| sample(POLLED_SCRIPTS, 3000, Some(bug)).is_ok();
+    assert_eq!(bugs.into_iter().filter(is_missed).collect::<Vec<_>>(), [""; 0]);
 }

@@ -9,6 +9,7 @@ extern crate std;
 mod explore;
 mod history;
 mod losses;
+mod ownerless;
 mod schedules;
 mod world;
 
@@ -72,6 +73,8 @@ enum Step {
     Cut(usize),
     /// Releases everything.
     Heal,
+    /// Only lets time pass.
+    Wait,
 }
 
 impl Step {

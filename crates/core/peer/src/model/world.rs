@@ -37,6 +37,13 @@ impl Actor {
     }
 }
 
+/// The actor of a build from before `acts` was added.
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+struct OldActor;
+
+#[role(kind = "actor", crate = selvedge_role)]
+impl OldActor {}
+
 enum Item {
     Frame(Frame),
     View(Arc<View>),
@@ -70,6 +77,9 @@ pub struct World {
     held: BTreeMap<Channel, usize>,
     ready: BTreeSet<usize>,
     step: usize,
+    tuning: Tuning,
+    /// The peers that run `OldActor`.
+    old_builds: Vec<usize>,
     /// For some deliveries, by number: for how many steps their channel stalls first.
     pub delays: Vec<(usize, usize)>,
     pub deliveries: usize,
@@ -89,6 +99,23 @@ fn applicant(id: PeerId) -> Applicant {
 
 impl World {
     pub fn new(bug: Option<&'static str>) -> World {
+        World::with(bug, Tuning::default(), &[])
+    }
+
+    /// Logs keep no records that they need not, so a replica that is behind copies the state.
+    pub fn without_tails(bug: Option<&'static str>) -> World {
+        let mut tuning = Tuning::default();
+        tuning.holding.tail_bytes = 0;
+        World::with(bug, tuning, &[])
+    }
+
+    pub fn with_old_builds(nodes: &[usize]) -> World {
+        World::with(None, Tuning::default(), nodes)
+    }
+
+    fn with(bug: Option<&'static str>, mut tuning: Tuning, old_builds: &[usize]) -> World {
+        // The model's disk takes any time over a write, so a wait before it adds no state.
+        tuning.journal.ride_per_member = core::time::Duration::ZERO;
         let members = (0..3).map(|id| applicant(PeerId(id))).collect();
         let declared = vec![("list".into(), 1)];
         let founding =
@@ -104,6 +131,8 @@ impl World {
             held: BTreeMap::new(),
             ready: BTreeSet::new(),
             step: 0,
+            tuning,
+            old_builds: old_builds.to_vec(),
             delays: Vec::new(),
             deliveries: 0,
             history: History::default(),
@@ -174,11 +203,12 @@ impl World {
     fn boot(&mut self, node: usize, standing: Standing) {
         self.items.retain(|(channel, _)| *channel != Channel::Views(node));
         self.nodes[node].view = self.view.clone();
+        let registry = match self.old_builds.contains(&node) {
+            true => Registry::stock().with_role::<OldActor>(),
+            false => Registry::stock().with_role::<Actor>(),
+        };
+        let tuning = self.tuning.clone();
         self.run(node, |it, cx| {
-            let registry = Registry::stock().with_role::<Actor>();
-            // The model's disk takes any time over a write, so a wait before it adds no state.
-            let mut tuning = Tuning::default();
-            tuning.journal.ride_per_member = core::time::Duration::ZERO;
             let mut holding = Holding::open(cx, it.view.clone(), registry, &tuning);
             holding.contact = Contact { majority: true, proven_since: Some(Time::NEVER) };
             let admitted = Some(Admitted { standing, stopped_by: None });
@@ -238,6 +268,7 @@ impl World {
                 );
             }
             Step::Heal => self.held.clear(),
+            Step::Wait => {}
             _ => {
                 let (client, op, operation) = self.history.begin(step);
                 self.run(client, |it, cx| {

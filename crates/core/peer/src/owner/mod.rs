@@ -79,6 +79,10 @@ impl Owners {
         Owners { active, acting: 0, unborn, timers, next_batch: Time(0), shared }
     }
 
+    pub fn registry(&self) -> &Registry {
+        &self.shared.registry
+    }
+
     /// Gives the role's activation an input, if it has one, and sets its timer afterwards.
     fn with(
         &mut self,

@@ -253,6 +253,8 @@ fn access_needed(ask: &Ask) -> Access {
         | Ask::Confirm(_)
         | Ask::Rotten(_)
         | Ask::Query { .. }
+        | Ask::QueryReplica { .. }
+        | Ask::Progress { .. }
         | Ask::Witness(_)
         | Ask::Inspect(_)
         | Ask::Ping => Access::Read,

@@ -2,24 +2,13 @@
 
 use alloc::vec::Vec;
 use selvedge_role::Write;
-use selvedge_types::{Bytes, Generation};
+use selvedge_types::Bytes;
+pub use selvedge_types::Pos;
 use serde::{Deserialize, Serialize};
 
 /// The values of a record up to this size share its allocation. Those of a larger one are
 /// copied, or one small entry could keep megabytes of replaced values alive.
 const SHARED_BYTES: usize = 512;
-
-/// A record's place. Logs that share a place share everything before it, and of two logs the one
-/// that ends at the greater place is the newer.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct Pos {
-    /// The activation that wrote the record.
-    pub generation: Generation,
-    /// Counts the role's records from 1.
-    pub index: u64,
-}
 
 /// One turn's changes to a role's state. They are encoded once, by the owner, and the same bytes
 /// go on the wire, into each journal and into memory.

@@ -9,6 +9,7 @@ mod contacts;
 mod get;
 mod order;
 mod overload;
+mod poll;
 mod put;
 mod query;
 mod visit;
@@ -89,7 +90,7 @@ impl Task {
             Operation::Deliver { invocation, from, seq, backlog } => {
                 Task::Call(call::Call { invocation, id: CallId::Letter { from, seq, backlog } })
             }
-            Operation::Query(invocation) => Task::Query(query::Query { invocation, reading: None }),
+            Operation::Query(invocation) => Task::Query(query::Query::new(invocation)),
             Operation::Order(order) => Task::Order(order),
             Operation::Inspect { peer, topic } => Task::Inspect(peer, topic),
         }
@@ -174,7 +175,17 @@ impl Task {
             {
                 run.note(peer, vouched(Generation(0)));
             }
-            (Task::Query(_), Say::Sealed(sealed)) if listed => run.note(peer, vouched(sealed)),
+            (Task::Query(query), Say::Sealed(sealed)) if listed => match query.poll_in(epoch) {
+                // The poll's own request to that peer may still be on its way.
+                Some(poll) => poll.on_sealed(peer, sealed),
+                None => run.note(peer, vouched(sealed)),
+            },
+            (Task::Query(query), Say::Progress { progress, result }) if listed => {
+                if let Some(poll) = query.poll_in(epoch) {
+                    poll.on_progress(peer, progress, result);
+                }
+                run.note(peer, vouched(progress.seal));
+            }
             (Task::Query(query), Say::Reading { generation, result }) if listed => {
                 query.reading = Some(query::Reading { from: peer, epoch, generation, result });
                 run.note(peer, vouched(generation));

@@ -1,7 +1,8 @@
 //! Reading a role in one round trip: the owner answers, and the rest of a quorum confirms that it
-//! has sealed no later generation.
+//! has sealed no later generation. If the owner is late, the replicas are polled too.
 
-use super::{Run, call::locate};
+use super::{Run, call::locate, poll::Poll};
+use alloc::boxed::Box;
 use arrayvec::ArrayVec;
 use selvedge_types::operation::{Done, Invocation, Outcome, RoleError};
 use selvedge_types::request::Ask;
@@ -11,6 +12,7 @@ use selvedge_types::{Bytes, Generation, PeerId, SlotConfig, ViewVersion};
 pub(crate) struct Query {
     pub invocation: Invocation,
     pub reading: Option<Reading>,
+    poll: Option<Box<Poll>>,
 }
 
 /// An owner's answer that still needs witnesses.
@@ -23,11 +25,38 @@ pub(crate) struct Reading {
 }
 
 impl Query {
+    pub fn new(invocation: Invocation) -> Query {
+        Query { invocation, reading: None, poll: None }
+    }
+
+    /// The poll, if answers of this epoch count for it.
+    pub fn poll_in(&mut self, epoch: ViewVersion) -> Option<&mut Poll> {
+        self.poll.as_deref_mut().filter(|poll| poll.epoch == epoch)
+    }
+
     pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
         let (owner, config) = match locate(run, &self.invocation.role) {
             Ok(found) => found?,
             Err(failure) => return Some(Err(failure)),
         };
+        self.poll.take_if(|poll| poll.epoch != config.epoch);
+        if let Some(done) = self.poll.as_mut().and_then(|poll| poll.conclude(run, &config)) {
+            run.cx.mark("router-reads-without-owner");
+            return Some(Ok(done));
+        }
+        if run.cx.bug("reads-always") && self.poll.is_none() && run.contacts.is_untried() {
+            self.poll = Some(Box::new(Poll::new(run, &config, None)));
+        }
+        if let Some(poll) =
+            self.poll.as_mut().filter(|it| it.is_of_all(owner) && config.up.len() == 3)
+        {
+            let left_out = poll.least_useful(run);
+            poll.drive(run, &self.invocation, left_out);
+            if !poll.is_spent() {
+                return None;
+            }
+        }
+        self.poll.take_if(|poll| poll.is_of_all(owner));
         if let Some(Reading { generation, result, .. }) = self.confirmed(run, &config) {
             return Some(Ok(Done::Reply { generation, result }));
         }
@@ -36,21 +65,32 @@ impl Query {
         if unread && run.vouched(owner, config.epoch).is_some() {
             run.discard(owner);
         }
-        if run.may_ask(owner, config.epoch) {
+        let is_spare = config.is_quorum(|peer| peer != owner);
+        // A sweep must see polls that race with a working owner, and win.
+        let is_forced = is_spare && run.contacts.is_untried() && run.cx.rare("read-skips-owner");
+        if !is_forced && run.may_ask(owner, config.epoch) {
             let round_trips = run.round_trips(&config);
             let ask = Ask::Query { invocation: self.invocation.clone(), round_trips };
             run.ask(owner, run.view.version(), ask, Bytes::new());
         } else {
             run.is_awaited(owner);
         }
-        self.call_witnesses(run, owner, &config);
+        let is_read = self.reading.as_ref().is_some_and(|it| it.epoch == config.epoch);
+        if is_spare && !is_read && self.poll.is_none() && run.is_owner_late(owner, &config) {
+            self.poll = Some(Box::new(Poll::new(run, &config, Some(owner))));
+        }
+        match self.poll.as_mut().filter(|_| !is_read) {
+            Some(poll) => poll.drive(run, &self.invocation, owner),
+            None => self.call_witnesses(run, owner, &config),
+        }
         None
     }
 
     /// Takes the reading if it is proven current, and drops it if it is proven stale.
     fn confirmed(&mut self, run: &mut Run, config: &SlotConfig) -> Option<Reading> {
         let reading = self.reading.as_ref().filter(|reading| reading.epoch == config.epoch)?;
-        let sealed = |peer| run.vouched(peer, config.epoch);
+        let polled = |peer| self.poll.as_ref()?.sealed(peer);
+        let sealed = |peer| polled(peer).or_else(|| run.vouched(peer, config.epoch));
         let agrees =
             |peer| peer == reading.from || sealed(peer).is_some_and(|g| g <= reading.generation);
         if config.is_quorum(agrees) || run.cx.bug("router-skips-witnesses") {

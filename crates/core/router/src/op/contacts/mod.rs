@@ -1,5 +1,6 @@
 //! What one operation has asked of whom, and what came back.
 
+mod lateness;
 mod run;
 
 pub(crate) use run::Run;

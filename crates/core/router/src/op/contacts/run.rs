@@ -14,7 +14,7 @@ use selvedge_types::{
 use selvedge_view::View;
 
 /// What is allowed for the fsyncs and the replication behind a slow request.
-const WORK: Duration = Duration::from_millis(250);
+pub(super) const WORK: Duration = Duration::from_millis(250);
 
 /// What is allowed for a holder to hear from a majority of the fabric.
 const CONFIRMATION: Duration = Duration::from_millis(1000);
@@ -205,7 +205,8 @@ impl Run<'_, '_> {
         self.contacts.attempts = LAST_ATTEMPT.min(attempt + 1);
         let writes = matches!(ask, Ask::Put { .. } | Ask::Call { .. } | Ask::Order(_));
         let as_owner = matches!(ask, Ask::Call { .. } | Ask::Query { .. });
-        let as_witness = matches!(ask, Ask::Witness(_));
+        let as_witness =
+            matches!(ask, Ask::Witness(_) | Ask::Progress { .. } | Ask::QueryReplica { .. });
         self.contacts.may_have_run |= u128::from(writes) << attempt;
 
         // A large body is given time as if the link carried 2 MB a second.

@@ -1,0 +1,81 @@
+//! A replica's side of a read that does without the owner.
+//!
+//! It changes nothing and sends no effect, so a replica that runs a method is no second owner.
+
+use super::Pulls;
+use crate::holding::{Caller, Contact};
+use crate::shelf::Shelf;
+use selvedge_role::{Env, Registry, State};
+use selvedge_store::Lsn;
+use selvedge_types::operation::{Invocation, RoleError};
+use selvedge_types::request::{Ahead, Answer, Progress, Refusal, Say};
+use selvedge_types::{Bytes, Cx, RoleId};
+
+/// What a reader asks of a replica.
+pub struct Inquiry<'a> {
+    pub caller: Caller,
+    pub role: &'a RoleId,
+    /// The method to run, if this replica is the one that is to run it.
+    pub query: Option<&'a Invocation>,
+    pub ahead: Option<Ahead>,
+}
+
+/// Says how far this replica's log is now, once that much is on disk.
+pub fn on_inquiry(
+    cx: &mut Cx,
+    shelf: &mut Shelf,
+    pulls: &mut Pulls,
+    (registry, contact): (&Registry, Contact),
+    Inquiry { caller, role, query, ahead }: Inquiry,
+) {
+    let slot = shelf.slot_of(role);
+    let epoch = shelf.epoch(slot);
+    let held =
+        if cx.bug("replica-reads-in-doubt") { shelf.slots.get(slot) } else { shelf.vouching(slot) };
+    let Some(config) = held.map(|held| &held.config) else {
+        let is_member = shelf.slots.get(slot).is_some();
+        let why = if is_member { Refusal::CatchingUp } else { Refusal::Misdirected };
+        return caller.refuse(cx, epoch, why);
+    };
+    let (seal, last) = (shelf.replicas.seal_of(role), shelf.replicas.last_of(role));
+    // Under a later seal, the new owner may have chosen its log without this replica's last record.
+    let is_firm = (seal == last.generation || cx.bug("replica-reads-under-later-seal"))
+        && last.generation.view() >= config.floor
+        && config.missing.is_empty()
+        && contact.majority;
+    if let Some(Ahead { peer, last: goal }) = ahead
+        && goal > last
+        && config.up.contains(&peer)
+        && !shelf.is_backlogged()
+    {
+        cx.mark("replica-pulls-for-reader");
+        pulls.start(cx, shelf, role, peer, goal);
+    }
+    let result = query.filter(|_| is_firm).and_then(|query| run(cx, shelf, registry, query));
+    let lsn = match shelf.replicas.get(role) {
+        Some(replica) if !cx.bug("replica-reads-before-sync") => replica.lsn,
+        _ => Lsn::default(),
+    };
+    let say = Say::Progress { progress: Progress { seal, last, is_firm }, result };
+    shelf.send_after(cx, lsn, caller.to, &Answer { op: caller.op, epoch, say });
+}
+
+/// The method's result, unless it failed in a way that the owner's build might not.
+fn run(
+    cx: &mut Cx,
+    shelf: &Shelf,
+    registry: &Registry,
+    Invocation { role, method, args }: &Invocation,
+) -> Option<Result<Bytes, RoleError>> {
+    let (unused, log) = (State::new(), shelf.replicas.get(role).map(|replica| &replica.log));
+    let env = Env {
+        role,
+        generation: shelf.replicas.last_of(role).generation,
+        wall_ms: cx.wall_ms,
+        seed: cx.rng.u64(),
+        state_bytes: log.map_or(0, |log| log.state_bytes()),
+        probe: cx.probe,
+    };
+    let result = registry.query(log.map_or(&unused, |log| log.state()), &env, method, args);
+    matches!(result, Ok(_) | Err(RoleError::Rejected(_))).then_some(result)
+}
