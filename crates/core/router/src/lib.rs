@@ -28,7 +28,6 @@ pub const PLANTED: &[&str] = &[
     "router-skips-witnesses",
     "router-new-id-on-retry",
     "poll-ignores-move",
-    "reads-always",
     "poll-ignores-later-record",
     "poll-takes-lone-record",
 ];

@@ -21,11 +21,6 @@ fn breaks_with(bug: &'static str, script: &[Step]) -> World {
     play(script)
 }
 
-/// Holds the links between `node` and `others`, both ways.
-fn part(node: usize, others: &[usize]) -> Vec<Step> {
-    others.iter().flat_map(|&it| [Hold(Link(node, it)), Hold(Link(it, node))]).collect()
-}
-
 #[test]
 fn a_read_outlives_a_paused_owner_in_the_same_generation() {
     let world = play(&[Append(X, 1), Cut(A), Read(Y)]);
@@ -91,13 +86,15 @@ fn a_doubted_replica_is_no_part_of_a_poll() {
 
 #[test]
 fn a_record_that_replicas_share_under_a_later_seal_is_not_read() {
-    // A's record reaches only B. C takes over on A's old log, and its own record reaches nobody.
-    let mut script = vec![Hold(Link(A, C)), Hold(Disk(A)), Append(X, 1), Cut(X), Kill(A)];
-    script.extend(part(B, &[A, C]));
-    script.extend([Release(Disk(A)), Down(B), Restart(A), Read(Y), Wait]);
-    let mut world = play(&script);
-    assert_ne!(world.history.values(1), Some(vec![1]));
-    world.play(&[Up(B), Heal, Heal, Heal, Heal, Read(Y), Heal]).history.check().unwrap();
+    // Only A has the record. B seals C and takes over without it, and B's own records reach nobody.
+    let lone = [Hold(Link(A, B)), Hold(Link(A, C)), Append(X, 1), Cut(X), Hold(Link(B, A))];
+    let seal = [Hold(Link(C, B)), Down(A), Hold(Link(B, C)), Release(Link(C, B)), Append(Y, 2)];
+    // The reader makes C pull the record from A. B's log wins all the same.
+    let read = [Hold(Link(Y, B)), Up(A), Release(Link(A, C)), Read(Y), Wait, Wait, Wait];
+    let end = [Heal, Heal, Heal, Heal, Read(Y), Heal];
+    let world =
+        breaks_with("replica-reads-under-later-seal", &[&lone[..], &seal, &read, &end].concat());
+    assert_eq!(world.history.values(3), Some(vec![2, 1]));
 }
 
 #[test]

@@ -41,6 +41,7 @@ struct Candidate {
 #[derive(Clone, Debug)]
 pub(crate) struct Poll {
     pub epoch: ViewVersion,
+    pub owner: PeerId,
     members: ArrayVec<Member, 4>,
     candidate: Option<Candidate>,
     requests: u8,
@@ -48,43 +49,19 @@ pub(crate) struct Poll {
 
 impl Poll {
     /// Begins afresh with every member but `owner`, and keeps what they have said as witnesses.
-    pub fn new(run: &mut Run, config: &SlotConfig, owner: Option<PeerId>) -> Poll {
+    pub fn new(run: &mut Run, config: &SlotConfig, owner: PeerId) -> Poll {
         let mut members = ArrayVec::new();
-        for &peer in config.up.iter().filter(|&&peer| Some(peer) != owner) {
+        for &peer in config.up.iter().filter(|&&peer| peer != owner) {
             let seal = run.vouched(peer, config.epoch);
             let (least, firm, is_running, is_unable) = Default::default();
             members.push(Member { peer, seal, least, firm, is_running, is_unable });
             run.contacts.forget(peer);
         }
-        Poll { epoch: config.epoch, members, candidate: None, requests: 0 }
+        Poll { epoch: config.epoch, owner, members, candidate: None, requests: 0 }
     }
 
     fn member(&self, peer: PeerId) -> Option<&Member> {
         self.members.iter().find(|member| member.peer == peer)
-    }
-
-    pub fn is_of_all(&self, owner: PeerId) -> bool {
-        self.member(owner).is_some()
-    }
-
-    pub fn is_spent(&self) -> bool {
-        self.requests >= MOST_REQUESTS
-    }
-
-    /// The member that is late, or else not asked yet, or else furthest away.
-    pub fn least_useful(&self, run: &mut Run) -> PeerId {
-        let mut ranked = run.by_rank(self.members.iter().map(|member| member.peer));
-        let mut keys = ArrayVec::<_, 4>::new();
-        for (rank, peer) in ranked.drain(..) {
-            let heard = run.contacts.heard(peer);
-            let has_answered = self.member(peer).is_some_and(|it| it.least.is_some());
-            let is_late = match heard {
-                Some(Heard::Nothing) => !run.is_awaited(peer),
-                _ => heard == Some(Heard::Failure) && !has_answered,
-            };
-            keys.push((is_late, heard.is_none(), rank, peer));
-        }
-        keys.iter().max().map_or(PeerId(0), |key| key.3)
     }
 
     /// The generation that `peer` had sealed at most, at some moment after the read began.
@@ -126,18 +103,17 @@ impl Poll {
         Some(Done::Reply { generation: record.generation, result })
     }
 
-    /// Asks the members other than `left_out` for whatever is missing.
-    pub fn drive(&mut self, run: &mut Run, invocation: &Invocation, left_out: PeerId) {
-        let asked = || self.members.iter().filter(|member| member.peer != left_out);
-        let newest = asked().filter_map(|it| Some((it.least?, it.peer))).max();
+    /// Asks the members for whatever is missing.
+    pub fn drive(&mut self, run: &mut Run, invocation: &Invocation) {
+        let newest = self.members.iter().filter_map(|it| Some((it.least?, it.peer))).max();
         let newest = newest.map(|(last, peer)| Ahead { peer, last });
         self.candidate.take_if(|it| newest.is_some_and(|newest| newest.last > it.from.last));
         let runner = match self.candidate {
             Some(_) => None,
-            None => self.choose_runner(run, left_out),
+            None => self.choose_runner(run),
         };
         let goal = self.candidate.as_ref().map(|candidate| candidate.from);
-        for member in self.members.iter_mut().filter(|member| member.peer != left_out) {
+        for member in &mut self.members {
             let (peer, runs) = (member.peer, runner == Some(member.peer));
             let is_needed = runs
                 || member.least.is_none()
@@ -163,8 +139,8 @@ impl Poll {
     }
 
     /// The member that is at it already, or else the one furthest ahead, or else the nearest.
-    fn choose_runner(&self, run: &mut Run, left_out: PeerId) -> Option<PeerId> {
-        let able = || self.members.iter().filter(|it| it.peer != left_out && !it.is_unable);
+    fn choose_runner(&self, run: &mut Run) -> Option<PeerId> {
+        let able = || self.members.iter().filter(|it| !it.is_unable);
         let is_pending = |peer| run.contacts.heard(peer) == Some(Heard::Nothing);
         if let Some(member) = able().find(|it| it.is_running && is_pending(it.peer)) {
             return Some(member.peer);

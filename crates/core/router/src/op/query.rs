@@ -12,6 +12,8 @@ use selvedge_types::{Bytes, Generation, PeerId, SlotConfig, ViewVersion};
 pub(crate) struct Query {
     pub invocation: Invocation,
     pub reading: Option<Reading>,
+    /// Whether the owner's last reading was of an earlier generation. It is then alive, not late.
+    was_stale: bool,
     poll: Option<Box<Poll>>,
 }
 
@@ -26,7 +28,7 @@ pub(crate) struct Reading {
 
 impl Query {
     pub fn new(invocation: Invocation) -> Query {
-        Query { invocation, reading: None, poll: None }
+        Query { invocation, reading: None, was_stale: false, poll: None }
     }
 
     /// The poll, if answers of this epoch count for it.
@@ -39,24 +41,11 @@ impl Query {
             Ok(found) => found?,
             Err(failure) => return Some(Err(failure)),
         };
-        self.poll.take_if(|poll| poll.epoch != config.epoch);
+        self.poll.take_if(|poll| poll.epoch != config.epoch || poll.owner != owner);
         if let Some(done) = self.poll.as_mut().and_then(|poll| poll.conclude(run, &config)) {
             run.cx.mark("router-reads-without-owner");
             return Some(Ok(done));
         }
-        if run.cx.bug("reads-always") && self.poll.is_none() && run.contacts.is_untried() {
-            self.poll = Some(Box::new(Poll::new(run, &config, None)));
-        }
-        if let Some(poll) =
-            self.poll.as_mut().filter(|it| it.is_of_all(owner) && config.up.len() == 3)
-        {
-            let left_out = poll.least_useful(run);
-            poll.drive(run, &self.invocation, left_out);
-            if !poll.is_spent() {
-                return None;
-            }
-        }
-        self.poll.take_if(|poll| poll.is_of_all(owner));
         if let Some(Reading { generation, result, .. }) = self.confirmed(run, &config) {
             return Some(Ok(Done::Reply { generation, result }));
         }
@@ -69,6 +58,7 @@ impl Query {
         // A sweep must see polls that race with a working owner, and win.
         let is_forced = is_spare && run.contacts.is_untried() && run.cx.rare("read-skips-owner");
         if !is_forced && run.may_ask(owner, config.epoch) {
+            self.was_stale = false;
             let round_trips = run.round_trips(&config);
             let ask = Ask::Query { invocation: self.invocation.clone(), round_trips };
             run.ask(owner, run.view.version(), ask, Bytes::new());
@@ -76,11 +66,12 @@ impl Query {
             run.is_awaited(owner);
         }
         let is_read = self.reading.as_ref().is_some_and(|it| it.epoch == config.epoch);
-        if is_spare && !is_read && self.poll.is_none() && run.is_owner_late(owner, &config) {
-            self.poll = Some(Box::new(Poll::new(run, &config, Some(owner))));
+        let may_poll = is_spare && !is_read && !self.was_stale;
+        if may_poll && self.poll.is_none() && run.is_owner_late(owner, &config) {
+            self.poll = Some(Box::new(Poll::new(run, &config, owner)));
         }
         match self.poll.as_mut().filter(|_| !is_read) {
-            Some(poll) => poll.drive(run, &self.invocation, owner),
+            Some(poll) => poll.drive(run, &self.invocation),
             None => self.call_witnesses(run, owner, &config),
         }
         None
@@ -98,7 +89,7 @@ impl Query {
         }
         if config.members().any(|peer| sealed(peer) > Some(reading.generation)) {
             run.cx.mark("router-stale-reading");
-            self.reading = None;
+            (self.reading, self.was_stale) = (None, true);
         }
         None
     }
