@@ -1,6 +1,7 @@
 //! The HTTP gateway that every Selvedge peer serves. `openapi.json` describes it.
 
 mod auth;
+mod connections;
 mod error;
 mod metrics;
 mod public;
@@ -9,17 +10,15 @@ mod routes;
 mod server;
 mod upload;
 
+pub use connections::Budgets;
 pub use server::{Server, https};
 
+use connections::Connections;
 use metrics::Metrics;
 use selvedge_live::{PeerHandle, TokenDigests};
 use selvedge_role::Registry;
 use std::sync::Arc;
-use tokio::sync::Semaphore;
 use upload::Uploads;
-
-/// Each download of a file holds a few of its parts in memory.
-const MOST_DOWNLOADS: usize = 128;
 
 /// What requests are served from.
 pub struct Gateway {
@@ -27,11 +26,9 @@ pub struct Gateway {
     tokens: TokenDigests,
     registry: Registry,
     uploads: Uploads,
-    downloads: Arc<Semaphore>,
+    connections: Arc<Connections>,
     metrics: Metrics,
     has_public_reads: bool,
-    /// Anonymous downloads have their own limit, so they can't crowd out those with a token.
-    public_downloads: Arc<Semaphore>,
 }
 
 impl Gateway {
@@ -42,15 +39,20 @@ impl Gateway {
             tokens,
             registry,
             uploads: Uploads::default(),
-            downloads: Arc::new(Semaphore::new(MOST_DOWNLOADS)),
+            connections: Arc::new(Connections::new(Budgets::default())),
             metrics: Metrics::default(),
             has_public_reads: false,
-            public_downloads: Arc::new(Semaphore::new(MOST_DOWNLOADS)),
         }
     }
 
     /// Sets whether anyone may read chunks and files without a token.
     pub fn with_public_reads(self, has_public_reads: bool) -> Gateway {
         Gateway { has_public_reads, ..self }
+    }
+
+    /// Changes what its clients may take.
+    #[must_use]
+    pub fn with_budgets(self, budgets: Budgets) -> Gateway {
+        Gateway { connections: Arc::new(Connections::new(budgets)), ..self }
     }
 }

@@ -1,14 +1,23 @@
 //! Building responses.
 
+use crate::connections::Charge;
+use crate::error::Error;
 use http_body_util::combinators::UnsyncBoxBody;
-use http_body_util::{Either, Full};
+use http_body_util::{BodyExt, Either, Full};
 use hyper::Response;
-use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::body::Body;
+use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderValue};
 use selvedge_types::Bytes;
 use serde::Serialize;
+use std::sync::Arc;
 
 /// A response, whole or streamed.
 pub type Reply = Response<Either<Full<Bytes>, UnsyncBoxBody<Bytes, std::io::Error>>>;
+
+/// A reply up to this size fits the socket's buffer, and needs no budget.
+const SMALL_BYTES: u64 = 128 << 10;
+/// About what a streamed reply holds in memory at a time.
+const STREAM_BYTES: u64 = 4 << 20;
 
 pub const JSON: &str = "application/json";
 
@@ -27,4 +36,33 @@ pub fn json(value: &impl Serialize) -> Reply {
 /// A header's value from text that the gateway itself has made.
 pub fn header(text: String) -> HeaderValue {
     text.try_into().expect("hashes and numbers are printable")
+}
+
+/// Has `charge` count a large reply's memory until the last of it has been written.
+pub fn charged(reply: Reply, charge: impl FnOnce(usize) -> Result<Charge, Error>) -> Reply {
+    let stated = || reply.headers().get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok();
+    let length = reply.body().size_hint().exact().or_else(stated);
+    let Some(length) = length.filter(|&length| length > SMALL_BYTES) else { return reply };
+    let charge = match charge(length.min(STREAM_BYTES) as usize) {
+        Ok(charge) => Arc::new(charge),
+        Err(refusal) => return refusal.into_reply(),
+    };
+    let mut reply = reply.map(|body| {
+        let keep = move |bytes| Bytes::from_owner(Charged { bytes, _charge: charge.clone() });
+        let body = body.map_frame(move |frame| frame.map_data(&keep));
+        Either::Right(body.map_err(std::io::Error::other).boxed_unsync())
+    });
+    reply.headers_mut().insert(CONTENT_LENGTH, length.into());
+    reply
+}
+
+struct Charged {
+    bytes: Bytes,
+    _charge: Arc<Charge>,
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }

@@ -1,5 +1,6 @@
 //! Connections: accepting them, HTTPS, and closing them in order.
 
+use crate::connections::{Connection, Watched};
 use crate::{Gateway, routes};
 use anyhow::{Context, Result};
 use hyper::server::conn::http1;
@@ -7,6 +8,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustls::ServerConfig;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use socket2::SockRef;
 use std::convert::Infallible;
 use std::path::Path;
 use std::pin::pin;
@@ -14,11 +16,12 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
-const MOST_CONNECTIONS: usize = 4096;
+/// The kernel queues no more for a client, so that a slow one is seen to make progress.
+const UNSENT_BYTES: u32 = 256 << 10;
 /// How long a connection may wait for its next request's head.
 const IDLE: Duration = Duration::from_secs(120);
 const HANDSHAKE: Duration = Duration::from_secs(10);
@@ -84,15 +87,23 @@ struct Acceptor {
 
 impl Acceptor {
     async fn accept(self, listener: TcpListener) {
-        let room = Arc::new(Semaphore::new(MOST_CONNECTIONS));
-        while let Ok(permit) = room.clone().acquire_owned().await {
+        loop {
             match listener.accept().await {
                 Ok((socket, _)) => {
-                    let acceptor = self.clone();
+                    let connection = self.admit().await;
+                    let (acceptor, connections) = (self.clone(), self.gateway.connections.clone());
                     tokio::spawn(async move {
-                        acceptor.open(socket).await;
-                        drop(permit);
+                        tokio::select! {
+                            biased;
+                            () = acceptor.open(socket, &connection) => {}
+                            () = connection.displaced() => {}
+                        }
+                        connections.remove(&connection);
                     });
+                    // A displaced connection keeps its file handle until its task has run.
+                    if self.gateway.connections.is_full() {
+                        tokio::task::yield_now().await;
+                    }
                 }
                 Err(error) => {
                     tracing::warn!(%error, "can't accept an HTTP connection");
@@ -102,22 +113,37 @@ impl Acceptor {
         }
     }
 
-    async fn open(mut self, socket: TcpStream) {
+    async fn admit(&self) -> Arc<Connection> {
+        loop {
+            match self.gateway.connections.admit() {
+                Some(connection) => return connection,
+                None => tokio::time::sleep(Duration::from_millis(20)).await,
+            }
+        }
+    }
+
+    async fn open(mut self, socket: TcpStream, connection: &Arc<Connection>) {
         let _ = socket.set_nodelay(true);
+        let _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
+        let socket = Watched(socket, connection);
         match self.tls.take() {
-            None => self.serve(socket).await,
+            None => self.serve(socket, connection).await,
             Some(tls) => {
                 if let Ok(Ok(stream)) = timeout(HANDSHAKE, tls.accept(socket)).await {
-                    Box::pin(self.serve(stream)).await;
+                    Box::pin(self.serve(stream, connection)).await;
                 }
             }
         }
     }
 
-    async fn serve(mut self, mut stream: impl AsyncRead + AsyncWrite + Unpin) {
+    async fn serve(
+        mut self,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        on: &Arc<Connection>,
+    ) {
         let gateway = &*self.gateway;
         let service = service_fn(|request| async {
-            Ok::<_, Infallible>(routes::answer(gateway, request).await)
+            Ok::<_, Infallible>(on.answering(routes::answer(gateway, on, request)).await)
         });
         {
             let mut connection = pin!(

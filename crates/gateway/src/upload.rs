@@ -7,10 +7,13 @@ use hyper::body::{Body, Incoming};
 use hyper::header::{CONTENT_ENCODING, TRANSFER_ENCODING};
 use hyper::{HeaderMap, StatusCode};
 use selvedge_types::{Bytes, Duration};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use std::pin::pin;
+use tokio::sync::Semaphore;
 
 /// The most that the bodies of all unanswered requests may hold.
 const TOTAL_BYTES: usize = 256 << 20;
+/// A body up to this size is not counted, so that large ones never keep calls out.
+const SMALL_BYTES: usize = 16 << 10;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Uploads(Semaphore);
@@ -22,30 +25,67 @@ impl Default for Uploads {
 }
 
 impl Uploads {
-    /// Reads a body that is `what`. Its memory is counted until the permit is dropped.
+    /// Reads a body that is `what`. Its memory is counted until the share is dropped.
     pub async fn read(
         &self,
         body: Incoming,
         what: &str,
         limit: usize,
-    ) -> Result<(Bytes, SemaphorePermit<'_>), Error> {
+    ) -> Result<(Bytes, Share<'_>), Error> {
         let too_large = || Error::too_large(format!("{what} is at most {limit} bytes"));
-        let size = body.size_hint().exact().unwrap_or(limit as u64);
-        if size > limit as u64 {
+        if body.size_hint().lower() > limit as u64 {
             return Err(too_large());
         }
-        let permit = self.reserve(size as usize)?;
-        match patiently(Limited::new(body, limit).collect()).await? {
-            Ok(collected) => Ok((collected.to_bytes(), permit)),
-            Err(error) if error.is::<LengthLimitError>() => Err(too_large()),
-            Err(error) => Err(unreadable(error)),
-        }
+        let mut share = self.share(limit);
+        let counted = Limited::new(body, limit).map_err(|error| match error {
+            _ if error.is::<LengthLimitError>() => too_large(),
+            _ => unreadable(error),
+        });
+        let (mut pieces, mut body) = (Vec::new(), pin!(counted));
+        let read = async {
+            while let Some(frame) = body.frame().await {
+                let piece = frame?.into_data().unwrap_or_default();
+                share.grow(piece.len())?;
+                pieces.push(piece);
+            }
+            Ok::<_, Error>(())
+        };
+        patiently(read).await??;
+        let bytes = if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() };
+        Ok((bytes, share))
     }
 
-    /// Counts `bytes` of memory until the permit is dropped.
-    pub fn reserve(&self, bytes: usize) -> Result<SemaphorePermit<'_>, Error> {
-        (self.0.try_acquire_many(bytes as u32))
-            .map_err(|_| Error::refused("too many uploads are under way", Duration::ZERO))
+    /// A share for an upload that never holds more than `most` bytes.
+    pub fn share(&self, most: usize) -> Share<'_> {
+        Share { uploads: self, arrived: 0, counted: 0, most }
+    }
+}
+
+/// One upload's memory. Only what has arrived counts, so one that stalls early takes no room.
+pub struct Share<'a> {
+    uploads: &'a Uploads,
+    arrived: usize,
+    counted: usize,
+    most: usize,
+}
+
+impl Share<'_> {
+    fn grow(&mut self, bytes: usize) -> Result<(), Error> {
+        self.arrived = self.most.min(self.arrived + bytes);
+        if self.arrived > SMALL_BYTES {
+            let more = self.uploads.0.try_acquire_many((self.arrived - self.counted) as u32);
+            let full =
+                || format!("uploads under way take this gateway's {} MiB", TOTAL_BYTES >> 20);
+            more.map_err(|_| Error::refused(full(), Duration::ZERO))?.forget();
+            self.counted = self.arrived;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Share<'_> {
+    fn drop(&mut self) {
+        self.uploads.0.add_permits(self.counted);
     }
 }
 
@@ -67,20 +107,30 @@ pub fn check_codings(headers: &HeaderMap) -> Result<(), Error> {
 }
 
 /// Cuts a body of any length into parts of `size`. The last may be shorter.
-pub fn parts(body: Incoming, size: usize) -> impl Stream<Item = Result<Bytes, Error>> {
-    stream::try_unfold((body, Bytes::new()), move |(mut body, mut rest)| async move {
-        let part = patiently(fill(&mut body, &mut rest, size)).await??;
-        Ok((!part.is_empty()).then_some((part, (body, rest))))
+pub fn parts(
+    body: Incoming,
+    size: usize,
+    share: &mut Share<'_>,
+) -> impl Stream<Item = Result<Bytes, Error>> {
+    stream::try_unfold((body, Bytes::new(), share), move |(mut body, mut rest, share)| async move {
+        let part = patiently(fill(&mut body, &mut rest, size, share)).await??;
+        Ok((!part.is_empty()).then_some((part, (body, rest, share))))
     })
 }
 
 /// Takes `size` bytes from `rest` and then from `body`, and leaves any surplus in `rest`.
-async fn fill(body: &mut Incoming, rest: &mut Bytes, size: usize) -> Result<Bytes, Error> {
+async fn fill(
+    body: &mut Incoming,
+    rest: &mut Bytes,
+    size: usize,
+    share: &mut Share<'_>,
+) -> Result<Bytes, Error> {
     let mut part = Vec::with_capacity(size);
     while part.len() < size {
         if rest.is_empty() {
             let Some(frame) = body.frame().await else { break };
             *rest = frame.map_err(unreadable)?.into_data().unwrap_or_default();
+            share.grow(rest.len())?;
         }
         part.extend_from_slice(&rest.split_to(rest.len().min(size - part.len())));
     }

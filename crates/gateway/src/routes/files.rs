@@ -14,34 +14,24 @@ use hyper::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, HeaderValue, I
 use hyper::http::request::Parts;
 use selvedge_types::file::{self, ChunkList, PART_BYTES};
 use selvedge_types::net::Access;
-use selvedge_types::{Bytes, Duration, Hash};
+use selvedge_types::{Bytes, Hash};
 use std::ops::Range;
-use std::sync::Arc;
-use tokio::sync::Semaphore;
 
 /// How many of a file's parts are under way at once.
 const WINDOW: usize = 4;
 
 pub async fn put(gateway: &Gateway, granted: Granted, body: Incoming) -> Answer {
     granted.require(Access::Write)?;
-    let _counted = gateway.uploads.reserve((WINDOW + 2) * PART_BYTES)?;
-    let parts = upload::parts(body, PART_BYTES);
+    let mut share = gateway.uploads.share((WINDOW + 2) * PART_BYTES);
+    let parts = upload::parts(body, PART_BYTES, &mut share);
     let stored = file::write(parts, WINDOW, |part| store(&gateway.peer, part), drop).await?;
     Ok(created(stored.hash))
 }
 
-pub async fn get(
-    gateway: &Gateway,
-    head: &Parts,
-    hash: Hash,
-    read: Read,
-    downloads: &Arc<Semaphore>,
-) -> Answer {
+pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash, read: Read) -> Answer {
     if let Some(reply) = unchanged(head, hash) {
         return Ok(immutable(reply, hash));
     }
-    let permit = (downloads.clone().try_acquire_owned())
-        .map_err(|_| Error::refused("too many downloads are under way", Duration::ZERO))?;
     let root = ChunkList::decode(&fetch(&gateway.peer, hash, read).await?)?;
     let (size, mut reply) = (root.bytes(), reply::bytes(OCTETS, Bytes::new()));
     let range = match wanted_range(head, hash, size)? {
@@ -59,7 +49,6 @@ pub async fn get(
     let parts = file::read(&root, range, WINDOW, move |hash| fetch(&peer, hash, read));
     // Once the head has gone, an error can only cut the body short of its stated length.
     let frames = parts.map_ok(Frame::data).map_err(move |error| {
-        let _held_by_the_stream = &permit;
         tracing::warn!(file = %hash, ?error, "a download failed");
         std::io::Error::other("a part of the file can't be read")
     });

@@ -9,6 +9,7 @@ mod placement;
 mod roles;
 
 use crate::auth::Granted;
+use crate::connections::Connection;
 use crate::error::Error;
 use crate::reply::{self, Reply};
 use crate::{Gateway, public};
@@ -28,7 +29,7 @@ use std::time::Instant;
 type Answer = Result<Reply, Error>;
 
 /// Answers one request.
-pub async fn answer(gateway: &Gateway, request: Request<Incoming>) -> Reply {
+pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<Incoming>) -> Reply {
     let (began, (head, body)) = (Instant::now(), request.into_parts());
     let mut label = "other";
     let mut segments = [""; 6];
@@ -36,11 +37,13 @@ pub async fn answer(gateway: &Gateway, request: Request<Incoming>) -> Reply {
     let count = segments.iter_mut().zip(path).map(|(slot, segment)| *slot = segment).count();
     let segments = &segments[..count];
     let is_public = gateway.has_public_reads && public::covers(&head.method, segments);
-    let answer = match is_public && !head.headers.contains_key(AUTHORIZATION) {
+    let is_anonymous = is_public && !head.headers.contains_key(AUTHORIZATION);
+    let answer = match is_anonymous {
         true => route_anonymous(gateway, &head, segments, &mut label).await,
         false => route(gateway, &head, segments, body, &mut label).await,
     };
-    let mut reply = answer.unwrap_or_else(Error::into_reply);
+    let charge = |bytes| gateway.connections.charge(on, bytes, is_anonymous);
+    let mut reply = reply::charged(answer.unwrap_or_else(Error::into_reply), charge);
     if is_public {
         public::share(&mut reply);
     }
@@ -64,7 +67,7 @@ async fn route_anonymous(
         _ => {
             *label = "file_get";
             let hash = parse_hash(segments[2])?;
-            files::get(gateway, head, hash, Operation::Get, &gateway.public_downloads).await
+            files::get(gateway, head, hash, Operation::Get).await
         }
     }
 }
@@ -110,8 +113,7 @@ async fn route(
         }
         ["v1", "files", hash] | ["v1", "files", hash, _] => {
             is("file_get", "GET")?;
-            files::get(gateway, head, parse_hash(hash)?, chunks::read_for(head), &gateway.downloads)
-                .await
+            files::get(gateway, head, parse_hash(hash)?, chunks::read_for(head)).await
         }
         ["v1", "roles", kind, name, method] => {
             is("role_call", "POST")?;

@@ -4,7 +4,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::header::HeaderMap;
 use hyper::{Request, client::conn::http1};
 use hyper_util::rt::TokioIo;
-use selvedge_gateway::{Gateway, Server};
+use selvedge_gateway::{Budgets, Gateway, Server};
 use selvedge_live::{Authority, Limits, Running, Settings, found_folder, listen, start};
 use selvedge_role::Registry;
 use selvedge_types::net::{Access, SocketAddr};
@@ -79,11 +79,19 @@ impl Fabric {
 
     /// Opens another gateway on the first peer.
     pub fn serve(&mut self, tls: Option<Arc<rustls::ServerConfig>>) -> SocketAddr {
+        self.serve_within(Budgets::default(), tls)
+    }
+
+    pub fn serve_within(
+        &mut self,
+        budgets: Budgets,
+        tls: Option<Arc<rustls::ServerConfig>>,
+    ) -> SocketAddr {
         let tokens = self.settings[0].credentials.tokens.clone();
         let gateway = Gateway::new(self.peers[0].handle.clone(), tokens, Registry::stock());
         let listener = listen(any_port()).unwrap();
         let address = listener.local_addr().unwrap();
-        self.servers.push(Server::start(gateway, listener, tls));
+        self.servers.push(Server::start(gateway.with_budgets(budgets), listener, tls));
         address
     }
 

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod fabric;
+mod stalled;
 
 use fabric::{Fabric, exchange};
 use selvedge_client::{Client, Options};

@@ -1,6 +1,7 @@
 //! One peer's core joined to its links, disk and clocks.
 
 mod logbook;
+mod resources;
 mod round;
 mod switch;
 

@@ -1,5 +1,6 @@
 //! One round of the event loop: take every input that is ready, flush once, write once.
 
+use super::resources::Resources;
 use super::{Host, PeerHandle};
 use anyhow::{Result, anyhow};
 use selvedge_links::{Arrival, Command, Mailbox, Next};
@@ -7,12 +8,9 @@ use selvedge_peer::{Input, Pressure};
 use selvedge_role::Registry;
 use selvedge_types::disk::{DiskOp, DiskRequest};
 use selvedge_types::net::SocketAddr;
-use selvedge_types::operation::OutsideEffect;
-use selvedge_types::{Duration, Event, OpId, Time};
+use selvedge_types::{Duration, Event, Time};
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::task::Context;
-use tokio::sync::Semaphore;
 
 /// The most commands taken in one round, so that the gateway can't starve the links.
 const COMMANDS_PER_ROUND: usize = 1024;
@@ -20,20 +18,17 @@ const COMMANDS_PER_ROUND: usize = 1024;
 const READ_BYTES_PER_ROUND: u64 = 8 << 20;
 /// After reading this much, it is sent while it is still in the processor's cache.
 const READ_BYTES_PER_WRITE: u64 = 512 << 10;
-/// The most calls of outside resources that run at once, each on a thread.
-const RESOURCE_THREADS: usize = 16;
 
 pub struct EventLoop {
     host: Host,
     mailbox: Mailbox<Host>,
     handle: PeerHandle,
-    registry: Registry,
+    resources: Resources,
     arrivals: Vec<Arrival>,
     /// Reads that the core has asked for, and that the page cache may answer, each with the time
     /// at which the frames of its round arrived.
     reads: VecDeque<(Time, DiskRequest)>,
     arrived: Time,
-    resource_threads: Arc<Semaphore>,
     next_tick: Time,
     /// How long the last round took. No socket was read meanwhile, so that is how long the oldest
     /// of the next round's frames may have waited in the kernel.
@@ -48,11 +43,10 @@ impl EventLoop {
             host,
             mailbox,
             handle,
-            registry,
+            resources: Resources::new(registry),
             arrivals,
             reads,
             arrived: Time(0),
-            resource_threads: Arc::new(Semaphore::new(RESOURCE_THREADS)),
             next_tick: Time::NEVER,
             last_round: Duration::ZERO,
             ending: None,
@@ -178,11 +172,10 @@ impl EventLoop {
         }
         out.outcomes.drain(..).for_each(|(op, outcome)| self.mailbox.finish(op, outcome));
         for (op, effect) in out.outside.drain(..) {
-            let thread = self.resource_threads.clone().acquire_owned();
-            let applied = apply(self.registry.clone(), self.handle.clone(), op, effect);
+            let (answer, handle) = (self.resources.apply(effect), self.handle.clone());
             tokio::spawn(async move {
-                let _held = thread.await;
-                applied.await
+                let result = answer.await;
+                handle.visit(move |host| host.handle(Input::Outside { op, result })).await
             });
         }
     }
@@ -193,15 +186,4 @@ async fn dial_back(handle: PeerHandle, to: SocketAddr, timeout: Duration) {
     let dial = tokio::time::timeout(timeout, tokio::net::TcpStream::connect(to));
     let connected = matches!(dial.await, Ok(Ok(_)));
     handle.visit(move |host| host.handle(Input::Dialled { to, connected })).await;
-}
-
-/// Runs an outside resource on a thread that may block, and gives the core its answer.
-async fn apply(registry: Registry, handle: PeerHandle, op: OpId, effect: OutsideEffect) {
-    let run = move || match registry.resource(&effect.resource) {
-        Some(resource) => resource.apply(&effect),
-        None => Err(format!("this program has no resource called {:?}", effect.resource)),
-    };
-    let result =
-        tokio::task::spawn_blocking(run).await.unwrap_or_else(|panic| Err(panic.to_string()));
-    handle.visit(move |host| host.handle(Input::Outside { op, result })).await;
 }

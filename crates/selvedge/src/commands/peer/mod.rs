@@ -7,7 +7,7 @@ use crate::cli::resolve;
 use anyhow::{Context, Result, bail, ensure};
 use options::Options;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use selvedge_gateway::{Gateway, Server};
+use selvedge_gateway::{Budgets, Gateway, Server};
 use selvedge_live::{Credentials, Host, Limits, Running, Settings};
 use std::io::IsTerminal;
 use std::path::PathBuf;
@@ -15,11 +15,14 @@ use std::process::ExitCode;
 use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
 /// How long an orderly stop waits for HTTP requests that are under way.
 const DRAIN: Duration = Duration::from_secs(5);
 /// How long an orderly stop may take in all. A disk that hangs must not hold the process.
 const STOP: Duration = Duration::from_secs(60);
+/// How many lines may wait for the log.
+const LOG_LINES: usize = 1024;
 
 /// Run one peer.
 ///
@@ -43,31 +46,38 @@ pub fn run(mut args: Args, program: &Program) -> Result<ExitCode> {
     if let Some(path) = &args.config {
         args.options = args.options.or_file(path)?;
     }
-    start_logging(&args.options)?;
+    let _unwritten_lines = start_logging(&args.options)?;
     // Huge pages would multiply the memory of an idle peer, and a machine may run thousands.
     rustix::thread::disable_transparent_huge_pages(true)?;
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        // Each outside resource has a limit of its own.
+        .max_blocking_threads(1 << 16)
+        .enable_all()
+        .build()?;
     let code = runtime.block_on(serve(args, program));
     runtime.shutdown_background();
     code
 }
 
-fn start_logging(options: &Options) -> Result<()> {
+/// Lines are written by a thread, and dropped once too many wait, since nobody may be reading them.
+fn start_logging(options: &Options) -> Result<WorkerGuard> {
+    let writer = NonBlockingBuilder::default().buffered_lines_limit(LOG_LINES).thread_name("log");
+    let (writer, unwritten) = writer.finish(std::io::stderr());
     let level: LevelFilter =
         options.log.as_deref().unwrap_or("info").parse().context("bad --log")?;
     let logs = tracing_subscriber::fmt()
         .with_max_level(level)
         .with_target(false)
         .log_internal_errors(false)
-        .with_writer(std::io::stderr);
+        .with_writer(writer);
     // A program that has set up its own logging keeps it.
     let _ = match options.log_json {
         Some(true) => logs.json().flatten_event(true).with_span_list(false).try_init(),
         _ => logs.with_ansi(std::io::stderr().is_terminal()).try_init(),
     };
-    Ok(())
+    Ok(unwritten)
 }
 
 fn settings(args: &Args, program: &Program) -> Result<Settings> {
@@ -116,7 +126,10 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     // taken by the span's own name.
     let _named = tracing::error_span!("peer", id = %credentials.name).entered();
     let Running { handle, mut task } = selvedge_live::start(settings)?;
-    let gateway = Gateway::new(handle.clone(), credentials.tokens, program.registry().clone());
+    let file_handles = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let budgets = Budgets::within(file_handles, u64::MAX);
+    let gateway = Gateway::new(handle.clone(), credentials.tokens, program.registry().clone())
+        .with_budgets(budgets);
     let gateway = gateway.with_public_reads(args.options.public_reads == Some(true));
     let server = Server::start(gateway, selvedge_live::listen(http)?, tls);
     tracing::info!(%site, %advertise, %http, "started");

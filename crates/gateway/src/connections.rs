@@ -1,0 +1,264 @@
+//! Budgets for connections and for unread replies, which clients that have stalled give up first.
+
+use crate::error::Error;
+use std::collections::BTreeMap;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::sync::Notify;
+
+/// How long a connection must have moved no byte before it may be closed to make room: if it has
+/// never sent a request, between requests, with a reply that it does not read, and amid a request.
+const UNUSED: Duration = Duration::from_millis(250);
+const IDLE: Duration = Duration::from_secs(1);
+const UNREAD: Duration = Duration::from_secs(2);
+const SILENT: Duration = Duration::from_secs(30);
+/// A reply that is not read for this long is given up, whether or not its room is needed.
+const ABANDONED: Duration = Duration::from_secs(120);
+
+/// What a gateway's clients may take.
+#[derive(Clone, Copy, Debug)]
+pub struct Budgets {
+    /// Open connections.
+    pub connections: usize,
+    /// The memory of large replies that are on their way out.
+    pub reply_bytes: usize,
+}
+
+impl Budgets {
+    /// For a process with so many file handles, most of which the links and the disk need.
+    pub fn within(file_handles: u64, memory_bytes: u64) -> Budgets {
+        Budgets {
+            connections: (file_handles / 4).clamp(8, 4096) as usize,
+            reply_bytes: (memory_bytes / 8).clamp(16 << 20, 512 << 20) as usize,
+        }
+    }
+}
+
+impl Default for Budgets {
+    fn default() -> Budgets {
+        Budgets::within(u64::MAX, u64::MAX)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Unused,
+    Idle,
+    Answering,
+}
+
+struct Activity {
+    stage: Stage,
+    /// When it last moved a byte or changed its stage.
+    moved: Instant,
+    /// Whether its last write found the socket full.
+    is_blocked: bool,
+    /// What its large replies take.
+    reply_bytes: usize,
+}
+
+/// One open connection.
+pub struct Connection {
+    number: u64,
+    activity: Mutex<Activity>,
+    closed: Notify,
+}
+
+#[derive(Default)]
+struct Open {
+    connections: BTreeMap<u64, Arc<Connection>>,
+    admitted: u64,
+    reply_bytes: usize,
+}
+
+/// A gateway's open connections.
+pub struct Connections {
+    budgets: Budgets,
+    open: Mutex<Open>,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Open {
+    fn close(&mut self, number: u64) {
+        if let Some(connection) = self.connections.remove(&number) {
+            self.reply_bytes -= std::mem::take(&mut lock(&connection.activity).reply_bytes);
+            connection.closed.notify_one();
+        }
+    }
+
+    /// Closes the quietest connection that has been quiet for as long as `patience` says.
+    fn close_quietest(&mut self, patience: impl Fn(&Activity) -> Option<Duration>) -> bool {
+        let now = Instant::now();
+        let overdue = self.connections.values().filter_map(|connection| {
+            let activity = lock(&connection.activity);
+            (activity.moved + patience(&activity)? <= now)
+                .then_some((activity.moved, connection.number))
+        });
+        overdue.min().map(|(_, number)| self.close(number)).is_some()
+    }
+}
+
+impl Connections {
+    pub fn new(budgets: Budgets) -> Connections {
+        Connections { budgets, open: Mutex::default() }
+    }
+
+    /// Makes room for one more connection, unless all are in use.
+    pub fn admit(&self) -> Option<Arc<Connection>> {
+        let mut open = lock(&self.open);
+        if open.connections.len() >= self.budgets.connections {
+            // A crowd that only connects displaces itself, and not the clients that have work.
+            let stages = open.connections.values().map(|it| lock(&it.activity).stage);
+            let unused = stages.filter(|stage| *stage == Stage::Unused).count();
+            let is_crowd = unused > self.budgets.connections / 4;
+            let patience = |activity: &Activity| match activity.stage {
+                Stage::Unused => Some(UNUSED),
+                _ if is_crowd => None,
+                _ if activity.is_blocked => Some(UNREAD),
+                Stage::Idle if activity.reply_bytes == 0 => Some(IDLE),
+                Stage::Idle | Stage::Answering => Some(SILENT),
+            };
+            open.close_quietest(patience).then_some(())?;
+        }
+        open.admitted += 1;
+        let (stage, moved) = (Stage::Unused, Instant::now());
+        let activity = Mutex::new(Activity { stage, moved, is_blocked: false, reply_bytes: 0 });
+        let connection =
+            Arc::new(Connection { number: open.admitted, activity, closed: Notify::new() });
+        open.connections.insert(connection.number, connection.clone());
+        Some(connection)
+    }
+
+    pub fn is_full(&self) -> bool {
+        lock(&self.open).connections.len() >= self.budgets.connections
+    }
+
+    pub fn remove(&self, connection: &Connection) {
+        lock(&self.open).close(connection.number);
+    }
+
+    /// Counts a reply's memory until the result is dropped. Anonymous replies leave half of the
+    /// budget to those with a token.
+    pub fn charge(
+        self: &Arc<Self>,
+        to: &Arc<Connection>,
+        bytes: usize,
+        is_anonymous: bool,
+    ) -> Result<Charge, Error> {
+        let (mut open, most) =
+            (lock(&self.open), self.budgets.reply_bytes >> u8::from(is_anonymous));
+        let is_unread = |it: &Activity| (it.is_blocked && it.reply_bytes > 0).then_some(UNREAD);
+        while open.reply_bytes + bytes > most {
+            if !open.close_quietest(is_unread) {
+                let cause = format!("downloads under way take this gateway's {} MiB", most >> 20);
+                return Err(Error::refused(cause, UNREAD));
+            }
+        }
+        if open.connections.contains_key(&to.number) {
+            open.reply_bytes += bytes;
+            lock(&to.activity).reply_bytes += bytes;
+        }
+        Ok(Charge { connections: self.clone(), connection: to.clone(), bytes })
+    }
+}
+
+/// A reply's part of the budget.
+pub struct Charge {
+    connections: Arc<Connections>,
+    connection: Arc<Connection>,
+    bytes: usize,
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        let mut open = lock(&self.connections.open);
+        if open.connections.contains_key(&self.connection.number) {
+            open.reply_bytes -= self.bytes;
+            lock(&self.connection.activity).reply_bytes -= self.bytes;
+        }
+    }
+}
+
+impl Connection {
+    /// Notes that a request is being answered, for as long as `answer` takes.
+    pub async fn answering<T>(&self, answer: impl Future<Output = T>) -> T {
+        lock(&self.activity).stage = Stage::Answering;
+        let reply = answer.await;
+        let mut activity = lock(&self.activity);
+        (activity.stage, activity.moved) = (Stage::Idle, Instant::now());
+        reply
+    }
+
+    /// Ends when the connection must be closed.
+    pub async fn displaced(&self) {
+        while tokio::time::timeout(ABANDONED / 4, self.closed.notified()).await.is_err() {
+            let activity = lock(&self.activity);
+            if activity.is_blocked && activity.moved.elapsed() > ABANDONED {
+                return;
+            }
+        }
+    }
+
+    fn note_write<T>(&self, polled: Poll<T>) -> Poll<T> {
+        let mut activity = lock(&self.activity);
+        if polled.is_ready() || !activity.is_blocked {
+            activity.moved = Instant::now();
+        }
+        activity.is_blocked = polled.is_pending();
+        polled
+    }
+}
+
+/// A socket that notes its connection's progress.
+pub struct Watched<'a>(pub TcpStream, pub &'a Connection);
+
+impl AsyncRead for Watched<'_> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let polled = Pin::new(&mut self.0).poll_read(cx, buffer);
+        if polled.is_ready() {
+            let mut activity = lock(&self.1.activity);
+            if !activity.is_blocked {
+                activity.moved = Instant::now();
+            }
+        }
+        polled
+    }
+}
+
+impl AsyncWrite for Watched<'_> {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        parts: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.1.note_write(Pin::new(&mut self.0).poll_write_vectored(cx, parts))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(cx)
+    }
+}

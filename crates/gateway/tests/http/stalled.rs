@@ -1,0 +1,73 @@
+//! Clients that stall hurt only themselves.
+
+use crate::fabric::Fabric;
+use selvedge_gateway::Budgets;
+use selvedge_types::MAX_CHUNK_BYTES;
+use selvedge_types::net::Access;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+
+/// Sends a request's head, from a socket that takes in next to nothing until it is read.
+async fn begin(fabric: &Fabric, line: &str, more: &str) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(4096).unwrap();
+    let mut stream = socket.connect(fabric.http).await.unwrap();
+    let head = format!("{line} HTTP/1.1\r\n{}\r\n{more}", fabric.bearer(Access::Write));
+    stream.write_all(head.as_bytes()).await.unwrap();
+    stream
+}
+
+async fn status(stream: &mut TcpStream) -> String {
+    let mut start = [0; 12];
+    stream.read_exact(&mut start).await.unwrap();
+    String::from_utf8_lossy(&start[9..]).into()
+}
+
+#[tokio::test]
+async fn unread_downloads_stay_within_the_budget_and_give_way() {
+    let mut fabric = Fabric::start().await;
+    let budgets = Budgets { reply_bytes: MAX_CHUNK_BYTES, ..Budgets::default() };
+    fabric.http = fabric.serve_within(budgets, None);
+    let line = format!("GET /v1/chunks/{}", fabric.put(vec![7; MAX_CHUNK_BYTES]).await);
+    let mut stalled = begin(&fabric, &line, "\r\n").await;
+    assert_eq!(status(&mut stalled).await, "200");
+    assert_eq!(fabric.ask("POST /v1/roles/list/0/append", r#"{"value":1}"#).await.status, 200);
+
+    let is_served = |answer: &crate::fabric::Answer| {
+        if answer.status != 200 {
+            answer.assert_error(503, "take this gateway's 4 MiB");
+        }
+        answer.body.len() == MAX_CHUNK_BYTES
+    };
+    fabric.until(&line, is_served).await;
+    let mut rest = Vec::new();
+    let _cut_short = stalled.read_to_end(&mut rest).await;
+    assert!(rest.len() < MAX_CHUNK_BYTES, "two replies were held at once");
+}
+
+#[tokio::test]
+async fn idle_connections_make_room_and_spare_a_client_that_has_work() {
+    let mut fabric = Fabric::start().await;
+    fabric.http = fabric.serve_within(Budgets { connections: 8, ..Budgets::default() }, None);
+    let mut working = begin(&fabric, "POST /v1/chunks", "content-length: 1\r\n\r\n").await;
+    let mut idle = Vec::new();
+    for _ in 0..24 {
+        idle.push(TcpStream::connect(fabric.http).await.unwrap());
+    }
+    assert_eq!(fabric.ask("GET /healthz", "").await.status, 200);
+    assert_eq!(idle[0].read(&mut [0]).await.unwrap(), 0);
+    working.write_all(b"x").await.unwrap();
+    assert_eq!(status(&mut working).await, "201");
+}
+
+#[tokio::test]
+async fn uploads_that_stall_take_no_room_for_what_they_have_not_sent() {
+    let fabric = Fabric::start().await;
+    let (mut stalled, length) = (Vec::new(), format!("content-length: {MAX_CHUNK_BYTES}\r\n\r\nx"));
+    for line in ["POST /v1/chunks", "POST /v1/files"].repeat(70) {
+        stalled.push(begin(&fabric, line, &length).await);
+    }
+    for line in ["POST /v1/chunks", "POST /v1/files"] {
+        assert_eq!(fabric.ask(line, vec![1; MAX_CHUNK_BYTES]).await.status, 201);
+    }
+}
