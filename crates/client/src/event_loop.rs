@@ -102,7 +102,7 @@ impl State {
                     self.handle(ClientInput::Frame { from, frame, unsent: self.links.unsent(from) })
                 }
                 Arrival::Link { to, event } => self.handle(ClientInput::Link { to, event }),
-                Arrival::Removed => {}
+                Arrival::Removed | Arrival::AddressTaken(_) => {}
                 Arrival::Rejected { to, cause } => {
                     tracing::warn!(%to, cause, "a link was refused");
                     self.contact.send_modify(|contact| drop(contact.rejections.insert(to, cause)));
@@ -121,7 +121,7 @@ impl State {
         }
     }
 
-    fn handle(&mut self, input: ClientInput) {
+    pub fn handle(&mut self, input: ClientInput) {
         self.core.handle(self.clock.now(), input, &mut self.out);
     }
 }

@@ -108,6 +108,12 @@ impl Client {
         Ok(Client { handle, contact, read: Operation::Get })
     }
 
+    /// Replaces the seeds. A client asks them when no peer of its view answers, so it needs new
+    /// ones only if all of those have changed their addresses.
+    pub async fn set_seeds(&self, seeds: Vec<SocketAddr>) {
+        self.handle.visit(|state| state.handle(selvedge_router::ClientInput::Seeds(seeds))).await;
+    }
+
     /// Starts `operation` at once, and gives its outcome when awaited. It is retried as needed.
     pub fn execute(&self, operation: Operation) -> impl Future<Output = Outcome> + use<> {
         self.handle.execute(operation)

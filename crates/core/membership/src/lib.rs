@@ -9,6 +9,7 @@
 
 extern crate alloc;
 
+mod addresses;
 mod asks;
 mod folder;
 mod lead;
@@ -20,6 +21,7 @@ mod tuning;
 mod voter;
 mod wire;
 
+pub use addresses::Sighting;
 pub use asks::{Ask, Dated};
 pub use folder::founding_files;
 pub use machine::Membership;
@@ -38,6 +40,7 @@ pub const PLANTED: &[&str] = &[
     "member-ignores-accepted",
     "member-trusts-doubted-votes",
     "member-trusts-restart",
+    "member-keeps-old-addresses",
 ];
 
 /// Who a peer is, as its operator and its credentials say.

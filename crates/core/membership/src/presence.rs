@@ -124,6 +124,9 @@ impl Presence {
                 standing: folder.standing(cx, member),
                 rules: RULES,
             }),
+            (Some((peer, member)), Ending::No) if member.address != self.identity.address => {
+                Some(Ask::Wish { peer, incarnation, wish: Wish::Address(self.identity.address) })
+            }
             (Some((peer, member)), Ending::No) if member.stalled != self.is_stalled => {
                 Some(Ask::Wish { peer, incarnation, wish: Wish::Stalled(self.is_stalled) })
             }

@@ -1,5 +1,6 @@
 //! The messages of joining and agreeing.
 
+use crate::Sighting;
 use crate::asks::Dated;
 use crate::paxos::{Ballot, Phase, Votes};
 use alloc::{string::String, vec::Vec};
@@ -68,6 +69,8 @@ pub enum MembershipMessage {
     Kept,
     /// The sender has left the proposing to the receiver, which need not wait for this ballot.
     Ceded { version: ViewVersion, ballot: Ballot },
+    /// Where members are that the view lists elsewhere. Unless it is a reply, it asks for one.
+    Addresses { sightings: Vec<Sighting>, is_reply: bool },
 }
 
 impl Message for MembershipMessage {

@@ -78,11 +78,12 @@ impl Ends {
         self.timers.extend((due != Time::NEVER).then_some((due, peer)));
     }
 
-    /// Forgets the processes that `view` has replaced or marked down since `old`.
+    /// Forgets the processes that `view` has replaced, marked down or moved since `old`.
     pub fn on_view(&mut self, old: &View, view: &View) {
         let since = |view: &View, peer| view.member(peer).map(|member| member.since);
         self.ends.retain(|&peer, end| {
-            since(old, peer) == since(view, peer) || view.is_up(peer) && !end.is_silent
+            old.endpoint(peer) == view.endpoint(peer)
+                && (since(old, peer) == since(view, peer) || view.is_up(peer) && !end.is_silent)
         });
         self.timers.retain(|(_, peer)| self.ends.contains_key(peer));
     }

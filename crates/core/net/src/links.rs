@@ -24,10 +24,13 @@ struct Link {
 pub struct Links(Table<PeerId, Link>);
 
 impl Links {
-    /// Forgets the peers that `view` has marked down or removed since `old`.
+    /// Forgets the peers that `view` has marked down, removed or moved since `old`.
     pub fn on_view(&mut self, old: &View, view: &View) {
         let since = |view: &View, peer| view.member(peer).map(|member| member.since);
-        self.0.retain(|&peer, _| since(old, peer) == since(view, peer) || view.is_up(peer));
+        self.0.retain(|&peer, _| {
+            old.endpoint(peer) == view.endpoint(peer)
+                && (since(old, peer) == since(view, peer) || view.is_up(peer))
+        });
     }
 
     /// Notes a frame that came on the link to `peer`. Returns whether that link is new.

@@ -8,6 +8,7 @@ use crate::shelf::Pos;
 use alloc::{format, string::String, vec::Vec};
 use selvedge_types::disk::DiskState;
 use selvedge_types::net::Lane;
+use selvedge_types::net::SocketAddr;
 use selvedge_types::operation::Topic;
 use selvedge_types::request::{Answer, Ask, Say};
 use selvedge_types::{
@@ -134,6 +135,10 @@ pub struct Status {
     pub peers_up: usize,
     /// The peers that it has no working link to, and has lately reached through a third.
     pub detours: usize,
+    /// The address that it gives others.
+    pub address: Option<SocketAddr>,
+    /// The peers that it knows to be at a new address, which no view lists yet.
+    pub peers_moved: Vec<SmolStr>,
     /// Whether other sites can't dial it.
     pub behind_nat: bool,
     /// The peers through which they then reach it.
@@ -239,6 +244,11 @@ impl Parts {
             build: self.build.clone(),
             majority: membership.has_majority(now),
             detours: self.paths.detours(now),
+            address: Some(identity.address),
+            peers_moved: membership
+                .view()
+                .map(|view| names(view, membership.moved().collect()))
+                .unwrap_or_default(),
             behind_nat: reach.is_behind_nat,
             relays,
             peers_behind_nat: reach.peers_behind_nat,

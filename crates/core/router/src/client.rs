@@ -48,6 +48,8 @@ pub enum ClientInput {
     Tick,
     /// Begins an operation, whose outcome comes in [`Outputs::outcomes`].
     Submit { op: OpId, operation: Operation },
+    /// Replaces the seeds.
+    Seeds(Vec<SocketAddr>),
 }
 
 /// A caller outside the fabric. Once it has a view, it is silent while it has nothing to do.
@@ -145,6 +147,7 @@ impl Core {
                 self.asked.take_if(|_| self.asks < self.seeds.len());
             }
             ClientInput::Link { to, event } => self.paths.on_link(cx, to, event),
+            ClientInput::Seeds(seeds) => self.seeds = seeds,
             ClientInput::Tick => {
                 self.follower.tick(cx);
                 self.paths.tick(cx, Duration::ZERO);

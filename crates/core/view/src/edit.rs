@@ -2,6 +2,7 @@
 
 use crate::{Applicant, Cause, Disk};
 use alloc::{boxed::Box, vec::Vec};
+use selvedge_types::net::SocketAddr;
 use selvedge_types::operation::Order;
 use selvedge_types::{Bytes, Hash, Holders, Incarnation, PeerId, SlotId, Standing, ViewVersion};
 use serde::{Deserialize, Serialize};
@@ -58,6 +59,8 @@ pub enum Edit {
     Excuse { slot: SlotId, placed: ViewVersion, peers: Holders },
     /// Begins a new epoch of a slot that is not moving, which ends the writes under way.
     Renew(SlotId),
+    /// The listed incarnation is now at this address.
+    Readdress { peer: PeerId, incarnation: Incarnation, address: SocketAddr },
 }
 
 /// What one version changes.
@@ -100,6 +103,8 @@ pub enum Wish {
     Excuse { slot: SlotId, placed: ViewVersion, peers: Holders },
     /// I have lost a chunk that nobody else has, and a write in `epoch` may still count my word.
     Renew { slot: SlotId, epoch: ViewVersion },
+    /// My address has changed to this.
+    Address(SocketAddr),
 }
 
 /// Why a change makes no view.

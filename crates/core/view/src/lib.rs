@@ -33,7 +33,7 @@ pub use views::{Unshared, Views};
 
 /// The newest rules for applying changes and placing slots that this build knows.
 ///
-/// Rules 2 added the edits about disks, [`Edit::Excuse`] and [`Edit::Renew`].
+/// Rules 2 added the edits about disks, [`Edit::Excuse`], [`Edit::Renew`] and [`Edit::Readdress`].
 pub const RULES: u16 = 2;
 
 /// The number of slots unless a fabric is founded with another.

@@ -11,6 +11,7 @@ use selvedge_types::net::{Access, Endpoint, LinkEvent};
 /// Why the other end is not admitted.
 enum Bar {
     Removed(String),
+    AddressTaken(String),
     Other(String),
 }
 
@@ -20,6 +21,9 @@ impl Links {
         let access = match self.check(key, tls, &hello) {
             Ok(access) => access,
             Err(Bar::Other(cause)) => return self.refuse(key, cause),
+            Err(Bar::AddressTaken(cause)) => {
+                return self.turn_away(key, &cause, &Signal::AddressTaken(cause.clone()));
+            }
             Err(Bar::Removed(cause)) => {
                 return self.turn_away(key, &cause, &Signal::Removed(self.hello.clone()));
             }
@@ -77,7 +81,11 @@ impl Links {
                 Some(Endpoint::Peer(dialled)) if dialled != *address && self.door.is_some() => Err(
                     bar(&format!("the peer {name} advertises {address}: use that, not {dialled}")),
                 ),
-                _ => Ok(Access::Peer),
+                _ => (self.rival)(*address, name).map_or(Ok(Access::Peer), |rival| {
+                    Err(Bar::AddressTaken(format!(
+                        "the peer {rival} is up at {address}, so {name} needs another address or port"
+                    )))
+                }),
             },
             Who::Client { token } => (self.door.as_ref().filter(|_| !link.dialled))
                 .and_then(|door| door.tokens.access(token.as_bytes()))

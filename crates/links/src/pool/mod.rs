@@ -37,6 +37,8 @@ pub enum Arrival {
     Rejected { to: SocketAddr, cause: String },
     /// A member turned this peer away as removed from the fabric, for the core.
     Removed,
+    /// A member turned this peer away because another has its address, for the core.
+    AddressTaken(String),
 }
 
 /// The bounds on a pool.
@@ -117,6 +119,9 @@ struct Failed {
 /// Says whether a peer of this name has been removed from the fabric.
 type IsRemoved = Box<dyn Fn(&str) -> bool + Send>;
 
+/// Names the member that has an address, unless it is the peer of the given name.
+type Rival = Box<dyn Fn(SocketAddr, &str) -> Option<SmolStr> + Send>;
+
 /// The network port. Call [`poll`](Links::poll), handle the arrivals, [`send`](Links::send) what
 /// results and then [`flush`](Links::flush), all from one task of a tokio runtime.
 pub struct Links {
@@ -126,6 +131,7 @@ pub struct Links {
     quic: Quic,
     limits: Limits,
     is_removed: IsRemoved,
+    rival: Rival,
     links: SlotMap<Key, Box<Link>>,
     /// The link on which frames for each endpoint go.
     routes: Table<Endpoint, Key>,
@@ -204,6 +210,7 @@ impl Links {
             quic,
             limits,
             is_removed: Box::new(|_| false),
+            rival: Box::new(|_, _| None),
             links: SlotMap::with_key(),
             routes: Table::default(),
             failed: Table::default(),
@@ -324,6 +331,25 @@ impl Links {
     /// are closed within seconds, which gives them time to learn of it.
     pub fn bar(&mut self, is_removed: impl Fn(&str) -> bool + Send + 'static) {
         self.is_removed = Box::new(is_removed);
+    }
+
+    /// Says who has which address. A peer that claims another's is refused, since it would be
+    /// given that one's frames.
+    pub fn reserve(
+        &mut self,
+        rival: impl Fn(SocketAddr, &str) -> Option<SmolStr> + Send + 'static,
+    ) {
+        self.rival = Box::new(rival);
+    }
+
+    /// Breaks every link, and gives `new` as this peer's address on those that follow.
+    pub fn set_address(&mut self, new: SocketAddr) {
+        if let Who::Peer { address, .. } = &mut self.hello.who {
+            *address = new;
+        }
+        for key in Vec::from_iter(self.links.keys()) {
+            self.break_off(key, LinkEvent::Broken);
+        }
     }
 
     /// Turns the fault switch on, with these faults.

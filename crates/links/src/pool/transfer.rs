@@ -111,6 +111,13 @@ impl Links {
                     let cause = "this peer was removed from the fabric";
                     return Err(io::Error::new(ErrorKind::InvalidData, cause));
                 }
+                Ok(Some(Received::Signal(Signal::AddressTaken(cause)))) => {
+                    // Only a peer can be dialled.
+                    if self.links[key].dialled {
+                        self.arrivals.push(Arrival::AddressTaken(cause.clone()));
+                    }
+                    return Err(io::Error::new(ErrorKind::InvalidData, cause));
+                }
                 Ok(Some(Received::Signal(Signal::Refuse(cause)))) => {
                     return Err(io::Error::new(ErrorKind::InvalidData, cause));
                 }

@@ -23,6 +23,8 @@ pub enum Signal {
     Removed(Hello),
     /// The dialler may add a QUIC connection to this link. It follows the answering hello.
     Quic(Ticket),
+    /// The link is about to be closed, as another member has the address in the receiver's hello.
+    AddressTaken(String),
 }
 
 /// Ties a QUIC connection to the link whose hello was checked.

@@ -127,6 +127,19 @@ impl Host {
         self.links.traffic()
     }
 
+    /// Has others reach this peer at `address` from now on.
+    pub fn set_address(&mut self, address: SocketAddr) {
+        if std::mem::replace(&mut self.address, address) != address {
+            self.links.set_address(address);
+            self.handle(Input::Moved(address));
+        }
+    }
+
+    /// Replaces the seeds.
+    pub fn set_seeds(&mut self, seeds: Vec<SocketAddr>) {
+        self.handle(Input::Seeds(seeds));
+    }
+
     /// Begins an orderly stop.
     pub fn stop(&mut self) {
         self.handle(Input::Stop);

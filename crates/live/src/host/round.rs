@@ -33,6 +33,8 @@ pub struct EventLoop {
     /// How long the last round took. No socket was read meanwhile, so that is how long the oldest
     /// of the next round's frames may have waited in the kernel.
     last_round: Duration,
+    /// The view whose addresses the links keep for its members.
+    reserved: Option<selvedge_types::ViewVersion>,
     ending: Option<Result<()>>,
 }
 
@@ -49,6 +51,7 @@ impl EventLoop {
             arrived: Time(0),
             next_tick: Time::NEVER,
             last_round: Duration::ZERO,
+            reserved: None,
             ending: None,
         }
     }
@@ -72,6 +75,13 @@ impl EventLoop {
         // A checker must find an activation on record before it can see any of its effects.
         logbook.flush();
         links.flush();
+        // Without a majority nobody can be marked down, so the view's addresses may be stale.
+        let view = peer.view().filter(|_| peer.has_majority(began));
+        let version = view.map(|view| view.version());
+        if std::mem::replace(&mut self.reserved, version) != version {
+            let view = view.cloned();
+            links.reserve(move |at, name| Some(view.as_ref()?.rival_at(at, name)?.1.name.clone()));
+        }
         self.last_round = clock.now().time - began;
         if let Some(ending) = self.ending.take() {
             return Next::Exit(ending);
@@ -97,6 +107,7 @@ impl EventLoop {
                 }
                 Arrival::Link { to, event } => host.handle(Input::Link { to, event }),
                 Arrival::Rejected { to, cause } => tracing::warn!(%to, cause, "a link was refused"),
+                Arrival::AddressTaken(cause) => host.handle(Input::AddressTaken(cause)),
                 Arrival::Removed => host.handle(Input::Removed),
             }
         }

@@ -118,6 +118,7 @@ impl Stage {
             Action::Sleep { .. } => {
                 anyhow::bail!("only `sim` can stop a peer's clocks for a freeze")
             }
+            Action::Readdress(_) => anyhow::bail!("only `sim` can give a peer a new address"),
             Action::CopyDisks => {
                 let folder = &self.fleet.folder;
                 for (peer, machine) in self.machines.iter_mut().enumerate() {

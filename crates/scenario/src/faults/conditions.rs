@@ -93,6 +93,9 @@ impl Conditions {
                 self.peers[peer].doubted = true;
                 self.peers[peer].damaged = true;
             }
+            Action::Readdress(ref peers) => {
+                peers.iter().for_each(|&peer| self.peers[peer].doubted = true)
+            }
             Action::Repaired(peer) => self.peers[peer].damaged = false,
             Action::CopyDisks
             | Action::Sleep { .. }

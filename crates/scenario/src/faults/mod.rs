@@ -47,6 +47,8 @@ pub enum Action {
         peer: usize,
         site: usize,
     },
+    /// These peers' machines get new addresses, and nothing answers at the old ones.
+    Readdress(Vec<usize>),
     /// Copies every peer's disk, for [`Disk::Old`]. A peer with no copy gets an empty disk.
     CopyDisks,
     Cut(Cut),

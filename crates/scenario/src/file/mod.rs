@@ -242,6 +242,7 @@ pub enum FaultKind {
     OldDisk,
     Corrupt,
     ClockJump,
+    NewAddress,
     Join,
     Leave,
     DeclareLost,

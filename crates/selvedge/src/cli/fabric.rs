@@ -32,8 +32,8 @@ pub struct Fabric {
     client: Option<PathBuf>,
     /// A peer to contact first; may be repeated
     #[arg(long = "seed", env = "SELVEDGE_SEEDS", value_name = "HOST:PORT")]
-    #[arg(value_delimiter = ',', value_parser = super::resolve)]
-    seeds: Vec<SocketAddr>,
+    #[arg(value_delimiter = ',', value_parser = super::parse_seed)]
+    seeds: Vec<String>,
     /// The site to read from, where there is a choice
     #[arg(long, env = "SELVEDGE_SITE", value_name = "SITE")]
     near: Option<String>,
@@ -100,7 +100,12 @@ impl Fabric {
             Some(file) => (ClientCredentials::load(file)?, Vec::new()),
             None => read_local(&self.dir.join("fabric.json"))?,
         };
-        let seeds = if self.seeds.is_empty() { found } else { self.seeds.clone() };
+        let (given, failures) = super::resolve_seeds(&self.seeds);
+        let seeds = match failures.into_iter().next() {
+            _ if !given.is_empty() => given,
+            Some(failure) => return Err(failure),
+            None => found,
+        };
         Ok(Options {
             site: self.near.as_deref().map(SmolStr::new),
             ..Options::new(credentials, seeds)

@@ -7,6 +7,6 @@ mod fabric;
 pub(crate) mod output;
 pub(crate) mod wording;
 
-pub(crate) use address::resolve;
+pub(crate) use address::{is_name, parse_seed, resolve, resolve_peer, resolve_seeds};
 pub use fabric::{Fabric, Session};
 pub use output::Output;

@@ -2,7 +2,7 @@
 
 use super::issue::Bundle;
 use crate::Program;
-use crate::cli::resolve;
+use crate::cli::{resolve, resolve_peer};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
@@ -102,8 +102,8 @@ async fn supervise(args: &Args) -> Result<ExitCode> {
 
 fn start(args: &Args) -> Result<Peers> {
     let bundle = Bundle(std::path::absolute(&args.dir)?);
-    let (advertise, http) = (resolve(&args.advertise)?, resolve(&args.http)?);
-    let listen = args.listen.as_deref().map_or(Ok(advertise), resolve)?;
+    let (advertise, http) = (resolve_peer(&args.advertise)?[0], resolve(&args.http)?);
+    let listen = args.listen.as_ref().unwrap_or(&args.advertise);
     let names = bundle.peers()?;
     ensure!(!names.is_empty(), "{} has no credentials", args.dir.display());
     let (mut peers, mut listing) = (Peers::default(), Vec::new());
@@ -114,7 +114,12 @@ fn start(args: &Args) -> Result<Peers> {
         command.arg("peer").arg("--credentials").arg(bundle.credentials(&name));
         command.arg("--dir").arg(bundle.data(&name));
         command.args([format!("--site={}", args.site), format!("--seed={}", args.seeds.join(","))]);
-        command.args(["--listen", &address(listen)?, "--advertise", &address(advertise)?]);
+        // Names are passed on, so that each peer follows them when they change.
+        let named = |first: &str| {
+            let host = first.rsplit_once(':').map_or(first, |(host, _)| host);
+            anyhow::Ok(format!("{host}:{}", Bundle::peer_address(resolve(first)?, number)?.port()))
+        };
+        command.args(["--listen", &named(listen)?, "--advertise", &named(&args.advertise)?]);
         command.args(["--http", &address(http)?]);
         if let Some(records) = &args.records {
             std::fs::create_dir_all(records)?;

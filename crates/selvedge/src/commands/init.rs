@@ -3,7 +3,7 @@
 use super::issue::Bundle;
 use super::scenario_file;
 use crate::Program;
-use crate::cli::resolve;
+use crate::cli::resolve_peer;
 use anyhow::{Context, Result, bail, ensure};
 use selvedge_live::{Authority, found_folder};
 use selvedge_scenario::{Scenario, peer_name};
@@ -54,7 +54,7 @@ fn parse_host(text: &str) -> Result<FoundingHost> {
         _ => bail!("write NAME,SITE,HOST:PORT or NAME,SITE,HOST:PORT,PEERS"),
     };
     ensure!(peers > 0, "a host has at least one peer");
-    let address = resolve(address)?;
+    let address = resolve_peer(address)?[0];
     ensure!(!address.ip().is_unspecified() && address.port() != 0, "others can't dial {address}");
     Ok(FoundingHost { name: name.into(), site: site.into(), address, peers })
 }

@@ -36,6 +36,8 @@ struct Row {
     /// These are null unless the peer was asked, and answered.
     build: Value,
     disk: Value,
+    behind_nat: Value,
+    relays: Value,
 }
 
 pub fn run(Args { site, down, all, fabric }: Args, _: &Program) -> Result<ExitCode> {
@@ -53,13 +55,15 @@ pub fn run(Args { site, down, all, fabric }: Args, _: &Program) -> Result<ExitCo
     })
 }
 
-async fn ask(session: &Session, view: &View, peer: Description, may_ask: bool) -> Row {
+async fn ask(session: &Session, view: &View, mut peer: Description, may_ask: bool) -> Row {
     let mut status = match view.find(&peer.id).filter(|_| may_ask && peer.up) {
         Some(id) => session.inspect(id, Topic::Status).await.unwrap_or_default(),
         None => Value::Null,
     };
     let mut field = |name| status.get_mut(name).map(Value::take).unwrap_or_default();
-    Row { peer, build: field("build"), disk: field("disk") }
+    let (behind_nat, relays) = (field("behind_nat"), field("relays"));
+    peer.notes.extend((behind_nat == true).then_some("behind NAT"));
+    Row { peer, build: field("build"), disk: field("disk"), behind_nat, relays }
 }
 
 fn free_space(disk: &Value) -> String {
@@ -74,7 +78,7 @@ fn free_space(disk: &Value) -> String {
 fn table(peers: &[Row]) -> String {
     let header =
         ["PEER", "SITE", "ADDRESS", "STATE", "SINCE VIEW", "SLOTS", "BUILD", "FREE", "NOTES"];
-    let rows = peers.iter().map(|Row { peer, build, disk }| {
+    let rows = peers.iter().map(|Row { peer, build, disk, .. }| {
         [
             peer.id.to_string(),
             peer.site.to_string(),

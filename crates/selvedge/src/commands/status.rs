@@ -172,6 +172,9 @@ fn troubles(view: &View, peer: PeerId, status: Option<&Value>) -> Vec<String> {
     if status["majority"] != true {
         troubles.push(format!("{name} has no proof that a majority is in reach"));
     }
+    if let Some(peers) = wording::listed(&status["peers_moved"]) {
+        troubles.push(format!("{name}: no view lists the new address of {peers} yet"));
+    }
     if let Some(peers) = wording::listed(&status["view_waits_for"]) {
         troubles.push(format!("{name}: the next view waits for {peers}"));
     }

@@ -2,6 +2,7 @@
 
 use super::{Checked, Promise, Receipt};
 use crate::world::{Nanos, NodeId, node_at};
+use selvedge_types::net::Endpoint;
 use selvedge_types::{Hash, PeerId, SlotId, Table, ViewVersion};
 use selvedge_view::View;
 use std::{collections::BTreeMap, sync::Arc};
@@ -46,8 +47,13 @@ impl Chain {
     pub fn has_one_epoch(&self, hash: Hash, receipts: &[Receipt]) -> Checked {
         let is_enough = |&(_, epoch): &Receipt| {
             self.views.get(&epoch).is_none_or(|view| {
-                let gave =
-                    |peer| view.endpoint(peer).is_some_and(|it| receipts.contains(&(it, epoch)));
+                // An address may change within an epoch.
+                let gave = |peer| {
+                    receipts.iter().any(|receipt| {
+                        matches!(*receipt, (Endpoint::Peer(from), of)
+                        if of == epoch && node_at(from) == Some(node_of(view, peer)))
+                    })
+                };
                 is_joint_majority(view, hash.slot(view.slot_count()), gave)
             })
         };

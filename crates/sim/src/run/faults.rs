@@ -56,6 +56,7 @@ impl Runner<'_> {
             Action::Sleep { peer, is_frozen } => self.sleep(peer as NodeId, is_frozen),
             Action::Start { peer, disk } => self.restart(peer as NodeId, disk),
             Action::Join { peer, .. } => self.start(peer as NodeId),
+            Action::Readdress(peers) => self.readdress(&peers),
             Action::CopyDisks => self.copy_disks(),
             Action::Cut(cut) => self.cut(&cut),
             Action::Heal(id) => {

@@ -1,5 +1,6 @@
 //! Builds a scenario's world, and starts its processes.
 
+use super::addresses::seeds;
 use super::racks::Racks;
 use crate::trace::{Names, Recorder};
 use crate::world::{
@@ -11,7 +12,6 @@ use selvedge_peer::{Config, Identity, Peer, Tuning, founding_files};
 use selvedge_role::Registry;
 use selvedge_router::{Client, ClientConfig};
 use selvedge_scenario::{Internet, Workload, peer_name, site_name};
-use selvedge_types::net::{Endpoint, SocketAddr};
 use selvedge_types::{Duration, FabricId, Probe, Rng, Scale, SmolStr};
 use selvedge_view::{Unshared, View, Views};
 use std::sync::Arc;
@@ -23,9 +23,6 @@ const MOST_SPLIT_SITES: usize = 16;
 
 /// About this many peers compute every view for themselves.
 const INDEPENDENT_PEERS: u32 = 4;
-
-/// The most addresses that a process is given to find the fabric by.
-const SEEDS: usize = 8;
 
 /// Lays out the machines, all switched off. Each site's client comes after the peers.
 pub fn lay_out(
@@ -72,6 +69,7 @@ pub fn lay_out(
             place: nodes.len() as u32 - 1,
             life: Life::Exited,
             boot: 0,
+            moves: 0,
             loss: 0,
         }
     };
@@ -153,16 +151,7 @@ impl Fleet {
         let is_independent = id < peers && id.is_multiple_of(peers.div_ceil(INDEPENDENT_PEERS));
         let views = if is_independent { Arc::new(Unshared) } else { self.views.clone() };
         world.with(id, |node, local, shared| {
-            let (seed, mut seeds) = (local.rng.u64(), seeds(view, id, &mut local.rng));
-            // An operator names at least one seed that is not behind NAT.
-            let net = &shared.net;
-            let is_open =
-                |at: &_| net.node(Endpoint::Peer(*at)).is_some_and(|it| net.nat(it, id).is_none());
-            if !seeds.is_empty() && !seeds.iter().any(is_open) {
-                let others =
-                    view.members().map(|(_, it)| it.address).filter(|&at| at != address(id));
-                seeds.extend(others.filter(is_open).take(1));
-            }
+            let (seed, seeds) = (local.rng.u64(), seeds(&shared.net, view, id, &mut local.rng));
             let (probe, tuning) = (self.probe, self.tuning.clone());
             // A founder's weight is 1 in the founding view, so any other makes slots move.
             let heaviest = if is_first { 1 } else { shared.settings.heaviest.max(1) };
@@ -179,7 +168,7 @@ impl Fleet {
                     fabric: view.fabric(),
                     name: peer_name(name as usize),
                     site,
-                    address: address(id),
+                    address: shared.net.address(id),
                     weight,
                     kinds: registry.kinds(),
                     seeds,
@@ -190,13 +179,4 @@ impl Fleet {
             });
         });
     }
-}
-
-/// Addresses spread over the present roster, as an operator would give them.
-fn seeds(view: &View, me: NodeId, rng: &mut Rng) -> Vec<SocketAddr> {
-    let roster = view.succession();
-    let (first, count) = (rng.below(roster.len() as u64) as usize, roster.len().min(SEEDS));
-    let spread = (0..count).map(|nth| roster[(first + nth * roster.len() / count) % roster.len()]);
-    let addresses = spread.filter_map(|peer| Some(view.member(peer)?.address));
-    addresses.filter(|&seed| seed != address(me)).collect()
 }

@@ -1,5 +1,6 @@
 //! One run: its setting up, the loop that advances the world, and the report.
 
+mod addresses;
 mod faults;
 mod fleet;
 mod hoard;

@@ -46,6 +46,7 @@ pub fn draw(seed: u64) -> Scenario {
     settings.misses = rng.pick(&[0, 3]);
     settings.scale = scale(rng, scenario.fabric.peers);
     super::network::add(&mut scenario, seed);
+    super::addresses::add(&mut scenario, seed);
     settings.store_in(&mut scenario);
     scenario
 }

@@ -1,5 +1,6 @@
 //! Many small runs, each with a fabric, a load and faults drawn from its seed.
 
+mod addresses;
 mod courier;
 mod draw;
 mod heirloom;

@@ -133,6 +133,9 @@ pub fn handler(names: &Names, input: &Input) -> String {
         Input::Leave => "leave".into(),
         Input::Dialled { to, connected } => format!("dial back to {to}: connected {connected}"),
         Input::Removed => "removed".into(),
+        Input::AddressTaken(_) => "address taken".into(),
+        Input::Moved(address) => format!("moved to {address}"),
+        Input::Seeds(_) => "new seeds".into(),
     }
 }
 

@@ -15,7 +15,7 @@ pub const LOCAL_LATENCY: Nanos = 100 * MICROSECOND;
 const FIRST_ADDRESS: u32 = Ipv4Addr::new(10, 0, 0, 0).to_bits();
 const PORT: u16 = 7400;
 
-/// The simulated address of a peer. No socket is ever opened to it.
+/// The first address of a peer, whose later ones have higher ports. No socket is ever opened to it.
 pub fn address(node: NodeId) -> SocketAddr {
     (Ipv4Addr::from_bits(FIRST_ADDRESS + node), PORT).into()
 }
@@ -49,6 +49,8 @@ pub struct Host {
     pub life: Life,
     /// Counts the starts of its process.
     pub boot: u32,
+    /// How often its address has changed.
+    pub moves: u16,
     /// Packets lost, in a million.
     pub loss: u64,
 }
@@ -90,9 +92,14 @@ impl Conditions {
         &self.hosts[node as usize]
     }
 
+    /// A peer's present address.
+    pub fn address(&self, node: NodeId) -> SocketAddr {
+        SocketAddr::new(address(node).ip(), PORT.wrapping_add(self.host(node).moves))
+    }
+
     pub fn endpoint(&self, node: NodeId) -> Endpoint {
         if node < self.peers {
-            Endpoint::Peer(address(node))
+            Endpoint::Peer(self.address(node))
         } else {
             Endpoint::Client(ClientId(node.into()))
         }
@@ -100,7 +107,9 @@ impl Conditions {
 
     pub fn node(&self, endpoint: Endpoint) -> Option<NodeId> {
         match endpoint {
-            Endpoint::Peer(address) => node_at(address).filter(|&node| node < self.peers),
+            Endpoint::Peer(address) => {
+                node_at(address).filter(|&node| node < self.peers && self.address(node) == address)
+            }
             Endpoint::Relayed { .. } => None,
             Endpoint::Client(id) => (id.0 < self.hosts.len() as u64).then_some(id.0 as NodeId),
         }

@@ -15,7 +15,7 @@ use crate::HostSettings;
 use selvedge_net::congestion::Congestion;
 use selvedge_net::transport::Usage;
 use selvedge_scenario::nominal_len;
-use selvedge_types::net::{Frame, KEEPALIVE, Lane, LinkEvent};
+use selvedge_types::net::{Endpoint, Frame, KEEPALIVE, Lane, LinkEvent};
 use selvedge_types::{Rng, Table};
 
 /// TCP's handshake and TLS 1.3's.
@@ -75,6 +75,7 @@ struct Link {
 #[derive(Default)]
 pub struct Links {
     open: Table<NodeId, Link>,
+    vain_dials: Table<Endpoint, Nanos>,
     /// What its QUIC connections have learned of the path to each site.
     sites: Table<u32, Congestion>,
 }
@@ -213,6 +214,20 @@ impl Links {
         let from = now.max(link.handed_at);
         ((link.free_at.into_iter().fold(from, Nanos::max) - from) * 1000 / WIDE_AREA_NANOS_PER_KB)
             as usize
+    }
+
+    /// Forgets the links to the nodes that `is_gone` picks, and returns those.
+    pub fn drop_if(&mut self, is_gone: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+        let mut gone: Vec<_> = self.open.keys().copied().filter(|&to| is_gone(to)).collect();
+        gone.sort_unstable();
+        self.open.retain(|&to, _| !is_gone(to));
+        gone
+    }
+
+    /// Begins a dial of an address that nobody has. Returns when it fails, unless one is under way.
+    pub fn dial_in_vain(&mut self, now: Nanos, to: Endpoint) -> Option<Nanos> {
+        let ends = self.vain_dials.entry(to).or_default();
+        (*ends <= now).then(|| *ends = now + DIAL_TIMEOUT).map(|()| *ends)
     }
 
     /// The other end closed the link. Returns whether there was one.

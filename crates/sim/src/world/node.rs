@@ -385,6 +385,9 @@ impl Node {
                 let mut wire = Wire { now: process.busy_until, ..wire };
                 process.links.send(&mut wire, to, send.lane, send.frame);
                 process.busy_until = wire.now;
+            } else if let Some(ends) = process.links.dial_in_vain(at, send.to) {
+                let input = Box::new(Input::Link { to: send.to, event: LinkEvent::Broken });
+                local.post.send(&shared.net, ends, id, self.boot, Happening::Input(input));
             }
         }
         for (to, timeout) in out.dials.drain(..) {

@@ -27,6 +27,7 @@ impl Machine {
             }
             Input::Link { to, event } => ClientInput::Link { to, event },
             Input::Submit { op, operation } => ClientInput::Submit { op, operation },
+            Input::Seeds(seeds) => ClientInput::Seeds(seeds),
             _ => ClientInput::Tick,
         };
         client.handle(now, input, out);

@@ -3,6 +3,7 @@
 use super::Desk;
 use super::desk::PLANNER_SLOWDOWN;
 use crate::Tuning;
+use crate::addresses::Addresses;
 use crate::wire::MembershipMessage;
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
@@ -28,6 +29,9 @@ const MANY_SILENT: usize = 32;
 
 /// How many peers a proposer that gets no quorum asks to try as well.
 const HELPERS: usize = 2;
+
+/// The members, and where those are that have moved.
+type Roster<'a> = (&'a View, &'a Addresses);
 
 /// A petition that has not been acknowledged.
 struct Errand {
@@ -103,9 +107,9 @@ impl Courier {
             || (self.leads && !self.silent.is_empty())
     }
 
-    pub fn is_suspect(&self, view: &View, desk: &Desk, peer: PeerId) -> bool {
+    pub fn is_suspect(&self, (view, addresses): Roster, desk: &Desk, peer: PeerId) -> bool {
         desk.has_verdict_on(peer)
-            || view.member(peer).is_none_or(|member| self.silent.contains(&member.address))
+            || addresses.of(view, peer).is_none_or(|address| self.silent.contains(&address))
     }
 
     /// Gives every rank another chance.
@@ -153,7 +157,7 @@ impl Courier {
     pub fn run(
         &mut self,
         cx: &mut Cx,
-        view: &View,
+        (view, addresses): Roster,
         me: Option<PeerId>,
         desk: &mut Desk,
         tuning: &Tuning,
@@ -186,21 +190,22 @@ impl Courier {
             self.repeat_at = cx.now + tuning.repeat;
         }
         if core::mem::take(&mut self.is_stale) || desk.has_fresh() {
-            self.deliver(cx, view, me, desk, tuning, allowance);
+            self.deliver(cx, (view, addresses), me, desk, tuning, allowance);
         }
     }
 
     fn deliver(
         &mut self,
         cx: &mut Cx,
-        view: &View,
+        (view, addresses): Roster,
         me: Option<PeerId>,
         desk: &mut Desk,
         tuning: &Tuning,
         allowance: Duration,
     ) {
         let ranks = view.succession();
-        let will_do = |peer: PeerId| Some(peer) == me || !self.is_suspect(view, desk, peer);
+        let will_do =
+            |peer: PeerId| Some(peer) == me || !self.is_suspect((view, addresses), desk, peer);
         let Some(first) = ranks.iter().position(|&peer| will_do(peer)) else {
             // A newcomer has tried everyone, and starts again at the next repeat.
             desk.take_fresh(usize::MAX);
@@ -236,13 +241,13 @@ impl Courier {
         let start = if is_gathered { draw % gatherers } else { 0 };
         let turn = ranks[start..gatherers].iter().chain(&ranks[..start]).chain(&ranks[gatherers..]);
 
-        let mut addresses = turn
+        let mut tried = turn
             .take_while(|&&peer| Some(peer) != me)
-            .filter(|&&peer| !self.is_suspect(view, desk, peer))
-            .filter_map(|&peer| Some(view.member(peer)?.address))
+            .filter(|&&peer| !self.is_suspect((view, addresses), desk, peer))
+            .filter_map(|&peer| addresses.of(view, peer))
             .take(self.width(ranks.len()));
-        let Some(to) = addresses.next() else { return };
-        let greeted: Vec<_> = addresses.collect();
+        let Some(to) = tried.next() else { return };
+        let greeted: Vec<_> = tried.collect();
         greeted.iter().for_each(|&address| MembershipMessage::Hello.send(cx, address));
         self.petitions += 1;
         let (id, asks) = (self.petitions, desk.take_fresh(ASKS_PER_PETITION));
@@ -265,15 +270,17 @@ impl Courier {
     }
 
     /// Asks some of the next ranks after `me` to propose, since they may reach more of the roster.
-    pub fn call_helpers(&self, cx: &mut Cx, view: &View, me: PeerId, desk: &Desk) {
+    pub fn call_helpers(&self, cx: &mut Cx, (view, addresses): Roster, me: PeerId, desk: &Desk) {
         let after = view.succession().iter().skip_while(|&&peer| peer != me).skip(1);
-        let mut able: Vec<_> =
-            after.filter(|&&peer| !self.is_suspect(view, desk, peer)).take(4 * HELPERS).collect();
+        let mut able: Vec<_> = after
+            .filter(|&&peer| !self.is_suspect((view, addresses), desk, peer))
+            .take(4 * HELPERS)
+            .collect();
         cx.rng.shuffle(&mut able);
         let asks = desk.for_views().take(ASKS_PER_PETITION).cloned().collect();
         let petition = MembershipMessage::Petition { id: 0, help: true, asks };
-        for member in able.into_iter().take(HELPERS).filter_map(|&peer| view.member(peer)) {
-            petition.send(cx, member.address);
+        for to in able.into_iter().take(HELPERS).filter_map(|&peer| addresses.of(view, peer)) {
+            petition.send(cx, to);
         }
     }
 }
@@ -321,7 +328,14 @@ mod tests {
             while let Some((_, to)) = dials.pop_front_if(|(ends, _)| *ends <= cx.now) {
                 courier.on_unreachable(cx.now, to, LinkEvent::Broken);
             }
-            courier.run(cx, &view, Some(me), &mut desk, &tuning, Duration::ZERO);
+            courier.run(
+                cx,
+                (&view, &Addresses::default()),
+                Some(me),
+                &mut desk,
+                &tuning,
+                Duration::ZERO,
+            );
             for send in cx.out.sends.drain(..) {
                 let Endpoint::Peer(to) = send.to else { unreachable!() };
                 dials.push_back((cx.now + dial_time, to));

@@ -21,6 +21,7 @@ pub(super) const PLANNER_SLOWDOWN: u32 = 4;
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Key {
     Readmit(SmolStr),
+    Address(PeerId),
     Stop(PeerId),
     Down(PeerId),
     Up(PeerId),
@@ -50,6 +51,7 @@ impl Key {
                 Wish::MoveReady { slot, .. } => Key::MoveReady(peer, slot),
                 Wish::Stalled(_) => Key::Stalled(peer),
                 Wish::Yield { slot } => Key::Yield(peer, slot),
+                Wish::Address(_) => Key::Address(peer),
                 Wish::Disk(_) => Key::Disk(peer),
                 Wish::CaughtUp { .. } => Key::CaughtUp(peer),
                 Wish::Excuse { slot, .. } => Key::Excuse(peer, slot),

@@ -13,6 +13,7 @@ pub(crate) use desk::{Arrivals, Desk, Origin};
 pub(crate) use roll_call::RollCalls;
 
 use alloc::boxed::Box;
+use selvedge_types::net::SocketAddr;
 use selvedge_types::{Incarnation, PeerId, Standing, ViewVersion};
 use selvedge_view::{Applicant, Cause, Edit, Member, State, View, Wish};
 use serde::{Deserialize, Serialize};
@@ -121,6 +122,18 @@ impl Ask {
     /// Whether only the planner can act on it, in its own time.
     pub(crate) fn is_for_planner(&self) -> bool {
         matches!(self, Ask::Wish { wish: Wish::MoveReady { .. } | Wish::CaughtUp { .. }, .. })
+    }
+
+    /// The name that it would list as up or at a new address, and where.
+    pub(crate) fn claim<'a>(&'a self, view: &'a View) -> Option<(&'a str, SocketAddr)> {
+        match *self {
+            Ask::Admit { ref applicant, .. } => Some((&applicant.name, applicant.address)),
+            Ask::Up { peer, .. } => view.member(peer).map(|it| (it.name.as_str(), it.address)),
+            Ask::Wish { peer, wish: Wish::Address(address), .. } => {
+                Some((&view.member(peer)?.name, address))
+            }
+            _ => None,
+        }
     }
 
     /// The edit that meets the ask.

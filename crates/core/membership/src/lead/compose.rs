@@ -2,7 +2,7 @@
 
 use super::Office;
 use crate::asks::Ask;
-use alloc::vec::Vec;
+use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::Cx;
 use selvedge_view::{Change, Edit, View, Wish};
 
@@ -35,7 +35,7 @@ pub(super) fn compose(
     planned: &[Edit],
     mut room: usize,
 ) -> Option<Change> {
-    let Office { view, tuning, me, desk, roll_calls, .. } = office;
+    let Office { view, tuning, me, desk, roll_calls, addresses, .. } = office;
     desk.sweep(cx.now);
     desk.arrivals = None;
     // If that many were down no quorum could say so, so the observers are the ones cut off.
@@ -43,9 +43,16 @@ pub(super) fn compose(
     let is_plausible = verdicts.count() * 2 < view.roster_len();
     let stalls = desk.heeded_stalls(cx.now, view, tuning);
     let (mut edits, mut must_conclude) = (Vec::new(), false);
+    // No two members are up at one address. One that has left it may not be listed anew yet.
+    let mut claims = BTreeMap::new();
+    let mut is_free = |(name, address)| {
+        view.rival_at(address, name).is_none_or(|(rival, _)| addresses.new_of(rival).is_some())
+            && *claims.entry(address).or_insert(name) == name
+    };
     for dated in desk.for_views().filter(|dated| dated.view <= view.version()) {
         must_conclude |= matches!(dated.ask, Ask::Conclude(_));
         let is_ready = match &dated.ask {
+            ask if !ask.claim(view).is_none_or(&mut is_free) => false,
             Ask::Down { peer, .. } => is_plausible && Some(*peer) != *me,
             Ask::Admit { applicant, predecessor: Some(listed), .. } => view
                 .find(&applicant.name)

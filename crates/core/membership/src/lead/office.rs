@@ -2,6 +2,7 @@
 
 use super::LONGEST_GRACE;
 use crate::Tuning;
+use crate::addresses::Addresses;
 use crate::asks::{Arrivals, Courier, Desk, RollCalls};
 use crate::paxos::{Ballot, PeerSet};
 use crate::tree::Terrain;
@@ -40,6 +41,7 @@ pub(crate) struct Office<'a> {
     pub courier: &'a Courier,
     pub roll_calls: &'a mut RollCalls,
     pub proven: &'a PeerSet,
+    pub addresses: &'a Addresses,
 }
 
 impl Office<'_> {
@@ -73,11 +75,13 @@ impl Office<'_> {
     }
 
     pub(super) fn on_terrain<T>(&self, act: impl FnOnce(&Terrain) -> T) -> T {
-        let is_suspect = |peer| self.courier.is_suspect(self.view, self.desk, peer);
+        let is_suspect =
+            |peer| self.courier.is_suspect((self.view, self.addresses), self.desk, peer);
         let leisure = if self.is_at_leisure() { self.spacing() * 2 } else { Duration::ZERO };
         act(&Terrain {
             tuning: self.tuning,
             proven: self.proven,
+            addresses: self.addresses,
             is_suspect: &is_suspect,
             leisure,
             allowance: self.allowance,

@@ -65,6 +65,7 @@ impl Membership {
         if let Err(cause) = self.presence.on_view(&view, &mut self.notices) {
             return self.halt(cx, cause);
         }
+        self.addresses.on_view(self.view.as_deref(), &view);
         let me = self.me();
         cx.sender = Sender { peer: me, view: view.version(), ..cx.sender };
         cx.emit(Event::ViewAdopted { version: view.version(), digest: view.digest() });

@@ -1,6 +1,7 @@
 //! What each message does.
 
 use super::Membership;
+use crate::Sighting;
 use crate::asks::{Ask, Dated, Origin};
 use crate::presence::Ending;
 use crate::tree::pass_on;
@@ -106,6 +107,12 @@ impl Membership {
                 self.lead.on_ceded(ballot);
             }
             Message::Nudge | Message::Ceded { .. } => {}
+            Message::Addresses { sightings, is_reply } => {
+                if !is_reply {
+                    self.addresses.share(cx, from, true);
+                }
+                self.on_addresses(cx, &sightings);
+            }
             Message::Farewell => self.on_farewell(cx, from, sender),
             Message::Kept => self.end_farewell(cx),
             Message::RollCall => Message::Present(self.presence.incarnation).send(cx, from),
@@ -132,6 +139,11 @@ impl Membership {
         let is_echo = from == self.presence.identity.address;
         let (Some(view), false) = (&self.view, is_leaving || is_echo) else { return };
         for dated in asks {
+            // The proposer needs a new address at once, to call for that member's vote.
+            let own = dated.ask.claim(view).filter(|&(_, address)| address == from);
+            if let Some(peer) = own.and_then(|(name, _)| view.find(name)) {
+                self.addresses.merge(cx.now, view, &[Sighting { peer, address: from, age_ms: 0 }]);
+            }
             self.desk.add(cx.now, view, dated, Origin::Passing, &self.tuning);
         }
         if help {
@@ -158,7 +170,7 @@ impl Membership {
         let Some(view) = &self.view else { return };
         let Some((id, member)) = self.presence.voter(view) else { return };
         if matches!(summons.hop, Hop::ToUp | Hop::ToAll) {
-            return self.relay.take(cx, view, id, &summons);
+            return self.relay.take(cx, view, &self.addresses, id, &summons);
         }
         if self.presence.is_closing() {
             return;

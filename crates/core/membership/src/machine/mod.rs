@@ -4,10 +4,12 @@ mod adoption;
 mod farewell;
 mod frames;
 mod greeting;
+mod moving;
 mod proposing;
 mod stopping;
 mod work;
 
+use crate::addresses::Addresses;
 use crate::asks::{Ask, Courier, Desk, Origin, RollCalls};
 use crate::folder::Folder;
 use crate::lead::Lead;
@@ -38,6 +40,9 @@ pub struct Membership {
     /// The newest version that a frame of this batch showed, and who showed it. The fetch waits
     /// for the end of the batch, since the frame often brings the change itself.
     ahead: Option<(Endpoint, Sender)>,
+    addresses: Addresses,
+    /// When members first and last said that another has this peer's address.
+    address_taken: Option<(Time, Time)>,
     voter: Voter,
     /// A call about a version that this peer has yet to reach.
     early_call: Option<Summons>,
@@ -91,6 +96,8 @@ impl Membership {
             view: None,
             adopted_at: None,
             ahead: None,
+            addresses: Addresses::default(),
+            address_taken: None,
             voter: Voter::default(),
             early_call: None,
             relay: Relay::default(),
@@ -234,7 +241,10 @@ impl Membership {
         self.watch.on_link(cx, to, event);
         self.courier.on_unreachable(cx.now, address, event);
         for fanout in self.lead.fanout.iter_mut().chain(&mut self.spreads) {
-            fanout.on_unreachable(cx, address);
+            fanout.on_unreachable(cx, &self.addresses, address);
+        }
+        if event == LinkEvent::Refused {
+            self.addresses.on_refused(address);
         }
         if event == LinkEvent::Refused && self.roll_calls.on_found(address, None) {
             self.desk.reconsider(cx.now);

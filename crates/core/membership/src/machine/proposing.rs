@@ -19,9 +19,9 @@ impl Membership {
         let id = self.presence.voter(view).map(|(id, _)| id);
         let is_first = self.planner.is_some() || self.courier.leads();
         let Some(id) = id.filter(|_| is_first || cx.now < self.help_until) else {
-            let heir = self.courier.leader().and_then(|peer| view.member(peer));
+            let heir = self.courier.leader().and_then(|peer| self.addresses.of(view, peer));
             if let Some((ballot, heir)) = self.lead.leave_office().zip(heir) {
-                Message::Ceded { version: self.next_version(), ballot }.send(cx, heir.address);
+                Message::Ceded { version: self.next_version(), ballot }.send(cx, heir);
             }
             return Time::NEVER;
         };
@@ -43,6 +43,7 @@ impl Membership {
             courier: &self.courier,
             roll_calls: &mut self.roll_calls,
             proven: &self.proven,
+            addresses: &self.addresses,
         };
         if let Some(change) = self.lead.run(cx, &mut office) {
             self.decide(cx, view, change);
@@ -60,7 +61,7 @@ impl Membership {
                 }
                 self.escalated_at = cx.now;
                 if !is_slow || cx.now - since >= LONGEST_GRACE {
-                    self.courier.call_helpers(cx, view, id, &self.desk);
+                    self.courier.call_helpers(cx, (view, &self.addresses), id, &self.desk);
                 }
                 self.courier.forgive();
                 return cx.now;
@@ -103,7 +104,8 @@ impl Membership {
     fn decide(&mut self, cx: &mut Cx, base: &View, change: Bytes) {
         let silent: Vec<_> = base
             .members()
-            .filter_map(|(peer, _)| self.courier.is_suspect(base, &self.desk, peer).then_some(peer))
+            .map(|(peer, _)| peer)
+            .filter(|&peer| self.courier.is_suspect((base, &self.addresses), &self.desk, peer))
             .collect();
         self.presence.is_deciding = true;
         self.learn(cx, change.clone());
@@ -124,7 +126,13 @@ impl Membership {
             }
         }
         let is_suspect = |peer| silent.binary_search(&peer).is_ok();
-        let on = Terrain::brisk(&self.tuning, self.watch.allowance(), &self.proven, &is_suspect);
+        let on = Terrain::brisk(
+            &self.tuning,
+            &self.addresses,
+            self.watch.allowance(),
+            &self.proven,
+            &is_suspect,
+        );
         self.spreads.drain(..self.spreads.len().saturating_sub(SPREADS - 1));
         self.spreads.push(Fanout::start(cx, view, News::Decided(version), change, &on));
         self.proven = Default::default();
@@ -157,7 +165,13 @@ impl Membership {
 
     /// Tries other relays for the groups that have not acknowledged a decision.
     pub(super) fn press_decisions(&mut self, cx: &mut Cx) -> Time {
-        let on = Terrain::brisk(&self.tuning, self.watch.allowance(), &self.proven, &|_| false);
+        let on = Terrain::brisk(
+            &self.tuning,
+            &self.addresses,
+            self.watch.allowance(),
+            &self.proven,
+            &|_| false,
+        );
         for spread in self.spreads.iter_mut() {
             if spread.retry_at <= cx.now {
                 spread.retry(cx, &on, |_| false);

@@ -1,9 +1,9 @@
 //! The work that follows any input.
 
 use super::Membership;
-use crate::Notice;
 use crate::asks::{Ask, Dated, Origin, may_come_up};
 use crate::presence::Ending;
+use crate::{Identity, Notice};
 use alloc::format;
 use selvedge_types::{Cx, Duration, Time};
 use selvedge_view::View;
@@ -69,7 +69,18 @@ impl Membership {
             self.explain_wait(cx, &view);
             due = due.min(self.seek_return(cx, &view)).min(self.bid_farewell(cx, &view));
             let (id, allowance) = (self.presence.id, self.watch.allowance());
-            self.courier.run(cx, &view, id, &mut self.desk, &self.tuning, allowance);
+            if let Some(id) = id {
+                let Identity { address, ref seeds, .. } = self.presence.identity;
+                due = due.min(self.addresses.tick(cx, &view, (id, address), seeds));
+            }
+            self.courier.run(
+                cx,
+                (&view, &self.addresses),
+                id,
+                &mut self.desk,
+                &self.tuning,
+                allowance,
+            );
             due = due.min(self.press_decisions(cx)).min(self.propose(cx, &view));
             due = due.min(self.relay.deadline()).min(self.desk.sweep_at);
             due = due.min(self.courier.deadline());

@@ -2,6 +2,7 @@
 
 use super::is_audience;
 use crate::Tuning;
+use crate::addresses::Addresses;
 use crate::paxos::PeerSet;
 use crate::wire::{Hop, MembershipMessage, Topic};
 use alloc::{sync::Arc, vec::Vec};
@@ -37,6 +38,7 @@ pub(crate) enum News {
 /// What the proposer knows of the peers that it might pick.
 pub(crate) struct Terrain<'a> {
     pub tuning: &'a Tuning,
+    pub addresses: &'a Addresses,
     /// What overload may add to an exchange.
     pub allowance: Duration,
     /// Relays that have answered lately.
@@ -52,11 +54,12 @@ impl<'a> Terrain<'a> {
     /// For news that goes to every group at once.
     pub fn brisk(
         tuning: &'a Tuning,
+        addresses: &'a Addresses,
         allowance: Duration,
         proven: &'a PeerSet,
         is_suspect: &'a dyn Fn(PeerId) -> bool,
     ) -> Terrain<'a> {
-        Terrain { tuning, allowance, proven, is_suspect, leisure: Duration::ZERO }
+        Terrain { tuning, addresses, allowance, proven, is_suspect, leisure: Duration::ZERO }
     }
 }
 
@@ -160,7 +163,7 @@ impl Fanout {
             {
                 (branch.tried, branch.spare) = (relay, 0);
                 branch.answering = None;
-                self.send(cx, at);
+                self.send(cx, on.addresses, at);
                 continue;
             }
             // A call needs only a majority, but a decision is awaited by every group.
@@ -172,7 +175,7 @@ impl Fanout {
             };
             let width = width.min(branch.members.len());
             branch.spare = branch.members.len() - width;
-            (0..width).for_each(|_| self.send(cx, at));
+            (0..width).for_each(|_| self.send(cx, on.addresses, at));
         }
         if self.is_unfolding() {
             self.retry_at = cx.now + on.leisure / count as u32;
@@ -195,7 +198,7 @@ impl Fanout {
         self.uncalled > 0
     }
 
-    fn send(&mut self, cx: &mut Cx, at: usize) {
+    fn send(&mut self, cx: &mut Cx, addresses: &Addresses, at: usize) {
         let hop = match self.news {
             _ if self.is_direct => Hop::Direct,
             News::Call { to_all, .. } if to_all || self.rounds > 1 => Hop::ToAll,
@@ -204,23 +207,23 @@ impl Fanout {
         let branch = &mut self.branches[at];
         let relay = branch.members[branch.tried % branch.members.len()];
         branch.tried += 1;
-        branch.relay = self.view.member(relay).map(|member| member.address);
+        branch.relay = addresses.of(&self.view, relay);
         let message = match self.news {
             News::Call { topic, .. } => MembershipMessage::Call { topic, hop },
             News::Decided(version) => MembershipMessage::Decided { version, hop },
         };
-        branch.relay.into_iter().for_each(|to| message.send_with(cx, to, &self.body));
+        addresses.all_of(&self.view, relay).for_each(|to| message.send_with(cx, to, &self.body));
     }
 
     /// Tries the next relay at once, if the last one picked for a group can't be reached.
-    pub fn on_unreachable(&mut self, cx: &mut Cx, address: SocketAddr) {
+    pub fn on_unreachable(&mut self, cx: &mut Cx, addresses: &Addresses, address: SocketAddr) {
         let lost = |branch: &Branch| branch.relay == Some(address) && !branch.is_done;
         if let Some(at) = self.branches.iter().position(lost)
             && self.branches[at].spare > 0
         {
             cx.mark("member-relay-refused");
             self.branches[at].spare -= 1;
-            self.send(cx, at);
+            self.send(cx, addresses, at);
         }
     }
 

@@ -1,6 +1,7 @@
 //! This peer as the relay of its group.
 
 use super::is_audience;
+use crate::addresses::Addresses;
 use crate::paxos::Votes;
 use crate::voter::Summons;
 use crate::wire::{Hop, MembershipMessage, Topic};
@@ -33,18 +34,22 @@ pub(crate) struct Relay {
 
 impl Relay {
     /// Passes a call to the members of `me`'s group whose votes are not here yet, `me` included.
-    pub fn take(&mut self, cx: &mut Cx, view: &View, me: PeerId, summons: &Summons) {
+    pub fn take(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        addresses: &Addresses,
+        me: PeerId,
+        summons: &Summons,
+    ) {
         let Summons { from: proposer, topic, hop, .. } = *summons;
         let earlier = self.duties.iter().position(|duty| duty.topic == topic);
         let votes = earlier.map(|at| self.duties.remove(at).votes).unwrap_or_default();
         let call = MembershipMessage::Call { topic, hop: Hop::Relayed };
         let mut expected = votes.count();
         for &peer in group(view, me) {
-            if let Some(member) = view.member(peer)
-                && !votes.has(peer)
-                && (hop == Hop::ToAll || view.is_up(peer))
-            {
-                call.send_with(cx, member.address, &summons.value);
+            if !votes.has(peer) && (hop == Hop::ToAll || view.is_up(peer)) {
+                addresses.all_of(view, peer).for_each(|to| call.send_with(cx, to, &summons.value));
                 expected += 1;
             }
         }

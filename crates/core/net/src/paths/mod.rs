@@ -114,6 +114,13 @@ impl Paths {
         }
     }
 
+    /// This peer is at `address` from now on, and has lost its links.
+    pub fn set_address(&mut self, now: Time, address: SocketAddr) {
+        self.own = Endpoint::Peer(address);
+        (self.links, self.detours) = (Links::default(), Detours::new(self.own));
+        self.check_reach(now);
+    }
+
     /// Takes news of one of this process's links.
     pub fn on_link(&mut self, cx: &mut Cx, to: Endpoint, event: LinkEvent) {
         let Some(view) = self.view.clone() else {

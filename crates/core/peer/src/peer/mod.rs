@@ -12,7 +12,7 @@ use crate::orders::Orders;
 use crate::parking::{Arrival, Parking};
 use crate::shelf::Admitted;
 use crate::status::Counters;
-use alloc::{format, string::String, sync::Arc};
+use alloc::{format, string::String, sync::Arc, vec::Vec};
 use selvedge_membership::{Identity, Membership, Wish};
 use selvedge_net::Paths;
 use selvedge_role::Registry;
@@ -70,6 +70,12 @@ pub enum Input {
     Leave,
     /// A member would not open a link, as this peer was removed from the fabric. Ends the process.
     Removed,
+    /// A member would not open a link, for this cause: another that is up has this peer's address.
+    AddressTaken(String),
+    /// This peer's address has changed. Its links have broken, and new ones give this address.
+    Moved(SocketAddr),
+    /// The seeds' names stand for these addresses now.
+    Seeds(Vec<SocketAddr>),
 }
 
 /// One peer.
@@ -192,6 +198,11 @@ impl Peer {
         Some(self.parts.holding.as_ref()?.shelf.disk_health())
     }
 
+    /// Whether it has fresh proof that more than half of the roster is in reach.
+    pub fn has_majority(&self, now: Time) -> bool {
+        self.parts.membership.has_majority(now)
+    }
+
     /// The newest view that the peer has adopted.
     pub fn view(&self) -> Option<&Arc<View>> {
         self.parts.membership.view()
@@ -245,6 +256,13 @@ impl Parts {
             }
             Input::Stop => self.membership.stop(cx),
             Input::Removed => self.membership.on_removed(cx),
+            Input::AddressTaken(cause) => self.membership.on_address_taken(cx, cause),
+            Input::Moved(address) => {
+                self.identity.address = address;
+                self.paths.set_address(cx.now, address);
+                self.membership.set_address(cx, address);
+            }
+            Input::Seeds(seeds) => self.membership.set_seeds(cx, seeds),
             Input::Leave => {
                 self.orders.is_leaving = true;
                 self.ask_to_leave(cx);

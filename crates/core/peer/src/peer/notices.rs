@@ -8,7 +8,7 @@ use alloc::{sync::Arc, vec::Vec};
 use selvedge_membership::Notice;
 use selvedge_net::Notice as PathNotice;
 use selvedge_types::Cx;
-use selvedge_types::net::{Access, Endpoint, LinkEvent};
+use selvedge_types::net::{Access, Endpoint, LinkEvent, Outgoing, Protocol};
 use selvedge_view::View;
 
 impl Parts {
@@ -37,8 +37,15 @@ impl Parts {
                 }
             }
             busy |= self.pump_holding(cx);
-            let looped: Vec<_> =
-                cx.out.sends.extract_if(checked.., |send| send.to == own).collect();
+            // Until a view has its new address, all but membership know this peer by the old one.
+            let listed = self.membership.view().zip(self.membership.me());
+            let listed = listed.and_then(|(view, me)| view.endpoint(me)).unwrap_or(own);
+            let is_own = |send: &mut Outgoing| {
+                send.to == own
+                    || send.to == listed
+                        && send.frame.open().is_ok_and(|it| it.protocol != Protocol::Membership)
+            };
+            let looped: Vec<_> = cx.out.sends.extract_if(checked.., is_own).collect();
             checked = cx.out.sends.len();
             for send in looped {
                 busy = true;

@@ -95,13 +95,20 @@ impl<'a> Draft<'a> {
             Edit::Refill { slot, ref holders } => self.refill(slot, holders),
             Edit::Order(ref order) => self.order(order),
             Edit::Rules(rules) => self.raise_rules(rules),
-            Edit::Disk { .. } | Edit::Evict(_) | Edit::Excuse { .. } | Edit::Renew(_)
+            Edit::Disk { .. }
+            | Edit::Evict(_)
+            | Edit::Excuse { .. }
+            | Edit::Renew(_)
+            | Edit::Readdress { .. }
                 if self.body.header.rules < 2 =>
             {
                 Err("the fabric's rules are too old for this edit")
             }
             Edit::Disk { peer, incarnation, disk } => self.report_disk(peer, incarnation, disk),
             Edit::Renew(slot) => self.renew(slot),
+            Edit::Readdress { peer, incarnation, address } => {
+                self.readdress(peer, incarnation, address)
+            }
             Edit::Evict(peer) => self.evict(peer),
             Edit::Excuse { slot, placed, ref peers } => self.excuse(slot, placed, peers),
         }

@@ -112,13 +112,19 @@ impl View {
         Some((group as usize, index as usize))
     }
 
-    /// The member at this address. If several have had it, the one admitted last.
+    /// The member at this address. If several have had it, one that is up, or was admitted last.
     pub fn peer_at(&self, endpoint: Endpoint) -> Option<PeerId> {
         let Endpoint::Peer(address) = endpoint else { return None };
         let peers = &self.body.layout().by_address;
         let from = peers.partition_point(|&peer| self.body.address(peer) < Some(address));
         let there = peers[from..].iter().take_while(|&&p| self.body.address(p) == Some(address));
-        there.copied().max_by_key(|&peer| self.member(peer).map(|member| member.admitted))
+        there.copied().max_by_key(|&peer| self.member(peer).map(|it| (it.is_up(), it.admitted)))
+    }
+
+    /// The member that is up at `address`, unless it is called `name`.
+    pub fn rival_at(&self, address: SocketAddr, name: &str) -> Option<(PeerId, &Member)> {
+        let peer = self.peer_at(Endpoint::Peer(address))?;
+        Some((peer, self.member(peer).filter(|it| it.is_up() && it.name != name)?))
     }
 
     /// Whether any member, up or down, runs roles of this kind.

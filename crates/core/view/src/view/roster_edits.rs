@@ -4,6 +4,7 @@ use super::draft::{Applied, Draft, require};
 use super::founding::site_id;
 use crate::{Applicant, Cause, Condition, Disk, Member, State};
 use alloc::{sync::Arc, vec::Vec};
+use selvedge_types::net::SocketAddr;
 use selvedge_types::operation::Order;
 use selvedge_types::{Hash, Incarnation, PeerId, Standing, ViewVersion};
 
@@ -127,6 +128,12 @@ impl Draft<'_> {
             }
             member.disk = disk;
         });
+        Ok(())
+    }
+
+    pub fn readdress(&mut self, peer: PeerId, incarnation: Incarnation, to: SocketAddr) -> Applied {
+        require(self.listed(peer, incarnation)?.address != to, "nothing would change")?;
+        self.change_member(peer, |member| member.address = to);
         Ok(())
     }
 

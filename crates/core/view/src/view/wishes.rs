@@ -28,6 +28,7 @@ impl View {
             Wish::Stop { .. } => member.stop_token.is_some(),
             Wish::Order(ref order) => self.has_order(order) != Ok(false),
             Wish::Disk(disk) => member.disk == disk,
+            Wish::Address(address) => member.address == address,
             Wish::CaughtUp { since } => !member.is_returning() || member.since != since,
             // A move ends with a new epoch anyway.
             Wish::Renew { slot, epoch } => {
@@ -53,6 +54,7 @@ impl View {
                 Some(Edit::Excuse { slot, placed, peers: peers.clone() })
             }
             Wish::Stalled(stalled) => Some(Edit::Stalled { peer, incarnation, stalled }),
+            Wish::Address(address) => Some(Edit::Readdress { peer, incarnation, address }),
             Wish::Renew { slot, .. } => Some(Edit::Renew(slot)),
             Wish::Yield { slot } => Some(Edit::Yield { slot, peer }),
             Wish::Stop { token } => Some(Edit::Stop { peer, incarnation, token }),

@@ -223,6 +223,9 @@ impl Director {
             return;
         }
         let peers = self.resolve(now, firing, fault.who, view, rng);
+        if fault.kind == FaultKind::NewAddress {
+            return self.order(Action::Readdress(peers.into_iter().collect()));
+        }
         if fault.kind == FaultKind::Partition {
             let from = fault.from.map(|who| self.resolve(now, firing, who, view, rng));
             let (id, from) = (self.id(), from.map(|peers| self.group(&peers)));

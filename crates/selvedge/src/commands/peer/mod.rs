@@ -1,9 +1,11 @@
 //! `selvedge peer`: runs one peer.
 
+mod addresses;
 mod options;
 
 use crate::Program;
 use crate::cli::resolve;
+use addresses::Addresses;
 use anyhow::{Context, Result, bail, ensure};
 use options::Options;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -80,20 +82,19 @@ fn start_logging(options: &Options) -> Result<WorkerGuard> {
     Ok(unwritten)
 }
 
-fn settings(args: &Args, program: &Program) -> Result<Settings> {
+fn settings(args: &Args, addresses: &Addresses, program: &Program) -> Result<Settings> {
     let options = &args.options;
     let credentials = options.credentials.as_ref().context(
         "a peer does not listen without credentials: give --credentials, from `init` or `issue`",
     )?;
-    let listen = resolve(options.listen.as_deref().unwrap_or("127.0.0.1:7000"))?;
     let limits = Limits::default();
     Ok(Settings {
         credentials: Credentials::load(credentials)?,
         dir: options.dir.clone().context("give the data folder with --dir")?,
         site: options.site.as_ref().context("give the peer's site with --site")?.into(),
-        listen,
-        advertise: options.advertise.as_deref().map_or(Ok(listen), resolve)?,
-        seeds: options.seeds.iter().flatten().map(|seed| resolve(seed)).collect::<Result<_>>()?,
+        listen: addresses.listen,
+        advertise: addresses.advertise,
+        seeds: addresses.seeds.clone(),
         weight: options.weight.unwrap_or(1),
         cache_bytes: options.cache_mib.map(|mib| u64::from(mib) << 20),
         registry: program.registry().clone(),
@@ -109,7 +110,8 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     let mut read_faults = signal(SignalKind::user_defined1())?;
     let mut leave = signal(SignalKind::user_defined2())?;
 
-    let (settings, options) = (settings(&args, program)?, &args.options);
+    let addresses = Addresses::of(&args.options)?;
+    let (settings, options) = (settings(&args, &addresses, program)?, &args.options);
     let http = resolve(options.http.as_deref().unwrap_or("127.0.0.1:8000"))?;
     let tls = match (&options.https_cert, &options.https_key) {
         (Some(certificate), Some(key)) => Some(selvedge_gateway::https(certificate, key)?),
@@ -126,6 +128,7 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     // taken by the span's own name.
     let _named = tracing::error_span!("peer", id = %credentials.name).entered();
     let Running { handle, mut task } = selvedge_live::start(settings)?;
+    tokio::spawn(addresses.follow(handle.clone()));
     let file_handles = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let budgets = Budgets::within(file_handles, u64::MAX);
     let gateway = Gateway::new(handle.clone(), credentials.tokens, program.registry().clone())

@@ -1,0 +1,54 @@
+//! Addresses that change, and addresses that another member has.
+
+use super::Membership;
+use crate::Sighting;
+use crate::asks::Ask;
+use alloc::{format, string::String, vec::Vec};
+use selvedge_types::net::SocketAddr;
+use selvedge_types::{Cx, Duration, PeerId, Time};
+use selvedge_view::Wish;
+
+/// A member that has left an address is marked down well within this time.
+const TAKEN_FOR: Duration = Duration::from_secs(15);
+
+impl Membership {
+    /// This process is at `address` from now on. It stays the listed one, so nothing is doubted.
+    pub fn set_address(&mut self, cx: &mut Cx, address: SocketAddr) {
+        let old = core::mem::replace(&mut self.presence.identity.address, address);
+        cx.info(format!("this peer's address has changed from {old} to {address}"));
+        self.drop_own(|ask| matches!(ask, Ask::Wish { wish: Wish::Address(_), .. }));
+        self.courier.forgive();
+        self.ask_for_needs(cx);
+        self.work_at = Time(0);
+    }
+
+    /// The seeds' names stand for these addresses now.
+    pub fn set_seeds(&mut self, cx: &mut Cx, seeds: Vec<SocketAddr>) {
+        self.presence.identity.seeds = seeds;
+        if self.folder.is_open() {
+            self.begin_greeting(cx);
+            self.work_at = Time(0);
+        }
+    }
+
+    /// The members that are known to be at another address than the view lists.
+    pub fn moved(&self) -> impl Iterator<Item = PeerId> {
+        self.addresses.moved()
+    }
+
+    /// A member would not open a link, since another that is up has this peer's address.
+    pub fn on_address_taken(&mut self, cx: &mut Cx, cause: String) {
+        let span = self.address_taken.filter(|&(_, last)| cx.now - last < TAKEN_FOR);
+        let since = span.map_or(cx.now, |(since, _)| since);
+        self.address_taken = Some((since, cx.now));
+        if cx.now - since >= TAKEN_FOR && !self.presence.was_admitted && !self.is_halted {
+            self.halt(cx, cause);
+        }
+    }
+
+    pub(super) fn on_addresses(&mut self, cx: &mut Cx, sightings: &[Sighting]) {
+        if self.view.as_ref().is_some_and(|view| self.addresses.merge(cx.now, view, sightings)) {
+            self.desk.reconsider(cx.now);
+        }
+    }
+}

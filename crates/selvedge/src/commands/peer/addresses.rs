@@ -1,0 +1,104 @@
+//! A peer's own address and its seeds', which may change while it runs.
+
+use super::options::Options;
+use crate::cli::{is_name, parse_seed, resolve_peer, resolve_seeds};
+use anyhow::Result;
+use selvedge_live::{Host, PeerHandle};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::time::Duration;
+
+/// How often they are looked up again.
+const INTERVAL: Duration = Duration::from_secs(5);
+
+/// What the operator wrote, and what that stands for at present.
+#[derive(Clone)]
+pub struct Addresses {
+    pub listen: SocketAddr,
+    pub advertise: SocketAddr,
+    pub seeds: Vec<SocketAddr>,
+    given: String,
+    given_seeds: Vec<String>,
+    /// Whether the given address was one of this machine's at the start, and not a router's.
+    was_local: bool,
+}
+
+impl Addresses {
+    pub fn of(options: &Options) -> Result<Addresses> {
+        let listen = options.listen.as_deref().unwrap_or("127.0.0.1:7000");
+        let given = options.advertise.as_deref().unwrap_or(listen).to_owned();
+        let others = options.seeds.iter().flatten().filter(|&seed| *seed != given);
+        let given_seeds = others.map(|seed| parse_seed(seed)).collect::<Result<Vec<_>>>()?;
+        let (seeds, failures) = resolve_seeds(&given_seeds);
+        failures.iter().for_each(|error| tracing::warn!("a seed is left out for now: {error:#}"));
+        let (listen, advertise) = (resolve_peer(listen)?[0], resolve_peer(&given)?[0]);
+        let was_local = is_local(advertise);
+        let mut addresses = Addresses { listen, advertise, seeds, given, given_seeds, was_local };
+        addresses.advertise = addresses.own().unwrap_or(advertise);
+        Ok(addresses)
+    }
+
+    /// Where others reach this peer now, if that can be told.
+    fn own(&self) -> Option<SocketAddr> {
+        let mut found = resolve_peer(&self.given).ok()?;
+        found.sort_by_key(|it| (it.is_ipv4() != self.listen.is_ipv4(), *it != self.advertise));
+        let address = found[0];
+        let is_useless = match is_name(&self.given) {
+            true => address.ip().is_loopback(),
+            false => self.was_local && !is_local(address),
+        };
+        if !is_useless || !self.listen.ip().is_unspecified() {
+            return Some(address);
+        }
+        let afar = self.seeds.iter().filter(|seed| !seed.ip().is_loopback());
+        afar.copied().find_map(source_towards).map(|ip| SocketAddr::new(ip, address.port()))
+    }
+
+    /// Keeps the peer's address and seeds up to date, for as long as it runs.
+    pub async fn follow(mut self, peer: PeerHandle) -> Option<()> {
+        let is_fixed = !is_name(&self.given) && self.advertise.ip().is_loopback();
+        let has_names = self.given_seeds.iter().any(|seed| is_name(seed));
+        if is_fixed && !has_names {
+            return None;
+        }
+        loop {
+            tokio::time::sleep(INTERVAL).await;
+            // A peer that has a majority asks no seed, so a large fabric spares its name servers.
+            let is_lost = peer.visit(|host| !host.peer().has_majority(host.now().time)).await?;
+            let old_seeds = self.seeds.clone();
+            self = tokio::task::spawn_blocking(move || self.renewed(is_lost)).await.ok()?;
+            let (address, seeds) = (self.advertise, self.seeds.clone());
+            let update = move |host: &mut Host| {
+                host.set_address(address);
+                if seeds != old_seeds {
+                    host.set_seeds(seeds);
+                }
+            };
+            peer.visit(update).await?;
+        }
+    }
+
+    fn renewed(mut self, with_seeds: bool) -> Addresses {
+        let seeds = with_seeds.then(|| resolve_seeds(&self.given_seeds).0);
+        self.seeds = seeds.filter(|seeds| !seeds.is_empty()).unwrap_or(self.seeds);
+        self.advertise = self.own().unwrap_or(self.advertise);
+        self
+    }
+}
+
+fn is_local(mut address: SocketAddr) -> bool {
+    address.set_port(0);
+    let error = UdpSocket::bind(address).err();
+    error.is_none_or(|error| error.kind() != std::io::ErrorKind::AddrNotAvailable)
+}
+
+/// The address from which this machine would reach `to`. No packet is sent.
+fn source_towards(to: SocketAddr) -> Option<IpAddr> {
+    let any = if to.is_ipv4() {
+        IpAddr::from(Ipv4Addr::UNSPECIFIED)
+    } else {
+        Ipv6Addr::UNSPECIFIED.into()
+    };
+    let socket = UdpSocket::bind((any, 0)).ok()?;
+    socket.connect(to).ok()?;
+    Some(socket.local_addr().ok()?.ip())
+}

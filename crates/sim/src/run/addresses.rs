@@ -1,0 +1,54 @@
+//! Seeds, and peers whose addresses change.
+
+use super::Runner;
+use crate::world::{Conditions, Nanos, NodeId, SECOND, node_at};
+use selvedge_peer::Input;
+use selvedge_types::Rng;
+use selvedge_types::net::{LinkEvent, SocketAddr};
+use selvedge_view::View;
+
+/// The most addresses that a process is given to find the fabric by.
+const SEEDS: usize = 8;
+
+/// How long a link takes to be given up, and a seed's name to be looked up again.
+const NOTICED_AFTER: Nanos = 5 * SECOND;
+
+/// The present addresses of peers that are spread over the roster, as an operator would name them.
+pub fn seeds(net: &Conditions, view: &View, me: NodeId, rng: &mut Rng) -> Vec<SocketAddr> {
+    let roster = view.succession();
+    let (first, count) = (rng.below(roster.len() as u64) as usize, roster.len().min(SEEDS));
+    let other = |peer| node_at(view.member(peer)?.address).filter(|&node| node != me);
+    let spread = (0..count).map(|nth| roster[(first + nth * roster.len() / count) % roster.len()]);
+    let mut seeds: Vec<_> = spread.filter_map(other).collect();
+    // An operator names at least one seed that is not behind NAT.
+    let is_open = |&node: &NodeId| net.nat(node, me).is_none();
+    if !seeds.is_empty() && !seeds.iter().any(is_open) {
+        seeds.extend(view.members().filter_map(|(peer, _)| other(peer)).find(is_open));
+    }
+    seeds.into_iter().map(|node| net.address(node)).collect()
+}
+
+impl Runner<'_> {
+    /// Those who move lose their links at once, and the others find out when theirs time out.
+    pub(super) fn readdress(&mut self, peers: &[usize]) {
+        let net = &mut self.world.shared.net;
+        let before: Vec<_> = (0..net.hosts.len() as NodeId).map(|it| net.endpoint(it)).collect();
+        peers.iter().for_each(|&peer| net.hosts[peer].moves += 1);
+        let view = self.checkers.chain.newest().clone();
+        for id in 0..before.len() as NodeId {
+            let inputs = self.world.with(id, |node, local, shared| {
+                let has_moved = |node: NodeId| shared.net.endpoint(node) != before[node as usize];
+                let links = &mut node.process.as_mut()?.links;
+                let delay = if has_moved(id) { 0 } else { NOTICED_AFTER };
+                let broken = links.drop_if(|to| has_moved(id) || has_moved(to)).into_iter();
+                let broken = broken.map(|to| before[to as usize]);
+                let broken = broken.map(|to| Input::Link { to, event: LinkEvent::Broken });
+                let moved = has_moved(id).then(|| Input::Moved(shared.net.address(id)));
+                let seeds = Input::Seeds(seeds(&shared.net, &view, id, &mut local.rng));
+                let inputs = moved.into_iter().chain(broken).map(|input| (delay, input));
+                Some(Vec::from_iter(inputs.chain([(NOTICED_AFTER, seeds)])))
+            });
+            inputs.into_iter().flatten().for_each(|(delay, input)| self.give(id, delay, input));
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! Any or all addresses may change.
+
+use selvedge_role::Registry;
+use selvedge_scenario::Report;
+use selvedge_sim::{Scenario, Simulator};
+
+/// A run ends well only if every peer is up again, and every role and chunk is read back.
+fn run(fabric: &str, faults: &str) -> Vec<Report> {
+    let scenario = format!(
+        "name = 'addresses'
+        duration = '20s'
+        fabric = {{ {fabric}, roles = 30, slots = 256, wan_rtt = ['10ms', '60ms'] }}
+        load = {{ rate = 50, preload_chunks = 30 }}
+        fault = [{faults}]"
+    );
+    let scenario = Scenario::parse(&scenario).unwrap();
+    let run = |seed| {
+        let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
+        assert!(report.ok, "seed {seed}: {report}");
+        report
+    };
+    (1..=3).map(run).collect()
+}
+
+fn restart(kind: &str, movers: &str) -> String {
+    format!(
+        "{{ at = '3s', kind = '{kind}', who = 'peers:100%', lasts = '4s' }},
+        {{ at = '6s', kind = 'new_address', who = '{movers}' }}"
+    )
+}
+
+#[test]
+fn a_fabric_comes_back_with_some_or_all_peers_at_new_addresses() {
+    for kind in ["stop", "power_loss"] {
+        for movers in ["peers:2", "peers:3", "peers:100%"] {
+            run("peers = 5, sites = 5", &restart(kind, movers));
+        }
+    }
+}
+
+#[test]
+fn so_does_one_whose_votes_go_through_relays() {
+    run("peers = 150, sites = 6", &restart("power_loss", "peers:100%"));
+}
+
+#[test]
+fn a_running_peer_is_listed_anew_before_anyone_misses_it() {
+    let fault = "{ at = '3s', kind = 'new_address', who = 'peers:1', every = '6s' }";
+    for report in run("peers = 20, sites = 4", fault) {
+        let failed: u64 = report.requests.values().map(|kind| kind.failed).sum();
+        assert_eq!((report.views, report.generation_changes, failed), (3, 0, 0), "{report}");
+    }
+}
+
+#[test]
+fn running_peers_that_all_move_find_each_other_through_the_seeds() {
+    run("peers = 40, sites = 4", "{ at = '3s', kind = 'new_address', who = 'peers:100%' }");
+}
