@@ -11,18 +11,18 @@ use parking_lot::Mutex;
 use selvedge_scenario::PATIENCE;
 use selvedge_types::net::SocketAddr;
 use selvedge_types::operation::{Done, Failure, Invocation, Operation, Outcome};
-use selvedge_types::{Bytes, Duration, Generation};
+use selvedge_types::{Bytes, Duration, Generation, Time};
 use serde::Deserialize;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-/// A gateway answers within its own deadline, so one that takes this long is paused or gone.
-const ATTEMPT: Duration = Duration::from_secs(5);
+/// A gateway that takes this long is passed over, and is a last resort for as long again.
+const ATTEMPT: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Which gateways to use, and how much.
 #[derive(Clone, Debug, Default)]
 pub struct GatewayOptions {
-    /// Their HTTP addresses. They take turns.
+    /// Their HTTP addresses.
     pub addresses: Vec<SocketAddr>,
     /// How many in 100 requests go through them.
     pub percent: u8,
@@ -34,12 +34,19 @@ struct Series {
     number: u32,
 }
 
-/// Kept-alive connections to some gateways.
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    open_requests: usize,
+    avoided_until: Time,
+}
+
+/// Kept-alive connections to some gateways, balanced by their open requests.
 pub struct Gateways {
     options: GatewayOptions,
     http: Client<HttpConnector, Full<Bytes>>,
     authorization: String,
     turn: AtomicUsize,
+    usage: Mutex<Vec<Usage>>,
     /// Tells this process's series from those of others.
     salt: u64,
     series_made: AtomicU64,
@@ -51,6 +58,7 @@ impl Gateways {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
         Gateways {
+            usage: Mutex::new(vec![Usage::default(); options.addresses.len()]),
             options,
             http: Client::builder(TokioExecutor::new()).build(connector),
             authorization: format!("Bearer {token}"),
@@ -72,10 +80,12 @@ impl Gateways {
         let series = matches!(operation, Operation::Call { .. }).then(|| self.take_series());
         let key = series.as_ref().map(|it| format!("selvedge-series:{}:{}", it.name, it.number));
         let (deadline, addresses) = (now() + PATIENCE, &self.options.addresses);
-        let mut turn = self.turn.fetch_add(1, Relaxed);
         loop {
-            let attempt = self.attempt(addresses[turn % addresses.len()], &operation, &key);
-            let error = match tokio::time::timeout(ATTEMPT.min(deadline - now()), attempt).await {
+            let gateway = self.choose();
+            let attempt = self.attempt(addresses[gateway], &operation, &key);
+            let result = tokio::time::timeout(ATTEMPT.min(deadline - now()), attempt).await;
+            self.usage.lock()[gateway].open_requests -= 1;
+            let error = match result {
                 Ok(Ok(done)) => {
                     let next = series.map(|it| Series { number: it.number + 1, ..it });
                     self.idle_series.lock().extend(next);
@@ -84,12 +94,22 @@ impl Gateways {
                 Ok(Err(error)) => error.to_string(),
                 Err(_) => "no answer".into(),
             };
+            self.usage.lock()[gateway].avoided_until = now() + ATTEMPT;
             if now() + RETRY_INTERVAL >= deadline {
                 return Err(Failure::Unknown(format!("through HTTP: {error}")));
             }
             tokio::time::sleep(RETRY_INTERVAL).await;
-            turn += 1;
         }
+    }
+
+    /// Opens a request at the gateway that has fewest. Equal ones take turns.
+    fn choose(&self) -> usize {
+        let (mut usage, first, now) = (self.usage.lock(), self.turn.fetch_add(1, Relaxed), now());
+        let gateways = (0..usage.len()).map(|offset| (first + offset) % usage.len());
+        let cost = |&it: &usize| (now < usage[it].avoided_until, usage[it].open_requests);
+        let chosen = gateways.min_by_key(cost).expect("only a load with gateways uses them");
+        usage[chosen].open_requests += 1;
+        chosen
     }
 
     fn take_series(&self) -> Series {
