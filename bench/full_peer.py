@@ -26,6 +26,7 @@ class Peer:
 
     def __init__(self, program: str, folder: Path) -> None:
         links, self.http = free_address(), free_address()
+        self.links = links
         init = [program, "init", f"--dir={folder}", f"--host=h,site,{links}", "--slots=49"]
         subprocess.run(init, stdout=subprocess.DEVNULL, check=True)
         self.data = folder / "hosts/h/data/h-0"

@@ -1,7 +1,8 @@
 //! Real sockets, clocks and files for a Selvedge peer.
 //!
-//! One thread runs the core, its links and the gateway. Two more change files: one for chunks,
-//! and one for the journals, so that a slow chunk sync never holds up a role or a vote.
+//! One thread runs the core, its links and the gateway. Three more change files: one each for
+//! chunks, journals and the site's cache, so that a slow chunk sync never holds up a role or a vote.
+//! Reads that the page cache can't answer have threads of their own.
 
 mod build;
 mod disk;

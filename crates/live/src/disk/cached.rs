@@ -1,54 +1,38 @@
 //! Reads that the page cache can answer, made on the event loop without ever waiting for the disk.
 
 use super::buffers::Buffers;
-use lru::LruCache;
 use rustix::io::{ReadWriteFlags, preadv2};
-use selvedge_types::{Bytes, MAX_CHUNK_BYTES, SmolStr};
+use selvedge_types::{Bytes, MAX_CHUNK_BYTES};
 use std::fs::File;
 use std::io::IoSliceMut;
-use std::num::NonZero;
-use std::path::{Path, PathBuf};
-
-const OPEN_FOR_READING: NonZero<usize> = NonZero::new(512).unwrap();
 
 /// Longer reads are recovery's or the scrubber's, and would hold up the loop.
 const LONGEST_BYTES: usize = MAX_CHUNK_BYTES + 4096;
 
+/// A try that misses has the kernel start the read on the event loop's time. So once misses lead
+/// hits by this many, only one read in as many is tried.
+const MISSES: u8 = 16;
+
+#[derive(Default)]
 pub struct CachedReads {
-    path: PathBuf,
-    open: LruCache<SmolStr, File>,
     pub buffers: Buffers,
+    lead: u8,
+    skipped: u8,
 }
 
 impl CachedReads {
-    pub fn new(path: &Path) -> CachedReads {
-        CachedReads {
-            path: path.into(),
-            open: LruCache::new(OPEN_FOR_READING),
-            buffers: Buffers::default(),
-        }
-    }
-
     /// Gives all `len` bytes, or `None` if a disk thread must look.
-    pub fn read(&mut self, name: &SmolStr, offset: u64, len: usize) -> Option<Bytes> {
+    pub fn read(&mut self, file: &File, offset: u64, len: usize) -> Option<Bytes> {
+        self.skipped = if self.lead == MISSES { (self.skipped + 1) % MISSES } else { 0 };
         // The kernel takes an offset of -1 to mean the file's own position.
-        if len > LONGEST_BYTES || offset == u64::MAX {
+        if self.skipped > 0 || len > LONGEST_BYTES || offset == u64::MAX {
             return None;
         }
-        let open = || File::open(self.path.join(name.as_str()));
-        let file = self.open.try_get_or_insert_ref(name, open).ok()?;
-        // A deleted file can still be read, and nothing must be vouched for from it.
-        if !rustix::fs::fstat(file).is_ok_and(|it| it.st_nlink > 0) {
-            self.forget(name);
-            return None;
-        }
-        self.buffers.filled(len, |buffer| {
+        let bytes = self.buffers.filled(len, |buffer| {
             preadv2(file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) == Ok(len)
-        })
-    }
-
-    /// The name no longer means the file that it did.
-    pub fn forget(&mut self, name: &SmolStr) {
-        self.open.pop(name);
+        });
+        self.lead =
+            if bytes.is_some() { self.lead.saturating_sub(1) } else { MISSES.min(self.lead + 1) };
+        bytes
     }
 }

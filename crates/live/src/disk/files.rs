@@ -1,9 +1,11 @@
 //! The file operations themselves, as a disk thread runs them.
 
-use super::append::{ALIGNMENT, Appender, Bypass};
+use super::append::{Appender, Bypass};
 use super::ballast::{BALLAST_BYTES, Ballast};
+use super::handles::Handles;
+use super::reading::{self, open_waiting};
 use lru::LruCache;
-use rustix::fs::{Advice, Mode, OFlags};
+use rustix::fs::OFlags;
 use rustix::io::Errno;
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
 use selvedge_types::{Bytes, Rng, SmolStr};
@@ -11,15 +13,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::num::NonZero;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 const OPEN_FOR_APPEND: NonZero<usize> = NonZero::new(8).unwrap();
-const SHORTAGE_WAIT: Duration = Duration::from_millis(50);
-const WAITS_PER_WARNING: u64 = 200;
 
 /// The disk's part of the fault switch.
 #[derive(Default)]
@@ -69,23 +69,18 @@ impl Files {
         let result = self.check_power().and_then(|()| match op {
             DiskOp::List { prefix } => self.list(prefix).map(DiskReply::Files),
             DiskOp::Append { file, parts, sync } => self.append(file, parts, *sync).map(done),
-            DiskOp::Read { file, offset, len } => {
-                self.read(file, *offset, *len).map(DiskReply::Data)
-            }
-            DiskOp::ReadUncached { file, offset, len } => {
-                self.read_uncached(file, *offset, *len).map(DiskReply::Data)
+            // Reads come here only when no thread can be started for them.
+            DiskOp::Read { .. } | DiskOp::ReadUncached { .. } => {
+                reading::run(&Handles::new(&self.path), op)
             }
             DiskOp::Remove { file } => self.remove(file).map(done),
             DiskOp::Survey => self.survey(),
         });
-        result.map_err(|error| match error.kind() {
-            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {
-                self.ballast.give_up();
-                DiskError::Full
-            }
-            ErrorKind::NotFound => DiskError::NotFound,
-            _ => error.downcast().unwrap_or_else(|error| DiskError::Failed(error.to_string())),
-        })
+        let result = result.map_err(disk_error);
+        if result == Err(DiskError::Full) {
+            self.ballast.give_up();
+        }
+        result
     }
 
     /// Does to the files what a power cut would.
@@ -128,8 +123,8 @@ impl Files {
             let entry = entry?;
             if let Some(name) = entry.file_name().to_str().filter(|name| name.starts_with(prefix)) {
                 // Waiting would not help, and the core would take the file for a damaged one.
-                if self.open_to_read(name).is_err_and(|it| it.kind() == ErrorKind::PermissionDenied)
-                {
+                let opened = open_waiting(&self.path_of(name), OFlags::empty());
+                if opened.is_err_and(|it| it.kind() == ErrorKind::PermissionDenied) {
                     return Err(io::Error::other(DiskError::Denied(name.into())));
                 }
                 files.push((name.into(), entry.metadata()?.len()));
@@ -137,40 +132,6 @@ impl Files {
         }
         files.sort_unstable();
         Ok(files)
-    }
-
-    fn open_to_read(&self, name: &str) -> io::Result<File> {
-        open_waiting(&self.path_of(name), OFlags::empty())
-    }
-
-    fn read_uncached(&self, name: &str, offset: u64, len: u32) -> io::Result<Bytes> {
-        match self.read_direct(name, offset, len as usize) {
-            // This file system reads only through the cache, so the pages are dropped from that.
-            Err(error) if error.kind() == ErrorKind::InvalidInput => {
-                rustix::fs::fadvise(self.open_to_read(name)?, 0, None, Advice::DontNeed)?;
-                self.read(name, offset, len)
-            }
-            result => result,
-        }
-    }
-
-    fn read_direct(&self, name: &str, offset: u64, len: usize) -> io::Result<Bytes> {
-        let file = open_waiting(&self.path_of(name), OFlags::DIRECT)?;
-        let skipped = offset as usize % ALIGNMENT;
-        let span = (skipped + len).next_multiple_of(ALIGNMENT);
-        let mut buffer = vec![0; span + ALIGNMENT];
-        let start = buffer.as_ptr().addr().wrapping_neg() % ALIGNMENT;
-        let read = file.read_at(&mut buffer[start..][..span], offset - skipped as u64)?;
-        let len = read.saturating_sub(skipped).min(len);
-        Ok(Bytes::from(buffer).slice(start + skipped..).slice(..len))
-    }
-
-    fn read(&self, name: &str, offset: u64, len: u32) -> io::Result<Bytes> {
-        let file = self.open_to_read(name)?;
-        let there = file.metadata()?.len().saturating_sub(offset);
-        let mut bytes = vec![0; there.min(len.into()) as usize];
-        file.read_exact_at(&mut bytes, offset)?;
-        Ok(bytes.into())
     }
 
     fn append(&mut self, name: &SmolStr, parts: &[Bytes], sync: bool) -> io::Result<()> {
@@ -219,25 +180,11 @@ impl Files {
     }
 }
 
-/// Whether the process lacks handles or memory, which says nothing of the file.
-pub fn is_shortage(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
-}
-
-/// Opens for reading. It waits out a shortage, since a failed read counts against the file.
-fn open_waiting(path: &Path, flags: OFlags) -> io::Result<File> {
-    let mut waits = 0u64;
-    loop {
-        match rustix::fs::open(path, flags | OFlags::CLOEXEC, Mode::empty()).map_err(Into::into) {
-            Err(error) if is_shortage(&error) => {
-                if waits.is_multiple_of(WAITS_PER_WARNING) {
-                    tracing::warn!(%error, "waiting to open {}", path.display());
-                }
-                waits += 1;
-                std::thread::sleep(SHORTAGE_WAIT);
-            }
-            result => return result.map(File::from),
-        }
+pub fn disk_error(error: io::Error) -> DiskError {
+    match error.kind() {
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => DiskError::Full,
+        ErrorKind::NotFound => DiskError::NotFound,
+        _ => error.downcast().unwrap_or_else(|error| DiskError::Failed(error.to_string())),
     }
 }
 

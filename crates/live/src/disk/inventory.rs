@@ -1,6 +1,6 @@
 //! Notices files that someone else has deleted from the data folder.
 
-use super::files::is_shortage;
+use super::reading::is_shortage;
 use crate::folder::DataFolder;
 use selvedge_types::SmolStr;
 use selvedge_types::disk::{DiskOp, DiskReply};

@@ -5,15 +5,20 @@ mod ballast;
 mod buffers;
 mod cached;
 mod files;
+mod handles;
 mod inventory;
+mod readers;
+mod reading;
 mod stage;
 #[cfg(test)]
 mod tests;
 
 use crate::folder::DataFolder;
 use cached::CachedReads;
-use files::{Files, Switch};
+use files::{Files, Switch, disk_error};
+use handles::Handles;
 use inventory::Inventory;
+use readers::Readers;
 use selvedge_links::{PeerFaults, random};
 use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskReply, DiskRequest};
 use std::collections::VecDeque;
@@ -34,6 +39,7 @@ type Queued = (DiskRequest, Option<Arc<DataFolder>>);
 /// What the disk threads share.
 struct Shared {
     folder: Weak<DataFolder>,
+    handles: Handles,
     inventory: Mutex<Inventory>,
     finished: UnboundedSender<Finished>,
 }
@@ -43,26 +49,35 @@ impl Shared {
         self.inventory.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Tells the core of deleted files, ahead of whatever either thread finishes next.
+    /// Tells the core of deleted files, ahead of whatever any thread finishes next.
     fn take_stock(&self) -> Result<(), DiskError> {
         let Some(folder) = self.folder.upgrade() else { return Ok(()) };
         let mut inventory = self.inventory();
         let gone = inventory.check(&folder).map_err(|error| {
             DiskError::Failed(format!("can't use {}: {error}", folder.path().display()))
         })?;
+        gone.iter().for_each(|file| self.handles.close(file));
         DiskDone::vanished(gone).for_each(|done| drop(self.finished.send((None, done))));
         Ok(())
     }
 
-    fn run(&self, files: &mut Files, op: &DiskOp) -> Result<DiskReply, DiskError> {
-        match op {
-            DiskOp::Read { .. } | DiskOp::ReadUncached { .. } => {}
-            _ => self.take_stock()?,
+    fn read(&self, op: &DiskOp) -> Result<DiskReply, DiskError> {
+        let result = reading::run(&self.handles, op).map_err(disk_error);
+        if result == Err(DiskError::NotFound) {
+            self.take_stock()?;
         }
+        result
+    }
+
+    fn run(&self, files: &mut Files, op: &DiskOp) -> Result<DiskReply, DiskError> {
+        self.take_stock()?;
         if let DiskOp::Remove { file } = op {
             self.inventory().forget(file);
         }
         let result = files.run(op);
+        if let DiskOp::Remove { file } = op {
+            self.handles.close(file);
+        }
         match &result {
             Ok(DiskReply::Data(_)) => {}
             Ok(reply) => self.inventory().note(op, reply),
@@ -73,7 +88,7 @@ impl Shared {
     }
 }
 
-/// A disk thread. Its queue is as long as the core lets it be: each store bounds its own
+/// A thread that changes files. Its queue is as long as the core lets it be: each store bounds its own
 /// unfinished work.
 struct Worker {
     requests: mpsc::Sender<Queued>,
@@ -86,17 +101,12 @@ impl Worker {
         let files = Arc::new(Mutex::new(files));
         let own = files.clone();
         std::thread::Builder::new().name(name.into()).spawn(move || {
-            while let Ok(first) = queue.recv() {
-                // A read covers only finished appends, so it needn't wait behind a sync.
-                let mut batch: Vec<_> = [first].into_iter().chain(queue.try_iter()).collect();
-                batch.sort_by_key(|(request, _)| !matches!(request.op, DiskOp::Read { .. }));
-                for (DiskRequest { tag, op }, lock) in batch {
-                    let result =
-                        shared.run(&mut own.lock().unwrap_or_else(PoisonError::into_inner), &op);
-                    drop(lock);
-                    if shared.finished.send((Some(op), DiskDone { tag, result })).is_err() {
-                        return;
-                    }
+            for (DiskRequest { tag, op }, lock) in queue {
+                let result =
+                    shared.run(&mut own.lock().unwrap_or_else(PoisonError::into_inner), &op);
+                drop(lock);
+                if shared.finished.send((Some(op), DiskDone { tag, result })).is_err() {
+                    return;
                 }
             }
         })?;
@@ -110,6 +120,8 @@ pub struct Disk {
     journals: Worker,
     chunks: Worker,
     cache: Worker,
+    readers: Readers,
+    shared: Arc<Shared>,
     finished: UnboundedReceiver<Finished>,
     cached: CachedReads,
     switch: Arc<Switch>,
@@ -124,15 +136,22 @@ impl Disk {
         let path = folder.path();
         let (switch, (sender, finished)) = (Arc::<Switch>::default(), unbounded_channel());
         let (weak, inventory) = (Arc::downgrade(&folder), Mutex::default());
-        let shared = Arc::new(Shared { folder: weak, inventory, finished: sender });
+        let shared = Arc::new(Shared {
+            folder: weak,
+            handles: Handles::new(path),
+            inventory,
+            finished: sender,
+        });
         let worker =
             |name| Worker::start(name, Files::new(path, switch.clone(), random()), shared.clone());
         Ok(Disk {
             journals: worker("journals")?,
             chunks: worker("chunks")?,
             cache: worker("cache")?,
+            readers: Readers::default(),
+            shared,
             finished,
-            cached: CachedReads::new(path),
+            cached: CachedReads::default(),
             switch,
             delay: Duration::ZERO,
             delayed: VecDeque::new(),
@@ -144,7 +163,8 @@ impl Disk {
     pub fn submit(&mut self, request: DiskRequest) -> Option<DiskDone> {
         if let DiskOp::Read { file, offset, len } = &request.op
             && self.delay.is_zero()
-            && let Some(bytes) = self.cached.read(file, *offset, *len as usize)
+            && let Some(file) = self.shared.handles.find(file)
+            && let Some(bytes) = self.cached.read(&file, *offset, *len as usize)
         {
             return Some(DiskDone { tag: request.tag, result: Ok(DiskReply::Data(bytes)) });
         }
@@ -154,6 +174,16 @@ impl Disk {
 
     /// Starts an operation whose result [`Disk::poll`] will give.
     pub fn start_on_thread(&mut self, request: DiskRequest) {
+        // A read covers only finished appends, so it needn't wait behind any.
+        if let DiskOp::Read { .. } | DiskOp::ReadUncached { .. } = request.op
+            && let Ok(turn) = self.readers.reserve()
+        {
+            let (DiskRequest { tag, op }, shared) = (request, self.shared.clone());
+            return turn.run(move || {
+                let result = shared.read(&op);
+                drop(shared.finished.send((Some(op), DiskDone { tag, result })));
+            });
+        }
         let worker = match request.tag.area {
             Area::Views | Area::Roles => &self.journals,
             Area::Chunks => &self.chunks,
@@ -168,14 +198,7 @@ impl Disk {
 
     /// The next result, or `None` with the task's waker registered.
     pub fn poll(&mut self, cx: &mut Context) -> Option<DiskDone> {
-        while let Poll::Ready(Some((op, done))) = self.finished.poll_recv(cx) {
-            match (&op, &done.result) {
-                (Some(DiskOp::Remove { file }), _) => self.cached.forget(file),
-                (_, Err(DiskError::Vanished(files))) => {
-                    files.iter().for_each(|file| self.cached.forget(file));
-                }
-                _ => {}
-            }
+        while let Poll::Ready(Some((_, done))) = self.finished.poll_recv(cx) {
             if self.delay.is_zero() && self.delayed.is_empty() {
                 return Some(done);
             }

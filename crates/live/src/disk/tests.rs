@@ -188,3 +188,17 @@ fn a_sync_fails_if_the_file_was_deleted_or_cut_short() {
     std::fs::write(folder.path().join("b"), "").unwrap();
     assert!(["a", "b"].iter().all(|name| files.run(&append(name, "new", true)).is_err()));
 }
+
+/// Opening a pipe blocks until its other end is opened, as a stalled disk would.
+#[tokio::test]
+async fn a_read_waits_neither_for_a_write_nor_for_other_reads() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = &mut start(&folder);
+    run(disk, append("a", "kept", true)).await.unwrap();
+    for (id, (pipe, op)) in (1..).zip([("w", append("w", "x", true)), ("r", read("r", 0, 1))]) {
+        mkfifoat(CWD, folder.path().join(pipe), Mode::RWXU).unwrap();
+        disk.start_on_thread(DiskRequest { tag: DiskTag { area: Area::Chunks, id }, op });
+    }
+    // A read that passes the end of its file is never answered from the page cache.
+    assert_eq!(run(disk, read("a", 0, 99)).await, data("kept"));
+}

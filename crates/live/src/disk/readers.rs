@@ -1,0 +1,73 @@
+//! Threads for reads that the page cache can't answer. They never write or sync, and a disk is
+//! fastest with many reads at once. An idle peer has none of them.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+/// A SATA disk's queue is this long. With more, a sync would wait behind them in the kernel.
+const MOST_THREADS: usize = 32;
+const IDLE_LIFE: Duration = Duration::from_secs(10);
+
+type Job = Box<dyn FnOnce() + Send>;
+
+#[derive(Default)]
+struct Queue {
+    jobs: VecDeque<Job>,
+    threads: usize,
+    idle: usize,
+}
+
+#[derive(Clone, Default)]
+pub struct Readers(Arc<(Mutex<Queue>, Condvar)>);
+
+impl Readers {
+    /// Makes sure of a thread for one more job. It fails only if there is none, and none can start.
+    /// The job must be given to the result.
+    pub fn reserve(&self) -> io::Result<Turn<'_>> {
+        let mut queue = self.queue();
+        if queue.jobs.len() >= queue.idle && queue.threads < MOST_THREADS {
+            let readers = self.clone();
+            match std::thread::Builder::new().name("reads".into()).spawn(move || readers.work()) {
+                Ok(_) => queue.threads += 1,
+                Err(error) if queue.threads == 0 => return Err(error),
+                Err(_) => {}
+            }
+        }
+        Ok(Turn(queue, &self.0.1))
+    }
+
+    fn queue(&self) -> MutexGuard<'_, Queue> {
+        self.0.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn work(&self) {
+        while let Some(job) = self.next_job() {
+            job();
+        }
+    }
+
+    fn next_job(&self) -> Option<Job> {
+        let mut queue = self.queue();
+        queue.idle += 1;
+        let waited = self.0.1.wait_timeout_while(queue, IDLE_LIFE, |queue| queue.jobs.is_empty());
+        let (mut queue, _) = waited.unwrap_or_else(PoisonError::into_inner);
+        let job = queue.jobs.pop_front();
+        queue.idle -= 1;
+        queue.threads -= usize::from(job.is_none());
+        job
+    }
+}
+
+/// A place in the queue.
+pub struct Turn<'a>(MutexGuard<'a, Queue>, &'a Condvar);
+
+impl Turn<'_> {
+    pub fn run(self, job: impl FnOnce() + Send + 'static) {
+        let Turn(mut queue, has_jobs) = self;
+        queue.jobs.push_back(Box::new(job));
+        drop(queue);
+        has_jobs.notify_one();
+    }
+}

@@ -1,0 +1,80 @@
+//! Reading from a file, which any thread may do.
+
+use super::append::ALIGNMENT;
+use super::handles::Handles;
+use rustix::fs::{Advice, Mode, OFlags, fadvise};
+use rustix::io::Errno;
+use selvedge_types::Bytes;
+use selvedge_types::disk::{DiskOp, DiskReply};
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::time::Duration;
+
+const SHORTAGE_WAIT: Duration = Duration::from_millis(50);
+const WAITS_PER_WARNING: u64 = 200;
+
+/// Runs `op`, which must be a read.
+pub fn run(handles: &Handles, op: &DiskOp) -> io::Result<DiskReply> {
+    let bytes = match op {
+        DiskOp::Read { file, offset, len } => read(&*handles.open(file)?, *offset, *len),
+        DiskOp::ReadUncached { file, offset, len } => {
+            read_uncached(&handles.folder.join(file.as_str()), *offset, *len)
+        }
+        _ => Err(ErrorKind::Unsupported.into()),
+    };
+    bytes.map(DiskReply::Data)
+}
+
+fn read(file: &File, offset: u64, len: u32) -> io::Result<Bytes> {
+    let there = file.metadata()?.len().saturating_sub(offset);
+    let mut bytes = vec![0; there.min(len.into()) as usize];
+    file.read_exact_at(&mut bytes, offset)?;
+    Ok(bytes.into())
+}
+
+fn read_uncached(path: &Path, offset: u64, len: u32) -> io::Result<Bytes> {
+    match read_direct(path, offset, len as usize) {
+        // This file system reads only through the cache, so the pages are dropped from that.
+        Err(error) if error.kind() == ErrorKind::InvalidInput => {
+            let file = open_waiting(path, OFlags::empty())?;
+            fadvise(&file, 0, None, Advice::DontNeed)?;
+            read(&file, offset, len)
+        }
+        result => result,
+    }
+}
+
+fn read_direct(path: &Path, offset: u64, len: usize) -> io::Result<Bytes> {
+    let file = open_waiting(path, OFlags::DIRECT)?;
+    let skipped = offset as usize % ALIGNMENT;
+    let span = (skipped + len).next_multiple_of(ALIGNMENT);
+    let mut buffer = vec![0; span + ALIGNMENT];
+    let start = buffer.as_ptr().addr().wrapping_neg() % ALIGNMENT;
+    let read = file.read_at(&mut buffer[start..][..span], offset - skipped as u64)?;
+    let len = read.saturating_sub(skipped).min(len);
+    Ok(Bytes::from(buffer).slice(start + skipped..).slice(..len))
+}
+
+/// Whether the process lacks handles or memory, which says nothing of the file.
+pub fn is_shortage(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+}
+
+/// Opens for reading. It waits out a shortage, since a failed read counts against the file.
+pub fn open_waiting(path: &Path, flags: OFlags) -> io::Result<File> {
+    let mut waits = 0u64;
+    loop {
+        match rustix::fs::open(path, flags | OFlags::CLOEXEC, Mode::empty()).map_err(Into::into) {
+            Err(error) if is_shortage(&error) => {
+                if waits.is_multiple_of(WAITS_PER_WARNING) {
+                    tracing::warn!(%error, "waiting to open {}", path.display());
+                }
+                waits += 1;
+                std::thread::sleep(SHORTAGE_WAIT);
+            }
+            result => return result.map(File::from),
+        }
+    }
+}
