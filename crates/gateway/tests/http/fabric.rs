@@ -79,7 +79,7 @@ impl Fabric {
 
     /// Opens another gateway on the first peer.
     pub fn serve(&mut self, tls: Option<Arc<rustls::ServerConfig>>) -> SocketAddr {
-        self.serve_within(Budgets::default(), tls)
+        self.open(self.gateway(), tls)
     }
 
     pub fn serve_within(
@@ -87,11 +87,18 @@ impl Fabric {
         budgets: Budgets,
         tls: Option<Arc<rustls::ServerConfig>>,
     ) -> SocketAddr {
+        self.open(self.gateway().with_budgets(budgets), tls)
+    }
+
+    pub fn gateway(&self) -> Gateway {
         let tokens = self.settings[0].credentials.tokens.clone();
-        let gateway = Gateway::new(self.peers[0].handle.clone(), tokens, Registry::stock());
+        Gateway::new(self.peers[0].handle.clone(), tokens, Registry::stock())
+    }
+
+    pub fn open(&mut self, gateway: Gateway, tls: Option<Arc<rustls::ServerConfig>>) -> SocketAddr {
         let listener = listen(any_port()).unwrap();
         let address = listener.local_addr().unwrap();
-        self.servers.push(Server::start(gateway.with_budgets(budgets), listener, tls));
+        self.servers.push(Server::start(gateway, listener, tls));
         address
     }
 

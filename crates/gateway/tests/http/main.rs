@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod fabric;
+mod public;
 mod stalled;
 
 use fabric::{Fabric, exchange};

@@ -3,5 +3,6 @@
 mod caller;
 mod chunks;
 mod client;
+mod homes;
 mod overload;
 mod roles;
