@@ -59,7 +59,6 @@ impl Metrics {
             ("dropped_frames", "Frames dropped because a queue was full", traffic.frames_dropped),
             ("received_frames", "Frames received", traffic.frames_received),
             ("received_bytes", "Bytes received", traffic.bytes_received),
-            ("wan_received_bytes", "Bytes received from other sites", traffic.wan_bytes),
         ] {
             registry.register(name, help, ConstCounter::new(value));
         }

@@ -25,7 +25,7 @@ const STUCK_AFTER: Duration = Duration::from_secs(2);
 /// The cache takes at most one part in this many of the space that chunks could still use.
 const SPACE_SHARE: u64 = 4;
 
-/// The peer's share of its site's cache. The counts are since the process started.
+/// The peer's share of its site's cache.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct CacheStatus {
     /// The chunks in it.
@@ -34,6 +34,11 @@ pub struct CacheStatus {
     pub bytes: u64,
     /// The most that they may take: the budget, or less on a disk that is short of space.
     pub limit_bytes: u64,
+}
+
+/// The reads that the peer has answered as a home.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct CacheCounters {
     /// Reads that needed no fetch of their own.
     pub hits: u64,
     /// Reads that began a fetch.
@@ -67,7 +72,7 @@ pub struct Home {
     operations: Table<OpId, Hash>,
     waiting: usize,
     last_fetched: Time,
-    counts: CacheStatus,
+    pub counters: CacheCounters,
 }
 
 impl Home {
@@ -82,7 +87,7 @@ impl Home {
             operations: Table::default(),
             waiting: 0,
             last_fetched: Time(0),
-            counts: CacheStatus::default(),
+            counters: CacheCounters::default(),
         }
     }
 
@@ -188,7 +193,7 @@ impl Home {
     }
 
     fn serve(&mut self, cx: &mut Cx, reader: Reader, hash: Hash, bytes: Bytes, source: Source) {
-        let CacheStatus { hits, misses, hit_bytes, miss_bytes, .. } = &mut self.counts;
+        let CacheCounters { hits, misses, hit_bytes, miss_bytes } = &mut self.counters;
         let (reads, sum) =
             if source == Source::Kept { (hits, hit_bytes) } else { (misses, miss_bytes) };
         (*reads, *sum) = (*reads + 1, *sum + bytes.len() as u64);
@@ -215,6 +220,6 @@ impl Home {
 
     pub fn status(&self) -> CacheStatus {
         let Usage { bytes, limit, .. } = self.cache.usage();
-        CacheStatus { chunks: self.cache.chunks() as u64, bytes, limit_bytes: limit, ..self.counts }
+        CacheStatus { chunks: self.cache.chunks() as u64, bytes, limit_bytes: limit }
     }
 }

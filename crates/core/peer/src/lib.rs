@@ -48,7 +48,7 @@ pub use admission::{AdmissionTuning, Pressure};
 use alloc::vec::Vec;
 pub use describe::describe;
 pub use health::{Cause, Condition, Drain, Trouble, Verdict};
-pub use home::CacheStatus;
+pub use home::{CacheCounters, CacheStatus};
 pub use levelling::LevellingMessage;
 pub use peer::{Config, Input, Peer};
 pub use replication::{ReplicationMessage, Step};

@@ -46,6 +46,12 @@ pub struct Counters {
     pub shed: u64,
     /// Frames passed on between two peers that could not reach each other.
     pub carried: u64,
+    /// Reads through its share of its site's cache.
+    pub cache: crate::CacheCounters,
+    /// The bytes of the frames sent to other sites.
+    pub wan_sent_bytes: u64,
+    /// The bytes of the frames received from other sites.
+    pub wan_received_bytes: u64,
 }
 
 impl Counters {
@@ -200,6 +206,12 @@ impl Peer {
         self.parts.status(now.time)
     }
 
+    /// Takes the links' totals for its status, since only they know where every client is.
+    pub fn set_wan_bytes(&mut self, sent: u64, received: u64) {
+        let counters = &mut self.parts.counters;
+        (counters.wan_sent_bytes, counters.wan_received_bytes) = (sent, received);
+    }
+
     /// The whole fabric's health, as far as the peer has heard. This looks at each member, and at
     /// the slots of those that are down.
     pub fn health(&self, now: Now) -> Verdict {
@@ -266,7 +278,7 @@ impl Parts {
         status.redundant = view.is_redundant();
         status.view_waits_for = names(view, membership.waiting_for(now));
         (status.roles_acting, status.roles_activating) = holding.owners.counts();
-        status.cache = holding.home.status();
+        (status.cache, status.counters.cache) = (holding.home.status(), holding.home.counters);
         (status.role_replicas, status.chunks) = (shelf.replicas.count(), shelf.chunks.stats());
         let (counts, mut waiting) = (&mut status.slots, Vec::new());
         for (id, slot) in shelf.slots.iter() {

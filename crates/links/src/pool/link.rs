@@ -86,6 +86,12 @@ pub struct Emulated {
 }
 
 impl Link {
+    /// Whether its other end is known to be at another site than `own`.
+    pub fn leaves(&self, own: &Option<SmolStr>) -> bool {
+        let site = self.remote.as_ref().and_then(|remote| remote.site.as_ref());
+        site.zip(own.as_ref()).is_some_and(|(theirs, own)| theirs != own)
+    }
+
     pub fn new(
         socket: Socket,
         waker: Waker,

@@ -90,6 +90,8 @@ pub struct Traffic {
     pub frames_sent: u64,
     /// Their bytes.
     pub bytes_sent: u64,
+    /// Those of them that were for another site.
+    pub wan_bytes_sent: u64,
     /// Frames dropped because a queue was full.
     pub frames_dropped: u64,
     /// Frames received.
@@ -280,6 +282,9 @@ impl Links {
         }
         self.traffic.frames_sent += 1;
         self.traffic.bytes_sent += frame.size() as u64;
+        if link.leaves(&self.hello.site) {
+            self.traffic.wan_bytes_sent += frame.size() as u64;
+        }
         let before = link.outbox.bytes();
         link.note(&frame, self.now);
         link.outbox.push(lane, frame);

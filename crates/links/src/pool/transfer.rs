@@ -159,7 +159,7 @@ impl Links {
         }
         self.traffic.frames_received += 1;
         self.traffic.bytes_received += size as u64;
-        if remote.site.is_some() && self.hello.site.is_some() && remote.site != self.hello.site {
+        if link.leaves(&self.hello.site) {
             self.traffic.wan_bytes += size as u64;
         }
         Ok(())

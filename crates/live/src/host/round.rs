@@ -71,7 +71,9 @@ impl EventLoop {
         }
 
         let Host { peer, clock, links, disk, logbook, .. } = &mut self.host;
-        logbook.check(|| peer.status(clock.now()).ready, links.traffic().wan_bytes);
+        let traffic = links.traffic();
+        peer.set_wan_bytes(traffic.wan_bytes_sent, traffic.wan_bytes);
+        logbook.check(|| peer.status(clock.now()).ready, traffic.wan_bytes);
         // A checker must find an activation on record before it can see any of its effects.
         logbook.flush();
         links.flush();

@@ -64,6 +64,9 @@ pub struct Report {
     /// The longest that a request waited for the load generator itself.
     pub longest_send_lag_ms: f64,
     pub wan_bytes: u64,
+    /// In a simulation: those of `wan_bytes` that crossed during the load.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub load_wan_bytes: Option<u64>,
     /// With a `[network]`: the packets that found a line's queue full.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub overflowed_packets: Option<u64>,

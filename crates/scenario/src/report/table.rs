@@ -59,6 +59,9 @@ impl fmt::Display for Report {
             row("beyond the promise", format!("{lost} of the lost: too many holders were taken"))?;
         }
         row("between sites", ByteSize(self.wan_bytes).display().si().to_string())?;
+        if let Some(bytes) = self.load_wan_bytes {
+            row("  during the load", ByteSize(bytes).display().si().to_string())?;
+        }
         if let Some(packets) = self.overflowed_packets {
             row("full queues dropped", format!("{packets} packets"))?;
         }

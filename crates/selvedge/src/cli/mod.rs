@@ -5,6 +5,7 @@
 mod address;
 mod fabric;
 pub(crate) mod output;
+pub(crate) mod sites;
 pub(crate) mod wording;
 
 pub(crate) use address::{is_name, parse_seed, resolve, resolve_peer, resolve_seeds};

@@ -1,6 +1,7 @@
 //! `selvedge status`.
 
 use crate::Program;
+use crate::cli::sites::{self, SiteTraffic};
 use crate::cli::{Fabric, Session, output, wording};
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
@@ -52,6 +53,7 @@ struct Report {
     redundant: bool,
     declared: BTreeMap<SmolStr, u32>,
     slots: Slots,
+    by_site: BTreeMap<SmolStr, SiteTraffic>,
     /// `None` if no peer answers.
     health: Option<Verdict>,
     problems: Vec<String>,
@@ -127,6 +129,10 @@ async fn survey(session: &Session, all: bool) -> Report {
         redundant: view.is_redundant(),
         declared: view.declared().iter().cloned().collect(),
         slots,
+        by_site: sites::traffic(
+            &view,
+            answers.iter().filter_map(|(peer, it)| Some((*peer, it.as_ref()?))),
+        ),
         health,
         problems,
     }
@@ -211,6 +217,10 @@ impl Report {
         if self.peers_behind_nat > 0 {
             let (hidden, peers) = (self.peers_behind_nat, self.peers);
             rows.push(("NAT", format!("{hidden} of {peers} peers are reached through relays")));
+        }
+        if self.sites > 1 {
+            let lines: Vec<_> = self.by_site.iter().map(|(name, site)| site.text(name)).collect();
+            list(&mut rows, "Site", lines.iter(), 0);
         }
         if !self.redundant {
             rows.push(("Warning", "not redundant: some slots have fewer than 3 holders".into()));

@@ -98,6 +98,7 @@ struct Runner<'a> {
     is_wrecked: bool,
     /// More events than this, besides those that time alone brings, are a storm.
     event_budget: u64,
+    load_wan_bytes: Option<u64>,
     trace: Trace<'a>,
     sightings: Vec<Sighting>,
     rng: Rng,
@@ -145,6 +146,7 @@ pub fn run(
         evidence: Evidence::default(),
         violations: Vec::new(),
         is_wrecked: false,
+        load_wan_bytes: None,
         sightings: Vec::new(),
         rng,
     };
@@ -225,12 +227,12 @@ impl Runner<'_> {
         report.violations.splice(0..0, self.violations);
         report.ok = report.violations.is_empty();
 
+        (report.wan_bytes, report.load_wan_bytes) = (self.world.wan_bytes(), self.load_wan_bytes);
         let World { now, ref mut sites, ref shared, .. } = self.world;
         report.trace_hash = Some(self.trace.finish(now, sites, &shared.names)?);
         report.simulated_s = Some(now as f64 / 1e9);
         report.messages =
             Some(sites.iter().flat_map(|site| &site.nodes).map(|node| node.messages).sum());
-        report.wan_bytes = sites.iter().map(|site| site.local.post.wan_bytes).sum();
         report.overflowed_packets =
             sites.iter().map(|site| Some(site.local.wan.as_ref()?.overflows)).sum();
         let mut marks = BTreeMap::new();

@@ -27,7 +27,9 @@ impl Runner<'_> {
     pub(super) fn play(&mut self) -> Result<(), Halted> {
         self.found()?;
         self.preload()?;
+        let before = self.world.wan_bytes();
         self.load()?;
+        self.load_wan_bytes = Some(self.world.wan_bytes() - before);
         self.recover()?;
         self.read_back()?;
         self.audit()?;

@@ -154,6 +154,10 @@ impl World {
         })
     }
 
+    pub fn wan_bytes(&self) -> u64 {
+        self.sites.iter().map(|site| site.local.post.wan_bytes).sum()
+    }
+
     pub fn node(&self, node: NodeId) -> &Node {
         let host = self.shared.net.host(node);
         &self.sites[host.wing as usize].nodes[host.place as usize]
