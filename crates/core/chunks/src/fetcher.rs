@@ -1,12 +1,13 @@
 //! Fetching wanted bodies in the background, from the slot's other members.
 
+use crate::downloads::{Downloads, Part, Source};
 use crate::holder::{Holder, Ticket};
 use crate::message::MendingMessage;
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use selvedge_store::{Pace, Presence};
 use selvedge_types::net::{Endpoint, Lane};
-use selvedge_types::{Bytes, Cx, Hash, SlotConfig, SlotId, Time, ViewVersion};
+use selvedge_types::{Cx, Hash, SlotConfig, SlotId, Time, ViewVersion};
 
 /// The most bodies asked for at once.
 const WINDOW: u64 = 256;
@@ -19,7 +20,6 @@ const STRIDE: usize = 1024;
 struct Search {
     /// Who is yet to answer. The last has been asked.
     sources: Vec<Endpoint>,
-    deadline: Time,
     /// The slot's epoch, while every answer so far says that there is no body in it.
     hopeless_in: Option<ViewVersion>,
     /// The view that the search began in, while this peer and all who answered have held it.
@@ -59,20 +59,19 @@ pub(crate) struct Fetcher {
     resume_at: Time,
     paused_until: Time,
     searches: BTreeMap<Hash, Search>,
-    expire_at: Time,
-    asks: BTreeMap<Endpoint, Vec<Hash>>,
+    downloads: Downloads,
+    /// When those need a flush.
+    downloads_due: Time,
     /// The epoch in which each of these chunks was found rotten. A writer may have counted this
     /// holder's word for it, and can complete its quorum for as long as that epoch lasts.
     rotted: BTreeMap<Hash, ViewVersion>,
     /// The last holder that did not answer. It is asked last.
     silent: Option<Endpoint>,
-    /// Sizes are not known in advance, so the window follows a moving average.
-    usual_bytes: u64,
     pace: Pace,
 }
 
 impl Fetcher {
-    pub fn new() -> Fetcher {
+    pub fn new(unit: u32) -> Fetcher {
         Fetcher {
             cursor: None,
             pressing: Vec::new(),
@@ -82,17 +81,17 @@ impl Fetcher {
             resume_at: Time::NEVER,
             paused_until: Time(0),
             searches: BTreeMap::new(),
-            expire_at: Time::NEVER,
-            asks: BTreeMap::new(),
+            downloads: Downloads::new(unit),
+            downloads_due: Time::NEVER,
             rotted: BTreeMap::new(),
             silent: None,
-            usual_bytes: 64 << 10,
             pace: Pace::default(),
         }
     }
 
     pub fn deadline(&self) -> Time {
-        (if self.cursor.is_some() { self.resume_at } else { self.next_pass }).min(self.expire_at)
+        (if self.cursor.is_some() { self.resume_at } else { self.next_pass })
+            .min(self.downloads_due)
     }
 
     /// There may be new wants, or new sources.
@@ -110,8 +109,10 @@ impl Fetcher {
     }
 
     pub fn flush(&mut self, cx: &mut Cx, holder: &mut Holder) {
-        if cx.now >= self.expire_at {
-            self.expire(cx, holder);
+        for (name, source) in self.downloads.stalled(cx.now, holder.tuning.timeout) {
+            cx.mark("mending-fetch-timed-out");
+            self.silent = Some(source);
+            self.on_unserved(cx, holder, name, Miss::unexplained(source));
         }
         if self.cursor.is_none() && cx.now >= self.next_pass {
             (self.cursor, self.next_pass) = (Some((SlotId(0), None)), Time::NEVER);
@@ -120,26 +121,21 @@ impl Fetcher {
         if self.cursor.is_some() && cx.now >= self.resume_at {
             self.resume_at = self.advance(cx, holder);
         }
-        while let Some((to, names)) = self.asks.pop_first() {
-            cx.send(to, Lane::Data, &MendingMessage::Fetch(names));
-        }
-    }
-
-    fn expire(&mut self, cx: &mut Cx, holder: &mut Holder) {
-        let late = self.searches.iter().filter(|(_, search)| cx.now >= search.deadline);
-        let late: Vec<_> = late.filter_map(|(name, s)| Some((*name, *s.sources.last()?))).collect();
-        for (name, source) in late {
-            cx.mark("mending-fetch-timed-out");
-            self.silent = Some(source);
-            self.on_unserved(cx, holder, name, Miss::unexplained(source));
-        }
-        let deadlines = self.searches.values().map(|search| search.deadline);
-        self.expire_at = deadlines.min().unwrap_or(Time::NEVER);
+        let room_at = if self.searches.is_empty() {
+            Time::NEVER
+        } else if self.pace.allows(cx.now) {
+            self.downloads.ask(cx);
+            self.downloads.room_at(cx.now)
+        } else {
+            self.pace.rested_at()
+        };
+        self.downloads_due = room_at.min(self.downloads.stalls_at(holder.tuning.timeout));
     }
 
     /// Starts as many searches as the limits allow, and says when to go on.
     fn advance(&mut self, cx: &mut Cx, holder: &mut Holder) -> Time {
-        let window = (holder.tuning.window_bytes / self.usual_bytes.max(1)).clamp(2, WINDOW);
+        let window =
+            (holder.tuning.window_bytes / self.downloads.usual_bytes.max(1)).clamp(2, WINDOW);
         if self.searches.len() as u64 > window / 2 {
             return Time::NEVER;
         } else if !self.pace.allows(cx.now) || cx.now < self.paused_until {
@@ -190,7 +186,6 @@ impl Fetcher {
             let is_final = all_can_answer(&config) && holder.awaited(slot, &config).is_empty();
             let search = Search {
                 sources,
-                deadline: Time::NEVER,
                 hopeless_in: is_final.then_some(config.epoch),
                 steady_in: holder.version(),
                 has_passed_over: false,
@@ -211,13 +206,16 @@ impl Fetcher {
     }
 
     /// Asks the search's next source, or ends the search.
-    fn ask(&mut self, cx: &mut Cx, holder: &mut Holder, name: Hash, search: Search) {
-        if let Some(&source) = search.sources.last() {
-            let deadline = cx.now + holder.tuning.timeout;
-            self.expire_at = self.expire_at.min(deadline);
-            self.searches.insert(name, Search { deadline, ..search });
-            return self.asks.entry(source).or_default().push(name);
+    fn ask(&mut self, cx: &mut Cx, holder: &mut Holder, name: Hash, mut search: Search) {
+        while let Some(&link) = search.sources.last() {
+            if let Some((peer, way)) = holder.way_from(link) {
+                self.searches.insert(name, search);
+                return self.downloads.begin(cx.now, name, Source { link, peer, way });
+            }
+            search.sources.pop();
+            search.hopeless_in = None;
         }
+        self.downloads.end(&name);
         if search.has_passed_over && search.steady_in.is_none() {
             return;
         }
@@ -236,9 +234,6 @@ impl Fetcher {
     fn take(&mut self, now: Time, name: &Hash) -> Option<Search> {
         let search = self.searches.remove(name)?;
         self.resume_at = now;
-        if self.searches.is_empty() {
-            self.expire_at = Time::NEVER;
-        }
         Some(search)
     }
 
@@ -267,24 +262,18 @@ impl Fetcher {
         self.ask(cx, holder, name, search);
     }
 
-    /// A body that comes late is still taken.
-    pub fn on_body(
-        &mut self,
-        cx: &mut Cx,
-        holder: &mut Holder,
-        from: Endpoint,
-        name: Hash,
-        body: Bytes,
-    ) {
-        holder.charge(&mut self.pace, cx.now, body.len() as u64);
-        self.usual_bytes = (self.usual_bytes * 7 + body.len() as u64) / 8;
+    pub fn on_part(&mut self, cx: &mut Cx, holder: &mut Holder, from: Endpoint, part: Part) {
+        holder.charge(&mut self.pace, cx.now, from, cx.probe.size_of(&part.body).into());
         self.silent.take_if(|silent| *silent == from);
+        let name = part.name;
+        let Some(body) = self.downloads.on_part(cx, from, part) else { return };
         if Hash::of(&body) != name {
             cx.mark("mending-rotten-source");
             cx.send(from, Lane::Data, &MendingMessage::Rotten(name));
             return self.on_unserved(cx, holder, name, Miss::unexplained(from));
         }
         self.take(cx.now, &name);
+        self.downloads.end(&name);
         self.rotted.remove(&name);
         self.idle_passes = 0;
         // If the store refuses it, it stays wanted and the next pass asks again.

@@ -1,15 +1,17 @@
 //! What learning, fetching and serving share.
 
+use crate::message::Wanted;
 use crate::{Notice, Tuning};
 use alloc::collections::{BTreeSet, VecDeque};
 use alloc::{sync::Arc, vec::Vec};
+use selvedge_net::flow::{Destination, Place};
 use selvedge_store::{Pace, Segments};
 use selvedge_types::net::Endpoint;
-use selvedge_types::{Duration, Hash, PeerId, SlotConfig, SlotId, Time, ViewVersion};
+use selvedge_types::{Duration, PeerId, SlotConfig, SlotId, Time, ViewVersion};
 use selvedge_view::{Condition, View};
 
 /// What a body costs against the bandwidth limit besides its bytes.
-const PER_BODY: u64 = 1024;
+pub(crate) const PER_BODY: u64 = 1024;
 
 /// Who waits for the store.
 #[derive(Clone, Copy, Debug)]
@@ -17,7 +19,8 @@ pub(crate) enum Ticket {
     Peer(u64),
     Learn(SlotId, u64),
     Fetched,
-    Serve(Endpoint, Hash),
+    /// With when it was asked for.
+    Serve(Endpoint, Wanted, Time),
 }
 
 #[derive(Clone)]
@@ -107,10 +110,26 @@ impl Holder {
         self.busy_until = now + Duration::from_secs(1);
     }
 
-    /// Counts a body against the limit that applies now.
-    pub fn charge(&self, pace: &mut Pace, now: Time, bytes: u64) {
+    /// The window that fetches from `source` are under.
+    pub fn way_from(&self, source: Endpoint) -> Option<(PeerId, Destination)> {
+        let (view, me) = self.seat.as_ref()?;
+        let (peer, home) = (view.peer_at(source)?, view.member(*me).map(|it| it.site));
+        Some((peer, Place { me: Some(*me), home }.reading_from(view, peer)))
+    }
+
+    /// Counts bytes to or from `other` against the limit that applies now.
+    pub fn charge(&self, pace: &mut Pace, now: Time, other: Endpoint, bytes: u64) {
         let Tuning { repair_bytes_per_s: calm, busy_repair_bytes_per_s: busy, .. } = self.tuning;
-        pace.charge(now, bytes + PER_BODY, if now < self.busy_until { busy } else { calm });
+        let limit = if now < self.busy_until { busy } else { calm };
+        pace.charge(now, bytes + PER_BODY, self.share_of_line(other).unwrap_or(limit).min(limit));
+    }
+
+    /// This peer's equal share of the operator's limit for its site, if `other` is elsewhere.
+    fn share_of_line(&self, other: Endpoint) -> Option<u64> {
+        let (limit, (view, me)) = (self.tuning.site_repair_bytes_per_s?, self.seat.as_ref()?);
+        let site = view.member(*me)?.site;
+        let peers = view.site_members(site).iter().filter(|&&peer| view.is_up(peer)).count();
+        matches!(self.way_from(other)?.1, Destination::Site(_)).then(|| limit / peers.max(1) as u64)
     }
 }
 

@@ -7,6 +7,7 @@
 
 extern crate alloc;
 
+mod downloads;
 mod fetcher;
 mod holder;
 mod learner;
@@ -14,11 +15,12 @@ mod message;
 mod server;
 mod tuning;
 
-pub use message::{MendingMessage, Probe, Verdict};
+pub use message::{MendingMessage, Probe, Verdict, Wanted};
 pub use selvedge_store::{Extent, Presence, Span, Stats, Summary};
 pub use tuning::Tuning;
 
 use alloc::{sync::Arc, vec::Vec};
+use downloads::Part;
 use fetcher::{Fetcher, Miss};
 use holder::{Holder, Ticket};
 use learner::Learner;
@@ -26,7 +28,7 @@ use selvedge_store::{SegmentNotice, Segments};
 use selvedge_types::disk::{DiskDone, DiskError};
 use selvedge_types::net::{Endpoint, Envelope, WireError};
 use selvedge_types::request::Refusal;
-use selvedge_types::{Bytes, Cx, Hash, PeerId, SlotId, Time, ViewVersion};
+use selvedge_types::{Bytes, Cx, Duration, Hash, PeerId, SlotId, Time, ViewVersion};
 use selvedge_view::View;
 use server::Server;
 
@@ -63,13 +65,9 @@ pub struct Chunks {
 impl Chunks {
     /// Starts to recover the store of a fabric with `slots` slots.
     pub fn open(cx: &mut Cx, slots: u32, tuning: Tuning) -> Chunks {
+        let fetcher = Fetcher::new(tuning.unit);
         let holder = Holder::new(Segments::open(cx, slots, tuning.store.clone()), slots, tuning);
-        Chunks {
-            holder,
-            learner: Learner::new(cx),
-            fetcher: Fetcher::new(),
-            server: Server::default(),
-        }
+        Chunks { holder, learner: Learner::new(cx), fetcher, server: Server::default() }
     }
 
     /// Adopts a view. `me` is set while the view lists this very process.
@@ -101,7 +99,10 @@ impl Chunks {
                 self.learner.on_compared(cx, holder, (from, round), verdicts);
             }
             MendingMessage::Fetch(names) => self.server.on_fetch(cx, holder, from, names),
-            MendingMessage::Body(name) => self.fetcher.on_body(cx, holder, from, name, body),
+            MendingMessage::Body { name, offset, total, held_us } => {
+                let held = Duration::from_micros(held_us.into());
+                self.fetcher.on_part(cx, holder, from, Part { name, offset, total, held, body });
+            }
             MendingMessage::Unserved(names) => {
                 for (name, lacks_in) in names {
                     let miss = Miss { source: from, view: Some(envelope.sender.view), lacks_in };
@@ -311,8 +312,8 @@ impl Chunks {
                 }
                 self.fetcher.wake(cx.now, &self.holder);
             }
-            SegmentNotice::Read { ticket: Ticket::Serve(to, name), bytes } => {
-                self.server.on_read(cx, to, name, bytes);
+            SegmentNotice::Read { ticket: Ticket::Serve(to, part, asked), bytes } => {
+                self.server.on_read(cx, to, part, asked, bytes);
             }
             SegmentNotice::Rotten(name) => {
                 self.holder.intact.remove(&name.slot(self.holder.slots));

@@ -1,4 +1,4 @@
-//! What holders say to each other about chunks. The side that answers keeps no state.
+//! What holders say to each other about chunks.
 
 use alloc::vec::Vec;
 use selvedge_store::{Span, Summary};
@@ -20,15 +20,26 @@ pub enum MendingMessage {
     Compare { round: u64, probes: Vec<Probe> },
     /// One verdict for each probe.
     Compared { round: u64, verdicts: Vec<Verdict> },
-    /// Asks for bodies.
-    Fetch(Vec<Hash>),
-    /// The frame's body is this chunk, unchecked.
-    Body(Hash),
+    /// Asks for bodies, or parts of them.
+    Fetch(Vec<Wanted>),
+    /// The frame's body is this much of the chunk, unchecked. The sender took `held_us` to read it.
+    Body { name: Hash, offset: u32, total: u32, held_us: u32 },
     /// These bodies won't come. With an epoch, the sender has none in that epoch of the chunk's
     /// slot; without, it can't say or is too busy.
     Unserved(Vec<(Hash, Option<ViewVersion>)>),
     /// The body that the receiver sent does not match this name.
     Rotten(Hash),
+}
+
+/// A part of a body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wanted {
+    /// The chunk's.
+    pub name: Hash,
+    /// Where it begins.
+    pub offset: u32,
+    /// The most bytes that it may have.
+    pub most: u32,
 }
 
 /// One range to compare.

@@ -1,11 +1,12 @@
 //! Answering other holders.
 
 use crate::holder::{Holder, Ticket};
-use crate::message::{MOST_ASKED, MendingMessage, PARTS, Probe, Verdict};
+use crate::message::{MOST_ASKED, MendingMessage, PARTS, Probe, Verdict, Wanted};
 use alloc::{vec, vec::Vec};
+use selvedge_net::flow::{Recent, cut};
 use selvedge_store::Pace;
 use selvedge_types::net::{Endpoint, Lane};
-use selvedge_types::{Bytes, Cx, Hash};
+use selvedge_types::{Bytes, Cx, Time};
 
 /// The most names in one answer, apart from ranges small enough to be listed in any case.
 const ANSWER_NAMES: u64 = 8192;
@@ -20,6 +21,7 @@ const READS: usize = 512;
 pub(crate) struct Server {
     pace: Pace,
     reading: usize,
+    recent: Recent,
 }
 
 /// Says how each range differs.
@@ -57,14 +59,22 @@ fn judge(holder: &Holder, probe: &Probe, room: &mut u64) -> Verdict {
 }
 
 impl Server {
-    pub fn on_fetch(&mut self, cx: &mut Cx, holder: &mut Holder, to: Endpoint, names: Vec<Hash>) {
+    pub fn on_fetch(&mut self, cx: &mut Cx, holder: &mut Holder, to: Endpoint, parts: Vec<Wanted>) {
         let mut unserved = Vec::new();
-        for name in names.into_iter().take(MOST_ASKED) {
+        self.recent.trim(cx.now);
+        for part in parts.into_iter().take(MOST_ASKED) {
+            let Wanted { name, offset, most } = part;
             match holder.store.size(&name) {
-                Some(size) if self.reading < READS && self.pace.allows(cx.now) => {
-                    holder.charge(&mut self.pace, cx.now, size.into());
-                    self.reading += 1;
-                    holder.store.read(cx, name, Ticket::Serve(to, name));
+                // Refusing a later part would waste the earlier ones.
+                Some(size) if self.reading < READS && (offset > 0 || self.pace.allows(cx.now)) => {
+                    let bytes = size.saturating_sub(offset).min(most);
+                    holder.charge(&mut self.pace, cx.now, to, bytes.into());
+                    if let Some(body) = self.recent.get(&name, offset) {
+                        send_part(cx, to, part, body, cx.now);
+                    } else {
+                        self.reading += 1;
+                        holder.store.read(cx, name, Ticket::Serve(to, part, cx.now));
+                    }
                 }
                 None if !holder.store.is_writing(&name) => {
                     let slot = name.slot(holder.slots);
@@ -80,11 +90,28 @@ impl Server {
         }
     }
 
-    pub fn on_read(&mut self, cx: &mut Cx, to: Endpoint, name: Hash, body: Option<Bytes>) {
+    pub fn on_read(
+        &mut self,
+        cx: &mut Cx,
+        to: Endpoint,
+        part: Wanted,
+        asked: Time,
+        body: Option<Bytes>,
+    ) {
         self.reading -= 1;
-        match body {
-            Some(body) => cx.send_with(to, Lane::Bulk, &MendingMessage::Body(name), body),
-            None => cx.send(to, Lane::Data, &MendingMessage::Unserved(vec![(name, None)])),
+        let Some(body) = body else {
+            return cx.send(to, Lane::Data, &MendingMessage::Unserved(vec![(part.name, None)]));
+        };
+        send_part(cx, to, part, &body, asked);
+        if part.offset.saturating_add(part.most) < cx.probe.size_of(&body) {
+            self.recent.keep(cx.now, part.name, body);
         }
     }
+}
+
+fn send_part(cx: &mut Cx, to: Endpoint, part: Wanted, body: &Bytes, asked: Time) {
+    let (Wanted { name, offset, most }, total) = (part, cx.probe.size_of(body));
+    let held_us = (cx.now - asked).as_micros().try_into().unwrap_or(u32::MAX);
+    let bytes = cut(cx.probe, body, offset..offset.saturating_add(most));
+    cx.send_with(to, Lane::Bulk, &MendingMessage::Body { name, offset, total, held_us }, bytes);
 }

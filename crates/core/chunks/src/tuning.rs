@@ -1,5 +1,6 @@
 //! Limits and timeouts.
 
+use selvedge_net::flow::UNIT_BYTES;
 use selvedge_types::{Duration, Rng};
 
 /// How a holder compares and fetches chunks.
@@ -17,12 +18,16 @@ pub struct Tuning {
     pub pause: Duration,
     /// The first wait before wanted chunks are asked for again. It doubles up to 16 times this.
     pub refetch: Duration,
-    /// About how many bytes of bodies are asked for at once.
+    /// About how many bytes of bodies are searched for at once.
     pub window_bytes: u64,
     /// The limit on bodies fetched, and on bodies served to other holders.
     pub repair_bytes_per_s: u64,
     /// The same limit while the peer has had a request in the last second.
     pub busy_repair_bytes_per_s: u64,
+    /// An operator's limit on the repair that crosses the site's line, each way, for all its peers.
+    pub site_repair_bytes_per_s: Option<u64>,
+    /// The smallest part in which a body moves.
+    pub unit: u32,
 }
 
 impl Default for Tuning {
@@ -37,6 +42,8 @@ impl Default for Tuning {
             window_bytes: 4 << 20,
             repair_bytes_per_s: 64 << 20,
             busy_repair_bytes_per_s: 16 << 20,
+            site_repair_bytes_per_s: None,
+            unit: UNIT_BYTES,
         }
     }
 }
@@ -54,6 +61,8 @@ impl Tuning {
             window_bytes: rng.pick(&[256 << 10, 4 << 20]),
             repair_bytes_per_s: rng.pick(&[8 << 20, 64 << 20]),
             busy_repair_bytes_per_s: rng.pick(&[2 << 20, 16 << 20]),
+            site_repair_bytes_per_s: rng.pick(&[None, Some(64 << 20)]),
+            unit: rng.pick(&[UNIT_BYTES, 1024]),
         }
     }
 }

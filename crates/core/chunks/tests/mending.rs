@@ -1,6 +1,8 @@
 //! Three holders of the same slots learn and fetch from each other over a lossy network.
 
-use selvedge_chunks::{Chunks, MendingMessage, Notice, Presence, Probe, Span, Tuning, Verdict};
+use selvedge_chunks::{
+    Chunks, MendingMessage, Notice, Presence, Probe, Span, Tuning, Verdict, Wanted,
+};
 use selvedge_store::testing::Bench;
 use selvedge_types::net::{Endpoint, Frame, Outgoing, Sender};
 use selvedge_types::{
@@ -361,8 +363,8 @@ fn mangled_messages_never_panic() {
         let message = rng.pick(&[
             MendingMessage::Compare { round, probes: vec![Probe { slot, epoch, span, summary }] },
             MendingMessage::Compared { round, verdicts: vec![verdict; count] },
-            MendingMessage::Fetch(vec![name; 3]),
-            MendingMessage::Body(name),
+            MendingMessage::Fetch(vec![Wanted { name, offset: 1, most: 7 }; 3]),
+            MendingMessage::Body { name, offset: 1, total: 9, held_us: 5 },
             MendingMessage::Unserved(vec![(name, Some(ViewVersion(u64::MAX)))]),
             MendingMessage::Rotten(name),
         ]);

@@ -10,6 +10,7 @@ pub mod transport;
 mod custody;
 mod detour;
 mod ends;
+pub mod flow;
 mod links;
 mod message;
 mod nat;

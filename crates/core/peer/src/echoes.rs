@@ -6,7 +6,7 @@
 use arrayvec::ArrayVec;
 use selvedge_types::net::{Endpoint, Lane};
 use selvedge_types::request::{Ask, Request};
-use selvedge_types::{Cx, Duration, OpId, PeerId, Time, ViewVersion};
+use selvedge_types::{Cx, Duration, OpId, PeerId, Time};
 use selvedge_view::View;
 
 /// How many peers are pinged. One of so many may be prompt, as one on the same machine is.
@@ -54,8 +54,7 @@ impl Echoes {
                 self.0.push(Echo { to, until, sent: None, shortest: None, delay: Duration::ZERO });
             }
         }
-        let ping =
-            Request { op: OpId(ECHO | now.0), epoch: ViewVersion(0), priority: 0, ask: Ask::Ping };
+        let ping = Request::new(OpId(ECHO | now.0), Ask::Ping);
         for echo in self.0.iter_mut().filter(|echo| echo.sent.is_none()) {
             echo.sent = Some(now);
             cx.send(echo.to, Lane::Control, &ping);

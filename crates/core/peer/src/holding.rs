@@ -6,6 +6,7 @@ use crate::health::Health;
 use crate::home::Home;
 use crate::levelling::{Levelling, LevellingMessage};
 use crate::owner::{Around, Owners, Report, Work};
+use crate::parts::Uploads;
 use crate::replication::{self, Claim, Exports, Inquiry, Pulls, ReplicationMessage, Step};
 use crate::serving::Serving;
 use crate::shelf::{Admitted, Shelf};
@@ -15,7 +16,7 @@ use selvedge_chunks::Notice;
 use selvedge_role::Registry;
 use selvedge_types::net::{Endpoint, Lane};
 use selvedge_types::operation::{Done, Failure, Operation, Outcome, RoleError};
-use selvedge_types::request::{Answer, Ask, Refusal, Say};
+use selvedge_types::request::{Answer, Ask, ReadPart, Refusal, Say, WritePart};
 use selvedge_types::{Bytes, Cx, OpId, PeerId, SlotId, Time, ViewVersion};
 use selvedge_view::{View, Wish};
 
@@ -27,16 +28,17 @@ pub const FIRST_OWN_OP: u64 = 1 << 63;
 pub struct Caller {
     pub to: Endpoint,
     pub op: OpId,
+    /// The part of a chunk that it wants, and when it asked.
+    pub part: Option<(ReadPart, Time)>,
 }
 
 impl Caller {
-    pub fn answer(self, cx: &mut Cx, epoch: ViewVersion, say: Say) {
-        cx.send(self.to, Lane::Data, &Answer { op: self.op, epoch, say });
+    pub fn new(to: Endpoint, op: OpId) -> Caller {
+        Caller { to, op, part: None }
     }
 
-    pub fn send_chunk(self, cx: &mut Cx, say: Say, bytes: Bytes) {
-        let answer = Answer { op: self.op, epoch: ViewVersion(0), say };
-        cx.send_with(self.to, Lane::for_body(&bytes), &answer, bytes);
+    pub fn answer(self, cx: &mut Cx, epoch: ViewVersion, say: Say) {
+        cx.send(self.to, Lane::Data, &Answer { op: self.op, epoch, say });
     }
 
     pub fn refuse(self, cx: &mut Cx, epoch: ViewVersion, why: Refusal) {
@@ -60,6 +62,8 @@ pub struct Asks {
     /// Fellow holders whose silence blocks a role or a slot.
     pub unanswered: Vec<PeerId>,
     pub operations: Vec<(OpId, Operation)>,
+    /// Chunks to store for their writers, each with that writer if it is a peer.
+    pub spreads: Vec<(OpId, Bytes, Option<PeerId>)>,
     ops: u64,
 }
 
@@ -88,6 +92,7 @@ pub struct Holding {
     pulls: Pulls,
     exports: Exports,
     serving: Serving,
+    uploads: Uploads,
     stall: Stall,
     disk_report: DiskReport,
 }
@@ -105,6 +110,7 @@ impl Holding {
             pulls: Pulls::new(),
             exports: Exports::default(),
             serving: Serving::default(),
+            uploads: Uploads::default(),
             stall: Stall::default(),
             disk_report: DiskReport::default(),
         }
@@ -202,6 +208,20 @@ impl Holding {
         replication::on_inquiry(cx, shelf, pulls, (owners.registry(), *contact), inquiry);
     }
 
+    /// Takes a part of the chunk that `ask` stores.
+    pub fn on_part(&mut self, cx: &mut Cx, caller: Caller, ask: Ask, part: WritePart, body: Bytes) {
+        let Ask::Put { hash, ref fence, .. } = ask else { return };
+        match self.uploads.on_part(cx, (caller, hash), part, &body) {
+            Ok(None) => {}
+            Ok(Some(chunk)) if part.spread && fence.is_none() => {
+                let writer = self.shelf.view.peer_at(caller.to);
+                self.uploads.spread(&mut self.asks, caller, writer, chunk);
+            }
+            Ok(Some(chunk)) => self.on_request(cx, caller, ask, chunk),
+            Err(refusal) => caller.refuse(cx, self.shelf.view.version(), refusal),
+        }
+    }
+
     fn on_work(&mut self, cx: &mut Cx, caller: Caller, work: Work) {
         self.levelling.hurry(cx, &self.shelf, self.shelf.slot_of(&work.invocation.role));
         let (owners, mut around) = self.owners();
@@ -258,6 +278,9 @@ impl Holding {
 
     /// One of the peer's own operations ended.
     pub fn on_outcome(&mut self, cx: &mut Cx, op: OpId, outcome: Outcome) {
+        if self.uploads.on_outcome(cx, op) {
+            return;
+        }
         let Some(outcome) = self.home.on_outcome(cx, op, outcome) else { return };
         let result = match outcome {
             Ok(Done::Reply { result, .. }) => Some(result),

@@ -5,9 +5,10 @@ use crate::heat::Heat;
 use crate::holding::{Asks, Caller};
 use alloc::vec::Vec;
 use selvedge_cache::{Cache, Lookup, Read, Usage};
+use selvedge_net::flow::Recent;
 use selvedge_types::disk::{DiskDone, DiskHealth, DiskState};
 use selvedge_types::operation::{Done, Operation, Outcome};
-use selvedge_types::request::{Refusal, Say, Source};
+use selvedge_types::request::{Hints, Refusal, Say, Source};
 use selvedge_types::{Bytes, Cx, Duration, Hash, OpId, Table, Time, ViewVersion};
 use serde::Serialize;
 
@@ -18,7 +19,7 @@ const BUSY: Refusal = Refusal::Busy { retry_after_ms: 50 };
 /// A larger body may take longer than its reader would wait for a word, so it is announced.
 const PROMPT_BYTES: usize = 256 << 10;
 
-/// Readers are sent away once a fetch has taken this long, and no other has ended meanwhile. They
+/// Readers are sent away once a fetch has not moved for this long, and no other has ended meanwhile. They
 /// may reach holders that this peer can't.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 
@@ -58,13 +59,21 @@ struct Reader {
 
 struct Fetch {
     op: OpId,
-    began: Time,
+    /// When it began, or last got further.
+    moved: Time,
     readers: Vec<Reader>,
+}
+
+impl Fetch {
+    fn news(&self, now: Time) -> Say {
+        Say::Coming { idle_ms: (now - self.moved).as_millis().try_into().unwrap_or(u16::MAX) }
+    }
 }
 
 pub struct Home {
     cache: Cache,
     heat: Heat,
+    recent: Recent,
     tickets: Table<u64, (Reader, Hash, Place)>,
     issued: u64,
     reads: ReadQueue,
@@ -80,6 +89,7 @@ impl Home {
         Home {
             cache: Cache::open(cx),
             heat: Heat::default(),
+            recent: Recent::default(),
             tickets: Table::default(),
             issued: 0,
             reads: ReadQueue::default(),
@@ -93,7 +103,9 @@ impl Home {
 
     pub fn get(&mut self, cx: &mut Cx, asks: &mut Asks, caller: Caller, hash: Hash, homes: u8) {
         let reader = Reader { caller, homes };
-        if self.reads.is_full() {
+        if caller.send_more(cx, &self.recent, Hints { homes, source: Some(Source::Kept) }, &hash) {
+            return;
+        } else if self.reads.is_full() {
             return caller.refuse(cx, ViewVersion(0), BUSY);
         }
         self.issued += 1;
@@ -101,7 +113,7 @@ impl Home {
             Lookup::Found(bytes) => self.serve(cx, reader, hash, bytes, Source::Kept),
             Lookup::Reading(bytes) => {
                 if bytes > PROMPT_BYTES {
-                    caller.answer(cx, ViewVersion(0), Say::Coming);
+                    caller.answer(cx, ViewVersion(0), Say::Coming { idle_ms: 0 });
                 }
                 self.tickets.insert(self.issued, (reader, hash, self.reads.join(cx.now)));
             }
@@ -118,15 +130,19 @@ impl Home {
         let fetch = self.fetches.entry(hash).or_insert_with(|| {
             let op = asks.submit(Operation::Fill(hash));
             self.operations.insert(op, hash);
-            Fetch { op, began: cx.now, readers: Vec::new() }
+            Fetch { op, moved: cx.now, readers: Vec::new() }
         });
         fetch.readers.push(reader);
         self.waiting += 1;
-        reader.caller.answer(cx, ViewVersion(0), Say::Coming);
+        reader.caller.answer(cx, ViewVersion(0), fetch.news(cx.now));
+    }
+
+    pub fn on_moved(&mut self, hash: &Hash, at: Time) {
+        self.fetches.get_mut(hash).into_iter().for_each(|fetch| fetch.moved = at);
     }
 
     fn is_stuck(&self, now: Time, hash: &Hash) -> bool {
-        self.fetches.get(hash).is_some_and(|it| now - it.began.max(self.last_fetched) > STUCK_AFTER)
+        self.fetches.get(hash).is_some_and(|it| now - it.moved.max(self.last_fetched) > STUCK_AFTER)
     }
 
     /// Tells a reader to go on waiting. If its answer has left, a refusal could overtake that, so
@@ -135,19 +151,21 @@ impl Home {
         if self.is_stuck(cx.now, &hash) {
             cx.mark("cache-fetch-stuck");
             caller.refuse(cx, ViewVersion(0), Refusal::NotCached);
-        } else if self.fetches.contains_key(&hash) {
-            caller.answer(cx, ViewVersion(0), Say::Coming);
+        } else if let Some(fetch) = self.fetches.get(&hash) {
+            caller.answer(cx, ViewVersion(0), fetch.news(cx.now));
         }
     }
 
     pub fn on_rotten(&mut self, hash: &Hash) {
         self.cache.remove(hash);
+        self.recent.forget(hash);
     }
 
     /// Removes a chunk from the disk too, and sends away those who wait for it.
     #[allow(dead_code)]
     pub fn erase(&mut self, cx: &mut Cx, hash: &Hash) {
         self.cache.erase(*hash);
+        self.recent.forget(hash);
         let readers = self.take_readers(hash).into_iter();
         readers.for_each(|it| it.caller.refuse(cx, ViewVersion(0), Refusal::NotCached));
     }
@@ -198,7 +216,12 @@ impl Home {
             if source == Source::Kept { (hits, hit_bytes) } else { (misses, miss_bytes) };
         (*reads, *sum) = (*reads + 1, *sum + bytes.len() as u64);
         let homes = self.heat.count(cx, hash, bytes.len(), reader.homes);
-        reader.caller.send_chunk(cx, Say::Cached { source, homes }, bytes);
+        reader.caller.send_chunk(
+            cx,
+            &mut self.recent,
+            Hints { homes, source: Some(source) },
+            (hash, bytes),
+        );
     }
 
     /// The cache's limit falls as the peer's own data grows, and is 0 before the disk is full.

@@ -36,6 +36,7 @@ mod model;
 mod orders;
 mod owner;
 mod parking;
+mod parts;
 mod peer;
 mod replication;
 mod serving;

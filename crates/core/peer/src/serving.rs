@@ -6,7 +6,8 @@ use crate::holding::{Caller, Contact};
 use crate::shelf::Shelf;
 use alloc::format;
 use selvedge_chunks::Presence;
-use selvedge_types::request::{Answer, Refusal, Say};
+use selvedge_net::flow::Recent;
+use selvedge_types::request::{Answer, Hints, Refusal, Say};
 use selvedge_types::{Bytes, Cx, Event, Fence, Hash, MAX_CHUNK_BYTES, SlotId, Table, ViewVersion};
 
 /// How many peers share a chunk's reads, until homes do.
@@ -30,6 +31,7 @@ pub struct Serving {
     issued: u64,
     reads: ReadQueue,
     heat: Heat,
+    recent: Recent,
 }
 
 impl Serving {
@@ -52,6 +54,7 @@ impl Serving {
         denial: Say,
     ) -> Result<(), Refusal> {
         match shelf.chunks.lookup(&hash) {
+            _ if caller.send_more(cx, &self.recent, Hints::default(), &hash) => Ok(()),
             Presence::Held if self.reads.is_full() || self.tickets.len() >= MAX_WAITING => {
                 Err(BUSY)
             }
@@ -85,8 +88,8 @@ impl Serving {
         match bytes {
             Some(bytes) => {
                 let homes = self.heat.count(cx, hash, bytes.len(), HOLDERS);
-                let say = if homes > HOLDERS { Say::Hot { homes } } else { Say::Chunk };
-                caller.send_chunk(cx, say, bytes);
+                let hints = Hints { homes: if homes > HOLDERS { homes } else { 0 }, source: None };
+                caller.send_chunk(cx, &mut self.recent, hints, (hash, bytes));
             }
             None => caller.refuse(cx, epoch_of(shelf, &hash), Refusal::Disk),
         }

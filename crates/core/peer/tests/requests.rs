@@ -32,7 +32,7 @@ fn answer_to(message: &impl Message, unsent: usize) -> Say {
 }
 
 fn request(ask: Ask) -> Request {
-    Request { op: OpId(1), epoch: ViewVersion(0), priority: u16::MAX, ask }
+    Request { priority: u16::MAX, ..Request::new(OpId(1), ask) }
 }
 
 #[test]

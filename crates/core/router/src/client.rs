@@ -181,20 +181,14 @@ impl Core {
         delivery: Delivery,
         is_direct: bool,
     ) -> Result<(), WireError> {
-        let Delivery { from, unsent, ref frame, .. } = delivery;
+        let Delivery { from, ref frame, .. } = delivery;
         let (envelope, body) = (frame.open()?, frame.body.clone());
         if is_direct {
             self.paths.heard(cx, from, envelope.sender, false);
         }
         match envelope.protocol {
             Protocol::Answer => {
-                self.router.on_answer(
-                    cx,
-                    (from, unsent),
-                    envelope.sender,
-                    envelope.message()?,
-                    body,
-                );
+                self.router.on_answer(cx, from, envelope.sender, envelope.message()?, body);
             }
             Protocol::Path => {
                 if let Some(inner) =

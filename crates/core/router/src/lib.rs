@@ -8,6 +8,7 @@ extern crate alloc;
 
 mod allowance;
 mod client;
+mod flows;
 mod health;
 mod homes;
 mod op;

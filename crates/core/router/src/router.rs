@@ -2,6 +2,7 @@
 
 use crate::Tuning;
 use crate::allowance::Allowance;
+use crate::flows::Flows;
 use crate::health::{Health, PING};
 use crate::homes::Homes;
 use crate::op::{ATTEMPT_BITS, Contacts, Op, Run, Task, weigh};
@@ -12,7 +13,9 @@ use selvedge_net::Paths;
 use selvedge_types::net::{Endpoint, LinkEvent, Sender};
 use selvedge_types::operation::{Failure, Operation, Outcome};
 use selvedge_types::request::{Answer, CallId, Say};
-use selvedge_types::{Bytes, Cx, Duration, OpId, PeerId, Rng, SmolStr, Table, Time, ViewVersion};
+use selvedge_types::{
+    Bytes, Cx, Duration, Hash, OpId, PeerId, Rng, SmolStr, Table, Time, ViewVersion,
+};
 use selvedge_view::View;
 
 /// Failed links come in bursts, and each look through the operations serves a whole burst.
@@ -20,6 +23,9 @@ const SWEEP_GAP: Duration = Duration::from_millis(2);
 
 /// How often an operation that may be waiting for a view says so again.
 const WORRY_GAP: Duration = Duration::from_millis(250);
+
+/// The most that writes which have had their outcomes may hold, to send their last copies.
+const LINGERING_BYTES: usize = 64 << 20;
 
 /// What a router has done since it started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -49,6 +55,9 @@ pub struct Router {
     next_id: u64,
     ops: Table<u64, Box<Op>>,
     bytes: usize,
+    lingering_bytes: usize,
+    moving_fills: Vec<(Hash, Time)>,
+    flows: Flows,
     /// How many of the operations have had to wait for an overloaded peer.
     kept_back: usize,
     /// An entry is live if it equals its operation's `wake`. The first always is.
@@ -77,6 +86,9 @@ impl Router {
             next_id: rng.u64() >> (ATTEMPT_BITS + 3),
             ops: Table::default(),
             bytes: 0,
+            lingering_bytes: 0,
+            moving_fills: Vec::new(),
+            flows: Flows::new(tuning.unit),
             kept_back: 0,
             timers: BinaryHeap::new(),
             broken: Vec::new(),
@@ -115,6 +127,18 @@ impl Router {
             Ok(bytes) => bytes,
             Err(failure) => return self.outcomes.push_back((op, Err(failure))),
         };
+        let (stamp, session) = (cx.wall_ms, self.session);
+        self.begin(cx, op, bytes, |seq| {
+            Task::new(operation, CallId::Session { stamp, session, seq })
+        });
+    }
+
+    /// Stores a chunk for a `writer` who has sent this peer the only copy.
+    pub fn spread(&mut self, cx: &mut Cx, op: OpId, chunk: Bytes, writer: Option<PeerId>) {
+        self.begin(cx, op, chunk.len(), |_| Task::spread(chunk, writer));
+    }
+
+    fn begin(&mut self, cx: &mut Cx, op: OpId, bytes: usize, task: impl FnOnce(u64) -> Task) {
         if self.ops.len() >= self.tuning.max_operations
             || self.bytes + bytes > self.tuning.max_bytes
         {
@@ -126,28 +150,37 @@ impl Router {
         let id = self.next_id;
         self.next_id += 1;
         self.bytes += bytes;
-        let session = CallId::Session { stamp: cx.wall_ms, session: self.session, seq: id };
-        let task = Task::new(operation, session);
-        let (expires, contacts) = (cx.now + self.tuning.budget, Contacts::new(id, cx.now));
+        let (task, contacts) = (task(id), Contacts::new(id, cx.now));
+        let (caller, wake, unstored) = (Some(op), Time::NEVER, task.written_bytes(cx.probe));
+        self.flows.unstored_bytes += u64::from(unstored);
         self.ops.insert(
             id,
-            Box::new(Op { caller: op, expires, wake: Time::NEVER, bytes, task, contacts }),
+            Box::new(Op { caller, is_queued: false, wake, bytes, unstored, task, contacts }),
         );
-        self.step(cx, id, Task::drive);
+        self.step(cx, id, |task, run| {
+            run.is_new = true;
+            task.drive(run)
+        });
     }
 
-    /// Takes an answer, which came by a link on which `unsent` bytes wait to be sent.
+    /// The chunks being fetched for the cache that have moved since this was last called, and when.
+    pub fn moving_fills(&mut self) -> impl Iterator<Item = (Hash, Time)> {
+        self.moving_fills.drain(..)
+    }
+
+    /// Takes an answer.
     pub fn on_answer(
         &mut self,
         cx: &mut Cx,
-        (from, unsent): (Endpoint, usize),
+        from: Endpoint,
         sender: Sender,
         answer: Answer,
         body: Bytes,
     ) {
         if let Some(peer) = self.identify(from, sender) {
-            self.measure(cx.now, peer, &answer);
-            self.health.set_bar(cx.now, peer, sender.bar, unsent > self.tuning.link_bytes);
+            self.measure(cx.now, peer, &answer, cx.probe.size_of(&body));
+            self.health.set_bar(cx.now, peer, sender.bar);
+            self.flows.on_answer(cx.now, peer, &answer, cx.probe.size_of(&body));
             self.hear(cx, (peer, sender), answer, body);
         }
     }
@@ -157,15 +190,18 @@ impl Router {
         sender.peer.or_else(|| view.peer_at(from))
     }
 
-    fn measure(&mut self, now: Time, peer: PeerId, answer: &Answer) {
+    fn measure(&mut self, now: Time, peer: PeerId, answer: &Answer, size: u32) {
         let Some(view) = &self.view else { return };
         let id = answer.op.0 >> ATTEMPT_BITS;
         let sent = match answer.say {
             Say::Pong => Some(Time(answer.op.0 & !PING)).filter(|&sent| sent <= now),
+            // The time that a large body takes is its window's concern.
+            _ if !self.flows.down.is_small(size) => None,
             Say::Chunk
             | Say::Hot { .. }
             | Say::Cached { .. }
-            | Say::Coming
+            | Say::Coming { .. }
+            | Say::Sending { offset: 0, .. }
             | Say::Absent
             | Say::Sealed(_) => self.ops.get(&id).and_then(|op| op.contacts.sent(peer, answer.op)),
             _ => None,
@@ -185,6 +221,14 @@ impl Router {
         self.health.set_gap(cx.now, peer, sender.gap_ms);
         let id = answer.op.0 >> ATTEMPT_BITS;
         self.step(cx, id, |task, run| task.hear(run, (peer, sender.peer.is_some()), answer, body));
+        self.serve_queues(cx);
+    }
+
+    /// Gives a pass to the operations that there is room for now.
+    fn serve_queues(&mut self, cx: &mut Cx) {
+        while let Some(id) = self.flows.poll(cx.now) {
+            self.step(cx, id, Task::drive);
+        }
         self.drop_dead_timers();
     }
 
@@ -233,7 +277,7 @@ impl Router {
             self.timers.pop();
             let Some(op) = self.ops.get_mut(&id).filter(|op| op.wake == wake) else { continue };
             op.wake = Time::NEVER;
-            if op.expires <= cx.now {
+            if op.contacts.moved + self.tuning.budget <= cx.now {
                 cx.mark("router-gave-up");
                 let failure = op.give_up(self.view.is_some());
                 self.finish(id, Err(failure));
@@ -241,13 +285,13 @@ impl Router {
                 self.step(cx, id, Task::drive);
             }
         }
-        self.drop_dead_timers();
+        self.serve_queues(cx);
     }
 
     /// When [`Router::tick`] is due.
     pub fn deadline(&self) -> Time {
         let sweep = if self.broken.is_empty() { Time::NEVER } else { self.next_sweep };
-        let upkeep = sweep.min(self.health.next_departure());
+        let upkeep = sweep.min(self.health.next_departure()).min(self.flows.deadline());
         self.timers.peek().map_or(upkeep, |top| upkeep.min(top.0.0))
     }
 
@@ -301,14 +345,19 @@ impl Router {
     ) {
         let crowd = self.ops.len();
         let Some(op) = self.ops.get_mut(&id) else { return };
-        let mut wake = op.expires;
+        let mut wake = op.contacts.moved + self.tuning.budget;
         if let Some(view) = &self.view {
+            let moved = op.contacts.moved;
             let mut run = Run {
                 cx,
                 view,
                 tuning: &self.tuning,
                 health: &mut self.health,
                 homes: &mut self.homes,
+                flows: &mut self.flows,
+                is_new: false,
+                is_queued: false,
+                settled: None,
                 counters: &mut self.counters,
                 contacts: &mut op.contacts,
                 kept_back: &mut self.kept_back,
@@ -324,8 +373,32 @@ impl Router {
             if let Some(outcome) = pass(&mut op.task, &mut run) {
                 return self.finish(id, outcome);
             }
+            let Run { is_queued, settled, worried, .. } = run;
             wake = run.wake;
-            if run.worried {
+            if let Task::Get(get) = &op.task
+                && get.is_fill()
+                && op.contacts.moved > moved
+            {
+                self.moving_fills.push((get.hash, op.contacts.moved));
+            }
+            if let Some(outcome) = settled.filter(|_| op.caller.is_some()) {
+                if self.lingering_bytes + op.bytes > LINGERING_BYTES {
+                    cx.mark("router-leaves-copy-to-repair");
+                    return self.finish(id, outcome);
+                }
+                self.lingering_bytes += op.bytes;
+                self.flows.unstored_bytes -= u64::from(core::mem::take(&mut op.unstored));
+                self.flows.waiting -= usize::from(op.is_queued);
+                self.outcomes.extend(op.caller.take().map(|caller| (caller, outcome)));
+            }
+            if core::mem::replace(&mut op.is_queued, is_queued) != is_queued && op.caller.is_some()
+            {
+                self.flows.waiting = self.flows.waiting + 2 * usize::from(is_queued) - 1;
+            }
+            if !is_queued {
+                self.flows.leave(id);
+            }
+            if worried {
                 wake = wake.min(cx.now + WORRY_GAP);
                 self.worried_until = cx.now + 2 * WORRY_GAP;
             }
@@ -344,7 +417,15 @@ impl Router {
                 self.allowance.give_back(op.contacts.taken);
             }
             self.kept_back -= usize::from(op.contacts.claim.waits > 0);
-            self.outcomes.push_back((op.caller, outcome));
+            self.flows.leave(id);
+            self.flows.unstored_bytes -= u64::from(op.unstored);
+            match op.caller {
+                Some(caller) => {
+                    self.flows.waiting -= usize::from(op.is_queued);
+                    self.outcomes.push_back((caller, outcome));
+                }
+                None => self.lingering_bytes -= op.bytes,
+            }
         }
     }
 

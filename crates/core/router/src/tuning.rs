@@ -1,11 +1,12 @@
 //! A router's times and limits.
 
+use selvedge_net::flow::UNIT_BYTES;
 use selvedge_types::{Duration, Rng};
 
 /// No answer's correctness depends on any of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Tuning {
-    /// How long an operation is retried.
+    /// How long an operation is retried, from its start or from when its body last moved.
     pub budget: Duration,
     /// How many operations may be unfinished. More are refused at once.
     pub max_operations: usize,
@@ -13,8 +14,8 @@ pub struct Tuning {
     pub max_bytes: usize,
     /// How many operations may wait for overloaded peers. More are refused at once.
     pub max_kept_back: usize,
-    /// No write of a chunk begins while this much waits to be sent to one of its holders.
-    pub link_bytes: usize,
+    /// The smallest part in which a chunk moves.
+    pub unit: u32,
     /// The least that an answer may be later than the round trip before another peer is asked.
     pub hedge_slack: Duration,
     /// The wait for an answer before a request is sent again. It doubles once.
@@ -37,7 +38,7 @@ impl Default for Tuning {
             max_operations: 1 << 17,
             max_bytes: 1 << 30,
             max_kept_back: 128,
-            link_bytes: 24 << 20,
+            unit: UNIT_BYTES,
             hedge_slack: Duration::from_millis(8),
             resend: Duration::from_secs(1),
             backoff: Duration::from_millis(5),
@@ -59,6 +60,7 @@ impl Tuning {
             backoff: rng.between(ms(2), ms(10)),
             follow: selvedge_view::Tuning::draw(rng),
             least_trunk_peers: rng.pick(&[1, 1, 2, 5]),
+            unit: rng.pick(&[UNIT_BYTES, 256]),
             ..Tuning::default()
         }
     }

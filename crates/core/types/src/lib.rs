@@ -21,6 +21,7 @@ pub mod request;
 mod rng;
 mod scale;
 mod slot;
+pub mod stand_in;
 mod time;
 
 pub use bytes::Bytes;

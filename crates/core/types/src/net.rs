@@ -58,10 +58,10 @@ pub enum Lane {
 }
 
 impl Lane {
-    /// The lane for a request or answer with this body. A small one is not worth putting behind
+    /// The lane for a request or answer with a body of this size. A small one is not worth putting behind
     /// large ones.
-    pub fn for_body(body: &Bytes) -> Lane {
-        if body.len() > 16 << 10 { Lane::Bulk } else { Lane::Data }
+    pub fn for_size(bytes: usize) -> Lane {
+        if bytes > 16 << 10 { Lane::Bulk } else { Lane::Data }
     }
 }
 

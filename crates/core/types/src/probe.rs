@@ -14,6 +14,8 @@ pub struct Probe {
     pub bug: Option<&'static str>,
     /// The sizes at which the fabric counts as large.
     pub scale: Scale,
+    /// Whether a body may be a [stand-in](crate::stand_in).
+    pub stand_ins: bool,
 }
 
 impl Probe {
@@ -21,6 +23,16 @@ impl Probe {
     #[inline]
     pub fn bug(&self, name: &'static str) -> bool {
         cfg!(feature = "planted") && self.bug == Some(name)
+    }
+
+    /// Whether `body` only stands for a larger one.
+    pub fn is_stand_in(&self, body: &[u8]) -> bool {
+        self.stand_ins && crate::stand_in::size(body).is_some()
+    }
+
+    /// The size of `body`, or the size that it stands for.
+    pub fn size_of(&self, body: &[u8]) -> u32 {
+        self.stand_ins.then(|| crate::stand_in::size(body)).flatten().unwrap_or(body.len() as u32)
     }
 
     /// Each seed enables about a quarter of the rare branches.

@@ -84,6 +84,58 @@ pub struct Request {
     pub priority: u16,
     /// What is asked.
     pub ask: Ask,
+    /// How much of a chunk it is about.
+    pub portion: Portion,
+}
+
+impl Request {
+    /// A request of the lowest priority that needs no epoch.
+    pub fn new(op: OpId, ask: Ask) -> Request {
+        Request { op, epoch: ViewVersion(0), priority: 0, ask, portion: Portion::Whole }
+    }
+}
+
+/// A chunk may move in parts, whose requests all have one id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Portion {
+    Whole,
+    Read(ReadPart),
+    Write(WritePart),
+}
+
+impl Portion {
+    /// Where in the chunk it begins.
+    pub fn offset(self) -> u32 {
+        match self {
+            Portion::Whole => 0,
+            Portion::Read(ReadPart { offset, .. }) | Portion::Write(WritePart { offset, .. }) => {
+                offset
+            }
+        }
+    }
+}
+
+/// Asks for a `Part`, or for the `Chunk` if that is no larger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadPart {
+    /// Where it begins.
+    pub offset: u32,
+    /// The most bytes that it may have.
+    pub most: u32,
+    /// Whether `Sending` should go ahead of a body that may have to queue.
+    pub announce: bool,
+}
+
+/// The frame's body is a part of a `Put`'s chunk: `Received`. The last to arrive runs the `Put`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WritePart {
+    /// Where it begins.
+    pub offset: u32,
+    /// The size of the chunk.
+    pub total: u32,
+    /// Whether the receiver is to store the chunk on all its holders instead: `Spread`.
+    pub spread: bool,
 }
 
 /// The kinds of request.
@@ -162,14 +214,42 @@ pub enum Say {
     Report,
     /// As `Absent`, and no later epoch was decided before the request arrived.
     StillAbsent,
+    /// This many bytes of the chunk have been sent, `held_ms` after they were asked for.
+    Sending { offset: u32, bytes: u32, total: u32, held_ms: u16 },
+    /// The frame's body is a part of the chunk.
+    Part { offset: u32, total: u32, hints: Hints },
+    /// This part has arrived. It may not be on a disk.
+    Received { offset: u32 },
+    /// The peer has done what it could to store the chunk on its holders. That vouches for nothing.
+    Spread,
     /// As `Chunk`, from a holder that wants the chunk's reads spread over so many homes.
     Hot { homes: u8 },
     /// As `Chunk`, from a home, which wants the chunk's reads spread over so many.
     Cached { source: Source, homes: u8 },
-    /// The home is at work on the chunk.
-    Coming,
     /// The result is as of the member's last record, which may be uncommitted or out of date.
     Progress { progress: Progress, result: Option<Result<Bytes, RoleError>> },
+    /// The home is at work on the chunk, which last moved `idle_ms` ago.
+    Coming { idle_ms: u16 },
+}
+
+/// What the sender of a chunk says of its site's cache.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hints {
+    /// Over how many homes it wants the chunk's reads spread, or 0.
+    pub homes: u8,
+    /// Given by a home.
+    pub source: Option<Source>,
+}
+
+impl Hints {
+    /// The answer that brings a whole chunk with these.
+    pub fn say(self) -> Say {
+        match self {
+            Hints { homes, source: Some(source) } => Say::Cached { source, homes },
+            Hints { homes: 0, .. } => Say::Chunk,
+            Hints { homes, .. } => Say::Hot { homes },
+        }
+    }
 }
 
 /// Where a home got a chunk from.

@@ -60,6 +60,7 @@ impl Fabric {
             registry: registry.clone(),
             limits: Limits::default(),
             record: None,
+            site_repair_bytes_per_s: None,
             fault_switch: None,
         }));
         let (declared, grace) = (vec![("list".into(), 4)], Grace::default());

@@ -43,6 +43,8 @@ pub struct Settings {
     pub registry: Registry,
     /// The bounds on its links.
     pub limits: Limits,
+    /// The limit on the repair that crosses its site's line, for all the site's peers.
+    pub site_repair_bytes_per_s: Option<u64>,
     /// A file to append [`Record`](crate::Record)s to.
     pub record: Option<PathBuf>,
     /// The file of [`Faults`](crate::Faults) to make. A production peer has none.
@@ -92,6 +94,7 @@ pub fn start(settings: Settings) -> Result<Running> {
     let logbook = Logbook::open(settings.record.as_deref())?;
     let mut tuning = Tuning::default();
     tuning.holding.cache_bytes = settings.cache_bytes.unwrap_or(tuning.holding.cache_bytes);
+    tuning.chunks.site_repair_bytes_per_s = settings.site_repair_bytes_per_s;
     let config = Config {
         identity: Identity { fabric, name, site, address, weight, kinds, seeds: settings.seeds },
         registry: registry.clone(),

@@ -1,13 +1,10 @@
 //! Chunk bodies that are made, and checked, from a number.
 
 use crate::stream;
-use selvedge_types::{Bytes, MAX_CHUNK_BYTES};
+use selvedge_types::{Bytes, MAX_CHUNK_BYTES, stand_in};
 
 /// A body begins with the run's salt and the chunk's number, which make it unique.
-pub(crate) const SMALLEST_CHUNK_BYTES: usize = 16;
-
-const STAND_IN_TAG: &[u8; 8] = b"stand-in";
-const STAND_IN_BYTES: usize = SMALLEST_CHUNK_BYTES + STAND_IN_TAG.len() + 4;
+pub(crate) const SMALLEST_CHUNK_BYTES: usize = stand_in::NAME_BYTES;
 
 /// How many places in the noise a body can be cut from.
 const OFFSETS: usize = 4093;
@@ -23,9 +20,7 @@ pub enum Bodies {
 
 /// The size that `bytes` stands for if it is a stand-in, and otherwise its length.
 pub fn nominal_len(bytes: &[u8]) -> usize {
-    let tail = bytes.get(SMALLEST_CHUNK_BYTES..).filter(|_| bytes.len() == STAND_IN_BYTES);
-    let size = tail.and_then(|tail| tail.strip_prefix(STAND_IN_TAG)?.try_into().ok());
-    size.map_or(bytes.len(), |size| u32::from_le_bytes(size) as usize)
+    stand_in::size(bytes).map_or(bytes.len(), |size| size as usize)
 }
 
 /// One chunk of a run.
@@ -68,7 +63,7 @@ impl Mint {
     fn with_parts<T>(&self, chunk: Chunk, with: impl FnOnce(&[&[u8]]) -> T) -> T {
         let number = chunk.number.to_le_bytes();
         if self.noise.is_empty() {
-            return with(&[&self.salt, &number, STAND_IN_TAG, &chunk.size.to_le_bytes()]);
+            return with(&[&self.salt, &number, stand_in::TAG, &chunk.size.to_le_bytes()]);
         }
         let noise = &self.noise[(chunk.number % OFFSETS as u64) as usize..];
         with(&[&self.salt, &number, &noise[..chunk.size as usize - SMALLEST_CHUNK_BYTES]])

@@ -6,9 +6,11 @@ use super::receipts::Receipts;
 use super::{Checked, Promise};
 use crate::world::{Disk, Nanos};
 use selvedge_net::PathMessage;
+use selvedge_net::flow::Assembly;
 use selvedge_peer::{Pos, ReplicationMessage, Step};
+use selvedge_types::Probe;
 use selvedge_types::net::{Endpoint, Frame, Outgoing, Protocol};
-use selvedge_types::request::{Answer, Ask, CallId, Request, Say};
+use selvedge_types::request::{Answer, Ask, CallId, Portion, Request, Say};
 use selvedge_types::{Bytes, Generation, Hash, OpId, RoleId, Table, ViewVersion};
 use selvedge_view::View;
 
@@ -40,7 +42,8 @@ pub struct Vouching {
     replicas: Table<RoleId, Replica>,
     letters: Letters,
     /// The requests to write that have arrived, and one that has done so twice.
-    writes: Table<OpId, ()>,
+    writes: Table<(OpId, u32), ()>,
+    uploads: Table<OpId, Assembly>,
     repeated: Option<OpId>,
     /// For each role that it has owned: its generation, and that of the log that it began on.
     bases: Table<RoleId, (Generation, Generation)>,
@@ -89,22 +92,36 @@ impl Vouching {
                 Ok(Answer { say: Say::Chunk | Say::Hot { .. }, .. }) if is_checking => {
                     self.held_reads.arrived(&frame.body);
                 }
+                Ok(Answer { op, say: Say::Part { offset, total, hints }, .. })
+                    if is_checking && hints.source.is_none() =>
+                {
+                    // The parts of one read may answer several of its requests.
+                    let whole = self.join(OpId(op.0 | 127), (offset, total), &frame.body);
+                    whole.into_iter().for_each(|chunk| self.held_reads.arrived(&chunk));
+                }
                 _ => {}
             }
         } else if envelope.protocol == Protocol::Request
-            && let Ok(Request { op, ask, .. }) = envelope.message()
+            && let Ok(Request { op, ask, portion, .. }) = envelope.message()
         {
             // An operation's requests from the 128th on share one id.
             if self.watches_roles
                 && matches!(ask, Ask::Put { .. } | Ask::Call { .. } | Ask::Order(_))
                 && op.0 & 127 != 127
-                && self.writes.insert(op, ()).is_some()
+                && self.writes.insert((op, portion.offset()), ()).is_some()
             {
                 self.repeated = Some(op);
             }
             let question = match ask {
                 Ask::Put { hash, fence, .. } if has_body => {
-                    Question::Put(hash, frame.body.clone(), fence.is_some())
+                    let body = match portion {
+                        Portion::Write(part) => {
+                            self.join(op, (part.offset, part.total), &frame.body)
+                        }
+                        _ => Some(frame.body.clone()),
+                    };
+                    let Some(body) = body else { return };
+                    Question::Put(hash, body, fence.is_some())
                 }
                 Ask::Confirm(_) => Question::Confirm(at),
                 Ask::Witness(role) => Question::Witness(role),
@@ -126,6 +143,14 @@ impl Vouching {
             self.replicas.entry(role).or_default().record =
                 value.map(|value| (last.pos, value.clone()));
         }
+    }
+
+    /// The chunk that is coming in parts, once all of it has arrived.
+    fn join(&mut self, op: OpId, (offset, total): (u32, u32), body: &Bytes) -> Option<Bytes> {
+        let probe = Probe { stand_ins: true, ..Probe::default() };
+        let parts = self.uploads.entry(op).or_insert(Assembly::new(total)?);
+        parts.add(&probe, offset, body);
+        parts.whole(&probe).inspect(|_| drop(self.uploads.remove(&op)))
     }
 
     /// `view` is the one that the process holds now.
@@ -164,6 +189,7 @@ impl Vouching {
             }
         } else if envelope.protocol == Protocol::Answer
             && let Ok(Answer { op, epoch, say }) = envelope.message()
+            && !matches!(say, Say::Received { .. })
         {
             match (self.open.remove(&(asker(send.to), op)), say) {
                 (Some(Question::Put(hash, body, is_fenced)), Say::Stored)

@@ -121,7 +121,8 @@ impl Fleet {
             tuning.holding.cache_bytes = u64::from(kib) << 10;
         }
         let scale = Scale::divided_by(settings.scale as usize);
-        let probe = Probe { marks: true, rare: settings.rare.map(u64::from), bug, scale };
+        let rare = settings.rare.map(u64::from);
+        let probe = Probe { marks: true, rare, bug, scale, stand_ins: true };
         let id = FabricId(Rng::new(workload.seed()).u64());
         let mut founding =
             workload.scenario().founding(id, &first.kinds(), |peer| address(peer as NodeId));

@@ -189,8 +189,8 @@ impl Mesh {
     }
 
     pub fn send(&mut self, from: usize, to: Endpoint, ask: Ask, body: Bytes) {
-        let request = Request { op: OpId(1), epoch: ViewVersion(0), priority: 0, ask };
-        self.at(from, |_, cx| cx.send_with(to, Lane::for_body(&body), &request, body));
+        let request = Request::new(OpId(1), ask);
+        self.at(from, |_, cx| cx.send_with(to, Lane::for_size(body.len()), &request, body));
     }
 
     fn arrive(&mut self, (from, to): Pair, frame: Frame, traffic: &mut Traffic) {

@@ -435,7 +435,7 @@ fn receive(node: &mut Node, cx: &mut Cx, from: Endpoint, frame: &Frame) -> bool 
         Machine::Peer(holding, None) => holding,
         Machine::Peer(..) => return false,
         Machine::Client(router) if envelope.protocol == Protocol::Answer => {
-            router.on_answer(cx, (from, 0), sender, envelope.message().unwrap(), body);
+            router.on_answer(cx, from, sender, envelope.message().unwrap(), body);
             return true;
         }
         _ => return true,
@@ -444,9 +444,9 @@ fn receive(node: &mut Node, cx: &mut Cx, from: Endpoint, frame: &Frame) -> bool 
         (Protocol::Request, _) => match envelope.message().unwrap() {
             Request { epoch, .. } if epoch > version => return false,
             Request { op, ask: Ask::Ping, .. } => {
-                Caller { to: from, op }.answer(cx, version, Say::Pong)
+                Caller::new(from, op).answer(cx, version, Say::Pong)
             }
-            Request { op, ask, .. } => holding.on_request(cx, Caller { to: from, op }, ask, body),
+            Request { op, ask, .. } => holding.on_request(cx, Caller::new(from, op), ask, body),
         },
         (Protocol::Replication, Some(peer)) => {
             match envelope.message::<ReplicationMessage>().unwrap() {

@@ -246,7 +246,7 @@ impl Activation {
                     && round_trip / 2 + last + WORTH_A_MESSAGE < commit + direct
             };
             if to_caller(replica).is_some_and(sooner) || cx.rare("owner-hands-over") {
-                let (Caller { to, op }, generation) = (caller, *generation);
+                let (Caller { to, op, .. }, generation) = (caller, *generation);
                 self.gate
                     .offer(replica, Handover { pos, to, op, generation, result: result.clone() });
             }

@@ -10,7 +10,7 @@ use selvedge_membership::Wish;
 use selvedge_net::{Delivery, Forward, PathMessage};
 use selvedge_types::net::{Access, Envelope, Lane, Protocol, WireError};
 use selvedge_types::operation::Order;
-use selvedge_types::request::{Answer, Ask, CallId, Refusal, Request, Say};
+use selvedge_types::request::{Answer, Ask, CallId, Portion, Refusal, Request, Say};
 use selvedge_types::{Bytes, Cx, ViewVersion};
 
 impl Parts {
@@ -67,7 +67,7 @@ impl Parts {
                 answer if Echoes::is_echo(answer.op) => {
                     self.crowd.echoes.on_pong(cx.now, from, answer.op)
                 }
-                answer => self.router.on_answer(cx, (from, arrival.unsent), sender, answer, body),
+                answer => self.router.on_answer(cx, from, sender, answer, body),
             },
             Protocol::Path => self.on_path_message(cx, arrival, envelope.message()?)?,
             Protocol::Follow | Protocol::Membership | Protocol::Watch => {
@@ -134,8 +134,9 @@ impl Parts {
         request: Request,
         may_wait: bool,
     ) -> Taken {
-        let Request { op, epoch, priority, ask } = request;
-        let (caller, needed) = (Caller { to: arrival.from, op }, access_needed(&ask));
+        let Request { op, epoch, priority, ask, portion } = request;
+        let part = if let Portion::Read(part) = portion { Some((part, cx.now)) } else { None };
+        let (caller, needed) = (Caller { to: arrival.from, op, part }, access_needed(&ask));
         if arrival.access >= needed
             && self.admission.admits(&ask, priority, arrival.unsent)
             && let Some(refusal) = self.awaits_confirmation(cx, arrival, &ask)
@@ -184,8 +185,14 @@ impl Parts {
                 } else if writes && !holding.contact.majority {
                     Refusal::NoMajority
                 } else {
-                    self.counters.count(&ask);
-                    holding.on_request(cx, caller, ask, arrival.frame.body.clone());
+                    if portion.offset() == 0 {
+                        self.counters.count(&ask);
+                    }
+                    let body = arrival.frame.body.clone();
+                    match portion {
+                        Portion::Write(part) => holding.on_part(cx, caller, ask, part, body),
+                        _ => holding.on_request(cx, caller, ask, body),
+                    }
                     return Taken::Yes;
                 };
                 return self.hold_back(cx, caller, refusal, may_wait);
@@ -235,7 +242,7 @@ fn may_forward(cx: &mut Cx, arrival: &Arrival, forward: &Forward) -> Result<bool
     let Request { op, ask, .. } = envelope.message()?;
     let is_allowed = arrival.access >= access_needed(&ask);
     if !is_allowed {
-        Caller { to: arrival.from, op }.refuse(cx, ViewVersion(0), Refusal::Forbidden);
+        Caller::new(arrival.from, op).refuse(cx, ViewVersion(0), Refusal::Forbidden);
     }
     Ok(is_allowed)
 }

@@ -83,6 +83,13 @@ impl Parts {
         for peer in holding.asks.unanswered.drain(..) {
             self.paths.on_unanswered(cx, peer);
         }
+        for (hash, at) in self.router.moving_fills() {
+            holding.home.on_moved(&hash, at);
+        }
+        for (op, chunk, writer) in holding.asks.spreads.drain(..) {
+            busy = true;
+            self.router.spread(cx, op, chunk, writer);
+        }
         for (op, operation) in holding.asks.operations.drain(..) {
             busy = true;
             self.router.submit(cx, op, operation);

@@ -41,7 +41,7 @@ fn is_for(letter: &Letter, node: usize, protocols: &[Protocol]) -> bool {
 
 fn is_body(letter: &Letter, node: usize) -> bool {
     is_for(letter, node, &[Protocol::Mending])
-        && matches!(letter.frame.open().unwrap().message(), Ok(MendingMessage::Body(_)))
+        && matches!(letter.frame.open().unwrap().message(), Ok(MendingMessage::Body { .. }))
 }
 
 #[track_caller]

@@ -113,7 +113,7 @@ fn temptations() -> impl Iterator<Item = Frame> {
     ];
     let sender = Sender { peer: Some(PeerId(0)), view: ViewVersion(2), ..Sender::default() };
     asks.into_iter().flat_map(move |ask| {
-        let request = Request { op: OpId(1), epoch: ViewVersion(0), priority: u16::MAX, ask };
+        let request = Request { priority: u16::MAX, ..Request::new(OpId(1), ask) };
         let frame = Frame::new(sender, &request, Bytes::from_static(b"loot"));
         let letter = Letter { from: CLIENT, to: 0, frame };
         disguises(&letter)

@@ -88,8 +88,6 @@ struct Peer {
     measured: Time,
     /// The bar on its last answer, and until when that counts.
     bar: (u16, Time),
-    /// Until when the link to it counts as full.
-    clogged_until: Time,
     /// The gap on its last answer, and when the last packet under a gap left or will leave.
     gap: Duration,
     departure: Time,
@@ -151,7 +149,6 @@ impl Health {
             lag: Duration::ZERO,
             measured: Time(0),
             bar: (0, Time(0)),
-            clogged_until: Time(0),
             gap: Duration::ZERO,
             departure: Time(0),
         };
@@ -220,12 +217,7 @@ impl Health {
     fn ping(&mut self, cx: &mut Cx, peer: PeerId, member: &Member) {
         let record = self.peer(peer, member);
         record.next_ping = cx.now + record.trial_gap(cx.now);
-        let ping = Request {
-            op: OpId(PING | cx.now.0),
-            epoch: ViewVersion(0),
-            priority: 0,
-            ask: Ask::Ping,
-        };
+        let ping = Request::new(OpId(PING | cx.now.0), Ask::Ping);
         cx.send(selvedge_types::net::Endpoint::Peer(member.address), Lane::Data, &ping);
     }
 
@@ -287,18 +279,17 @@ impl Health {
         }
     }
 
-    /// Notes the bar on an answer from `peer`, and whether the link to it is full.
-    pub fn set_bar(&mut self, now: Time, peer: PeerId, bar: u16, clogged: bool) {
+    /// Notes the bar on an answer from `peer`.
+    pub fn set_bar(&mut self, now: Time, peer: PeerId, bar: u16) {
         // The answers of a crowded peer come a gap apart, and its bar must last from one to the next.
         let bar_until = now + BAR_LIFE + 2 * self.gap(now, peer);
-        if bar > 0 || clogged {
+        if bar > 0 {
             self.bars_until = self.bars_until.max(bar_until);
         }
         if self.knows_of_bars(now)
             && let Some(record) = self.peers.get_mut(&peer)
         {
             record.bar = (bar, bar_until);
-            record.clogged_until = if clogged { now + BAR_LIFE } else { now };
         }
     }
 
@@ -322,10 +313,6 @@ impl Health {
     /// Whether the last answer from `peer` had a bar, while some peer still has one.
     pub fn was_overloaded(&self, now: Time, peer: PeerId) -> bool {
         self.knows_of_bars(now) && self.peers.get(&peer).is_some_and(|it| it.bar.0 > 0)
-    }
-
-    pub fn is_clogged(&self, now: Time, peer: PeerId) -> bool {
-        self.peers.get(&peer).is_some_and(|it| now < it.clogged_until)
     }
 
     pub fn knows_of_bars(&self, now: Time) -> bool {

@@ -45,6 +45,10 @@ impl Get {
         };
     }
 
+    pub fn is_fill(&self) -> bool {
+        self.purpose == Purpose::Fill
+    }
+
     pub fn home(&self) -> Option<PeerId> {
         self.visit.as_ref().map(|visit| visit.home)
     }
@@ -89,7 +93,10 @@ impl Get {
             (run.contacts.heard(peer).is_some(), down, silent, run.is_crowded(peer))
         });
         for ((down, silent, _), peer) in ranked {
-            if run.may_ask(peer, config.epoch) && !run.would_refuse(peer) {
+            if run.is_queued && (down || silent) {
+                break;
+            }
+            if run.may_ask(peer, config.epoch) && !run.would_refuse(peer) && run.may_read(peer) {
                 run.counters.hedges += u64::from(!first);
                 let ask = if self.lacked.is_some() { Ask::Confirm } else { Ask::Get };
                 run.ask(peer, config.epoch, ask(self.hash), Bytes::new());
@@ -106,31 +113,37 @@ impl Get {
         &mut self,
         run: &mut Run,
         (peer, op): (PeerId, OpId),
-        say: Say,
+        say: &Say,
         body: &[u8],
     ) -> bool {
         let is_trusted = run.cx.bug("router-trusts-cache") && matches!(say, Say::Cached { .. });
         if Hash::of(body) != self.hash && !is_trusted {
-            self.on_failure(peer);
+            self.end_visit(peer);
             self.on_rotten(run, peer, op);
             return false;
-        }
-        if self.purpose == Purpose::Read {
-            if let Say::Hot { homes } | Say::Cached { homes, .. } = say {
-                run.homes.on_heat(run.cx.now, self.hash, homes);
-            }
-            if let Say::Cached { source, .. } = say {
-                run.homes.on_read(source, body.len());
-            }
         }
         true
     }
 
-    pub fn on_coming(&mut self, run: &mut Run, peer: PeerId) {
-        self.visit.iter_mut().filter(|it| it.home == peer).for_each(|it| it.on_coming(run));
+    /// Learns of the site's cache from the answer that brings a chunk of `size`, or its first part.
+    pub fn take_hints(&self, run: &mut Run, say: &Say, size: u32) {
+        if self.purpose == Purpose::Read {
+            if let Say::Hot { homes } | Say::Cached { homes, .. } = *say {
+                run.homes.on_heat(run.cx.now, self.hash, homes);
+            }
+            if let Say::Cached { source, .. } = *say {
+                run.homes.on_read(source, size as usize);
+            }
+        }
     }
 
-    pub fn on_failure(&mut self, peer: PeerId) {
+    pub fn on_coming(&mut self, run: &mut Run, (peer, op): (PeerId, OpId), idle_ms: u16) {
+        let (visit, idle) = (self.visit.as_mut(), Duration::from_millis(idle_ms.into()));
+        visit.filter(|it| it.home == peer).into_iter().for_each(|it| it.on_coming(run, op, idle));
+    }
+
+    /// `peer` has failed, or has begun to send the chunk. If it is the home, it is polled no more.
+    pub fn end_visit(&mut self, peer: PeerId) {
         self.visit.iter_mut().filter(|visit| visit.home == peer).for_each(Visit::end);
     }
 
@@ -139,9 +152,7 @@ impl Get {
         run.cx.mark("router-rotten");
         run.counters.rotten += 1;
         if let Some(to) = run.view.endpoint(peer) {
-            let report =
-                Request { op, epoch: ViewVersion(0), priority: 0, ask: Ask::Rotten(self.hash) };
-            run.cx.send(to, Lane::Data, &report);
+            run.cx.send(to, Lane::Data, &Request::new(op, Ask::Rotten(self.hash)));
         }
         run.retry_later(peer, op, Duration::from_millis(250));
     }

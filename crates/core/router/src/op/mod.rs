@@ -21,7 +21,7 @@ use contacts::Heard;
 use selvedge_types::operation::{Done, Failure, Invocation, Operation, Order, Outcome, Topic};
 use selvedge_types::request::{Answer, Ask, CallId, Refusal, Say, Source, check_key};
 use selvedge_types::{
-    Bytes, Duration, Generation, Hash, MAX_CHUNK_BYTES, MAX_MESSAGE_BYTES, OpId, PeerId, RoleId,
+    Bytes, Duration, Generation, MAX_CHUNK_BYTES, MAX_MESSAGE_BYTES, OpId, PeerId, Probe, RoleId,
     Time,
 };
 
@@ -37,11 +37,15 @@ pub(crate) enum Task {
 
 #[derive(Clone, Debug)]
 pub(crate) struct Op {
-    pub caller: OpId,
-    pub expires: Time,
+    /// `None` once it has had its outcome, while a write sends its last copy.
+    pub caller: Option<OpId>,
+    /// Whether it waits for room in a window.
+    pub is_queued: bool,
     /// The time of its live entry in the router's timers.
     pub wake: Time,
     pub bytes: usize,
+    /// Its share of the bytes that are being written.
+    pub unstored: u32,
     pub task: Task,
     pub contacts: Contacts,
 }
@@ -81,9 +85,7 @@ impl Task {
             Operation::Get(hash) => Task::Get(get::Get::new(hash, get::Purpose::Read)),
             Operation::GetHeld(hash) => Task::Get(get::Get::new(hash, get::Purpose::Check)),
             Operation::Fill(hash) => Task::Get(get::Get::new(hash, get::Purpose::Fill)),
-            Operation::Put { bytes, fence } => {
-                Task::Put(put::Put { hash: Hash::of(&bytes), bytes, fence })
-            }
+            Operation::Put { bytes, fence } => Task::Put(put::Put::new(bytes, fence)),
             Operation::Call { invocation, key } => {
                 Task::Call(call::Call { invocation, id: key.map_or(session, CallId::Key) })
             }
@@ -94,6 +96,18 @@ impl Task {
             Operation::Order(order) => Task::Order(order),
             Operation::Inspect { peer, topic } => Task::Inspect(peer, topic),
         }
+    }
+
+    /// A write on behalf of `writer`, who has sent this peer the only copy.
+    pub fn spread(bytes: Bytes, writer: Option<PeerId>) -> Task {
+        let mut put = put::Put::new(bytes, None);
+        put.plan = put::Plan::Direct { asks_first: writer };
+        Task::Put(put)
+    }
+
+    /// The size of the chunk that it writes, if any.
+    pub fn written_bytes(&self, probe: &Probe) -> u32 {
+        if let Task::Put(put) = self { probe.size_of(&put.bytes) } else { 0 }
     }
 
     /// The role that it is for, if any.
@@ -118,8 +132,12 @@ impl Task {
             Ok(false) => return None,
             Err(failure) => return Some(Err(failure)),
         }
+        run.wait_for_moving_parts();
         match self {
-            Task::Get(get) => get.drive(run),
+            Task::Get(get) => {
+                run.download_more(get.hash);
+                get.drive(run)
+            }
             Task::Put(put) => put.drive(run),
             Task::Call(call) => call.drive(run),
             Task::Query(query) => query.drive(run),
@@ -146,17 +164,38 @@ impl Task {
         let vouched = |sealed| Heard::Vouched { epoch, sealed };
         match (&mut *self, say) {
             (Task::Get(get), say @ (Say::Chunk | Say::Hot { .. } | Say::Cached { .. })) => {
-                if get.accepts(run, (peer, op), say, &body) {
+                if get.accepts(run, (peer, op), &say, &body) {
+                    get.take_hints(run, &say, run.cx.probe.size_of(&body));
                     return Some(Ok(Done::Chunk(body)));
                 }
             }
-            (Task::Get(get), Say::Coming) => get.on_coming(run, peer),
+            (Task::Get(get), Say::Coming { idle_ms }) => get.on_coming(run, (peer, op), idle_ms),
             (Task::Get(_), Say::StillAbsent) if run.cx.bug("cache-says-absent") => {
                 return Some(Ok(Done::Absent));
             }
             (Task::Get(get), Say::Absent) if get.purpose == get::Purpose::Fill => {
                 return Some(Err(Failure::Unknown("a holder lacks the chunk".into())));
             }
+            (Task::Get(get), Say::Sending { bytes, total, .. }) => {
+                get.end_visit(peer);
+                run.excuse(peer, op, Duration::ZERO);
+                if bytes < total {
+                    run.on_part(peer, total, None);
+                }
+            }
+            (Task::Get(get), Say::Part { offset, total, hints }) => {
+                let say = hints.say();
+                get.end_visit(peer);
+                if offset == 0 {
+                    get.take_hints(run, &say, total);
+                }
+                let whole = run.on_part(peer, total, Some((offset, &body)));
+                if let Some(chunk) = whole.filter(|it| get.accepts(run, (peer, op), &say, it)) {
+                    return Some(Ok(Done::Chunk(chunk)));
+                }
+            }
+            (Task::Put(_), Say::Received { offset }) => run.on_received(peer, op, offset),
+            (Task::Put(put), Say::Spread) => put.on_spread(run, peer),
             (Task::Call(_) | Task::Query(_), Say::Reply { generation, result }) => {
                 return Some(Ok(Done::Reply { generation, result }));
             }
@@ -204,7 +243,7 @@ impl Task {
         refusal: Refusal,
     ) -> Option<Outcome> {
         if let Task::Get(get) = self {
-            get.on_failure(peer);
+            get.end_visit(peer);
             // What matters is why the holders can't answer.
             if refusal == Refusal::NotCached {
                 run.homes.on_read(Source::Fetched { is_full: true }, 0);
@@ -230,7 +269,10 @@ impl Task {
             (task, Refusal::Invalid(why)) if certain || !matches!(task, Task::Call(_)) => {
                 return Some(Err(Failure::Invalid(why.clone())));
             }
-            (Task::Put(_), Refusal::NeedBody) => run.contacts.forget(peer),
+            (Task::Put(put), Refusal::NeedBody) => {
+                put.on_lack(run, peer);
+                return self.drive(run);
+            }
             (Task::Call(call), &Refusal::TooOld { forgotten }) if certain => {
                 call.restamp(run, forgotten);
             }
@@ -245,6 +287,10 @@ impl Op {
     /// The failure of an operation whose time is up.
     pub fn give_up(&self, has_view: bool) -> Failure {
         let cause = match &self.contacts.refusal {
+            None if self.contacts.has_moved() => {
+                String::from("the chunk stopped moving on its way")
+            }
+            None if self.is_queued => String::from("nothing is moving on the line to its holders"),
             Some(refusal) => format!("{refusal}"),
             None if has_view => String::from("too few of the peers that it needs answered in time"),
             None => String::from("no peer of the fabric could be reached"),

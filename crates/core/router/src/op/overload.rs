@@ -4,14 +4,17 @@
 //! requests in flight is slowed down instead of refused. Any beyond those are refused at once.
 
 use super::{Heard, Run, Task};
-use alloc::format;
+use alloc::{format, string::String};
 use selvedge_types::net::LONGEST_GAP;
 use selvedge_types::operation::Failure;
 use selvedge_types::request::Refusal;
-use selvedge_types::{Duration, Time};
+use selvedge_types::{Duration, Hash, Time};
 
 /// The first wait of an operation that is kept back. It doubles three times.
 const FIRST_WAIT: Duration = Duration::from_millis(40);
+
+/// A queue for a window is standing when its oldest body is this old.
+const LONGEST_BACKLOG: Duration = Duration::from_millis(400);
 
 /// One operation's place among those that compete for overloaded peers.
 #[derive(Clone, Debug, Default)]
@@ -46,6 +49,12 @@ pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
     if !run.reached(run.contacts.claim.held_until) {
         return Ok(false);
     }
+    // A home's readers can wait in their own queues, which are fewer than the homes'.
+    let is_fill = matches!(task, Task::Get(get) if get.is_fill());
+    let may_wait = !is_fill && run.flows.waiting < run.tuning.max_kept_back;
+    if run.is_new && !may_wait && is_backlogged(task, run) {
+        return Err(shed(run, "the line to the chunk's holders is full".into()));
+    }
     let suspect = run.contacts.claim.met_busy || run.health.knows_of_bars(run.cx.now);
     if !suspect || !is_shut_out(task, run) {
         return Ok(true);
@@ -59,10 +68,7 @@ pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
     let claim = &mut run.contacts.claim;
     if claim.waits == 0 {
         if *run.kept_back >= run.tuning.max_kept_back || is_hopeless {
-            run.cx.mark("router-sheds");
-            run.counters.shed += 1;
-            let retry_after = run.cx.rng.between(FIRST_WAIT * 6, FIRST_WAIT * 24);
-            return Err(Failure::Refused { cause: format!("{refusal}"), retry_after });
+            return Err(shed(run, format!("{refusal}")));
         }
         *run.kept_back += 1;
     }
@@ -74,6 +80,31 @@ pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
     run.contacts.forget_busy();
     run.reached(run.contacts.claim.held_until);
     Ok(false)
+}
+
+fn shed(run: &mut Run, cause: String) -> Failure {
+    run.cx.mark("router-sheds");
+    run.counters.shed += 1;
+    Failure::Refused { cause, retry_after: run.cx.rng.between(FIRST_WAIT * 6, FIRST_WAIT * 24) }
+}
+
+/// Whether the operation's body would join a standing queue, whichever holders it used.
+fn is_backlogged(task: &Task, run: &Run) -> bool {
+    let config = |hash: &Hash| run.view.slot(hash.slot(run.view.slot_count()));
+    let is_long = |peer| run.backlog(peer) > LONGEST_BACKLOG;
+    match task {
+        Task::Get(get) => {
+            let up = config(&get.hash).up;
+            get.home().is_none() && !up.is_empty() && up.into_iter().all(is_long)
+        }
+        Task::Put(put) => {
+            let config = config(&put.hash);
+            !run.is_small(&put.bytes)
+                && config.is_quorum(|_| true)
+                && (!config.is_quorum(|peer| !is_long(peer)))
+        }
+        _ => false,
+    }
 }
 
 /// Whether the operation can't succeed without a peer that would refuse it.
@@ -90,9 +121,7 @@ fn is_shut_out(task: &Task, run: &mut Run) -> bool {
         }
         Task::Put(put) => {
             let config = view.slot(put.hash.slot(view.slot_count()));
-            let clogged = config.up.iter().any(|&peer| run.health.is_clogged(run.cx.now, peer));
-            return config.is_quorum(|_| true)
-                && (clogged || !config.is_quorum(|peer| !run.would_refuse(peer)));
+            return config.is_quorum(|_| true) && !config.is_quorum(|peer| !run.would_refuse(peer));
         }
         _ => task.role(),
     };

@@ -1,42 +1,149 @@
-//! Storing a chunk: to every member that is up, until a quorum has vouched for it in one epoch.
+//! Storing a chunk: on every member that is up, until a quorum has vouched for it in one epoch.
+//!
+//! Where bytes are dear, the writer first asks who lacks the chunk, and sends one copy to a holder
+//! that spreads it. The holders then vouch as for a chunk that they had already.
 
 use super::{Heard, Run};
+use arrayvec::ArrayVec;
 use selvedge_types::operation::{Done, Outcome};
 use selvedge_types::request::Ask;
-use selvedge_types::{Bytes, Fence, Hash};
+use selvedge_types::{Bytes, Fence, Hash, PeerId, SlotConfig};
+
+/// A quorum needs this many copies. If they would queue for the writer's line, one is quicker.
+const FAR_COPIES: u64 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Plan {
+    Undecided,
+    /// Each holder is sent the chunk, but this one only if it says that it lacks it.
+    Direct {
+        asks_first: Option<PeerId>,
+    },
+    /// The holders are being asked whether they lack it.
+    Asking,
+    /// This one is being sent the only copy.
+    Through(PeerId),
+    /// It has done what it could.
+    Spread,
+}
 
 #[derive(Clone, Debug)]
 pub(crate) struct Put {
     pub hash: Hash,
     pub bytes: Bytes,
     pub fence: Option<Fence>,
+    pub plan: Plan,
+    /// The holders that have said that they lack it.
+    needy: ArrayVec<PeerId, 5>,
+    /// Whether a quorum has it, and only the last copy is still being sent.
+    is_stored: bool,
 }
 
 impl Put {
-    pub fn drive(&self, run: &mut Run) -> Option<Outcome> {
+    pub fn new(bytes: Bytes, fence: Option<Fence>) -> Put {
+        let (hash, needy) = (Hash::of(&bytes), ArrayVec::new());
+        Put { hash, bytes, fence, plan: Plan::Undecided, needy, is_stored: false }
+    }
+
+    pub fn on_lack(&mut self, run: &mut Run, peer: PeerId) {
+        self.needy.retain(|&mut other| other != peer);
+        if self.needy.is_full() {
+            self.needy.remove(0);
+        }
+        self.needy.push(peer);
+        run.contacts.forget(peer);
+    }
+
+    pub fn on_spread(&mut self, run: &mut Run, peer: PeerId) {
+        if self.plan == Plan::Through(peer) {
+            self.plan = Plan::Spread;
+            self.needy.drain(..).for_each(|peer| run.contacts.forget(peer));
+        }
+    }
+
+    pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
         let config = run.view.slot(self.hash.slot(run.view.slot_count()));
         let stored = |peer| run.vouched(peer, config.epoch).is_some();
-        if config.is_quorum(stored)
-            || (run.cx.bug("router-quorum-of-one") && config.members().any(stored))
-        {
-            return Some(Ok(Done::Stored(self.hash)));
+        self.is_stored |= config.is_quorum(stored)
+            || (run.cx.bug("router-quorum-of-one") && config.members().any(stored));
+        if self.is_stored {
+            let is_direct = matches!(self.plan, Plan::Direct { .. });
+            run.settled = Some(Ok(Done::Stored(self.hash)));
+            let is_sending = is_direct && !run.is_small(&self.bytes) && self.send(run, &config);
+            return run.settled.take_if(|_| !is_sending);
         }
-        if !run.has_quorum(&config) || !run.may_write() {
-            return None;
-        }
-        for &peer in &config.up {
-            if !run.may_ask(peer, config.epoch) {
-                run.is_awaited(peer);
-                continue;
-            }
-            let has_body = !matches!(run.contacts.heard(peer), Some(Heard::Vouched { .. }));
-            let body = if has_body { self.bytes.clone() } else { Bytes::new() };
-            if !has_body {
-                run.cx.mark("router-revouch");
-            }
-            let ask = Ask::Put { hash: self.hash, fence: self.fence.clone(), has_body };
-            run.ask(peer, config.epoch, ask, body);
+        if run.has_quorum(&config) && run.may_write() {
+            self.choose(run, &config);
+            self.send(run, &config);
         }
         None
     }
+
+    fn choose(&mut self, run: &mut Run, config: &SlotConfig) {
+        let (direct, me) = (Plan::Direct { asks_first: None }, run.cx.sender.peer);
+        self.plan = match self.plan {
+            Plan::Undecided => {
+                let is_dear = !run.is_small(&self.bytes)
+                    && !run.flows.up.line_carries(FAR_COPIES * run.flows.unstored_bytes)
+                    && !config.is_quorum(|peer| run.is_cheap_to_write_to(peer));
+                // A fenced chunk is stored only by holders that have checked its fence.
+                if is_dear && self.fence.is_none() { Plan::Asking } else { direct }
+            }
+            Plan::Asking => {
+                let is_settled = !config.up.iter().any(|&peer| run.is_awaited(peer));
+                let fit = self.needy.iter().copied().filter(|&peer| Some(peer) != me);
+                let fit = fit.filter(|peer| config.up.contains(peer));
+                match fit.min_by_key(|&peer| run.is_slow_to_write_to(peer)) {
+                    Some(via) if is_settled || !run.is_slow_to_write_to(via) => Plan::Through(via),
+                    _ => Plan::Asking,
+                }
+            }
+            Plan::Through(via) if !config.up.contains(&via) || !may_answer(run, via) => direct,
+            Plan::Spread => {
+                let mut hopeful = config.up.clone();
+                hopeful.retain(|&mut peer| {
+                    !self.needy.contains(&peer)
+                        && (run.vouched(peer, config.epoch).is_some() || may_answer(run, peer))
+                });
+                if config.is_quorum(|peer| hopeful.contains(&peer)) { Plan::Spread } else { direct }
+            }
+            plan => plan,
+        };
+    }
+
+    /// Sends what is due. Returns whether some holder has yet to be sent all that it needs.
+    fn send(&mut self, run: &mut Run, config: &SlotConfig) -> bool {
+        let mut is_sending = false;
+        for &peer in &config.up {
+            let (heard, is_needy) = (run.contacts.heard(peer), self.needy.contains(&peer));
+            let has_vouched = matches!(heard, Some(Heard::Vouched { .. }));
+            let has_body = !has_vouched
+                && match self.plan {
+                    Plan::Direct { asks_first } => is_needy || asks_first != Some(peer),
+                    Plan::Through(via) if via == peer => true,
+                    _ => run.cx.sender.peer == Some(peer),
+                };
+            if is_needy && !has_body && !has_vouched {
+                continue;
+            }
+            let ask = || Ask::Put { hash: self.hash, fence: self.fence.clone(), has_body };
+            let spread = self.plan == Plan::Through(peer);
+            if !(self.is_stored && heard.is_some()) && run.may_ask(peer, config.epoch) {
+                if has_body {
+                    is_sending |= !run.upload(peer, config.epoch, ask(), (&self.bytes, spread));
+                } else {
+                    run.cx.mark("router-revouch");
+                    run.ask(peer, config.epoch, ask(), Bytes::new());
+                }
+            }
+            let has_more = has_body && run.upload_more(peer, config.epoch, ask, &self.bytes);
+            is_sending |= run.is_awaited(peer) && (has_more || !has_body);
+        }
+        is_sending
+    }
+}
+
+/// Whether `peer` has yet to be asked, or its answer is not yet overdue.
+fn may_answer(run: &mut Run, peer: PeerId) -> bool {
+    run.contacts.heard(peer).is_none() || run.is_awaited(peer)
 }

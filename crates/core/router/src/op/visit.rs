@@ -4,7 +4,7 @@ use super::Run;
 use crate::homes::{ranked, score};
 use selvedge_net::WIDE_AREA;
 use selvedge_types::request::Ask;
-use selvedge_types::{Bytes, Duration, Hash, PeerId, SiteId, SlotConfig, Time, ViewVersion};
+use selvedge_types::{Bytes, Duration, Hash, OpId, PeerId, SiteId, SlotConfig, Time, ViewVersion};
 
 /// How many homes that are up are passed over before a read does without.
 const SPARES: usize = 3;
@@ -71,19 +71,21 @@ impl Visit {
         let Some(next_poll) = self.next_poll else { return false };
         if run.reached(next_poll) {
             (self.next_poll, self.polls) = (None, self.polls.saturating_add(1));
-            run.ask(self.home, ViewVersion(0), Ask::AwaitCached(hash), Bytes::new());
+            run.remind(self.home, Ask::AwaitCached(hash));
         }
         true
     }
 
-    pub fn on_coming(&mut self, run: &mut Run) {
-        run.contacts.forget(self.home);
+    /// The home's own fetch last moved `idle` ago.
+    pub fn on_coming(&mut self, run: &mut Run, op: OpId, idle: Duration) {
         if !self.is_over {
-            self.next_poll = Some(run.cx.now + POLL * (1 << self.polls.min(2)));
+            let poll = run.cx.now + POLL * (1 << self.polls.min(2));
+            self.next_poll = Some(poll);
+            run.on_held(self.home, op, poll, idle);
         }
     }
 
-    /// The home is late, has refused, or has sent the wrong bytes.
+    /// The home is late, has refused, or has begun to send.
     pub fn end(&mut self) {
         (self.next_poll, self.is_over) = (None, true);
     }

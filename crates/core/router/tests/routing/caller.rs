@@ -19,10 +19,9 @@ pub struct Caller {
     pub router: Router,
     pub view: Arc<View>,
     pub now: Time,
-    /// What every answer says of its sender's load, and of its link's.
+    /// What every answer says of its sender's load.
     pub bar: u16,
     pub gap_ms: u16,
-    pub unsent: usize,
     rng: Rng,
     out: Outputs,
 }
@@ -52,16 +51,8 @@ impl Caller {
         let founding = Founding { fabric: FabricId(1), slots, members, declared: vec![], grace };
         let (view, mut rng) = (Arc::new(View::found(founding).unwrap()), Rng::new(1));
         let router = Router::new(&mut rng, Some("s0".into()), Tuning::default());
-        let mut caller = Caller {
-            router,
-            view,
-            now: Time(1),
-            bar: 0,
-            gap_ms: 0,
-            unsent: 0,
-            rng,
-            out: Outputs::default(),
-        };
+        let mut caller =
+            Caller { router, view, now: Time(1), bar: 0, gap_ms: 0, rng, out: Outputs::default() };
         caller.edit((0..peers).map(admit).collect());
         caller
     }
@@ -136,7 +127,7 @@ impl Caller {
     }
 
     pub fn answer_with(&mut self, sent: &Sent, say: Say, body: Bytes) {
-        let from = (self.view.endpoint(sent.to).unwrap(), self.unsent);
+        let from = self.view.endpoint(sent.to).unwrap();
         let sender = Sender {
             peer: Some(sent.to),
             view: self.view.version(),

@@ -12,10 +12,10 @@ fn put(number: usize) -> Operation {
     Operation::Put { bytes: Bytes::copy_from_slice(&number.to_le_bytes()), fence: None }
 }
 
-/// Has all three peers answer once, with this bar and this much unsent on their links.
-fn told(bar: u16, unsent: usize) -> Caller {
+/// Has all three peers answer once, with this bar.
+fn told(bar: u16) -> Caller {
     let mut caller = Caller::warm(3, 3, 1);
-    (caller.bar, caller.unsent) = (bar, unsent);
+    caller.bar = bar;
     caller.submit(put(0));
     caller.sent::<3>().iter().for_each(|sent| caller.answer(sent, Say::Stored));
     assert!(matches!(caller.outcome(), Some(Ok(Done::Stored(_)))));
@@ -24,7 +24,7 @@ fn told(bar: u16, unsent: usize) -> Caller {
 
 #[test]
 fn requests_below_the_bar_wait_while_few_do_and_are_otherwise_refused_unsent() {
-    let (mut caller, room) = (told(3 << 14, 0), Tuning::default().max_kept_back);
+    let (mut caller, room) = (told(3 << 14), Tuning::default().max_kept_back);
     (1..=1000).for_each(|number| caller.submit(put(number)));
     let sent = caller.drain();
     assert!(sent.iter().all(|sent| sent.request.priority >= 3 << 14));
@@ -58,7 +58,7 @@ fn a_backlog_is_repeated_sparingly_and_drains_as_fast_as_it_is_served() {
 
 #[test]
 fn one_request_tries_a_failed_link_and_the_rest_follow_its_answer() {
-    let (mut caller, peer) = (told(0, 0), PeerId(1));
+    let (mut caller, peer) = (told(0), PeerId(1));
     let to = caller.view.endpoint(peer).unwrap();
     caller.act(|router, cx| router.on_link(cx, to, LinkEvent::Broken));
     (1..=20).for_each(|number| caller.submit(put(number)));
@@ -80,17 +80,6 @@ fn a_chunk_whose_holders_refuse_everything_is_read_through_a_cache() {
     assert!(
         sent.len() >= 5 && sent.iter().all(|it| matches!(it.request.ask, Ask::GetCached { .. }))
     );
-}
-
-#[test]
-fn a_full_link_holds_writes_back_until_it_is_forgotten() {
-    let mut caller = told(0, 100 << 20);
-    caller.submit(put(1));
-    caller.wait(300);
-    caller.sent::<0>();
-    caller.wait(600);
-    caller.sent::<3>();
-    assert!(caller.outcome().is_none());
 }
 
 /// Has the owner answer one call, with this gap and bar.

@@ -99,6 +99,7 @@ fn settings(args: &Args, addresses: &Addresses, program: &Program) -> Result<Set
         cache_bytes: options.cache_mib.map(|mib| u64::from(mib) << 20),
         registry: program.registry().clone(),
         limits: Limits { links: options.max_links.unwrap_or(limits.links), ..limits },
+        site_repair_bytes_per_s: options.site_repair_bytes_per_s(),
         record: args.record.clone(),
         fault_switch: args.fault_switch.clone(),
     })

@@ -1,6 +1,7 @@
 //! A peer's options, from flags, the environment and a file, in that order of precedence.
 
 use anyhow::{Context, Result};
+use selvedge_scenario::Rate;
 use serde::Deserialize;
 use std::path::{Path, PathBuf};
 
@@ -55,6 +56,12 @@ pub struct Options {
     /// Beyond this many links, the quietest are closed [default: 512]
     #[arg(long, env = "SELVEDGE_PEER_MAX_LINKS", value_name = "N")]
     pub max_links: Option<usize>,
+    /// The speed of the site's line, such as 100Mbit/s. Repair then takes at most half of it.
+    #[arg(long, env = "SELVEDGE_PEER_SITE_LINE", value_name = "SPEED")]
+    pub site_line: Option<Rate>,
+    /// The most that all the site's peers use of its line for repair, each way [default: what is spare]
+    #[arg(long, env = "SELVEDGE_PEER_SITE_REPAIR", value_name = "SPEED")]
+    pub site_repair: Option<Rate>,
     /// The least level that is logged to standard error: error, warn, info or debug [default: info]
     #[arg(long, env = "SELVEDGE_PEER_LOG", value_name = "LEVEL")]
     pub log: Option<String>,
@@ -64,6 +71,12 @@ pub struct Options {
 }
 
 impl Options {
+    /// The limit on the site's repair, in bytes a second.
+    pub fn site_repair_bytes_per_s(&self) -> Option<u64> {
+        let bits = self.site_repair.map(|it| it.0).or(self.site_line.map(|it| it.0 / 2));
+        bits.map(|bits| bits / 8)
+    }
+
     /// Fills what is unset from the file at `path`, whose own paths are relative to its folder.
     pub fn or_file(self, path: &Path) -> Result<Options> {
         let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(path)?)?);
@@ -84,6 +97,8 @@ impl Options {
             allow_plain_http: self.allow_plain_http.or(file.allow_plain_http),
             public_reads: self.public_reads.or(file.public_reads),
             max_links: self.max_links.or(file.max_links),
+            site_line: self.site_line.or(file.site_line),
+            site_repair: self.site_repair.or(file.site_repair),
             log: self.log.or(file.log),
             log_json: self.log_json.or(file.log_json),
         })

@@ -1,13 +1,16 @@
 //! What one operation has asked of whom, and what came back.
 
 mod lateness;
+mod bodies;
 mod run;
 
 pub(crate) use run::Run;
 
 use super::overload::Claim;
 use crate::Tuning;
+use alloc::boxed::Box;
 use arrayvec::ArrayVec;
+use bodies::{Download, Progress};
 use selvedge_types::request::Refusal;
 use selvedge_types::{Duration, Generation, OpId, PeerId, Time, ViewVersion};
 
@@ -43,12 +46,15 @@ struct Contact {
     attempt: u8,
     tries: u8,
     sent: Time,
+    /// Whether its next answer would measure the round trip.
+    is_timed: bool,
     overdue: Time,
     /// When it may be asked again.
     again: Time,
     /// Whether it answered that it is busy, and the operation has not waited since.
     busy: bool,
     heard: Heard,
+    progress: Option<Progress>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -60,7 +66,11 @@ pub(crate) struct Contacts {
     /// The last obstacle, to name if time runs out.
     pub refusal: Option<Refusal>,
     pub claim: Claim,
-    fresh_until: Time,
+    began: Time,
+    /// When its body last got further than ever, and how far that was.
+    pub moved: Time,
+    furthest: u32,
+    download: Option<Box<Download>>,
     /// What it has taken of the router's allowance.
     pub taken: u8,
 }
@@ -71,7 +81,18 @@ fn attempt_of(op: OpId) -> u8 {
 
 impl Contacts {
     pub fn new(id: u64, now: Time) -> Contacts {
-        Contacts { claim: Claim::new(id), fresh_until: now + FRESH, ..Contacts::default() }
+        Contacts { claim: Claim::new(id), began: now, moved: now, ..Contacts::default() }
+    }
+
+    fn advance(&mut self, now: Time, reached: u32) {
+        if reached > self.furthest {
+            (self.moved, self.furthest) = (now, reached);
+        }
+    }
+
+    /// Whether its body began to move in parts.
+    pub fn has_moved(&self) -> bool {
+        self.furthest > 0
     }
 
     /// Whether some peer has done its part, or may have.
@@ -79,7 +100,7 @@ impl Contacts {
         let vouched = |contact: &Contact| {
             matches!(contact.heard, Heard::Vouched { .. }) && !contact.as_witness
         };
-        !self.nothing_can_have_run() || self.list.iter().any(vouched)
+        !self.nothing_can_have_run() || self.download.is_some() || self.list.iter().any(vouched)
     }
 
     pub fn forget_busy(&mut self) {
@@ -124,7 +145,7 @@ impl Contacts {
     /// When the request with this id was sent to `peer`, if it is the last one that was.
     pub fn sent(&self, peer: PeerId, op: OpId) -> Option<Time> {
         let contact = self.of(peer).filter(|contact| contact.attempt == attempt_of(op))?;
-        (contact.attempt < LAST_ATTEMPT).then_some(contact.sent)
+        (contact.is_timed && contact.attempt < LAST_ATTEMPT).then_some(contact.sent)
     }
 
     /// Gives up waiting for the peers in the sorted list `broken`. Returns whether there were any.

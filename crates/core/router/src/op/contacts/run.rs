@@ -1,13 +1,15 @@
 //! Whom an operation may ask now, and how its request is sent.
 
-use super::{ATTEMPT_BITS, Contact, Contacts, Heard, LAST_ATTEMPT, attempt_of};
+use super::{ATTEMPT_BITS, Contact, Contacts, FRESH, Heard, LAST_ATTEMPT, Progress, attempt_of};
 use crate::allowance::Allowance;
+use crate::flows::Flows;
 use crate::health::{BAR_LIFE, Health, Rank};
 use crate::{Counters, Tuning};
 use arrayvec::ArrayVec;
 use selvedge_net::WIDE_AREA;
-use selvedge_types::net::{Endpoint, Frame, Lane, Outgoing};
-use selvedge_types::request::{Ask, Refusal, Request, RoundTrips};
+use selvedge_types::net::{Frame, Lane, Outgoing};
+use selvedge_types::operation::Outcome;
+use selvedge_types::request::{Ask, Portion, Refusal, Request, RoundTrips};
 use selvedge_types::{
     Bytes, Cx, Duration, Generation, OpId, PeerId, SlotConfig, Time, ViewVersion,
 };
@@ -35,6 +37,7 @@ pub(crate) struct Run<'a, 'b> {
     pub tuning: &'a Tuning,
     pub health: &'a mut Health,
     pub homes: &'a mut crate::homes::Homes,
+    pub flows: &'a mut Flows,
     pub counters: &'a mut Counters,
     pub contacts: &'a mut Contacts,
     /// How many of the router's operations have had to wait for an overloaded peer.
@@ -45,6 +48,12 @@ pub(crate) struct Run<'a, 'b> {
     pub id: u64,
     /// Whether the operation stores a chunk.
     pub stores: bool,
+    /// Whether this is its first pass.
+    pub is_new: bool,
+    /// Whether it waits for room in a window.
+    pub is_queued: bool,
+    /// Its outcome, if it has one and still has a copy to send.
+    pub settled: Option<Outcome>,
     /// When the operation wants its next pass.
     pub wake: Time,
     /// Whether a newer view might be what the operation is waiting for.
@@ -73,6 +82,7 @@ impl Run<'_, '_> {
         let mut ranked = ArrayVec::new();
         for peer in peers.take(4) {
             let (down, silent, time) = self.rank(peer);
+            let time = time.saturating_add(self.queueing_delay(peer));
             let blur = self.cx.rng.below(500_000 + time.as_nanos() as u64 / 16);
             ranked.push(((down, silent, time.saturating_add(Duration::from_nanos(blur))), peer));
         }
@@ -153,7 +163,7 @@ impl Run<'_, '_> {
     }
 
     fn needs_allowance(&self, peer: PeerId) -> bool {
-        self.cx.now > self.contacts.fresh_until
+        self.cx.now > self.contacts.moved + FRESH
             || matches!(self.contacts.heard(peer), Some(Heard::Nothing | Heard::Failure))
     }
 
@@ -196,6 +206,25 @@ impl Run<'_, '_> {
     }
 
     pub fn ask(&mut self, peer: PeerId, epoch: ViewVersion, ask: Ask, body: Bytes) {
+        self.ask_for(peer, (epoch, ask, Portion::Whole), body, Time(0));
+    }
+
+    pub(super) fn op(&self, attempt: u8) -> OpId {
+        OpId(self.id << ATTEMPT_BITS | u64::from(attempt))
+    }
+
+    pub(super) fn next_op(&self) -> OpId {
+        self.op(self.contacts.attempts)
+    }
+
+    /// Sends a request whose answer is not overdue before `patient_until`.
+    pub(super) fn ask_for(
+        &mut self,
+        peer: PeerId,
+        (epoch, ask, mut portion): (ViewVersion, Ask, Portion),
+        body: Bytes,
+        patient_until: Time,
+    ) {
         let Some(member) = self.view.member(peer) else { return };
         let (now, attempt) = (self.cx.now, self.contacts.attempts);
         if self.needs_allowance(peer) {
@@ -209,9 +238,7 @@ impl Run<'_, '_> {
             matches!(ask, Ask::Witness(_) | Ask::Progress { .. } | Ask::QueryReplica { .. });
         self.contacts.may_have_run |= u128::from(writes) << attempt;
 
-        // A large body is given time as if the link carried 2 MB a second.
-        let transfer = Duration::from_micros(body.len() as u64 / 2);
-        let work = if writes || as_owner { WORK + transfer } else { Duration::ZERO };
+        let work = if writes || as_owner { WORK } else { Duration::ZERO };
         let work = if matches!(ask, Ask::Confirm(_)) { CONFIRMATION } else { work };
         // An overloaded peer is slow, not gone, and hedges and pings would only make it slower.
         let work = if self.health.was_overloaded(now, peer) { work + QUEUE_PATIENCE } else { work };
@@ -220,6 +247,14 @@ impl Run<'_, '_> {
         // A crowded peer is often a little late, and a hedge would crowd the next one too.
         let work = work + self.health.gap(now, peer);
         let overdue = sent + (self.health.patience(member.site, self.tuning.hedge_slack) + work);
+        let (op, overdue, mut progress) = (self.op(attempt), overdue.max(patient_until), None);
+        if matches!(ask, Ask::Get(_) | Ask::GetCached { .. } | Ask::Confirm(_)) {
+            let (part, is_indirect) =
+                (self.first_part(peer, op, overdue), matches!(ask, Ask::GetCached { .. }));
+            let next = part.offset.saturating_add(part.most);
+            (portion, progress) =
+                (Portion::Read(part), Some(Progress { next, is_indirect, unacknowledged: 0 }));
+        }
 
         let tries = self.contacts.of(peer).map_or(1, |contact| contact.tries.saturating_add(1));
         let repeated = self.contacts.heard(peer) == Some(Heard::Nothing);
@@ -239,22 +274,37 @@ impl Run<'_, '_> {
             attempt,
             tries,
             sent,
+            is_timed: true,
             overdue,
             again,
             busy: false,
             heard,
+            progress,
         };
         self.contacts.list.push(contact);
         self.wake = self.wake.min(overdue);
         self.counters.requests += 1;
         self.counters.retries += u64::from(tries > 1);
 
-        let (op, lane) =
-            (OpId(self.id << ATTEMPT_BITS | u64::from(attempt)), Lane::for_body(&body));
-        let request = Request { op, epoch, priority: self.contacts.claim.priority, ask };
-        let (to, frame) =
-            (Endpoint::Peer(member.address), Frame::new(self.cx.sender, &request, body));
-        self.health.dispatch(self.cx, sent, Outgoing { to, lane, frame });
+        let lane = match portion {
+            Portion::Write(_) => Lane::Bulk,
+            _ => Lane::for_size(self.cx.probe.size_of(&body) as usize),
+        };
+        let request = Request { op, epoch, priority: self.contacts.claim.priority, ask, portion };
+        self.send(peer, sent, lane, &request, body);
+    }
+
+    pub(super) fn send(
+        &mut self,
+        peer: PeerId,
+        at: Time,
+        lane: Lane,
+        request: &Request,
+        body: Bytes,
+    ) {
+        let Some(to) = self.view.endpoint(peer) else { return };
+        let frame = Frame::new(self.cx.sender, request, body);
+        self.health.dispatch(self.cx, at, Outgoing { to, lane, frame });
     }
 
     /// Records an answer that counts towards a quorum.

@@ -1,0 +1,179 @@
+//! The bodies that repair is fetching. They move in parts, under windows that yield to all else.
+
+use crate::holder::PER_BODY;
+use crate::message::{MendingMessage, Wanted};
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use selvedge_net::flow::{Assembly, Class, Destination, Flow, Stage};
+use selvedge_types::net::{Endpoint, Lane};
+use selvedge_types::{Bytes, Cx, Duration, Hash, PeerId, Time};
+
+/// What has come of a body.
+pub(crate) struct Part {
+    pub name: Hash,
+    pub offset: u32,
+    pub total: u32,
+    /// How long its source took to read it.
+    pub held: Duration,
+    pub body: Bytes,
+}
+
+/// A holder that is asked.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Source {
+    pub link: Endpoint,
+    pub peer: PeerId,
+    pub way: Destination,
+}
+
+#[derive(Clone, Debug)]
+struct Download {
+    id: u64,
+    source: Source,
+    /// What has come from any source, once the size is known.
+    parts: Option<Assembly>,
+    /// Everything before this has been asked of this source.
+    next: u32,
+    /// How many parts the source owes, and since when none has come.
+    owed: (u32, Time),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Downloads {
+    flow: Flow,
+    by_name: BTreeMap<Hash, Download>,
+    names: BTreeMap<u64, Hash>,
+    issued: u64,
+    asks: BTreeMap<Endpoint, Vec<Wanted>>,
+    /// Sizes are not known in advance, so a first part counts as a moving average.
+    pub usual_bytes: u64,
+    /// No source has owed a part since before this.
+    owed_since: Time,
+}
+
+impl Downloads {
+    pub fn new(unit: u32) -> Downloads {
+        let (flow, (by_name, names, asks)) =
+            (Flow::new(Class::Background, unit), Default::default());
+        Downloads {
+            flow,
+            by_name,
+            names,
+            issued: 0,
+            asks,
+            usual_bytes: 64 << 10,
+            owed_since: Time::NEVER,
+        }
+    }
+
+    /// Begins to fetch a body from `source`, or turns to it for the rest.
+    pub fn begin(&mut self, now: Time, name: Hash, source: Source) {
+        let (id, parts) = (self.issued, self.end(&name));
+        self.issued += 1;
+        self.names.insert(id, name);
+        self.by_name.insert(name, Download { id, source, parts, next: 0, owed: (0, now) });
+        self.flow.enqueue(source.way, Stage::Bulk, (id, now));
+    }
+
+    /// Stops fetching a body, and gives what has come of it.
+    pub fn end(&mut self, name: &Hash) -> Option<Assembly> {
+        let Download { id, source, parts, .. } = self.by_name.remove(name)?;
+        self.names.remove(&id);
+        self.flow.leave(id);
+        self.flow.cancel(id, source.peer);
+        parts
+    }
+
+    /// Asks for the parts that there is room for, oldest bodies first.
+    pub fn ask(&mut self, cx: &mut Cx) {
+        let now = cx.now;
+        while let Some(id) = self.flow.poll(now) {
+            let name = self.names[&id];
+            let download = self.by_name.get_mut(&name).expect("a download has both entries");
+            let Source { link, peer, way } = download.source;
+            let gap = download.parts.as_ref().map(|parts| parts.gap(download.next));
+            let Some(gap) = gap.unwrap_or(Some(0..u32::MAX)) else { continue };
+            let (offset, most) =
+                (gap.start, self.flow.part(way, Stage::Bulk).min(gap.end - gap.start));
+            let likely =
+                if download.parts.is_some() { most } else { most.min(self.usual_bytes as u32) };
+            self.flow.launch(now, (id, peer, offset), (way, Stage::Bulk), likely + PER_BODY as u32);
+            self.asks.entry(link).or_default().push(Wanted { name, offset, most });
+            let (parts, since) = download.owed;
+            (download.next, download.owed) =
+                (offset + most, (parts + 1, if parts > 0 { since } else { now }));
+            self.owed_since = self.owed_since.min(now);
+            if download.parts.is_some() {
+                self.flow.enqueue(way, Stage::Bulk, (id, now));
+            }
+        }
+        while let Some((to, parts)) = self.asks.pop_first() {
+            cx.send(to, Lane::Data, &MendingMessage::Fetch(parts));
+        }
+    }
+
+    /// Gives the body, unchecked, once it is whole. One that comes late in one piece is still taken.
+    pub fn on_part(&mut self, cx: &mut Cx, from: Endpoint, part: Part) -> Option<Bytes> {
+        let Part { name, offset, total, held, body } = part;
+        let (now, size) = (cx.now, cx.probe.size_of(&body));
+        let is_whole = offset == 0 && size == total;
+        if offset == 0 {
+            self.usual_bytes = (self.usual_bytes * 7 + u64::from(total)) / 8;
+        }
+        let Some(download) = self.by_name.get_mut(&name).filter(|it| it.source.link == from) else {
+            return is_whole.then_some(body);
+        };
+        let id = (download.id, download.source.peer, offset);
+        self.flow.on_announced(now, id, size + PER_BODY as u32, held);
+        self.flow.on_arrived(now, id, None);
+        if is_whole {
+            return Some(body);
+        } else if download.parts.as_ref().is_some_and(|parts| parts.total() != total) {
+            (download.parts, download.next) = (None, 0);
+        }
+        let parts = download.parts.get_or_insert(Assembly::new(total)?);
+        parts.add(cx.probe, offset, &body);
+        download.owed = (download.owed.0.saturating_sub(1), now);
+        self.flow.enqueue(download.source.way, Stage::Bulk, (download.id, now));
+        let whole = parts.whole(cx.probe)?;
+        (download.parts, download.owed.0) = (None, 1);
+        Some(whole)
+    }
+
+    /// The bodies that are asked of a source which has owed a part for `timeout`, each with that.
+    pub fn stalled(&mut self, now: Time, timeout: Duration) -> Vec<(Hash, Endpoint)> {
+        if now - self.owed_since < timeout {
+            return Vec::new();
+        }
+        let owing = || self.by_name.values().filter(|it| it.is_owed());
+        let mut silent: Vec<_> =
+            owing().filter(|it| now - it.owed.1 >= timeout).map(|it| it.source.link).collect();
+        silent.sort_unstable();
+        silent.dedup();
+        let others = owing().filter(|it| !silent.contains(&it.source.link));
+        self.owed_since = others.map(|it| it.owed.1).min().unwrap_or(Time::NEVER);
+        let all = self.by_name.iter().map(|(name, it)| (*name, it.source.link));
+        all.filter(|(_, link)| silent.contains(link)).collect()
+    }
+
+    /// When a source may have stalled.
+    pub fn stalls_at(&self, timeout: Duration) -> Time {
+        if self.by_name.is_empty() || self.owed_since == Time::NEVER {
+            Time::NEVER
+        } else {
+            self.owed_since + timeout
+        }
+    }
+
+    /// When there may be room although no part has come.
+    pub fn room_at(&self, now: Time) -> Time {
+        self.flow.deadline(now)
+    }
+}
+
+impl Download {
+    /// Whether it waits for its source, and not for room.
+    fn is_owed(&self) -> bool {
+        self.owed.0 > 0 || self.parts.as_ref().is_some_and(|parts| parts.gap(self.next).is_none())
+    }
+}

@@ -1,0 +1,20 @@
+//! Flow control for bodies, from end to end.
+//!
+//! Whoever wants a chunk moved keeps the windows: a reader asks for parts, and a writer sends them.
+//! So the queues on the way stay short, a transfer that is not needed any more costs only the parts
+//! under way, and each part shows that the transfer is moving.
+
+mod assembly;
+mod destination;
+mod queues;
+mod recent;
+mod window;
+
+pub use assembly::{Assembly, cut};
+pub use destination::{Destination, Place};
+pub use queues::{Flow, PartId, Stage};
+pub use recent::Recent;
+pub use window::Class;
+
+/// The smallest part, unless a sweep draws another.
+pub const UNIT_BYTES: u32 = 8 << 10;

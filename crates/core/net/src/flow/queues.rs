@@ -1,0 +1,394 @@
+//! A window and a queue for each destination, and what is under way to it.
+//!
+//! The far destinations share one more window, for the site's line, and the local ones another.
+//! Those shrink when all their destinations are slow at once.
+
+use super::Destination;
+use super::window::{Baseline, Class, Sample, Window};
+use alloc::collections::{BTreeMap, BTreeSet};
+use selvedge_types::{Duration, PeerId, Table, Time};
+
+/// A part is given up for lost after this, and four times what parts have lately taken.
+const LEAST_STALL: Duration = Duration::from_millis(500);
+const LONGEST_STALL: Duration = Duration::from_secs(5);
+/// Until a path is measured, it is given the time that 1 Mbit/s needs.
+const SLOWEST_BYTE: Duration = Duration::from_micros(8);
+/// A part that is this old won't be answered.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
+/// The parts under way are looked through at most this often.
+const REVIEW: Duration = Duration::from_millis(10);
+/// A destination's queueing delay counts against it for this long.
+const DELAY_COUNTS_FOR: Duration = Duration::from_secs(1);
+/// A near destination is fast for `FAST_FOR` after it has carried this many bytes a second.
+const FAST_RATE: f64 = 25e6;
+const FAST_FOR: Duration = Duration::from_secs(30);
+
+/// Each stage may take half of a window whatever the other does, so a small chunk does not wait
+/// for a large download, and new transfers don't starve those that have begun.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    /// A transfer's first part.
+    Opening,
+    /// Any other.
+    Bulk,
+}
+
+/// Names a part by its request, its peer and its offset.
+pub type PartId = (u64, PeerId, u32);
+
+#[derive(Clone, Debug)]
+struct Flight {
+    to: Destination,
+    stage: Stage,
+    bytes: u64,
+    sent: Time,
+    /// What was under way then, to the destination and on the line.
+    totals: [u64; 2],
+    /// Until when it counts against each of those windows, while it does.
+    charged: [Option<Time>; 2],
+    /// Whether it is known to be on its way, so that it is not late while those before it arrive.
+    is_sure: bool,
+    /// How long the other end took before it sent it, if that is known.
+    held: Option<Duration>,
+}
+
+#[derive(Clone, Debug)]
+struct Account {
+    window: Window,
+    in_flight: [u64; 2],
+}
+
+impl Account {
+    fn total(&self) -> u64 {
+        self.in_flight[0] + self.in_flight[1]
+    }
+
+    fn has_room(&self, now: Time, stage: Stage) -> bool {
+        let size = match stage {
+            Stage::Opening => self.window.size(),
+            Stage::Bulk => self.window.size_for_bulk(now),
+        };
+        let is_shared = self.window.size() > self.window.part();
+        now >= self.window.rests_until()
+            && (self.total() < size.max(1)
+                || is_shared && self.in_flight[stage as usize] < size / 2)
+    }
+}
+
+#[derive(Clone, Debug)]
+struct Path {
+    account: Account,
+    baseline: Baseline,
+    /// The transfers that wait in each stage, oldest first, with when each began.
+    waiting: [BTreeMap<u64, Time>; 2],
+    /// When a part last arrived, and when the latest that has arrived was sent.
+    moved: (Time, Time),
+    /// How much longer than the baseline parts have lately taken.
+    delay: Duration,
+    fast_until: Time,
+}
+
+/// The bodies that one process moves in one direction.
+#[derive(Clone, Debug)]
+pub struct Flow {
+    class: Class,
+    unit: u64,
+    /// For the local destinations, and for the far ones.
+    lines: [Account; 2],
+    line_moved: Time,
+    paths: Table<Destination, Path>,
+    /// The destinations that have a queue.
+    queued: BTreeSet<Destination>,
+    flights: BTreeMap<PartId, Flight>,
+    review_at: Time,
+}
+
+impl Flow {
+    /// `unit` is the size of the smallest part.
+    pub fn new(class: Class, unit: u32) -> Flow {
+        let (unit, (paths, queued, flights)) = (unit.into(), Default::default());
+        let line = Account { window: Window::new(class, unit), in_flight: [0; 2] };
+        let (line_moved, review_at) = (Time(0), Time::NEVER);
+        Flow {
+            class,
+            unit,
+            lines: [line.clone(), line],
+            line_moved,
+            paths,
+            queued,
+            flights,
+            review_at,
+        }
+    }
+
+    /// Whether a body is so small that it goes with the calls, and under no window.
+    pub fn is_small(&self, bytes: u32) -> bool {
+        u64::from(bytes) <= 2 * self.unit
+    }
+
+    fn path(&mut self, to: Destination) -> &mut Path {
+        self.paths.entry(to).or_insert_with(|| Path {
+            account: Account {
+                window: self.lines[line_of(to)].window.for_new_path(),
+                in_flight: [0; 2],
+            },
+            baseline: Baseline::new(self.class),
+            waiting: Default::default(),
+            moved: Default::default(),
+            delay: Duration::ZERO,
+            fast_until: Time(0),
+        })
+    }
+
+    fn accounts(&self, to: Destination) -> impl Iterator<Item = &Account> {
+        self.paths.get(&to).map(|path| &path.account).into_iter().chain([&self.lines[line_of(to)]])
+    }
+
+    /// Whether transfer `id`, which `began` then, may send a part now. If not, it is queued, and
+    /// [`Flow::poll`] gives its id when it is its turn. Lower ids go first.
+    pub fn admit(&mut self, now: Time, to: Destination, stage: Stage, turn: (u64, Time)) -> bool {
+        self.review(now);
+        let (has_room, id) = (self.accounts(to).all(|it| it.has_room(now, stage)), turn.0);
+        let waiting = &mut self.path(to).waiting[stage as usize];
+        if has_room && waiting.first_key_value().is_none_or(|(&first, _)| first >= id) {
+            waiting.remove(&id);
+            return true;
+        }
+        self.enqueue(to, stage, turn);
+        false
+    }
+
+    /// Queues a transfer whether or not there is room.
+    pub fn enqueue(&mut self, to: Destination, stage: Stage, (id, began): (u64, Time)) {
+        self.path(to).waiting[stage as usize].insert(id, began);
+        self.queued.insert(to);
+    }
+
+    /// The next transfer whose turn it is.
+    pub fn poll(&mut self, now: Time) -> Option<u64> {
+        self.review(now);
+        let paths = &self.paths;
+        self.queued.retain(|to| paths[to].waiting.iter().any(|it| !it.is_empty()));
+        let turns = self.queued.iter().flat_map(|&to| [(to, Stage::Opening), (to, Stage::Bulk)]);
+        let (id, to, stage) = turns
+            .filter(|&(to, stage)| self.accounts(to).all(|it| it.has_room(now, stage)))
+            .filter_map(|(to, stage)| {
+                Some((*paths[&to].waiting[stage as usize].first_key_value()?.0, to, stage))
+            })
+            .min()?;
+        self.path(to).waiting[stage as usize].remove(&id);
+        Some(id)
+    }
+
+    /// Takes transfer `id` out of every queue.
+    pub fn leave(&mut self, id: u64) {
+        for to in &self.queued {
+            let waiting = self.paths.get_mut(to).into_iter().flat_map(|path| &mut path.waiting);
+            waiting.for_each(|waiting| _ = waiting.remove(&id));
+        }
+    }
+
+    /// When [`Flow::poll`] may have a transfer although no part has arrived.
+    pub fn deadline(&self, now: Time) -> Time {
+        let accounts = self.queued.iter().flat_map(|&to| self.accounts(to));
+        let rests = accounts.map(|it| it.window.rests_until()).filter(|&until| until > now);
+        if self.queued.is_empty() { Time::NEVER } else { rests.fold(self.review_at, Time::min) }
+    }
+
+    /// The size of the next part. A first one may take all the room, to spare a round trip.
+    pub fn part(&mut self, to: Destination, stage: Stage) -> u32 {
+        self.path(to);
+        let most = |it: &Account| match stage {
+            Stage::Opening => it.window.size().saturating_sub(it.total()).max(it.window.part()),
+            Stage::Bulk => it.window.part(),
+        };
+        self.accounts(to).map(most).fold(u32::MAX.into(), u64::min) as u32
+    }
+
+    /// Notes a part of about `bytes` that was asked for. It counts until it is `overdue`.
+    pub fn ask(
+        &mut self,
+        now: Time,
+        id: PartId,
+        (to, stage): (Destination, Stage),
+        (bytes, overdue): (u32, Time),
+    ) {
+        self.forget(id);
+        let bytes = u64::from(bytes);
+        let totals =
+            [self.path(to).account.total() + bytes, self.lines[line_of(to)].total() + bytes];
+        let (charged, held) = ([Some(overdue); 2], Some(Duration::ZERO));
+        let flight = Flight { to, stage, bytes, sent: now, totals, charged, is_sure: false, held };
+        self.enter(id, flight);
+    }
+
+    /// Notes a part that is certain to travel. Returns when it is overdue.
+    pub fn launch(&mut self, now: Time, id: PartId, way: (Destination, Stage), bytes: u32) -> Time {
+        self.ask(now, id, way, (bytes, now));
+        self.assure(now, id, bytes, Duration::ZERO)
+    }
+
+    /// The other end says that it has sent the part, after it had `held` the request so long.
+    pub fn on_announced(&mut self, now: Time, id: PartId, bytes: u32, held: Duration) {
+        if let Some(&Flight { to, sent, .. }) = self.flights.get(&id) {
+            self.path(to).baseline.update(now, (now - sent).saturating_sub(held));
+            self.assure(now, id, bytes, held);
+        }
+    }
+
+    /// The other end says that it must fetch the part first.
+    pub fn on_held(&mut self, id: PartId) {
+        if let Some(flight) = self.flights.get_mut(&id).filter(|it| !it.is_sure) {
+            flight.held = None;
+        }
+    }
+
+    fn assure(&mut self, now: Time, id: PartId, bytes: u32, held: Duration) -> Time {
+        let Some(mut flight) = self.forget(id) else { return now };
+        flight.totals = flight.totals.map(|total| total - flight.bytes + u64::from(bytes));
+        (flight.bytes, flight.is_sure, flight.held) = (bytes.into(), true, Some(held));
+        let overdue = now + stall(&self.paths[&flight.to].account.window, flight.totals[1]);
+        // A peer that has stopped must not hold up the others for as long.
+        let on_line = now
+            + LEAST_STALL / 2
+            + 2 * self.lines[line_of(flight.to)].window.taken().unwrap_or(LEAST_STALL / 4);
+        flight.charged = [Some(overdue), Some(on_line.min(overdue))];
+        self.enter(id, flight);
+        overdue
+    }
+
+    fn enter(&mut self, id: PartId, flight: Flight) {
+        self.path(flight.to).account.in_flight[flight.stage as usize] += flight.bytes;
+        self.lines[line_of(flight.to)].in_flight[flight.stage as usize] += flight.bytes;
+        self.review_at = flight.charged.into_iter().flatten().fold(self.review_at, Time::min);
+        self.flights.insert(id, flight);
+    }
+
+    fn forget(&mut self, id: PartId) -> Option<Flight> {
+        let flight = self.flights.remove(&id)?;
+        let [on_path, on_line] = flight.charged.map(|it| it.map_or(0, |_| flight.bytes));
+        self.path(flight.to).account.in_flight[flight.stage as usize] -= on_path;
+        self.lines[line_of(flight.to)].in_flight[flight.stage as usize] -= on_line;
+        Some(flight)
+    }
+
+    /// A part has arrived. If `bytes` are given, it had that many.
+    pub fn on_arrived(&mut self, now: Time, id: PartId, bytes: Option<u32>) {
+        let Some(Flight { to, sent, totals, held: Some(held), bytes: charged, .. }) =
+            self.forget(id)
+        else {
+            return;
+        };
+        let (taken, size) = ((now - sent).saturating_sub(held), bytes.map_or(charged, u64::from));
+        // A small body has passed the queue, and says nothing of it.
+        let is_telling = size >= self.unit && (size > 2 * self.unit || id.2 > 0 || bytes.is_none());
+        let (is_telling, line_moved) = (is_telling || self.class == Class::Background, now);
+        let [total, on_line] = totals.map(|total| total - charged + size);
+        self.line_moved = line_moved;
+        let path = self.path(to);
+        let base = path.baseline.update(now, taken);
+        if !is_telling {
+            return;
+        }
+        path.delay = (path.delay + (taken - base)) / 2;
+        path.moved = (now, path.moved.1.max(sent));
+        path.account.window.update(now, Sample { sent, taken, total, base });
+        if base < crate::WIDE_AREA
+            && total as f64 >= FAST_RATE * taken.max(2 * crate::WIDE_AREA).as_secs_f64()
+        {
+            path.fast_until = now + FAST_FOR;
+        }
+        self.lines[line_of(to)].window.update(now, Sample { sent, taken, total: on_line, base });
+    }
+
+    /// No more will come of the parts of `request` at `peer`.
+    pub fn cancel(&mut self, request: u64, peer: PeerId) {
+        let parts = (request, peer, 0)..=(request, peer, u32::MAX);
+        while let Some(id) = self.flights.range(parts.clone()).next().map(|(&id, _)| id) {
+            self.forget(id);
+        }
+    }
+
+    /// Until when the parts of `request` at `peer` count as queued or moving, if any is under way.
+    pub fn overdue(&mut self, now: Time, request: u64, peer: PeerId) -> Option<Time> {
+        self.review(now);
+        let flights = self.flights.range((request, peer, 0)..=(request, peer, u32::MAX));
+        let times = flights.map(|(_, it)| it.charged[0].map_or(now, |at| at.max(self.review_at)));
+        times.min()
+    }
+
+    /// Stops counting the parts that are overdue.
+    fn review(&mut self, now: Time) {
+        if now < self.review_at {
+            return;
+        }
+        let mut next = Time::NEVER;
+        self.flights.retain(|_, flight| {
+            let path = self.paths.get_mut(&flight.to).expect("a flight's path is kept");
+            let (stall, is_old) =
+                (stall(&path.account.window, 0), now - flight.sent > FORGOTTEN_AFTER);
+            let is_queued = flight.is_sure && flight.sent + stall >= path.moved.1;
+            let moving_until = if is_queued { path.moved.0 + stall } else { now };
+            for (until, account) in flight
+                .charged
+                .iter_mut()
+                .zip([&mut path.account, &mut self.lines[line_of(flight.to)]])
+            {
+                *until = until.map(|until| until.max(moving_until));
+                if until.take_if(|until| *until <= now || is_old).is_some() {
+                    account.in_flight[flight.stage as usize] -= flight.bytes;
+                }
+                next = next.min(until.unwrap_or(now + FORGOTTEN_AFTER));
+            }
+            !is_old
+        });
+        self.review_at = next.max(now + REVIEW);
+    }
+
+    /// How much longer than a round trip a body may be expected to take.
+    pub fn delay(&self, now: Time, to: Destination) -> Duration {
+        let path = self.paths.get(&to).filter(|path| now - path.moved.0 < DELAY_COUNTS_FOR);
+        path.map_or(Duration::ZERO, |path| path.delay) + self.wait(now, to)
+    }
+
+    /// The age of the oldest transfer in the destination's queue.
+    pub fn wait(&self, now: Time, to: Destination) -> Duration {
+        let waiting = self.paths.get(&to).into_iter().flat_map(|path| &path.waiting);
+        waiting.filter_map(|it| Some(now - *it.first_key_value()?.1)).max().unwrap_or_default()
+    }
+
+    /// When anything last arrived.
+    pub fn moved(&self) -> Time {
+        self.line_moved
+    }
+
+    /// Whether `to` is so near and fast that bytes cost less than messages about them.
+    pub fn is_fast(&self, now: Time, to: Destination) -> bool {
+        self.paths.get(&to).is_some_and(|path| now < path.fast_until)
+    }
+
+    /// Whether `to` is far slower than this process's own line.
+    pub fn is_slow(&self, now: Time, to: Destination) -> bool {
+        let window = self.paths.get(&to).map(|path| &path.account.window);
+        window.is_some_and(|it| {
+            it.is_congested(now) && it.size() < self.lines[line_of(to)].window.size() / 4
+        })
+    }
+
+    /// Whether the line is known to take `bytes` without a queue.
+    pub fn line_carries(&self, bytes: u64) -> bool {
+        bytes <= self.lines[FAR].window.size()
+    }
+}
+
+const FAR: usize = 1;
+
+fn line_of(to: Destination) -> usize {
+    if matches!(to, Destination::Local(_)) { 0 } else { FAR }
+}
+
+/// How long nothing may arrive before a part that had `total` bytes ahead of it is overdue.
+fn stall(window: &Window, total: u64) -> Duration {
+    let unmeasured = SLOWEST_BYTE * total.min(u32::MAX.into()) as u32;
+    (LEAST_STALL + window.taken().map_or(unmeasured, |taken| 4 * taken)).min(LONGEST_STALL)
+}

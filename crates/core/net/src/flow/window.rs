@@ -1,0 +1,168 @@
+//! How many bytes of bodies may be under way on one path.
+//!
+//! The window is what the path delivers in a target time, as in FAST TCP: a round trip, so that a
+//! long line is full, and little more, so that whatever comes next waits behind a short queue.
+
+use selvedge_types::{Duration, Time};
+
+/// In units. The first window takes a chunk of 256 KiB in one round trip.
+const FIRST: u64 = 34;
+const LEAST: u64 = 4;
+const MOST_BYTES: u64 = 128 << 20;
+const PARTS_PER_WINDOW: u64 = 4;
+/// One sample raises the window to at most this many times what was under way.
+const GROWTH: u64 = 4;
+
+/// The queue that is allowed on a short path, and on a long one.
+const QUEUE: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(200)];
+/// The queue that background work allows. It is below what other flows keep, so it yields to them.
+const BACKGROUND_QUEUE: Duration = Duration::from_millis(15);
+/// Several windows on one line take each other's queues for distance. This bounds their sum.
+const LONGEST_TARGET: Duration = Duration::from_secs(1);
+
+/// For how long a path counts as congested after its window has shrunk.
+const CONGESTED_FOR: Duration = Duration::from_secs(10);
+/// A congested path is drained this often, to measure it without the window's own queue.
+const DRAIN_INTERVAL: Duration = Duration::from_secs(8);
+
+/// How much of a line a transfer may claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// Its share, since someone waits for it.
+    Foreground,
+    /// What is spare, as in LEDBAT.
+    Background,
+}
+
+/// One part's journey.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    /// When it was sent or asked for.
+    pub sent: Time,
+    /// How long it took, without the time that the other end needed.
+    pub taken: Duration,
+    /// All that was under way when it was sent, itself included.
+    pub total: u64,
+    /// How long it would have taken with no queue.
+    pub base: Duration,
+}
+
+/// The shortest time that an answer has lately taken.
+#[derive(Clone, Copy, Debug)]
+pub struct Baseline {
+    /// Of the last span, and of the present one.
+    least: [Duration; 2],
+    since: Time,
+    span: Duration,
+}
+
+impl Baseline {
+    /// Background work has a long memory, or it would take the queues of others for distance.
+    pub fn new(class: Class) -> Baseline {
+        let span = DRAIN_INTERVAL * if class == Class::Background { 16 } else { 1 };
+        Baseline { least: [Duration::MAX; 2], since: Time(0), span }
+    }
+
+    /// Takes a measurement, and gives the baseline.
+    pub fn update(&mut self, now: Time, taken: Duration) -> Duration {
+        if now - self.since >= self.span {
+            (self.least, self.since) = ([self.least[1], taken], now);
+        }
+        self.least[1] = self.least[1].min(taken);
+        self.least[0].min(self.least[1])
+    }
+}
+
+/// The limit on one path. It knows nothing of what is under way.
+#[derive(Clone, Debug)]
+pub struct Window {
+    class: Class,
+    unit: u64,
+    size: u64,
+    /// When a part was last on time, and when the window last shrank.
+    timely: Option<Time>,
+    shrunk: Option<Time>,
+    /// The smoothed time that a part takes, and the last target.
+    taken: Option<Duration>,
+    target: Duration,
+    /// A window that is smaller than a part lets one go only now and then.
+    rests_until: Time,
+}
+
+impl Window {
+    /// `unit` is the size of the smallest part.
+    pub fn new(class: Class, unit: u64) -> Window {
+        let size = unit * if class == Class::Background { LEAST } else { FIRST };
+        let (target, rests_until) = (Duration::ZERO, Time(0));
+        Window { class, unit, size, timely: None, shrunk: None, taken: None, target, rests_until }
+    }
+
+    /// The first window of a path over the line that has this one. Most paths are seldom used, and
+    /// would otherwise never learn that a large chunk can go at once.
+    pub fn for_new_path(&self) -> Window {
+        let fresh = Window::new(self.class, self.unit);
+        Window { size: self.size.clamp(fresh.size, GROWTH * fresh.size), ..fresh }
+    }
+
+    /// The bytes that may be under way.
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    /// The same for long transfers, which leave the path time to drain.
+    pub fn size_for_bulk(&self, now: Time) -> u64 {
+        let phase = Duration::from_nanos(now.0 % DRAIN_INTERVAL.as_nanos() as u64);
+        self.size / if self.is_congested(now) && phase < self.target { 4 } else { 1 }
+    }
+
+    /// The size of a part.
+    pub fn part(&self) -> u64 {
+        (self.size / PARTS_PER_WINDOW).max(self.unit)
+    }
+
+    /// No part may leave before this.
+    pub fn rests_until(&self) -> Time {
+        self.rests_until
+    }
+
+    /// How long a part has lately taken.
+    pub fn taken(&self) -> Option<Duration> {
+        self.taken
+    }
+
+    /// Whether the path has lately been offered more than it carries.
+    pub fn is_congested(&self, now: Time) -> bool {
+        self.shrunk.is_some_and(|at| now - at < CONGESTED_FOR)
+    }
+
+    /// Follows the path.
+    pub fn update(&mut self, now: Time, Sample { sent, taken, total, base }: Sample) {
+        let (queue, least) = match self.class {
+            Class::Foreground => (base.clamp(QUEUE[0], QUEUE[1]), self.unit * LEAST),
+            Class::Background => (BACKGROUND_QUEUE, self.unit / LEAST),
+        };
+        self.target = (base + queue).min(LONGEST_TARGET);
+        self.taken = Some(self.taken.map_or(taken, |usual| (3 * usual + taken) / 4));
+        let fits = u128::from(total) * self.target.as_nanos() / taken.as_nanos().max(1);
+        let fits = fits.min((GROWTH * total).into()) as u64;
+        if taken <= self.target {
+            let most = if self.size < self.unit { self.size * 3 / 2 } else { MOST_BYTES };
+            (self.size, self.timely) = (self.size.max(fits.min(most)), Some(now));
+        } else if self.shrunk.is_none_or(|at| sent >= at) {
+            // One late part may have met a loss or a pause. A queue makes them all late.
+            let is_lone = self.timely.is_some_and(|at| now - at < taken / 2);
+            let size = match (self.class, self.timely) {
+                (Class::Background, _) if !is_lone => fits.min(self.size / 2),
+                (_, None) => fits,
+                _ => fits.max(self.size / 2),
+            };
+            if !is_lone || total >= self.size / 2 {
+                (self.size, self.shrunk) = (size.min(self.size).max(least).max(1), Some(now));
+            }
+        }
+        if self.size < self.unit {
+            let rest = taken.min(LONGEST_TARGET).mul_f64(self.unit as f64 / self.size as f64 - 1.0);
+            self.rests_until = now + rest;
+        }
+    }
+}

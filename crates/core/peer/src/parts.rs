@@ -1,0 +1,122 @@
+//! A holder's side of chunks that move in parts. The caller keeps the windows.
+
+use crate::holding::{Asks, Caller};
+use selvedge_net::flow::{Assembly, Recent, cut};
+use selvedge_types::net::Lane;
+use selvedge_types::request::{Answer, Hints, ReadPart, Refusal, Say, WritePart};
+use selvedge_types::{Bytes, Cx, Duration, Hash, OpId, PeerId, Table, Time, ViewVersion};
+
+/// The most that is kept of uploads.
+const UPLOAD_BYTES: usize = 256 << 20;
+/// What a part takes beyond its own bytes, roughly.
+const OVERHEAD: usize = 256;
+/// A caller has given a transfer up when it has had no part for this long.
+const KEPT_FOR: Duration = Duration::from_secs(20);
+
+impl Caller {
+    /// Sends the chunk, or the part of it that was asked for and keeps it for the next.
+    pub fn send_chunk(
+        self,
+        cx: &mut Cx,
+        recent: &mut Recent,
+        hints: Hints,
+        (hash, chunk): (Hash, Bytes),
+    ) {
+        match self.send_part(cx, hints, &chunk) {
+            true => recent.keep(cx.now, hash, chunk),
+            false => recent.trim(cx.now),
+        }
+    }
+
+    /// Sends a later part of a recent chunk, if that is what was asked for.
+    pub fn send_more(self, cx: &mut Cx, recent: &Recent, hints: Hints, hash: &Hash) -> bool {
+        let found = self.part.and_then(|(part, _)| recent.get(hash, part.offset));
+        found.map(|chunk| self.send_part(cx, hints, chunk)).is_some()
+    }
+
+    /// Returns whether only a part was asked for.
+    fn send_part(self, cx: &mut Cx, hints: Hints, chunk: &Bytes) -> bool {
+        let total = cx.probe.size_of(chunk);
+        let (ReadPart { offset, most, announce }, asked) =
+            self.part.unwrap_or((ReadPart { offset: 0, most: total, announce: false }, cx.now));
+        let body = cut(cx.probe, chunk, offset..offset.saturating_add(most));
+        let bytes = cx.probe.size_of(&body);
+        let is_part = bytes < total;
+        let lane = if is_part { Lane::Bulk } else { Lane::for_size(bytes as usize) };
+        if announce && lane == Lane::Bulk {
+            let held_ms = (cx.now - asked).as_millis().try_into().unwrap_or(u16::MAX);
+            self.answer(cx, ViewVersion(0), Say::Sending { offset, bytes, total, held_ms });
+        }
+        let say = if is_part { Say::Part { offset, total, hints } } else { hints.say() };
+        cx.send_with(self.to, lane, &Answer { op: self.op, epoch: ViewVersion(0), say }, body);
+        is_part
+    }
+}
+
+struct Upload {
+    parts: Assembly,
+    cost: usize,
+    touched: Time,
+}
+
+/// Chunks that are arriving in parts, and those that this peer is spreading for their writers.
+#[derive(Default)]
+pub struct Uploads {
+    /// Each belongs to one request, so a refusal of any part means that it never completes.
+    arriving: Table<(OpId, Hash), Upload>,
+    bytes: usize,
+    sweep_at: Time,
+    spreading: Table<OpId, Caller>,
+}
+
+impl Uploads {
+    /// Takes a part, and gives the chunk once it is whole.
+    pub fn on_part(
+        &mut self,
+        cx: &mut Cx,
+        (caller, hash): (Caller, Hash),
+        WritePart { offset, total, .. }: WritePart,
+        body: &Bytes,
+    ) -> Result<Option<Bytes>, Refusal> {
+        if cx.now >= self.sweep_at {
+            self.sweep_at = cx.now + KEPT_FOR / 4;
+            self.arriving.retain(|_, upload| cx.now - upload.touched < KEPT_FOR);
+            self.bytes = self.arriving.values().map(|upload| upload.cost).sum();
+        }
+        if self.bytes > UPLOAD_BYTES {
+            return Err(Refusal::Busy { retry_after_ms: 200 });
+        }
+        let too_large = || Refusal::Invalid("the parts add up to more than a chunk".into());
+        let parts = Assembly::new(total).ok_or_else(too_large)?;
+        let fresh = Upload { parts, cost: 0, touched: cx.now };
+        let upload = self.arriving.entry((caller.op, hash)).or_insert(fresh);
+        upload.parts.add(cx.probe, offset, body);
+        (upload.cost, upload.touched) = (upload.cost + body.len() + OVERHEAD, cx.now);
+        self.bytes += body.len() + OVERHEAD;
+        caller.answer(cx, ViewVersion(0), Say::Received { offset });
+        let whole = upload.parts.whole(cx.probe);
+        if whole.is_some() {
+            self.bytes -= self.arriving.remove(&(caller.op, hash)).map_or(0, |it| it.cost);
+        }
+        Ok(whole)
+    }
+
+    /// Stores `chunk` on all its holders. The `writer` is asked before it is sent a copy.
+    pub fn spread(
+        &mut self,
+        asks: &mut Asks,
+        caller: Caller,
+        writer: Option<PeerId>,
+        chunk: Bytes,
+    ) {
+        let op = asks.new_op();
+        asks.spreads.push((op, chunk, writer));
+        self.spreading.insert(op, caller);
+    }
+
+    /// Returns whether `op` was spreading a chunk. Its writer asks the holders how that went.
+    pub fn on_outcome(&mut self, cx: &mut Cx, op: OpId) -> bool {
+        let caller = self.spreading.remove(&op);
+        caller.map(|caller| caller.answer(cx, ViewVersion(0), Say::Spread)).is_some()
+    }
+}

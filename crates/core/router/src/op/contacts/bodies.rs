@@ -1,0 +1,285 @@
+//! An operation's body: when it may go, in which parts, and whether it is still moving.
+
+use super::{Heard, Run, attempt_of};
+use selvedge_net::flow::{Assembly, Destination, Flow, Place, Stage, cut};
+use selvedge_types::net::Lane;
+use selvedge_types::request::{Ask, Portion, ReadPart, Request, WritePart};
+use selvedge_types::{Bytes, Duration, Hash, OpId, PeerId, Time, ViewVersion};
+
+/// What is allowed for storing a body that has arrived, or for spreading it.
+const STORING: Duration = Duration::from_secs(3);
+/// An operation that waits for room looks this often whether the queue is moving.
+const LOOK_AGAIN: Duration = Duration::from_secs(1);
+
+/// How far one request has got with a body that moves in parts.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Progress {
+    /// Everything before this has been sent or asked for.
+    pub next: u32,
+    /// Whether a read is of a cache, or a write is to be spread.
+    pub is_indirect: bool,
+    /// How many of a write's parts have not been acknowledged.
+    pub unacknowledged: u32,
+}
+
+/// The parts of a chunk that a read has so far. Any holder can supply the rest.
+#[derive(Clone, Debug)]
+pub(super) struct Download {
+    parts: Assembly,
+    /// The peer that is asked for more.
+    source: PeerId,
+}
+
+impl Run<'_, '_> {
+    fn destination(&self, peer: PeerId) -> Destination {
+        let place = Place { me: self.cx.sender.peer, home: self.health.home };
+        match self.stores {
+            true => place.writing_to(self.view, peer),
+            false => place.reading_from(self.view, peer),
+        }
+    }
+
+    fn flow(&mut self) -> &mut Flow {
+        if self.stores { &mut self.flows.up } else { &mut self.flows.down }
+    }
+
+    pub fn is_small(&self, body: &Bytes) -> bool {
+        self.flows.up.is_small(self.cx.probe.size_of(body))
+    }
+
+    pub fn is_cheap_to_write_to(&self, peer: PeerId) -> bool {
+        let to = self.destination(peer);
+        matches!(to, Destination::Local(_)) || self.flows.up.is_fast(self.cx.now, to)
+    }
+
+    pub fn is_slow_to_write_to(&self, peer: PeerId) -> bool {
+        self.flows.up.is_slow(self.cx.now, self.destination(peer))
+    }
+
+    /// How long a chunk from `peer` may be expected to wait on its way.
+    pub(super) fn queueing_delay(&self, peer: PeerId) -> Duration {
+        self.flows.down.delay(self.cx.now, self.destination(peer))
+    }
+
+    /// How long the oldest body that waits for `peer`'s window has waited.
+    pub fn backlog(&self, peer: PeerId) -> Duration {
+        let flow = if self.stores { &self.flows.up } else { &self.flows.down };
+        flow.wait(self.cx.now, self.destination(peer))
+    }
+
+    /// Whether there is room for a part. If not, the operation gets a pass when there is.
+    fn has_room(&mut self, peer: PeerId, stage: Stage) -> bool {
+        let (now, to, turn) = (self.cx.now, self.destination(peer), (self.id, self.contacts.began));
+        if self.flow().admit(now, to, stage, turn) {
+            return true;
+        }
+        self.cx.mark("router-awaits-window");
+        self.is_queued = true;
+        self.wake = self.wake.min(now + LOOK_AGAIN);
+        // Its turn comes nearer while the queue moves, unless it only keeps going to the back.
+        if self.contacts.list.iter().all(|contact| contact.tries <= 1) {
+            self.contacts.moved = self.flow().moved().max(self.contacts.moved);
+        }
+        false
+    }
+
+    /// Whether a read may be sent to `peer` now. A caller that reads only small chunks never waits.
+    pub fn may_read(&mut self, peer: PeerId) -> bool {
+        self.flows.down.is_small(self.flows.usual_bytes) || self.has_room(peer, Stage::Opening)
+    }
+
+    /// The part that a read first asks `peer` for. It counts until it is `overdue`.
+    pub(super) fn first_part(&mut self, peer: PeerId, op: OpId, overdue: Time) -> ReadPart {
+        let (now, to) = (self.cx.now, self.destination(peer));
+        let gap = self.contacts.download.as_ref().and_then(|it| it.parts.gap(0));
+        let (offset, left) =
+            gap.as_ref().map_or((0, u32::MAX), |gap| (gap.start, gap.end - gap.start));
+        let most = self.flows.down.part(to, Stage::Opening).min(left);
+        let bytes = if gap.is_some() { most } else { most.min(self.flows.usual_bytes) };
+        self.flows.down.ask(now, (op.0, peer, offset), (to, Stage::Opening), (bytes, overdue));
+        ReadPart { offset, most, announce: !self.flows.down.is_fast(now, to) }
+    }
+
+    /// `peer` has said that the chunk has `total` bytes, and may have brought a part of it. Gives
+    /// the chunk once it is whole.
+    pub fn on_part(
+        &mut self,
+        peer: PeerId,
+        total: u32,
+        part: Option<(u32, &Bytes)>,
+    ) -> Option<Bytes> {
+        let source = self.contacts.download.as_ref().map(|it| it.source);
+        let takes_over = source.is_none_or(|source| source == peer || !self.is_awaited(source));
+        if takes_over && self.contacts.download.as_ref().is_none_or(|it| it.parts.total() != total)
+        {
+            let download = Assembly::new(total).map(|parts| Download { parts, source: peer });
+            self.contacts.download = download.map(Into::into);
+        }
+        let download = self.contacts.download.as_mut().filter(|it| it.parts.total() == total)?;
+        download.source = if takes_over { peer } else { download.source };
+        let (offset, part) = part?;
+        download.parts.add(self.cx.probe, offset, part);
+        let (received, whole) = (download.parts.received(), download.parts.whole(self.cx.probe));
+        self.contacts.advance(self.cx.now, received);
+        self.contacts.download.take_if(|_| whole.is_some());
+        whole
+    }
+
+    /// Asks for as much more of the chunk as there is room for.
+    pub fn download_more(&mut self, hash: Hash) {
+        while let Some(Download { parts, source }) = self.contacts.download.as_deref()
+            && let Some((op, progress)) = self.progress(*source)
+            && let (peer, Some(gap)) = (*source, parts.gap(progress.next))
+        {
+            if !self.has_room(peer, Stage::Bulk) {
+                return self.excuse(peer, op, 2 * LOOK_AGAIN);
+            }
+            let (now, to) = (self.cx.now, self.destination(peer));
+            let (offset, most) = (gap.start, self.part_size(to, gap.end - gap.start));
+            self.flows.down.launch(now, (op.0, peer, offset), (to, Stage::Bulk), most);
+            self.set_progress(peer, Progress { next: offset + most, ..progress });
+            let ask = if progress.is_indirect {
+                Ask::GetCached { hash, homes: 1 }
+            } else {
+                Ask::Get(hash)
+            };
+            let announce = !self.flows.down.is_fast(now, to);
+            let portion = Portion::Read(ReadPart { offset, most, announce });
+            let request = Request { op, epoch: ViewVersion(0), priority: u16::MAX, ask, portion };
+            self.send(peer, now, Lane::Data, &request, Bytes::new());
+            self.excuse(peer, op, LOOK_AGAIN / 2);
+        }
+    }
+
+    /// The size of the next part, of `left` bytes. It leaves no sliver for a last one.
+    fn part_size(&mut self, to: Destination, left: u32) -> u32 {
+        let part = self.flow().part(to, Stage::Bulk);
+        if left.saturating_sub(part) < part / 4 { left } else { part }
+    }
+
+    /// Begins to send `body` to `peer`, if there is room. Returns whether there was.
+    pub fn upload(
+        &mut self,
+        peer: PeerId,
+        epoch: ViewVersion,
+        ask: Ask,
+        (body, spread): (&Bytes, bool),
+    ) -> bool {
+        if self.is_small(body) {
+            self.ask(peer, epoch, ask, body.clone());
+            return true;
+        } else if !self.has_room(peer, Stage::Opening) {
+            return false;
+        }
+        let (now, to, total) = (self.cx.now, self.destination(peer), self.cx.probe.size_of(body));
+        let flow = &mut self.flows.up;
+        let is_whole = !spread && flow.is_fast(now, to) && total <= flow.part(to, Stage::Opening);
+        let bytes = if is_whole { total } else { self.part_size(to, total) };
+        let part = WritePart { offset: 0, total, spread };
+        let portion = if is_whole { Portion::Whole } else { Portion::Write(part) };
+        let id = (self.next_op().0, peer, 0);
+        let overdue = self.flows.up.launch(now, id, (to, Stage::Opening), bytes);
+        self.ask_for(peer, (epoch, ask, portion), cut(self.cx.probe, body, 0..bytes), overdue);
+        self.set_progress(peer, Progress { next: bytes, is_indirect: spread, unacknowledged: 1 });
+        true
+    }
+
+    /// Sends as much more of `body` as there is room for. Returns whether any is left.
+    pub fn upload_more(
+        &mut self,
+        peer: PeerId,
+        epoch: ViewVersion,
+        ask: impl Fn() -> Ask,
+        body: &Bytes,
+    ) -> bool {
+        let (now, total) = (self.cx.now, self.cx.probe.size_of(body));
+        while let Some((op, progress)) = self.progress(peer).filter(|(_, it)| it.next < total) {
+            if !self.has_room(peer, Stage::Bulk) {
+                self.excuse(peer, op, 2 * LOOK_AGAIN);
+                return true;
+            }
+            let (to, offset) = (self.destination(peer), progress.next);
+            let next = offset + self.part_size(to, total - offset);
+            self.flows.up.launch(now, (op.0, peer, offset), (to, Stage::Bulk), next - offset);
+            let unacknowledged = progress.unacknowledged + 1;
+            self.set_progress(peer, Progress { next, unacknowledged, ..progress });
+            let portion = Portion::Write(WritePart { offset, total, spread: progress.is_indirect });
+            let request = Request { op, epoch, priority: u16::MAX, ask: ask(), portion };
+            self.send(peer, now, Lane::Bulk, &request, cut(self.cx.probe, body, offset..next));
+            self.excuse(peer, op, LOOK_AGAIN / 2);
+        }
+        false
+    }
+
+    /// `peer` has the part at `offset` of request `op`.
+    pub fn on_received(&mut self, peer: PeerId, op: OpId, offset: u32) {
+        let Some((_, mut progress)) = self.progress(peer).filter(|it| it.0 == op) else { return };
+        progress.unacknowledged = progress.unacknowledged.saturating_sub(1);
+        self.set_progress(peer, progress);
+        self.contacts.advance(self.cx.now, offset.saturating_add(1));
+        if progress.unacknowledged == 0 {
+            self.excuse(peer, op, STORING);
+        }
+    }
+
+    /// `peer` is itself fetching what request `op` asks for, and that last moved `idle` ago.
+    pub fn on_held(&mut self, peer: PeerId, op: OpId, until: Time, idle: Duration) {
+        let moved = Time(self.cx.now.0.saturating_sub(idle.as_nanos() as u64));
+        self.contacts.moved = self.contacts.moved.max(moved);
+        self.postpone(peer, op, until);
+    }
+
+    /// Asks `peer` how the request that it is working on stands.
+    pub fn remind(&mut self, peer: PeerId, ask: Ask) {
+        let Some(((op, _), member)) = self.progress(peer).zip(self.view.member(peer)) else {
+            return;
+        };
+        let (now, request) = (self.cx.now, Request { priority: u16::MAX, ..Request::new(op, ask) });
+        let overdue = now + self.health.patience(member.site, self.tuning.hedge_slack);
+        self.health.expect(now, peer, member, overdue);
+        self.postpone(peer, op, overdue);
+        self.send(peer, now, Lane::Data, &request, Bytes::new());
+    }
+
+    /// The request that `peer` is working on, and how far that has got.
+    fn progress(&self, peer: PeerId) -> Option<(OpId, Progress)> {
+        let contact = self.contacts.of(peer).filter(|it| it.heard == Heard::Nothing)?;
+        Some((self.op(contact.attempt), contact.progress?))
+    }
+
+    fn set_progress(&mut self, peer: PeerId, progress: Progress) {
+        self.contacts.of_mut(peer).into_iter().for_each(|it| it.progress = Some(progress));
+    }
+
+    /// Gives `peer` more time for request `op`, unless it owes a part that is overdue.
+    pub fn excuse(&mut self, peer: PeerId, op: OpId, time: Duration) {
+        let now = self.cx.now;
+        let until = self.flow().overdue(now, op.0, peer).unwrap_or(now + time);
+        self.postpone(peer, op, until);
+    }
+
+    fn postpone(&mut self, peer: PeerId, op: OpId, until: Time) {
+        let contact = self.contacts.of_mut(peer).filter(|it| it.heard == Heard::Nothing);
+        let contact = contact.filter(|it| it.attempt == attempt_of(op) && until > self.cx.now);
+        if let Some(contact) = contact {
+            (contact.overdue, contact.again) = (until, until + self.tuning.resend);
+            contact.is_timed = false;
+            self.wake = self.wake.min(until);
+        }
+    }
+
+    /// Puts off hedging and resending for as long as the operation's parts are queued or moving.
+    pub fn wait_for_moving_parts(&mut self) {
+        let now = self.cx.now;
+        for place in 0..self.contacts.list.len() {
+            let contact = &self.contacts.list[place];
+            let (peer, op) = (contact.peer, self.op(contact.attempt));
+            if contact.progress.is_some()
+                && contact.overdue <= now
+                && let Some(until) = self.flow().overdue(now, op.0, peer)
+            {
+                self.postpone(peer, op, until);
+            }
+        }
+    }
+}
