@@ -85,6 +85,9 @@ struct Path {
     moved: (Time, Time),
     /// How much longer than the baseline parts have lately taken.
     delay: Duration,
+    /// What the last part took, and the average fall from one to the next.
+    last_taken: Duration,
+    jitter: Duration,
     fast_until: Time,
 }
 
@@ -136,6 +139,8 @@ impl Flow {
             waiting: Default::default(),
             moved: Default::default(),
             delay: Duration::ZERO,
+            last_taken: Duration::ZERO,
+            jitter: Duration::ZERO,
             fast_until: Time(0),
         })
     }
@@ -292,13 +297,16 @@ impl Flow {
         }
         path.delay = (path.delay + (taken - base)) / 2;
         path.moved = (now, path.moved.1.max(sent));
-        path.account.window.update(now, Sample { sent, taken, total, base });
+        let fall = core::mem::replace(&mut path.last_taken, taken).saturating_sub(taken);
+        path.jitter = (7 * path.jitter + fall) / 8;
+        let sample = Sample { sent, taken, total, base, jitter: path.jitter, bytes: size };
+        path.account.window.update(now, sample);
         if base < crate::WIDE_AREA
             && total as f64 >= FAST_RATE * taken.max(2 * crate::WIDE_AREA).as_secs_f64()
         {
             path.fast_until = now + FAST_FOR;
         }
-        self.lines[line_of(to)].window.update(now, Sample { sent, taken, total: on_line, base });
+        self.lines[line_of(to)].window.update(now, Sample { total: on_line, ..sample });
     }
 
     /// No more will come of the parts of `request` at `peer`.

@@ -17,6 +17,10 @@ const GROWTH: u64 = 4;
 const QUEUE: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(200)];
 /// The queue that background work allows. It is below what other flows keep, so it yields to them.
 const BACKGROUND_QUEUE: Duration = Duration::from_millis(15);
+/// A queue builds and drains slowly, so delay that jumps about is allowed for on top.
+const JITTER_FACTOR: u32 = 6;
+/// Repair moves at least this much in each round trip, whatever else fills the line.
+const LEAST_BACKGROUND_BYTES: u64 = 2 << 10;
 /// Several windows on one line take each other's queues for distance. This bounds their sum.
 const LONGEST_TARGET: Duration = Duration::from_secs(1);
 
@@ -45,6 +49,10 @@ pub struct Sample {
     pub total: u64,
     /// How long it would have taken with no queue.
     pub base: Duration,
+    /// How far the path's delay usually falls from one part to the next.
+    pub jitter: Duration,
+    /// The part's own size.
+    pub bytes: u64,
 }
 
 /// The shortest time that an answer has lately taken.
@@ -136,10 +144,14 @@ impl Window {
     }
 
     /// Follows the path.
-    pub fn update(&mut self, now: Time, Sample { sent, taken, total, base }: Sample) {
+    pub fn update(&mut self, now: Time, sample: Sample) {
+        let Sample { sent, taken, total, base, jitter, bytes } = sample;
         let (queue, least) = match self.class {
             Class::Foreground => (base.clamp(QUEUE[0], QUEUE[1]), self.unit * LEAST),
-            Class::Background => (BACKGROUND_QUEUE, self.unit / LEAST),
+            Class::Background => (
+                BACKGROUND_QUEUE + (JITTER_FACTOR * jitter).min(2 * (base + BACKGROUND_QUEUE)),
+                LEAST_BACKGROUND_BYTES,
+            ),
         };
         self.target = (base + queue).min(LONGEST_TARGET);
         self.taken = Some(self.taken.map_or(taken, |usual| (3 * usual + taken) / 4));
@@ -160,8 +172,10 @@ impl Window {
                 (self.size, self.shrunk) = (size.min(self.size).max(least).max(1), Some(now));
             }
         }
-        if self.size < self.unit {
-            let rest = taken.min(LONGEST_TARGET).mul_f64(self.unit as f64 / self.size as f64 - 1.0);
+        if self.size < bytes.min(self.unit) {
+            let rest = taken
+                .min(LONGEST_TARGET)
+                .mul_f64(bytes.min(self.unit) as f64 / self.size as f64 - 1.0);
             self.rests_until = now + rest;
         }
     }

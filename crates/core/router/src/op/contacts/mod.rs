@@ -1,7 +1,7 @@
 //! What one operation has asked of whom, and what came back.
 
-mod lateness;
 mod bodies;
+mod lateness;
 mod run;
 
 pub(crate) use run::Run;
