@@ -13,11 +13,21 @@ const MAX_WAITING: usize = 64;
 #[derive(Default)]
 pub struct Orders {
     waiting: VecDeque<(Caller, Order)>,
+    /// Those whose orders a view had already, and which wait for that view to be confirmed.
+    confirming: VecDeque<Caller>,
     /// The peer has been told to leave, and no view has taken or refused that yet.
     pub is_leaving: bool,
 }
 
 impl Orders {
+    /// Notes an order that only waits for the view to be confirmed.
+    pub fn confirm(&mut self, caller: Caller) {
+        if !self.confirming.contains(&caller) {
+            self.confirming.truncate(MAX_WAITING - 1);
+            self.confirming.push_front(caller);
+        }
+    }
+
     /// Takes an order, and says whether a new view is needed for it.
     pub fn take(&mut self, cx: &mut Cx, view: &View, caller: Caller, order: &Order) -> bool {
         // A view could hold this order, but it is far more likely a misspelling.
@@ -29,6 +39,11 @@ impl Orders {
             return false;
         }
         let waits = !answer(cx, view, caller, order);
+        if waits && self.confirming.contains(&caller) {
+            // Its caller may have had another peer's answer, and reversed it since.
+            caller.refuse(cx, view.version(), Refusal::CatchingUp);
+            return false;
+        }
         if waits {
             self.waiting.retain(|(other, _)| *other != caller);
             if self.waiting.len() == MAX_WAITING {

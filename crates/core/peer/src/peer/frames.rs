@@ -141,6 +141,9 @@ impl Parts {
             && self.admission.admits(&ask, priority, arrival.unsent)
             && let Some(refusal) = self.awaits_confirmation(cx, arrival, &ask)
         {
+            if matches!(ask, Ask::Order(_)) {
+                self.orders.confirm(caller);
+            }
             return self.hold_back(cx, caller, refusal, may_wait);
         }
         let holding = self.holding.as_mut().filter(|holding| holding.shelf.is_open());
