@@ -183,6 +183,11 @@ fn a_client_tries_everything(access: Access, seed: u64) {
         return;
     }
     assert_eq!((corpus.protocols(), &fabric.fatal[..]), (PROTOCOLS, &[][..]));
+    // The draws may have missed a peer, and a writer's chunk is sure to be found only on a quorum.
+    for (to, frame) in (0..PEERS).flat_map(|to| temptations.iter().map(move |it| (to, it))) {
+        fabric.receive(to, (STRANGER, access), frame.clone());
+    }
+    (0..100).for_each(|_| fabric.step(&mut |_, _| {}));
     let read = fabric.submit(Operation::Query(list("read", r#"{"from":0}"#)));
     let get = fabric.submit(Operation::Get(Hash::of(b"loot")));
     let append = Operation::Call { invocation: list("append", r#"{"value":1}"#), key: None };
