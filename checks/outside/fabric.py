@@ -183,6 +183,12 @@ class Fabric:
         """Sends SIGKILL to them all, and then waits for them."""
         self._end(peers, signal.SIGKILL, -signal.SIGKILL)
 
+    def erase_boot_record(self, peer: int) -> None:
+        """Takes from an ended peer what it kept in its machine's memory."""
+        folder = self._data(peer).stat()
+        name = f"selvedge-{os.geteuid()}/{folder.st_dev}-{folder.st_ino}"
+        (Path("/dev/shm") / name).unlink(missing_ok=True)
+
     def stop(self, *peers: int) -> None:
         """Stops them in order."""
         self._end(peers, signal.SIGTERM, 0)

@@ -10,6 +10,7 @@ def _lose_power(on: Stage, victims: list[int], dark_s: tuple[float, float] | Non
     on.cut(between(victims, on.others(*victims)))
     on.fabric.kill(*victims)
     for victim in victims:
+        on.fabric.erase_boot_record(victim)
         on.fabric.disk(victim).fail()
     for victim in victims:
         on.fabric.disk(victim).remount()

@@ -4,12 +4,14 @@
 //! chunks, journals and the site's cache, so that a slow chunk sync never holds up a role or a vote.
 //! Reads that the page cache can't answer have threads of their own.
 
+mod boot_record;
 mod build;
 mod disk;
 mod folder;
 mod host;
 mod records;
 
+pub use boot_record::erase_boot_record;
 pub use folder::found_folder;
 pub use host::{Host, PeerHandle, Running, Settings, start};
 pub use records::{Happened, Record, read_records};

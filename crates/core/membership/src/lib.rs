@@ -23,7 +23,7 @@ mod wire;
 
 pub use addresses::Sighting;
 pub use asks::{Ask, Dated};
-pub use folder::founding_files;
+pub use folder::{Bookmark, founding_files};
 pub use machine::Membership;
 pub use selvedge_view::Wish;
 pub use tuning::Tuning;

@@ -128,10 +128,11 @@ impl Holding {
 
     /// Takes up the peer's slots.
     pub fn admit(&mut self, cx: &mut Cx, me: PeerId, admitted: Admitted) {
+        let is_first = admitted.is_first();
         let entered = self.shelf.admit(cx, me, admitted);
-        self.health.backlog.on_epoch(&self.shelf, &entered, !admitted.is_first());
+        self.health.backlog.on_epoch(&self.shelf, &entered, !is_first);
         self.enter(cx, &entered, false);
-        if admitted.is_first() {
+        if is_first {
             self.levelling.introduce(cx, &self.shelf);
         } else {
             self.levelling.audit_now(cx);
@@ -320,6 +321,7 @@ impl Holding {
             self.health.backlog.on_compared(&self.shelf, slot);
         }
         for slot in self.levelling.take_trusted() {
+            self.shelf.trust.on_levelled();
             let (owners, mut around) = self.owners();
             owners.consider_slot(cx, &mut around, slot);
         }

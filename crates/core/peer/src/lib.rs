@@ -7,6 +7,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `shelf` | What the peer holds: slots, role replicas, fences and chunks |
+//! | `boot_record` | Telling a crash from a rollback |
 //! | `levelling` | Catching up with the other holders of a slot |
 //! | `replication` | A replica's side of seals and role logs |
 //! | `owner` | Activating roles, running their turns and gating their outputs |
@@ -22,6 +23,7 @@
 extern crate alloc;
 
 mod admission;
+mod boot_record;
 mod crowd;
 mod describe;
 mod disk_report;
@@ -67,6 +69,8 @@ pub fn planted() -> Vec<&'static str> {
         "activate-without-quorum",
         "longest-log-wins",
         "trust-restarted-disk",
+        "record-ignores-files",
+        "record-trusts-all",
         "level-from-any-one",
         "move-ready-before-copy",
         "any-survivor-excuses",

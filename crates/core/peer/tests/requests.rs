@@ -21,7 +21,15 @@ fn answer_to(message: &impl Message, unsent: usize) -> Say {
     let (registry, probe, tuning) = (Default::default(), Probe::default(), Tuning::default());
     let views = Arc::new(selvedge_view::Unshared);
     let (now, mut out) = (Now::default(), Outputs::default());
-    let config = Config { identity, registry, views, tuning, probe, seed: 1 };
+    let config = Config {
+        identity,
+        registry,
+        views,
+        tuning,
+        probe,
+        seed: 1,
+        boot_record: Default::default(),
+    };
     let mut peer = Peer::boot(now, config, &mut out);
     let (from, access) = (Endpoint::Client(ClientId(1)), Access::Read);
     let frame = Frame::new(Sender::default(), message, Bytes::new());

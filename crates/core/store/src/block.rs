@@ -29,7 +29,8 @@ pub(crate) struct Header {
     pub len: u32,
     /// Two numbers whose meaning depends on the kind of file.
     pub words: [u64; 2],
-    sum: u64,
+    /// The payload's checksum.
+    pub sum: u64,
 }
 
 impl Site {

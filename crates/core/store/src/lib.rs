@@ -17,7 +17,7 @@ mod space;
 pub mod testing;
 mod tuning;
 
-pub use journal::{Journal, JournalNotice, Lsn};
+pub use journal::{Journal, JournalEnd, JournalNotice, Lsn};
 pub use pace::Pace;
 pub use segments::{Extent, Presence, SegmentNotice, Segments, Span, Stats, Summary, has_segment};
 pub use space::Space;

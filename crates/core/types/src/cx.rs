@@ -10,6 +10,9 @@ use bytes::Bytes;
 /// Everything that the core asks of the world. The adapter drains each list in order.
 #[derive(Clone, Debug, Default)]
 pub struct Outputs {
+    /// Changes to the boot record, which is kept apart from the data folder in memory that ends
+    /// with the machine's boot. Each overwrites its start. They come before all other outputs.
+    pub boot_record: Vec<Bytes>,
     /// Frames to send.
     pub sends: Vec<Outgoing>,
     /// Addresses to open a bare connection to and close again, whatever links there are, to see

@@ -5,6 +5,7 @@ mod resources;
 mod round;
 mod switch;
 
+use crate::boot_record::BootRecord;
 use crate::disk::Disk;
 use crate::folder::DataFolder;
 use anyhow::{Context, Result, ensure};
@@ -71,6 +72,7 @@ pub struct Host {
     clock: Clock,
     links: Links,
     disk: Disk,
+    boot_record: BootRecord,
     logbook: Logbook,
     address: SocketAddr,
     fault_switch: Option<PathBuf>,
@@ -90,6 +92,7 @@ pub fn start(settings: Settings) -> Result<Running> {
     let folder = DataFolder::open(&settings.dir, fabric, &name)?;
     let listener = selvedge_links::listen(settings.listen)?;
     let links = Links::of_peer(&credentials, site.clone(), address, listener, settings.limits)?;
+    let (boot_record, recorded) = BootRecord::open(folder.path());
     let disk = Disk::start(folder).context("can't start the disk threads")?;
     let logbook = Logbook::open(settings.record.as_deref())?;
     let mut tuning = Tuning::default();
@@ -102,12 +105,23 @@ pub fn start(settings: Settings) -> Result<Running> {
         tuning,
         probe: Probe::default(),
         seed: random(),
+        boot_record: recorded,
     };
     let (clock, mut out) = (Clock::default(), Outputs::default());
     let peer = Peer::boot(clock.now(), config, &mut out).with_build(crate::build::build());
     let fault_switch = settings.fault_switch;
-    let mut host =
-        Host { peer, out, unflushed: true, clock, links, disk, logbook, address, fault_switch };
+    let mut host = Host {
+        peer,
+        out,
+        unflushed: true,
+        clock,
+        links,
+        disk,
+        boot_record,
+        logbook,
+        address,
+        fault_switch,
+    };
     host.read_faults()?;
     let (handle, mailbox) = Mailbox::new();
     let mut event_loop = Box::new(EventLoop::new(host, mailbox, handle.clone(), registry));

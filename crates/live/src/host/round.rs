@@ -154,7 +154,10 @@ impl EventLoop {
 
     /// Hands the core's outputs to the adapters.
     fn dispatch(&mut self) {
-        let Host { peer, out, links, disk, logbook, .. } = &mut self.host;
+        let Host { peer, out, links, disk, boot_record, logbook, .. } = &mut self.host;
+        if let Err(error) = out.boot_record.drain(..).try_for_each(|it| boot_record.write(&it)) {
+            self.ending = Some(Err(error));
+        }
         for request in out.disk.drain(..) {
             match &request.op {
                 DiskOp::Read { .. } => self.reads.push_back((self.arrived, request)),
@@ -163,7 +166,10 @@ impl EventLoop {
         }
         for event in out.events.drain(..) {
             match &event {
-                Event::Stopped => drop(self.ending.get_or_insert(Ok(()))),
+                Event::Stopped => {
+                    boot_record.erase();
+                    self.ending.get_or_insert(Ok(()));
+                }
                 Event::Fatal(cause) => self.ending = Some(Err(anyhow!("{cause}"))),
                 Event::ViewAdopted { version, .. } => {
                     let view = peer.view().cloned();

@@ -14,6 +14,7 @@ impl Host {
         let own = faults.of(self.address);
         self.logbook.record_wan_bytes(self.links.traffic().wan_bytes);
         if own.powered_off {
+            self.boot_record.erase();
             self.disk.cut_power().context("can't drop the unsynced bytes")?;
             self.logbook.record(Happened::PoweredOff);
             self.logbook.flush();

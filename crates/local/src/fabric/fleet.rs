@@ -200,5 +200,8 @@ impl Drop for Fleet {
         for process in self.peers.iter_mut().filter_map(|peer| peer.process.as_mut()) {
             drop(process.child.wait());
         }
+        for peer in 0..self.peers.len() {
+            selvedge_live::erase_boot_record(&self.folder.data(peer));
+        }
     }
 }

@@ -260,6 +260,7 @@ impl Stage {
     fn restore_power(&mut self, peers: impl Iterator<Item = usize>) -> Result<()> {
         let mut is_changed = false;
         for peer in peers.filter(|&peer| self.machines[peer].off_by.take().is_some()) {
+            selvedge_live::erase_boot_record(&self.fleet.folder.data(peer));
             let address = self.fleet.folder.ports.links(peer);
             self.faults.peers.entry(address).or_default().powered_off = false;
             self.fleet.network.iter().for_each(|network| network.restore_power(peer));

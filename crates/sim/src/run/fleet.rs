@@ -157,6 +157,7 @@ impl Fleet {
             // A founder's weight is 1 in the founding view, so any other makes slots move.
             let heaviest = if is_first { 1 } else { shared.settings.heaviest.max(1) };
             let weight = 1 + (seed % u64::from(heaviest)) as u16;
+            let boot_record = node.boot_record.clone().into();
             node.start(local, shared, |now, out| {
                 if id >= peers {
                     let (site, mut tuning) = (Some(site), tuning.router);
@@ -175,7 +176,7 @@ impl Fleet {
                     seeds,
                 };
                 let registry = registry.clone();
-                let config = Config { identity, registry, views, tuning, probe, seed };
+                let config = Config { identity, registry, views, tuning, probe, seed, boot_record };
                 Machine::Peer(Box::new(Peer::boot(now, config, out)))
             });
         });

@@ -42,6 +42,10 @@ impl Plan<'_> {
         strike(&[Partition, Kill, Pause, FullDisk], others[0], from, lag);
         strike(&[Partition, Kill, Pause, PowerLoss], others[1], from + lag, ms(7000));
         strike(&[OldDisk, OldDisk, Wipe, PowerLoss], victim, from + lag, ms(20));
+        // It crashes while it is in doubt, and its files are then as its boot record says.
+        if lag.as_millis() % 2 == 0 {
+            strike(&[Kill], victim, from + lag + ms(1500), ms(20));
+        }
         true
     }
 

@@ -39,6 +39,8 @@ pub struct Node {
     pub boot: u32,
     pub clock: Clock,
     pub disk: Disk,
+    /// It outlasts a process, but not a loss of power.
+    pub boot_record: Vec<u8>,
     /// Its host's place among those of its site.
     pub hardware: usize,
     pub process: Option<Process>,
@@ -61,8 +63,19 @@ impl Local {
 
 impl Node {
     pub fn new(id: NodeId, clock: Clock, hardware: usize) -> Node {
-        let (disk, process) = Default::default();
-        Node { id, boot: 0, clock, disk, hardware, process, cpu: 0, messages: 0, frozen_until: 0 }
+        let (disk, boot_record, process) = Default::default();
+        Node {
+            id,
+            boot: 0,
+            clock,
+            disk,
+            boot_record,
+            hardware,
+            process,
+            cpu: 0,
+            messages: 0,
+            frozen_until: 0,
+        }
     }
 
     pub fn peer(&self) -> Option<&Peer> {
@@ -103,6 +116,7 @@ impl Node {
         self.clock.restart(local.now);
         let process = self.process.take();
         if !has_power {
+            self.boot_record.clear();
             self.disk.files.lose_power(&mut local.rng, shared.settings.reordered_writes);
         } else if let Some(process) = process {
             process.links.close(&mut local.wire(shared, self.id, self.boot, self.hardware));
@@ -364,6 +378,9 @@ impl Node {
         marks.clear();
         local.marks_hit = marks;
 
+        for start in out.boot_record.drain(..) {
+            self.boot_record.splice(..start.len().min(self.boot_record.len()), start);
+        }
         for request in out.disk.drain(..) {
             let device = &mut local.hardware[self.hardware].disk_free_at;
             let (begin, settings) = (at + wait.disk, &shared.settings);

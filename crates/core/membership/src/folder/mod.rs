@@ -9,16 +9,24 @@ use crate::paxos::Acceptor;
 use crate::{Identity, Tuning};
 use alloc::{format, string::String, sync::Arc, vec::Vec};
 use record::{PREFIX, Record};
-use selvedge_store::{Journal, JournalNotice, Lsn};
+use selvedge_store::{Journal, JournalEnd, JournalNotice, Lsn};
 use selvedge_types::disk::Area;
 use selvedge_types::{Bytes, Cx, FabricId, Hash, Incarnation, SmolStr, Standing, ViewVersion};
 use selvedge_view::{Member, View, Views};
+use serde::{Deserialize, Serialize};
 
 /// A process that fails this often without being admitted finds its disk taken for an old one.
 const STARTS_KEPT: usize = 1024;
 
 /// A larger change is written at once, so that it does not add to the time of the next vote.
 const RIDING_BYTES: usize = 32 << 10;
+
+/// How far a process that was admitted has written its votes and views.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bookmark {
+    by: Incarnation,
+    end: JournalEnd,
+}
 
 /// What the folder held at the start.
 #[derive(Default)]
@@ -39,6 +47,9 @@ pub(crate) struct Folder {
     announced: Option<Record>,
     starts: Vec<Incarnation>,
     closed: Option<(Incarnation, Token)>,
+    /// What the machine remembers of the last process. Once the folder is open, only if it is
+    /// just as that process left it.
+    pub bookmark: Option<Bookmark>,
     /// Whether the folder was empty or damaged at the start.
     is_blank: bool,
     /// Where this process's own start is recorded.
@@ -64,6 +75,7 @@ impl Folder {
             announced: None,
             starts: Vec::new(),
             closed: None,
+            bookmark: None,
             is_blank: false,
             started_at: None,
             has_gap: false,
@@ -173,6 +185,11 @@ impl Folder {
             cx.mark(if empty { "member-empty-folder" } else { "member-damaged-folder" });
             self.starts.clear();
         }
+        self.bookmark = self.bookmark.filter(|bookmark| {
+            let is_whole =
+                self.journal.was_found_at(bookmark.end) || cx.bug("record-ignores-files");
+            is_whole && self.starts.last() == Some(&bookmark.by)
+        });
         self.starts.push(self.incarnation);
         self.starts.drain(..self.starts.len().saturating_sub(STARTS_KEPT));
         let recovered = self.recovered.take().expect("a folder opens once");
@@ -201,21 +218,38 @@ impl Folder {
         let left = self.closed.map(|(by, token)| (by, Some(Hash::of(&token))));
         if !self.starts.contains(&listed) {
             Standing::Blank
-        } else if left == Some((listed, member.stop_token)) || cx.bug("member-trusts-restart") {
+        } else if left == Some((listed, member.stop_token))
+            || self.resumes(listed)
+            || cx.bug("member-trusts-restart")
+        {
             Standing::Trusted
         } else {
             Standing::Doubted
         }
     }
 
-    /// The last process that left a stop token here.
+    /// Whether the folder is known to have all that `process` wrote, and nothing of another's since.
+    fn resumes(&self, process: Incarnation) -> bool {
+        self.bookmark.is_some_and(|bookmark| bookmark.by == process)
+    }
+
+    /// Where this process has got to.
+    pub fn own_bookmark(&self) -> Bookmark {
+        Bookmark { by: self.incarnation, end: self.journal.end() }
+    }
+
+    /// The last process that left a stop token here, unless a later one is known to have run.
     pub fn stopped_by(&self) -> Option<Incarnation> {
-        self.closed.map(|(by, _)| by)
+        self.closed.map(|(by, _)| by).filter(|&by| self.bookmark.is_none() || self.resumes(by))
     }
 
     /// How far its votes can be believed before a view lists this process. A stop token does not
-    /// help, since a copy of the folder may have voted with the same token before.
+    /// help, since a copy of the folder may have voted with the same token before. A bookmark can't
+    /// be copied with the folder, and only one start gets it.
     pub fn unlisted_standing(&self, cx: &Cx, member: &Member) -> Standing {
+        if member.incarnation.is_some_and(|listed| self.resumes(listed)) {
+            return Standing::Trusted;
+        }
         let ceiling = if self.is_blank { Standing::Blank } else { Standing::Doubted };
         self.standing(cx, Some(member)).min(ceiling)
     }

@@ -179,7 +179,8 @@ impl Membership {
             true => Standing::Trusted,
             false => self.folder.unlisted_standing(cx, member),
         };
-        assert!(self.presence.is_listed || standing < Standing::Trusted, "a restart is in doubt");
+        let remembers = self.presence.is_listed || self.is_resumed();
+        assert!(remembers || standing < Standing::Trusted, "a restart is in doubt");
         self.voter.hear(cx, &mut self.folder, summons, (id, standing));
     }
 

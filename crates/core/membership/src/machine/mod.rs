@@ -11,7 +11,7 @@ mod work;
 
 use crate::addresses::Addresses;
 use crate::asks::{Ask, Courier, Desk, Origin, RollCalls};
-use crate::folder::Folder;
+use crate::folder::{Bookmark, Folder};
 use crate::lead::Lead;
 use crate::paxos::PeerSet;
 use crate::presence::Presence;
@@ -128,6 +128,23 @@ impl Membership {
         membership
     }
 
+    /// Takes the last process's last [`Membership::bookmark`], right after the boot. It must have
+    /// been kept apart from the data folder, and no other start may get it.
+    pub fn resume(&mut self, bookmark: Bookmark) {
+        assert!(!self.folder.is_open(), "a bookmark is judged as the folder opens");
+        self.folder.bookmark = Some(bookmark);
+    }
+
+    /// Whether the folder has turned out to be as the process with that bookmark left it.
+    pub fn is_resumed(&self) -> bool {
+        self.folder.is_open() && self.folder.bookmark.is_some()
+    }
+
+    /// How far this process has written, once it has been admitted.
+    pub fn bookmark(&self) -> Option<Bookmark> {
+        self.presence.was_admitted.then(|| self.folder.own_bookmark())
+    }
+
     /// The newest view.
     pub fn view(&self) -> Option<&Arc<View>> {
         self.view.as_ref()
@@ -186,8 +203,8 @@ impl Membership {
         }
     }
 
-    /// The last process that left a stop token. A peer that is trusted without one has never been
-    /// admitted before.
+    /// The last process that left a stop token. A peer that is trusted without one, and is not
+    /// resumed, has never been admitted before.
     pub fn stopped_by(&self) -> Option<Incarnation> {
         self.folder.stopped_by()
     }

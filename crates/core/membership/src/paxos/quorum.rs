@@ -5,8 +5,8 @@ use super::Votes;
 /// The doubted-vote rule for one roster.
 ///
 /// A process that the view lists has been running since before that view existed, so it
-/// remembers every vote of its own on the next one. Any other process may have started from an
-/// old copy of its disk. Two sets of votes that stay majorities without their forgetful voters
+/// remembers every vote of its own on the next one. So does one that took over its bookmark. Any
+/// other process may have started from an old copy of its disk. Two sets of votes that stay majorities without their forgetful voters
 /// share a voter who remembers, which is all that Paxos needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Quorum {

@@ -26,6 +26,11 @@ const SCRIPTS: &[&[Step]] = &[
     &[Put(X, 1), Down(C), Append(X, 1), Replace(C), Restart(D), Append(Y, 2), Get(Y, 1), Up(C)],
     // Two holders carry the slot, lose power, and one comes back with an old disk.
     &[Down(C), Copy(A), Append(X, 1), Kill(A), Restart(B), RollBack(A), Read(Y), Up(C)],
+    // One holder crashes while another is away.
+    &[Append(X, 1), Put(X, 1), Down(C), Crash(A), Append(Y, 2), Crash(B), Read(X), Up(C)],
+    // A restored holder crashes before it has levelled, and then one is restored after a crash.
+    &[Copy(A), Append(X, 1), RollBack(A), Crash(A), Down(B), Read(Y), Up(B)],
+    &[Copy(A), Append(X, 1), Put(X, 1), CrashBack(A), Down(B), Read(Y), Get(Y, 1), Up(B)],
     // Every holder loses power.
     &[Append(X, 1), Put(X, 1), Append(Y, 2), Restart(A), Restart(B), Restart(C), Read(X)],
 ];
@@ -156,6 +161,7 @@ fn the_check_finds_planted_bugs() {
         "commit-without-quorum",
         "activate-without-quorum",
         "trust-restarted-disk",
+        "record-ignores-files",
         "put-ignores-fence",
         "ack-before-journal-sync",
     ];

@@ -6,6 +6,7 @@
 
 extern crate std;
 
+mod crashes;
 mod explore;
 mod history;
 mod losses;
@@ -53,10 +54,14 @@ enum Step {
     Kill(usize),
     /// Keeps a copy of the peer's disk.
     Copy(usize),
-    /// Starts a new process on the disk as it is.
+    /// Starts a new process on the disk as it is, after a loss of power.
     Restart(usize),
     /// The same on the copy.
     RollBack(usize),
+    /// Only the process ends, so the next one finds its boot record.
+    Crash(usize),
+    /// The same, and the next one starts on the copy. Membership does not notice.
+    CrashBack(usize),
     /// The same on an empty disk.
     Wipe(usize),
     /// Starts to replace this holder with `D`. The move ends when its members say they are ready.
@@ -79,6 +84,10 @@ enum Step {
 
 impl Step {
     fn standing(self) -> Standing {
-        if matches!(self, Step::Wipe(_)) { Standing::Blank } else { Standing::Doubted }
+        match self {
+            Step::Wipe(_) => Standing::Blank,
+            Step::Crash(_) | Step::CrashBack(_) => Standing::Trusted,
+            _ => Standing::Doubted,
+        }
     }
 }

@@ -3,7 +3,7 @@
 use super::history::History;
 use super::{A, C, Channel, D, Step, X, Y};
 use crate::holding::{Caller, Contact, Holding};
-use crate::shelf::Admitted;
+use crate::shelf::{Admitted, Remembered};
 use crate::{ReplicationMessage, Tuning};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{boxed::Box, format, sync::Arc, vec, vec::Vec};
@@ -154,7 +154,7 @@ impl World {
                 parked: Vec::new(),
             });
             if node < X {
-                world.boot(node, Standing::Trusted);
+                world.boot(node, Standing::Trusted, None);
             } else {
                 let router = Router::new(&mut world.rng, None, Default::default());
                 world.nodes[node].machine = Machine::Client(Box::new(router));
@@ -200,7 +200,7 @@ impl World {
         self.items.retain(|(channel, _)| *channel != Channel::Disk(node));
     }
 
-    fn boot(&mut self, node: usize, standing: Standing) {
+    fn boot(&mut self, node: usize, standing: Standing, remembered: Option<Remembered>) {
         self.items.retain(|(channel, _)| *channel != Channel::Views(node));
         self.nodes[node].view = self.view.clone();
         let registry = match self.old_builds.contains(&node) {
@@ -211,7 +211,7 @@ impl World {
         self.run(node, |it, cx| {
             let mut holding = Holding::open(cx, it.view.clone(), registry, &tuning);
             holding.contact = Contact { majority: true, proven_since: Some(Time::NEVER) };
-            let admitted = Some(Admitted { standing, stopped_by: None });
+            let admitted = Some(Admitted { standing, stopped_by: None, remembered });
             it.machine = Machine::Peer(Box::new(holding), admitted);
         });
     }
@@ -236,15 +236,25 @@ impl World {
             Step::Settle(node) => self.decide(Edit::Settle(self.ids[node])),
             Step::Kill(node) => self.kill(node),
             Step::Copy(node) => self.nodes[node].copy = self.nodes[node].disk.clone(),
-            Step::Restart(node) | Step::RollBack(node) | Step::Wipe(node) => {
+            Step::Restart(node)
+            | Step::RollBack(node)
+            | Step::Wipe(node)
+            | Step::Crash(node)
+            | Step::CrashBack(node) => {
+                let remembered = (step.standing() == Standing::Trusted).then(|| {
+                    let shelf = &self.holding(node).expect("only a running peer crashes").shelf;
+                    Remembered { ends: shelf.ends(), contents: shelf.contents() }
+                });
                 self.kill(node);
                 match step {
-                    Step::RollBack(_) => self.nodes[node].disk = self.nodes[node].copy.clone(),
+                    Step::RollBack(_) | Step::CrashBack(_) => {
+                        self.nodes[node].disk = self.nodes[node].copy.clone()
+                    }
                     Step::Wipe(_) => self.nodes[node].disk = Disk::new(0),
                     _ => {}
                 }
                 self.admit(node, step.standing());
-                self.boot(node, step.standing());
+                self.boot(node, step.standing(), remembered);
             }
             Step::Replace(node) => {
                 let next = (A..=D).filter(|&other| other != node).map(|other| self.ids[other]);

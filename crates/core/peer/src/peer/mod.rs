@@ -6,11 +6,12 @@ mod notices;
 
 use crate::Tuning;
 use crate::admission::{Admission, Pressure};
+use crate::boot_record::{self, BootRecord};
 use crate::crowd::Crowd;
 use crate::holding::{Contact, Holding};
 use crate::orders::Orders;
 use crate::parking::{Arrival, Parking};
-use crate::shelf::Admitted;
+use crate::shelf::{Admitted, Remembered};
 use crate::status::Counters;
 use alloc::{format, string::String, sync::Arc, vec::Vec};
 use selvedge_membership::{Identity, Membership, Wish};
@@ -43,6 +44,8 @@ pub struct Config {
     pub probe: Probe,
     /// The source of all its randomness. It must be fresh for every start.
     pub seed: u64,
+    /// What [`Outputs::boot_record`] has left for this data folder since the machine started.
+    pub boot_record: Bytes,
 }
 
 /// Something that happens to a peer.
@@ -106,6 +109,9 @@ pub(crate) struct Parts {
     pub holding: Option<Holding>,
     /// How this process was admitted, until the disk is open and the data plane can be told.
     admitted: Option<Admitted>,
+    /// What the last process recorded, until this one is admitted.
+    remembered: Option<Remembered>,
+    boot_record: BootRecord,
     pub admission: Admission,
     pub crowd: Crowd,
     pub paths: Paths,
@@ -121,7 +127,7 @@ pub(crate) struct Parts {
 impl Peer {
     /// Starts a peer, which begins by reading its data folder.
     pub fn boot(now: Now, config: Config, out: &mut Outputs) -> Peer {
-        let Config { identity, registry, views, tuning, probe, seed } = config;
+        let Config { identity, registry, views, tuning, probe, seed, boot_record } = config;
         let mut rng = Rng::new(seed);
         let router = Router::new(&mut rng, Some(identity.site.clone()), tuning.router);
         let (address, site) = (Some(identity.address), Some(identity.site.clone()));
@@ -130,8 +136,11 @@ impl Peer {
         let sender = Sender::default();
         let mut cx =
             Cx { now: now.time, wall_ms: now.wall_ms, sender, rng: &mut rng, probe: &probe, out };
-        let membership =
+        let mut membership =
             Membership::boot(&mut cx, identity.clone(), views, tuning.membership.clone());
+        let (bookmark, remembered) = boot_record::read(&boot_record).unzip();
+        bookmark.into_iter().for_each(|bookmark| membership.resume(bookmark));
+        boot_record::spend(&mut cx);
         let parts = Parts {
             identity,
             registry: registry.with_tuning(tuning.roles),
@@ -141,6 +150,8 @@ impl Peer {
             router,
             holding: None,
             admitted: None,
+            remembered,
+            boot_record: BootRecord::default(),
             crowd: Crowd::default(),
             paths,
             parking: Parking::default(),
@@ -189,6 +200,11 @@ impl Peer {
             let first = cx.out.sends.len();
             step(parts, &mut cx);
             parts.route(&mut cx, first);
+            if let Some((bookmark, holding)) =
+                parts.membership.bookmark().zip(parts.holding.as_ref())
+            {
+                parts.boot_record.update(&mut cx, bookmark, &holding.shelf);
+            }
             *sender = cx.sender;
         }
     }

@@ -130,8 +130,9 @@ impl Parts {
     fn on_membership(&mut self, cx: &mut Cx, notice: Notice) {
         match notice {
             Notice::Admitted(standing) => {
-                self.admitted =
-                    Some(Admitted { standing, stopped_by: self.membership.stopped_by() });
+                let remembered = self.remembered.take().filter(|_| self.membership.is_resumed());
+                let stopped_by = self.membership.stopped_by();
+                self.admitted = Some(Admitted { standing, stopped_by, remembered });
             }
             Notice::View { view, skipped } => {
                 self.counters.views += 1;

@@ -11,6 +11,7 @@ mod record;
 mod recovery;
 mod replicas;
 mod slots;
+mod trust;
 
 use crate::{HoldingTuning, Tuning};
 use alloc::collections::VecDeque;
@@ -32,19 +33,22 @@ use selvedge_types::{
 };
 use selvedge_view::View;
 pub use slots::{Slot, Slots};
+use trust::Trust;
+pub use trust::{Contents, Ends, Remembered};
 
 /// What membership made of the data folder.
-#[derive(Clone, Copy)]
 pub struct Admitted {
     pub standing: Standing,
     /// The last process that left a stop token.
     pub stopped_by: Option<Incarnation>,
+    /// From the boot record of the last process that used the folder.
+    pub remembered: Option<Remembered>,
 }
 
 impl Admitted {
     /// Whether no earlier process of this peer was ever admitted.
-    pub fn is_first(self) -> bool {
-        self.standing == Standing::Trusted && self.stopped_by.is_none()
+    pub fn is_first(&self) -> bool {
+        self.standing == Standing::Trusted && self.stopped_by.is_none() && self.remembered.is_none()
     }
 }
 
@@ -59,6 +63,7 @@ pub struct Shelf {
     pub gauge: Gauge,
     /// What the site's cache takes of the same disk.
     pub cache: selvedge_cache::Usage,
+    pub trust: Trust,
     recovery: Recovery,
     checkpoint: Checkpoint,
     /// The most that each half of the disk allows, once it has been read.
@@ -85,6 +90,7 @@ impl Shelf {
             view,
             gauge: Gauge::default(),
             cache: Default::default(),
+            trust: Trust::default(),
             recovery: Recovery::default(),
             checkpoint: Checkpoint::default(),
             roles_opened: None,
@@ -142,11 +148,14 @@ impl Shelf {
         // A doubted disk is believed up to its records of levelling, but this one lost older names.
         let mut is_void = self.chunks.was_torn_within(self.replicas.levelled_chunks);
         // The list is out of date if a process has run since the one that wrote it.
-        let listed = if standing == Standing::Trusted { &self.recovery.segments[..] } else { &[] };
+        let is_orderly = standing == Standing::Trusted && admitted.stopped_by.is_some();
+        let listed = if is_orderly { &self.recovery.segments[..] } else { &[] };
+        // A crash may tear a segment's end, so the record says how far each must be whole.
+        let mut remembered = admitted.remembered.filter(|_| admitted.standing == Standing::Trusted);
         if core::mem::take(&mut self.lost_segments) || !self.chunks.store().found_all(listed) {
             cx.mark("slots-lack-segments");
             cx.warn("segment files are missing from the data folder; catching up".into());
-            (standing, is_void) = (standing.min(Standing::Doubted), true);
+            (standing, is_void, remembered) = (standing.min(Standing::Doubted), true, None);
         }
         if standing == Standing::Blank {
             cx.mark("slots-blank-disk");
@@ -173,9 +182,13 @@ impl Shelf {
         self.me = Some(me);
         self.slots.found(self.replicas.slots.keys().copied().chain(self.chunks.occupied()));
         let closed = core::mem::take(&mut self.recovery).left_trusted(admitted.stopped_by);
+        let remembered = remembered.filter(|_| standing != Standing::Blank);
+        let inherited = remembered.map(|it| self.inherit(cx, it)).unwrap_or_default();
         let replicas = &self.replicas;
         let changes = self.slots.adopt(&self.view, me, true, |slot| {
-            if standing == Standing::Trusted && (first || bug || closed.contains(&slot)) {
+            if standing == Standing::Trusted && (first || bug || closed.contains(&slot))
+                || inherited.binary_search(&slot).is_ok()
+            {
                 Standing::Trusted
             } else if replicas.is_blank(slot) {
                 Standing::Blank
@@ -183,6 +196,7 @@ impl Shelf {
                 Standing::Doubted
             }
         });
+        self.trust.on_view(&self.slots);
         self.drop_slots(cx, &changes.left);
         changes.entered
     }
@@ -190,6 +204,7 @@ impl Shelf {
     /// Follows `self.view`, and returns the slots that entered a new epoch.
     pub fn follow(&mut self, cx: &mut Cx, me: PeerId, skipped: bool) -> Vec<SlotId> {
         let changes = self.slots.adopt(&self.view, me, skipped, |_| Standing::Blank);
+        self.trust.on_view(&self.slots);
         self.drop_slots(cx, &changes.left);
         changes.entered
     }
@@ -255,6 +270,7 @@ impl Shelf {
         if self.me.is_some() && !self.closing {
             self.checkpoint.step(cx, &mut self.replicas, &self.gauge.budget);
         }
+        self.trust.flush(cx, &self.slots, &self.replicas.journal);
         self.replicas.journal.flush(cx);
         self.chunks.flush(cx);
         self.gauge.judge(cx, [self.replicas.journal.failure(), self.chunks.failure()]);
@@ -266,7 +282,8 @@ impl Shelf {
     }
 
     pub fn deadline(&self) -> Time {
-        self.replicas.journal.deadline().min(self.chunks.deadline()).min(self.gauge.deadline())
+        let stores = self.replicas.journal.deadline().min(self.chunks.deadline());
+        stores.min(self.gauge.deadline()).min(self.trust.deadline())
     }
 
     /// Records which slots the next start may trust. Nothing may change them afterwards.

@@ -88,6 +88,10 @@ impl Slots {
         self.ids.iter().copied().zip(&self.held)
     }
 
+    pub fn count(&self) -> usize {
+        self.ids.len()
+    }
+
     /// Whether the peer must compare the slot with all of its other members before it settles.
     pub fn is_behind(&self, slot: SlotId) -> bool {
         self.behind.contains(&slot)

@@ -133,7 +133,15 @@ impl Fabric {
             if self.renamed == Some(node) {
                 identity.name = "newcomer".into();
             }
-            let config = Config { identity, registry, views, tuning, probe, seed };
+            let config = Config {
+                identity,
+                registry,
+                views,
+                tuning,
+                probe,
+                seed,
+                boot_record: Default::default(),
+            };
             self.peers[node] = Some(Peer::boot(now, config, &mut out));
         }
         self.deadlines[node] = now.time;

@@ -5,13 +5,14 @@ mod format;
 mod opening;
 mod replay;
 
-use crate::{Tuning, backoff::Backoff};
+use crate::{Tuning, backoff::Backoff, block::Header};
 use alloc::{collections::VecDeque, format, vec::Vec};
 use files::{Files, Job};
 use format::{Batch, File, Start};
 use replay::Replay;
 use selvedge_types::disk::{Area, DiskDone, DiskError, DiskTag};
 use selvedge_types::{Bytes, Cx, Duration, SmolStr, Time};
+use serde::{Deserialize, Serialize};
 
 /// The longest that a record waits to share another's commit.
 const LONGEST_RIDE: Duration = Duration::from_secs(6);
@@ -19,6 +20,21 @@ const LONGEST_RIDE: Duration = Duration::from_secs(6);
 /// A record's place in the order of this process's appends. Recovered records are at 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Lsn(pub u64);
+
+/// Names a journal's last batch, and so how much of its history a disk has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JournalEnd {
+    batch: u64,
+    checksum: u64,
+}
+
+impl JournalEnd {
+    /// `None` for the mark of a clean end, which adds nothing.
+    fn of(header: Header) -> Option<JournalEnd> {
+        let [batch, previous] = header.words;
+        (batch != previous).then_some(JournalEnd { batch, checksum: header.sum })
+    }
+}
 
 /// What a journal tells its user.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -97,6 +113,9 @@ pub struct Journal {
     /// The chain's last batch, and the highest number used.
     head: u64,
     highest: u64,
+    end: JournalEnd,
+    /// The last two batches that the start found, unless it found damage.
+    found: Option<[JournalEnd; 2]>,
     /// Where the unfinished checkpoint began.
     begun: Option<Start>,
     last: Lsn,
@@ -128,6 +147,8 @@ impl Journal {
             backoff: Backoff::default(),
             head: 0,
             highest: 0,
+            end: JournalEnd::default(),
+            found: None,
             begun: None,
             last: Lsn(0),
             written: Lsn(0),
@@ -221,6 +242,17 @@ impl Journal {
     /// The last record that is on the disk for sure.
     pub fn durable(&self) -> Lsn {
         self.durable
+    }
+
+    /// The last batch that was written or replayed.
+    pub fn end(&self) -> JournalEnd {
+        self.end
+    }
+
+    /// Whether the start found the journal as a process left it whose last [`end`](Journal::end)
+    /// was this. One more batch may have been on its way.
+    pub fn was_found_at(&self, end: JournalEnd) -> bool {
+        self.found.is_some_and(|found| found.contains(&end))
     }
 
     /// What the next start would replay, counting records that are not yet durable.
@@ -406,6 +438,7 @@ impl Journal {
         let commit = self.commit.take().expect("a write belongs to a commit");
         assert!((self.written..=self.last).contains(&commit.through), "batches keep their order");
         self.written = commit.through;
+        self.end = JournalEnd::of(commit.batch.header).unwrap_or(self.end);
         self.written_bytes += commit.batch.size();
         self.backoff.succeed();
         let file = self.files.written(commit.batch.size());

@@ -2,7 +2,7 @@
 
 use super::format::past;
 use super::replay::Replay;
-use super::{Journal, JournalNotice};
+use super::{Journal, JournalEnd, JournalNotice};
 use alloc::format;
 use selvedge_types::disk::{DiskError, DiskReply};
 use selvedge_types::{Cx, Event};
@@ -19,8 +19,9 @@ impl Journal {
             Ok(DiskReply::Files(listing)) => {
                 self.backoff.succeed();
                 let start = self.files.listed(&listing);
+                let ends = [JournalEnd { batch: start.after, checksum: 0 }; 2];
                 let replay =
-                    Replay { last: start.after, highest: start.after, ..Replay::default() };
+                    Replay { last: start.after, highest: start.after, ends, ..Replay::default() };
                 self.replay = Some(Replay { damaged: self.files.lacks_first(), ..replay });
                 self.read_next(cx);
             }
@@ -76,9 +77,10 @@ impl Journal {
         if self.files.read_next(cx) {
             return;
         }
-        let Replay { last, highest, unproven, damaged } =
+        let Replay { last, highest, unproven, ends, damaged } =
             self.replay.take().expect("only replay reads");
         (self.head, self.highest) = (last, highest);
+        (self.end, self.found) = (ends[1], (!damaged).then_some(ends));
         self.backoff.succeed();
         if damaged {
             cx.mark("journal-damaged");

@@ -1,7 +1,7 @@
 //! Following a journal's chain of batches through its files.
 
-use super::JournalNotice;
 use super::format::{self, Batch};
+use super::{JournalEnd, JournalNotice};
 use crate::block::{HEADER, Header};
 use alloc::{collections::VecDeque, vec};
 use selvedge_types::{Bytes, Cx};
@@ -15,6 +15,8 @@ pub(super) struct Replay {
     pub highest: u64,
     /// The last batch replayed, while nothing proves that it was ever synced.
     pub unproven: Option<Batch>,
+    /// The batch before the last one replayed, and that one.
+    pub ends: [JournalEnd; 2],
     pub damaged: bool,
 }
 
@@ -66,6 +68,7 @@ impl Replay {
             self.damaged = true;
         } else if let Some(payload) = payload {
             self.last = number;
+            self.ends = [self.ends[1], JournalEnd::of(header).unwrap_or(self.ends[1])];
             notices.extend(format::records(payload.clone()).map(JournalNotice::Record));
             self.unproven = Some(Batch { header, payload: vec![payload] });
         } else {

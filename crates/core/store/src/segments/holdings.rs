@@ -22,6 +22,8 @@ pub(super) enum Seal {
 /// One segment's use.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Segment {
+    /// How much of it is known to list its names: all, if the start found its index.
+    pub sound: u32,
     pub size: u64,
     /// The names whose place is here, and the space that they take.
     pub names: u64,

@@ -69,6 +69,13 @@ pub struct Extent {
     size: u64,
 }
 
+impl Extent {
+    /// The segment in which it ends.
+    pub fn segment(self) -> u32 {
+        self.segment
+    }
+}
+
 /// A store's figures.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Stats {
@@ -127,7 +134,7 @@ pub struct Segments<T> {
     /// The sound part of each segment that ended in unreadable bytes.
     torn: Vec<Extent>,
     /// The segments that the start found, in order.
-    found: Vec<u32>,
+    found: Vec<Extent>,
     /// No file is sealed or removed while it may be the only evidence of damage.
     keeps_evidence: bool,
     holdings: Holdings,
@@ -206,7 +213,23 @@ impl<T> Segments<T> {
 
     /// Whether the start found a file of each of these segments.
     pub fn found_all(&self, segments: &[u32]) -> bool {
-        segments.iter().all(|number| self.found.binary_search(number).is_ok())
+        segments.iter().all(|number| self.find(*number).is_some())
+    }
+
+    fn find(&self, segment: u32) -> Option<Extent> {
+        let at = self.found.binary_search_by_key(&segment, |found| found.segment).ok()?;
+        Some(self.found[at])
+    }
+
+    /// How far each segment is durable, in order. Only the last one's end moves.
+    pub fn ends(&self) -> impl DoubleEndedIterator<Item = Extent> + ExactSizeIterator {
+        let segments = self.holdings.counts.segments.iter();
+        segments.map(|(&segment, it)| Extent { segment, size: it.sound.into() })
+    }
+
+    /// Whether the start found every name up to one of an earlier process's [`ends`](Self::ends).
+    pub fn was_found_to(&self, end: Extent) -> bool {
+        end.size == 0 || self.find(end.segment).is_some_and(|found| found >= end)
     }
 
     /// Whether a segment ended in unreadable bytes. A crash leaves such bytes, but after an
@@ -467,7 +490,7 @@ impl<T> Segments<T> {
         self.writer.segment = recovery.highest + 1;
         let vanished = core::mem::take(&mut recovery.vanished);
         self.holdings = recovery.finish(self.slots);
-        self.found = self.holdings.counts.segments.keys().copied().collect();
+        self.found = self.ends().collect();
         self.on_vanished(cx, &vanished);
         self.upkeep.salvage_by(cx.now);
         self.flush(cx);

@@ -207,7 +207,7 @@ impl Recovery {
     }
 
     fn keep<T>(&mut self, cx: &mut Cx, jobs: &mut Jobs<T>, scan: Scan, seal: Seal) {
-        let Scan { segment, data_size, proven, last, gap, sound, .. } = scan;
+        let Scan { segment, data_size, index_size, proven, last, gap, sound, .. } = scan;
         let place = |body: Option<_>| Place { segment, body: body.filter(|_| data_size.is_some()) };
         for (name, body) in proven {
             self.entries.push(Entry::new(name, place(body)));
@@ -218,7 +218,9 @@ impl Recovery {
             self.torn.push(Extent { segment, size: sound });
         }
         let size = data_size.unwrap_or(0);
-        self.segments.insert(segment, Segment { size, seal, ..Segment::default() });
+        let is_indexed = index_size.is_some() && matches!(seal, Seal::Done) && !gap;
+        let sound = if is_indexed { u32::MAX } else { sound.min(size) as u32 };
+        self.segments.insert(segment, Segment { size, sound, seal, ..Segment::default() });
         self.running -= 1;
         self.start_more(cx, jobs);
     }

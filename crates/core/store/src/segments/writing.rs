@@ -146,6 +146,9 @@ impl<T> Segments<T> {
             segment.seal = Seal::Due(Vec::new());
         }
         segment.size = self.writer.end.into();
+        if ok {
+            segment.sound = self.writer.end;
+        }
         (self.writer.size, self.writer.since) = (self.writer.end, None);
         let mut ends = !ok
             || u64::from(self.writer.size)

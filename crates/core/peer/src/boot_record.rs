@@ -1,0 +1,81 @@
+//! The record that tells a crash from a rollback.
+//!
+//! A disk can't be rolled back unseen while the machine's memory lives. So a process notes there
+//! how far its files are durable, before anything that rests on them leaves it. The next start
+//! that finds the files so gets back the standing that its vote and its slots had, and never more.
+//!
+//! The head changes with every sync, and is small. The lists after it seldom change.
+
+use crate::shelf::{Contents, Ends, Remembered, Shelf};
+use alloc::vec::Vec;
+use selvedge_membership::Bookmark;
+use selvedge_types::{Bytes, Cx, Hash};
+use serde::{Deserialize, Serialize};
+
+/// A record in another format counts as none.
+const FORMAT: u8 = 1;
+/// The head is padded to this, so that it can be written alone.
+const HEAD_BYTES: usize = 192;
+const CHECKSUM_BYTES: usize = 32;
+
+#[derive(Serialize, Deserialize)]
+struct Head {
+    format: u8,
+    bookmark: Bookmark,
+    ends: Ends,
+    contents: Digest,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Digest {
+    len: u32,
+    hash: Hash,
+}
+
+/// What the last process left, if `bytes` are a whole record.
+pub fn read(bytes: &[u8]) -> Option<(Bookmark, Remembered)> {
+    let (head, rest) = bytes.split_at_checked(HEAD_BYTES)?;
+    let (checksum, head) = head.split_at(CHECKSUM_BYTES);
+    let Head { format, bookmark, ends, contents: digest } = postcard::from_bytes(head).ok()?;
+    let contents = rest.get(..digest.len as usize)?;
+    if format != FORMAT || checksum != Hash::of(head).0 || Hash::of(contents) != digest.hash {
+        return None;
+    }
+    Some((bookmark, Remembered { ends, contents: postcard::from_bytes(contents).ok()? }))
+}
+
+/// Makes the record unreadable, so that it serves only one start.
+pub fn spend(cx: &mut Cx) {
+    cx.out.boot_record.push(Bytes::from_static(&[0; HEAD_BYTES]));
+}
+
+/// Keeps this process's record up to date.
+#[derive(Default)]
+pub struct BootRecord {
+    written: Option<Head>,
+}
+
+impl BootRecord {
+    /// Call it after each input, before the outputs are carried out.
+    pub fn update(&mut self, cx: &mut Cx, bookmark: Bookmark, shelf: &Shelf) {
+        let ends = shelf.ends();
+        if self.written.as_ref().is_some_and(|it| it.bookmark == bookmark && it.ends == ends) {
+            return;
+        }
+        let (contents, rest) = match self.written.take() {
+            Some(old) if old.ends.has_same_contents(&ends) => (old.contents, Vec::new()),
+            _ => encode(&shelf.contents()),
+        };
+        let head = self.written.insert(Head { format: FORMAT, bookmark, ends, contents });
+        let mut bytes = [0; HEAD_BYTES];
+        let (checksum, fields) = bytes.split_at_mut(CHECKSUM_BYTES);
+        postcard::to_slice(head, fields).expect("a head has room for the largest numbers");
+        checksum.copy_from_slice(&Hash::of(fields).0);
+        cx.out.boot_record.push([&bytes[..], &rest].concat().into());
+    }
+}
+
+fn encode(contents: &Contents) -> (Digest, Vec<u8>) {
+    let bytes = postcard::to_allocvec(contents).expect("lists of numbers can be encoded");
+    (Digest { len: bytes.len() as u32, hash: Hash::of(&bytes) }, bytes)
+}

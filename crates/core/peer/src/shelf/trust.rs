@@ -1,0 +1,122 @@
+//! The shelf's part of the boot record: which slots a start after a crash may trust, and how it
+//! knows that the files are the same.
+
+use super::{Shelf, Slots};
+use alloc::vec::Vec;
+use selvedge_store::{Extent, Journal, JournalEnd, Lsn};
+use selvedge_types::{Cx, Duration, SlotId, Standing, Time};
+use serde::{Deserialize, Serialize};
+
+/// Listing the trusted slots visits them all, so it is done at most this often.
+const SURVEY_GAP: Duration = Duration::from_millis(50);
+
+/// What changes with a sync.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ends {
+    roles: JournalEnd,
+    last_segment: Extent,
+    segments: u32,
+    revision: u32,
+}
+
+impl Ends {
+    /// Whether the same [`Contents`] go with both.
+    pub fn has_same_contents(&self, other: &Ends) -> bool {
+        let key = |it: &Ends| (it.last_segment.segment(), it.segments, it.revision);
+        key(self) == key(other)
+    }
+}
+
+/// What seldom changes.
+#[derive(Serialize, Deserialize)]
+pub struct Contents {
+    trusted: Vec<SlotId>,
+    earlier_segments: Vec<Extent>,
+}
+
+/// What a process recorded of its shelf.
+pub struct Remembered {
+    pub ends: Ends,
+    pub contents: Contents,
+}
+
+/// The slots that are trusted for what is on the disk, and not only in memory.
+#[derive(Default)]
+pub struct Trust {
+    durable: Vec<SlotId>,
+    /// Counts the changes to `durable`.
+    revision: u32,
+    /// A longer list, which holds once the journal is durable so far.
+    next: Option<(Lsn, Vec<SlotId>)>,
+    may_have_grown: bool,
+    survey_at: Time,
+}
+
+impl Trust {
+    /// Some slot may have become trusted.
+    pub fn on_levelled(&mut self) {
+        self.may_have_grown = true;
+    }
+
+    /// A view may have taken slots away, and that must show before their data goes.
+    pub(super) fn on_view(&mut self, slots: &Slots) {
+        let is_trusted =
+            |slot: &SlotId| slots.get(*slot).is_some_and(|it| it.standing == Standing::Trusted);
+        let before = self.durable.len();
+        self.durable.retain(is_trusted);
+        self.next.iter_mut().for_each(|(_, next)| next.retain(is_trusted));
+        self.revision = self.revision.wrapping_add((self.durable.len() != before).into());
+        self.may_have_grown |= self.durable.len() < slots.count();
+    }
+
+    pub(super) fn flush(&mut self, cx: &Cx, slots: &Slots, journal: &Journal) {
+        if self.deadline() <= cx.now {
+            let is_taken = |standing| standing == Standing::Trusted || cx.bug("record-trusts-all");
+            let trusted = slots.iter().filter(|(_, slot)| is_taken(slot.standing));
+            self.next = Some((journal.last(), trusted.map(|(id, _)| id).collect()));
+            (self.may_have_grown, self.survey_at) = (false, cx.now + SURVEY_GAP);
+        }
+        if let Some((_, next)) = self.next.take_if(|(lsn, _)| *lsn <= journal.durable())
+            && next != self.durable
+        {
+            (self.durable, self.revision) = (next, self.revision.wrapping_add(1));
+        }
+    }
+
+    pub(super) fn deadline(&self) -> Time {
+        if self.may_have_grown && self.next.is_none() { self.survey_at } else { Time::NEVER }
+    }
+}
+
+impl Shelf {
+    pub fn ends(&self) -> Ends {
+        let mut segments = self.chunks.store().ends();
+        Ends {
+            roles: self.replicas.journal.end(),
+            segments: segments.len() as u32,
+            last_segment: segments.next_back().unwrap_or_default(),
+            revision: self.trust.revision,
+        }
+    }
+
+    pub fn contents(&self) -> Contents {
+        let earlier_segments = self.chunks.store().ends().rev().skip(1).collect();
+        Contents { trusted: self.trust.durable.clone(), earlier_segments }
+    }
+
+    /// The slots that the last process trusted, in order, if the start found all that it had written.
+    pub(super) fn inherit(&self, cx: &mut Cx, remembered: Remembered) -> Vec<SlotId> {
+        let Remembered { ends, contents: Contents { mut trusted, earlier_segments } } = remembered;
+        let mut segments = earlier_segments.into_iter().chain([ends.last_segment]);
+        let is_whole = self.replicas.journal.was_found_at(ends.roles)
+            && segments.all(|end| self.chunks.store().was_found_to(end));
+        if !is_whole && !cx.bug("record-ignores-files") {
+            cx.mark("record-differs");
+            cx.warn("the data folder is not as the last process left it; catching up".into());
+            return Vec::new();
+        }
+        cx.mark("record-restores-trust");
+        trusted.retain(|&slot| !self.replicas.is_blank(slot));
+        trusted
+    }
+}

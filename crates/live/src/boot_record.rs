@@ -1,0 +1,95 @@
+//! Where a peer keeps its boot record: a file in the machine's shared memory.
+
+use anyhow::{Context, Result, ensure};
+use selvedge_types::Bytes;
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Read};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+/// What `statfs` calls tmpfs.
+const TMPFS: u64 = 0x0102_1994;
+
+/// The record of one data folder. A peer without one is in doubt after a crash.
+#[derive(Default)]
+pub struct BootRecord {
+    open: Option<(PathBuf, File)>,
+}
+
+/// A copy of a folder has another inode, and so never gets its record.
+fn path_of(folder: &Path) -> io::Result<PathBuf> {
+    let (user, folder) = (rustix::process::geteuid().as_raw(), fs::metadata(folder)?);
+    Ok(format!("/dev/shm/selvedge-{user}/{}-{}", folder.dev(), folder.ino()).into())
+}
+
+/// Erases the boot record of the data folder `folder`, as a loss of power does.
+pub fn erase_boot_record(folder: &Path) {
+    let _ = path_of(folder).and_then(fs::remove_file);
+}
+
+impl BootRecord {
+    /// Takes the record of a folder that this process has locked, with what it holds.
+    pub fn open(folder: &Path) -> (BootRecord, Bytes) {
+        let open = || -> Result<_> {
+            let path = path_of(folder)?;
+            let mut file = open_private(&path).with_context(|| path.display().to_string())?;
+            let mut bytes = Vec::new();
+            file.read_to_end(&mut bytes)?;
+            Ok((BootRecord { open: Some((path, file)) }, bytes.into()))
+        };
+        open().unwrap_or_else(|error| {
+            tracing::warn!("no boot record, so a crash will put the disk in doubt: {error:#}");
+            Default::default()
+        })
+    }
+
+    /// Overwrites its start. An error means that an old record may remain, so the peer must end.
+    pub fn write(&mut self, start: &[u8]) -> Result<()> {
+        let Some((_, file)) = &self.open else { return Ok(()) };
+        if let Err(error) = file.write_all_at(start, 0) {
+            file.set_len(0).context("can't write or erase the boot record")?;
+            tracing::warn!(%error, "no boot record, so a crash will put the disk in doubt");
+            self.open = None;
+        }
+        Ok(())
+    }
+
+    /// Removes it for good.
+    pub fn erase(&mut self) {
+        if let Some((path, file)) = self.open.take() {
+            let _ = (file.set_len(0), fs::remove_file(path));
+        }
+    }
+}
+
+fn open_private(path: &Path) -> Result<File> {
+    let home = path.parent().context("it has no folder")?;
+    DirBuilder::new().recursive(true).mode(0o700).create(home)?;
+    let found = fs::symlink_metadata(home)?;
+    let is_own = found.is_dir() && found.uid() == rustix::process::geteuid().as_raw();
+    ensure!(is_own && found.mode() & 0o077 == 0, "its folder is not this user's alone");
+    ensure!(rustix::fs::statfs(home)?.f_type as u64 == TMPFS, "its folder is not in memory");
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_outlasts_its_process_and_belongs_to_one_folder() -> Result<()> {
+        let (folder, copy) = (tempfile::tempdir()?, tempfile::tempdir()?);
+        [&folder, &copy].iter().for_each(|it| erase_boot_record(it.path()));
+        let (mut record, _) = BootRecord::open(folder.path());
+        record.write(b"old head, lists")?;
+        record.write(b"new")?;
+        drop(record);
+        assert_eq!(BootRecord::open(folder.path()).1, "new head, lists");
+        assert_eq!(BootRecord::open(copy.path()).1, "");
+        BootRecord::open(folder.path()).0.erase();
+        assert_eq!(BootRecord::open(folder.path()).1, "");
+        [&folder, &copy].iter().for_each(|it| erase_boot_record(it.path()));
+        Ok(())
+    }
+}
