@@ -5,6 +5,7 @@ use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
 use selvedge_types::MAX_CHUNK_BYTES;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::time::Duration;
 use tokio::net::{TcpSocket, TcpStream};
 
@@ -13,7 +14,15 @@ sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, libc::tcp_inf
 
 /// The round trip as the kernel has timed it, which a busy process does not lengthen.
 pub fn round_trip(socket: &TcpStream) -> io::Result<Duration> {
-    Ok(Duration::from_micros(getsockopt(socket, TcpInfo)?.tcpi_rtt.into()))
+    Ok(round_trip_of(&tcp_info(socket)?))
+}
+
+pub fn round_trip_of(info: &libc::tcp_info) -> Duration {
+    Duration::from_micros(info.tcpi_rtt.into())
+}
+
+pub fn tcp_info(socket: &impl AsFd) -> io::Result<libc::tcp_info> {
+    Ok(getsockopt(socket, TcpInfo)?)
 }
 
 /// A socket for `address` whose first receive window has room for any chunk.

@@ -43,6 +43,7 @@ pub struct Stream {
     pub tls: Connection,
     /// Of TCP's handshake.
     pub round_trip: Duration,
+    is_unread: bool,
 }
 
 impl Stream {
@@ -64,7 +65,22 @@ impl Stream {
         )?;
         options.set_tcp_notsent_lowat(WRITE_BYTES as u32)?;
         tls.set_buffer_limit(None);
-        Ok(Stream { round_trip: crate::socket::round_trip(&socket)?, socket, tls })
+        Ok(Stream { round_trip: crate::socket::round_trip(&socket)?, socket, tls, is_unread: true })
+    }
+
+    /// Whether the other end has dialled this as a probe link. Ask before each read.
+    pub fn poll_is_probe(&mut self, cx: &mut Context) -> Poll<io::Result<bool>> {
+        let mut first = [0];
+        if self.is_unread && matches!(self.tls, Connection::Server(_)) {
+            ready!(self.socket.poll_peek(cx, &mut ReadBuf::new(&mut first)))?;
+        }
+        self.is_unread = false;
+        Poll::Ready(Ok(first == [crate::probes::PROBE]))
+    }
+
+    /// The bare socket, which the runtime no longer watches.
+    pub fn into_socket(self) -> io::Result<std::net::TcpStream> {
+        self.socket.into_std()
     }
 
     /// Reads once into `scratch`, and gives the encrypted bytes.

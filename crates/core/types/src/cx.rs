@@ -1,7 +1,7 @@
 //! What a handler is given, and where its outputs go.
 
 use crate::disk::{DiskOp, DiskRequest, DiskTag};
-use crate::net::{Endpoint, Frame, Lane, Message, Outgoing, Sender, SocketAddr};
+use crate::net::{Endpoint, Frame, KernelProbe, Lane, Message, Outgoing, Sender, SocketAddr};
 use crate::operation::{Outcome, OutsideEffect};
 use crate::{Duration, Event, OpId, Probe, Rng, Severity, Time};
 use alloc::{string::String, vec::Vec};
@@ -18,6 +18,8 @@ pub struct Outputs {
     /// Addresses to open a bare connection to and close again, whatever links there are, to see
     /// whether they can be dialled. Each has its own timeout.
     pub dials: Vec<(SocketAddr, Duration)>,
+    /// Probes of other machines' kernels.
+    pub kernel_probes: Vec<KernelProbe>,
     /// File operations to start.
     pub disk: Vec<DiskRequest>,
     /// Submitted operations that have finished.

@@ -74,6 +74,27 @@ pub enum LinkEvent {
     Broken,
 }
 
+/// What to do with a probe link: a bare TCP connection whose bytes only a kernel acknowledges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum KernelProbe {
+    /// Report an [`Ack`] at once, and then send one byte, or dial if there is no link.
+    Send(SocketAddr),
+    /// Close the link.
+    Close(SocketAddr),
+}
+
+/// What the other machine has done since the last [`KernelProbe::Send`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Ack {
+    /// It has acknowledged something, or owes nothing, as when its window is closed.
+    #[allow(missing_docs)]
+    Seen { round_trip: Duration },
+    /// It owes an acknowledgement, and has given none.
+    Missing,
+    /// The link is not open yet, or has been reset or given up.
+    Unlinked,
+}
+
 /// One message on a link.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Frame {

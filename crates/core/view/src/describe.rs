@@ -84,6 +84,7 @@ fn why_down(cause: Cause) -> &'static str {
         Cause::Refused => "its port refused connections",
         Cause::SiteSilent => "most of its site fell silent together",
         Cause::Silent => "it was silent for longer than a pause",
+        Cause::Unacknowledged => "its machine stopped acknowledging packets",
         Cause::Stopped => "it stopped in order",
     }
 }

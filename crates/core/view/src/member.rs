@@ -56,6 +56,8 @@ pub enum Cause {
     Silent,
     /// It stopped in order.
     Stopped,
+    /// Its machine acknowledged no packet, as a paused process's would have.
+    Unacknowledged,
 }
 
 /// Whether a peer takes part.

@@ -22,7 +22,7 @@ mod strain;
 mod tuning;
 mod watch;
 
-pub use message::{Roster, Stamp, WatchMessage};
+pub use message::{Roster, Stamp, Testimony, WatchMessage};
 pub use tuning::Tuning;
 pub use watch::{Notice, Watch};
 
@@ -33,4 +33,5 @@ pub const PLANTED: &[&str] = &[
     "watch-no-lapse",
     "watch-misses-sleep",
     "watch-hides-vote",
+    "probe-needs-no-witness",
 ];

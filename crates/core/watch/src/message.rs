@@ -64,6 +64,25 @@ pub enum WatchMessage {
     Accuse(Vec<(PeerId, ViewVersion, Cause)>),
     /// To a judge: the sender can't reach the peers that this view lists as up in the site.
     AccuseSite { site: SiteId, as_of: ViewVersion },
+    /// To a witness: the ward's kernel has stopped acknowledging its patrol's probes.
+    Testify { ward: PeerId, stamp: Stamp },
+    /// What the witness found.
+    Testified { ward: PeerId, stamp: Stamp, testimony: Testimony },
+    /// To a judge: this peer's machine acknowledges neither the sender nor its witnesses.
+    AccuseMachine { peer: PeerId, since: ViewVersion },
+    /// To the sender's patrol: its machine is overloaded, and may drop probes.
+    Swamped,
+}
+
+/// A witness's word on a machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Testimony {
+    /// It acknowledged probes until lately, and now acknowledges none.
+    Silent,
+    /// It answers, or is to be spared.
+    Objection,
+    /// The witness had no working link to it.
+    Unsure,
 }
 
 impl Message for WatchMessage {

@@ -21,6 +21,8 @@ pub struct Tuning {
     pub sizeable_site: usize,
     /// How often a sentry pings one member of the site that it watches.
     pub patrol: Duration,
+    /// How often a patrol probes its ward's kernel.
+    pub probe: Duration,
     /// How long past its round trip a challenged site may stay silent.
     pub site_patience: Duration,
     /// The age at which a peer asks for a new proof.
@@ -48,6 +50,7 @@ impl Default for Tuning {
             keep_warm: ms(8000),
             sizeable_site: 8,
             patrol: ms(100),
+            probe: ms(200),
             site_patience: ms(150),
             renew: ms(1400),
             proof_reuse: ms(800),
@@ -63,7 +66,7 @@ impl Default for Tuning {
 impl Tuning {
     /// Legal but odd settings. Some give hasty verdicts, which the fabric must survive.
     pub fn draw(rng: &mut Rng) -> Tuning {
-        Tuning {
+        let drawn = Tuning {
             beat: rng.between(ms(300), ms(1000)),
             longest_pause: rng.between(ms(2000), ms(4500)),
             repeat: rng.between(ms(150), ms(700)),
@@ -78,6 +81,8 @@ impl Tuning {
             spacing: rng.between(ms(1), ms(60)),
             direct_roster: rng.pick(&[0, 5, 9]),
             direct_fresh_roster: rng.pick(&[0, 32]),
-        }
+            ..Tuning::default()
+        };
+        Tuning { probe: drawn.patrol, ..drawn }
     }
 }

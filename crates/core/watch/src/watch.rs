@@ -1,14 +1,14 @@
 //! The state machine, which routes each input to the parts that it concerns.
 
 use crate::contact::{Confirmer, Desk, Grade, Holder, Poller, Prover, Question};
-use crate::detect::{Duties, Judge, Observer, Parole, Sentry, judges};
+use crate::detect::{Duties, Judge, Observer, Parole, Prober, Sentry, judges};
 use crate::post::{Post, group};
 use crate::sleep::Sleep;
 use crate::strain::Strain;
 use crate::{Tuning, WatchMessage};
 use alloc::{boxed::Box, collections::BTreeSet, sync::Arc, vec::Vec};
 use core::mem;
-use selvedge_types::net::{Endpoint, Envelope, LinkEvent, WireError};
+use selvedge_types::net::{Ack, Endpoint, Envelope, LinkEvent, SocketAddr, WireError};
 use selvedge_types::{Cx, Duration, Incarnation, PeerId, SiteId, Time, ViewVersion};
 use selvedge_view::{Cause, View};
 
@@ -57,6 +57,7 @@ struct Listed {
     sleep: Sleep,
     observer: Observer,
     parole: Parole,
+    prober: Prober,
     sentries: Vec<Sentry>,
     /// Sites that a former sentry here accused and never heard again.
     unheard: BTreeSet<SiteId>,
@@ -108,6 +109,13 @@ impl Watch {
     pub fn on_link(&mut self, cx: &mut Cx, to: Endpoint, event: LinkEvent) {
         if let Some(listed) = &mut self.listed {
             listed.step(cx, |listed, cx| listed.on_link(cx, to, event));
+        }
+    }
+
+    /// Takes the adapter's report on a probe link.
+    pub fn on_ack(&mut self, cx: &mut Cx, to: SocketAddr, ack: Ack) {
+        if let Some(listed) = &mut self.listed {
+            listed.step(cx, |it, cx| it.prober.on_ack(cx, &mut it.post, &mut it.holder, to, ack));
         }
     }
 
@@ -233,6 +241,7 @@ impl Listed {
             sleep: Sleep::default(),
             observer: Observer::default(),
             parole: Parole::default(),
+            prober: Prober::default(),
             sentries: Vec::new(),
             unheard: BTreeSet::new(),
             judge: Judge::default(),
@@ -269,7 +278,8 @@ impl Listed {
         }
         let proofs = self.holder.deadline().min(self.prover.deadline()).min(self.poller.deadline());
         let proofs = proofs.min(self.confirmer.deadline()).min(self.notary.0.deadline());
-        let others = proofs.min(self.observer.deadline()).min(self.warm.1);
+        let others =
+            proofs.min(self.observer.deadline()).min(self.prober.deadline()).min(self.warm.1);
         self.deadline =
             self.sentries.iter().map(Sentry::deadline).fold(others, Time::min).max(cx.now);
         self.is_waiting = self.deadline > cx.now;
@@ -298,6 +308,7 @@ impl Listed {
             self.observer.neighbours().any(|old| !duties.neighbours.contains(&old));
         self.parole.on_view(cx, post, &mut self.holder, lost_neighbour);
         self.observer.on_view(cx, post, &duties.neighbours);
+        self.prober.on_view(cx, post);
 
         let mut former = mem::take(&mut self.sentries);
         for (site, panel) in duties.sites {
@@ -415,6 +426,18 @@ impl Listed {
             WatchMessage::AccuseSite { site, as_of } => {
                 self.judge.on_accuse_site(cx, post, peer, site, as_of);
             }
+            WatchMessage::Testify { ward, stamp } => {
+                self.prober.on_testify(cx, post, peer, ward, stamp)
+            }
+            WatchMessage::Testified { ward, stamp, testimony } => {
+                self.prober.on_testified(cx, post, peer, ward, stamp, testimony);
+            }
+            WatchMessage::AccuseMachine { peer: accused, since } => {
+                if !self.prober.is_spared(now, &post.view, accused) {
+                    self.judge.on_accuse_machine(cx, post, peer, accused, since);
+                }
+            }
+            WatchMessage::Swamped => self.prober.on_swamped(cx, peer),
         }
     }
 
@@ -445,6 +468,7 @@ impl Listed {
         self.notary.0.tick(cx, post, &mut self.notary.1, self.holder.lenience(post));
         self.poller.tick(cx, post);
         self.observer.tick(cx, post, self.holder.has_majority(cx.now));
+        self.prober.tick(cx, post);
         if self.warm.1 <= cx.now {
             self.warm.1 = cx.now + post.tuning.keep_warm;
             let view = post.view.clone();

@@ -112,6 +112,7 @@ impl Links {
         let now = self.now;
         self.failed.retain(|_, failed| now - failed.at < MEMORY);
         self.stage = Vec::new();
+        self.probed.drain();
         let (mut removed, mut quiet) = (Vec::new(), Vec::new());
         for (key, link) in &mut self.links {
             let Some(remote) = link.remote.as_ref().filter(|_| link.deadline.is_none()) else {

@@ -7,6 +7,7 @@ mod transfer;
 mod upgrade;
 
 use crate::faults::{Faults, Shaper};
+use crate::probes::Probed;
 use crate::quic::Quic;
 use crate::trust::{ClientCredentials, Credentials, TokenDigests, tls};
 use crate::wake::{Key, ReadyList};
@@ -130,6 +131,7 @@ pub struct Links {
     hello: Hello,
     config: Arc<ClientConfig>,
     door: Option<Door>,
+    probed: Probed,
     quic: Quic,
     limits: Limits,
     is_removed: IsRemoved,
@@ -209,6 +211,7 @@ impl Links {
             hello: Hello { instance: crate::random(), site, who, wire: WIRE_VERSION },
             config,
             door,
+            probed: Probed::default(),
             quic,
             limits,
             is_removed: Box::new(|_| false),

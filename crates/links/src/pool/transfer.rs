@@ -34,7 +34,14 @@ impl Links {
                         .and_then(|stream| self.read(key, cx, Box::new(stream)))
                 }
             },
-            Socket::Open(stream) => self.read(key, cx, stream),
+            Socket::Open(mut stream) => match stream.poll_is_probe(cx) {
+                Poll::Pending => Ok(Socket::Open(stream)),
+                Poll::Ready(Ok(true)) => {
+                    stream.into_socket().into_iter().for_each(|socket| self.probed.keep(socket));
+                    return self.remove(key);
+                }
+                Poll::Ready(result) => result.and_then(|_| self.read(key, cx, stream)),
+            },
             resting => Ok(resting),
         };
         match result {

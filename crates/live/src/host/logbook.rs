@@ -65,6 +65,7 @@ impl Logbook {
                 State::Down(Cause::Stopped) => "stopped",
                 State::Down(Cause::Refused) => "refusing",
                 State::Down(Cause::SiteSilent) => "in a silent site",
+                State::Down(Cause::Unacknowledged) => "unreachable",
                 State::Down(_) => "silent",
                 State::Removed => "removed",
             };

@@ -11,7 +11,9 @@ use crate::folder::DataFolder;
 use anyhow::{Context, Result, ensure};
 use logbook::Logbook;
 use round::EventLoop;
-use selvedge_links::{Clock, Credentials, Handle, Limits, Links, Mailbox, Traffic, drive, random};
+use selvedge_links::{
+    Clock, Credentials, Handle, Limits, Links, Mailbox, ProbeLinks, Traffic, drive, random,
+};
 use selvedge_peer::{Config, Identity, Input, Peer, Tuning};
 use selvedge_role::Registry;
 use selvedge_types::net::SocketAddr;
@@ -71,6 +73,7 @@ pub struct Host {
     unflushed: bool,
     clock: Clock,
     links: Links,
+    probes: ProbeLinks,
     disk: Disk,
     boot_record: BootRecord,
     logbook: Logbook,
@@ -116,6 +119,7 @@ pub fn start(settings: Settings) -> Result<Running> {
         unflushed: true,
         clock,
         links,
+        probes: ProbeLinks::default(),
         disk,
         boot_record,
         logbook,

@@ -7,7 +7,7 @@ use selvedge_links::{Arrival, Command, Mailbox, Next};
 use selvedge_peer::{Input, Pressure};
 use selvedge_role::Registry;
 use selvedge_types::disk::{DiskOp, DiskRequest};
-use selvedge_types::net::SocketAddr;
+use selvedge_types::net::{KernelProbe, SocketAddr};
 use selvedge_types::{Duration, Event, Time};
 use std::collections::VecDeque;
 use std::task::Context;
@@ -64,9 +64,11 @@ impl EventLoop {
         let commands_left = self.take_inputs(cx, arrived);
         self.dispatch();
         self.read();
-        let host = &mut self.host;
-        if std::mem::take(&mut host.unflushed) {
+        self.probe();
+        while std::mem::take(&mut self.host.unflushed) {
+            let host = &mut self.host;
             self.next_tick = host.peer.flush(host.clock.now(), &mut host.out);
+            self.probe();
             self.dispatch();
         }
 
@@ -130,6 +132,19 @@ impl EventLoop {
             host.handle(Input::Tick);
         }
         commands == COMMANDS_PER_ROUND
+    }
+
+    fn probe(&mut self) {
+        let host = &mut self.host;
+        for probe in std::mem::take(&mut host.out.kernel_probes) {
+            match probe {
+                KernelProbe::Send(to) => {
+                    let ack = host.probes.probe(to);
+                    host.handle(Input::Probed { to, ack });
+                }
+                KernelProbe::Close(to) => host.probes.close(to),
+            }
+        }
     }
 
     fn read(&mut self) {

@@ -1,6 +1,6 @@
 //! How long roles with a live quorum went without an acting owner.
 
-use super::{Promise, Seen, Spans, Verdict, evidence::Case};
+use super::{Promise, Seen, Spans, Verdict, evidence::Case, fitness::Fitness};
 use crate::faults::{Conditions, Process};
 use crate::{Action, SETTLE, role_id, role_index};
 use selvedge_types::{Generation, Time};
@@ -42,7 +42,7 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
     });
     let damaged = track(|conditions| conditions.peers.iter().map(|peer| peer.damaged).collect());
 
-    let evidence = case.evidence;
+    let (evidence, fitness) = (case.evidence, Fitness::of(case));
     for (role, tenures) in (0..).zip(tenures(case)) {
         let acting =
             tenures.iter().flat_map(|tenure| able[tenure.peer].within(tenure.from, tenure.to));
@@ -56,16 +56,25 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
             ownerless.and(&unable.collect::<Spans>().not()).max_by_key(|&(from, to)| to - from)
         };
         let history = || evidence.placements.history(slot);
-        let mut now =
-            history().flat_map(|(from, to, holders)| no_quorum(&holders, &live, from, to));
+        let now = history().flat_map(|(from, to, holders)| no_quorum(&holders, &live, from, to));
         // A slot that lost a quorum of its earlier holders is incomplete, whoever holds it now.
         let ever =
             history().flat_map(|(from, _, holders)| no_quorum(&holders, &sound, from, Time::NEVER));
         let awaited = missing(history(), &sound, &damaged).into_iter();
         let mut ever =
             ever.chain(awaited.flat_map(|(peer, from, to)| no_quorum(&[peer], &sound, from, to)));
-        let gap = longest(&mut now).map(|(from, to)| to - from).unwrap_or_default();
-        verdict.longest_role_gap = verdict.longest_role_gap.max(gap);
+        let gaps: Spans = ownerless.and(&now.collect::<Spans>().not()).collect();
+        let unfit = history().flat_map(|(from, to, holders)| {
+            no_quorum(&Vec::from_iter(0..holders.len()), &fitness.among(&holders), from, to)
+        });
+        let unfit: Spans = unfit.collect();
+        for (figure, spans) in [
+            (&mut verdict.longest_forced_wait, gaps.and(&unfit).collect()),
+            (&mut verdict.longest_unforced_gap, gaps.and(&unfit.not()).collect()),
+            (&mut verdict.longest_role_gap, gaps),
+        ] {
+            *figure = spans.iter().map(|(from, to)| to - from).fold(*figure, Ord::max);
+        }
         // An incomplete slot waits for its lost holder, even when the other has come back.
         if evidence.placements.incomplete.contains(&slot) && case.is_beyond_promise(slot) {
             continue;

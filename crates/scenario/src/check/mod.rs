@@ -3,6 +3,7 @@
 
 mod answers;
 mod evidence;
+mod fitness;
 mod gaps;
 mod generations;
 mod lists;
@@ -103,6 +104,8 @@ pub(crate) struct Verdict {
     pub acknowledged_lost: u64,
     pub lost_beyond_promise: u64,
     pub longest_role_gap: Duration,
+    pub longest_forced_wait: Duration,
+    pub longest_unforced_gap: Duration,
     pub generation_changes: u64,
     pub most_generation_changes: u64,
     pub views: u64,

@@ -259,6 +259,7 @@ pub struct Expect {
     pub failed: Option<u64>,
     pub acknowledged_lost: Option<u64>,
     pub longest_role_gap_ms: Option<u64>,
+    pub longest_unforced_gap_ms: Option<u64>,
     pub generation_changes: Option<u64>,
     pub most_generation_changes: Option<u64>,
     pub slots_moved: Option<u64>,

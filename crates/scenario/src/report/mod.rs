@@ -50,6 +50,10 @@ pub struct Report {
     pub storm_p99_ms: Option<f64>,
     pub calm_p99_ms: Option<f64>,
     pub longest_role_gap_ms: f64,
+    /// The longest part of a gap in which no two holders were both able to write and free of doubt.
+    pub longest_forced_wait_ms: f64,
+    /// The longest part in which two were.
+    pub longest_unforced_gap_ms: f64,
     pub generation_changes: u64,
     pub most_generation_changes: u64,
     pub views: u64,
@@ -104,6 +108,8 @@ impl Report {
             ok: verdict.violations.is_empty(),
             violations: verdict.violations,
             longest_role_gap_ms: millis(verdict.longest_role_gap),
+            longest_forced_wait_ms: millis(verdict.longest_forced_wait),
+            longest_unforced_gap_ms: millis(verdict.longest_unforced_gap),
             generation_changes: verdict.generation_changes,
             most_generation_changes: verdict.most_generation_changes,
             views: verdict.views,
@@ -195,6 +201,11 @@ impl Report {
             ("failed", expect.failed, self.failed() as f64),
             ("acknowledged_lost", expect.acknowledged_lost, self.acknowledged_lost as f64),
             ("longest_role_gap_ms", expect.longest_role_gap_ms, self.longest_role_gap_ms),
+            (
+                "longest_unforced_gap_ms",
+                expect.longest_unforced_gap_ms,
+                self.longest_unforced_gap_ms,
+            ),
             ("generation_changes", expect.generation_changes, self.generation_changes as f64),
             ("most_generation_changes", expect.most_generation_changes, most_changes),
             ("slots_moved", expect.slots_moved, self.slots_moved as f64),

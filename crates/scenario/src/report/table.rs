@@ -46,6 +46,10 @@ impl fmt::Display for Report {
         row("calm p99", ms(self.calm_p99_ms))?;
         row("storm p99", ms(self.storm_p99_ms))?;
         row("longest role gap", ms(Some(self.longest_role_gap_ms)))?;
+        if self.longest_forced_wait_ms > 0.0 {
+            row("  forced by safety", ms(Some(self.longest_forced_wait_ms)))?;
+            row("  apart from that", ms(Some(self.longest_unforced_gap_ms)))?;
+        }
         let (changes, most) = (self.generation_changes, self.most_generation_changes);
         row("generation changes", format!("{changes}, at most {most} for one role"))?;
         row("views", format!("{}, moving {} slots", self.views, self.slots_moved))?;

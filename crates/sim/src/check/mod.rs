@@ -15,6 +15,7 @@ mod owners;
 mod receipts;
 mod recovery;
 pub mod settling;
+mod verdicts;
 mod vouching;
 mod work;
 
@@ -37,6 +38,7 @@ pub type Checked = Result<(), (Promise, String)>;
 #[derive(Default)]
 pub struct Checkers {
     pub chain: Chain,
+    pub verdicts: verdicts::Verdicts,
     pub owners: owners::Owners,
     pub chunks: chunks::Chunks,
     pub health: health::Health,

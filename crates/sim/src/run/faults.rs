@@ -38,7 +38,10 @@ impl Runner<'_> {
         self.trace.tell(self.world.now, format!("fault {action:?}"));
         match action {
             Action::Kill(peer) => self.halt(peer as NodeId, true),
-            Action::PowerLoss(peer) => self.halt(peer as NodeId, false),
+            Action::PowerLoss(peer) => {
+                self.checkers.verdicts.on_power_loss(peer as NodeId);
+                self.halt(peer as NodeId, false);
+            }
             Action::Stop(peer) => {
                 // It may still be stopping from the time before, and is now to stay down longer.
                 self.aftermath.restarts.remove(&(peer as NodeId));
@@ -211,10 +214,14 @@ impl Runner<'_> {
         let inside = places().map(|place| cut.group.contains(&place)).collect();
         let outside = places().map(is_outside).collect();
         net.cuts.push(Cut { id: cut.id, inside, outside, one_way: cut.one_way });
+        self.checkers.verdicts.on_cut(net);
     }
 
     fn impair(&mut self, id: NodeId, impairment: Impairment) {
         self.world.shared.net.hosts[id as usize].loss = impairment.loss_ppm.into();
+        if impairment.loss_ppm > 0 {
+            self.checkers.verdicts.on_loss();
+        }
         self.world.with(id, |node, local, shared| {
             for (done, op) in node.disk.set_slowness(local.now, nanos(impairment.disk_delay)) {
                 local.post.send(&shared.net, done, id, node.boot, Happening::Disk(op));

@@ -45,6 +45,7 @@ impl Plan<'_> {
         // It crashes while it is in doubt, and its files are then as its boot record says.
         if lag.as_millis() % 2 == 0 {
             strike(&[Kill], victim, from + lag + ms(1500), ms(20));
+            self.scenario.duration = self.scenario.duration.max(from + lag + ms(1500));
         }
         true
     }

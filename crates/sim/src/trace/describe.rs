@@ -132,6 +132,7 @@ pub fn handler(names: &Names, input: &Input) -> String {
         Input::Stop => "stop".into(),
         Input::Leave => "leave".into(),
         Input::Dialled { to, connected } => format!("dial back to {to}: connected {connected}"),
+        Input::Probed { to, ack } => format!("probe of {to}: {ack:?}"),
         Input::Removed => "removed".into(),
         Input::AddressTaken(_) => "address taken".into(),
         Input::Moved(address) => format!("moved to {address}"),

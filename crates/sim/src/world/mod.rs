@@ -18,6 +18,7 @@ mod node;
 pub mod panics;
 mod parcel;
 mod post;
+mod probes;
 mod process;
 mod queue;
 mod site;

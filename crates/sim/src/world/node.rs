@@ -9,10 +9,10 @@ use super::links::{Wire, wire_size};
 use super::post::Happening;
 use super::process::{Machine, Process};
 use super::site::{Local, Seen};
-use super::{Shared, panics};
+use super::{Shared, panics, probes};
 use crate::check::Promise;
 use selvedge_peer::{Input, Peer, Pressure};
-use selvedge_types::net::{Access, LinkEvent};
+use selvedge_types::net::{Access, Endpoint, KernelProbe, LinkEvent};
 use selvedge_types::operation::Done;
 use selvedge_types::{Event, Now, OpId, Outputs};
 
@@ -32,6 +32,8 @@ const WAKE_COST: Nanos = 4 * MICROSECOND;
 const INPUT_COST: Nanos = 3 * MICROSECOND;
 const OUTPUT_COST: Nanos = 3 * MICROSECOND;
 const COST_PER_KB: Nanos = 500;
+/// What a kernel spends on a probe or its acknowledgement.
+const PROBE_COST: Nanos = 10 * MICROSECOND;
 
 pub struct Node {
     pub id: NodeId,
@@ -140,6 +142,14 @@ impl Node {
             (Some(queue_ms), reset @ Happening::Reset { from, .. }) => {
                 self.take_in(local, shared, queue_ms, (from, 0), reset);
             }
+            (Some(queue_ms), probe @ (Happening::Probe { .. } | Happening::ProbeAck { .. })) => {
+                let Hardware { slowness, ref mut intake, .. } = local.hardware[self.hardware];
+                if !intake.is_full(local.now, queue_ms) {
+                    let cost = PROBE_COST * slowness / 100;
+                    let (at, content) = (intake.push(local.now, cost), Some(Box::new(probe)));
+                    self.later(local, shared, at, Happening::Taken { cost, content });
+                }
+            }
             (Some(queue_ms), Happening::Resent { from }) => {
                 self.take_in_again(local, shared, queue_ms, from);
             }
@@ -225,6 +235,11 @@ impl Node {
                 let broke = process.links.on_reset(from, boot);
                 process.inbox.extend(broke.then(|| link(from, LinkEvent::Broken)));
             }
+            Happening::Probe { from, boot } => {
+                let mut wire = local.wire(shared, self.id, self.boot, self.hardware);
+                probes::acknowledge(&mut wire, from, boot);
+            }
+            Happening::ProbeAck { from } => process.probes.on_ack(from),
             Happening::Retransmit { to } => {
                 let mut wire = local.wire(shared, self.id, self.boot, self.hardware);
                 let end = process.links.retransmit(&mut wire, to);
@@ -342,7 +357,7 @@ impl Node {
         }
 
         let out = &local.out;
-        let outputs = out.sends.len() + out.disk.len();
+        let outputs = out.sends.len() + out.disk.len() + out.kernel_probes.len();
         let bytes: u64 = out.sends.iter().map(|send| wire_size(&send.frame)).sum();
         cost += outputs as u64 * OUTPUT_COST + bytes * COST_PER_KB / 1000;
         let views = local.marks_hit.iter().filter(|&&mark| mark == super::ADOPTING).count() as u64;
@@ -411,6 +426,17 @@ impl Node {
             let (takes, connected) = shared.net.dial(id, to, timeout);
             let input = Happening::Input(Box::new(Input::Dialled { to, connected }));
             local.post.send(&shared.net, at + takes, id, self.boot, input);
+        }
+        for probe in out.kernel_probes.drain(..) {
+            let (KernelProbe::Send(to) | KernelProbe::Close(to)) = probe;
+            let Some(node) = shared.net.node(Endpoint::Peer(to)) else { continue };
+            if let KernelProbe::Close(_) = probe {
+                process.probes.close(node);
+                continue;
+            }
+            let mut wire = local.wire(shared, id, self.boot, self.hardware);
+            let ack = process.probes.probe(&mut wire, node);
+            process.inbox.push_back(Input::Probed { to, ack });
         }
         let used = process.busy_until - local.now - wait.cpu;
         self.cpu += used;

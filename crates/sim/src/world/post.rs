@@ -15,6 +15,10 @@ pub enum Happening {
     Frame { from: NodeId, boot: u32, toll: u32, parcel: Parcel },
     /// This start of `from` closed its end of the link.
     Reset { from: NodeId, boot: u32 },
+    /// A byte on a probe link from this start of `from`.
+    Probe { from: NodeId, boot: u32 },
+    /// Its acknowledgement.
+    ProbeAck { from: NodeId },
     /// The host has spent `cost` on a packet, and its process may read what came in it.
     Taken { cost: Nanos, content: Option<Box<Happening>> },
     /// A packet that the host had no room for comes again.

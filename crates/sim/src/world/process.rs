@@ -3,6 +3,7 @@
 use super::clock::{NEVER, Nanos};
 use super::intake::Losses;
 use super::links::Links;
+use super::probes::ProbeLinks;
 use crate::check::Vouching;
 use selvedge_peer::{Input, Peer};
 use selvedge_router::{Client, ClientInput};
@@ -51,6 +52,7 @@ impl Machine {
 pub struct Process {
     pub machine: Machine,
     pub links: Links,
+    pub probes: ProbeLinks,
     pub losses: Losses,
     /// What has arrived while it was busy or paused.
     pub inbox: VecDeque<Input>,
@@ -74,6 +76,7 @@ impl Process {
         Process {
             machine,
             links: Links::default(),
+            probes: ProbeLinks::default(),
             losses: Losses::default(),
             inbox: VecDeque::new(),
             busy_until: 0,

@@ -21,7 +21,7 @@ use crate::{Identity, Notice, Tuning};
 use alloc::{collections::VecDeque, string::String, sync::Arc, vec::Vec};
 use greeting::Greetings;
 use selvedge_types::disk::{DiskDone, DiskError};
-use selvedge_types::net::{Endpoint, LinkEvent, Sender};
+use selvedge_types::net::{Ack, Endpoint, LinkEvent, Sender, SocketAddr};
 use selvedge_types::{Cx, Duration, Event, Incarnation, PeerId, Time, ViewVersion};
 use selvedge_view::{Follower, Planner, View, Views, Wish};
 use selvedge_watch::Watch;
@@ -268,6 +268,14 @@ impl Membership {
         }
         self.work_at = Time(0);
         self.drain(cx);
+    }
+
+    /// Takes the adapter's report on a probe link.
+    pub fn on_ack(&mut self, cx: &mut Cx, to: SocketAddr, ack: Ack) {
+        if !self.is_halted {
+            self.watch.on_ack(cx, to, ack);
+            self.drain(cx);
+        }
     }
 
     /// Takes the result of a file operation in [`selvedge_types::disk::Area::Views`].

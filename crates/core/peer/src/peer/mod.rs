@@ -19,7 +19,7 @@ use selvedge_net::Paths;
 use selvedge_role::Registry;
 use selvedge_router::Router;
 use selvedge_types::disk::{Area, DiskDone, DiskHealth};
-use selvedge_types::net::{Access, Endpoint, Frame, LinkEvent, Sender, SocketAddr};
+use selvedge_types::net::{Access, Ack, Endpoint, Frame, LinkEvent, Sender, SocketAddr};
 use selvedge_types::operation::Operation;
 use selvedge_types::{Bytes, Cx, Duration, Event, Now, OpId, Outputs, Probe, Rng, SmolStr, Time};
 use selvedge_view::{View, Views};
@@ -58,6 +58,8 @@ pub enum Input {
     Link { to: Endpoint, event: LinkEvent },
     /// A dial that was asked for in [`Outputs::dials`] has ended.
     Dialled { to: SocketAddr, connected: bool },
+    /// The report on a probe that was asked for in [`Outputs::kernel_probes`].
+    Probed { to: SocketAddr, ack: Ack },
     /// A file operation finished.
     Disk(DiskDone),
     /// The time that [`Peer::flush`] returned has come.
@@ -247,6 +249,7 @@ impl Parts {
             }
             Input::Link { to, event } => self.paths.on_link(cx, to, event),
             Input::Dialled { to, connected } => self.paths.on_dialled(cx, to, connected),
+            Input::Probed { to, ack } => self.membership.on_ack(cx, to, ack),
             Input::Disk(done) => match (done.tag.area, &mut self.holding) {
                 (Area::Views, _) => self.membership.on_disk(cx, done),
                 (Area::Roles, Some(holding)) => {

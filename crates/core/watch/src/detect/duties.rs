@@ -34,7 +34,7 @@ impl Duties {
 
 /// The nearest up peers in both directions round two rings of ids. The relation is symmetric
 /// among up peers, and a peer that goes down changes only its own neighbours' neighbours.
-fn neighbours(view: &View, me: PeerId) -> Vec<PeerId> {
+pub(super) fn neighbours(view: &View, me: PeerId) -> Vec<PeerId> {
     if view.up_count() <= 5 {
         let up = view.succession().iter().copied().take(view.up_count());
         return up.filter(|&peer| peer != me).collect();

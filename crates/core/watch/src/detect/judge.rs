@@ -75,6 +75,29 @@ impl Judge {
         !proven && view.is_up(by)
     }
 
+    /// Hears a patrol, which speaks for its witnesses too.
+    pub fn on_accuse_machine(
+        &mut self,
+        cx: &mut Cx,
+        post: &Post,
+        by: PeerId,
+        peer: PeerId,
+        since: ViewVersion,
+    ) {
+        let view = &post.view;
+        if view.is_up(peer)
+            && view.member(peer).is_some_and(|member| member.since == since)
+            && self.is_credible(post, by, cx.now)
+        {
+            cx.mark("watch-machine-verdict");
+            self.convict(cx, post, peer, Cause::Unacknowledged);
+        }
+    }
+
+    fn is_credible(&self, post: &Post, by: PeerId, now: Time) -> bool {
+        post.view.is_up(by) && self.convicted.get(&by).is_none_or(|&at| now - at >= STANDS)
+    }
+
     pub fn on_accuse_site(
         &mut self,
         cx: &mut Cx,
@@ -119,9 +142,9 @@ impl Judge {
             case.remove(0);
         }
         case.push(new);
-        let credible =
-            |by| post.view.is_up(by) && !self.convicted.get(&by).is_some_and(|at| stands(*at));
-        case.iter().copied().filter(|each| credible(each.by)).collect()
+        let mut case = case.clone();
+        case.retain(|each| self.is_credible(post, each.by, now));
+        case
     }
 
     fn convict(&mut self, cx: &mut Cx, post: &Post, peer: PeerId, cause: Cause) {
