@@ -64,7 +64,7 @@ pub enum WatchMessage {
     Accuse(Vec<(PeerId, ViewVersion, Cause)>),
     /// To a judge: the sender can't reach the peers that this view lists as up in the site.
     AccuseSite { site: SiteId, as_of: ViewVersion },
-    /// To a witness: the ward's kernel has stopped acknowledging its patrol's probes.
+    /// To a witness or a bystander: the ward's kernel has stopped acknowledging its patrol's probes.
     Testify { ward: PeerId, stamp: Stamp },
     /// What the witness found.
     Testified { ward: PeerId, stamp: Stamp, testimony: Testimony },
@@ -81,7 +81,7 @@ pub enum Testimony {
     Silent,
     /// It answers, or is to be spared.
     Objection,
-    /// The witness had no working link to it.
+    /// It has no working probe link to it, and will object if it answers a ping.
     Unsure,
 }
 

@@ -365,6 +365,7 @@ impl Listed {
                 let Some(asked) = post.read(stamp, now) else { return };
                 post.rush.iter_mut().for_each(|rush| rush.on_answer(now - asked));
                 self.observer.on_pong(peer, now);
+                self.prober.on_pong(cx, post, peer, asked);
                 self.poller.on_pong(cx, post, vote, asked);
                 self.prover.on_pong(cx, post, &mut self.desk, vote, asked);
                 self.notary.0.on_pong(cx, post, &mut self.notary.1, vote, asked);

@@ -49,13 +49,15 @@ impl Inquest {
         self.called.is_some()
     }
 
-    /// Takes a witness's word. False if that ends the case.
+    /// Takes the word of a witness or a bystander. False if that ends the case.
     pub fn hear(&mut self, post: &Post, by: PeerId, stamp: Stamp, testimony: Testimony) -> bool {
-        if self.called.map(|at| post.stamp(at)) != Some(stamp) || !self.awaited.contains(&by) {
+        if self.called.map(|at| post.stamp(at)) != Some(stamp) {
             return true;
         }
-        self.awaited.retain(|&witness| witness != by);
-        self.silences += usize::from(testimony == Testimony::Silent);
+        if let Some(place) = self.awaited.iter().position(|&witness| witness == by) {
+            self.awaited.remove(place);
+            self.silences += usize::from(testimony == Testimony::Silent);
+        }
         testimony != Testimony::Objection
     }
 
@@ -88,8 +90,9 @@ impl Inquest {
         (self.called, self.awaited) =
             (Some(cx.now), wards::witnesses(&post.view, self.ward, post.me));
         let stamp = post.stamp(cx.now);
-        for &witness in &self.awaited {
-            post.send(cx, witness, WatchMessage::Testify { ward: self.ward, stamp });
+        let bystanders = wards::bystanders(&post.view, self.ward, post.me);
+        for &peer in self.awaited.iter().chain(&bystanders) {
+            post.send(cx, peer, WatchMessage::Testify { ward: self.ward, stamp });
         }
         holder.want(post, cx.now);
         // Opening the links now keeps the handshakes out of the time to a verdict.

@@ -31,12 +31,18 @@ const SWAMPED_EVERY: Duration = Duration::from_secs(2);
 const SPARED: Duration = Duration::from_secs(300);
 
 /// A patrol's question to this witness.
-#[derive(Clone)]
+#[derive(Clone, Copy)]
 struct Hearing {
     patrol: PeerId,
     stamp: Stamp,
     began: Time,
     probes: u32,
+}
+
+impl Hearing {
+    fn answer(self, cx: &mut Cx, post: &mut Post, ward: PeerId, testimony: Testimony) {
+        post.send(cx, self.patrol, WatchMessage::Testified { ward, stamp: self.stamp, testimony });
+    }
 }
 
 #[derive(Clone)]
@@ -71,8 +77,8 @@ impl Ward {
     }
 
     fn testify(&mut self, cx: &mut Cx, post: &mut Post, ward: PeerId, testimony: Testimony) {
-        if let Some(Hearing { patrol, stamp, .. }) = self.hearing.take() {
-            post.send(cx, patrol, WatchMessage::Testified { ward, stamp, testimony });
+        if let Some(hearing) = self.hearing.take() {
+            hearing.answer(cx, post, ward, testimony);
         }
     }
 
@@ -101,6 +107,8 @@ pub(crate) struct Prober {
     /// The processes that had a verdict by probe, and when.
     convicted: BTreeMap<Incarnation, Time>,
     next_swamped: Time,
+    /// The peers that it has pinged for their patrols, having no probe link to them.
+    pinged: BTreeMap<PeerId, Hearing>,
 }
 
 impl Prober {
@@ -252,15 +260,32 @@ impl Prober {
         stamp: Stamp,
     ) {
         let is_spared = self.is_spared(cx.now, &post.view, ward);
+        let hearing = Hearing { patrol, stamp, began: cx.now, probes: 0 };
         let testimony = match self.wards.get_mut(&ward) {
             _ if is_spared => Testimony::Objection,
             Some(ward) if ward.is_steady(cx.now) && !ward.is_in_question() => {
-                ward.hearing = Some(Hearing { patrol, stamp, began: cx.now, probes: 0 });
+                ward.hearing = Some(hearing);
                 return cx.out.kernel_probes.push(KernelProbe::Send(ward.address));
             }
-            _ => Testimony::Unsure,
+            _ => {
+                self.pinged.retain(|_, hearing| cx.now - hearing.began < WARY);
+                if post.view.is_up(ward) {
+                    self.pinged.insert(ward, hearing);
+                    post.ping(cx, [ward]);
+                }
+                Testimony::Unsure
+            }
         };
-        post.send(cx, patrol, WatchMessage::Testified { ward, stamp, testimony });
+        hearing.answer(cx, post, ward, testimony);
+    }
+
+    /// `ward` has answered the ping that was sent at `asked`.
+    pub fn on_pong(&mut self, cx: &mut Cx, post: &mut Post, ward: PeerId, asked: Time) {
+        if self.pinged.get(&ward).is_some_and(|hearing| hearing.began <= asked)
+            && let Some(hearing) = self.pinged.remove(&ward)
+        {
+            hearing.answer(cx, post, ward, Testimony::Objection);
+        }
     }
 
     pub fn on_testified(

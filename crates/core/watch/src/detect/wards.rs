@@ -10,6 +10,8 @@ use selvedge_types::PeerId;
 use selvedge_view::View;
 
 const DISTANT_WITNESSES: usize = 2;
+/// With the four that probe, so many that a peer which has lost half of its links is still found.
+const BYSTANDERS: usize = 12;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Duty {
@@ -40,6 +42,23 @@ pub(super) fn witnesses(view: &View, ward: PeerId, patrol: PeerId) -> Vec<PeerId
     let near = mate(view, patrol, Way::Back).filter(|&mate| mate != ward);
     let far = neighbours(view, patrol).into_iter().filter(|&it| it != ward && Some(it) != near);
     far.take(DISTANT_WITNESSES).chain(near).collect()
+}
+
+/// Others who can quickly ask the ward's process, though they have no probe link to it.
+pub(super) fn bystanders(view: &View, ward: PeerId, patrol: PeerId) -> Vec<PeerId> {
+    let next = |&peer: &PeerId| mate(view, peer, Way::Forward).filter(|&mate| mate != ward);
+    let mates = core::iter::successors(next(&ward), next);
+    let others = neighbours(view, patrol).into_iter().chain(neighbours(view, ward));
+    let mut taken = witnesses(view, ward, patrol);
+    taken.extend([ward, patrol]);
+    let first = taken.len();
+    for peer in mates.chain(others).chain(view.succession()[..view.up_count()].iter().copied()) {
+        if taken.len() == first + BYSTANDERS {
+            break;
+        }
+        taken.extend((!taken.contains(&peer)).then_some(peer));
+    }
+    taken.split_off(first)
 }
 
 /// Those whose patrol `peer` may be, and the patrols whose witness it may be.
