@@ -25,7 +25,8 @@ pub enum PathMessage {
     Ping { stamp: u64, trunk: Option<SiteId> },
     /// Returns the stamp, and the shortest round trip to that site if it is known.
     Pong { stamp: u64, trunk: Option<(SiteId, Duration)> },
-    /// From a trunk's end to a sender: the trunk to this site has only TCP, so use your own links.
+    /// From a trunk's end to a sender: the trunk to this site has only TCP, so send bodies on
+    /// your own links.
     TrunkClosed(SiteId),
     /// Asks the receiver to find out whether it can dial the sender, in a hurry or not.
     DialMe { is_hurried: bool },

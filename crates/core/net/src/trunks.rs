@@ -12,8 +12,13 @@ pub const WIDE_AREA: Duration = Duration::from_millis(5);
 /// early ones measure it, and the later ones keep the spare's link open.
 const UPKEEP: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(25)];
 
-/// For how long a sender keeps off a trunk that has only TCP.
+/// For how long a sender keeps its bodies off a trunk that has only TCP.
 const CLOSED_FOR: Duration = Duration::from_secs(30);
+
+/// What such a trunk takes of other frames, in bytes a second and in one burst. The rate is half of
+/// what one TCP flow carries through 2% loss over 100 ms, by Mathis's formula.
+const TCP_RATE: u32 = 64_000;
+const TCP_BURST: Duration = Duration::from_millis(200);
 
 /// A trunk's end in one site, and its spare.
 pub type Pair = ArrayVec<PeerId, 2>;
@@ -32,6 +37,8 @@ struct Trunk {
     upkeep: [(Time, Duration); 2],
     distance: Option<Duration>,
     closed_until: Time,
+    /// When the frames that it has taken while it had only TCP will have left.
+    tcp_free_at: Time,
 }
 
 #[derive(Clone)]
@@ -86,6 +93,17 @@ impl Trunks {
     /// The shortest round trip to `site` that has been measured, here or by the local end.
     pub fn distance(&self, site: SiteId) -> Option<Duration> {
         self.trunks.get(usize::from(site.0))?.distance
+    }
+
+    /// Whether a trunk that has only TCP can take a frame of `bytes`. If so, that counts as sent.
+    pub fn fits_tcp(&mut self, now: Time, site: SiteId, bytes: usize) -> bool {
+        let trunk = self.trunk(site);
+        let free_at = trunk.tcp_free_at.max(now) + Duration::from_secs(bytes as u64) / TCP_RATE;
+        let fits = free_at - now <= TCP_BURST;
+        if fits {
+            trunk.tcp_free_at = free_at;
+        }
+        fits
     }
 
     pub fn close(&mut self, now: Time, site: SiteId) {

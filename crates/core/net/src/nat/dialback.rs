@@ -10,6 +10,7 @@ use selvedge_view::View;
 /// The time after the first round of asking. It doubles with each.
 const FIRST_WAIT: Duration = Duration::from_millis(150);
 const LONGEST_WAIT: Duration = Duration::from_secs(64);
+const RECHECK_AFTER: Duration = Duration::from_secs(60);
 /// A report that takes longer may have met a cut, and says nothing.
 const REPORT_WITHIN: Duration = Duration::from_secs(3);
 
@@ -42,6 +43,12 @@ impl DialBack {
     pub fn new(now: Time) -> DialBack {
         let (due, asked) = (now + FIRST_WAIT, Vec::new());
         DialBack { due, rounds: 0, asked, has_failed: false, is_open_to_site: false, finding: None }
+    }
+
+    /// A link has failed, as all do when a router's address changes. So a dial is asked for again,
+    /// after whatever broke the link is over.
+    pub fn doubt(&mut self, now: Time) {
+        self.due = self.due.min(now + RECHECK_AFTER);
     }
 
     /// Asks again, until a dial gets through. Most peers ask once.
@@ -80,13 +87,16 @@ impl DialBack {
     /// Takes a helper's report.
     pub fn on_report(&mut self, now: Time, view: &View, (me, helper): (PeerId, PeerId), ok: bool) {
         let is_awaited = |&(peer, at): &(_, Time)| peer == helper && now - at < REPORT_WITHIN;
-        if self.finding == Some(Finding::Dialable) || !self.asked.iter().any(is_awaited) {
+        if self.due == Time::NEVER || !self.asked.iter().any(is_awaited) {
             return;
         }
         self.asked.retain(|(asked, _)| *asked != helper);
-        let mut is_behind_nat = self.finding.is_some();
+        let mut is_behind_nat = self.finding.is_some_and(|it| it != Finding::Dialable);
         match (is_outside(view, me, helper), ok) {
-            (Some(true), true) => return self.finding = Some(Finding::Dialable),
+            (Some(true), true) => {
+                let finding = Some(Finding::Dialable);
+                return *self = DialBack { due: Time::NEVER, finding, ..DialBack::new(now) };
+            }
             (Some(true), false) if self.has_failed => is_behind_nat = true,
             (Some(true), false) => (self.has_failed, self.due) = (true, now),
             (Some(false), true) => self.is_open_to_site = true,
@@ -101,7 +111,7 @@ impl DialBack {
     }
 
     pub fn deadline(&self) -> Time {
-        if self.finding == Some(Finding::Dialable) { Time::NEVER } else { self.due }
+        self.due
     }
 }
 

@@ -138,6 +138,7 @@ impl Paths {
         }
         let (Some(peer), Endpoint::Peer(to)) = (view.peer_at(to), to) else { return };
         self.links.failed(peer);
+        self.dial_back.iter_mut().for_each(|dial_back| dial_back.doubt(cx.now));
         self.ends.failed(peer);
         self.pass_over(cx, &view, peer);
         let cause = if event == LinkEvent::Refused { Cause::Refused } else { Cause::Broken };

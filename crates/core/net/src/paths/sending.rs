@@ -95,7 +95,7 @@ impl Paths {
             // Forwarding costs the fabric more packets than it can spare under overload.
             || cx.sender.is_overloaded()
             || self.links.is_bypassed(cx.now, peer)
-            || self.trunks.is_closed(cx.now, site)
+            || !send.frame.body.is_empty() && self.trunks.is_closed(cx.now, site)
             || self.trunks.ends(view, site, Side::Remote).is_empty()
         {
             return false;
@@ -176,10 +176,13 @@ impl Paths {
         let is_fit =
             |&end: &PeerId| Some(end) == self.me || self.ends.is_fit(cx, view, end, nearer);
         let end = ends.into_iter().find(is_fit).filter(|&end| Some(end) != self.me);
-        if side == Side::Remote && end.is_some_and(|end| self.ends.is_tcp_only(end)) {
+        if side == Side::Remote
+            && end.is_some_and(|end| self.ends.is_tcp_only(end))
+            && !(body.is_empty() && self.trunks.fits_tcp(cx.now, site, forward.head.len()))
+        {
             cx.mark("trunk-has-only-tcp");
             self.trunks.close(cx.now, site);
-            if forward.from != self.own {
+            if forward.from != self.own && !body.is_empty() {
                 cx.send(forward.from, Lane::Control, &PathMessage::TrunkClosed(site));
             }
             return self.deliver(cx, view, Leg::Last, forward, body);

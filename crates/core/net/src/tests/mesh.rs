@@ -29,6 +29,8 @@ pub struct Mesh {
     pub peers: Vec<Paths>,
     pub paused: BTreeSet<usize>,
     pub blocks_udp: bool,
+    /// Whether a peer that is asked to dial another back finds that it can't.
+    pub dials_fail: bool,
     pub killed: BTreeSet<usize>,
     pub overloaded: BTreeSet<usize>,
     /// What has reached each process's protocols.
@@ -110,6 +112,7 @@ impl Mesh {
             peers,
             paused: BTreeSet::new(),
             blocks_udp: false,
+            dials_fail: false,
             killed: BTreeSet::new(),
             overloaded: BTreeSet::new(),
             delivered: Vec::new(),
@@ -236,6 +239,9 @@ impl Mesh {
         let paths = &mut self.peers[index];
         paths.on_view(cx, &self.view);
         let result = input(paths, cx);
+        for (to, _) in core::mem::take(&mut cx.out.dials) {
+            paths.on_dialled(cx, to, !self.dials_fail);
+        }
         paths.route(cx, 0);
         self.notices.extend(core::iter::from_fn(|| paths.poll()).map(|notice| (at, notice)));
         for send in out.sends {

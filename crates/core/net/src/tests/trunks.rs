@@ -198,13 +198,26 @@ fn a_line_that_delays_both_ends_has_nothing_sent_again() {
 }
 
 #[test]
-fn a_trunk_that_gets_no_quic_is_left_for_the_senders_own_links() {
+fn a_trunk_that_gets_no_quic_takes_small_frames_and_no_bodies() {
     let Trunk { mut mesh, from, to, .. } = warm();
     mesh.blocks_udp = true;
-    mesh.talking = vec![(from, to), (to, from), (CLIENT, to)];
+    let pairs = [(from, to), (to, from), (CLIENT, to)];
+    mesh.talking = pairs.into();
     mesh.run(2000);
-    let traffic = mesh.run(1000);
-    assert_eq!((traffic.direct.len(), traffic.carried.len()), (3, 0));
+    let mut send_bodies = || {
+        pairs.into_iter().for_each(|(from, to)| mesh.send(from, endpoint(to), Ask::Ping, BODY));
+        mesh.run(100)
+    };
+    send_bodies();
+    let traffic = send_bodies();
+    assert_eq!((traffic.bodies, traffic.carried.len()), (pairs.into(), 3));
+}
+
+#[test]
+fn a_trunk_that_gets_no_quic_takes_no_more_than_tcp_carries_through_loss() {
+    let mut trunks = trunks::Trunks::new(&mut selvedge_types::Rng::new(1), 1);
+    let taken = (0..10_000).filter(|ms| trunks.fits_tcp(Time(ms * 1_000_000), SiteId(1), 1000));
+    assert!((640..660).contains(&taken.count()));
 }
 
 #[test]
@@ -250,4 +263,18 @@ fn ends_are_spread_over_a_site_and_only_those_of_a_lost_peer_move() {
     for (before, after) in before.iter().zip(firsts(&mesh)) {
         assert_eq!(after[0], before[usize::from(before[0] == lost)]);
     }
+}
+
+#[test]
+fn a_peer_whose_links_broke_finds_out_that_it_can_no_longer_be_dialled() {
+    let mut mesh = Mesh::wide(6);
+    mesh.at(0, |paths, cx| paths.check_reach(cx.now));
+    mesh.run(1000);
+    mesh.dials_fail = true;
+    mesh.run(70_000);
+    assert!(!mesh.peers[0].reach().is_behind_nat);
+    mesh.at(0, |paths, cx| paths.on_link(cx, endpoint(1), LinkEvent::Broken));
+    mesh.run(70_000);
+    let reach = mesh.peers[0].reach();
+    assert!(reach.is_behind_nat && reach.relays.len() == 2, "{reach:?}");
 }
