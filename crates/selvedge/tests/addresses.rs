@@ -185,3 +185,19 @@ fn a_peer_that_claims_anothers_address_is_told_so_and_disturbs_nobody() {
     lab.serves_at(&FIRST);
     assert_eq!(since(&lab), before);
 }
+
+#[test]
+fn peers_that_cannot_be_dialled_are_shown_and_serve_a_new_client() {
+    let addresses = [FIRST[0], "10.9.0.99:7001", "10.9.0.99:7002"];
+    let Some(mut lab) = Lab::enter("", &addresses) else { return };
+    shell("ip neighbour add 10.9.0.99 lladdr 02:00:00:00:00:09 dev near");
+    lab.start_all(&addresses);
+    eventually("two peers behind NAT", || {
+        let Some(roster) = lab.ask("peers", FIRST[0]) else { return false };
+        let peers = roster["peers"].as_array().unwrap().iter();
+        peers.map(|peer| peer["behind_nat"].as_bool()).eq([false, true, true].map(Some))
+    });
+    assert_eq!(lab.ask("status", FIRST[0]).unwrap()["peers_behind_nat"], 2);
+    // A write needs two of the three.
+    eventually("a put", || lab.ask("put hosts", FIRST[0]).is_some());
+}

@@ -39,4 +39,8 @@ pub fn add(scenario: &mut Scenario, seed: u64) {
         sites: (0..rng.below(3)).map(|_| odd_site(rng)).collect(),
         ..Network::default()
     });
+    if let Some(network) = scenario.network.as_mut().filter(|_| sites >= 3 && rng.one_in(2)) {
+        let sites = vec![within(rng, 0, sites - 1)];
+        network.sites.push(SiteNetwork { sites, nat: Some(true), ..SiteNetwork::default() });
+    }
 }
