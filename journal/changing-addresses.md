@@ -20,6 +20,10 @@ A mover gossips its address with an age, so no clocks or counters are compared, 
 Calls to vote go to both the old address and the new one. Otherwise a second copy of a peer would take the first one's vote away.
 Two copies that both vote are what the [doubted-vote rule](view-agreement.md) was checked against.
 
+That was not enough. With new addresses forced into 600 sweep seeds, six failed, and all in one way: a peer was gone for good, so the view waited for an operator,
+whose order went to the old addresses. So did every chunk read. Now a peer without a majority gives its list to its path table and to clients, and requests follow it.
+A request always goes to a member and its answer comes from one, so that much translation is not ambiguous.
+
 ## Two peers at one address
 
 The proposer lists no peer as up where another is. That alone does not protect the first, since links are found by address. So links refuse such a peer too,

@@ -201,3 +201,19 @@ fn peers_that_cannot_be_dialled_are_shown_and_serve_a_new_client() {
     // A write needs two of the three.
     eventually("a put", || lab.ask("put hosts", FIRST[0]).is_some());
 }
+
+#[test]
+fn two_of_three_are_restored_elsewhere_and_the_third_is_declared_lost() {
+    let Some(mut lab) = Lab::enter("", &FIRST) else { return };
+    lab.start_all(&FIRST);
+    lab.serves_at(&FIRST);
+    lab.stop_all(Signal::KILL);
+    let elsewhere = ["10.8.0.1:7100", "10.8.0.1:7101"];
+    lab.start_all(&elsewhere);
+    eventually("a status that names the moves", || {
+        let status = lab.ask("status", elsewhere[0]).unwrap_or_default();
+        status["problems"].to_string().contains("new address of p0-0, p1-0")
+    });
+    assert!(lab.ask("declare-lost p2-0 --accept-data-loss", elsewhere[0]).is_some());
+    lab.serves_at(&elsewhere);
+}

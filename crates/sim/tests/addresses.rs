@@ -56,3 +56,9 @@ fn a_running_peer_is_listed_anew_before_anyone_misses_it() {
 fn running_peers_that_all_move_find_each_other_through_the_seeds() {
     run("peers = 40, sites = 4", "{ at = '3s', kind = 'new_address', who = 'peers:100%' }");
 }
+
+#[test]
+fn chunks_are_read_from_moved_peers_that_no_view_can_list() {
+    let loss = "{ at = '2s', kind = 'kill', who = 'peer:1' }";
+    run("peers = 3, sites = 1", &format!("{loss}, {}", restart("power_loss", "peers:100%")));
+}

@@ -56,8 +56,8 @@ impl Addresses {
         self.new_of(peer).into_iter().chain(view.member(peer).map(|member| member.address))
     }
 
-    pub fn moved(&self) -> impl Iterator<Item = PeerId> {
-        self.moved.keys().copied()
+    pub fn moved(&self) -> impl Iterator<Item = (PeerId, SocketAddr)> {
+        self.moved.iter().map(|(&peer, entry)| (peer, entry.address))
     }
 
     /// Forgets what `view` knows as well, or better.
@@ -120,7 +120,7 @@ impl Addresses {
             cx.mark("member-gossips-address");
             self.gossip_at = cx.now + GOSSIP_INTERVAL;
             self.rounds += 1;
-            let known: Vec<_> = self.moved().collect();
+            let known: Vec<_> = self.moved.keys().copied().collect();
             // The seeds join those who have all moved, and would otherwise never meet.
             let visits_seed = cx.rng.below(known.len() as u64) < SEED_VISITS;
             let seed = seeds.get(self.rounds % seeds.len().max(1)).filter(|_| visits_seed);

@@ -6,7 +6,7 @@ use selvedge_types::net::{
     Access, Endpoint, Envelope, Frame, Lane, Message, Outgoing, Protocol, Sender, SocketAddr,
 };
 use selvedge_types::request::{Ask, Request};
-use selvedge_types::{Bytes, Duration, SiteId};
+use selvedge_types::{Bytes, Duration, PeerId, SiteId};
 use serde::{Deserialize, Serialize};
 
 /// The messages of [`Protocol::Path`].
@@ -38,6 +38,8 @@ pub enum PathMessage {
     Digest(u64),
     /// Asks for all of them.
     Fetch,
+    /// To a client: the members that are not where the view says, while no view can be decided.
+    Moved(Vec<(PeerId, SocketAddr)>),
 }
 
 impl Message for PathMessage {

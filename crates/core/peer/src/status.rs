@@ -259,7 +259,7 @@ impl Parts {
             address: Some(identity.address),
             peers_moved: membership
                 .view()
-                .map(|view| names(view, membership.moved().collect()))
+                .map(|view| names(view, membership.moved().map(|it| it.0).collect()))
                 .unwrap_or_default(),
             behind_nat: reach.is_behind_nat,
             relays,

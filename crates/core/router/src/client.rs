@@ -130,6 +130,7 @@ impl Client {
 impl Core {
     fn route(&mut self, cx: &mut Cx, first: usize) {
         self.router.advise(cx, &mut self.paths);
+        self.paths.redirect(cx, first);
         self.paths.route(cx, first);
     }
 
@@ -188,6 +189,7 @@ impl Core {
         }
         match envelope.protocol {
             Protocol::Answer => {
+                let from = self.paths.as_listed(cx.now, from);
                 self.router.on_answer(cx, from, envelope.sender, envelope.message()?, body);
             }
             Protocol::Path => {

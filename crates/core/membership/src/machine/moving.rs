@@ -32,7 +32,7 @@ impl Membership {
     }
 
     /// The members that are known to be at another address than the view lists.
-    pub fn moved(&self) -> impl Iterator<Item = PeerId> {
+    pub fn moved(&self) -> impl Iterator<Item = (PeerId, SocketAddr)> {
         self.addresses.moved()
     }
 

@@ -1,5 +1,6 @@
 //! The path table: one for each process, below every protocol.
 
+mod moved;
 mod receiving;
 mod relaying;
 mod sending;
@@ -53,6 +54,7 @@ pub struct Paths {
     custody: Custody,
     pub(crate) detours: Detours,
     directory: Directory,
+    moved: moved::Moved,
     /// Only a peer has this.
     dial_back: Option<DialBack>,
     /// Only a peer behind NAT has these.
@@ -85,6 +87,7 @@ impl Paths {
             custody: Custody::default(),
             detours: Detours::new(own),
             directory: Directory::default(),
+            moved: Default::default(),
             dial_back: None,
             relays: None,
             dialling: Vec::new(),
@@ -109,6 +112,7 @@ impl Paths {
             self.directory.on_view(view);
             if let Some(old) = old {
                 self.links.on_view(&old, view);
+                self.moved.on_view(&old, view);
                 self.ends.on_view(&old, view);
             }
         }

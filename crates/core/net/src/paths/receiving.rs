@@ -48,6 +48,9 @@ impl Paths {
         if let (PathMessage::Listings(listings), Endpoint::Peer(_)) = (&message, link) {
             self.on_listings(cx, listings);
         }
+        if let (PathMessage::Moved(all), Endpoint::Client(_)) = (&message, self.own) {
+            self.set_moved(cx.now, all.iter().copied());
+        }
         let view = self.view.clone()?;
         match (message, link) {
             (PathMessage::Forward(forward), _) => {

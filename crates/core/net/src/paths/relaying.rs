@@ -38,6 +38,7 @@ impl Paths {
 
     /// A client has asked for a view. Its first must come with the listings, or it would dial in vain.
     pub fn brief(&self, cx: &mut Cx, client: Endpoint, is_new: bool) {
+        self.moved.send(cx, client);
         match is_new {
             true => self.directory.send_all(cx, client),
             false => self.directory.send_digest(cx, client),

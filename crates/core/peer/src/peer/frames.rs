@@ -67,7 +67,10 @@ impl Parts {
                 answer if Echoes::is_echo(answer.op) => {
                     self.crowd.echoes.on_pong(cx.now, from, answer.op)
                 }
-                answer => self.router.on_answer(cx, from, sender, answer, body),
+                answer => {
+                    let from = self.paths.as_listed(cx.now, from);
+                    self.router.on_answer(cx, from, sender, answer, body)
+                }
             },
             Protocol::Path => self.on_path_message(cx, arrival, envelope.message()?)?,
             Protocol::Follow | Protocol::Membership | Protocol::Watch => {

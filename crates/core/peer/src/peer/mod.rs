@@ -26,6 +26,7 @@ use selvedge_view::{View, Views};
 
 /// How long an orderly stop waits for the disk, and for operations that were submitted here.
 const CLOSE_LIMIT: Duration = Duration::from_secs(2);
+const MOVED_INTERVAL: Duration = Duration::from_millis(250);
 /// At most one warning about bad frames is logged in this time.
 const WARNING_GAP: Duration = Duration::from_secs(5);
 
@@ -122,6 +123,8 @@ pub(crate) struct Parts {
     stage: Stage,
     submitted: usize,
     quiet_until: Time,
+    /// When the path table is next told which members have moved.
+    moved_at: Time,
     pub counters: Counters,
     pub build: SmolStr,
 }
@@ -161,6 +164,7 @@ impl Peer {
             stage: Stage::Running,
             submitted: 0,
             quiet_until: Time(0),
+            moved_at: Time(0),
             counters: Counters::default(),
             build: SmolStr::default(),
         };
@@ -359,6 +363,12 @@ impl Parts {
             }
         }
         self.membership.flush(cx);
+        if cx.now >= self.moved_at {
+            self.moved_at = cx.now + MOVED_INTERVAL;
+            // With a majority a view will soon list them, unless they are second copies.
+            let is_stuck = !self.membership.has_majority(cx.now);
+            self.paths.set_moved(cx.now, self.membership.moved().filter(|_| is_stuck));
+        }
     }
 
     fn tick(&mut self, cx: &mut Cx) {

@@ -37,6 +37,7 @@ impl Parts {
                 }
             }
             busy |= self.pump_holding(cx);
+            self.paths.redirect(cx, checked);
             // Until a view has its new address, all but membership know this peer by the old one.
             let listed = self.membership.view().zip(self.membership.me());
             let listed = listed.and_then(|(view, me)| view.endpoint(me)).unwrap_or(own);
