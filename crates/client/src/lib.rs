@@ -16,14 +16,16 @@ mod event_loop;
 mod files;
 
 pub use selvedge_links::{ClientCredentials, Faults, Traffic};
+pub use selvedge_role::Control;
+pub use selvedge_role::listing::{Listed, Selection};
 
 use anyhow::{Result, bail, ensure};
 use event_loop::{Contact, State};
 use selvedge_links::{Handle, Limits};
-use selvedge_role::{Call, CallError};
+use selvedge_role::{Call, CallError, listing};
 use selvedge_types::net::SocketAddr;
 use selvedge_types::operation::{Done, Failure, Invocation, Operation, Outcome, RoleError};
-use selvedge_types::{Bytes, Duration, Generation, Hash, SmolStr};
+use selvedge_types::{Bytes, Duration, Generation, Hash, RoleId, SmolStr};
 use selvedge_view::{Unshared, View, Views};
 use serde::de::DeserializeOwned;
 use std::sync::Arc;
@@ -157,6 +159,18 @@ impl Client {
     /// Makes a typed call, such as `Counter::at("a").add(1)`.
     pub async fn invoke<T: DeserializeOwned>(&self, call: Call<T>) -> Result<T, CallError> {
         Call::decode_outcome(self.execute(call.into_operation()?).await)
+    }
+
+    /// Suspends, resumes or deletes a role. It needs the admin token.
+    pub async fn control(&self, role: RoleId, control: Control) -> Result<(), CallError> {
+        Call::decode_outcome(self.execute(control.operation(role)).await)
+    }
+
+    /// The roles that have state, in order of address. It asks every peer that is up.
+    pub async fn roles(&self, selection: Selection) -> Result<Vec<Listed>, Failure> {
+        let unknown = || Failure::Unknown("no peer of the fabric has been reached".into());
+        let view = self.view().ok_or_else(unknown)?;
+        listing::list(view.succession(), selection, |operation| self.execute(operation)).await
     }
 
     /// The newest view that the client has. It is `Some` after [`Client::connect`].

@@ -94,6 +94,7 @@ impl From<RoleError> for Error {
             RoleError::Rejected(_) => (StatusCode::CONFLICT, "rejected"),
             RoleError::TooLarge(cause) => return Error::too_large(cause),
             RoleError::Crashed(_) => (StatusCode::INTERNAL_SERVER_ERROR, "role_failed"),
+            RoleError::Suspended(cause) => return Error::refused(cause, Duration::from_secs(10)),
             RoleError::KeyReused => (StatusCode::UNPROCESSABLE_ENTITY, "key_reused"),
         };
         Error::new(status, code, error)

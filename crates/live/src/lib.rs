@@ -9,11 +9,14 @@ mod build;
 mod disk;
 mod folder;
 mod host;
+mod memory;
 mod records;
+mod watchdog;
 
 pub use boot_record::erase_boot_record;
 pub use folder::found_folder;
 pub use host::{Host, PeerHandle, Running, Settings, start};
+pub use memory::available_memory;
 pub use records::{Happened, Record, read_records};
 pub use selvedge_links::{
     Authority, ClientCredentials, Credentials, Cut, Faults, Limits, PeerFaults, TokenDigests,

@@ -5,6 +5,7 @@ use crate::commands::Cli;
 use clap::{ArgMatches, Args, CommandFactory, FromArgMatches, Subcommand};
 use selvedge_role::{Registry, Resource, Role};
 use selvedge_sim::{Simulator, Workload};
+use selvedge_types::RoleId;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::ExitCode;
 
@@ -118,7 +119,7 @@ impl Default for Program {
 }
 
 /// The engine discards whatever the role had changed, so no broken state is seen afterwards.
-fn catch_panic(role_code: &mut dyn FnMut()) -> Result<(), String> {
+fn catch_panic(_: &RoleId, _method: &str, role_code: &mut dyn FnMut()) -> Result<(), String> {
     catch_unwind(AssertUnwindSafe(role_code)).map_err(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("it panicked").to_owned()

@@ -37,6 +37,8 @@ pub struct Settings {
     pub couriers: u32,
     /// Whether a test role migrates to a second version, which peers get when they restart.
     pub upgrade: bool,
+    /// Whether test roles that are not declared are suspended, deleted and left idle.
+    pub mayflies: bool,
     /// The size of the hoard, a test role whose holders' copies are compared. With 0 there is none.
     pub hoard_kb: u32,
     /// How fast the hoard is rewritten.
@@ -140,6 +142,7 @@ impl Default for Settings {
             flaky_reads: false,
             couriers: 0,
             upgrade: false,
+            mayflies: false,
             hoard_kb: 0,
             hoard_kb_s: 0,
             hoard_keeps_up: false,

@@ -1,6 +1,8 @@
 //! The simulator for one program's roles and workloads.
 
-use crate::sweep::{self, Courier, Couriers, Heirlooms, Hoard, Hoarder, Pence, Pounds, Sweep};
+use crate::sweep::{
+    self, Courier, Couriers, Heirlooms, Hoard, Hoarder, Mayflies, Mayfly, Pence, Pounds, Sweep,
+};
 use crate::trace::Comparison;
 use crate::users::{Scripts, scripts};
 use crate::{Error, Header, Options, Run, Workload, run};
@@ -92,6 +94,15 @@ impl Simulator {
         Simulator { registry, previous, ..self }
             .declare(Hoard::KIND, 1)
             .workload(Hoarder { kb: kb.into(), kb_s: kb_s.into() })
+    }
+
+    pub(crate) fn with_mayflies(self, is_wanted: bool) -> Simulator {
+        if !is_wanted {
+            return self;
+        }
+        let registry = self.registry.clone().with_role::<Mayfly>();
+        let previous = self.previous.clone().map(Registry::with_role::<Mayfly>);
+        Simulator { registry, previous, ..self }.workload(Mayflies)
     }
 
     pub(crate) fn with_heirlooms(self, is_wanted: bool) -> Simulator {

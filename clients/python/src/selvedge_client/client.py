@@ -7,7 +7,7 @@ from contextlib import nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 from typing import IO, Any, Self, TypedDict, cast
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 from blake3 import blake3
 
@@ -15,6 +15,8 @@ from .download import download
 from .errors import RequestError, WrongAnswerError
 from .keys import Keys
 from .transport import Transport
+
+_ROLES_PER_PAGE = 1000
 
 
 @dataclass(frozen=True)
@@ -103,6 +105,29 @@ class Client:
             headers = {"Content-Type": "application/json"}
             response = self._transport.request("POST", path, body, headers, key=sent)
         return Reply(response.json(), int(response.headers["Selvedge-Generation"]))
+
+    def roles(self, kind: str | None = None) -> Iterator[dict[str, Any]]:
+        """Yields the roles that have state, in order of address."""
+        query = {"limit": str(_ROLES_PER_PAGE)} | ({} if kind is None else {"kind": kind})
+        while True:
+            path = f"/v1/stored-roles?{urlencode(query)}"
+            page = self._transport.request("GET", path).json()["roles"]
+            yield from page
+            if len(page) < _ROLES_PER_PAGE:
+                return
+            query["after"] = page[-1]["role"]
+
+    def delete_role(self, role: str) -> None:
+        """Deletes a role's state and timers for good. It needs the admin token."""
+        self.call(role, "$delete")
+
+    def suspend(self, role: str) -> None:
+        """Runs none of a role's code until it is resumed. It needs the admin token."""
+        self.call(role, "$suspend")
+
+    def resume(self, role: str) -> None:
+        """Ends a suspension, and brings back methods that were set aside."""
+        self.call(role, "$resume")
 
     def put_file(self, file: IO[bytes]) -> str:
         """Stores the rest of a seekable file, of any size, and gives its name."""

@@ -107,6 +107,7 @@ impl Admission {
             | Ask::AwaitCached(_)
             | Ask::Progress { .. }
             | Ask::Rotten(_)
+            | Ask::SetAside(_)
             | Ask::Ping
             | Ask::Order(_)
             | Ask::Inspect(_) => true,

@@ -15,7 +15,7 @@ use alloc::{sync::Arc, vec::Vec};
 use selvedge_chunks::Notice;
 use selvedge_role::Registry;
 use selvedge_types::net::{Endpoint, Lane};
-use selvedge_types::operation::{Done, Failure, Operation, Outcome, RoleError};
+use selvedge_types::operation::{Done, Failure, Operation, Outcome, RoleError, Runaway};
 use selvedge_types::request::{Answer, Ask, ReadPart, Refusal, Say, WritePart};
 use selvedge_types::{Bytes, Cx, OpId, PeerId, SlotId, Time, ViewVersion};
 use selvedge_view::{View, Wish};
@@ -61,6 +61,8 @@ pub struct Asks {
     pub wishes: Vec<Wish>,
     /// Fellow holders whose silence blocks a role or a slot.
     pub unanswered: Vec<PeerId>,
+    /// Slots in which a fellow holder may lack something that it needs soon.
+    pub audits: Vec<SlotId>,
     pub operations: Vec<(OpId, Operation)>,
     /// Chunks to store for their writers, each with that writer if it is a peer.
     pub spreads: Vec<(OpId, Bytes, Option<PeerId>)>,
@@ -195,7 +197,7 @@ impl Holding {
             Ask::Query { invocation, round_trips } => {
                 return self.on_work(cx, caller, Work { invocation, id: None, round_trips });
             }
-            Ask::Order(_) | Ask::Ping | Ask::Inspect(_) => return,
+            Ask::Order(_) | Ask::SetAside(_) | Ask::Ping | Ask::Inspect(_) => return,
         };
         if let Err(refusal) = result {
             let slot = hash.slot(shelf.view.slot_count());
@@ -233,32 +235,44 @@ impl Holding {
         let ReplicationMessage { role, epoch, step } = message;
         let Holding { shelf, pulls, exports, .. } = self;
         let claim = Claim { owner: from, role: &role, epoch };
-        let stored = match step {
+        let (stored, has_memory) = match step {
             Step::Seal(generation) => {
                 self.levelling.hurry(cx, shelf, shelf.slot_of(&role));
                 return replication::on_append(cx, shelf, pulls, claim, generation, None);
             }
             Step::Append { generation, after, records } => {
                 let log = Some((after, records));
-                return replication::on_append(cx, shelf, pulls, claim, generation, log);
+                replication::on_append(cx, shelf, pulls, claim, generation, log);
+                // An owner that is on its way out may leave work that the next does not know of.
+                if shelf.replicas.working().contains(&role) && shelf.view.owner(&role) != Some(from)
+                {
+                    let (owners, mut around) = self.owners();
+                    owners.wake(cx, &mut around, &role);
+                }
+                return;
             }
             Step::Handover(handover) => {
                 return replication::on_handover(cx, shelf, claim, handover);
             }
             Step::Fetch(fetch) => return exports.on_fetch(cx, shelf, from, role, fetch),
             Step::Slice(slice) => return pulls.on_slice(cx, shelf, from, &role, slice),
-            Step::State { seal, last } => {
+            Step::State { seal, last, has_memory } => {
                 self.health.receipts.on_state(from, &role, last);
-                Some((seal, last))
+                (Some((seal, last)), has_memory)
             }
-            Step::NotReady => None,
+            Step::NotReady => (None, true),
         };
         let (owners, mut around) = self.owners();
-        owners.on_state(cx, &mut around, &role, Report { from, epoch, stored });
+        owners.on_state(cx, &mut around, &role, Report { from, epoch, stored, has_memory });
     }
 
     pub fn on_levelling(&mut self, cx: &mut Cx, from: PeerId, message: LevellingMessage) {
         self.levelling.on_message(cx, &mut self.shelf, &mut self.pulls, from, message);
+    }
+
+    pub fn on_runaway(&mut self, cx: &mut Cx, runaway: Runaway) {
+        let (owners, mut around) = self.owners();
+        owners.on_runaway(cx, &mut around, runaway);
     }
 
     pub fn on_durable(&mut self, cx: &mut Cx) {
@@ -315,7 +329,7 @@ impl Holding {
             let slot = self.shelf.slot_of(&role);
             self.levelling.review(cx, &mut self.shelf, slot);
             let (owners, mut around) = self.owners();
-            owners.consider(cx, &mut around, &role);
+            owners.wake(cx, &mut around, &role);
         }
         for slot in self.levelling.take_compared() {
             self.health.backlog.on_compared(&self.shelf, slot);
@@ -323,7 +337,7 @@ impl Holding {
         for slot in self.levelling.take_trusted() {
             self.shelf.trust.on_levelled();
             let (owners, mut around) = self.owners();
-            owners.consider_slot(cx, &mut around, slot);
+            owners.wake_slot(cx, &mut around, slot);
         }
         any
     }
@@ -348,6 +362,9 @@ impl Holding {
     pub fn flush(&mut self, cx: &mut Cx) {
         let (owners, mut around) = self.owners();
         owners.flush(cx, &mut around);
+        for slot in self.asks.audits.drain(..) {
+            self.levelling.audit_later(cx, &self.shelf, slot);
+        }
         self.pulls.flush(cx, &self.shelf);
         let is_recovering = || !self.contact.majority || self.owners.counts().1 > 0;
         self.levelling.take_turns(cx, &mut self.shelf, is_recovering);

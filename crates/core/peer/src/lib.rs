@@ -33,6 +33,7 @@ mod heat;
 mod holding;
 mod home;
 mod levelling;
+mod listing;
 #[cfg(test)]
 mod model;
 mod orders;
@@ -88,6 +89,8 @@ pub fn planted() -> Vec<&'static str> {
         "health-trusts-third-copy",
         "outbox-not-resent",
         "outbox-scans-every-queue",
+        "checkpoint-skips-changes",
+        "idle-despite-timers",
         "copy-skips-changes",
         "copy-needs-quiet-role",
         "copy-dropped-when-late",

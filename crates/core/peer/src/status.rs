@@ -10,7 +10,7 @@ use selvedge_types::disk::DiskState;
 use selvedge_types::net::Lane;
 use selvedge_types::net::SocketAddr;
 use selvedge_types::operation::Topic;
-use selvedge_types::request::{Answer, Ask, Say};
+use selvedge_types::request::{Answer, Ask, Refusal, Say};
 use selvedge_types::{
     Cx, Duration, Generation, Hash, Now, PeerId, RoleId, SlotId, SmolStr, Standing, Time,
     ViewVersion,
@@ -163,6 +163,10 @@ pub struct Status {
     pub roles_activating: usize,
     /// The roles that it has a replica of.
     pub role_replicas: usize,
+    /// About the memory that they take.
+    pub role_memory_bytes: u64,
+    /// The most that they may take.
+    pub role_memory_budget: u64,
     /// Its chunks.
     pub chunks: selvedge_chunks::Stats,
     /// Its share of its site's cache.
@@ -236,6 +240,13 @@ impl Parts {
             Topic::Status => serde_json::to_vec(&self.status(cx.now)),
             Topic::Health => serde_json::to_vec(&self.health(cx.now)),
             Topic::Chunk(hash) => serde_json::to_vec(&self.holds(hash)),
+            Topic::Replicas { kind, after } => {
+                let shelf = self.holding.as_ref().map(|it| &it.shelf).filter(|it| it.me.is_some());
+                let Some(shelf) = shelf else {
+                    return caller.refuse(cx, ViewVersion(0), Refusal::CatchingUp);
+                };
+                serde_json::to_vec(&crate::listing::page(shelf, kind.as_deref(), after.as_ref()))
+            }
             Topic::Clock => serde_json::to_vec(&cx.wall_ms),
             Topic::Roles(roles) => {
                 let roles = roles.iter().take(Topic::MAX_ROLES).map(|role| self.explain_role(role));
@@ -280,6 +291,8 @@ impl Parts {
         (status.roles_acting, status.roles_activating) = holding.owners.counts();
         (status.cache, status.counters.cache) = (holding.home.status(), holding.home.counters);
         (status.role_replicas, status.chunks) = (shelf.replicas.count(), shelf.chunks.stats());
+        status.role_memory_bytes = shelf.role_memory();
+        status.role_memory_budget = shelf.tuning.memory_bytes;
         let (counts, mut waiting) = (&mut status.slots, Vec::new());
         for (id, slot) in shelf.slots.iter() {
             match slot.standing {
@@ -349,7 +362,7 @@ fn why_not_ready(holding: &Holding, status: &Status) -> Option<String> {
         _ if refilling > 0 => format!("the peer is still catching up on {refilling} slots"),
         _ if doubted + blank > 0
             || !shelf.me.is_some_and(|me| shelf.view.is_up(me))
-            || holding.owners.is_starting_declared(shelf) =>
+            || holding.owners.is_starting_declared() =>
         {
             "the peer is still catching up".into()
         }

@@ -67,6 +67,10 @@ pub struct HoldingTuning {
     pub uncommitted_bytes: u64,
     /// The most requests that may wait on one role.
     pub waiting_calls: usize,
+    /// How long a role that is not declared stays active with nothing to do.
+    pub unload_after: Duration,
+    /// The memory that the peer's copies of roles may take.
+    pub memory_bytes: u64,
     /// The journal is not compacted below this size.
     pub checkpoint_bytes: u64,
     /// The most of its disk that the peer gives to its site's cache.
@@ -87,6 +91,8 @@ impl Default for HoldingTuning {
             page_bytes: 1 << 20,
             uncommitted_bytes: 16 << 20,
             waiting_calls: 32_768,
+            unload_after: Duration::from_secs(300),
+            memory_bytes: u64::MAX / 16,
             checkpoint_bytes: 32 << 20,
             cache_bytes: 4 << 30,
         }
@@ -106,6 +112,7 @@ impl HoldingTuning {
             page_bytes: rng.pick(&[2 << 10, 16 << 10, usual.page_bytes]),
             uncommitted_bytes: rng.pick(&[16 << 10, usual.uncommitted_bytes]),
             waiting_calls: rng.pick(&[64, usual.waiting_calls]),
+            unload_after: rng.pick(&[ms(200), ms(2000), usual.unload_after]),
             checkpoint_bytes: rng.pick(&[2 << 10, 32 << 10, usual.checkpoint_bytes]),
             cache_bytes: rng.pick(&[0, 2 << 10, 64 << 10, usual.cache_bytes]),
             ..usual

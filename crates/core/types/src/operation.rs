@@ -22,6 +22,19 @@ impl Invocation {
     pub const MAX_METHOD_BYTES: usize = 256;
 }
 
+/// A report that a method has cost a peer its process, by looping or overflowing its stack.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Runaway {
+    /// Tells this report from others. It is never 0.
+    pub id: u64,
+    /// The role.
+    pub role: RoleId,
+    /// The method's name.
+    pub method: SmolStr,
+    /// What it did, and where.
+    pub cause: String,
+}
+
 /// An operator's order. Peers are given by name.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Order {
@@ -80,6 +93,13 @@ pub enum Topic {
     Clock,
     /// The whole fabric's health, as far as it has heard.
     Health,
+    /// Its copies of the first 256 roles, in order of address.
+    Replicas {
+        /// Only this kind.
+        kind: Option<SmolStr>,
+        /// Only those after this one.
+        after: Option<RoleId>,
+    },
 }
 
 impl Topic {
@@ -155,6 +175,9 @@ pub enum RoleError {
     /// The idempotency key was used before, for another method or argument.
     #[error("this idempotency key was already used for a different request")]
     KeyReused,
+    /// The role is suspended, or the method is set aside.
+    #[error("{0}")]
+    Suspended(String),
 }
 
 /// How an operation failed.

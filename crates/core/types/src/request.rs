@@ -4,7 +4,7 @@
 //! Answers carry the epoch in which they were given, and only those of one epoch form a quorum.
 
 use crate::net::{Message, Protocol};
-use crate::operation::{Invocation, Order, RoleError, Topic};
+use crate::operation::{Invocation, Order, RoleError, Runaway, Topic};
 use crate::{Fence, Generation, Hash, OpId, PeerId, Pos, RoleId, ViewVersion};
 use alloc::{format, string::String};
 use arrayvec::ArrayVec;
@@ -172,6 +172,8 @@ pub enum Ask {
     Progress { role: RoleId, ahead: Option<Ahead> },
     /// For any member of a role's slot: `Progress`, with a result if it can run the method.
     QueryReplica { invocation: Invocation, ahead: Option<Ahead> },
+    /// For any peer, which tells the role's holders: `Pong`.
+    SetAside(Runaway),
 }
 
 /// To a caller.
@@ -293,6 +295,12 @@ pub enum Refusal {
     Forbidden,
     #[error("{0}")]
     Invalid(String),
+    /// It would be refused again until an operator acts, so the caller need not wait.
+    #[error("{0}")]
+    Barred(String),
+    /// The role does not exist, and is not created for a method that its kind lacks.
+    #[error("{0}")]
+    NoSuchMethod(String),
     #[error("the site's cache can't get the chunk")]
     NotCached,
 }

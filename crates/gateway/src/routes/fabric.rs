@@ -6,10 +6,11 @@ use crate::error::Error;
 use crate::{Gateway, reply};
 use hyper::body::Incoming;
 use hyper::http::request::Parts;
-use selvedge_types::RoleId;
+use selvedge_role::listing::{self, Selection};
 use selvedge_types::net::Access;
 use selvedge_types::operation::{Operation, Order};
-use serde::Deserialize;
+use selvedge_types::{RoleId, SmolStr};
+use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
 
 const MOST_ROLES: usize = 1000;
@@ -30,12 +31,8 @@ struct Page {
 }
 
 pub async fn roles(gateway: &Gateway, head: &Parts) -> Answer {
-    let page: Page =
-        serde_urlencoded::from_str(head.uri.query().unwrap_or_default()).map_err(Error::invalid)?;
-    let limit = page.limit.unwrap_or(MOST_ROLES);
-    if limit > MOST_ROLES {
-        return Err(Error::invalid(format!("limit is at most {MOST_ROLES}")));
-    }
+    let page: Page = query(head)?;
+    let limit = check_limit(page.limit)?;
     let view = gateway.view().await?;
     let wanted = |kind: &str| page.kind.as_ref().is_none_or(|wanted| wanted == kind);
     let kinds: Vec<_> = view.declared().iter().filter(|(kind, _)| wanted(kind)).collect();
@@ -48,6 +45,31 @@ pub async fn roles(gateway: &Gateway, head: &Parts) -> Answer {
         .collect();
     let total: u64 = kinds.iter().map(|(_, count)| u64::from(*count)).sum();
     Ok(reply::json(&json!({ "view": view.version(), "total": total, "roles": roles })))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredPage {
+    kind: Option<SmolStr>,
+    after: Option<RoleId>,
+    limit: Option<usize>,
+}
+
+pub async fn stored_roles(gateway: &Gateway, head: &Parts) -> Answer {
+    let StoredPage { kind, after, limit } = query(head)?;
+    let (selection, view) =
+        (Selection { kind, after, limit: check_limit(limit)? }, gateway.view().await?);
+    let roles = listing::list(view.succession(), selection, |it| gateway.peer.execute(it)).await?;
+    Ok(reply::json(&json!({ "roles": roles })))
+}
+
+fn query<T: DeserializeOwned>(head: &Parts) -> Result<T, Error> {
+    serde_urlencoded::from_str(head.uri.query().unwrap_or_default()).map_err(Error::invalid)
+}
+
+fn check_limit(limit: Option<usize>) -> Result<usize, Error> {
+    let limit = Some(limit.unwrap_or(MOST_ROLES)).filter(|&limit| limit <= MOST_ROLES);
+    limit.ok_or_else(|| Error::invalid(format!("limit is at most {MOST_ROLES}")))
 }
 
 #[derive(Deserialize)]

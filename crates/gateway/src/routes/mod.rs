@@ -19,6 +19,7 @@ use hyper::http::request::Parts;
 use hyper::{Method, Request};
 use percent_encoding::percent_decode_str;
 use selvedge_live::Host;
+use selvedge_role::Control;
 use selvedge_types::operation::Operation;
 use selvedge_types::{Duration, Hash, RoleId};
 use selvedge_view::View;
@@ -119,6 +120,15 @@ async fn route(
             is("role_call", "POST")?;
             roles::call(gateway, granted, head, parse_role(kind, name)?, &decode(method)?, body)
                 .await
+        }
+        ["v1", "roles", kind, name] => {
+            is("role_call", "DELETE")?;
+            let (role, method) = (parse_role(kind, name)?, Control::Delete.method());
+            roles::call(gateway, granted, head, role, method, body).await
+        }
+        ["v1", "stored-roles"] => {
+            is("roles", "GET")?;
+            fabric::stored_roles(gateway, head).await
         }
         ["v1", "roles"] => {
             is("roles", "GET")?;

@@ -7,6 +7,7 @@ use crate::{Gateway, reply};
 use hyper::body::Incoming;
 use hyper::header::HeaderName;
 use hyper::http::request::Parts;
+use selvedge_role::Control;
 use selvedge_types::net::Access;
 use selvedge_types::operation::{Invocation, Operation};
 use selvedge_types::{MAX_MESSAGE_BYTES, RoleId, SmolStr};
@@ -21,6 +22,9 @@ pub async fn call(
     method: &str,
     body: Incoming,
 ) -> Answer {
+    if Control::named(method).is_some() {
+        granted.require(Access::Admin)?;
+    }
     // During an upgrade the owner may know a method that this peer does not. It refuses a query
     // that would write, so a reader may safely try.
     let may_write = granted.require(Access::Write);

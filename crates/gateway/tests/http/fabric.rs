@@ -57,6 +57,8 @@ impl Fabric {
             seeds: members.iter().map(|member| member.address).collect(),
             weight: 1,
             cache_bytes: None,
+            memory_bytes: 1 << 30,
+            method_limit: None,
             registry: registry.clone(),
             limits: Limits::default(),
             record: None,

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod fabric;
+mod lifecycle;
 mod public;
 mod stalled;
 

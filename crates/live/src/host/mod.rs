@@ -8,6 +8,7 @@ mod switch;
 use crate::boot_record::BootRecord;
 use crate::disk::Disk;
 use crate::folder::DataFolder;
+use crate::watchdog;
 use anyhow::{Context, Result, ensure};
 use logbook::Logbook;
 use round::EventLoop;
@@ -21,6 +22,7 @@ use selvedge_types::{Now, Outputs, Probe, SmolStr};
 use selvedge_view::{Applicant, Unshared};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::task::JoinHandle;
 
 /// How to run a peer.
@@ -42,6 +44,11 @@ pub struct Settings {
     pub weight: u16,
     /// The most of its disk that it gives to its site's cache, if not the default.
     pub cache_bytes: Option<u64>,
+    /// The memory that it may use. Its copies of roles get two fifths.
+    pub memory_bytes: u64,
+    /// How long a method may run before it is set aside and the process starts again. Give it only
+    /// to a peer that has the process to itself, and runs on the calling thread.
+    pub method_limit: Option<Duration>,
     /// Its roles and outside resources.
     pub registry: Registry,
     /// The bounds on its links.
@@ -83,7 +90,9 @@ pub struct Host {
 
 /// Starts a peer as a task of the current tokio runtime.
 pub fn start(settings: Settings) -> Result<Running> {
-    let Settings { credentials, site, advertise: address, weight, registry, .. } = settings;
+    let watched = settings.method_limit.map(|limit| watchdog::start(&settings, limit));
+    let registry = watched.unwrap_or(Ok(settings.registry))?;
+    let Settings { credentials, site, advertise: address, weight, .. } = settings;
     let (fabric, name, kinds) = (credentials.fabric, credentials.name.clone(), registry.kinds());
     ensure!(
         !address.ip().is_unspecified() && address.port() != 0,
@@ -101,6 +110,7 @@ pub fn start(settings: Settings) -> Result<Running> {
     let mut tuning = Tuning::default();
     tuning.holding.cache_bytes = settings.cache_bytes.unwrap_or(tuning.holding.cache_bytes);
     tuning.chunks.site_repair_bytes_per_s = settings.site_repair_bytes_per_s;
+    tuning.holding.memory_bytes = settings.memory_bytes / 5 * 2;
     let config = Config {
         identity: Identity { fabric, name, site, address, weight, kinds, seeds: settings.seeds },
         registry: registry.clone(),
@@ -127,6 +137,9 @@ pub fn start(settings: Settings) -> Result<Running> {
         fault_switch,
     };
     host.read_faults()?;
+    if let Some(runaway) = settings.method_limit.and_then(|_| watchdog::inherited()) {
+        host.handle(Input::Runaway(runaway));
+    }
     let (handle, mailbox) = Mailbox::new();
     let mut event_loop = Box::new(EventLoop::new(host, mailbox, handle.clone(), registry));
     Ok(Running { handle, task: tokio::spawn(drive(move |cx| event_loop.round(cx))?) })

@@ -188,6 +188,7 @@ impl EventLoop {
                 Event::Fatal(cause) => self.ending = Some(Err(anyhow!("{cause}"))),
                 Event::ViewAdopted { version, .. } => {
                     let view = peer.view().cloned();
+                    crate::watchdog::on_view(view.clone());
                     view.iter()
                         .filter(|view| view.version() == *version)
                         .for_each(|view| logbook.describe(view));

@@ -9,6 +9,7 @@ mod get;
 mod host;
 mod init;
 mod issue;
+mod lifecycle;
 mod load;
 mod load_worker;
 mod orders;
@@ -28,6 +29,7 @@ mod trace;
 mod up;
 
 use crate::Program;
+use lifecycle::{delete_role, resume, suspend};
 use orders::{declare, declare_lost, drain, remove};
 use std::process::ExitCode;
 
@@ -74,6 +76,9 @@ commands! {
     Roles => roles,
     Explain => explain,
     Declare => declare,
+    Suspend => suspend,
+    Resume => resume,
+    DeleteRole => delete_role,
     Drain => drain,
     Remove => remove,
     DeclareLost => declare_lost,

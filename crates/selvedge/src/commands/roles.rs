@@ -4,6 +4,7 @@ use crate::Program;
 use crate::cli::{Fabric, Session, output, wording};
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
+use selvedge_role::listing::{Listed, Selection};
 use selvedge_types::operation::Topic;
 use selvedge_types::{PeerId, RoleId, SmolStr};
 use selvedge_view::View;
@@ -23,6 +24,12 @@ pub struct Args {
     /// Only those that this peer owns
     #[arg(long, value_name = "PEER")]
     owner: Option<String>,
+    /// List the roles that have state instead, declared or not
+    #[arg(long, conflicts_with = "owner")]
+    stored: bool,
+    /// Only those after this one
+    #[arg(long, value_name = "ROLE", requires = "stored")]
+    after: Option<RoleId>,
     /// List at most so many
     #[arg(long, default_value_t = 100)]
     limit: usize,
@@ -39,7 +46,10 @@ struct Row {
     holders: Vec<SmolStr>,
 }
 
-pub fn run(Args { kind, owner, limit, fabric }: Args, _: &Program) -> Result<ExitCode> {
+pub fn run(
+    Args { kind, owner, stored, after, limit, fabric }: Args,
+    _: &Program,
+) -> Result<ExitCode> {
     fabric.run(async |session| {
         let view = session.view();
         let find =
@@ -47,6 +57,11 @@ pub fn run(Args { kind, owner, limit, fabric }: Args, _: &Program) -> Result<Exi
         let owner = owner.map(find).transpose()?;
         if let Some(kind) = &kind {
             ensure!(view.runs_kind(kind), "no peer runs roles of the kind {kind:?}");
+        }
+        if stored {
+            let selection = Selection { kind: kind.map(Into::into), after, limit };
+            let roles = session.client.roles(selection).await?;
+            return session.output.print(&json!({ "roles": roles }), || stored_text(&roles, limit));
         }
         let mut roles = (view.declared().iter())
             .filter(|(declared, _)| kind.as_ref().is_none_or(|kind| declared == kind))
@@ -101,5 +116,21 @@ fn text(rows: &[Row], total: usize) -> String {
     match total - rows.len() {
         0 => table,
         more => format!("{table}\nand {more} more; raise --limit to see them"),
+    }
+}
+
+fn stored_text(roles: &[Listed], limit: usize) -> String {
+    let cells = roles.iter().map(|listed| {
+        let set_aside =
+            listed.set_aside.iter().map(|(name, why)| format!("{name} is set aside: {why}"));
+        let notes: Vec<_> =
+            listed.suspended.then(|| "suspended".into()).into_iter().chain(set_aside).collect();
+        let size = output::bytes(listed.state_bytes);
+        [listed.role.to_string(), listed.generation.to_string(), size, notes.join("; ")]
+    });
+    let table = output::table(&["ROLE", "GENERATION", "SIZE", "NOTES"], cells);
+    match roles.last().filter(|_| roles.len() == limit) {
+        Some(last) => format!("{table}\nthere may be more; go on with --after {}", last.role),
+        None => table,
     }
 }

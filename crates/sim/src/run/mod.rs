@@ -113,6 +113,7 @@ pub fn run(
     scenario.validate()?;
     let settings = Settings::of(scenario)?;
     let simulator = simulator.with_couriers(settings.couriers).with_heirlooms(settings.upgrade);
+    let simulator = simulator.with_mayflies(settings.mayflies);
     let simulator = simulator.with_hoard(settings.hoard_kb, settings.hoard_kb_s);
     let workload = Workload::new(scenario, seed, bodies(scenario, &settings), 0);
     let Options { threads, trace, steps, log } = options;

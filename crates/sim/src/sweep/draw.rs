@@ -106,6 +106,7 @@ fn settings(rng: &mut Rng, seed: u64) -> Settings {
         flaky_reads: rng.one_in(6),
         couriers: rng.pick(&[0, 2, 3]),
         upgrade: rng.one_in(4),
+        mayflies: seed % 3 == 1,
         twin: rng.one_in(8),
         heaviest: rng.pick(&[1, 1, 1, 1, 3, 100]),
         ..Settings::default()

@@ -48,6 +48,7 @@ pub fn add(rng: &mut Rng, scenario: &mut Scenario, settings: &mut Settings) {
             // Any other fault or role is likely to upset this one's order of events.
             if plan.rng.one_in(3) {
                 (settings.couriers, settings.upgrade, plan.scenario.fabric.roles) = (0, false, 1);
+                settings.mayflies = false;
                 return;
             }
         }

@@ -5,6 +5,7 @@ mod courier;
 mod draw;
 mod heirloom;
 mod hoard;
+mod mayfly;
 mod mischief;
 mod network;
 mod replacements;
@@ -16,6 +17,7 @@ pub(crate) use courier::{Courier, Couriers};
 pub use draw::draw;
 pub(crate) use heirloom::{Heirlooms, Pence, Pounds};
 pub(crate) use hoard::{Hoard, Hoarder};
+pub(crate) use mayfly::{Mayflies, Mayfly};
 pub use shrink::shrink;
 
 use crate::{Error, Run, Simulator, Violation};

@@ -126,6 +126,7 @@ pub fn handler(names: &Names, input: &Input) -> String {
         }
         Input::Link { to, event } => format!("link to {} {event:?}", names.at(*to)),
         Input::Disk(done) => format!("disk {:?}", done.tag.area),
+        Input::Runaway(runaway) => format!("{} {:?} ran away", runaway.role, runaway.method),
         Input::Tick => "tick".into(),
         Input::Submit { op, .. } => format!("submit {op}"),
         Input::Outside { op, .. } => format!("outside answer {op}"),

@@ -46,6 +46,11 @@ pub struct Activation {
     pub timer_at: Time,
     /// The time of this activation's entry in the owners' timers.
     pub armed: Time,
+    pub is_declared: bool,
+    /// When it is unloaded, if it has nothing to do then.
+    pub unload_at: Time,
+    /// The other members that have no memory for the role to grow.
+    pub short_of_memory: Vec<PeerId>,
     resend_at: Time,
     resends: u32,
     /// Since when no other member has answered.
@@ -70,6 +75,9 @@ impl Activation {
             unfinished: Table::default(),
             timer_at: Time::NEVER,
             armed: Time::NEVER,
+            is_declared: false,
+            unload_at: Time::NEVER,
+            short_of_memory: Vec::new(),
             resend_at: Time::NEVER,
             resends: 0,
             unanswered: None,
@@ -100,6 +108,7 @@ impl Activation {
         old.gate.abandon(cx, epoch);
         old.unfinished.values().for_each(|caller| caller.answer(cx, epoch, Say::Deposed));
         (self.queued, self.armed) = (old.queued, old.armed);
+        (self.is_declared, self.unload_at) = (old.is_declared, old.unload_at);
     }
 
     /// Steps down if this peer's own replica has since been sealed by a later generation, or has
@@ -127,6 +136,16 @@ impl Activation {
         skipped: bool,
     ) {
         self.check_seal(cx, around, shared);
+        if self.is_declared != around.shelf.view.is_declared(&self.role) {
+            self.is_declared = !self.is_declared;
+            // Many may cease to be declared at once.
+            let most = around.shelf.tuning.unload_after / 4;
+            self.keep_for(cx.now, cx.rng.between(Duration::ZERO, most));
+            if self.is_declared && self.phase == Phase::Running {
+                // Its next tick creates it again, if it was deleted.
+                self.timer_at = self.timer_at.min(cx.now);
+            }
+        }
         let Some(config) = config(around.shelf, self.slot) else { return };
         if self.phase == Phase::Waiting {
             return;
@@ -139,6 +158,7 @@ impl Activation {
             self.gate.enter(config.epoch, around.shelf.me);
             (self.unanswered, self.resends) = (None, 0);
             self.unready.clear();
+            self.short_of_memory.retain(|peer| config.up.contains(peer));
             self.commit(cx, around, shared);
             if self.phase != Phase::Running || self.gate.commit < self.gate.sent {
                 cx.mark("owner-changes-epoch-mid-write");
@@ -223,7 +243,7 @@ impl Activation {
         cx: &mut Cx,
         around: &mut Around,
         shared: &mut Shared,
-        Report { from, epoch, stored }: Report,
+        Report { from, epoch, stored, has_memory }: Report,
     ) {
         let shelf = &*around.shelf;
         let is_member = config(shelf, self.slot).is_some_and(|config| config.has_member(from));
@@ -231,6 +251,10 @@ impl Activation {
         self.unready.retain(|&peer| peer != from);
         if stored.is_none() && is_member {
             self.unready.push(from);
+        }
+        if stored.is_some() && is_member {
+            self.short_of_memory.retain(|&peer| peer != from);
+            self.short_of_memory.extend((!has_memory).then_some(from));
         }
         let Some((seal, last)) = stored.filter(|_| self.phase != Phase::Waiting) else { return };
         // Only this peer writes records of its generation, so it has all that there are.
@@ -343,6 +367,15 @@ impl Activation {
         }
     }
 
+    /// Asks the members that were short of memory whether they still are.
+    pub fn ask_about_memory(&mut self, cx: &mut Cx, shelf: &Shelf) {
+        let step = Step::Seal(self.generation);
+        let is_short = |peer| self.short_of_memory.contains(&peer);
+        if cx.now >= self.hint_at && self.broadcast(cx, shelf, step, is_short) {
+            self.hint_at = cx.now + HINT_INTERVAL;
+        }
+    }
+
     /// Sends to the other members that are up and `wanted`, and says whether there were any.
     fn broadcast(
         &self,
@@ -419,7 +452,8 @@ impl Activation {
 
     pub fn deadline(&self) -> Time {
         let queued = self.queued.front().map_or(Time::NEVER, |(until, ..)| *until);
-        self.resend_at.min(self.timer_at).min(queued).min(self.outbox.deadline())
+        let own = self.resend_at.min(self.timer_at).min(self.unload_at);
+        own.min(queued).min(self.outbox.deadline())
     }
 }
 

@@ -3,6 +3,8 @@
 mod activation;
 mod gate;
 mod outbox;
+mod residency;
+mod runaways;
 mod turns;
 
 use crate::holding::{Asks, Caller, Contact};
@@ -14,6 +16,8 @@ use alloc::collections::{BTreeSet, BinaryHeap, VecDeque};
 use alloc::vec::Vec;
 use core::cmp::Reverse;
 use outbox::Target;
+use residency::Wakeups;
+use runaways::Runaways;
 use selvedge_role::Registry;
 use selvedge_store::Lsn;
 use selvedge_types::operation::RoleError;
@@ -42,6 +46,8 @@ pub struct Report {
     pub epoch: ViewVersion,
     /// Its seal and the end of its log, both on disk. `None` if it can't take records yet.
     pub stored: Option<(Generation, Pos)>,
+    /// Whether it has memory for the role to grow.
+    pub has_memory: bool,
 }
 
 /// What every activation shares.
@@ -56,27 +62,29 @@ struct Shared {
     /// The shortest recent round trip to each fellow holder, and when it was measured.
     round_trips: Table<PeerId, (Duration, Time)>,
     effects: Table<OpId, (RoleId, Generation, Target)>,
+    runaways: Runaways,
 }
 
 pub struct Owners {
     active: Table<RoleId, Box<Activation>>,
     /// How many of them act as the owner.
     acting: usize,
-    /// Roles whose first call came before their slot could vouch, so that no replica names them.
+    /// Roles that were first activated before their slot could vouch, so that no replica names them.
     unborn: Table<SlotId, Vec<RoleId>>,
     /// An entry counts only while it equals its activation's `armed`.
     timers: BinaryHeap<Reverse<(Time, RoleId)>>,
     /// No records are sent before this.
     next_batch: Time,
+    wakeups: Wakeups,
     shared: Shared,
 }
 
 impl Owners {
     pub fn new(registry: Registry) -> Owners {
-        let (unsent, syncing, unproven, round_trips, effects) = Default::default();
-        let shared = Shared { registry, unsent, syncing, unproven, round_trips, effects };
-        let (active, unborn, timers) = Default::default();
-        Owners { active, acting: 0, unborn, timers, next_batch: Time(0), shared }
+        let (unsent, syncing, unproven, round_trips, effects, runaways) = Default::default();
+        let shared = Shared { registry, unsent, syncing, unproven, round_trips, effects, runaways };
+        let (active, unborn, timers, wakeups) = Default::default();
+        Owners { active, acting: 0, unborn, timers, next_batch: Time(0), wakeups, shared }
     }
 
     pub fn registry(&self) -> &Registry {
@@ -104,27 +112,22 @@ impl Owners {
     }
 
     /// Starts to activate the role if the view gives it to this peer, and says whether it does.
-    pub fn consider(&mut self, cx: &mut Cx, around: &mut Around, role: &RoleId) -> bool {
-        if !self.active.contains_key(role) {
+    fn consider(&mut self, cx: &mut Cx, around: &mut Around, role: &RoleId) -> bool {
+        let is_new = !self.active.contains_key(role);
+        if is_new {
             if !owns(around.shelf, role) {
                 return false;
             }
-            let activation = Activation::new(role.clone(), around.shelf.slot_of(role));
+            let mut activation = Activation::new(role.clone(), around.shelf.slot_of(role));
+            activation.is_declared = around.shelf.view.is_declared(role);
+            activation.keep_for(cx.now, self.idle_time(around.shelf));
             self.active.insert(role.clone(), Box::new(activation));
         }
         self.with(cx, around, role, Activation::advance);
-        true
-    }
-
-    /// Considers every role of the slot: those declared, and those that calls have created.
-    pub fn consider_slot(&mut self, cx: &mut Cx, around: &mut Around, slot: SlotId) {
-        let created = around.shelf.replicas.contents(slot).into_iter().flat_map(|held| &held.roles);
-        let called = created.chain(self.unborn.get(&slot).into_iter().flatten());
-        let roles: Vec<RoleId> =
-            around.shelf.view.declared_in(slot).chain(called.cloned()).collect();
-        for role in &roles {
-            self.consider(cx, around, role);
+        if is_new && around.shelf.replicas.get(role).is_none() {
+            self.unborn.entry(around.shelf.slot_of(role)).or_default().push(role.clone());
         }
+        true
     }
 
     pub fn on_view(&mut self, cx: &mut Cx, around: &mut Around, skipped: bool) {
@@ -140,39 +143,35 @@ impl Owners {
             }
             self.with(cx, around, &role, Activation::advance);
         }
-        let (shelf, view) = (&*around.shelf, &around.shelf.view);
+        let shelf = &*around.shelf;
         self.unborn.retain(|_, roles| {
             roles.retain(|it| self.active.contains_key(it) && shelf.replicas.get(it).is_none());
             !roles.is_empty()
         });
-        let declared = shelf
-            .me
-            .into_iter()
-            .flat_map(|me| view.slots_of(me))
-            .flat_map(|slot| view.declared_in(slot));
-        let unknown = declared.filter(|role| shelf.replicas.get(role).is_none());
-        let roles = shelf.replicas.roles().cloned().chain(unknown);
-        for role in roles.filter(|role| !self.active.contains_key(role)).collect::<Vec<_>>() {
-            self.consider(cx, around, &role);
-        }
+        self.shared.runaways.expire(cx.now);
+        self.wake_all(shelf);
+        self.take_wakeups(cx, around);
     }
 
     pub fn on_request(&mut self, cx: &mut Cx, around: &mut Around, caller: Caller, work: Work) {
         let role = work.invocation.role.clone();
         if !self.active.contains_key(&role) {
             let shelf = &*around.shelf;
-            if work.id.is_none() && shelf.replicas.get(&role).is_none() && owns(shelf, &role) {
-                return turns::query_unused(cx, shelf, &self.shared.registry, caller, &work);
+            let (registry, epoch) = (&self.shared.registry, shelf.epoch(shelf.slot_of(&role)));
+            if shelf.replicas.get(&role).is_none() && owns(shelf, &role) {
+                if work.id.is_none() {
+                    return turns::query_unused(cx, shelf, registry, caller, &work);
+                } else if let Some(refusal) = turns::refuse_to_create(shelf, registry, &work) {
+                    return caller.refuse(cx, epoch, refusal);
+                }
             }
             if !self.consider(cx, around, &role) {
-                let epoch = around.shelf.epoch(around.shelf.slot_of(&role));
                 return caller.refuse(cx, epoch, Refusal::Misdirected);
             }
-            if around.shelf.replicas.get(&role).is_none() {
-                self.unborn.entry(around.shelf.slot_of(&role)).or_default().push(role.clone());
-            }
         }
+        let idle_time = self.idle_time(around.shelf);
         self.with(cx, around, &role, |it, cx, around, shared| {
+            it.keep_for(cx.now, idle_time);
             it.serve(cx, around, shared, caller, work)
         });
     }
@@ -226,6 +225,7 @@ impl Owners {
     }
 
     pub fn flush(&mut self, cx: &mut Cx, around: &mut Around) {
+        self.take_wakeups(cx, around);
         if self.shared.unsent.is_empty() || cx.now < self.next_batch {
             return;
         }
@@ -244,6 +244,7 @@ impl Owners {
             due.extend(self.timers.pop());
         }
         for Reverse((at, role)) in due {
+            self.unload_if_idle(cx, around, &role);
             self.with(cx, around, &role, |it, cx, around, shared| {
                 if it.armed == at {
                     it.armed = Time::NEVER;
@@ -255,7 +256,7 @@ impl Owners {
 
     pub fn deadline(&self) -> Time {
         let batch = if self.shared.unsent.is_empty() { Time::NEVER } else { self.next_batch };
-        self.next_timer().min(batch)
+        self.next_timer().min(batch).min(self.wakeups.deadline())
     }
 
     fn next_timer(&self) -> Time {
@@ -274,9 +275,10 @@ impl Owners {
     }
 
     /// Whether a declared role is still being activated. Others start all day, as calls name them.
-    pub fn is_starting_declared(&self, shelf: &Shelf) -> bool {
-        let mut starting = self.active.values().filter(|it| it.acting().is_none());
-        starting.any(|it| shelf.view.declared_in(it.slot).any(|role| role == it.role))
+    pub fn is_starting_declared(&self) -> bool {
+        let is_starting = |it: &Activation| it.is_declared && it.acting().is_none();
+        self.wakeups.has_declared()
+            || self.acting < self.active.len() && self.active.values().any(|it| is_starting(it))
     }
 }
 

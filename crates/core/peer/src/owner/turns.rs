@@ -6,16 +6,18 @@ use crate::holding::Caller;
 use crate::replication::Handover;
 use crate::shelf::{Pos, Record, Replica, Shelf};
 use alloc::{format, vec};
-use selvedge_role::{Env, Input, Registry, Reply, State};
+use selvedge_role::{Control, Env, Input, Lifecycle, Registry, Reply, State, Write};
 use selvedge_types::operation::Invocation;
 use selvedge_types::request::{CallId, Refusal, RoundTrips, Say};
-use selvedge_types::{Cx, Duration, Generation, Time};
+use selvedge_types::{Cx, Duration, Generation, PeerId, Time};
 
 /// The wall clock may jump, so a durable timer is looked at again at least this often.
 const TIMER_RECHECK: Duration = Duration::from_secs(10);
 /// A replica that has missed records pulls a few pages a round trip. If callers' retries could add
 /// more meanwhile, it would never catch up and nothing would commit.
 const UNCOMMITTED_PAGES: u64 = 16;
+/// How long a timer is put off if its role can't grow.
+const GROWTH_RETRY: Duration = Duration::from_secs(1);
 const TIMERS_PER_TICK: usize = 64;
 /// A replica is asked to hand over a reply only if that saves at least this much.
 const WORTH_A_MESSAGE: Duration = Duration::from_millis(4);
@@ -45,11 +47,36 @@ pub fn query_unused(cx: &mut Cx, shelf: &Shelf, registry: &Registry, caller: Cal
     caller.answer(cx, shelf.epoch(slot), say);
 }
 
+/// Says why a call must not create its role, if it must not.
+pub fn refuse_to_create(shelf: &Shelf, registry: &Registry, work: &Work) -> Option<Refusal> {
+    let Invocation { role, method, .. } = &work.invocation;
+    // A letter is counted by its receiver whatever it says.
+    let is_letter = matches!(work.id, Some(CallId::Letter { .. }));
+    if !is_letter && let Err(why) = registry.check_method(role, method) {
+        return Some(Refusal::NoSuchMethod(format!("{why}")));
+    }
+    // Until the slot is trusted, the role may well exist.
+    let is_new = shelf.vouching(shelf.slot_of(role)).is_some() && Control::named(method).is_none();
+    shelf.me.filter(|_| is_new && !shelf.has_memory_for(role)).map(|me| no_memory(shelf, me))
+}
+
+fn no_memory(shelf: &Shelf, holder: PeerId) -> Refusal {
+    let name = shelf.view.member(holder).map_or("a holder", |member| &member.name);
+    Refusal::Barred(format!(
+        "the role can't grow, since roles have used up the memory budget of {name}; \
+         shrink or delete some, add peers, or raise its --memory-mib"
+    ))
+}
+
 impl Activation {
     /// Writes the generation's first record, then serves those who waited for it.
     pub fn start(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
         self.gate.sent = around.shelf.replicas.last_of(&self.role).index;
+        if let Some(runaway) = shared.runaways.of(&self.role).cloned() {
+            self.turn(cx, around.shelf, shared, Input::SetAside(&runaway));
+        }
         self.turn(cx, around.shelf, shared, Input::Start);
+        self.revive_if_declared(cx, around.shelf, shared);
         for (_, caller, work) in core::mem::take(&mut self.queued) {
             self.serve(cx, around, shared, caller, work);
         }
@@ -78,6 +105,10 @@ impl Activation {
             let (generation, result) = reply;
             return self.gate.answer(cx, pos.index, caller, Say::Reading { generation, result });
         };
+        if self.is_declared && Control::named(&method) == Some(Control::Delete) {
+            let why = format!("{} is declared; lower its kind's count first", self.role);
+            return caller.refuse(cx, self.gate.epoch, Refusal::Invalid(why));
+        }
         match self.turn(cx, shelf, shared, Input::Call { id: &id, method: &method, args: &args }) {
             Some(Ok(reply)) => {
                 let pos = self.offer(cx, shelf, shared, caller, &round_trips, &reply);
@@ -151,11 +182,17 @@ impl Activation {
         input: Input,
     ) -> Option<Result<Reply, Refusal>> {
         let first = matches!(input, Input::Start);
-        let is_call = matches!(input, Input::Call { .. });
+        let is_timer = matches!(input, Input::Timer);
+        let is_call =
+            matches!(input, Input::Call { method, .. } if Control::named(method).is_none());
         let (state, env) = self.prepare(cx, shelf);
         let turn = shared.registry.turn(state, &env, input);
-        if is_call && !shelf.has_room_for(&self.role, &turn.writes) {
-            return Some(Err(Refusal::Disk));
+        if (is_call || is_timer)
+            && let Some(refusal) = self.refuse_growth(cx, shelf, &turn.writes, is_call)
+        {
+            self.timer_at =
+                self.timer_at.max(if is_timer { cx.now + GROWTH_RETRY } else { Time(0) });
+            return Some(Err(refusal));
         }
         turn.mark.inspect(|mark| cx.mark(mark));
         if let Some(warning) = turn.warning {
@@ -195,6 +232,40 @@ impl Activation {
         turn.reply
     }
 
+    /// Where memory is short, a turn may only shrink its role. Where disk space is, so may a call.
+    fn refuse_growth(
+        &mut self,
+        cx: &mut Cx,
+        shelf: &Shelf,
+        writes: &[Write],
+        is_call: bool,
+    ) -> Option<Refusal> {
+        let own = shelf.me.filter(|_| !shelf.has_memory_for(&self.role));
+        let short = own.or(self.short_of_memory.first().copied());
+        let log = || shelf.replicas.get(&self.role).map(|replica| &replica.log);
+        if short.is_none() && (shelf.lets_roles_grow() || !is_call)
+            || !log().is_some_and(|log| log.would_grow(writes))
+        {
+            return None;
+        }
+        let Some(holder) = short else { return Some(Refusal::Disk) };
+        // A deletion's turns end by shrinking the role, whatever each one does.
+        if !is_call && log().is_some_and(|log| Lifecycle::of(log.state()).is_deleted()) {
+            return None;
+        }
+        self.ask_about_memory(cx, shelf);
+        Some(no_memory(shelf, holder))
+    }
+
+    /// A role that is always on comes back if it was deleted before it was declared.
+    pub fn revive_if_declared(&mut self, cx: &mut Cx, shelf: &mut Shelf, shared: &mut Shared) {
+        let is_deleted = |replica: &Replica| Lifecycle::of(replica.log.state()).is_deleted();
+        let is_wanted = self.is_declared && self.phase == Phase::Running;
+        if is_wanted && shelf.replicas.get(&self.role).is_some_and(is_deleted) {
+            self.turn(cx, shelf, shared, Input::Revive);
+        }
+    }
+
     pub fn fire_timers(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
         for _ in 0..TIMERS_PER_TICK {
             if cx.now < self.timer_at {
@@ -205,6 +276,7 @@ impl Activation {
                 return;
             }
             self.turn(cx, around.shelf, shared, Input::Timer);
+            self.revive_if_declared(cx, around.shelf, shared);
         }
         self.timer_at = self.timer_at.max(cx.now + Duration::from_millis(1));
     }

@@ -8,6 +8,7 @@ use crate::parking::Arrival;
 use alloc::format;
 use selvedge_membership::Wish;
 use selvedge_net::{Delivery, Forward, PathMessage};
+use selvedge_role::Control;
 use selvedge_types::net::{Access, Envelope, Lane, Protocol, WireError};
 use selvedge_types::operation::Order;
 use selvedge_types::request::{Answer, Ask, CallId, Portion, Refusal, Request, Say};
@@ -164,6 +165,14 @@ impl Parts {
                 cx.send(caller.to, lane, &Answer { op, epoch: ViewVersion(0), say: Say::Pong });
                 return Taken::Yes;
             }
+            (Ask::SetAside(runaway), _) => {
+                self.runaways.push(runaway);
+                // Holders pass it on to each other under no operation.
+                if op.0 != 0 {
+                    caller.answer(cx, ViewVersion(0), Say::Pong);
+                }
+                return Taken::Yes;
+            }
             (Ask::Inspect(topic), _) => {
                 self.report(cx, caller, &topic);
                 return Taken::Yes;
@@ -257,6 +266,10 @@ fn access_needed(ask: &Ask) -> Access {
     match ask {
         Ask::Put { fence: Some(_), .. } | Ask::Call { id: CallId::Letter { .. }, .. } => {
             Access::Peer
+        }
+        Ask::SetAside(_) => Access::Peer,
+        Ask::Call { invocation, .. } if Control::named(&invocation.method).is_some() => {
+            Access::Admin
         }
         Ask::Order(_) => Access::Admin,
         Ask::Put { .. } | Ask::Call { .. } => Access::Write,

@@ -20,7 +20,7 @@ use selvedge_role::Registry;
 use selvedge_router::Router;
 use selvedge_types::disk::{Area, DiskDone, DiskHealth};
 use selvedge_types::net::{Access, Ack, Endpoint, Frame, LinkEvent, Sender, SocketAddr};
-use selvedge_types::operation::Operation;
+use selvedge_types::operation::{Operation, Runaway};
 use selvedge_types::{Bytes, Cx, Duration, Event, Now, OpId, Outputs, Probe, Rng, SmolStr, Time};
 use selvedge_view::{View, Views};
 
@@ -69,6 +69,8 @@ pub enum Input {
     Submit { op: OpId, operation: Operation },
     /// An outside resource answered an effect. After an error the effect is sent again.
     Outside { op: OpId, result: Result<Bytes, String> },
+    /// The process before this one ended because of this method.
+    Runaway(Runaway),
     /// Hand over every role and stop. Ends with [`Event::Stopped`].
     Stop,
     /// Hand over every role and slot, and leave for good. Ends with [`Event::Stopped`], or with a
@@ -120,6 +122,8 @@ pub(crate) struct Parts {
     pub paths: Paths,
     parking: Parking,
     orders: Orders,
+    /// Reports that wait for a view.
+    runaways: Vec<Runaway>,
     stage: Stage,
     submitted: usize,
     quiet_until: Time,
@@ -161,6 +165,7 @@ impl Peer {
             paths,
             parking: Parking::default(),
             orders: Orders::default(),
+            runaways: Vec::new(),
             stage: Stage::Running,
             submitted: 0,
             quiet_until: Time(0),
@@ -277,6 +282,7 @@ impl Parts {
                     .iter_mut()
                     .for_each(|it| it.on_effect(cx, op, result.clone().ok().map(Ok)));
             }
+            Input::Runaway(runaway) => self.runaways.push(runaway),
             Input::Stop => self.membership.stop(cx),
             Input::Removed => self.membership.on_removed(cx),
             Input::AddressTaken(cause) => self.membership.on_address_taken(cx, cause),

@@ -73,6 +73,10 @@ impl Parts {
     fn pump_holding(&mut self, cx: &mut Cx) -> bool {
         let Some(holding) = &mut self.holding else { return false };
         let mut busy = holding.pump(cx);
+        for runaway in self.runaways.drain(..) {
+            busy = true;
+            holding.on_runaway(cx, runaway);
+        }
         if core::mem::take(&mut holding.asks.proof) {
             busy = true;
             self.membership.want_proof(cx);

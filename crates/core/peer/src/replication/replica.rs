@@ -67,7 +67,7 @@ pub fn report(cx: &mut Cx, shelf: &mut Shelf, to: PeerId, role: &RoleId) {
             } else {
                 replica.seal
             };
-            let state = message(Step::State { seal, last });
+            let state = message(Step::State { seal, last, has_memory: shelf.has_memory_for(role) });
             shelf.send_after(cx, replica.lsn, to, &state);
         }
         None => cx.send(to, Lane::Data, &message(Step::NotReady)),

@@ -2,14 +2,18 @@
 
 use super::budget::Budget;
 use super::entry::Entry;
+use super::partial::{Cursor, Page};
 use super::replicas::Replicas;
 use alloc::vec::Vec;
 use selvedge_store::Lsn;
-use selvedge_types::{Cx, Fence, RoleId, ViewVersion};
+use selvedge_types::{Cx, Fence, PeerId, RoleId, ViewVersion};
 
 /// Roughly what a checkpoint writes for each role besides its state, and for each slot.
 const ROLE_BYTES: u64 = 64;
 const SLOT_BYTES: u64 = 8;
+
+/// One step writes this part of a page, which takes a few milliseconds of the smallest entries.
+const SHARES_PER_PAGE: u64 = 2;
 
 /// Even an empty journal counts for about half of this.
 const LEAST_BYTES: u64 = 2 << 10;
@@ -18,6 +22,10 @@ const LEAST_BYTES: u64 = 2 << 10;
 pub struct Checkpoint {
     /// While one runs: the roles still to write.
     remaining: Option<Vec<RoleId>>,
+    /// The role that it is in the middle of.
+    copying: Option<(RoleId, Option<Cursor>)>,
+    /// The last part of a role that it gave the journal.
+    last_part: Lsn,
     /// What the last one has written.
     written: u64,
     /// How much more than estimated that was, for each of the slots that there were.
@@ -30,6 +38,7 @@ impl Checkpoint {
     pub fn begin(&mut self, replicas: &mut Replicas) {
         let before = replicas.journal.pending_bytes();
         self.remaining = Some(write_slots(replicas));
+        self.copying.iter_mut().for_each(|(_, cursor)| *cursor = None);
         self.written = replicas.journal.pending_bytes() - before;
     }
 
@@ -58,27 +67,54 @@ impl Checkpoint {
 
     /// Starts or continues a checkpoint, if one is due. Each batch that is written calls this
     /// again, so the disk sets the pace.
-    pub fn step(&mut self, cx: &mut Cx, replicas: &mut Replicas, budget: &Budget) {
+    pub fn step(&mut self, cx: &mut Cx, me: PeerId, replicas: &mut Replicas, budget: &Budget) {
         if replicas.journal.needs_checkpoint() || self.is_due(replicas, budget) {
             cx.mark("roles-checkpoint");
             return self.begin(replicas);
         }
-        let Some(remaining) = &mut self.remaining else { return };
-        while replicas.journal.pending_bytes() < replicas.tuning.page_bytes {
-            let Some(role) = remaining.pop() else {
-                replicas.journal.end_checkpoint();
-                let excess = self.written.saturating_sub(estimate(replicas));
-                self.excess_per_slot = excess.div_ceil(replicas.slots.len().max(1) as u64);
-                (self.remaining, self.end) = (None, replicas.journal.last());
-                return;
-            };
-            let Some(replica) = replicas.get(&role) else { continue };
-            let (generation, pos, image) = (replica.seal, replica.log.last(), replica.log.image());
-            let before = replicas.journal.pending_bytes();
-            replicas.write_image(&role, pos, &image);
-            replicas.write(&Entry::Seal { role, generation });
-            self.written += replicas.journal.pending_bytes() - before;
+        // Only one share is unwritten at a time, so a call's record is never behind more.
+        if self.remaining.is_none() || replicas.journal.written() < self.last_part {
+            return;
         }
+        let (before, share) =
+            (replicas.journal.pending_bytes(), replicas.tuning.page_bytes / SHARES_PER_PAGE);
+        let goal = before + share;
+        let mut is_done = false;
+        while !is_done && replicas.journal.pending_bytes() < goal {
+            is_done = !self.write_part(cx, me, replicas, share);
+        }
+        self.written += replicas.journal.pending_bytes() - before;
+        if is_done {
+            replicas.journal.end_checkpoint();
+            let excess = self.written.saturating_sub(estimate(replicas));
+            self.excess_per_slot = excess.div_ceil(replicas.slots.len().max(1) as u64);
+            (self.remaining, self.end) = (None, replicas.journal.last());
+        }
+    }
+
+    /// Writes about `bytes` of one role, and says whether there was one left.
+    fn write_part(&mut self, cx: &mut Cx, me: PeerId, replicas: &mut Replicas, bytes: u64) -> bool {
+        let next = || Some((self.remaining.as_mut()?.pop()?, None));
+        let Some((role, from)) = self.copying.take().or_else(next) else { return false };
+        replicas.unpin(&role, me);
+        let Some(replica) = replicas.get(&role) else { return true };
+        let (generation, mut page) = (replica.seal, Page::of(&replica.log, from, bytes));
+        if !page.changes.is_empty() {
+            cx.mark("checkpoint-follows-changes");
+        }
+        if cx.bug("checkpoint-skips-changes") {
+            page.changes.clear();
+        }
+        let cursor = page.cursor();
+        self.last_part = replicas.write(&Entry::Copy { role: role.clone(), page });
+        match cursor {
+            Some(cursor) => {
+                replicas.pin(&role, me, cursor.pos.index);
+                self.copying = Some((role, Some(cursor)));
+            }
+            None => _ = replicas.write(&Entry::Seal { role, generation }),
+        }
+        true
     }
 }
 

@@ -2,9 +2,8 @@
 
 use super::Shelf;
 use super::gauge::Traffic;
-use selvedge_role::Write;
 use selvedge_types::disk::{DiskDone, DiskError, DiskHealth};
-use selvedge_types::{Cx, PeerId, RoleId, Time};
+use selvedge_types::{Cx, PeerId, Time};
 
 impl Shelf {
     /// How the disk was doing at the last flush.
@@ -24,17 +23,9 @@ impl Shelf {
         self.replicas.journal.is_failing() || self.gauge.exhausted_since.is_some()
     }
 
-    /// Whether a call may make these changes. Where space is short, it may only shrink its role.
-    pub fn has_room_for(&self, role: &RoleId, writes: &[Write]) -> bool {
-        let grows = || {
-            let state = self.replicas.get(role).map(|replica| replica.log.state());
-            let size =
-                |key: &[u8], value: Option<&[u8]>| value.map_or(0, |it| key.len() + it.len());
-            let old = |key: &[u8]| size(key, state.and_then(|it| it.get(key)).map(|it| &it[..]));
-            let new = writes.iter().map(|(key, value)| size(key, value.as_deref()));
-            new.sum::<usize>() > writes.iter().map(|(key, _)| old(key)).sum()
-        };
-        self.gauge.budget.lets_roles_grow() || !grows()
+    /// Whether the disk has room for roles to grow.
+    pub fn lets_roles_grow(&self) -> bool {
+        self.gauge.budget.lets_roles_grow()
     }
 
     pub(super) fn share_space(&mut self, cx: &mut Cx) {

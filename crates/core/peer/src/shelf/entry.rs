@@ -1,6 +1,7 @@
 //! The records of the role journal.
 
 use super::log::{Pair, Rewind};
+use super::partial::Page;
 use super::record::{Pos, Record};
 use alloc::{borrow::Cow, format, string::String, vec::Vec};
 use selvedge_store::Extent;
@@ -31,6 +32,8 @@ pub enum Entry<'a> {
     Closed { by: Incarnation, trusted: Vec<SlotId> },
     /// The segments that held anything at an orderly stop.
     Segments(Vec<u32>),
+    /// Part of a checkpoint's copy of a role, which may change between one part and the next.
+    Copy { role: RoleId, page: Page },
 }
 
 impl Entry<'_> {

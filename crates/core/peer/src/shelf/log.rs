@@ -72,6 +72,7 @@ impl Log {
         Log { state, state_bytes, base: pos, ..Log::default() }
     }
 
+    #[cfg(test)]
     pub fn image(&self) -> Vec<Pair> {
         self.state.iter().map(|(key, value)| (Bytes::copy_from_slice(key), value.clone())).collect()
     }
@@ -82,6 +83,17 @@ impl Log {
 
     pub fn state_bytes(&self) -> u64 {
         self.state_bytes
+    }
+
+    pub fn tail_bytes(&self) -> u64 {
+        self.tail_bytes
+    }
+
+    /// Whether `writes` would make the state larger.
+    pub fn would_grow(&self, writes: &[Write]) -> bool {
+        let size = |key: &[u8], value: Option<&Bytes>| value.map_or(0, |it| key.len() + it.len());
+        let new = writes.iter().map(|(key, value)| size(key, value.as_ref()));
+        new.sum::<usize>() > writes.iter().map(|(key, _)| size(key, self.state.get(&key[..]))).sum()
     }
 
     pub fn last(&self) -> Pos {

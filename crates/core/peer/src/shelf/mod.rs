@@ -6,6 +6,7 @@ mod disk;
 mod entry;
 mod gauge;
 mod log;
+mod memory;
 mod partial;
 mod record;
 mod recovery;
@@ -267,8 +268,8 @@ impl Shelf {
 
     pub fn flush(&mut self, cx: &mut Cx) {
         self.share_space(cx);
-        if self.me.is_some() && !self.closing {
-            self.checkpoint.step(cx, &mut self.replicas, &self.gauge.budget);
+        if let Some(me) = self.me.filter(|_| !self.closing) {
+            self.checkpoint.step(cx, me, &mut self.replicas, &self.gauge.budget);
         }
         self.trust.flush(cx, &self.slots, &self.replicas.journal);
         self.replicas.journal.flush(cx);

@@ -21,6 +21,7 @@ pub struct Cursor {
     key: Bytes,
 }
 
+/// Checkpoints store it, so its fields never change.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Page {
     /// The copy that it extends. Without one, it begins a copy.

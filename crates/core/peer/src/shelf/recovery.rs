@@ -2,16 +2,19 @@
 
 use super::entry::Entry;
 use super::log::{Log, Pair};
+use super::partial::{Added, Partial};
 use super::replicas::Replicas;
 use alloc::collections::BTreeSet;
 use alloc::{string::String, vec::Vec};
 use selvedge_store::Lsn;
-use selvedge_types::{Incarnation, SlotId};
+use selvedge_types::{Incarnation, RoleId, SlotId};
 
 #[derive(Default)]
 pub struct Recovery {
     /// The pages of the image being read. An image's pages are always next to each other.
     image: Option<Vec<Pair>>,
+    /// The role that a checkpoint is copying. Other entries come between its parts.
+    copy: Option<(RoleId, Partial)>,
     /// A `Closed` entry, while that is the last one read.
     closed: Option<(Incarnation, BTreeSet<SlotId>)>,
     /// The segments at the last orderly stop, if nothing was written after it.
@@ -55,6 +58,20 @@ impl Recovery {
                     self.image = Some(image);
                 } else if pos > replicas.last_of(&role) {
                     replicas.edit(&role, Lsn::default(), |log| *log = Log::from_image(pos, image));
+                }
+            }
+            // While the older files are there, they give the same state.
+            Entry::Copy { role, page } if page.pos <= replicas.last_of(&role) => self.copy = None,
+            Entry::Copy { role, page } => {
+                let earlier = self.copy.take().filter(|(copied, _)| *copied == role);
+                let (pos, mut partial) = (page.pos, earlier.map(|it| it.1).unwrap_or_default());
+                match partial.add(page) {
+                    Added::All(pairs) => {
+                        replicas
+                            .edit(&role, Lsn::default(), |log| *log = Log::from_image(pos, pairs));
+                    }
+                    Added::More => self.copy = Some((role, partial)),
+                    Added::Nothing => {}
                 }
             }
             Entry::Fence { slot, fence } => {

@@ -7,8 +7,9 @@ use super::log::{Log, Pair, page_len};
 use super::record::{Pos, Record};
 use crate::HoldingTuning;
 use alloc::borrow::Cow;
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
+use core::ops::Bound;
 use selvedge_store::{Extent, Journal, Lsn};
 use selvedge_types::{Cx, Fence, Generation, PeerId, RoleId, SlotId, Table, ViewVersion};
 
@@ -24,6 +25,8 @@ pub struct Replica {
     pub log: Log,
     /// The journal has all of the above once this is durable.
     pub lsn: Lsn,
+    /// Whether it has timers or effects to see to.
+    has_work: bool,
 }
 
 /// What the journal says about one slot.
@@ -50,6 +53,12 @@ pub struct Replicas {
     pub(super) levelled_chunks: Extent,
     /// The size of every role's state together.
     pub(super) state_bytes: u64,
+    /// The same for their recent records.
+    pub(super) tail_bytes: u64,
+    /// Every role, in order.
+    names: BTreeSet<RoleId>,
+    /// Those that have work, so that no view has to look at the others.
+    working: BTreeSet<RoleId>,
     /// For the roles that are being pulled: the index after which each puller needs the records.
     pins: BTreeMap<RoleId, BTreeMap<PeerId, u64>>,
 }
@@ -67,6 +76,9 @@ impl Replicas {
             wiped: ViewVersion(0),
             levelled_chunks: Extent::default(),
             state_bytes: 0,
+            tail_bytes: 0,
+            names: BTreeSet::new(),
+            working: BTreeSet::new(),
             pins: BTreeMap::new(),
         }
     }
@@ -87,8 +99,14 @@ impl Replicas {
         self.get(role).map_or(Pos::default(), |replica| replica.log.last())
     }
 
-    pub fn roles(&self) -> impl Iterator<Item = &RoleId> {
-        self.roles.keys()
+    /// The roles from `start` on, in order.
+    pub fn roles_from(&self, start: Bound<&RoleId>) -> impl Iterator<Item = &RoleId> + use<'_> {
+        self.names.range((start, Bound::Unbounded))
+    }
+
+    /// The roles that have timers or effects to see to.
+    pub fn working(&self) -> &BTreeSet<RoleId> {
+        &self.working
     }
 
     pub fn count(&self) -> usize {
@@ -110,9 +128,10 @@ impl Replicas {
     }
 
     pub(super) fn replica(&mut self, role: &RoleId) -> &mut Replica {
-        let (slots, slot_count) = (&mut self.slots, self.slot_count);
+        let (slots, names, slot_count) = (&mut self.slots, &mut self.names, self.slot_count);
         self.roles.entry(role.clone()).or_insert_with(|| {
             slots.entry(role.slot(slot_count)).or_default().roles.push(role.clone());
+            names.insert(role.clone());
             Replica::default()
         })
     }
@@ -120,12 +139,19 @@ impl Replicas {
     /// Changes a role's log, and keeps its seal and the total size in step.
     pub(super) fn edit(&mut self, role: &RoleId, lsn: Lsn, change: impl FnOnce(&mut Log)) {
         let replica = self.replica(role);
-        let before = replica.log.state_bytes();
+        let before = (replica.log.state_bytes(), replica.log.tail_bytes());
         change(&mut replica.log);
         replica.seal = replica.seal.max(replica.log.last().generation);
         replica.lsn = lsn;
-        let after = replica.log.state_bytes();
-        self.state_bytes = self.state_bytes + after - before;
+        let after = (replica.log.state_bytes(), replica.log.tail_bytes());
+        let has_work = !selvedge_role::is_idle(replica.log.state());
+        match (core::mem::replace(&mut replica.has_work, has_work), has_work) {
+            (false, true) => _ = self.working.insert(role.clone()),
+            (true, false) => _ = self.working.remove(role),
+            _ => {}
+        }
+        self.state_bytes = self.state_bytes + after.0 - before.0;
+        self.tail_bytes = self.tail_bytes + after.1 - before.1;
     }
 
     pub(super) fn write(&mut self, entry: &Entry) -> Lsn {
@@ -204,7 +230,7 @@ impl Replicas {
         self.edit(role, self.journal.last(), |log| *log = Log::default());
     }
 
-    pub(super) fn write_image(&mut self, role: &RoleId, pos: Pos, mut pairs: &[Pair]) -> Lsn {
+    fn write_image(&mut self, role: &RoleId, pos: Pos, mut pairs: &[Pair]) -> Lsn {
         let mut first = true;
         loop {
             let (page, rest) = pairs.split_at(page_len(pairs, self.tuning.page_bytes));
@@ -289,7 +315,11 @@ impl Replicas {
 
     pub(super) fn forget(&mut self, slot: SlotId) -> bool {
         let Some(contents) = self.slots.remove(&slot) else { return false };
-        for replica in contents.roles.iter().filter_map(|role| self.roles.remove(role)) {
+        for role in &contents.roles {
+            let Some(replica) = self.roles.remove(role) else { continue };
+            self.names.remove(role);
+            self.working.remove(role);
+            self.tail_bytes -= replica.log.tail_bytes();
             self.state_bytes -= replica.log.state_bytes();
         }
         true

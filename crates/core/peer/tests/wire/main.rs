@@ -7,6 +7,7 @@ mod healing;
 mod health;
 mod mutate;
 mod orders;
+mod roles;
 mod rot;
 mod stops;
 mod transfers;

@@ -9,7 +9,7 @@ use crate::engine::overlay::Overlay;
 use crate::engine::pressure::Cause;
 use crate::engine::timers::{Action, Timer};
 use crate::engine::undo::Stop;
-use crate::{Call, Env, Result, Tuning, limits};
+use crate::{Call, Env, Lifecycle, Result, Tuning, limits};
 use core::cell::Cell;
 use selvedge_types::{Duration, Rng, RoleId};
 use serde::Serialize;
@@ -25,6 +25,7 @@ pub struct Context<'a> {
     pub(crate) ledger: Ledger,
     /// The ledger as the turn found it.
     pub(crate) before: Ledger,
+    pub(crate) lifecycle: Lifecycle,
     pub(crate) cause: Cause,
     pub(crate) stop: Option<Stop>,
     pub(crate) rng: Option<Rng>,

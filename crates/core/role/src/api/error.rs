@@ -37,6 +37,7 @@ pub(crate) fn shorten(mut error: Error) -> Error {
     | Error::BadArgument(text)
     | Error::Rejected(text)
     | Error::TooLarge(text)
+    | Error::Suspended(text)
     | Error::Crashed(text) = &mut error
     {
         text.truncate(text.floor_char_boundary(limits::ERROR_BYTES));

@@ -7,7 +7,7 @@ use super::pressure::Cause;
 use super::turn::{BUSY, Runner};
 use super::undo::Stop;
 use crate::api::role::Handler;
-use crate::{Context, Error, Reply, Result, limits};
+use crate::{Context, Control, Error, Reply, Result, State, limits};
 use alloc::vec::Vec;
 use core::cmp::Ordering;
 use selvedge_types::request::{CallId, Refusal, check_key, series_of};
@@ -67,10 +67,22 @@ impl Runner<'_> {
         }
         // Running a read-only method twice does no harm, so it is not remembered.
         let is_read = matches!(self.kind.handler(role, method, true), Ok(Handler::Read(_)));
+        let control = Control::named(method);
+        if control.is_none() {
+            self.cx.may_take(method)?;
+        }
         if !is_read {
             self.admit(id)?;
         }
-        let result = match self.invoke(method, args, || Caller::Client(id.clone())) {
+        let invoked = match control {
+            Some(control) => {
+                let stamp = if let CallId::Session { stamp, .. } = id { *stamp } else { u64::MAX };
+                self.control(control, stamp.min(self.cx.env.wall_ms));
+                Ok(Some(Bytes::from_static(b"null")))
+            }
+            None => self.invoke(method, args, || Caller::Client(id.clone())),
+        };
+        let result = match invoked {
             Ok(reply) => reply.map(Ok),
             // An error is remembered too, or a delayed copy of the call could still succeed.
             Err(Stop::Failed(error)) => Some(Err(error)),
@@ -136,9 +148,7 @@ impl Context<'_> {
         // does not wipe the memory.
         let horizon = self.env.wall_ms.min(stamp).saturating_sub(self.tuning.session_memory_ms);
         let budget = self.tuning.session_bytes / UNIT_BYTES;
-        let mut sessions = self.store.base.iter().map_while(|(key, record)| {
-            Space::Sessions.split(key).map(|(stamp, _)| (stamp, key, record))
-        });
+        let mut sessions = sessions(self.store.base);
         let Some(oldest) = sessions.next() else { return };
         let is_full = self.ledger.session_units > budget;
         if !is_full && oldest.0.saturating_add(FORGET_SLACK_MS) >= horizon {
@@ -150,11 +160,23 @@ impl Context<'_> {
             if stamp >= horizon && self.ledger.session_units <= budget {
                 break;
             }
-            self.ledger.session_units =
-                self.ledger.session_units.saturating_sub(units(key, record));
-            self.ledger.forgotten = self.ledger.forgotten.max(Some(stamp));
-            self.store.remove(Bytes::copy_from_slice(key));
+            self.forget_session(stamp, key, record);
         }
+    }
+
+    /// Forgets up to `most` calls that were stamped before `time`, and says whether more are left.
+    pub(crate) fn forget_sessions_before(&mut self, time: u64, most: usize) -> bool {
+        let mut old = sessions(self.store.base).take_while(|(stamp, ..)| *stamp < time);
+        for (stamp, key, record) in old.by_ref().take(most) {
+            self.forget_session(stamp, key, record);
+        }
+        old.next().is_some()
+    }
+
+    fn forget_session(&mut self, stamp: u64, key: &[u8], record: &[u8]) {
+        self.ledger.session_units = self.ledger.session_units.saturating_sub(units(key, record));
+        self.ledger.forgotten = self.ledger.forgotten.max(Some(stamp));
+        self.store.remove(Bytes::copy_from_slice(key));
     }
 
     /// Forgets up to two keys, which outpaces their arrival. Gives how many have ever come.
@@ -189,6 +211,13 @@ impl Context<'_> {
         let arrival = layout::encode(&(self.env.wall_ms, key));
         self.store.set(Space::KeyOrder.key(&[number], &[]), arrival);
     }
+}
+
+/// The remembered calls, oldest first: each one's stamp, key and record.
+fn sessions(state: &State) -> impl Iterator<Item = (u64, &[u8], &[u8])> {
+    state.iter().map_while(|(key, record)| {
+        Space::Sessions.split(key).map(|(stamp, _)| (stamp, &key[..], &record[..]))
+    })
 }
 
 fn locate(id: &CallId) -> Bytes {

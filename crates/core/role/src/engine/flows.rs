@@ -74,6 +74,9 @@ impl Runner<'_> {
 
     /// Gives an async call the result of one of its operations, and runs it to its next await.
     pub(crate) fn resume_flow(&mut self, waiter: Waiter, result: Result<Bytes>, failures: u32) {
+        if self.cx.lifecycle.is_deleted() {
+            return;
+        }
         // A call may end without awaiting everything that it began.
         let Some(mut flow) = Stored::load(&self.cx, waiter.flow) else { return };
         flow.journal.push((Event::Ended(waiter.operation), result.clone()));
@@ -99,9 +102,19 @@ impl Runner<'_> {
         }
     }
 
+    /// Ends one async call of a deleted role, and says whether there was one.
+    pub(crate) fn abort_flow(&mut self) -> bool {
+        let first = self.cx.store.scan(Space::Flows.span(), Direction::Up).next();
+        let id = first.and_then(|(key, _)| Space::Flows.split(key)).map(|(id, _)| id);
+        let Some(flow) = id.and_then(|id| Stored::load(&self.cx, id)) else { return false };
+        self.end_flow(flow, Err(Error::Rejected(format!("{} was deleted", self.cx.env.role))));
+        true
+    }
+
     fn code_of(&self, flow: &Stored) -> Result<Begin> {
         self.kind.check_version(&self.cx).map_err(Error::Crashed)?;
         let method = &flow.header.method;
+        self.cx.may_run(method)?;
         let on_start = self.kind.on_start.filter(|_| method == "on_start");
         match on_start.map_or_else(|| self.kind.handler(self.cx.env.role, method, false), Ok)? {
             Handler::Flow(begin) => Ok(begin),
@@ -143,8 +156,10 @@ impl Stored {
         begin: Begin,
         guard: Guard,
     ) -> Result<Option<Result<Bytes>>, Stop> {
-        let Stored { id, args, journal, written, .. } = self;
-        let ended = guarded(guard, || replay::run(cx, *id, journal, begin, args))??;
+        let Stored { id, header, args, journal, written } = self;
+        let ended = guarded(guard, cx.env.role, &header.method, || {
+            replay::run(cx, *id, journal, begin, args)
+        })??;
         if ended.is_none() {
             for (index, (event, result)) in journal.iter().enumerate().skip(*written) {
                 cx.store

@@ -37,13 +37,15 @@ pub(crate) enum Space {
     Value,
     /// (map, key): a value.
     Maps,
+    /// The [`Lifecycle`](crate::Lifecycle). It is next to the ledger, so that it needs no search.
+    Lifecycle,
     /// The [`Ledger`].
     Ledger,
 }
 
 impl Space {
     pub(crate) fn prefix(self) -> &'static [u8] {
-        core::slice::from_ref(&b"abcdefghijklz"[self as usize])
+        core::slice::from_ref(&b"abcdefghijklyz"[self as usize])
     }
 
     pub(crate) fn span(self) -> Span {

@@ -117,6 +117,9 @@ impl Runner<'_> {
         args: &Bytes,
     ) -> Result<Result<Bytes>, Refusal> {
         let (subject, effect, method) = Subject::read(subject);
+        if matches!(subject, Subject::Tell | Subject::Ask) {
+            self.cx.may_take(method)?;
+        }
         match subject {
             Subject::Answer => self.hand_over(effect, Ok(args.clone())),
             Subject::Regret => {

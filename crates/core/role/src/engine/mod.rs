@@ -5,6 +5,7 @@ mod flows;
 mod invariants;
 pub(crate) mod layout;
 pub(crate) mod letters;
+pub(crate) mod lifecycle;
 pub(crate) mod outbox;
 pub(crate) mod overlay;
 pub(crate) mod port;

@@ -1,7 +1,7 @@
 //! What a peer gives the engine, and what it gets back.
 
 use alloc::{collections::BTreeMap, string::String, vec::Vec};
-use selvedge_types::operation::{Invocation, RoleError};
+use selvedge_types::operation::{Invocation, RoleError, Runaway};
 use selvedge_types::request::{CallId, Refusal};
 use selvedge_types::{Bytes, Generation, Hash, Probe, RoleId, SmolStr};
 use serde::{Deserialize, Serialize};
@@ -15,8 +15,8 @@ pub type StateKey = smallvec::SmallVec<[u8; 32]>;
 /// Sets a key, or removes it.
 pub type Write = (Bytes, Option<Bytes>);
 
-/// Runs role code and turns a panic into its message. Only `std` can catch one.
-pub type Guard = fn(&mut dyn FnMut()) -> Result<(), String>;
+/// Runs a role's method and turns a panic into its message. Only `std` can catch one.
+pub type Guard = fn(&RoleId, &str, &mut dyn FnMut()) -> Result<(), String>;
 
 /// The circumstances of one turn.
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +45,10 @@ pub enum Input<'a> {
     Call { id: &'a CallId, method: &'a str, args: &'a Bytes },
     /// Fires the earliest timer if it is due. [`Turn::next_timer`] may then be due already.
     Timer,
+    /// Sets a method aside, unless this report has been acted on. It may precede `Start`.
+    SetAside(&'a Runaway),
+    /// Creates the role again if it was deleted, as a call would.
+    Revive,
     /// An effect in the outbox has its result. Repeats are ignored.
     Finished { effect: u64, result: Result<Bytes, RoleError> },
 }

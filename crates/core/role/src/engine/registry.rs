@@ -4,7 +4,9 @@ use super::turn::Runner;
 use super::undo::guarded;
 use crate::api::error::shorten;
 use crate::api::role::{Handler, Method, Migrate, check_value};
-use crate::{Context, Env, Error, Guard, Input, List, Resource, Result, Role, State, Tuning, Turn};
+use crate::{
+    Context, Control, Env, Error, Guard, Input, List, Resource, Result, Role, State, Tuning, Turn,
+};
 use alloc::{collections::BTreeMap, format, string::String, sync::Arc, vec::Vec};
 use core::fmt;
 use selvedge_types::request::Refusal;
@@ -32,7 +34,7 @@ pub(crate) struct Kind {
 impl Default for Registry {
     /// No kinds, and no guard: a panic in a role goes on up.
     fn default() -> Registry {
-        let guard: Guard = |role_code| {
+        let guard: Guard = |_, _, role_code| {
             role_code();
             Ok(())
         };
@@ -87,6 +89,11 @@ impl Registry {
         Registry { guard, ..self }
     }
 
+    /// What role code runs under.
+    pub fn guard(&self) -> Guard {
+        self.guard
+    }
+
     /// Changes the settings. A peer replaces them with its own when it starts.
     #[must_use]
     pub fn with_tuning(self, tuning: Tuning) -> Registry {
@@ -109,6 +116,14 @@ impl Registry {
         method.is_public.then_some(matches!(method.handler, Handler::Read(_)))
     }
 
+    /// Says why a client can't call `method`, if this build runs the role and has no such method.
+    pub fn check_method(&self, role: &RoleId, method: &str) -> Result {
+        match self.kinds.get(role.kind()).filter(|_| Control::named(method).is_none()) {
+            Some(kind) => kind.handler(role, method, true).map(drop),
+            None => Ok(()),
+        }
+    }
+
     /// Takes one turn.
     pub fn turn(&self, state: &State, env: &Env, input: Input) -> Turn {
         match self.kind(env.role) {
@@ -126,9 +141,13 @@ impl Registry {
     pub fn query(&self, state: &State, env: &Env, method: &str, args: &Bytes) -> Result<Bytes> {
         let kind = self.kind(env.role).map_err(Error::NoSuchMethod)?;
         let cx = Context::new(state, env, &self.tuning);
+        cx.may_run(method)?;
+        if cx.lifecycle.is_deleted() && !env.probe.bug("deletion-leaves-maps") {
+            return self.query(&State::new(), env, method, args);
+        }
         kind.check_version(&cx).map_err(Error::Crashed)?;
         let result = kind.handler(env.role, method, true).and_then(|handler| match handler {
-            Handler::Read(read) => guarded(self.guard, || read(&cx, args))?,
+            Handler::Read(read) => guarded(self.guard, env.role, method, || read(&cx, args))?,
             _ => Err(Error::NoSuchMethod(format!("{method:?} is not read-only"))),
         });
         result.map_err(shorten)

@@ -7,8 +7,8 @@ use super::registry::Kind;
 use super::undo::{Stop, guarded};
 use crate::api::migration::migrate;
 use crate::api::role::Handler;
-use crate::{Context, Error, Guard, Input, Result, Turn};
-use alloc::{format, string::String};
+use crate::{Context, Control, Error, Guard, Input, Result, Turn};
+use alloc::format;
 use core::fmt::Display;
 use selvedge_types::Bytes;
 use selvedge_types::request::{CallId, Refusal};
@@ -30,14 +30,17 @@ impl<'a> Runner<'a> {
 
     pub(crate) fn run(mut self, input: Input) -> Turn {
         if matches!(input, Input::Start) {
-            self.cx.cause = Cause::Migration;
-            self.upgrade();
-            self.cx.cause = Cause::Start;
+            self.start();
         }
         let is_call = matches!(input, Input::Call { .. });
+        let is_known = self.cx.ledger.format == layout::FORMAT;
         let usable = self.kind.check_version(&self.cx);
         match (input, &usable) {
-            (Input::Start, Ok(())) => self.start(),
+            (Input::Start, Ok(())) => {}
+            (Input::SetAside(runaway), _) if is_known || usable.is_ok() => self.set_aside(runaway),
+            (Input::Timer, _) if self.cx.lifecycle.is_sweeping() => self.sweep(),
+            (Input::Timer | Input::Revive, _) if self.cx.lifecycle.is_suspended() => {}
+            (Input::Revive, Ok(())) => self.revive(),
             (Input::Timer, Ok(())) => self.fire(),
             (Input::Call { id: CallId::Letter { from, seq, backlog }, method, args }, Ok(())) => {
                 self.cx.cause = Cause::Letter { backlog: *backlog };
@@ -46,16 +49,22 @@ impl<'a> Runner<'a> {
             (Input::Call { id, method, args }, Ok(())) => {
                 self.turn.reply = self.serve(id, method, args).transpose();
             }
-            (Input::Finished { effect, result }, _) if self.cx.ledger.format == layout::FORMAT => {
+            (
+                Input::Call { id: id @ (CallId::Session { .. } | CallId::Key(_)), method, args },
+                _,
+            ) if is_known && Control::named(method).is_some() => {
+                self.turn.reply = self.serve(id, method, args).transpose();
+            }
+            (Input::Finished { effect, result }, _) if is_known => {
                 self.finish_effect(effect, result);
             }
             (Input::Call { .. }, Err(why)) => {
                 self.turn.reply = Some(Err(Refusal::Invalid(why.clone())));
             }
             (Input::Start, Err(why)) => drop(self.turn.warning.get_or_insert_with(|| why.clone())),
-            (Input::Timer | Input::Finished { .. }, _) => {}
+            _ => {}
         }
-        self.cx.void_turn(is_call).unwrap_or_else(|| self.end(usable))
+        self.cx.void_turn(is_call).unwrap_or_else(|| self.end())
     }
 
     /// Runs a method atomically. Gives `None` if it goes on in later turns.
@@ -67,6 +76,9 @@ impl<'a> Runner<'a> {
     ) -> Result<Option<Bytes>, Stop> {
         let handler =
             self.kind.handler(self.cx.env.role, method, self.cx.cause == Cause::Client)?;
+        if !matches!(handler, Handler::Read(_)) {
+            self.revive();
+        }
         self.invoke_handler(handler, method, args, caller)
     }
 
@@ -82,12 +94,15 @@ impl<'a> Runner<'a> {
         args: &Bytes,
         caller: impl FnOnce() -> Caller,
     ) -> Result<Option<Bytes>, Stop> {
-        let guard = self.guard;
+        self.cx.may_run(method)?;
+        let (guard, role) = (self.guard, self.cx.env.role);
         match handler {
-            Handler::Read(read) => Ok(Some(guarded(guard, || read(&self.cx, args))??)),
-            Handler::Write(write) => {
-                self.cx.atomically(|cx| Ok(Some(guarded(guard, || write(cx, args))??)))
+            Handler::Read(read) => {
+                Ok(Some(guarded(guard, role, method, || read(&self.cx, args))??))
             }
+            Handler::Write(write) => self
+                .cx
+                .atomically(|cx| Ok(Some(guarded(guard, role, method, || write(cx, args))??))),
             Handler::Flow(begin) => self.begin_flow(begin, method, args, caller()),
         }
     }
@@ -95,13 +110,14 @@ impl<'a> Runner<'a> {
     /// Stamps a new role with its version, or migrates one of an earlier version.
     fn upgrade(&mut self) {
         let (kind, guard, from) = (self.kind, self.guard, self.cx.ledger.version);
-        if self.cx.ledger.format == 0 {
+        if self.cx.ledger.format == 0 || self.cx.lifecycle.is_deleted() {
             self.stamp();
         } else if self.cx.ledger.format == layout::FORMAT && from < kind.version {
             self.turn.mark = Some("role-migrated");
             let migrated = self.cx.atomically(|cx| {
+                cx.may_run("on_migrate")?;
                 cx.ledger.version = kind.version;
-                Ok(guarded(guard, || {
+                Ok(guarded(guard, cx.env.role, "on_migrate", || {
                     kind.on_migrate.map_or(Ok(()), |hook| migrate(cx, from, hook))?;
                     (kind.check_value)(cx)
                 })??)
@@ -112,9 +128,23 @@ impl<'a> Runner<'a> {
         }
     }
 
-    fn start(&mut self) {
-        self.cx.check_outbox();
-        if let Some(handler) = self.kind.on_start
+    /// Migrates the role if it must, and runs `on_start`.
+    pub(crate) fn start(&mut self) {
+        if self.cx.lifecycle.is_suspended() || self.cx.lifecycle.is_sweeping() {
+            return;
+        }
+        let cause = core::mem::replace(&mut self.cx.cause, Cause::Migration);
+        self.upgrade();
+        self.cx.cause = Cause::Start;
+        if self.kind.check_version(&self.cx).is_ok() {
+            self.cx.check_outbox();
+            self.run_on_start();
+        }
+        self.cx.cause = cause;
+    }
+
+    fn run_on_start(&mut self) {
+        if let Some(handler) = self.kind.on_start.filter(|_| !self.cx.lifecycle.is_deleted())
             && let Err(Stop::Failed(error)) =
                 self.invoke_handler(handler, "on_start", &Bytes::new(), || Caller::Nobody)
         {
@@ -122,21 +152,25 @@ impl<'a> Runner<'a> {
         }
     }
 
-    fn stamp(&mut self) {
+    pub(crate) fn stamp(&mut self) {
         self.cx.ledger.format = layout::FORMAT;
         self.cx.ledger.version = self.kind.version;
     }
 
-    fn end(mut self, usable: Result<(), String>) -> Turn {
+    fn end(mut self) -> Turn {
         if self.cx.ledger.format == 0 && self.cx.store.len() > 0 {
             self.stamp();
         }
-        let Runner { mut cx, mut turn, .. } = self;
+        let Runner { mut cx, mut turn, kind, .. } = self;
         if cx.ledger != cx.before {
             cx.store.set(Bytes::from_static(Space::Ledger.prefix()), layout::encode(&cx.ledger));
         }
         turn.has_effects = cx.ledger.effects_posted > cx.before.effects_posted;
-        turn.next_timer = usable.ok().and_then(|()| cx.next_timer());
+        turn.next_timer = match cx.lifecycle.is_sweeping() {
+            true => Some(cx.env.wall_ms),
+            false => (cx.next_timer())
+                .filter(|_| !cx.lifecycle.is_suspended() && kind.check_version(&cx).is_ok()),
+        };
         turn.writes = cx.store.into_writes();
         turn
     }

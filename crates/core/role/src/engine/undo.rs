@@ -4,8 +4,9 @@ use super::layout::Ledger;
 use super::overlay::Overlay;
 use super::pressure::Cause;
 use crate::api::error::{shorten, within};
-use crate::{Context, Env, Error, Guard, Result, State, Tuning, limits};
+use crate::{Context, Env, Error, Guard, Lifecycle, Result, State, Tuning, limits};
 use alloc::format;
+use selvedge_types::RoleId;
 
 /// Why role code was undone.
 #[derive(Clone, Debug)]
@@ -31,6 +32,7 @@ impl<'a> Context<'a> {
             store: Overlay::new(state),
             ledger,
             before: ledger,
+            lifecycle: Lifecycle::of(state),
             cause: Cause::Itself,
             stop: None,
             rng: None,
@@ -77,8 +79,13 @@ impl<'a> Context<'a> {
 }
 
 /// Runs role code, and turns a panic into an error.
-pub(crate) fn guarded<T>(guard: Guard, work: impl FnOnce() -> T) -> Result<T> {
+pub(crate) fn guarded<T>(
+    guard: Guard,
+    role: &RoleId,
+    method: &str,
+    work: impl FnOnce() -> T,
+) -> Result<T> {
     let (mut work, mut value) = (Some(work), None);
-    guard(&mut || value = work.take().map(|work| work())).map_err(Error::Crashed)?;
+    guard(role, method, &mut || value = work.take().map(|work| work())).map_err(Error::Crashed)?;
     value.ok_or_else(|| Error::Crashed("the guard did not run the method".into()))
 }

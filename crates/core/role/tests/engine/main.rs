@@ -3,6 +3,7 @@
 mod calls;
 mod flows;
 mod letters;
+mod lifecycle;
 mod maps;
 mod released;
 mod shuffled;

@@ -33,7 +33,7 @@ pub fn id(role: &str) -> RoleId {
 
 impl World {
     pub fn new(registry: Registry) -> World {
-        let registry = registry.with_guard(|code| {
+        let registry = registry.with_guard(|_, _, code| {
             catch_unwind(AssertUnwindSafe(code)).map_err(|_| "it panicked".into())
         });
         let (roles, warnings, resolved, chunks) = Default::default();

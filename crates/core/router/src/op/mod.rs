@@ -18,7 +18,9 @@ pub(crate) use contacts::{ATTEMPT_BITS, Contacts, Run};
 
 use alloc::{format, string::String};
 use contacts::Heard;
-use selvedge_types::operation::{Done, Failure, Invocation, Operation, Order, Outcome, Topic};
+use selvedge_types::operation::{
+    Done, Failure, Invocation, Operation, Order, Outcome, RoleError, Topic,
+};
 use selvedge_types::request::{Answer, Ask, CallId, Refusal, Say, Source, check_key};
 use selvedge_types::{
     Bytes, Duration, Generation, MAX_CHUNK_BYTES, MAX_MESSAGE_BYTES, OpId, PeerId, Probe, RoleId,
@@ -272,6 +274,14 @@ impl Task {
             (Task::Put(put), Refusal::NeedBody) => {
                 put.on_lack(run, peer);
                 return self.drive(run);
+            }
+            (_, Refusal::Barred(cause)) if certain => {
+                let (cause, retry_after) = (cause.clone(), Duration::from_secs(10));
+                return Some(Err(Failure::Refused { cause, retry_after }));
+            }
+            (Task::Call(_), Refusal::NoSuchMethod(why)) if certain => {
+                let result = Err(RoleError::NoSuchMethod(why.clone()));
+                return Some(Ok(Done::Reply { generation: Generation(0), result }));
             }
             (Task::Call(call), &Refusal::TooOld { forgotten }) if certain => {
                 call.restamp(run, forgotten);

@@ -239,6 +239,11 @@ impl Journal {
         self.last
     }
 
+    /// The last record written. It is durable too, unless lost files are being replaced.
+    pub fn written(&self) -> Lsn {
+        self.written
+    }
+
     /// The last record that is on the disk for sure.
     pub fn durable(&self) -> Lsn {
         self.durable

@@ -47,6 +47,15 @@ impl Declared {
         from.iter().take_while(move |entry| entry.0 == slot).filter_map(|entry| self.role(entry.1))
     }
 
+    pub fn contains(&self, role: &RoleId) -> bool {
+        let Some((_, count)) = self.kinds.iter().find(|(kind, _)| kind == role.kind()) else {
+            return false;
+        };
+        let name = role.name();
+        let is_plain = name == "0" || !name.starts_with(['0', '+']);
+        is_plain && name.parse().is_ok_and(|number: u32| number < *count)
+    }
+
     fn role(&self, mut number: u32) -> Option<RoleId> {
         for (kind, count) in &self.kinds {
             if number < *count {

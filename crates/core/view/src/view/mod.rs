@@ -239,6 +239,11 @@ impl View {
         self.body.declared.in_slot(slot, self.slot_count())
     }
 
+    /// Whether the role is one of those that are always on.
+    pub fn is_declared(&self, role: &RoleId) -> bool {
+        self.body.declared.contains(role)
+    }
+
     /// Where each slot belongs. This takes milliseconds, so keep it off the request path.
     pub fn target(&self) -> Vec<Holders> {
         let stand_ins = self.stand_ins();

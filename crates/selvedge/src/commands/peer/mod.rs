@@ -97,6 +97,11 @@ fn settings(args: &Args, addresses: &Addresses, program: &Program) -> Result<Set
         seeds: addresses.seeds.clone(),
         weight: options.weight.unwrap_or(1),
         cache_bytes: options.cache_mib.map(|mib| u64::from(mib) << 20),
+        memory_bytes: (options.memory_mib)
+            .map_or_else(selvedge_live::available_memory, |mib| u64::from(mib.get()) << 20),
+        method_limit: Some(Duration::from_millis(
+            options.method_ms.map_or(2500, |ms| ms.get().into()),
+        )),
         registry: program.registry().clone(),
         limits: Limits { links: options.max_links.unwrap_or(limits.links), ..limits },
         site_repair_bytes_per_s: options.site_repair_bytes_per_s(),
@@ -124,14 +129,14 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
         "plain HTTP on {http} would expose tokens: give --https-cert and --https-key, \
          or --allow-plain-http"
     );
-    let Settings { credentials, site, advertise, .. } = settings.clone();
+    let Settings { credentials, site, advertise, memory_bytes, .. } = settings.clone();
     // The peers of one host share a log, so every line names its own. In JSON, `name` is
     // taken by the span's own name.
     let _named = tracing::error_span!("peer", id = %credentials.name).entered();
     let Running { handle, mut task } = selvedge_live::start(settings)?;
     tokio::spawn(addresses.follow(handle.clone()));
     let file_handles = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let budgets = Budgets::within(file_handles, u64::MAX);
+    let budgets = Budgets::within(file_handles, memory_bytes);
     let gateway = Gateway::new(handle.clone(), credentials.tokens, program.registry().clone())
         .with_budgets(budgets);
     let gateway = gateway.with_public_reads(args.options.public_reads == Some(true));

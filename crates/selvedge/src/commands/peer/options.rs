@@ -3,6 +3,7 @@
 use anyhow::{Context, Result};
 use selvedge_scenario::Rate;
 use serde::Deserialize;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 /// Each is also a key of the config file.
@@ -62,6 +63,12 @@ pub struct Options {
     /// The most that all the site's peers use of its line for repair, each way [default: what is spare]
     #[arg(long, env = "SELVEDGE_PEER_SITE_REPAIR", value_name = "SPEED")]
     pub site_repair: Option<Rate>,
+    /// The memory that this peer may use. Its roles get two fifths [default: all that the process can]
+    #[arg(long, env = "SELVEDGE_PEER_MEMORY_MIB", value_name = "MIB")]
+    pub memory_mib: Option<NonZeroU32>,
+    /// A method that runs for longer is set aside, and the peer starts again [default: 2500]
+    #[arg(long, env = "SELVEDGE_PEER_METHOD_MS", value_name = "MS")]
+    pub method_ms: Option<NonZeroU32>,
     /// The least level that is logged to standard error: error, warn, info or debug [default: info]
     #[arg(long, env = "SELVEDGE_PEER_LOG", value_name = "LEVEL")]
     pub log: Option<String>,
@@ -99,6 +106,8 @@ impl Options {
             max_links: self.max_links.or(file.max_links),
             site_line: self.site_line.or(file.site_line),
             site_repair: self.site_repair.or(file.site_repair),
+            memory_mib: self.memory_mib.or(file.memory_mib),
+            method_ms: self.method_ms.or(file.method_ms),
             log: self.log.or(file.log),
             log_json: self.log_json.or(file.log_json),
         })

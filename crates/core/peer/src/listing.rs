@@ -1,0 +1,37 @@
+//! The peer's part of a list of the fabric's roles.
+
+use crate::shelf::Shelf;
+use alloc::vec::Vec;
+use core::ops::Bound;
+use selvedge_role::Lifecycle;
+use selvedge_role::listing::{Copy, Listed};
+use selvedge_types::RoleId;
+use selvedge_types::operation::Topic;
+
+/// Its first copies of `kind` after the role `after`.
+pub fn page(shelf: &Shelf, kind: Option<&str>, after: Option<&RoleId>) -> Vec<Copy> {
+    // No name sorts before a space.
+    let first = kind.and_then(|kind| RoleId::new(kind, ' ').ok());
+    let start = match (&first, after) {
+        (Some(first), _) if Some(first) > after => Bound::Included(first),
+        (_, Some(after)) => Bound::Excluded(after),
+        _ => Bound::Unbounded,
+    };
+    let roles = shelf.replicas.roles_from(start);
+    let roles = roles.take_while(|role| kind.is_none_or(|kind| role.kind() == kind));
+    let copy = |role: &RoleId| {
+        let log = &shelf.replicas.get(role)?.log;
+        let (last, lifecycle) = (log.last(), Lifecycle::of(log.state()));
+        let listed = Listed {
+            role: role.clone(),
+            generation: last.generation,
+            state_bytes: log.state_bytes(),
+            suspended: lifecycle.is_suspended(),
+            set_aside: lifecycle.set_aside().iter().cloned().collect(),
+        };
+        let is_held_back = listed.suspended || !listed.set_aside.is_empty();
+        let is_gone = last.index == 0 || lifecycle.is_deleted() && !is_held_back;
+        Some(Copy { listed, index: last.index, is_gone })
+    };
+    roles.filter_map(copy).take(Topic::MAX_ROLES).collect()
+}

@@ -1,0 +1,154 @@
+//! Which of the roles that the peer owns are active.
+//!
+//! A role is activated without a call only if it is declared, or has timers or effects. Those go a
+//! few at a time, so that calls to other roles get between them. The rest are unloaded when idle.
+
+use super::activation::{Activation, Phase};
+use super::{Around, Owners, owns};
+use crate::shelf::Shelf;
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
+use selvedge_types::{Cx, Duration, Generation, RoleId, SlotId, Time};
+
+/// The time between steps, how many slots and roles each looks at, and how many roles it starts.
+const STEP: Duration = Duration::from_millis(2);
+const LOOKS_PER_STEP: usize = 2048;
+const STARTS_PER_STEP: usize = 128;
+/// While this many activations are unfinished, a step starts only one more.
+const MOST_STARTING: usize = 512;
+/// With this many active roles, idle ones are unloaded so many times sooner.
+const CROWD: usize = 16_384;
+const CROWD_HASTE: u32 = 60;
+/// A view has only so many generations for each role, and each activation takes one.
+const MOST_RELOADS: u64 = 512;
+
+/// What may have to be activated.
+#[derive(Default)]
+pub struct Wakeups {
+    /// For their declared roles.
+    slots: BTreeSet<SlotId>,
+    declared: Vec<RoleId>,
+    roles: BTreeSet<RoleId>,
+    next_step: Time,
+}
+
+impl Wakeups {
+    pub fn has_declared(&self) -> bool {
+        !self.slots.is_empty() || !self.declared.is_empty()
+    }
+
+    pub fn deadline(&self) -> Time {
+        if self.has_declared() || !self.roles.is_empty() { self.next_step } else { Time::NEVER }
+    }
+}
+
+impl Owners {
+    /// A view may have given the peer any of its roles.
+    pub(super) fn wake_all(&mut self, shelf: &Shelf) {
+        let slots = shelf.slots.iter().map(|(slot, _)| slot);
+        let slots = slots.filter(|_| shelf.me.is_some() && !shelf.view.declared().is_empty());
+        (self.wakeups.slots, self.wakeups.declared) = (slots.collect(), Vec::new());
+        self.wakeups.roles = shelf.replicas.working().clone();
+        self.wakeups.roles.extend(self.shared.runaways.roles().cloned());
+    }
+
+    /// Takes the role's activation further if it has one, and sees whether it needs one if not.
+    pub fn wake(&mut self, cx: &mut Cx, around: &mut Around, role: &RoleId) {
+        let shelf = &*around.shelf;
+        if self.active.contains_key(role) {
+            self.with(cx, around, role, Activation::advance);
+        } else if shelf.replicas.working().contains(role) || shelf.view.is_declared(role) {
+            self.wakeups.roles.insert(role.clone());
+        }
+    }
+
+    /// The peer now vouches for the slot.
+    pub fn wake_slot(&mut self, cx: &mut Cx, around: &mut Around, slot: SlotId) {
+        let created = around.shelf.replicas.contents(slot).into_iter().flat_map(|held| &held.roles);
+        let active = created.filter(|role| self.active.contains_key(*role)).cloned();
+        let roles: Vec<_> =
+            active.chain(self.unborn.get(&slot).into_iter().flatten().cloned()).collect();
+        roles.iter().for_each(|role| self.with(cx, around, role, Activation::advance));
+    }
+
+    pub(super) fn take_wakeups(&mut self, cx: &mut Cx, around: &mut Around) {
+        if cx.now < self.wakeups.deadline() {
+            return;
+        }
+        let room = MOST_STARTING.saturating_sub(self.active.len() - self.acting);
+        let most = self.active.len() + room.clamp(1, STARTS_PER_STEP);
+        for _ in 0..LOOKS_PER_STEP {
+            let wakeups = &mut self.wakeups;
+            if self.active.len() >= most {
+                break;
+            } else if let Some(role) = wakeups.roles.pop_first() {
+                self.wake_working(cx, around, &role);
+            } else if let Some(role) = wakeups.declared.pop() {
+                self.wake_declared(cx, around, &role);
+            } else if let Some(slot) = wakeups.slots.pop_first() {
+                wakeups.declared.extend(around.shelf.view.declared_in(slot));
+            } else {
+                return;
+            }
+        }
+        self.wakeups.next_step = cx.now + STEP;
+    }
+
+    fn wake_declared(&mut self, cx: &mut Cx, around: &mut Around, role: &RoleId) {
+        let shelf = &*around.shelf;
+        if !self.active.contains_key(role)
+            && (shelf.has_memory_for(role) || shelf.replicas.get(role).is_some())
+        {
+            self.consider(cx, around, role);
+        }
+    }
+
+    fn wake_working(&mut self, cx: &mut Cx, around: &mut Around, role: &RoleId) {
+        let shelf = &*around.shelf;
+        if shelf.view.is_declared(role) {
+            self.wake_declared(cx, around, role);
+        } else if !owns(shelf, role) {
+            // The owner's copy may lack the turn that gave the role its work.
+            around.asks.audits.push(shelf.slot_of(role));
+        } else if !cx.bug("idle-despite-timers") {
+            self.consider(cx, around, role);
+        }
+    }
+
+    /// How long from now a role must have nothing to do, to be unloaded.
+    pub(super) fn idle_time(&self, shelf: &Shelf) -> Duration {
+        shelf.tuning.unload_after / if self.active.len() > CROWD { CROWD_HASTE } else { 1 }
+    }
+
+    pub(super) fn unload_if_idle(&mut self, cx: &mut Cx, around: &mut Around, role: &RoleId) {
+        let later = cx.now + self.idle_time(around.shelf);
+        let Some(activation) = self.active.get_mut(role).filter(|it| it.unload_at <= cx.now) else {
+            return;
+        };
+        activation.unload_at = later;
+        if activation.is_idle(around.shelf) {
+            cx.mark("owner-unloads");
+            activation.end(cx, around.shelf);
+            self.active.remove(role);
+            self.acting -= 1;
+        }
+    }
+}
+
+impl Activation {
+    /// Keeps the role active for `time` more, or for good if it is declared.
+    pub fn keep_for(&mut self, now: Time, time: Duration) {
+        self.unload_at = if self.is_declared { Time::NEVER } else { now + time };
+    }
+
+    fn is_idle(&self, shelf: &Shelf) -> bool {
+        let reloads = self.generation.0 - Generation::first_in(self.generation.view()).0;
+        self.phase == Phase::Running
+            && self.gate.commit == shelf.replicas.last_of(&self.role).index
+            && self.acting().is_some()
+            && !self.is_resending()
+            && self.unfinished.is_empty()
+            && !shelf.replicas.working().contains(&self.role)
+            && reloads < MOST_RELOADS
+    }
+}

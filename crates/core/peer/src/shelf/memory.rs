@@ -1,0 +1,28 @@
+//! The memory budget for the peer's copies of roles.
+//!
+//! Large and new roles are refused first, so one that grows without end does not stop the others.
+
+use super::Shelf;
+use selvedge_types::RoleId;
+
+/// What a role costs besides its state and its recent records: the first node of each of its trees.
+const ROLE_BYTES: u64 = 1536;
+/// A role is large once it has more than this part of the budget.
+const LARGE_PART: u64 = 1024;
+
+impl Shelf {
+    /// About what the peer's copies of roles take.
+    pub fn role_memory(&self) -> u64 {
+        let replicas = &self.replicas;
+        replicas.state_bytes + replicas.tail_bytes + replicas.count() as u64 * ROLE_BYTES
+    }
+
+    /// Whether this peer's copy of `role` may grow, or be made.
+    pub fn has_memory_for(&self, role: &RoleId) -> bool {
+        let (used, budget) = (self.role_memory(), self.tuning.memory_bytes);
+        let is_small = |bytes| (1..=budget / LARGE_PART).contains(&bytes);
+        used < budget / 8 * 7
+            || used < budget
+                && self.replicas.get(role).is_some_and(|it| is_small(it.log.state_bytes()))
+    }
+}

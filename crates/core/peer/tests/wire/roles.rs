@@ -1,0 +1,128 @@
+//! What roles cost a peer: while they are idle, in memory, and in a checkpoint.
+
+use crate::fabric::{Fabric, PEERS, list};
+use selvedge_peer::{Input, Status};
+use selvedge_role::Control;
+use selvedge_types::operation::{
+    Done, Failure, Invocation, Operation, Outcome, RoleError, Runaway,
+};
+use selvedge_types::{Duration, RoleId};
+
+const FOUNDERS: std::ops::Range<usize> = 0..PEERS - 1;
+
+fn role(name: impl std::fmt::Display) -> RoleId {
+    RoleId::new("list", name).unwrap()
+}
+
+fn call(role: RoleId, method: &str, bytes: usize) -> Operation {
+    let args = format!(r#"{{"value":"{}"}}"#, "x".repeat(bytes));
+    Operation::Call { invocation: Invocation { role, ..list(method, &args) }, key: None }
+}
+
+fn run(fabric: &mut Fabric, operation: Operation) -> Outcome {
+    let op = fabric.submit(operation);
+    while fabric.outcome(op).is_none() {
+        fabric.step(&mut |_, _| {});
+    }
+    fabric.outcome(op).unwrap().clone()
+}
+
+fn total(fabric: &Fabric, figure: impl Fn(Status) -> usize) -> usize {
+    fabric.peers.iter().flatten().map(|peer| figure(peer.status(fabric.now()))).sum()
+}
+
+fn restart_all(fabric: &mut Fabric) {
+    FOUNDERS.for_each(|node| fabric.start(node));
+    fabric.wait(8);
+}
+
+#[test]
+fn idle_roles_are_unloaded_and_no_restart_activates_them() {
+    let mut fabric = Fabric::new(1);
+    fabric.tuning.holding.unload_after = Duration::from_secs(20);
+    restart_all(&mut fabric);
+    let active = |status: Status| status.roles_acting + status.roles_activating;
+    (0..30).for_each(|name| _ = run(&mut fabric, call(role(100 + name), "append", 1)).unwrap());
+    assert_eq!(total(&fabric, active), 32);
+    fabric.wait(25);
+    assert_eq!(total(&fabric, active), 2);
+    restart_all(&mut fabric);
+    assert_eq!(total(&fabric, active), 2);
+    let reply = run(&mut fabric, call(role(100), "append", 1)).unwrap().into_reply().unwrap();
+    assert_eq!(reply.1, Ok(r#"{"index":1}"#.into()));
+}
+
+#[test]
+fn a_misspelt_method_creates_no_role() {
+    let mut fabric = Fabric::new(2);
+    fabric.wait(3);
+    let before = total(&fabric, |status| status.role_replicas);
+    let reply = run(&mut fabric, call(role("new"), "apend", 1));
+    assert!(matches!(reply, Ok(Done::Reply { result: Err(RoleError::NoSuchMethod(_)), .. })));
+    fabric.wait(1);
+    assert_eq!(total(&fabric, |status| status.role_replicas), before);
+}
+
+#[test]
+fn growth_is_refused_before_any_holder_passes_its_budget() {
+    const BUDGET: u64 = 4 << 20;
+    let mut fabric = Fabric::new(3);
+    restart_all(&mut fabric);
+    // The one small peer is a holder of the role, and not its owner.
+    let (hog, view) = (role("hog"), fabric.peers[0].as_ref().unwrap().view().unwrap().clone());
+    let holders = view.slot(hog.slot(view.slot_count())).holders;
+    let small = holders.iter().find(|&&peer| Some(peer) != view.owner(&hog)).unwrap().0 as usize;
+    fabric.tuning.holding.memory_bytes = BUDGET;
+    fabric.start(small);
+    fabric.wait(8);
+
+    let refusal =
+        (0..200).find_map(|_| run(&mut fabric, call(hog.clone(), "append", 50_000)).err());
+    let Some(Failure::Refused { cause, .. }) = refusal else { panic!("{refusal:?}") };
+    assert!(cause.contains(&format!("memory budget of p{small}")), "{cause}");
+    let used = fabric.peers[small].as_ref().unwrap().status(fabric.now()).role_memory_bytes;
+    assert!((BUDGET / 2..BUDGET).contains(&used), "{used}");
+    for name in 0..2 {
+        run(&mut fabric, call(role(name), "append", 1)).expect("a small role goes on");
+    }
+    run(&mut fabric, Control::Delete.operation(hog.clone())).unwrap();
+    fabric.wait(1);
+    run(&mut fabric, call(hog, "append", 50_000)).expect("deleting made room");
+}
+
+#[test]
+fn a_role_that_changes_during_checkpoints_is_read_back_whole() {
+    let mut fabric = Fabric::new(4);
+    (fabric.tuning.holding.page_bytes, fabric.tuning.holding.checkpoint_bytes) = (2 << 10, 2 << 10);
+    restart_all(&mut fabric);
+    let digests = |fabric: &Fabric| -> Vec<_> {
+        fabric.peers.iter().flatten().filter_map(|peer| peer.role_digest(&role("big"))).collect()
+    };
+    for _ in 0..40 {
+        run(&mut fabric, call(role("big"), "append", 1000)).unwrap();
+    }
+    // Deleted values are garbage, which has the journals compacted.
+    for _ in 0..12 {
+        fabric.submit(call(role("big"), "append", 10));
+        run(&mut fabric, call(role("churn"), "append", 60_000)).unwrap();
+        run(&mut fabric, Control::Delete.operation(role("churn"))).unwrap();
+    }
+    fabric.wait(2);
+    let before = digests(&fabric);
+    restart_all(&mut fabric);
+    assert_eq!((before.len(), digests(&fabric)), (3, before));
+}
+
+#[test]
+fn a_report_to_any_peer_sets_the_method_aside_at_the_next_owner() {
+    let mut fabric = Fabric::new(5);
+    fabric.wait(3);
+    let owner =
+        fabric.peers[0].as_ref().unwrap().view().unwrap().owner(&role(0)).unwrap().0 as usize;
+    fabric.peers[owner] = None;
+    let report = Runaway { id: 1, role: role(0), method: "append".into(), cause: "why".into() };
+    fabric.give((owner + 1) % FOUNDERS.end, Input::Runaway(report));
+    fabric.wait(15);
+    let refusal = run(&mut fabric, call(role(0), "append", 1)).unwrap_err().to_string();
+    assert!(refusal.contains("is set aside: why"), "{refusal}");
+}
