@@ -3,6 +3,7 @@
 use crate::admission::{Place, ReadQueue};
 use crate::heat::Heat;
 use crate::holding::{Asks, Caller};
+use crate::parts::PROMPT_BYTES;
 use alloc::vec::Vec;
 use selvedge_cache::{Cache, Lookup, Read, Usage};
 use selvedge_net::flow::Recent;
@@ -15,9 +16,6 @@ use serde::Serialize;
 /// The most readers that may wait for fetches at once.
 const MAX_WAITING: usize = 8192;
 const BUSY: Refusal = Refusal::Busy { retry_after_ms: 50 };
-
-/// A larger body may take longer than its reader would wait for a word, so it is announced.
-const PROMPT_BYTES: usize = 256 << 10;
 
 /// Readers are sent away once a fetch has not moved for this long, and no other has ended meanwhile. They
 /// may reach holders that this peer can't.
@@ -112,8 +110,8 @@ impl Home {
         match self.cache.lookup(cx, hash, self.issued) {
             Lookup::Found(bytes) => self.serve(cx, reader, hash, bytes, Source::Kept),
             Lookup::Reading(bytes) => {
-                if bytes > PROMPT_BYTES {
-                    caller.answer(cx, ViewVersion(0), Say::Coming { idle_ms: 0 });
+                if bytes > PROMPT_BYTES as usize {
+                    caller.answer(cx, ViewVersion(0), Say::Left);
                 }
                 self.tickets.insert(self.issued, (reader, hash, self.reads.join(cx.now)));
             }
@@ -145,14 +143,15 @@ impl Home {
         self.fetches.get(hash).is_some_and(|it| now - it.moved.max(self.last_fetched) > STUCK_AFTER)
     }
 
-    /// Tells a reader to go on waiting. If its answer has left, a refusal could overtake that, so
-    /// nothing is said.
+    /// Tells a reader to go on waiting. If its answer has left, a refusal could overtake that.
     pub fn on_awaited(&mut self, cx: &mut Cx, caller: Caller, hash: Hash) {
         if self.is_stuck(cx.now, &hash) {
             cx.mark("cache-fetch-stuck");
             caller.refuse(cx, ViewVersion(0), Refusal::NotCached);
         } else if let Some(fetch) = self.fetches.get(&hash) {
             caller.answer(cx, ViewVersion(0), fetch.news(cx.now));
+        } else {
+            caller.answer(cx, ViewVersion(0), Say::Left);
         }
     }
 

@@ -13,6 +13,9 @@ const OVERHEAD: usize = 256;
 /// A caller has given a transfer up when it has had no part for this long.
 const KEPT_FOR: Duration = Duration::from_secs(20);
 
+/// A larger body may take longer than its reader would wait for a word, so it is announced.
+pub const PROMPT_BYTES: u32 = 256 << 10;
+
 impl Caller {
     /// Sends the chunk, or the part of it that was asked for and keeps it for the next.
     pub fn send_chunk(
@@ -43,7 +46,7 @@ impl Caller {
         let bytes = cx.probe.size_of(&body);
         let is_part = bytes < total;
         let lane = if is_part { Lane::Bulk } else { Lane::for_size(bytes as usize) };
-        if announce && lane == Lane::Bulk {
+        if announce && lane == Lane::Bulk || bytes > PROMPT_BYTES {
             let held_ms = (cx.now - asked).as_millis().try_into().unwrap_or(u16::MAX);
             self.answer(cx, ViewVersion(0), Say::Sending { offset, bytes, total, held_ms });
         }

@@ -31,6 +31,7 @@ impl Flows {
                 self.down.on_announced(now, part(offset), bytes, held);
             }
             Say::Coming { .. } => self.down.on_held(part(0)),
+            Say::Left => {}
             Say::Chunk | Say::Hot { .. } | Say::Cached { .. } => {
                 self.note_size(size);
                 self.down.on_arrived(now, part(0), Some(size));

@@ -1,5 +1,6 @@
 //! Which peers of a site keep a chunk for it, and what this caller has learnt of that cache.
 
+use selvedge_types::file::PART_BYTES;
 use selvedge_types::request::Source;
 use selvedge_types::{Duration, Hash, PeerId, Table, Time};
 
@@ -31,6 +32,13 @@ const SAMPLED: u8 = 16;
 /// Chunks of this size are parts of files, whose second download may come after any number of misses.
 const FILE_PART_BYTES: u64 = 256 << 10;
 
+/// For how many reads one part of a file makes its reader a reader of files.
+const FILE_READS: u8 = 3;
+
+/// How much longer such a reader waits for a peer of its own site. Many of them keep that peer busy,
+/// and passing it over costs the site's line about as long.
+pub(crate) const FILE_PATIENCE: Duration = Duration::from_millis(80);
+
 /// A peer's claim to be a chunk's home. It depends on no view, and no two peers tie.
 pub(crate) fn score(hash: &Hash, peer: PeerId) -> u64 {
     let key = u64::from_le_bytes(hash.0.as_chunks().0[3]);
@@ -56,6 +64,7 @@ pub(crate) struct Homes {
     /// Moving averages.
     hit_rate: u64,
     bytes: u64,
+    file_reads: u8,
     is_bypassed: bool,
 }
 
@@ -95,6 +104,17 @@ impl Homes {
                     && (is_full || self.bytes < FILE_PART_BYTES);
             }
         }
+    }
+
+    /// Counts a chunk that was read, from anywhere.
+    pub fn on_size(&mut self, bytes: u32) {
+        let is_part = bytes as usize >= PART_BYTES;
+        self.file_reads = if is_part { FILE_READS } else { self.file_reads.saturating_sub(1) };
+    }
+
+    /// Whether the caller seems to be downloading a file. A read does not know its chunk's size.
+    pub fn reads_files(&self) -> bool {
+        self.file_reads > 0
     }
 
     /// Whether the cache has been seen not to pay, and this chunk is not one that keeps trying it.

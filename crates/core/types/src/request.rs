@@ -147,7 +147,7 @@ pub enum Ask {
     /// For one of the `homes` over which the caller spreads the chunk's reads. It fetches the chunk
     /// if it must, and keeps it: `Cached` or a refusal, perhaps after `Coming`.
     GetCached { hash: Hash, homes: u8 },
-    /// For a home that has said `Coming`: the same again, a refusal, or nothing if it has answered.
+    /// For a home that has said `Coming`: the same again, `Left`, or a refusal.
     AwaitCached(Hash),
     /// For a holder, with the bytes as the frame's body: `Stored`. Without `has_body`, it asks a
     /// holder that should have them already to vouch for them again, in its present epoch.
@@ -232,6 +232,8 @@ pub enum Say {
     Progress { progress: Progress, result: Option<Result<Bytes, RoleError>> },
     /// The home is at work on the chunk, which last moved `idle_ms` ago.
     Coming { idle_ms: u16 },
+    /// The home has the chunk, and has begun to answer.
+    Left,
 }
 
 /// What the sender of a chunk says of its site's cache.

@@ -60,10 +60,12 @@ impl Get {
         if first {
             run.health.count_read();
             if let Some(visit) = &self.visit {
-                visit.begin(run, self.hash);
+                if run.may_read(visit.home) {
+                    visit.begin(run, self.hash);
+                }
                 return None;
             }
-        } else if self.visit.as_mut().is_some_and(|visit| visit.waits(run, self.hash)) {
+        } else if self.visit.as_mut().is_some_and(|visit| visit.waits(run, self.hash, &config)) {
             return None;
         } else {
             let lacks = |peer| run.vouched(peer, config.epoch).is_some();
@@ -88,18 +90,30 @@ impl Get {
         // Holders that the view calls down come last but are asked, since a minority's view is old.
         let mut ranked = run.by_rank(config.members());
         // One that has not been asked goes before one that has already failed, and a crowded one
-        // goes last of its kind.
+        // goes last of its kind. A file's part waits for a holder of the site, however busy.
+        let is_far = |run: &Run, peer| run.homes.reads_files() && !run.spares_line(peer);
         ranked.sort_by_key(|&((down, silent, _), peer)| {
-            (run.contacts.heard(peer).is_some(), down, silent, run.is_crowded(peer))
+            (
+                run.contacts.heard(peer).is_some(),
+                down,
+                silent,
+                run.is_crowded(peer),
+                is_far(run, peer),
+            )
         });
         for ((down, silent, _), peer) in ranked {
-            if run.is_queued && (down || silent) {
+            let is_near = |peer| run.spares_line(peer) && run.contacts.heard(peer).is_none();
+            let waits = is_far(run, peer) && config.members().any(is_near);
+            if run.is_queued && (down || silent || waits) {
                 break;
             }
             if run.may_ask(peer, config.epoch) && !run.would_refuse(peer) && run.may_read(peer) {
                 run.counters.hedges += u64::from(!first);
                 let ask = if self.lacked.is_some() { Ask::Confirm } else { Ask::Get };
                 run.ask(peer, config.epoch, ask(self.hash), Bytes::new());
+                if self.lacked.is_none() && run.spares_line(peer) && !down && !silent {
+                    self.visit = Some(Visit::to(run, peer, 1));
+                }
                 if !down && !silent && !run.cx.rare("router-hedge-at-once") {
                     break;
                 }
@@ -118,7 +132,7 @@ impl Get {
     ) -> bool {
         let is_trusted = run.cx.bug("router-trusts-cache") && matches!(say, Say::Cached { .. });
         if Hash::of(body) != self.hash && !is_trusted {
-            self.end_visit(peer);
+            self.visit_to(peer).for_each(Visit::end);
             self.on_rotten(run, peer, op);
             return false;
         }
@@ -127,6 +141,7 @@ impl Get {
 
     /// Learns of the site's cache from the answer that brings a chunk of `size`, or its first part.
     pub fn take_hints(&self, run: &mut Run, say: &Say, size: u32) {
+        run.homes.on_size(size);
         if self.purpose == Purpose::Read {
             if let Say::Hot { homes } | Say::Cached { homes, .. } = *say {
                 run.homes.on_heat(run.cx.now, self.hash, homes);
@@ -137,14 +152,9 @@ impl Get {
         }
     }
 
-    pub fn on_coming(&mut self, run: &mut Run, (peer, op): (PeerId, OpId), idle_ms: u16) {
-        let (visit, idle) = (self.visit.as_mut(), Duration::from_millis(idle_ms.into()));
-        visit.filter(|it| it.home == peer).into_iter().for_each(|it| it.on_coming(run, op, idle));
-    }
-
-    /// `peer` has failed, or has begun to send the chunk. If it is the home, it is polled no more.
-    pub fn end_visit(&mut self, peer: PeerId) {
-        self.visit.iter_mut().filter(|visit| visit.home == peer).for_each(Visit::end);
+    /// Its visit, if that is to `peer`.
+    pub fn visit_to(&mut self, peer: PeerId) -> impl Iterator<Item = &mut Visit> {
+        self.visit.iter_mut().filter(move |visit| visit.home == peer)
     }
 
     /// Tells `peer` that its bytes did not match, and leaves it time to mend them.

@@ -26,6 +26,7 @@ use selvedge_types::{
     Bytes, Duration, Generation, MAX_CHUNK_BYTES, MAX_MESSAGE_BYTES, OpId, PeerId, Probe, RoleId,
     Time,
 };
+use visit::Visit;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Task {
@@ -171,7 +172,11 @@ impl Task {
                     return Some(Ok(Done::Chunk(body)));
                 }
             }
-            (Task::Get(get), Say::Coming { idle_ms }) => get.on_coming(run, (peer, op), idle_ms),
+            (Task::Get(get), Say::Coming { idle_ms }) => {
+                let idle = Duration::from_millis(idle_ms.into());
+                get.visit_to(peer).for_each(|visit| visit.on_coming(run, op, idle));
+            }
+            (Task::Get(get), Say::Left) => get.visit_to(peer).for_each(|it| it.on_left(run, op)),
             (Task::Get(_), Say::StillAbsent) if run.cx.bug("cache-says-absent") => {
                 return Some(Ok(Done::Absent));
             }
@@ -179,7 +184,7 @@ impl Task {
                 return Some(Err(Failure::Unknown("a holder lacks the chunk".into())));
             }
             (Task::Get(get), Say::Sending { bytes, total, .. }) => {
-                get.end_visit(peer);
+                get.visit_to(peer).for_each(Visit::on_sending);
                 run.excuse(peer, op, Duration::ZERO);
                 if bytes < total {
                     run.on_part(peer, total, None);
@@ -187,7 +192,7 @@ impl Task {
             }
             (Task::Get(get), Say::Part { offset, total, hints }) => {
                 let say = hints.say();
-                get.end_visit(peer);
+                get.visit_to(peer).for_each(Visit::on_sending);
                 if offset == 0 {
                     get.take_hints(run, &say, total);
                 }
@@ -245,7 +250,7 @@ impl Task {
         refusal: Refusal,
     ) -> Option<Outcome> {
         if let Task::Get(get) = self {
-            get.end_visit(peer);
+            get.visit_to(peer).for_each(|visit| visit.on_refusal(run, &refusal));
             // What matters is why the holders can't answer.
             if refusal == Refusal::NotCached {
                 run.homes.on_read(Source::Fetched { is_full: true }, 0);

@@ -1,9 +1,11 @@
-//! A read's visit to one of its chunk's homes, before it turns to the holders.
+//! A read's visit to a peer of its own site, before it turns to other sites. That is one of the
+//! chunk's homes, or a holder that happens to be there.
 
 use super::Run;
-use crate::homes::{ranked, score};
+use super::contacts::Heard;
+use crate::homes::{FILE_PATIENCE, ranked, score};
 use selvedge_net::WIDE_AREA;
-use selvedge_types::request::Ask;
+use selvedge_types::request::{Ask, Refusal};
 use selvedge_types::{Bytes, Duration, Hash, OpId, PeerId, SiteId, SlotConfig, Time, ViewVersion};
 
 /// How many homes that are up are passed over before a read does without.
@@ -13,6 +15,13 @@ const SPARES: usize = 3;
 /// twice and four times that.
 const POLL: Duration = Duration::from_millis(200);
 
+/// How often in a row a home is believed that says the chunk has left it. It may have been dropped.
+const PROMISES: u8 = 4;
+
+/// A reader of files asks a busy home again this often, after `POLL`. Its link drains much sooner
+/// than the site's line would.
+const RETRIES: u8 = 8;
+
 #[derive(Clone, Debug)]
 pub(crate) struct Visit {
     pub home: PeerId,
@@ -21,6 +30,13 @@ pub(crate) struct Visit {
     /// When to ask again, while the chunk is said to be coming.
     next_poll: Option<Time>,
     polls: u8,
+    promises: u8,
+    retry_at: Option<Time>,
+    retries: u8,
+    /// Whether the caller seemed to be downloading a file when the visit began.
+    is_file: bool,
+    /// Whether the home is thought to be sending a large chunk, and so is asked why it is late.
+    is_sending: bool,
     /// Whether the read has turned to the holders.
     is_over: bool,
 }
@@ -40,7 +56,7 @@ impl Visit {
         let turn = run.cx.rng.below(others.clamp(1, spread.into()) as u64) as usize;
         let home = homes(run, hash, site, &config).skip(turn).take(SPARES);
         let home = home.into_iter().find(|&peer| is_ready(run, peer))?;
-        Some(Visit::to(home, spread))
+        Some(Visit::to(run, home, spread))
     }
 
     /// The same for a home's own fetch. It asks only a home with a better claim, so that a site
@@ -53,11 +69,23 @@ impl Visit {
         }
         let better = homes(run, hash, site, &config).take_while(|&peer| score(&hash, peer) > own);
         let home = better.take(SPARES).find(|&peer| is_ready(run, peer))?;
-        Some(Visit::to(home, 1))
+        Some(Visit::to(run, home, 1))
     }
 
-    fn to(home: PeerId, spread: u8) -> Visit {
-        Visit { home, spread, next_poll: None, polls: 0, is_over: false }
+    pub fn to(run: &Run, home: PeerId, spread: u8) -> Visit {
+        let is_file = run.homes.reads_files();
+        Visit {
+            home,
+            spread,
+            next_poll: None,
+            polls: 0,
+            promises: 0,
+            retry_at: None,
+            retries: 0,
+            is_file,
+            is_sending: is_file,
+            is_over: false,
+        }
     }
 
     pub fn begin(&self, run: &mut Run, hash: Hash) {
@@ -67,11 +95,30 @@ impl Visit {
     }
 
     /// Whether the home is at work on the chunk. A second request would cross the same slow line.
-    pub fn waits(&mut self, run: &mut Run, hash: Hash) -> bool {
+    pub fn waits(&mut self, run: &mut Run, hash: Hash, config: &SlotConfig) -> bool {
+        if let Some(retry_at) = self.retry_at {
+            if run.reached(retry_at) && run.may_read(self.home) {
+                self.retry_at = None;
+                run.contacts.forget(self.home);
+                match config.holders.contains(&self.home) {
+                    true => run.ask(self.home, config.epoch, Ask::Get(hash), Bytes::new()),
+                    false => self.begin(run, hash),
+                }
+            }
+            return true;
+        } else if run.contacts.heard(self.home) != Some(Heard::Nothing) {
+            return false;
+        }
+        // Many readers of one chunk fill a home's link, and the question passes that queue.
+        if self.is_sending && !run.is_awaited(self.home) {
+            self.is_sending = false;
+            run.remind(self.home, Ask::AwaitCached(hash), FILE_PATIENCE);
+            return true;
+        }
         let Some(next_poll) = self.next_poll else { return false };
         if run.reached(next_poll) {
             (self.next_poll, self.polls) = (None, self.polls.saturating_add(1));
-            run.remind(self.home, Ask::AwaitCached(hash));
+            run.remind(self.home, Ask::AwaitCached(hash), POLL);
         }
         true
     }
@@ -85,9 +132,34 @@ impl Visit {
         }
     }
 
-    /// The home is late, has refused, or has begun to send.
+    /// The home says that the chunk is in its queue to the reader.
+    pub fn on_left(&mut self, run: &mut Run, op: OpId) {
+        self.promises = self.promises.saturating_add(1);
+        if self.promises <= PROMISES {
+            self.on_coming(run, op, Duration::from_nanos(run.cx.now.0));
+        }
+    }
+
+    /// The home has announced or sent a part.
+    pub fn on_sending(&mut self) {
+        (self.next_poll, self.polls, self.promises, self.is_sending) = (None, 0, 0, !self.is_over);
+    }
+
+    pub fn on_refusal(&mut self, run: &Run, refusal: &Refusal) {
+        let is_patient =
+            (self.is_file || run.homes.reads_files()) && self.retries < RETRIES && !self.is_over;
+        if is_patient && matches!(refusal, Refusal::Busy { .. }) {
+            (self.retry_at, self.next_poll) = (Some(run.cx.now + POLL), None);
+            self.retries += 1;
+        } else {
+            self.end();
+        }
+    }
+
+    /// The home is late, has refused, or has sent the wrong bytes.
     pub fn end(&mut self) {
-        (self.next_poll, self.is_over) = (None, true);
+        (self.next_poll, self.retry_at) = (None, None);
+        (self.is_sending, self.is_over) = (false, true);
     }
 }
 

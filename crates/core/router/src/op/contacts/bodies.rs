@@ -229,13 +229,13 @@ impl Run<'_, '_> {
         self.postpone(peer, op, until);
     }
 
-    /// Asks `peer` how the request that it is working on stands.
-    pub fn remind(&mut self, peer: PeerId, ask: Ask) {
+    /// Asks `peer` how the request that it is working on stands, and waits `patience` for a word.
+    pub fn remind(&mut self, peer: PeerId, ask: Ask, patience: Duration) {
         let Some(((op, _), member)) = self.progress(peer).zip(self.view.member(peer)) else {
             return;
         };
         let (now, request) = (self.cx.now, Request { priority: u16::MAX, ..Request::new(op, ask) });
-        let overdue = now + self.health.patience(member.site, self.tuning.hedge_slack);
+        let overdue = now + patience + self.health.patience(member.site, self.tuning.hedge_slack);
         self.health.expect(now, peer, member, overdue);
         self.postpone(peer, op, overdue);
         self.send(peer, now, Lane::Data, &request, Bytes::new());

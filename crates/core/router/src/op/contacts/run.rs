@@ -122,6 +122,12 @@ impl Run<'_, '_> {
         }
     }
 
+    /// Whether `peer` is at the caller's site, and others are not.
+    pub fn spares_line(&self, peer: PeerId) -> bool {
+        let site = self.view.member(peer).map(|member| member.site);
+        self.view.site_count() > 1 && site == self.health.home
+    }
+
     /// Whether `peer` has asked its callers to space their packets.
     pub fn is_crowded(&self, peer: PeerId) -> bool {
         !self.health.gap(self.cx.now, peer).is_zero()
@@ -240,6 +246,10 @@ impl Run<'_, '_> {
 
         let work = if writes || as_owner { WORK } else { Duration::ZERO };
         let work = if matches!(ask, Ask::Confirm(_)) { CONFIRMATION } else { work };
+        let is_near_file = matches!(ask, Ask::Get(_) | Ask::GetCached { .. })
+            && self.homes.reads_files()
+            && self.spares_line(peer);
+        let work = if is_near_file { crate::homes::FILE_PATIENCE } else { work };
         // An overloaded peer is slow, not gone, and hedges and pings would only make it slower.
         let work = if self.health.was_overloaded(now, peer) { work + QUEUE_PATIENCE } else { work };
         // A chunk fills packets by itself.
