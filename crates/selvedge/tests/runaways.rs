@@ -37,6 +37,16 @@ impl Oops {
         depth(u64::MAX)
     }
 
+    pub fn read_for_ever(&self) -> u64 {
+        loop {
+            black_box(self.count);
+        }
+    }
+
+    pub fn read_too_deep(&self) -> u64 {
+        depth(u64::MAX)
+    }
+
     pub fn recurse_later(&mut self, cx: &mut Context) {
         cx.set_timer("later", Duration::from_millis(500), Oops::at(cx.name()).recurse());
     }
@@ -61,6 +71,8 @@ fn main() -> ExitCode {
         ("oops/a", "spin", "spin", "ran for over 1s"),
         ("oops/b", "recurse", "recurse", "overflowed its stack"),
         ("oops/c", "recurse_later", "recurse", "overflowed its stack"),
+        ("oops/d", "read_for_ever", "read_for_ever", "ran for over 1s"),
+        ("oops/e", "read_too_deep", "read_too_deep", "overflowed its stack"),
     ];
     for (earlier, (role, called, blamed, cause)) in cases.into_iter().enumerate() {
         assert_eq!(fabric.json(&["call", role, "add"])["result"], 1);
@@ -82,6 +94,6 @@ fn main() -> ExitCode {
     fabric.json(&["resume", "oops/a"]);
     assert_eq!(fabric.json(&["call", "oops/a", "add"])["result"], 3);
     fabric.json(&["delete-role", "oops/c"]);
-    assert_eq!(fabric.json(&["roles", "oops", "--stored"])["roles"].as_array().unwrap().len(), 2);
+    assert_eq!(fabric.json(&["roles", "oops", "--stored"])["roles"].as_array().unwrap().len(), 4);
     ExitCode::SUCCESS
 }

@@ -23,7 +23,9 @@ pub use api::resource::{Admission, FenceRecord, Resource};
 pub use api::role::Role;
 pub use engine::lifecycle::{Control, Lifecycle, is_idle};
 pub use engine::outbox::outbox;
-pub use engine::port::{Effect, Env, Guard, Input, Reply, State, StateKey, Turn, Write};
+pub use engine::port::{
+    Effect, Env, Guard, Input, Read, Reply, Sandbox, State, StateKey, Turn, Write,
+};
 pub use engine::registry::Registry;
 pub use engine::tuning::Tuning;
 pub use list::{Appended, List, ListRef, Page};

@@ -8,14 +8,23 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
 use std::thread::Thread;
 
-thread_local!(static IN_METHOD: Cell<bool> = const { Cell::new(false) });
+/// Where a method runs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Place {
+    /// Its crash wakes the watchdog.
+    EventLoop,
+    /// Its crash costs only this thread.
+    Sandbox,
+}
+
+thread_local!(static PLACE: Cell<Option<Place>> = const { Cell::new(None) });
 static CAUGHT: AtomicI32 = AtomicI32::new(0);
 static WATCHDOG: OnceLock<Thread> = OnceLock::new();
 /// What each signal did before.
 static USUAL: [(Signal, OnceLock<SigAction>); 2] =
     [(Signal::SIGSEGV, OnceLock::new()), (Signal::SIGABRT, OnceLock::new())];
 
-/// From now on, a crash within [`blaming`] wakes `watchdog` and does not end the process.
+/// From now on, a crash [`within`] a method does not end the process.
 pub fn catch(watchdog: Thread) -> Result<()> {
     WATCHDOG.get_or_init(|| watchdog);
     // The standard library has given each thread a stack for signals.
@@ -29,11 +38,15 @@ pub fn catch(watchdog: Thread) -> Result<()> {
 }
 
 /// Runs a method.
-pub fn blaming<T>(method: impl FnOnce() -> T) -> T {
-    IN_METHOD.set(true);
+pub fn within<T>(place: Place, method: impl FnOnce() -> T) -> T {
+    PLACE.set(Some(place));
     let result = method();
-    IN_METHOD.set(false);
+    PLACE.set(None);
     result
+}
+
+pub fn is_in_sandbox() -> bool {
+    PLACE.get() == Some(Place::Sandbox)
 }
 
 /// What a method has done, if one has crashed.
@@ -45,9 +58,11 @@ pub fn seen() -> Option<&'static str> {
 }
 
 extern "C" fn on_signal(number: c_int) {
-    if IN_METHOD.get() {
-        CAUGHT.store(number, SeqCst);
-        WATCHDOG.get().into_iter().for_each(Thread::unpark);
+    if let Some(place) = PLACE.get() {
+        if place == Place::EventLoop {
+            CAUGHT.store(number, SeqCst);
+            WATCHDOG.get().into_iter().for_each(Thread::unpark);
+        }
         loop {
             nix::unistd::pause();
         }

@@ -7,6 +7,7 @@
 mod crash;
 mod last_words;
 mod meter;
+mod sandbox;
 
 use crate::Settings;
 use anyhow::{Context, Result, ensure};
@@ -53,7 +54,7 @@ pub fn start(settings: &Settings, limit: Duration) -> Result<Registry> {
         restart(own, &runaway)
     });
     crash::catch(thread.context("can't start the watchdog")?.thread().clone())?;
-    Ok(settings.registry.clone().with_guard(guard))
+    Ok(settings.registry.clone().with_guard(guard).with_sandbox(sandbox::run))
 }
 
 /// Tells it whom to report to.
@@ -75,11 +76,14 @@ pub fn inherited() -> Option<Runaway> {
 
 fn guard(role: &RoleId, method: &str, code: &mut dyn FnMut()) -> Result<(), String> {
     let inner = INNER.get().expect("the guard is set before it is handed out");
+    if crash::is_in_sandbox() {
+        return inner(role, method, code);
+    }
     {
         let mut watched = watched();
         (watched.runs, watched.running) = (watched.runs + 1, Some((role.clone(), method.into())));
     }
-    let result = crash::blaming(|| inner(role, method, code));
+    let result = crash::within(crash::Place::EventLoop, || inner(role, method, code));
     watched().running = None;
     result
 }

@@ -5,7 +5,8 @@
 use super::Pulls;
 use crate::holding::{Caller, Contact};
 use crate::shelf::Shelf;
-use selvedge_role::{Env, Registry, State};
+use alloc::sync::Arc;
+use selvedge_role::{Env, Registry};
 use selvedge_store::Lsn;
 use selvedge_types::operation::{Invocation, RoleError};
 use selvedge_types::request::{Ahead, Answer, Progress, Refusal, Say};
@@ -67,7 +68,7 @@ fn run(
     registry: &Registry,
     Invocation { role, method, args }: &Invocation,
 ) -> Option<Result<Bytes, RoleError>> {
-    let (unused, log) = (State::new(), shelf.replicas.get(role).map(|replica| &replica.log));
+    let (unused, log) = (Arc::default(), shelf.replicas.get(role).map(|replica| &replica.log));
     let env = Env {
         role,
         generation: shelf.replicas.last_of(role).generation,
@@ -76,6 +77,7 @@ fn run(
         state_bytes: log.map_or(0, |log| log.state_bytes()),
         probe: cx.probe,
     };
-    let result = registry.query(log.map_or(&unused, |log| log.state()), &env, method, args);
+    let result =
+        registry.query_again(log.map_or(&unused, |log| log.state()), &env, method, args)?;
     matches!(result, Ok(_) | Err(RoleError::Rejected(_))).then_some(result)
 }

@@ -4,7 +4,7 @@
 //! in the tail. So owners and replicas keep the same thing, and a replica needs no commit index.
 
 use super::record::{Pos, Record};
-use alloc::{collections::VecDeque, vec::Vec};
+use alloc::{collections::VecDeque, sync::Arc, vec::Vec};
 use selvedge_role::{State, StateKey, Write};
 use selvedge_types::Bytes;
 use serde::{Deserialize, Serialize};
@@ -56,7 +56,8 @@ pub struct Outline {
 
 #[derive(Default)]
 pub struct Log {
-    state: State,
+    /// It is shared only with a read that was given up.
+    state: Arc<State>,
     state_bytes: u64,
     /// The place just before the tail.
     base: Pos,
@@ -69,7 +70,7 @@ impl Log {
         let state: State =
             pairs.into_iter().map(|(key, value)| (StateKey::from_slice(&key), value)).collect();
         let state_bytes = state.iter().map(|(key, value)| entry_size(key, value.len())).sum();
-        Log { state, state_bytes, base: pos, ..Log::default() }
+        Log { state: Arc::new(state), state_bytes, base: pos, ..Log::default() }
     }
 
     #[cfg(test)]
@@ -77,7 +78,7 @@ impl Log {
         self.state.iter().map(|(key, value)| (Bytes::copy_from_slice(key), value.clone())).collect()
     }
 
-    pub fn state(&self) -> &State {
+    pub fn state(&self) -> &Arc<State> {
         &self.state
     }
 
@@ -127,9 +128,10 @@ impl Log {
     fn write(&mut self, key: &[u8], value: Option<Bytes>) -> Option<Bytes> {
         let empty = entry_size(key, 0);
         self.state_bytes += value.as_ref().map_or(0, |value| empty + value.len() as u64);
+        let state = Arc::make_mut(&mut self.state);
         let old = match value {
-            Some(value) => self.state.insert(StateKey::from_slice(key), value),
-            None => self.state.remove(key),
+            Some(value) => state.insert(StateKey::from_slice(key), value),
+            None => state.remove(key),
         };
         self.state_bytes -= old.as_ref().map_or(0, |old| empty + old.len() as u64);
         old

@@ -1,6 +1,6 @@
 //! What a peer gives the engine, and what it gets back.
 
-use alloc::{collections::BTreeMap, string::String, vec::Vec};
+use alloc::{boxed::Box, collections::BTreeMap, string::String, vec::Vec};
 use selvedge_types::operation::{Invocation, RoleError, Runaway};
 use selvedge_types::request::{CallId, Refusal};
 use selvedge_types::{Bytes, Generation, Hash, Probe, RoleId, SmolStr};
@@ -17,6 +17,12 @@ pub type Write = (Bytes, Option<Bytes>);
 
 /// Runs a role's method and turns a panic into its message. Only `std` can catch one.
 pub type Guard = fn(&RoleId, &str, &mut dyn FnMut()) -> Result<(), String>;
+
+/// Runs a read of this role where it can be given up, and gives `None` if it was.
+pub type Sandbox = fn(&RoleId, Read) -> Option<Result<Bytes, RoleError>>;
+
+/// A read-only method with all that it needs.
+pub type Read = Box<dyn FnOnce() -> Result<Bytes, RoleError> + Send>;
 
 /// The circumstances of one turn.
 #[derive(Clone, Copy, Debug)]

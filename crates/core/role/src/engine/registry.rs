@@ -5,9 +5,10 @@ use super::undo::guarded;
 use crate::api::error::shorten;
 use crate::api::role::{Handler, Method, Migrate, check_value};
 use crate::{
-    Context, Control, Env, Error, Guard, Input, List, Resource, Result, Role, State, Tuning, Turn,
+    Context, Control, Env, Error, Guard, Input, List, Resource, Result, Role, Sandbox, State,
+    Tuning, Turn,
 };
-use alloc::{collections::BTreeMap, format, string::String, sync::Arc, vec::Vec};
+use alloc::{boxed::Box, collections::BTreeMap, format, string::String, sync::Arc, vec::Vec};
 use core::fmt;
 use selvedge_types::request::Refusal;
 use selvedge_types::{Bytes, RoleId, SmolStr};
@@ -18,6 +19,7 @@ pub struct Registry {
     kinds: Arc<BTreeMap<&'static str, Kind>>,
     resources: Arc<BTreeMap<SmolStr, Arc<dyn Resource>>>,
     guard: Guard,
+    sandbox: Option<Sandbox>,
     tuning: Tuning,
 }
 
@@ -39,7 +41,7 @@ impl Default for Registry {
             Ok(())
         };
         let (kinds, resources, tuning) = Default::default();
-        Registry { kinds, resources, guard, tuning }
+        Registry { kinds, resources, guard, sandbox: None, tuning }
     }
 }
 
@@ -87,6 +89,12 @@ impl Registry {
     #[must_use]
     pub fn with_guard(self, guard: Guard) -> Registry {
         Registry { guard, ..self }
+    }
+
+    /// Has [`Registry::query_again`] use `sandbox`.
+    #[must_use]
+    pub fn with_sandbox(self, sandbox: Sandbox) -> Registry {
+        Registry { sandbox: Some(sandbox), ..self }
     }
 
     /// What role code runs under.
@@ -151,6 +159,28 @@ impl Registry {
             _ => Err(Error::NoSuchMethod(format!("{method:?} is not read-only"))),
         });
         result.map_err(shorten)
+    }
+
+    /// Runs a read-only method that another peer is late with, perhaps because it never ends.
+    pub fn query_again(
+        &self,
+        state: &Arc<State>,
+        env: &Env,
+        method: &str,
+        args: &Bytes,
+    ) -> Option<Result<Bytes>> {
+        // A list's reads are known to end.
+        let Some(sandbox) = self.sandbox.filter(|_| env.role.kind() != List::KIND) else {
+            return Some(self.query(state, env, method, args));
+        };
+        let (registry, state, args) = (self.clone(), state.clone(), args.clone());
+        let (role, method, probe) = (env.role.clone(), SmolStr::new(method), *env.probe);
+        let Env { generation, wall_ms, seed, state_bytes, .. } = *env;
+        let read = move || {
+            let env = Env { role: &role, generation, wall_ms, seed, state_bytes, probe: &probe };
+            registry.query(&state, &env, &method, &args)
+        };
+        sandbox(env.role, Box::new(read))
     }
 
     fn kind(&self, role: &RoleId) -> Result<&Kind, String> {

@@ -1,0 +1,45 @@
+//! Runs a replica's read on a thread that can be left behind.
+//!
+//! A replica is asked to read when the owner is late, and this very read may be why. If it ran on
+//! the event loop, one endless read would stop all three holders before the first could report it.
+
+use super::crash::{self, Place};
+use selvedge_role::Read;
+use selvedge_types::operation::RoleError;
+use selvedge_types::{Bytes, RoleId};
+use std::cell::RefCell;
+use std::sync::mpsc;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+/// How long the event loop waits for a read that has begun.
+const PATIENCE: Duration = Duration::from_millis(40);
+const STACK_BYTES: usize = 8 << 20;
+/// With so many threads left behind, no more reads are tried.
+const MOST_LEFT: usize = 8;
+const LOWEST_PRIORITY: i32 = 19;
+
+thread_local!(static LEFT: RefCell<Vec<(RoleId, JoinHandle<()>)>> = const { RefCell::new(Vec::new()) });
+
+pub fn run(role: &RoleId, read: Read) -> Option<Result<Bytes, RoleError>> {
+    let may_try = LEFT.with_borrow_mut(|left| {
+        left.retain(|(_, thread)| !thread.is_finished());
+        left.len() < MOST_LEFT && left.iter().all(|(stuck, _)| stuck != role)
+    });
+    may_try.then_some(())?;
+    let ((begin, begun), (end, ended)) = (mpsc::sync_channel(1), mpsc::sync_channel(1));
+    let thread = std::thread::Builder::new().name("read".into()).stack_size(STACK_BYTES);
+    let thread = thread.spawn(move || {
+        let _ = begin.send(rustix::thread::gettid());
+        let _ = end.send(crash::within(Place::Sandbox, read));
+    });
+    let (thread, id) = (thread.ok()?, begun.recv().ok()?);
+    let Ok(result) = ended.recv_timeout(PATIENCE) else {
+        let _ = rustix::process::setpriority_process(Some(id), LOWEST_PRIORITY);
+        tracing::warn!("a read of {role} took over {PATIENCE:?} here, and is left to its owner");
+        LEFT.with_borrow_mut(|left| left.push((role.clone(), thread)));
+        return None;
+    };
+    // A later thread may crash while it has locked the heap that this one used.
+    Some(result.as_deref().map(Bytes::copy_from_slice).map_err(RoleError::clone))
+}
