@@ -16,6 +16,7 @@ mod message;
 mod nat;
 mod paths;
 mod rtt;
+mod slow_start;
 #[cfg(test)]
 mod tests;
 mod trunks;
@@ -25,6 +26,7 @@ pub use message::{Cause, Forward, Leg, PathMessage};
 pub use nat::Listing;
 pub use paths::{Delivery, Notice, Paths, Reach};
 pub use rtt::RttEstimator;
+pub use slow_start::SlowStart;
 pub use trunks::WIDE_AREA;
 
 /// The bugs that can be planted in this crate.

@@ -262,6 +262,7 @@ impl Router {
 
     /// Tells the path table what the router has learnt of its paths.
     pub fn advise(&mut self, cx: &mut Cx, paths: &mut Paths) {
+        self.health.slow_start.clone_from(paths.slow_start());
         self.health.unanswered.drain(..).for_each(|peer| paths.on_unanswered(cx, peer));
     }
 

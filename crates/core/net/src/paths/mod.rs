@@ -10,6 +10,7 @@ use crate::detour::Detours;
 use crate::ends::Ends;
 use crate::links::Links;
 use crate::nat::{DialBack, Directory, Relays};
+use crate::slow_start::SlowStart;
 use crate::trunks::{Side, Trunks};
 use crate::{Cause, PathMessage};
 use alloc::{collections::VecDeque, sync::Arc, vec::Vec};
@@ -52,6 +53,7 @@ pub struct Paths {
     ends: Ends,
     trunks: Trunks,
     custody: Custody,
+    slow_start: SlowStart,
     pub(crate) detours: Detours,
     directory: Directory,
     moved: moved::Moved,
@@ -85,6 +87,7 @@ impl Paths {
             ends: Ends::default(),
             trunks: Trunks::new(rng, least_trunk_peers),
             custody: Custody::default(),
+            slow_start: SlowStart::default(),
             detours: Detours::new(own),
             directory: Directory::default(),
             moved: Default::default(),
@@ -114,8 +117,14 @@ impl Paths {
                 self.links.on_view(&old, view);
                 self.moved.on_view(&old, view);
                 self.ends.on_view(&old, view);
+                self.slow_start.on_view(cx.now, &old, view);
             }
         }
+    }
+
+    /// The sites that are coming back.
+    pub fn slow_start(&self) -> &SlowStart {
+        &self.slow_start
     }
 
     /// This peer is at `address` from now on, and has lost its links.

@@ -5,7 +5,7 @@ use crate::custody::Held;
 use crate::trunks::{Pair, Side, WIDE_AREA};
 use crate::{Cause, Forward, Leg, PathMessage};
 use selvedge_types::net::{Endpoint, Lane, Outgoing, Protocol};
-use selvedge_types::{Bytes, Cx, Duration, PeerId, SiteId};
+use selvedge_types::{Bytes, Cx, Duration, PeerId, SiteId, Time};
 use selvedge_view::View;
 
 /// The member that `to` is, or that has the link to it.
@@ -100,7 +100,7 @@ impl Paths {
         {
             return false;
         }
-        if distance.is_none() && self.pair(view, site, Side::Local).is_empty() {
+        if distance.is_none() && self.pair(cx.now, view, site, Side::Local).is_empty() {
             // This frame opens a link that can measure the site.
             if self.trunks.take_upkeep(cx.now, site, Side::Local) {
                 self.ends.ping(cx, view, peer, None);
@@ -114,7 +114,12 @@ impl Paths {
 
     /// The ends on one side of the trunk to `site`, without those that NAT makes useless. A way
     /// through a relay is worth it only for the trunk itself, between two peers.
-    fn pair(&mut self, view: &View, site: SiteId, side: Side) -> Pair {
+    fn pair(&mut self, now: Time, view: &View, site: SiteId, side: Side) -> Pair {
+        // A client has reached the far ends by itself while its site was down, and goes on doing so.
+        let is_starting = self.trunks.home.is_some_and(|home| self.slow_start.covers(now, home));
+        if side == Side::Local && self.me.is_none() && is_starting {
+            return Pair::new();
+        }
         let mut ends = self.trunks.ends(view, site, side);
         ends.retain(|&mut end| {
             let is_alone = self.directory.hidden(end).is_some_and(|it| !it.is_open_to_site);
@@ -127,7 +132,7 @@ impl Paths {
     /// Pings a trunk's end and its spare on one side, if that has not been done lately.
     pub(super) fn keep_warm(&mut self, cx: &mut Cx, view: &View, site: SiteId, side: Side) {
         if self.trunks.take_upkeep(cx.now, site, side) {
-            let pair = self.pair(view, site, side);
+            let pair = self.pair(cx.now, view, site, side);
             for &end in &pair {
                 if Some(end) != self.me {
                     let (guess, fellow) = match side {
@@ -156,7 +161,7 @@ impl Paths {
         body: Bytes,
     ) {
         let Some((peer, site)) = member_at(view, forward.to) else { return };
-        let mut ends = self.pair(view, site, side);
+        let mut ends = self.pair(cx.now, view, site, side);
         let (leg, nearer) = match side {
             // A client may name a site that it is far from.
             Side::Local => {

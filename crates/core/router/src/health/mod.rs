@@ -110,6 +110,7 @@ pub(crate) struct Health {
     pub home: Option<SiteId>,
     /// The peers that may need another path.
     pub unanswered: Vec<PeerId>,
+    pub slow_start: selvedge_net::SlowStart,
     sites: Vec<Site>,
     peers: Table<PeerId, Peer>,
     /// The smoothed lag of all answers, and its deviation. Under load both rise, so that hedges
@@ -200,6 +201,7 @@ impl Health {
         let linked = record.is_some_and(|record| now < record.linked_until);
         let reached = linked || self.has_trunk(member.site);
         let pingable = member.is_up() && record.is_none_or(|record| record.next_ping <= now);
+        let lag = if self.slow_start.covers(now, member.site) { lag.max(UNMEASURED) } else { lag };
         let site = self.site(member.site);
         let site_silent = site.second_due <= now;
         let unsure = site_silent || site.rough_since.is_some() || now - site.measured > STALE;

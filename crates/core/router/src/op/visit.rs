@@ -47,7 +47,11 @@ impl Visit {
         let site = run.health.nearest_site()?;
         let config = run.view.slot(hash.slot(run.view.slot_count()));
         let is_large = run.view.roster_len() >= run.cx.probe.scale.caching;
-        let spread = if is_large { run.homes.spread(run.cx.now, &hash) } else { 1 };
+        let spread = if is_large && !run.health.slow_start.covers(run.cx.now, site) {
+            run.homes.spread(run.cx.now, &hash)
+        } else {
+            1
+        };
         if spread == 1 && !is_worth_a_hop(run, hash, site, &config) {
             return None;
         }
@@ -168,7 +172,7 @@ fn is_worth_a_hop(run: &mut Run, hash: Hash, site: SiteId, config: &SlotConfig) 
         return false;
     }
     // A site that is cut off has only its cache.
-    if run.homes.bypasses(&hash) {
+    if run.homes.bypasses(&hash) || run.health.slow_start.covers(run.cx.now, site) {
         return config.members().all(|peer| !is_ready(run, peer));
     }
     // A caller that has named no site pays for none's line, so it goes by time alone.

@@ -1,0 +1,42 @@
+//! Spares a site that is coming back the work that others can do.
+//!
+//! Its first peers would otherwise be the ends of all its trunks and the homes of all its chunks,
+//! in the very seconds in which they open their links and catch up.
+
+use alloc::vec::Vec;
+use selvedge_types::{Duration, SiteId, Time};
+use selvedge_view::View;
+
+/// For how long a site is spared after each view that brings back one of its peers.
+const WARM_UP: Duration = Duration::from_secs(5);
+
+/// The sites most of whose peers have just come back, or have yet to.
+#[derive(Clone, Debug, Default)]
+pub struct SlowStart(Vec<(SiteId, Time)>);
+
+impl SlowStart {
+    pub(crate) fn on_view(&mut self, now: Time, old: &View, view: &View) {
+        self.0.retain(|&(_, until)| now < until);
+        let is_back = |member: &selvedge_view::Member| {
+            member.is_up() && !member.settled && member.since > old.version()
+        };
+        let mut sites: Vec<_> =
+            view.members().filter(|(_, it)| is_back(it)).map(|(_, it)| it.site).collect();
+        sites.sort_unstable();
+        sites.dedup();
+        for site in sites {
+            let members = view.site_members(site).iter().filter_map(|&peer| view.member(peer));
+            let members = members.filter(|member| !member.out);
+            let lead: i32 = members.map(|member| if member.settled { 1 } else { -1 }).sum();
+            if lead < 0 {
+                self.0.retain(|&(other, _)| other != site);
+                self.0.push((site, now + WARM_UP));
+            }
+        }
+    }
+
+    /// Whether `site` is to be spared.
+    pub fn covers(&self, now: Time, site: SiteId) -> bool {
+        self.0.iter().any(|&(other, until)| other == site && now < until)
+    }
+}
