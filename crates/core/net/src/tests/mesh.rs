@@ -147,8 +147,15 @@ impl Mesh {
 
     pub fn mark_down(&mut self, peer: usize) {
         let (peer, incarnation) = (PeerId(peer as u32), Incarnation(1));
-        let down = Edit::Down { peer, incarnation, cause: Cause::Silent };
-        self.view = Arc::new(self.view.prepare(vec![down]).1);
+        self.decide(Edit::Down { peer, incarnation, cause: Cause::Silent });
+    }
+
+    pub fn mark_up(&mut self, peer: usize) {
+        self.decide(Edit::Up { peer: PeerId(peer as u32), incarnation: Incarnation(1) });
+    }
+
+    fn decide(&mut self, edit: Edit) {
+        self.view = Arc::new(self.view.prepare(vec![edit]).1);
         self.nodes().for_each(|node| self.at(node, |_, _| {}));
     }
 

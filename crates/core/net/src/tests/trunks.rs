@@ -107,6 +107,25 @@ fn a_client_keeps_its_own_access_and_any_peer_can_answer_it() {
 }
 
 #[test]
+fn a_client_spares_its_site_for_a_while_after_most_of_it_comes_back() {
+    let Trunk { mut mesh, near, far, to, .. } = warm();
+    let path = |mesh: &mut Mesh| {
+        mesh.send(CLIENT, endpoint(to), Ask::Ping, BODY);
+        mesh.run(100).bodies
+    };
+    let return_to_site = |mesh: &mut Mesh, peers: usize| {
+        (0..peers).for_each(|peer| mesh.mark_down(3 * peer));
+        (0..peers).for_each(|peer| mesh.mark_up(3 * peer));
+    };
+    return_to_site(&mut mesh, 2);
+    assert_eq!(path(&mut mesh), chain(&[CLIENT, near[0], far[0], to]));
+    return_to_site(&mut mesh, 6);
+    assert_eq!(path(&mut mesh), chain(&[CLIENT, far[0], to]));
+    mesh.run(6000);
+    assert_eq!(path(&mut mesh), chain(&[CLIENT, near[0], far[0], to]));
+}
+
+#[test]
 fn what_a_paused_or_killed_end_swallows_is_soon_sent_another_way() {
     for stuck in 1..16 {
         for is_killed in [false, true] {
