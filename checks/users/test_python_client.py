@@ -9,6 +9,7 @@ import socket
 import subprocess
 import sys
 import threading
+import tomllib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, HTTPServer
@@ -137,3 +138,17 @@ def test_a_download_goes_on_when_its_peer_dies(fabric: Fabric) -> None:
     fabric.send_signal(0, signal.SIGKILL)
     assert first + b"".join(pieces) == data
     assert client.status()["id"] != "peer-0"
+
+
+def test_roles_are_listed_suspended_and_deleted(fabric: Fabric) -> None:
+    admin = tomllib.loads((fabric.folder / "fabric/admin.toml").read_text())["token"]
+    client = Client([fabric.url(0)], admin, patience=0)
+    client.call("list/x", "append", {"value": 1})
+    client.suspend("list/x")
+    assert [row["role"] for row in client.roles("list") if row["suspended"]] == ["list/x"]
+    with pytest.raises(RefusedError, match="list/x is suspended"):
+        client.call("list/x", "append", {"value": 2})
+    client.resume("list/x")
+    assert client.call("list/x", "read").value["length"] == 1
+    client.delete_role("list/x")
+    assert "list/x" not in [row["role"] for row in client.roles()]

@@ -84,9 +84,9 @@ impl Pull {
             Part::Page(page) => match (page.pos, self.partial.add(page)) {
                 (_, Added::Nothing) => false,
                 (_, Added::More) => true,
-                (pos, Added::All(pairs)) => {
+                (pos, Added::All(state)) => {
                     cx.mark("replica-installs-image");
-                    shelf.replicas.install(role, pos, pairs)
+                    shelf.replicas.install(role, pos, state)
                 }
             },
         }

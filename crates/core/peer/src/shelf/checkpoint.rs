@@ -12,7 +12,7 @@ use selvedge_types::{Cx, Fence, PeerId, RoleId, ViewVersion};
 const ROLE_BYTES: u64 = 64;
 const SLOT_BYTES: u64 = 8;
 
-/// One step writes this part of a page, which takes a few milliseconds of the smallest entries.
+/// One step writes this part of a page, which takes about a millisecond with the smallest entries.
 const SHARES_PER_PAGE: u64 = 2;
 
 /// Even an empty journal counts for about half of this.
@@ -78,10 +78,14 @@ impl Checkpoint {
         }
         let (before, share) =
             (replicas.journal.pending_bytes(), replicas.tuning.page_bytes / SHARES_PER_PAGE);
-        let goal = before + share;
-        let mut is_done = false;
-        while !is_done && replicas.journal.pending_bytes() < goal {
-            is_done = !self.write_part(cx, me, replicas, share);
+        // It keeps pace with other records, which the old files would otherwise grow by many times.
+        let share = before.clamp(share, 4 * share);
+        let (mut spent, mut is_done) = (0, false);
+        while !is_done && spent < share {
+            match self.write_part(cx, me, replicas, share) {
+                Some(bytes) => spent += bytes,
+                None => is_done = true,
+            }
         }
         self.written += replicas.journal.pending_bytes() - before;
         if is_done {
@@ -92,12 +96,19 @@ impl Checkpoint {
         }
     }
 
-    /// Writes about `bytes` of one role, and says whether there was one left.
-    fn write_part(&mut self, cx: &mut Cx, me: PeerId, replicas: &mut Replicas, bytes: u64) -> bool {
+    /// Writes about `bytes` of one role, if one is left, and says how much that was in memory.
+    fn write_part(
+        &mut self,
+        cx: &mut Cx,
+        me: PeerId,
+        replicas: &mut Replicas,
+        bytes: u64,
+    ) -> Option<u64> {
         let next = || Some((self.remaining.as_mut()?.pop()?, None));
-        let Some((role, from)) = self.copying.take().or_else(next) else { return false };
+        let (role, from) = self.copying.take().or_else(next)?;
         replicas.unpin(&role, me);
-        let Some(replica) = replicas.get(&role) else { return true };
+        let Some(replica) = replicas.get(&role) else { return Some(ROLE_BYTES) };
+        let spent = bytes.min(ROLE_BYTES + replica.log.state_bytes());
         let (generation, mut page) = (replica.seal, Page::of(&replica.log, from, bytes));
         if !page.changes.is_empty() {
             cx.mark("checkpoint-follows-changes");
@@ -114,7 +125,7 @@ impl Checkpoint {
             }
             None => _ = replicas.write(&Entry::Seal { role, generation }),
         }
-        true
+        Some(spent)
     }
 }
 

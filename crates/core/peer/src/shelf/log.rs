@@ -5,12 +5,15 @@
 
 use super::record::{Pos, Record};
 use alloc::{collections::VecDeque, sync::Arc, vec::Vec};
+use bytes::BytesMut;
 use selvedge_role::{State, StateKey, Write};
 use selvedge_types::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// What an entry costs in memory beyond its own bytes, roughly.
 const OVERHEAD: u64 = 64;
+/// How much is allocated at a time for a page's keys and small values.
+const PACKED_BYTES: usize = 4096;
 const MAX_TAIL_BYTES: u64 = 32 << 20;
 
 /// A key and its value.
@@ -20,15 +23,31 @@ fn entry_size(key: &[u8], value_len: usize) -> u64 {
     (key.len() + value_len) as u64 + OVERHEAD
 }
 
-/// How many of `pairs` make a page of about `bytes`. At least one, if there are any.
-pub fn page_len(pairs: &[Pair], bytes: u64) -> usize {
-    let mut total = 0;
-    let fits = |(key, value): &&Pair| {
-        let before = total;
-        total += entry_size(key, value.len());
-        before < bytes
+/// Takes about `bytes` of `entries`, as they count in memory. At least one, if there are any.
+pub fn page_of<'a>(
+    entries: &mut impl Iterator<Item = (&'a StateKey, &'a Bytes)>,
+    bytes: u64,
+) -> Vec<Pair> {
+    let (mut pairs, mut total, mut packed) = (Vec::new(), 0, BytesMut::new());
+    let mut pack = |part: &[u8]| {
+        packed.reserve(if packed.capacity() < part.len() { PACKED_BYTES } else { 0 });
+        packed.extend_from_slice(part);
+        packed.split().freeze()
     };
-    pairs.iter().take_while(fits).count()
+    for (key, value) in entries {
+        // Sharing a value gives it a counter for good, which may be larger than the value.
+        pairs.push((pack(key), if value.len() < 256 { pack(value) } else { value.clone() }));
+        total += entry_size(key, value.len());
+        if total >= bytes {
+            break;
+        }
+    }
+    pairs
+}
+
+/// Adds a page's pairs to a state.
+pub fn extend(state: &mut State, pairs: Vec<Pair>) {
+    state.extend(pairs.into_iter().map(|(key, value)| (StateKey::from_slice(&key), value)));
 }
 
 struct Applied {
@@ -66,16 +85,14 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn from_image(pos: Pos, pairs: Vec<Pair>) -> Log {
-        let state: State =
-            pairs.into_iter().map(|(key, value)| (StateKey::from_slice(&key), value)).collect();
+    pub fn from_image(pos: Pos, state: State) -> Log {
         let state_bytes = state.iter().map(|(key, value)| entry_size(key, value.len())).sum();
         Log { state: Arc::new(state), state_bytes, base: pos, ..Log::default() }
     }
 
     #[cfg(test)]
-    pub fn image(&self) -> Vec<Pair> {
-        self.state.iter().map(|(key, value)| (Bytes::copy_from_slice(key), value.clone())).collect()
+    pub fn image(&self) -> State {
+        State::clone(&self.state)
     }
 
     pub fn state(&self) -> &Arc<State> {

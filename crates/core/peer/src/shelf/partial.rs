@@ -4,12 +4,12 @@
 //! keys so far to the source's present place, and adds the next ones. So the source keeps no
 //! snapshot, and any holder whose log has that place can carry on.
 
-use super::log::{Log, Pair};
+use super::log::{Log, Pair, extend, page_of};
 use super::record::Pos;
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 use core::ops::Bound::{Excluded, Unbounded};
-use selvedge_role::Write;
+use selvedge_role::{State, StateKey, Write};
 use selvedge_types::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -46,14 +46,7 @@ impl Page {
         let changes = changed.into_iter().map(change).collect();
         let start = from.as_ref().map_or(Unbounded, |from| Excluded(&from.key[..]));
         let mut rest = state.range::<[u8], _>((start, Unbounded));
-        let (mut pairs, mut total) = (Vec::new(), 0);
-        for (key, value) in rest.by_ref() {
-            pairs.push((Bytes::copy_from_slice(key), value.clone()));
-            total += (key.len() + value.len()) as u64;
-            if total >= bytes {
-                break;
-            }
-        }
+        let pairs = page_of(&mut rest, bytes);
         let is_last = rest.next().is_none();
         Page { from, pos: log.last(), changes, pairs, is_last }
     }
@@ -68,7 +61,7 @@ impl Page {
 #[derive(Default)]
 pub struct Partial {
     cursor: Option<Cursor>,
-    state: BTreeMap<Bytes, Bytes>,
+    state: State,
 }
 
 /// What a page did to a partial copy.
@@ -76,8 +69,8 @@ pub enum Added {
     /// It extends another copy.
     Nothing,
     More,
-    /// These are all the pairs at the page's place, and the partial copy is empty again.
-    All(Vec<Pair>),
+    /// This is the whole state at the page's place, and the partial copy is empty again.
+    All(State),
 }
 
 impl Partial {
@@ -95,14 +88,14 @@ impl Partial {
         }
         for (key, value) in page.changes {
             match value {
-                Some(value) => self.state.insert(key, value),
-                None => self.state.remove(&key),
+                Some(value) => self.state.insert(StateKey::from_slice(&key), value),
+                None => self.state.remove(&key[..]),
             };
         }
-        self.state.extend(page.pairs);
+        extend(&mut self.state, page.pairs);
         self.cursor = cursor;
         match page.is_last {
-            true => Added::All(core::mem::take(&mut self.state).into_iter().collect()),
+            true => Added::All(core::mem::take(&mut self.state)),
             false => Added::More,
         }
     }
@@ -133,8 +126,8 @@ mod tests {
             write(&mut log, rng, 1, seed % 60);
             for generation in 2.. {
                 match partial.add(Page::of(&log, partial.cursor().cloned(), rng.below(16))) {
-                    Added::All(pairs) => {
-                        assert_eq!(pairs, log.image(), "seed {seed}");
+                    Added::All(state) => {
+                        assert_eq!(state, log.image(), "seed {seed}");
                         break;
                     }
                     Added::More => {}

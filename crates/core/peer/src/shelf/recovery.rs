@@ -1,18 +1,19 @@
 //! Reads the role journal back into replicas.
 
 use super::entry::Entry;
-use super::log::{Log, Pair};
+use super::log::{Log, extend};
 use super::partial::{Added, Partial};
 use super::replicas::Replicas;
 use alloc::collections::BTreeSet;
 use alloc::{string::String, vec::Vec};
+use selvedge_role::State;
 use selvedge_store::Lsn;
 use selvedge_types::{Incarnation, RoleId, SlotId};
 
 #[derive(Default)]
 pub struct Recovery {
     /// The pages of the image being read. An image's pages are always next to each other.
-    image: Option<Vec<Pair>>,
+    image: Option<State>,
     /// The role that a checkpoint is copying. Other entries come between its parts.
     copy: Option<(RoleId, Partial)>,
     /// A `Closed` entry, while that is the last one read.
@@ -52,8 +53,10 @@ impl Recovery {
             }
             Entry::Patch { .. } => {}
             Entry::Page { role, pos, first, last, pairs } => {
-                let Some(mut image) = first.then(Vec::new).or(earlier_pages) else { return Ok(()) };
-                image.extend(pairs.into_owned());
+                let Some(mut image) = first.then(State::new).or(earlier_pages) else {
+                    return Ok(());
+                };
+                extend(&mut image, pairs.into_owned());
                 if !last {
                     self.image = Some(image);
                 } else if pos > replicas.last_of(&role) {
@@ -66,9 +69,9 @@ impl Recovery {
                 let earlier = self.copy.take().filter(|(copied, _)| *copied == role);
                 let (pos, mut partial) = (page.pos, earlier.map(|it| it.1).unwrap_or_default());
                 match partial.add(page) {
-                    Added::All(pairs) => {
+                    Added::All(state) => {
                         replicas
-                            .edit(&role, Lsn::default(), |log| *log = Log::from_image(pos, pairs));
+                            .edit(&role, Lsn::default(), |log| *log = Log::from_image(pos, state));
                     }
                     Added::More => self.copy = Some((role, partial)),
                     Added::Nothing => {}

@@ -3,13 +3,14 @@
 //! A change shows in memory at once. Whoever vouches for it first waits for its [`Lsn`].
 
 use super::entry::Entry;
-use super::log::{Log, Pair, page_len};
+use super::log::{Log, page_of};
 use super::record::{Pos, Record};
 use crate::HoldingTuning;
 use alloc::borrow::Cow;
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use core::ops::Bound;
+use selvedge_role::State;
 use selvedge_store::{Extent, Journal, Lsn};
 use selvedge_types::{Cx, Fence, Generation, PeerId, RoleId, SlotId, Table, ViewVersion};
 
@@ -215,12 +216,12 @@ impl Replicas {
     }
 
     /// Replaces the role's log with an image of another, if that is newer.
-    pub fn install(&mut self, role: &RoleId, pos: Pos, pairs: Vec<Pair>) -> bool {
+    pub fn install(&mut self, role: &RoleId, pos: Pos, state: State) -> bool {
         // No log gets this long, and a garbled index must leave room for the records that follow.
         let is_newer = pos > self.last_of(role) && pos.index < u64::MAX / 2;
         if is_newer {
-            let lsn = self.write_image(role, pos, &pairs);
-            self.edit(role, lsn, |log| *log = Log::from_image(pos, pairs));
+            let lsn = self.write_image(role, pos, &state);
+            self.edit(role, lsn, |log| *log = Log::from_image(pos, state));
         }
         is_newer
     }
@@ -230,16 +231,16 @@ impl Replicas {
         self.edit(role, self.journal.last(), |log| *log = Log::default());
     }
 
-    fn write_image(&mut self, role: &RoleId, pos: Pos, mut pairs: &[Pair]) -> Lsn {
-        let mut first = true;
+    fn write_image(&mut self, role: &RoleId, pos: Pos, state: &State) -> Lsn {
+        let (mut first, mut rest) = (true, state.iter());
         loop {
-            let (page, rest) = pairs.split_at(page_len(pairs, self.tuning.page_bytes));
-            let (role, last) = (role.clone(), rest.is_empty());
+            let page = page_of(&mut rest, self.tuning.page_bytes);
+            let (role, last) = (role.clone(), rest.len() == 0);
             let lsn = self.write(&Entry::Page { role, pos, first, last, pairs: page.into() });
             if last {
                 return lsn;
             }
-            (pairs, first) = (rest, false);
+            first = false;
         }
     }
 

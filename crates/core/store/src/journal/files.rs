@@ -1,6 +1,7 @@
 //! Which files a journal has, and the operations on them.
 
 use super::format::{Batch, File, Start};
+use alloc::collections::VecDeque;
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::disk::{Area, DiskOp, DiskTag};
 use selvedge_types::{Cx, SmolStr};
@@ -35,7 +36,8 @@ pub(super) struct Files {
     untidy: bool,
     /// The empty file that is being written.
     marking: Option<File>,
-    removing: u32,
+    /// They go one at a time, so that a commit waits behind no more than one.
+    removing: VecDeque<File>,
     /// The files up to this number are set aside, and whether the disk says so.
     unread: u64,
     is_unread_marked: bool,
@@ -57,7 +59,7 @@ impl Files {
             bytes: 0,
             untidy: false,
             marking: None,
-            removing: 0,
+            removing: VecDeque::new(),
             unread: 0,
             is_unread_marked: true,
             reading: None,
@@ -85,7 +87,7 @@ impl Files {
     }
 
     pub fn is_tidying(&self) -> bool {
-        self.marking.is_some() || self.removing > 0
+        self.marking.is_some() || !self.removing.is_empty()
     }
 
     pub fn open_bytes(&self) -> u64 {
@@ -194,12 +196,21 @@ impl Files {
 
     fn remove(&mut self, cx: &mut Cx, file: File) {
         assert!(file.number() > self.unread, "an unread file is never removed");
-        self.removing += 1;
-        self.ask(cx, Job::Remove, DiskOp::Remove { file: file.name(&self.prefix) });
+        self.removing.push_back(file);
+        if self.removing.len() == 1 {
+            self.remove_next(cx);
+        }
     }
 
-    pub fn on_removed(&mut self) {
-        self.removing -= 1;
+    pub fn on_removed(&mut self, cx: &mut Cx) {
+        self.removing.pop_front();
+        self.remove_next(cx);
+    }
+
+    fn remove_next(&mut self, cx: &mut Cx) {
+        if let Some(file) = self.removing.front() {
+            self.ask(cx, Job::Remove, DiskOp::Remove { file: file.name(&self.prefix) });
+        }
     }
 
     fn next_file(&mut self) {

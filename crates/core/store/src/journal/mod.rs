@@ -367,7 +367,7 @@ impl Journal {
                 }
                 self.advance();
             }
-            (Some(Job::Remove), _) => self.files.on_removed(),
+            (Some(Job::Remove), _) => self.files.on_removed(cx),
             (None, _) => {}
         }
     }
