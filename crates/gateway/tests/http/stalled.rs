@@ -1,9 +1,11 @@
 //! Clients that stall hurt only themselves.
 
 use crate::fabric::Fabric;
+use selvedge_client::{Client, Options};
 use selvedge_gateway::Budgets;
-use selvedge_types::MAX_CHUNK_BYTES;
+use selvedge_live::{Limits, Settings, start};
 use selvedge_types::net::Access;
+use selvedge_types::{Duration, MAX_CHUNK_BYTES};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 
@@ -70,4 +72,27 @@ async fn uploads_that_stall_take_no_room_for_what_they_have_not_sent() {
     for line in ["POST /v1/chunks", "POST /v1/files"] {
         assert_eq!(fabric.ask(line, vec![1; MAX_CHUNK_BYTES]).await.status, 201);
     }
+}
+
+#[tokio::test]
+async fn idle_connections_to_a_peers_own_port_keep_no_client_out() {
+    let mut fabric = Fabric::start().await;
+    fabric.peers[1].task.abort();
+    let _ended = (&mut fabric.peers[1].task).await;
+    let settings = Settings { limits: Limits::default().within(32), ..fabric.settings[1].clone() };
+    let _restarted = loop {
+        match start(settings.clone()) {
+            Ok(running) => break running,
+            Err(_) => tokio::time::sleep(Duration::from_millis(20)).await,
+        }
+    };
+    let mut idle = Vec::new();
+    for _ in 0..64 {
+        idle.push(TcpStream::connect(settings.advertise).await.unwrap());
+    }
+    let options = Options::new(fabric.authority.client(Access::Read), vec![settings.advertise]);
+    Client::connect(options).await.unwrap();
+    // The newest is still open, so the client did not merely outwait them all.
+    let last = idle[63].try_read(&mut [0]);
+    assert_eq!(last.unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
 }

@@ -64,9 +64,26 @@ impl Links {
                 let key = self.insert(Socket::Open(Box::new(stream)), None);
                 self.set_deadline(key, Some(self.now + EXCHANGE));
                 self.ready.push(key);
+                self.note_stranger(key);
             }
         }
         self.ready.push(Key::null());
+    }
+
+    /// Those that have proved nothing get half of the pool. Beyond that, the oldest makes room.
+    fn note_stranger(&mut self, key: Key) {
+        let (links, most) = (&self.links, self.limits.most_links / 2);
+        let is_stranger = |key: &Key| links.get(*key).is_some_and(|link| link.remote.is_none());
+        while self.strangers.pop_front_if(|key| !is_stranger(key)).is_some() {}
+        if self.strangers.len() >= most {
+            self.strangers.retain(is_stranger);
+        }
+        if self.strangers.len() >= most
+            && let Some(oldest) = self.strangers.pop_front()
+        {
+            self.remove(oldest);
+        }
+        self.strangers.push_back(key);
     }
 
     fn insert(&mut self, socket: Socket, to: Option<Endpoint>) -> Key {

@@ -21,6 +21,7 @@ use selvedge_types::net::{
 use selvedge_types::{ClientId, SmolStr, Table};
 use slotmap::{Key as _, SlotMap};
 use std::collections::BTreeSet;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Context;
 use std::time::{Duration, Instant};
@@ -57,6 +58,18 @@ pub struct Limits {
     pub queued_bytes: usize,
     /// A link with at least this round trip adds a QUIC connection once it has a use for one.
     pub quic_from: Duration,
+}
+
+impl Limits {
+    /// These limits, lowered so that links take at most half of so many file handles.
+    #[must_use]
+    pub fn within(self, file_handles: u64) -> Limits {
+        let most_links =
+            self.most_links.min(usize::try_from(file_handles / 2).unwrap_or(usize::MAX));
+        let is_lowered = most_links < self.most_links;
+        let links = if is_lowered { self.links.min(most_links / 2) } else { self.links };
+        Limits { links, most_links, ..self }
+    }
 }
 
 impl Default for Limits {
@@ -145,6 +158,8 @@ pub struct Links {
     woken: ReadyList,
     /// Links to poll in the next round, whether or not they are woken. The null key is the listener.
     ready: Vec<Key>,
+    /// Accepted links that may have yet to say who they are, oldest first.
+    strangers: VecDeque<Key>,
     dirty: Vec<Key>,
     arrivals: Vec<Arrival>,
     /// Orders openings and hellos.
@@ -208,6 +223,7 @@ impl Links {
     ) -> Links {
         let now = Instant::now();
         Links {
+            strangers: VecDeque::new(),
             hello: Hello { instance: crate::random(), site, who, wire: WIRE_VERSION },
             config,
             door,

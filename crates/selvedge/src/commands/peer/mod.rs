@@ -82,6 +82,10 @@ fn start_logging(options: &Options) -> Result<WorkerGuard> {
     Ok(unwritten)
 }
 
+fn file_handles() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
 fn settings(args: &Args, addresses: &Addresses, program: &Program) -> Result<Settings> {
     let options = &args.options;
     let credentials = options.credentials.as_ref().context(
@@ -103,7 +107,8 @@ fn settings(args: &Args, addresses: &Addresses, program: &Program) -> Result<Set
             options.method_ms.map_or(2500, |ms| ms.get().into()),
         )),
         registry: program.registry().clone(),
-        limits: Limits { links: options.max_links.unwrap_or(limits.links), ..limits },
+        limits: Limits { links: options.max_links.unwrap_or(limits.links), ..limits }
+            .within(file_handles()),
         site_repair_bytes_per_s: options.site_repair_bytes_per_s(),
         record: args.record.clone(),
         fault_switch: args.fault_switch.clone(),
@@ -135,8 +140,7 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     let _named = tracing::error_span!("peer", id = %credentials.name).entered();
     let Running { handle, mut task } = selvedge_live::start(settings)?;
     tokio::spawn(addresses.follow(handle.clone()));
-    let file_handles = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let budgets = Budgets::within(file_handles, memory_bytes);
+    let budgets = Budgets::within(file_handles(), memory_bytes);
     let gateway = Gateway::new(handle.clone(), credentials.tokens, program.registry().clone())
         .with_budgets(budgets);
     let gateway = gateway.with_public_reads(args.options.public_reads == Some(true));
