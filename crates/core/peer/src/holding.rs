@@ -120,7 +120,7 @@ impl Holding {
 
     /// Apart from `tick`, since the model of the slot protocol has no use for it.
     pub fn tick_health(&mut self, cx: &mut Cx) {
-        self.health.tick(cx, &self.shelf, &self.pulls, &mut self.asks);
+        self.health.tick(cx, &self.shelf, &self.pulls, &self.levelling, &mut self.asks);
     }
 
     fn owners(&mut self) -> (&mut Owners, Around<'_>) {

@@ -76,7 +76,10 @@ impl Lack {
                     && has(node) == Some(false)
                     && holders().any(|other| has(other) == Some(true) && is_up(other))
             }
-            Lack::Disk => disk.dead && view.find(world.shared.names.of(node)).is_some(),
+            Lack::Disk => {
+                let member = view.find(world.shared.names.of(node)).and_then(|it| view.member(it));
+                disk.dead && member.is_some_and(|it| it.is_listed())
+            }
         }
     }
 

@@ -40,6 +40,10 @@ impl Backlog {
         }
     }
 
+    pub fn has(&self, slot: SlotId) -> bool {
+        self.behind.contains_key(&slot)
+    }
+
     /// How many slots the peer has yet to catch up on.
     pub fn count(&self, shelf: &Shelf) -> usize {
         self.behind.iter().filter(|&(&slot, &end)| is_behind(shelf, slot, end)).count()

@@ -19,6 +19,7 @@ mod summary;
 mod verdict;
 
 use crate::holding::Asks;
+use crate::levelling::Levelling;
 use crate::replication::Pulls;
 use crate::shelf::Shelf;
 use alloc::vec::Vec;
@@ -71,7 +72,14 @@ pub struct Health {
 }
 
 impl Health {
-    pub fn tick(&mut self, cx: &mut Cx, shelf: &Shelf, pulls: &Pulls, asks: &mut Asks) {
+    pub fn tick(
+        &mut self,
+        cx: &mut Cx,
+        shelf: &Shelf,
+        pulls: &Pulls,
+        levelling: &Levelling,
+        asks: &mut Asks,
+    ) {
         if cx.now < self.look_at {
             return;
         }
@@ -83,6 +91,10 @@ impl Health {
         let copies = [
             (Cause::Refilling, refilling),
             (Cause::MissingBodies, lacking),
+            (
+                Cause::Uncompared,
+                levelling.overdue(shelf).filter(|&it| !self.backlog.has(it)).count(),
+            ),
             (Cause::RoleBehind, self.backlog.lagging(cx, shelf, pulls)),
         ];
         let own = copies.into_iter().filter(|(_, slots)| *slots > 0).chain(disk);

@@ -31,6 +31,8 @@ pub enum Cause {
     RoleBehind,
     /// It has not confirmed a chunk that another holder stored seconds ago.
     Undelivered,
+    /// A fellow holder has gone down, and it has tried for seconds to compare with the other.
+    Uncompared,
     /// It is up, but has not said how its copies are.
     Unreported,
 }

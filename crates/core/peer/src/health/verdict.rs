@@ -181,6 +181,7 @@ impl Cause {
             Cause::Refilling => "is refilling",
             Cause::MissingBodies => "lacks the bodies of some chunks",
             Cause::RoleBehind => "is behind with its copy of some roles",
+            Cause::Uncompared => "has not managed to compare its copies since a holder went down",
             Cause::Undelivered => "has not received its copy of some new chunks",
             Cause::Unreported => "has not reported on its copies",
         }

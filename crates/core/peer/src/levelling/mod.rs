@@ -401,6 +401,19 @@ impl Levelling {
         core::mem::take(&mut self.compared)
     }
 
+    /// The slots that have lost a member, and whose rounds have been retried in vain. That member may
+    /// have been the only one to know that this peer missed a write.
+    pub fn overdue(&self, shelf: &Shelf) -> impl Iterator<Item = SlotId> {
+        let has_loss =
+            |held: &Slot| held.config.holders.iter().any(|it| !held.config.up.contains(it));
+        let is_open = |(_, progress): &(PeerId, Progress)| !matches!(progress, Progress::Taken(_));
+        let late = self
+            .rounds
+            .iter()
+            .filter(move |(_, it)| it.retries >= 2 && it.sources.iter().any(is_open));
+        late.map(|(&slot, _)| slot).filter(move |&slot| shelf.slots.get(slot).is_some_and(has_loss))
+    }
+
     /// The holders of the slot that are silent, or whose answers count as silence.
     pub fn waiting_for(&self, shelf: &Shelf, slot: SlotId) -> Vec<PeerId> {
         let (Some(held), Some(round)) = (shelf.slots.get(slot), self.rounds.get(&slot)) else {
