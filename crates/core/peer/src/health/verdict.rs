@@ -75,6 +75,13 @@ impl Verdict {
         let mut summary = Summary::default();
         let members = view.members().map(|(peer, _)| peer).filter(|_| heard.is_some());
         summary.add(view, members, Some(heard.map_or(own, |(summary, _)| summary)));
+        // The peer's own findings take seconds to go up the tree and come back.
+        let is_news = |own: &&Finding| {
+            let is_same = |it: &Finding| (it.cause, it.peer) == (own.cause, own.peer);
+            view.is_up(own.peer) && !summary.findings.iter().any(is_same)
+        };
+        let news: Vec<_> = own.findings.iter().filter(is_news).collect();
+        summary.findings.extend(news);
         let Summary { findings: reported, unlisted, unlisted_slots, space, .. } = summary.trimmed();
         let (mut findings, short) = from_view(view);
         // Several peers may have reported the same slot of one.
