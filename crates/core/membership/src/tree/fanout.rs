@@ -97,7 +97,7 @@ pub(crate) struct Fanout {
 impl Fanout {
     /// Sends `news` down the groups of `view`.
     pub fn start(cx: &mut Cx, view: Arc<View>, news: News, body: Bytes, on: &Terrain) -> Fanout {
-        let is_direct = view.roster_len() <= on.tuning.direct_roster;
+        let is_direct = view.roster_len() <= on.tuning.direct_roster.min(cx.probe.scale.patient);
         let branch = |group: &[PeerId]| {
             let mut members = group.to_vec();
             members.retain(|&peer| matches!(news, News::Call { .. }) || is_audience(&view, peer));
