@@ -97,6 +97,8 @@ pub enum Leg {
     Last,
     /// To the forwarder of a detour.
     ToDetour,
+    /// The same, but only if that peer has a link to the receiver already.
+    ToLinked,
     /// From that forwarder. Answers should go back through it.
     FromDetour,
     /// To the relay of a peer that can't be dialled. The frame inside may be a `Forward` itself.

@@ -210,9 +210,9 @@ impl Desk {
         self.for_views().any(|dated| dated.ask.is_urgent())
     }
 
-    /// Whether the roster is large and nothing is urgent, so that slowness is best waited out.
+    /// Whether the roster is large and no peer is lost, so that slowness is best waited out.
     pub fn is_patient(&self, view: &View) -> bool {
-        view.roster_len() > self.scale.patient && !self.is_urgent()
+        view.roster_len() > self.scale.patient && !self.has_losses()
     }
 
     /// The peers that are to give up their roles for a stalled disk.
@@ -226,6 +226,12 @@ impl Desk {
         };
         let stalls: Vec<_> = self.entries_for_views().filter_map(stall).collect();
         self.stalls.heeded(now, view, tuning, self.scale, stalls)
+    }
+
+    /// Whether a peer is to be marked down or declared lost.
+    pub fn has_losses(&self) -> bool {
+        self.for_views().any(|dated| matches!(dated.ask, Ask::Down { .. }))
+            || self.declared_losses().next().is_some()
     }
 
     pub fn has_verdict_on(&self, peer: PeerId) -> bool {

@@ -14,6 +14,9 @@ use selvedge_view::View;
 /// A rival holds few of the asks, and its ballot costs every member a write.
 const RESERVE_PER_MEMBER: Duration = Duration::from_micros(2500);
 
+/// The time between views while a peer of a large roster is several behind.
+const LAGGARD_REST: Duration = Duration::from_secs(3);
+
 /// What the rest of the peer lends to the proposer.
 pub(crate) struct Office<'a> {
     pub view: &'a Arc<View>,
@@ -37,6 +40,8 @@ pub(crate) struct Office<'a> {
     pub allowance: Duration,
     /// When this peer adopted the view, unless it came from its disk.
     pub adopted_at: Option<Time>,
+    /// Whether some peer has lately been several views behind.
+    pub has_laggard: bool,
     pub desk: &'a mut Desk,
     pub courier: &'a Courier,
     pub roll_calls: &'a mut RollCalls,
@@ -65,6 +70,15 @@ impl Office<'_> {
         roster > self.desk.scale.patient
             && roster - self.view.up_count() <= roster / 10
             && self.desk.has_only_returns()
+    }
+
+    /// The earliest time for the next view. A quorum can decide views faster than an overloaded
+    /// machine adopts them, so while one is behind, only verdicts and declared losses make haste.
+    pub(super) fn rest_end(&self) -> Time {
+        let rests = self.has_laggard
+            && self.view.roster_len() > self.desk.scale.patient
+            && !self.desk.has_losses();
+        self.adopted_at.filter(|_| rests).map_or(Time(0), |at| at + LAGGARD_REST)
     }
 
     /// When a batch of asks that are not urgent ends.

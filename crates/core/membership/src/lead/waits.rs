@@ -32,7 +32,7 @@ impl Lead {
             && office.promised.is_some_and(|ballot| ballot.owner != office.incarnation);
         let defers = has_rival && (office.is_helper || self.losses > 0);
         let quiet = office.called_at.filter(|_| defers).map(|at| at + self.grace(office));
-        let due = due.max(self.not_before).max(quiet.unwrap_or_default());
+        let due = due.max(self.not_before).max(office.rest_end()).max(quiet.unwrap_or_default());
         if due == Time::NEVER || office.is_first_in_rank || !office.desk.is_patient(office.view) {
             return due;
         }

@@ -61,6 +61,8 @@ pub struct Membership {
     help_until: Time,
     /// When this peer last gave its own earlier ranks and its helpers a chance.
     escalated_at: Time,
+    /// When this peer last heard of one that is several views behind.
+    laggard_at: Option<Time>,
     greetings: Greetings,
     nudged_at: Time,
     /// When this peer last told the proposer of a member that is views behind.
@@ -110,6 +112,7 @@ impl Membership {
             proven: PeerSet::default(),
             help_until: Time(0),
             escalated_at: Time(0),
+            laggard_at: None,
             greetings: Greetings::NOT_BEGUN,
             nudged_at: Time(0),
             reported_at: Time(0),

@@ -7,11 +7,13 @@ use crate::presence::Ending;
 use crate::tree::{Fanout, News, Terrain};
 use crate::wire::{Hop, MembershipMessage as Message};
 use alloc::{format, sync::Arc, vec::Vec};
-use selvedge_types::{Bytes, Cx, PeerId, Time, ViewVersion};
+use selvedge_types::{Bytes, Cx, Duration, PeerId, Time, ViewVersion};
 use selvedge_view::View;
 
 /// Decisions that are pressed on silent groups at once. Heartbeats take over the oldest.
 const SPREADS: usize = 4;
+/// A peer that was more views behind than that is taken to be so for this long.
+const LAGGARD_LIFE: Duration = Duration::from_secs(10);
 
 impl Membership {
     /// Runs the proposer, if this peer is it.
@@ -39,6 +41,7 @@ impl Membership {
             disk_time: self.folder.journal.commit_time(),
             allowance: self.watch.allowance(),
             adopted_at: self.adopted_at,
+            has_laggard: self.laggard_at.is_some_and(|at| cx.now - at < LAGGARD_LIFE),
             desk: &mut self.desk,
             courier: &self.courier,
             roll_calls: &mut self.roll_calls,
@@ -149,6 +152,9 @@ impl Membership {
         let Some(view) = &self.view else { return };
         let is_fresh = cx.now - self.adopted_at.unwrap_or_default() < self.tuning.patience;
         let behind = view.version().0.saturating_sub(version.0);
+        if behind > SPREADS as u64 {
+            self.laggard_at = Some(cx.now);
+        }
         if behind <= if is_fresh { SPREADS as u64 } else { 0 } {
             return;
         }

@@ -41,6 +41,9 @@ struct Path {
     failures: u8,
     /// Whether its last dial was refused, by its own host or by a firewall on the way.
     is_refused: bool,
+    /// How often its link has failed lately. An overloaded host is late
+    /// but keeps its links, and one that has restarted breaks each only once.
+    breaks: u8,
 }
 
 #[derive(Clone)]
@@ -100,7 +103,15 @@ impl Detours {
             path.check_at = cx.now;
         }
         if let Some(peer) = view.peer_at(to).filter(|&peer| view.is_up(peer)) {
+            let is_news = !self.paths.contains_key(&address);
             let path = self.path(cx.now, address, peer);
+            path.breaks = path.breaks.saturating_add(1);
+            // In a large roster, a host that restarts would be probed by all who had a link to it.
+            if is_news && view.roster_len() > cx.probe.scale.patient {
+                path.check_at = Time::NEVER;
+            } else if path.check_at == Time::NEVER {
+                path.check_at = cx.now;
+            }
             if event == LinkEvent::Refused
                 && !core::mem::replace(&mut path.is_refused, true)
                 && path.via.is_none()
@@ -188,7 +199,7 @@ impl Detours {
 
     /// Sends a message of a search on the link to `to`, or through `via`.
     pub fn send(&self, cx: &mut Cx, to: Endpoint, via: Option<SocketAddr>, message: &PathMessage) {
-        send(cx, (self.own, to), via, message);
+        send(cx, (self.own, to), via.map(|via| (via, Leg::ToDetour)), message);
     }
 
     /// Takes each search a step further. Overload adds `allowance` to every wait.
@@ -203,7 +214,11 @@ impl Detours {
         let known = [in_use.map(Endpoint::Peer), self.last_heard].map(|at| view.peer_at(at?));
         self.searches.retain(|&to, search| {
             let Some(path) = self.paths.get_mut(&to) else { return false };
-            let probe = |cx: &mut Cx, via| {
+            let is_sure = path.breaks > 1 || path.via.is_some();
+            let is_sparse = view.roster_len() > cx.probe.scale.patient;
+            let leg = if is_sparse && !is_sure { Leg::ToLinked } else { Leg::ToDetour };
+            let probe = |cx: &mut Cx, via: Option<_>| {
+                let via = via.map(|via| (via, leg));
                 send(cx, (self.own, Endpoint::Peer(to)), via, &PathMessage::Probe)
             };
             if cx.now < search.next {
@@ -212,15 +227,14 @@ impl Detours {
             if search.steps == STEPS {
                 cx.mark("detour-not-found");
                 (path.via, path.check_at) = (None, cx.now + REST * (1 << path.failures.min(4)));
-                path.failures = path.failures.saturating_add(1);
+                (path.failures, path.breaks) =
+                    (path.failures.saturating_add(1), path.breaks.min(1));
                 return false;
             }
             if search.steps == 0 {
                 probe(cx, None);
                 path.via.into_iter().for_each(|via| probe(cx, Some(via)));
             } else {
-                let is_sure = path.failures > 0 || path.is_refused || path.via.is_some();
-                let is_sparse = view.roster_len() > cx.probe.scale.sparse_links;
                 let turn =
                     Turn { step: search.steps, is_sure, is_strained: allowance > STEP, is_sparse };
                 let tried = search.choice.forwarders(view, me, path.peer, known, turn, cx.rng);
@@ -253,6 +267,7 @@ impl Detours {
             used: now,
             failures: 0,
             is_refused: false,
+            breaks: 0,
         })
     }
 
@@ -271,13 +286,13 @@ impl Detours {
 fn send(
     cx: &mut Cx,
     (own, to): (Endpoint, Endpoint),
-    via: Option<SocketAddr>,
+    via: Option<(SocketAddr, Leg)>,
     message: &PathMessage,
 ) {
-    let Some(via) = via else { return cx.send(to, Lane::Control, message) };
+    let Some((via, leg)) = via else { return cx.send(to, Lane::Control, message) };
     let Frame { head, body } = Frame::new(cx.sender, message, Bytes::new());
     let forward = Forward::new(own, to, Lane::Control, head);
-    cx.out.sends.push(forward.by(cx.sender, (Endpoint::Peer(via), Leg::ToDetour), body));
+    cx.out.sends.push(forward.by(cx.sender, (Endpoint::Peer(via), leg), body));
 }
 
 #[cfg(test)]

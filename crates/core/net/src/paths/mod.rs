@@ -162,7 +162,11 @@ impl Paths {
 
     /// `peer` is late with an answer that can't wait for a link to be given up.
     pub fn on_unanswered(&mut self, cx: &Cx, peer: PeerId) {
-        if let Some(view) = &self.view {
+        // In a large roster, a probe would open a link to a peer that is most likely overloaded. If
+        // a dial is under way, its failure begins the search.
+        if let Some(view) = &self.view
+            && (view.roster_len() <= cx.probe.scale.patient || self.links.is_open(cx.now, peer))
+        {
             self.detours.on_unanswered(cx, view, peer);
         }
     }

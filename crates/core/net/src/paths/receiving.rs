@@ -170,10 +170,13 @@ impl Paths {
             Leg::Trunk => self.land(cx, view, forward, frame.body),
             Leg::Aside => self.deliver(cx, view, Leg::Last, forward, frame.body),
             Leg::ToDetour => self.deliver(cx, view, Leg::FromDetour, forward, frame.body),
+            Leg::ToLinked if self.links.is_open(cx.now, receiver) => {
+                self.deliver(cx, view, Leg::FromDetour, forward, frame.body)
+            }
             Leg::ToRelay if self.unlinked(cx.now, view, receiver).is_none() => {
                 self.deliver(cx, view, Leg::FromRelay, forward, frame.body)
             }
-            Leg::Last | Leg::FromDetour | Leg::ToRelay | Leg::FromRelay => {}
+            Leg::Last | Leg::FromDetour | Leg::ToLinked | Leg::ToRelay | Leg::FromRelay => {}
         }
         None
     }

@@ -43,7 +43,10 @@ impl Parts {
         if arrival.access == Access::Peer {
             // Views are fetched on a link that is open already, where a forwarder has them.
             if arrival.link == from
-                || !matches!(envelope.protocol, Protocol::Request | Protocol::Answer)
+                || matches!(
+                    envelope.protocol,
+                    Protocol::Watch | Protocol::Membership | Protocol::Follow
+                )
             {
                 self.membership.heard(cx, from, sender);
             }

@@ -63,7 +63,7 @@ fn forwarded(Letter { from, to, frame }: &Letter, leg: Leg) -> Frame {
 /// A frame as it is, and on each leg.
 fn disguises(letter: &Letter) -> Vec<Frame> {
     let legs = [Leg::ToTrunk, Leg::Trunk, Leg::Aside, Leg::Last, Leg::ToDetour, Leg::FromDetour];
-    let legs = legs.into_iter().chain([Leg::ToRelay, Leg::FromRelay]);
+    let legs = legs.into_iter().chain([Leg::ToLinked, Leg::ToRelay, Leg::FromRelay]);
     legs.map(|leg| forwarded(letter, leg)).chain([letter.frame.clone()]).collect()
 }
 

@@ -5,11 +5,16 @@ use selvedge_types::Bytes;
 use selvedge_types::operation::{Order, Outcome};
 use selvedge_types::request::Ask;
 
+/// So many operations in a row choose the same peers. Scattered over the roster, a run of orders
+/// would open a link for each, and another from each of those peers to the proposer.
+const SHARING: u64 = 1024;
+
 pub(super) fn drive(order: &Order, run: &mut Run) -> Option<Outcome> {
     // A stuck fabric is when orders matter most, and then its view may be wrong about who is up.
     // The choice of peers depends on the operation alone, so that each pass finds the same ones.
     let roster = run.view.succession();
-    let start = run.id as usize % run.view.up_count().max(1);
+    let draw = if matches!(order, Order::DeclareLost(_)) { run.id } else { run.id / SHARING };
+    let start = draw as usize % run.view.up_count().max(1);
     let peers = || roster.iter().cycle().skip(start).take(roster.len().min(4)).copied();
     if peers().any(|peer| run.is_awaited(peer)) {
         return None;

@@ -134,7 +134,8 @@ impl View {
 
     /// The whole roster in the order in which its members step in to propose: the proposer, the
     /// others that are up, then those that are down. Neighbours are in different sites where
-    /// they can be, so that the loss of a site costs one step.
+    /// they can be, so that the loss of a site costs one step. Sites with a member down go after
+    /// the others, or an overloaded one would be given the first ranks' work again and again.
     pub fn succession(&self) -> &[PeerId] {
         self.succession.get_or_init(|| {
             let mut ranked = Vec::with_capacity(self.roster_len());
@@ -150,8 +151,9 @@ impl View {
                 };
                 let mut site: Vec<_> = peers.iter().filter_map(rank).collect();
                 site.sort_unstable();
+                let is_troubled = site.last().is_some_and(|((is_down, ..), ..)| *is_down);
                 for (turn, (class, _, _, peer, away)) in site.into_iter().enumerate() {
-                    ranked.push((class, turn, away, peers.len(), peer));
+                    ranked.push((class, turn, is_troubled, away, peers.len(), peer));
                 }
             }
             ranked.sort_unstable();
