@@ -2,7 +2,7 @@
 
 use super::holder::prover_of;
 use super::pace::Pace;
-use super::relays::{Patience, Relays};
+use super::relays::{Patience, Relays, WINDOW};
 use super::tally::Tally;
 use super::{Desk, Grade, PROOF_LIFE, Question, before, evidence};
 use crate::post::{Post, group, relays};
@@ -245,7 +245,9 @@ impl Prover {
                 retries > 1 && !is_slow && self.relays.is_done(relay, began, quiet)
             };
             let candidates = relays(&view, group).filter(|it| may_serve(it) && !is_spent(it));
-            for relay in self.relays.choose(cx, post, candidates, patience) {
+            // While rounds succeed without a group, trying all its members would only open links.
+            let most = if post.is_large() && retries == 0 { WINDOW } else { usize::MAX };
+            for relay in self.relays.choose(cx, post, candidates.take(most), patience) {
                 if retries == 0 || !self.relays.was_asked(relay, began) {
                     self.relays.asked(cx, relay);
                     post.send(cx, relay, WatchMessage::Count { stamp, max_lead });

@@ -8,7 +8,7 @@ use selvedge_view::View;
 
 /// How many relays of a group are tried in haste. Every relay in use costs links and messages, so
 /// a further one is tried only in place of one that gives no sign of life.
-const WINDOW: usize = 3;
+pub(super) const WINDOW: usize = 3;
 /// When all of those are this many hedges late, one more is tried.
 const HOPELESS: u32 = 8;
 /// How many may ever be tried.

@@ -201,7 +201,7 @@ impl Observer {
             return;
         }
         if self.next_beat <= cx.now {
-            self.beat(cx, post);
+            self.beat(cx, post, has_majority);
         }
         let (mut accused, mut repeats) = (Vec::new(), 0);
         self.next_check = Time::NEVER;
@@ -226,7 +226,7 @@ impl Observer {
         }
     }
 
-    fn beat(&mut self, cx: &mut Cx, post: &mut Post) {
+    fn beat(&mut self, cx: &mut Cx, post: &mut Post, has_majority: bool) {
         self.next_beat = cx.now + post.tuning.beat;
         self.subjects
             .retain(|_, subject| subject.neighbour || subject.accusations < SECOND_OPINIONS);
@@ -249,7 +249,7 @@ impl Observer {
             }
             verdict_near |= subject.accusations == 0 && subject.due(post) < self.next_beat;
         }
-        if verdict_near {
+        if verdict_near && has_majority {
             // Opening the links now keeps the handshakes out of the time to a verdict.
             let judges = judges(&post.view, 0, cx.rng);
             post.ping(cx, judges);
