@@ -14,8 +14,8 @@ pub struct Scale {
     pub patient: usize,
     /// With more members, a peer with no news reports its health at every second look.
     pub terse_health: usize,
-    /// With more members, a new peer opens the links to its fellow holders over many seconds.
-    pub introductions: usize,
+    /// With more members, two that are picked at random seldom have a link.
+    pub sparse_links: usize,
     /// Levelling's turns are one more time further apart for this many members. More peers then
     /// restart together, and each turn is a handshake. Each has fewer fellows, so it ends no later.
     pub members_per_slowdown: usize,
@@ -38,7 +38,7 @@ impl Scale {
             alternate_beats: (32 / factor).max(4),
             patient: 128 / factor,
             terse_health: 256 / factor,
-            introductions: 512 / factor,
+            sparse_links: 512 / factor,
             members_per_slowdown: (1000 / factor).max(1),
         }
     }

@@ -26,6 +26,8 @@ const REST: Duration = Duration::from_secs(1);
 const CRASH_NEWS: Duration = Duration::from_secs(1);
 /// A detour is checked only while it is used, so after this long unused its link may have healed.
 const IDLE: Duration = Duration::from_secs(10);
+/// An overloaded host can be silent for this long.
+const OVERLOAD_LIFE: Duration = Duration::from_secs(15);
 /// A peer that is cut off from everyone must not answer that with a flood.
 pub const MOST_SEARCHES: usize = 16;
 
@@ -41,8 +43,8 @@ struct Path {
     failures: u8,
     /// Whether its last dial was refused, by its own host or by a firewall on the way.
     is_refused: bool,
-    /// How often its link has failed lately. An overloaded host is late
-    /// but keeps its links, and one that has restarted breaks each only once.
+    /// How often its link has failed lately. An overloaded host is late but keeps its links, and one
+    /// that has restarted breaks each only once.
     breaks: u8,
 }
 
@@ -62,12 +64,26 @@ pub struct Detours {
     mended: VecDeque<(Time, SocketAddr)>,
     /// The sender of the last frame that came directly from a member.
     pub last_heard: Option<Endpoint>,
+    /// Until when lateness is put down to overload, because some peer has said that it is overloaded.
+    overload_until: Time,
 }
 
 impl Detours {
     pub fn new(own: Endpoint) -> Detours {
         let (paths, searches, mended) = Default::default();
-        Detours { own, paths, searches, mended, last_heard: None }
+        Detours { own, paths, searches, mended, last_heard: None, overload_until: Time(0) }
+    }
+
+    /// Some peer has said that it is overloaded.
+    pub fn on_overload(&mut self, now: Time) {
+        self.overload_until = now + OVERLOAD_LIFE;
+    }
+
+    /// Whether a search may open links only to a peer whose link has failed again and again. In a
+    /// large roster, the handshakes of hundreds of searches would keep an overloaded host so.
+    pub fn is_thrifty(&self, cx: &Cx, view: &View) -> bool {
+        view.roster_len() > cx.probe.scale.patient
+            && (cx.now < self.overload_until || cx.sender.is_overloaded())
     }
 
     /// Whether no link is in doubt.
@@ -103,14 +119,13 @@ impl Detours {
             path.check_at = cx.now;
         }
         if let Some(peer) = view.peer_at(to).filter(|&peer| view.is_up(peer)) {
-            let is_news = !self.paths.contains_key(&address);
+            let is_thrifty = self.is_thrifty(cx, view);
+            let waits = is_thrifty && !self.paths.contains_key(&address);
             let path = self.path(cx.now, address, peer);
             path.breaks = path.breaks.saturating_add(1);
-            // In a large roster, a host that restarts would be probed by all who had a link to it.
-            if is_news && view.roster_len() > cx.probe.scale.patient {
-                path.check_at = Time::NEVER;
-            } else if path.check_at == Time::NEVER {
-                path.check_at = cx.now;
+            path.check_at = if waits { cx.now + OVERLOAD_LIFE } else { path.check_at };
+            if is_thrifty && path.breaks == 2 {
+                path.check_at = path.check_at.min(cx.now);
             }
             if event == LinkEvent::Refused
                 && !core::mem::replace(&mut path.is_refused, true)
@@ -212,11 +227,11 @@ impl Detours {
     ) {
         let in_use = self.paths.values().filter_map(|path| path.via).next_back();
         let known = [in_use.map(Endpoint::Peer), self.last_heard].map(|at| view.peer_at(at?));
+        let is_thrifty = self.is_thrifty(cx, view);
         self.searches.retain(|&to, search| {
             let Some(path) = self.paths.get_mut(&to) else { return false };
-            let is_sure = path.breaks > 1 || path.via.is_some();
-            let is_sparse = view.roster_len() > cx.probe.scale.patient;
-            let leg = if is_sparse && !is_sure { Leg::ToLinked } else { Leg::ToDetour };
+            let is_sparing = is_thrifty && path.breaks < 2 && path.via.is_none();
+            let leg = if is_sparing { Leg::ToLinked } else { Leg::ToDetour };
             let probe = |cx: &mut Cx, via: Option<_>| {
                 let via = via.map(|via| (via, leg));
                 send(cx, (self.own, Endpoint::Peer(to)), via, &PathMessage::Probe)
@@ -235,8 +250,14 @@ impl Detours {
                 probe(cx, None);
                 path.via.into_iter().for_each(|via| probe(cx, Some(via)));
             } else {
-                let turn =
-                    Turn { step: search.steps, is_sure, is_strained: allowance > STEP, is_sparse };
+                let is_sure = path.failures > 0 || path.is_refused || path.via.is_some();
+                let is_sparse = view.roster_len() > cx.probe.scale.sparse_links;
+                let turn = Turn {
+                    step: search.steps,
+                    is_sure,
+                    is_strained: is_sparing || allowance > STEP,
+                    is_sparse,
+                };
                 let tried = search.choice.forwarders(view, me, path.peer, known, turn, cx.rng);
                 for via in tried.into_iter().filter_map(|peer| view.member(peer)) {
                     probe(cx, Some(via.address));

@@ -162,10 +162,9 @@ impl Paths {
 
     /// `peer` is late with an answer that can't wait for a link to be given up.
     pub fn on_unanswered(&mut self, cx: &Cx, peer: PeerId) {
-        // In a large roster, a probe would open a link to a peer that is most likely overloaded. If
-        // a dial is under way, its failure begins the search.
+        // If a dial is under way, its failure begins the search.
         if let Some(view) = &self.view
-            && (view.roster_len() <= cx.probe.scale.patient || self.links.is_open(cx.now, peer))
+            && (!self.detours.is_thrifty(cx, view) || self.links.is_open(cx.now, peer))
         {
             self.detours.on_unanswered(cx, view, peer);
         }

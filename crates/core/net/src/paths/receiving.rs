@@ -25,6 +25,9 @@ impl Paths {
     /// Notes a frame of any protocol that came on a link from a peer.
     pub fn heard(&mut self, cx: &mut Cx, link: Endpoint, sender: Sender, lacks_quic: bool) {
         self.detours.last_heard = Some(link);
+        if sender.is_overloaded() {
+            self.detours.on_overload(cx.now);
+        }
         let Some(view) = &self.view else { return };
         let named = sender.peer.filter(|&peer| view.endpoint(peer) == Some(link));
         let Some(peer) = named.or_else(|| view.peer_at(link)) else { return };

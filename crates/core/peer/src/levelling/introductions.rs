@@ -24,7 +24,7 @@ impl Introductions {
         let members = shelf.view.roster_len();
         // In a small roster, asking one fellow at a time spreads the links as thinly, and takes one
         // message for all the slots that two peers share.
-        if members <= cx.probe.scale.introductions && !cx.rare("level-introduces") {
+        if members <= cx.probe.scale.sparse_links && !cx.rare("level-introduces") {
             return None;
         }
         let mut slots: Vec<_> = shelf.slots.iter().map(|(slot, _)| slot).collect();
