@@ -7,7 +7,7 @@ use crate::wire::encode;
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use selvedge_types::operation::Order;
-use selvedge_types::{Bytes, Duration, PeerId, Scale, SlotId, SmolStr, Time};
+use selvedge_types::{Bytes, Duration, PeerId, Scale, SlotId, SmolStr, Time, ViewVersion};
 use selvedge_view::{View, Wish};
 
 /// Others' asks are dropped past this many. Those who made them repeat them.
@@ -99,13 +99,15 @@ pub(crate) struct Desk {
     pub arrivals: Option<Arrivals>,
     pub sweep_at: Time,
     pub scale: Scale,
+    /// An order that is dated before this may have been carried out and reversed since.
+    orders_from: ViewVersion,
     stalls: Stalls,
 }
 
 impl Desk {
     pub fn new(scale: Scale) -> Desk {
-        let (entries, fresh, stalls) = Default::default();
-        Desk { entries, fresh, arrivals: None, sweep_at: Time::NEVER, scale, stalls }
+        let (entries, fresh, orders_from, stalls) = Default::default();
+        Desk { entries, fresh, arrivals: None, sweep_at: Time::NEVER, scale, orders_from, stalls }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -114,6 +116,9 @@ impl Desk {
 
     pub fn add(&mut self, now: Time, view: &View, dated: Dated, origin: Origin, tuning: &Tuning) {
         if !dated.is_open(view) || (origin == Origin::Passing && self.entries.len() >= CAPACITY) {
+            return;
+        }
+        if dated.ask.is_order() && dated.view < self.orders_from {
             return;
         }
         let key = Key::of(&dated.ask);
@@ -169,8 +174,17 @@ impl Desk {
     }
 
     /// Drops what `view` has met or made moot, and puts the rest before the proposer again.
-    pub fn on_view(&mut self, now: Time, view: &View) {
-        self.drop_if(|dated| !dated.is_open(view));
+    /// `before` is the view before it, unless some were skipped.
+    pub fn on_view(&mut self, now: Time, before: Option<&View>, view: &View) {
+        let version = view.version();
+        let is_old_order = |dated: &Dated| dated.ask.is_order() && dated.view < version;
+        self.drop_if(|dated| !dated.is_open(view) || before.is_none() && is_old_order(dated));
+        // No view has met the orders that are left, so they are as good as new.
+        let old = self.entries.values_mut().filter(|it| is_old_order(&it.dated));
+        old.for_each(|entry| entry.dated.view = version);
+        if before.is_none_or(|before| has_reversible_order(before, view)) {
+            self.orders_from = version;
+        }
         self.entries.values_mut().for_each(|it| it.is_return = it.dated.ask.is_return(view));
         self.reconsider(now);
     }
@@ -276,4 +290,12 @@ impl Desk {
             }
         }
     }
+}
+
+/// Whether `view` has done something that an order can ask for, and that can be undone.
+fn has_reversible_order(before: &View, view: &View) -> bool {
+    let ordered = |view: &View, peer| view.member(peer).map(|it| (it.draining, it.lost));
+    let differs = |&peer: &PeerId| ordered(before, peer) != ordered(view, peer);
+    before.declared() != view.declared()
+        || view.changed_members().is_none_or(|changed| changed.iter().any(differs))
 }

@@ -119,6 +119,11 @@ impl Ask {
         peer.is_some_and(|peer| !view.is_up(peer))
     }
 
+    /// Whether it is an operator's.
+    pub(crate) fn is_order(&self) -> bool {
+        matches!(self, Ask::Wish { wish: Wish::Order(_), .. })
+    }
+
     /// Whether only the planner can act on it, in its own time.
     pub(crate) fn is_for_planner(&self) -> bool {
         matches!(self, Ask::Wish { wish: Wish::MoveReady { .. } | Wish::CaughtUp { .. }, .. })

@@ -66,13 +66,13 @@ impl Membership {
             return self.halt(cx, cause);
         }
         self.addresses.on_view(self.view.as_deref(), &view);
+        self.desk.on_view(cx.now, self.view.as_deref().filter(|_| !skipped), &view);
         let me = self.me();
         cx.sender = Sender { peer: me, view: view.version(), ..cx.sender };
         cx.emit(Event::ViewAdopted { version: view.version(), digest: view.digest() });
         (self.view, self.adopted_at, self.work_at) = (Some(view.clone()), Some(cx.now), Time(0));
         (self.voter, self.relay, self.lead) = (Voter::default(), Relay::default(), Lead::default());
         self.help_until = Time(0);
-        self.desk.on_view(cx.now, &view);
         self.courier.on_view();
         self.roll_calls.tidy(cx.now, &self.tuning);
         if me.is_none() || view.proposer() != me {

@@ -48,3 +48,28 @@ fn a_peer_that_was_just_cut_off_does_not_answer_an_order_from_its_own_view() {
     fabric.wait(11);
     assert!(matches!(fabric.outcome(op), Some(Err(_))), "{:?}", fabric.outcome(op));
 }
+
+#[test]
+fn a_peer_that_hears_nothing_does_not_have_its_order_applied_again_after_a_reversal() {
+    let (mut fabric, deaf) = (Fabric::new(1), 3);
+    let declare = |count| Operation::Order(Order::DeclareRoles { kind: "list".into(), count });
+    let declared =
+        |fabric: &Fabric| fabric.peers[0].as_ref().unwrap().view().unwrap().declared()[0].1;
+    fabric.wait(5);
+    // Its caller's request gets through, and so does all that it asks of the proposer.
+    fabric.loses = Box::new(move |letter| {
+        let is_request = letter.frame.open().unwrap().protocol == Protocol::Request;
+        letter.from != letter.to && (letter.to == deaf || letter.from == deaf && is_request)
+    });
+    fabric.give(deaf, Input::Submit { op: OpId(1000), operation: declare(3) });
+    fabric.wait(12);
+    assert!(fabric.outcome(OpId(1000)).is_some());
+    assert_eq!(declared(&fabric), 3);
+
+    let op = fabric.submit(declare(2));
+    for _ in 0..30 {
+        fabric.wait(1);
+        assert!(fabric.outcome(op).is_none() || declared(&fabric) == 2);
+    }
+    assert_eq!(fabric.outcome(op), Some(&Ok(Done::Ordered)));
+}
