@@ -179,8 +179,7 @@ impl Fetcher {
         let config = holder.config(slot).filter(|config| config.has_member(me))?;
         let name = holder.store.wanted(slot, after).next()?;
         if !self.searches.contains_key(&name) && !holder.store.is_writing(&name) {
-            let others = config.up.iter().filter(|&&peer| peer != me);
-            let mut sources: Vec<_> = others.filter_map(|&peer| holder.endpoint(peer)).collect();
+            let mut sources = holder.sources(&config);
             cx.rng.shuffle(&mut sources);
             sources.sort_by_key(|&source| Some(source) != self.silent);
             let is_final = all_can_answer(&config) && holder.awaited(slot, &config).is_empty();

@@ -98,6 +98,15 @@ impl Holder {
         slots
     }
 
+    /// The others that may have a body. A missing holder that is back is one, since the survivor's
+    /// disk may fail before the move that would let it in has ended.
+    pub fn sources(&self, config: &SlotConfig) -> Vec<Endpoint> {
+        let Some((view, me)) = &self.seat else { return Vec::new() };
+        let back = config.missing.iter().filter(|&&it| view.is_up(it) && !config.has_member(it));
+        let others = config.up.iter().chain(back).filter(|&peer| peer != me);
+        others.filter_map(|&peer| view.endpoint(peer)).collect()
+    }
+
     pub fn version(&self) -> Option<ViewVersion> {
         Some(self.seat.as_ref()?.0.version())
     }
