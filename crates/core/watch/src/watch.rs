@@ -383,9 +383,9 @@ impl Listed {
             }
             WatchMessage::Proven { stamp, lead, roster } => {
                 let Some(asked) = post.read(stamp, now) else { return };
-                let had_majority = self.holder.has_majority(now);
+                let had_lapsed = self.holder.has_lapsed(now);
                 if self.holder.on_proven(cx, post, &mut self.desk, peer, (asked, lead), roster) {
-                    self.on_proof(cx, had_majority);
+                    self.on_proof(cx, had_lapsed);
                 }
             }
             WatchMessage::Confirm(stamp) => {
@@ -442,9 +442,9 @@ impl Listed {
         }
     }
 
-    fn on_proof(&mut self, cx: &mut Cx, had_majority: bool) {
+    fn on_proof(&mut self, cx: &mut Cx, had_lapsed: bool) {
         self.new_proof = true;
-        if !had_majority {
+        if had_lapsed {
             // The silence that this peer saw while it was cut off says nothing about the others.
             self.observer.discount(cx.now, Duration::MAX);
         }

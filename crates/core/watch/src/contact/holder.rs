@@ -20,6 +20,8 @@ const OTHER_GROUPS: usize = 2;
 pub(crate) struct Holder {
     /// When the newest proof began.
     proven: Option<Time>,
+    /// The same of the last proof that was dropped because the clocks parted.
+    voided: Option<Time>,
     /// The latest call for a fresh proof that is not yet met.
     wanted: Option<Time>,
     /// Since when it has been asking for a better proof, if it is.
@@ -40,6 +42,11 @@ impl Holder {
 
     pub fn has_majority(&self, now: Time) -> bool {
         self.proven.is_some_and(|since| now - since < PROOF_LIFE || self.never_lapses)
+    }
+
+    /// Whether contact has lapsed by this peer's own clock. A wall clock that is set does not do that.
+    pub fn has_lapsed(&self, now: Time) -> bool {
+        !self.has_majority(now) && self.voided.is_none_or(|since| now - since >= PROOF_LIFE)
     }
 
     pub fn deadline(&self) -> Time {
@@ -74,6 +81,7 @@ impl Holder {
 
     /// Drops the proof, whose age is no longer known, and asks for another at once.
     pub fn void(&mut self, now: Time) {
+        self.voided = self.voided.max(self.proven);
         (self.proven, self.trying, self.next_ask) = (None, None, now);
     }
 
