@@ -7,7 +7,7 @@ use alloc::{sync::Arc, vec::Vec};
 use selvedge_net::flow::{Destination, Place};
 use selvedge_store::{Pace, Segments};
 use selvedge_types::net::Endpoint;
-use selvedge_types::{Duration, PeerId, SlotConfig, SlotId, Time, ViewVersion};
+use selvedge_types::{Duration, PeerId, SlotConfig, SlotId, Standing, Time, ViewVersion};
 use selvedge_view::{Condition, View};
 
 /// What a body costs against the bandwidth limit besides its bytes.
@@ -84,7 +84,15 @@ impl Holder {
             return false;
         };
         let is_alone = config.holders.iter().all(|&peer| peer == source || !may_return(view, peer));
-        let is_minority = is_alone && config.holders.len() > 1 && config.missing.is_empty();
+        // In an incomplete slot the missing holders are asked too. Nobody there has levelled, so
+        // only a disk that has never been in doubt can be sure.
+        let is_sure = |&peer: &PeerId| {
+            let is_trusted = view.member(peer).is_some_and(|it| it.standing == Standing::Trusted);
+            peer == source || is_trusted && view.is_up(peer) && !is_failing(view, peer)
+        };
+        let hears_all =
+            config.missing.is_empty() || config.holders.iter().chain(&config.missing).all(is_sure);
+        let is_minority = is_alone && config.holders.len() > 1 && hears_all;
         is_minority || !may_return(view, source)
     }
 
