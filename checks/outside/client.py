@@ -99,6 +99,14 @@ class Client:
         """Gives an operator's order about the peer called `name`, and returns the status."""
         return self._exchange(peer, "POST", f"/v1/peers/{name}/{order}", b"", {})[0]
 
+    def ask(
+        self, peer: int, method: str, path: str, body: bytes = b"", *, cached: bool = False
+    ) -> tuple[int, bytes]:
+        """Makes a request that the history leaves out, and returns the status and the body."""
+        headers = {} if cached else {"Cache-Control": "no-cache"}
+        status, _, answer = self._exchange(peer, method, path, body, headers)
+        return status, answer
+
     def trespass(self, peer: int, path: str, headers: dict[str, str], due: int) -> None:
         """Posts what must be turned down with the status `due`."""
         status = self._exchange(peer, "POST", path, b'{"value": "trespass"}', headers)[0]

@@ -266,6 +266,14 @@ class Fabric:
             with suppress(FileNotFoundError):
                 shutil.copy(file, old)
 
+    def has(self, peer: int, data: bytes) -> bool:
+        """Says whether any file in a peer's folder has these bytes."""
+        for file in self._data(peer).iterdir():
+            with suppress(FileNotFoundError):
+                if data in file.read_bytes():
+                    return True
+        return False
+
     def roll_back(self, peer: int) -> None:
         """Puts the last copy in place of the folder of a peer that is not running."""
         self.note(f"roll back {peer}")

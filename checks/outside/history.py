@@ -125,6 +125,8 @@ class History:
     crashes: list[str] = field(default_factory=list)
     # What the fabric had to turn down, and did not.
     let_through: list[str] = field(default_factory=list)
+    # The chunks that could not be read though a pin kept them.
+    deletions: list[str] = field(default_factory=list)
     log: list[str] = field(default_factory=list)
     # The lists, as read in full after all writing had ended.
     final: dict[str, list[str]] = field(default_factory=dict)

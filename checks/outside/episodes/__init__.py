@@ -8,10 +8,12 @@ import random
 import time
 from collections.abc import Iterator
 
-from . import combinations, cuts, roster, simple, storage
+from . import combinations, cuts, deletion, roster, simple, storage
 from .stage import Episode
 
-ANYWHERE: dict[str, Episode] = simple.EPISODES | combinations.EPISODES | roster.EPISODES
+ANYWHERE: dict[str, Episode] = (
+    simple.EPISODES | combinations.EPISODES | roster.EPISODES | deletion.EPISODES
+)
 WITH_CUTS: dict[str, Episode] = cuts.EPISODES
 WITH_DISKS: dict[str, Episode] = storage.EPISODES
 EPISODES = ANYWHERE | WITH_CUTS | WITH_DISKS

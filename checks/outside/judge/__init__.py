@@ -13,6 +13,7 @@ CHECKS = {
     "chunk-bytes": chunks.chunk_bytes,
     "chunks-kept": chunks.chunks_kept,
     "refused-chunks": chunks.refused_chunks,
+    "pins-kept": chunks.pins_kept,
     "messages": couriers.messages,
     "timers": couriers.timers,
     "role-calls": couriers.calls,

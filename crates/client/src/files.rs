@@ -5,7 +5,7 @@ use anyhow::Result;
 use futures_util::{TryStreamExt, stream};
 use selvedge_types::file::{self, ChunkList, FileError, PART_BYTES, Part, WINDOW};
 use selvedge_types::operation::{Operation, Outcome};
-use selvedge_types::{Bytes, Hash};
+use selvedge_types::{Bytes, Hash, PinId};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 impl Client {
@@ -16,6 +16,16 @@ impl Client {
         source: impl AsyncRead + Unpin,
         progress: impl FnMut(u64),
     ) -> Result<Part> {
+        self.put_file_pinned(PinId::PERMANENT, source, progress).await
+    }
+
+    /// As [`Client::put_file`], but the file is kept only until `pin` is dropped.
+    pub async fn put_file_pinned(
+        &self,
+        pin: PinId,
+        source: impl AsyncRead + Unpin,
+        progress: impl FnMut(u64),
+    ) -> Result<Part> {
         // A terminal gives more after its end, so a short part is the last.
         let parts = stream::try_unfold(Some(source), |source| async {
             let Some(mut source) = source else { return Ok(None) };
@@ -23,7 +33,7 @@ impl Client {
             let bytes = (&mut source).take(PART_BYTES as u64).read_to_end(&mut part).await?;
             Ok((bytes > 0).then(|| (part.into(), (bytes == PART_BYTES).then_some(source))))
         });
-        file::write(parts, WINDOW, |part| self.put_part(part), progress).await
+        file::write(parts, WINDOW, |part| self.put_part(pin, part), progress).await
     }
 
     /// Writes the file whose chunk list is `root` to `sink`. Every chunk is checked against its
@@ -42,8 +52,8 @@ impl Client {
         Ok(sink.flush().await?)
     }
 
-    fn put_part(&self, chunk: Bytes) -> impl Future<Output = Result<Hash>> {
-        let stored = self.persist(Operation::Put { bytes: chunk, fence: None });
+    fn put_part(&self, pin: PinId, chunk: Bytes) -> impl Future<Output = Result<Hash>> {
+        let stored = self.persist(Operation::put(chunk, pin));
         async move { Ok(stored.await?.into_hash()?) }
     }
 
@@ -52,7 +62,7 @@ impl Client {
         async move { Ok(read.await?.into_chunk()?.ok_or(FileError::Missing(hash))?) }
     }
 
-    fn persist(&self, operation: Operation) -> impl Future<Output = Outcome> {
+    pub(crate) fn persist(&self, operation: Operation) -> impl Future<Output = Outcome> {
         file::persist(operation, |operation| self.execute(operation), tokio::time::sleep)
     }
 }

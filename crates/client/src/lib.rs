@@ -12,6 +12,7 @@
 //! # }
 //! ```
 
+mod deletion;
 mod event_loop;
 mod files;
 
@@ -137,7 +138,7 @@ impl Client {
         self.execute((self.read)(hash)).await?.into_chunk()
     }
 
-    /// Stores a chunk on a quorum of its holders.
+    /// Stores a chunk for good, on a quorum of its holders.
     pub async fn put(&self, bytes: Bytes) -> Result<Hash, Failure> {
         self.execute(Operation::Put { bytes, fence: None }).await?.into_hash()
     }

@@ -74,6 +74,7 @@ impl From<Failure> for Error {
             Failure::TooLarge(cause) => return Error::too_large(cause),
             Failure::Forbidden(_) => (StatusCode::FORBIDDEN, "forbidden"),
             Failure::NoSuchKind(_) => (StatusCode::NOT_FOUND, "no_such_kind"),
+            Failure::Gone(_) => (StatusCode::GONE, "gone"),
             Failure::Fenced(_) => (StatusCode::CONFLICT, "fenced"),
         };
         Error::new(status, code, failure)

@@ -40,7 +40,7 @@ pub use selvedge_role::{
 };
 pub use selvedge_sim as sim;
 pub use selvedge_types::operation::{Done, Failure, Operation, Order, Outcome, OutsideEffect};
-pub use selvedge_types::{Bytes, Duration, Fence, Generation, Hash, Rng, RoleId, file};
+pub use selvedge_types::{Bytes, Duration, Fence, Generation, Hash, PinId, Rng, RoleId, file};
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/roles.md")]

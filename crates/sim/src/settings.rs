@@ -35,6 +35,8 @@ pub struct Settings {
     pub cuts_refuse: bool,
     /// How many courier roles test messages, timers and fenced writes.
     pub couriers: u32,
+    /// Whether users publish releases under pins, drop old ones and take chunks down.
+    pub publishers: bool,
     /// Whether a test role migrates to a second version, which peers get when they restart.
     pub upgrade: bool,
     /// Whether test roles that are not declared are suspended, deleted and left idle.
@@ -141,6 +143,7 @@ impl Default for Settings {
             reordered_writes: false,
             flaky_reads: false,
             couriers: 0,
+            publishers: false,
             upgrade: false,
             mayflies: false,
             hoard_kb: 0,

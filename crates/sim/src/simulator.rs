@@ -1,7 +1,9 @@
 //! The simulator for one program's roles and workloads.
 
+use crate::check::deletion::Ledger;
 use crate::sweep::{
-    self, Courier, Couriers, Heirlooms, Hoard, Hoarder, Mayflies, Mayfly, Pence, Pounds, Sweep,
+    self, Courier, Couriers, Heirlooms, Hoard, Hoarder, Librarian, Mayflies, Mayfly, Pence, Pounds,
+    Publishers, Sweep,
 };
 use crate::trace::Comparison;
 use crate::users::{Scripts, scripts};
@@ -9,7 +11,11 @@ use crate::{Error, Header, Options, Run, Workload, run};
 use selvedge_role::{Registry, Resource, Role};
 use selvedge_scenario::{Promise, Report, Scenario, Violation};
 use selvedge_types::SmolStr;
-use std::{io::BufRead, ops::Range, sync::Arc};
+use std::{
+    io::BufRead,
+    ops::Range,
+    sync::{Arc, Mutex},
+};
 
 /// Runs scenarios and sweeps. It is cheap to clone.
 #[derive(Clone)]
@@ -103,6 +109,15 @@ impl Simulator {
         let registry = self.registry.clone().with_role::<Mayfly>();
         let previous = self.previous.clone().map(Registry::with_role::<Mayfly>);
         Simulator { registry, previous, ..self }.workload(Mayflies)
+    }
+
+    pub(crate) fn with_publishers(self, ledger: Option<Arc<Mutex<Ledger>>>) -> Simulator {
+        let Some(ledger) = ledger else { return self };
+        let registry = self.registry.clone().with_role::<Librarian>();
+        let previous = self.previous.clone().map(Registry::with_role::<Librarian>);
+        Simulator { registry, previous, ..self }
+            .declare(Librarian::KIND, 1)
+            .workload(Publishers(ledger))
     }
 
     pub(crate) fn with_heirlooms(self, is_wanted: bool) -> Simulator {

@@ -1,6 +1,6 @@
 """A client for the HTTP gateway of a Selvedge fabric."""
 
-from .client import Client, Placement, Reply
+from .client import Client, Pin, Placement, Reply
 from .errors import (
     RefusedError,
     RequestError,
@@ -11,6 +11,7 @@ from .errors import (
 
 __all__ = [
     "Client",
+    "Pin",
     "Placement",
     "RefusedError",
     "Reply",

@@ -36,6 +36,14 @@ class Placement(TypedDict):
     holders: list[str]
 
 
+class Pin(TypedDict):
+    """A live pin, and the role that made it unless a person did."""
+
+    id: int
+    name: str
+    role: str | None
+
+
 class Client:
     """A fabric, reached through the gateways of `peers`, which are tried in that order.
 
@@ -71,9 +79,9 @@ class Client:
         """Closes the connections."""
         self._transport.close()
 
-    def put(self, data: bytes) -> str:
-        """Stores a chunk of up to 4 MiB on two of its three holders, and gives its hash."""
-        name = str(self._transport.request("POST", "/v1/chunks", data).json()["hash"])
+    def put(self, data: bytes, *, pin: int | None = None) -> str:
+        """Stores a chunk of up to 4 MiB until `pin` is dropped, or for good, and gives its hash."""
+        name = str(self._transport.request("POST", _pinned("/v1/chunks", pin), data).json()["hash"])
         _check_chunk(name, data)
         return name
 
@@ -130,14 +138,40 @@ class Client:
         self.call(role, "$resume")
 
     def put_file(self, file: IO[bytes]) -> str:
+
+    def put_file(self, file: IO[bytes], *, pin: int | None = None) -> str:
         """Stores the rest of a seekable file, of any size, and gives its name."""
-        return str(self._transport.request("POST", "/v1/files", file).json()["hash"])
+        return str(self._transport.request("POST", _pinned("/v1/files", pin), file).json()["hash"])
 
     def read_file(self, name: str, start: int = 0, stop: int | None = None) -> Iterator[bytes]:
         """Yields a file's bytes from `start` up to `stop`, and resumes if a peer fails."""
         if start < 0 or (stop is not None and stop < start):
             raise ValueError(f"there are no bytes from {start} to {stop}")
         yield from download(self._transport, f"/v1/files/{_segment(name)}", start, stop)
+
+    def create_pin(self, name: str) -> int:
+        """Makes a pin, or finds the live one with this name, and gives its id."""
+        return int(self._transport.request("PUT", f"/v1/pins/{_segment(name)}").json()["id"])
+
+    def pins(self) -> list[Pin]:
+        """The live pins, oldest first."""
+        return cast("list[Pin]", self._transport.request("GET", "/v1/pins").json()["pins"])
+
+    def drop_pin(self, pin: int) -> None:
+        """Drops a pin for good, which frees the chunks that have no other."""
+        self._transport.request("DELETE", f"/v1/pins/{_segment(str(pin))}")
+
+    def take_down(self, name: str) -> None:
+        """Erases a chunk whatever its pins, and refuses it from then on."""
+        self._transport.request("PUT", f"/v1/takedowns/chunks/{_segment(name)}")
+
+    def take_down_file(self, name: str) -> None:
+        """Takes down every chunk of a file, even one that other files share."""
+        self._transport.request("PUT", f"/v1/takedowns/files/{_segment(name)}")
+
+    def space(self) -> dict[str, Any]:
+        """The space that chunks take, by pin, peer and site."""
+        return dict(self._transport.request("GET", "/v1/space").json())
 
     def placement(self, role: str) -> Placement:
         """Who holds and owns a role."""
@@ -147,6 +181,10 @@ class Client:
     def status(self) -> dict[str, Any]:
         """The state of the peer that answers."""
         return dict(self._transport.request("GET", "/v1/status").json())
+
+
+def _pinned(path: str, pin: int | None) -> str:
+    return path if pin is None else f"{path}?pin={_segment(str(pin))}"
 
 
 def _check_chunk(name: str, data: bytes) -> None:

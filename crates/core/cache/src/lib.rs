@@ -99,6 +99,8 @@ pub struct Cache {
     is_open: bool,
     /// The chunks that were erased before it was open.
     to_erase: Vec<Hash>,
+    /// Whether what an earlier process kept is to be removed unread.
+    rejects_old_files: bool,
     /// After a failure the disk is left alone until then.
     rests_until: Time,
     usage: Usage,
@@ -144,6 +146,15 @@ impl Cache {
         self.remove(&hash);
         let tainted = self.segments.iter().filter(|(_, segment)| segment.names.contains(&hash));
         self.eviction.condemned.extend(tainted.map(|(id, _)| *id));
+    }
+
+    /// Forgets every chunk, and soon removes every file that has had any.
+    pub fn clear(&mut self) {
+        self.rejects_old_files = true;
+        self.places.clear();
+        self.buffer.clear();
+        self.buffered = 0;
+        self.eviction.condemned.extend(self.segments.keys());
     }
 
     /// Takes the result of a file operation.

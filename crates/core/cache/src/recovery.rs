@@ -48,7 +48,7 @@ impl Cache {
     ) {
         let mut named = 0;
         if let (Some(DiskReply::Data(index)), Some(Segment { names, .. })) =
-            (reply, self.segments.get_mut(&id))
+            (reply.filter(|_| !self.rejects_old_files), self.segments.get_mut(&id))
         {
             for (hash, place) in decode_index(id, &index) {
                 let end = u64::from(place.offset) + u64::from(place.len);

@@ -277,7 +277,7 @@ impl Fetcher {
         self.idle_passes = 0;
         // If the store refuses it, it stays wanted and the next pass asks again.
         if holder.store.lookup(&name) == Presence::Wanted
-            && holder.store.put(cx, name, body, Ticket::Fetched).is_ok()
+            && holder.store.fill(cx, name, body, Ticket::Unawaited(name.slot(holder.slots))).is_ok()
         {
             cx.mark("mending-fetched");
         }

@@ -18,7 +18,8 @@ pub(crate) const PER_BODY: u64 = 1024;
 pub(crate) enum Ticket {
     Peer(u64),
     Learn(SlotId, u64),
-    Fetched,
+    /// Nobody waits for this write to the slot.
+    Unawaited(SlotId),
     /// With when it was asked for.
     Serve(Endpoint, Wanted, Time),
 }
@@ -123,6 +124,10 @@ impl Holder {
         self.seat.as_ref()?.0.endpoint(peer)
     }
 
+    pub fn is_busy(&self, now: Time) -> bool {
+        now < self.busy_until
+    }
+
     pub fn note_request(&mut self, now: Time) {
         self.busy_until = now + Duration::from_secs(1);
     }
@@ -137,7 +142,7 @@ impl Holder {
     /// Counts bytes to or from `other` against the limit that applies now.
     pub fn charge(&self, pace: &mut Pace, now: Time, other: Endpoint, bytes: u64) {
         let Tuning { repair_bytes_per_s: calm, busy_repair_bytes_per_s: busy, .. } = self.tuning;
-        let limit = if now < self.busy_until { busy } else { calm };
+        let limit = if self.is_busy(now) { busy } else { calm };
         pace.charge(now, bytes + PER_BODY, self.share_of_line(other).unwrap_or(limit).min(limit));
     }
 

@@ -5,9 +5,9 @@ use crate::holder::{Holder, Ticket};
 use crate::message::{MOST_ASKED, MendingMessage, PARTS, Probe, Verdict};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
-use selvedge_store::{Presence, Span};
+use selvedge_store::Span;
 use selvedge_types::net::{Endpoint, Lane};
-use selvedge_types::{Cx, PeerId, SlotId, Time, ViewVersion};
+use selvedge_types::{Cx, PeerId, Pins, SlotId, Time, ViewVersion};
 
 /// How many questions may be out to one holder.
 const ROUNDS: usize = 4;
@@ -217,8 +217,12 @@ impl Learner {
             }
             Verdict::Stale | Verdict::Parts(_) => return self.finish(holder, range.learn, false),
             Verdict::Names(mut names) => {
-                names.retain(|name| {
-                    span.contains(name) && holder.store.lookup(name) == Presence::Absent
+                names.retain(|(name, pins)| {
+                    let is_skipped = match pins {
+                        Pins::TakenDown => cx.bug("mending-skips-takedowns"),
+                        _ => cx.bug("mending-skips-pins") && holder.store.size(name).is_some(),
+                    };
+                    span.contains(name) && !holder.store.covers(name, pins) && !is_skipped
                 });
                 if names.is_empty() || cx.bug("mending-learns-nothing") {
                     return self.finish(holder, range.learn, true);

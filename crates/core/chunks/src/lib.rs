@@ -19,7 +19,7 @@ pub use message::{MendingMessage, Probe, Verdict, Wanted};
 pub use selvedge_store::{Extent, Presence, Span, Stats, Summary};
 pub use tuning::Tuning;
 
-use alloc::{sync::Arc, vec::Vec};
+use alloc::{sync::Arc, vec, vec::Vec};
 use downloads::Part;
 use fetcher::{Fetcher, Miss};
 use holder::{Holder, Ticket};
@@ -28,12 +28,13 @@ use selvedge_store::{SegmentNotice, Segments};
 use selvedge_types::disk::{DiskDone, DiskError};
 use selvedge_types::net::{Endpoint, Envelope, WireError};
 use selvedge_types::request::Refusal;
-use selvedge_types::{Bytes, Cx, Duration, Hash, PeerId, SlotId, Time, ViewVersion};
+use selvedge_types::{Bytes, Cx, Duration, Hash, PeerId, PinId, Pins, SlotId, Time, ViewVersion};
 use selvedge_view::View;
 use server::Server;
 
 /// The bugs that can be planted in this crate.
-pub const PLANTED: &[&str] = &["mending-learns-nothing"];
+pub const PLANTED: &[&str] =
+    &["mending-learns-nothing", "mending-skips-pins", "mending-skips-takedowns"];
 
 /// What [`Chunks`] tells the peer. Poll after every call, `flush` included.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,6 +73,9 @@ impl Chunks {
 
     /// Adopts a view. `me` is set while the view lists this very process.
     pub fn on_view(&mut self, cx: &mut Cx, view: Arc<View>, me: Option<PeerId>) {
+        if view.dropped_count() > self.holder.store.dropped_count() {
+            self.holder.store.set_dropped(cx.now, view.dropped());
+        }
         self.holder.seat = me.map(|me| (view, me));
         self.fetcher.wake(cx.now, &self.holder);
     }
@@ -120,22 +124,43 @@ impl Chunks {
         self.holder.store.lookup(name)
     }
 
+    /// Whether the chunk is held, and has `pin` unless that has been dropped.
+    pub fn keeps(&self, name: &Hash, pin: PinId) -> bool {
+        self.lookup(name) == Presence::Held && self.holder.store.covers(name, &pin.into())
+    }
+
     /// Stores a chunk whose hash the caller has checked, and then says `Stored`.
     pub fn put(
         &mut self,
         cx: &mut Cx,
         name: Hash,
+        pin: PinId,
         body: Bytes,
         ticket: u64,
     ) -> Result<(), Refusal> {
         self.holder.note_request(cx.now);
-        self.holder.store.put(cx, name, body, Ticket::Peer(ticket))
+        self.holder.store.put(cx, name, pin, body, Ticket::Peer(ticket))
     }
 
-    /// Says `Stored` with whether the chunk is durable here and matches its name.
-    pub fn vouch(&mut self, cx: &mut Cx, name: Hash, ticket: u64) {
-        self.holder.store.vouch(cx, name, Ticket::Peer(ticket));
+    /// Says `Stored` with whether the chunk is durable here under `pin`, and matches its name.
+    pub fn vouch(&mut self, cx: &mut Cx, name: Hash, pin: PinId, ticket: u64) {
+        self.holder.store.vouch(cx, name, pin, Ticket::Peer(ticket));
         self.drain(cx);
+    }
+
+    /// Records a takedown, which erases the chunk, and then says `Stored`.
+    pub fn take_down(&mut self, cx: &mut Cx, name: Hash, ticket: u64) -> Result<(), Refusal> {
+        self.holder.store.want(cx, vec![(name, Pins::TakenDown)], Ticket::Peer(ticket))
+    }
+
+    /// Heeds a takedown that a view lists. If its record fails, levelling brings it again.
+    pub fn erase(&mut self, cx: &mut Cx, name: Hash) {
+        self.holder.store.erase(&name);
+        let slot = name.slot(self.holder.slots);
+        if !self.holder.has_handed_over(slot) && self.lookup(&name) != Presence::TakenDown {
+            let _refused =
+                self.holder.store.want(cx, vec![(name, Pins::TakenDown)], Ticket::Unawaited(slot));
+        }
     }
 
     /// Reads a chunk, and then says `Read`.
@@ -150,7 +175,7 @@ impl Chunks {
         self.holder.store.recheck(cx, name);
     }
 
-    /// A digest of the slot's held and wanted names.
+    /// A digest of the slot's names and their pins.
     pub fn summary(&self, slot: SlotId) -> Summary {
         self.holder.store.summary(self.holder.store.span(slot))
     }
@@ -195,6 +220,13 @@ impl Chunks {
         self.learner.drop_slot(&mut self.holder, slot);
         self.holder.intact.remove(&slot);
         self.holder.store.drop_slot(cx, slot);
+    }
+
+    /// Forgets what has landed in a slot since it was handed over, which would stay for ever.
+    pub fn drop_late_writes(&mut self, cx: &mut Cx, slot: SlotId) {
+        if self.holder.has_handed_over(slot) {
+            self.holder.store.drop_slot(cx, slot);
+        }
     }
 
     /// The slots that have any name, in order.
@@ -261,6 +293,7 @@ impl Chunks {
 
     /// Runs what is due, sends what has gathered and starts a group commit.
     pub fn flush(&mut self, cx: &mut Cx) {
+        self.holder.store.set_quiet(!self.holder.is_busy(cx.now));
         self.holder.store.flush(cx);
         self.drain(cx);
         self.learner.flush(cx, &mut self.holder);
@@ -306,14 +339,14 @@ impl Chunks {
         match notice {
             SegmentNotice::Stored { ticket: Ticket::Learn(slot, number), ok } => {
                 self.learner.finish(&mut self.holder, (slot, number), ok);
-                // Names that land after their slot was dropped would be wanted for ever.
-                if self.holder.has_handed_over(slot) {
-                    self.holder.store.drop_slot(cx, slot);
-                }
+                self.drop_late_writes(cx, slot);
                 self.fetcher.wake(cx.now, &self.holder);
             }
             SegmentNotice::Read { ticket: Ticket::Serve(to, part, asked), bytes } => {
                 self.server.on_read(cx, to, part, asked, bytes);
+            }
+            SegmentNotice::Stored { ticket: Ticket::Unawaited(slot), .. } => {
+                self.drop_late_writes(cx, slot)
             }
             SegmentNotice::Rotten(name) => {
                 self.holder.intact.remove(&name.slot(self.holder.slots));

@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 use selvedge_store::{Span, Summary};
 use selvedge_types::net::{Message, Protocol};
-use selvedge_types::{Hash, SlotId, ViewVersion};
+use selvedge_types::{Hash, Pins, SlotId, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// How many parts a range that differs is split into.
@@ -60,8 +60,8 @@ pub struct Probe {
 pub enum Verdict {
     /// There is nothing to learn.
     Level,
-    /// Every name in it.
-    Names(Vec<Hash>),
+    /// Every name in it, with its pins.
+    Names(Vec<(Hash, Pins)>),
     /// A digest of each part of it.
     Parts(Vec<Summary>),
     /// The answer had no room left for this range.

@@ -14,6 +14,9 @@ const ANSWER_NAMES: u64 = 8192;
 /// The most names listed for one range.
 const RANGE_NAMES: u64 = 2048;
 
+/// A range whose names have more pins than this is split, and an answer ends at about as many.
+const ANSWER_PINS: u64 = 16 * ANSWER_NAMES;
+
 /// The most reads that wait for the disk on behalf of other holders.
 const READS: usize = 512;
 
@@ -52,8 +55,16 @@ fn judge(holder: &Holder, probe: &Probe, room: &mut u64) -> Verdict {
         if mine.count > *room && mine.count > holder.tuning.leaf_names && *room < ANSWER_NAMES {
             return Verdict::Again;
         }
-        *room = room.saturating_sub(mine.count);
-        return Verdict::Names(holder.store.names(span).collect());
+        let names: Vec<_> = holder.store.pinned(span).collect();
+        let pins: u64 = names.iter().map(|(_, pins)| pins.listed().len() as u64).sum();
+        let weight = pins * ANSWER_NAMES / ANSWER_PINS;
+        if pins <= ANSWER_PINS || span.first == span.last {
+            if weight > *room && *room < ANSWER_NAMES {
+                return Verdict::Again;
+            }
+            *room = room.saturating_sub(mine.count + weight);
+            return Verdict::Names(names);
+        }
     }
     Verdict::Parts(span.split(PARTS).map(|part| holder.store.summary(part)).collect())
 }

@@ -5,8 +5,10 @@ use selvedge_chunks::{
 };
 use selvedge_store::testing::Bench;
 use selvedge_types::net::{Endpoint, Frame, Outgoing, Sender};
+use selvedge_types::operation::Order;
 use selvedge_types::{
-    Bytes, Duration, FabricId, Hash, Incarnation, PeerId, Rng, SlotId, Standing, Time, ViewVersion,
+    Bytes, Duration, FabricId, Hash, Incarnation, PeerId, PinId, Pins, Rng, SlotId, Standing, Time,
+    ViewVersion,
 };
 use selvedge_view::{Applicant, Cause, Edit, Founding, Grace, RULES, View};
 use std::{ops::Range, sync::Arc};
@@ -127,7 +129,7 @@ impl Net {
     fn put(&mut self, at: usize, numbers: impl IntoIterator<Item = u64>) {
         for (name, body) in numbers.into_iter().map(chunk) {
             let Node { bench, chunks, .. } = &mut self.nodes[at];
-            chunks.put(&mut bench.cx(), name, body, 0).unwrap();
+            chunks.put(&mut bench.cx(), name, PinId::PERMANENT, body, 0).unwrap();
         }
         self.run(SECOND / 100);
     }
@@ -359,7 +361,11 @@ fn mangled_messages_never_panic() {
         let [first, last] = [0; 2].map(|_| rng.pick(&[0, 1, 1 << 63, u64::MAX]));
         let (slot, span) = (SlotId(rng.pick(&[0, 2, 3, u32::MAX])), Some(Span { first, last }));
         let parts = Verdict::Parts(vec![summary; rng.pick(&[0, 1, 16])]);
-        let verdict = rng.pick(&[parts, Verdict::Names(vec![name, Hash([7; 32])]), Verdict::Level]);
+        let verdict = rng.pick(&[
+            parts,
+            Verdict::Names([name, Hash([7; 32])].map(|it| (it, Pins::Permanent)).into()),
+            Verdict::Level,
+        ]);
         let message = rng.pick(&[
             MendingMessage::Compare { round, probes: vec![Probe { slot, epoch, span, summary }] },
             MendingMessage::Compared { round, verdicts: vec![verdict; count] },
@@ -396,4 +402,49 @@ fn names_that_reach_the_disk_after_their_slot_has_left_are_not_wanted() {
         net.run(5 * SECOND);
         assert_eq!(net.count(1, 0..3, after), 3);
     }
+}
+
+/// All three have the chunk under one pin, and two acknowledge a second. One of those is wiped and
+/// levels from the third, whose names match. Then the other is lost, and the first pin dropped.
+#[test]
+fn a_pin_is_levelled_where_only_it_differs() {
+    let mut net = Net::new(1, 4, Tuning::default());
+    for name in ["first", "second"] {
+        net.edit(Edit::Order(Order::CreatePin { name: name.into(), fence: None }));
+    }
+    let ((name, body), [a, b, c]) = (chunk(1), [0, 1, 2]);
+    for (at, pin) in [(a, 1), (b, 1), (c, 1), (a, 2), (b, 2)] {
+        net.adopt(at);
+        let Node { bench, chunks, .. } = &mut net.nodes[at];
+        chunks.put(&mut bench.cx(), name, PinId(pin), body.clone(), 0).unwrap();
+        net.run(SECOND);
+    }
+    net.nodes[a].bench.disk = Bench::new(9).disk;
+    net.restart(a);
+    net.run(SECOND);
+    assert!(net.learn(a, c as u32));
+    net.run(SECOND);
+    assert_ne!(
+        net.nodes[a].chunks.summary(name.slot(4)),
+        net.nodes[b].chunks.summary(name.slot(4))
+    );
+    let bodies = net.body_bytes;
+    assert!(net.learn(a, b as u32));
+    assert_eq!(net.body_bytes, bodies);
+
+    net.silent = Some(b);
+    net.edit(Edit::Order(Order::DropPin { pin: PinId(1), fence: None }));
+    for at in [a, c] {
+        net.adopt(at);
+        for _ in 0..2 {
+            let Node { bench, chunks, .. } = &mut net.nodes[at];
+            bench.now = bench.now + SECOND / 200;
+            chunks.store_mut().free(&mut bench.cx(), |_| true);
+        }
+    }
+    assert!(net.nodes[a].chunks.keeps(&name, PinId(2)));
+    assert_eq!(net.nodes[c].chunks.lookup(&name), Presence::Absent);
+    assert!(net.learn(c, a as u32));
+    net.run(10 * SECOND);
+    assert!(net.nodes[c].chunks.keeps(&name, PinId(2)));
 }

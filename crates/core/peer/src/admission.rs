@@ -110,6 +110,7 @@ impl Admission {
             | Ask::SetAside(_)
             | Ask::Ping
             | Ask::Order(_)
+            | Ask::TakeDown(_)
             | Ask::Inspect(_) => true,
         }
     }

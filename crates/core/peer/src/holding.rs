@@ -1,12 +1,13 @@
 //! The peer's data plane: routes inputs among the shelf and the machines that work on it.
 
 use crate::Tuning;
+use crate::deletion::Deletion;
 use crate::disk_report::DiskReport;
 use crate::health::Health;
 use crate::home::Home;
 use crate::levelling::{Levelling, LevellingMessage};
 use crate::owner::{Around, Owners, Report, Work};
-use crate::parts::Uploads;
+use crate::parts::{Spread, Uploads};
 use crate::replication::{self, Claim, Exports, Inquiry, Pulls, ReplicationMessage, Step};
 use crate::serving::Serving;
 use crate::shelf::{Admitted, Shelf};
@@ -64,8 +65,7 @@ pub struct Asks {
     /// Slots in which a fellow holder may lack something that it needs soon.
     pub audits: Vec<SlotId>,
     pub operations: Vec<(OpId, Operation)>,
-    /// Chunks to store for their writers, each with that writer if it is a peer.
-    pub spreads: Vec<(OpId, Bytes, Option<PeerId>)>,
+    pub spreads: Vec<Spread>,
     ops: u64,
 }
 
@@ -96,12 +96,14 @@ pub struct Holding {
     serving: Serving,
     uploads: Uploads,
     stall: Stall,
+    deletion: Deletion,
     disk_report: DiskReport,
 }
 
 impl Holding {
     pub fn open(cx: &mut Cx, view: Arc<View>, registry: Registry, tuning: &Tuning) -> Holding {
         Holding {
+            deletion: Deletion::new(&view),
             shelf: Shelf::open(cx, view, tuning),
             levelling: Levelling::new(),
             owners: Owners::new(registry),
@@ -142,6 +144,7 @@ impl Holding {
     }
 
     pub fn on_view(&mut self, cx: &mut Cx, view: Arc<View>, skipped: bool) {
+        self.deletion.on_view(cx, &view, &mut self.home);
         let previous = core::mem::replace(&mut self.shelf.view, view);
         let Some(me) = self.shelf.me else {
             return self.shelf.chunks.on_view(cx, self.shelf.view.clone(), None);
@@ -165,6 +168,11 @@ impl Holding {
 
     pub fn on_request(&mut self, cx: &mut Cx, caller: Caller, ask: Ask, body: Bytes) {
         let Holding { shelf, serving, home, asks, contact, .. } = self;
+        if let Some(Err(refusal)) =
+            ask.chunk().map(|(hash, pin)| shelf.view.check_not_deleted(hash, pin))
+        {
+            return caller.refuse(cx, ViewVersion(0), refusal);
+        }
         let (hash, result) = match ask {
             Ask::Get(hash) => (hash, serving.get(cx, shelf, *contact, (caller, hash), Say::Absent)),
             // The peer holds this back until its view is confirmed.
@@ -173,8 +181,9 @@ impl Holding {
             }
             Ask::GetCached { hash, homes } => return home.get(cx, asks, caller, hash, homes),
             Ask::AwaitCached(hash) => return home.on_awaited(cx, caller, hash),
-            Ask::Put { hash, fence, has_body } => {
-                (hash, serving.put(cx, shelf, (caller, hash, fence), has_body.then_some(body)))
+            Ask::TakeDown(hash) => (hash, serving.take_down(cx, shelf, caller, hash)),
+            Ask::Put { hash, pin, fence, has_body } => {
+                (hash, serving.put(cx, shelf, (caller, hash, fence), pin, has_body.then_some(body)))
             }
             Ask::Rotten(hash) => {
                 home.on_rotten(&hash);
@@ -213,12 +222,12 @@ impl Holding {
 
     /// Takes a part of the chunk that `ask` stores.
     pub fn on_part(&mut self, cx: &mut Cx, caller: Caller, ask: Ask, part: WritePart, body: Bytes) {
-        let Ask::Put { hash, ref fence, .. } = ask else { return };
+        let Ask::Put { hash, pin, ref fence, .. } = ask else { return };
         match self.uploads.on_part(cx, (caller, hash), part, &body) {
             Ok(None) => {}
             Ok(Some(chunk)) if part.spread && fence.is_none() => {
                 let writer = self.shelf.view.peer_at(caller.to);
-                self.uploads.spread(&mut self.asks, caller, writer, chunk);
+                self.uploads.spread(&mut self.asks, caller, writer, chunk, pin);
             }
             Ok(Some(chunk)) => self.on_request(cx, caller, ask, chunk),
             Err(refusal) => caller.refuse(cx, self.shelf.view.version(), refusal),
@@ -301,10 +310,16 @@ impl Holding {
             Ok(Done::Reply { result, .. }) => Some(result),
             Ok(Done::Chunk(bytes)) => Some(Ok(bytes)),
             Ok(Done::Stored(hash)) => Some(Ok(Bytes::copy_from_slice(&hash.0))),
+            Ok(Done::Pinned(pin)) => Some(Ok(Bytes::copy_from_slice(&pin.0.to_le_bytes()))),
+            Ok(Done::Ordered) => Some(Ok(Bytes::new())),
+            Err(Failure::Gone(cause)) => Some(Err(RoleError::Rejected(cause))),
+            Err(Failure::Invalid(cause)) if self.owners.is_about_chunks(op) => {
+                Some(Err(RoleError::Rejected(cause)))
+            }
             Ok(Done::Absent) => Some(Err(RoleError::Rejected("there is no such chunk".into()))),
             Err(Failure::TooLarge(cause)) => Some(Err(RoleError::TooLarge(cause))),
             // A kind that nobody runs may be one that a rolling upgrade has yet to bring.
-            Ok(Done::Ordered | Done::Report(_)) | Err(_) => None,
+            Ok(Done::Report(_)) | Err(_) => None,
         };
         self.on_effect(cx, op, result);
     }
@@ -348,9 +363,9 @@ impl Holding {
             Notice::Opened { damaged } => shelf.on_chunks_opened(damaged),
             Notice::Read { ticket, bytes } => serving.on_read(cx, shelf, ticket, bytes),
             Notice::Stored { ticket, ok } => {
-                if let Some(hash) = serving.on_stored(cx, shelf, ticket, ok) {
+                if let Some((hash, pin)) = serving.on_stored(cx, shelf, ticket, ok) {
                     levelling.on_stored(cx, shelf, hash.slot(shelf.view.slot_count()));
-                    self.health.receipts.on_stored(hash);
+                    self.health.receipts.on_stored(hash, pin);
                 }
             }
             Notice::Learned { ticket, ok } => levelling.on_learned(cx, shelf, ticket, ok),
@@ -370,6 +385,7 @@ impl Holding {
         self.levelling.take_turns(cx, &mut self.shelf, is_recovering);
         self.levelling.flush(cx, &self.shelf, &mut self.asks);
         self.shelf.cache = self.home.usage();
+        self.deletion.flush(cx, &mut self.shelf);
         self.shelf.flush(cx);
         self.home.flush(cx, self.shelf.tuning.cache_bytes, self.shelf.disk_health());
         self.asks.wishes.extend(self.disk_report.look(cx.now, &self.shelf));

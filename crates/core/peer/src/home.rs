@@ -161,12 +161,18 @@ impl Home {
     }
 
     /// Removes a chunk from the disk too, and sends away those who wait for it.
-    #[allow(dead_code)]
     pub fn erase(&mut self, cx: &mut Cx, hash: &Hash) {
         self.cache.erase(*hash);
         self.recent.forget(hash);
         let readers = self.take_readers(hash).into_iter();
         readers.for_each(|it| it.caller.refuse(cx, ViewVersion(0), Refusal::NotCached));
+    }
+
+    /// Erases every chunk.
+    pub fn clear(&mut self, cx: &mut Cx) {
+        let fetching: Vec<_> = self.fetches.keys().copied().collect();
+        fetching.iter().for_each(|hash| self.erase(cx, hash));
+        self.cache.clear();
     }
 
     fn take_readers(&mut self, hash: &Hash) -> Vec<Reader> {

@@ -25,6 +25,7 @@ extern crate alloc;
 mod admission;
 mod boot_record;
 mod crowd;
+mod deletion;
 mod describe;
 mod disk_report;
 mod echoes;
@@ -76,6 +77,7 @@ pub fn planted() -> Vec<&'static str> {
         "move-ready-before-copy",
         "any-survivor-excuses",
         "put-ignores-fence",
+        "cache-ignores-takedown",
         "absent-on-old-proof",
         "cache-says-absent",
         "write-without-majority",

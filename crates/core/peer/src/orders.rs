@@ -90,7 +90,9 @@ fn answer(cx: &mut Cx, view: &View, caller: Caller, order: &Order) -> bool {
     let say = match view.has_order(order) {
         Ok(false) => return false,
         Ok(true) => Say::Ordered,
-        Err(cause) => Say::Refused(Refusal::Invalid(cause)),
+        Err(cause) => {
+            Say::Refused(view.fenced_by(order).map_or(Refusal::Invalid(cause), Refusal::Fenced))
+        }
     };
     caller.answer(cx, view.version(), say);
     true

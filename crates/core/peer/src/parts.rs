@@ -4,7 +4,7 @@ use crate::holding::{Asks, Caller};
 use selvedge_net::flow::{Assembly, Recent, cut};
 use selvedge_types::net::Lane;
 use selvedge_types::request::{Answer, Hints, ReadPart, Refusal, Say, WritePart};
-use selvedge_types::{Bytes, Cx, Duration, Hash, OpId, PeerId, Table, Time, ViewVersion};
+use selvedge_types::{Bytes, Cx, Duration, Hash, OpId, PeerId, PinId, Table, Time, ViewVersion};
 
 /// The most that is kept of uploads.
 const UPLOAD_BYTES: usize = 256 << 20;
@@ -54,6 +54,15 @@ impl Caller {
         cx.send_with(self.to, lane, &Answer { op: self.op, epoch: ViewVersion(0), say }, body);
         is_part
     }
+}
+
+/// A chunk to store for its writer.
+pub struct Spread {
+    pub op: OpId,
+    pub chunk: Bytes,
+    pub pin: PinId,
+    /// The writer, if it is a peer.
+    pub writer: Option<PeerId>,
 }
 
 struct Upload {
@@ -111,9 +120,10 @@ impl Uploads {
         caller: Caller,
         writer: Option<PeerId>,
         chunk: Bytes,
+        pin: PinId,
     ) {
         let op = asks.new_op();
-        asks.spreads.push((op, chunk, writer));
+        asks.spreads.push(Spread { op, chunk, pin, writer });
         self.spreading.insert(op, caller);
     }
 

@@ -8,7 +8,9 @@ use alloc::format;
 use selvedge_chunks::Presence;
 use selvedge_net::flow::Recent;
 use selvedge_types::request::{Answer, Hints, Refusal, Say};
-use selvedge_types::{Bytes, Cx, Event, Fence, Hash, MAX_CHUNK_BYTES, SlotId, Table, ViewVersion};
+use selvedge_types::{
+    Bytes, Cx, Event, Fence, Hash, MAX_CHUNK_BYTES, PinId, SlotId, Table, ViewVersion,
+};
 
 /// How many peers share a chunk's reads, until homes do.
 const HOLDERS: u8 = 3;
@@ -20,6 +22,8 @@ const BUSY: Refusal = Refusal::Busy { retry_after_ms: 50 };
 struct Ticket {
     caller: Caller,
     hash: Hash,
+    /// The pin of a write.
+    pin: Option<PinId>,
     fence: Option<Fence>,
     /// A read's place in the disk's queue.
     place: Option<Place>,
@@ -54,13 +58,14 @@ impl Serving {
         denial: Say,
     ) -> Result<(), Refusal> {
         match shelf.chunks.lookup(&hash) {
+            Presence::TakenDown => Err(Refusal::TakenDown),
             _ if caller.send_more(cx, &self.recent, Hints::default(), &hash) => Ok(()),
             Presence::Held if self.reads.is_full() || self.tickets.len() >= MAX_WAITING => {
                 Err(BUSY)
             }
             Presence::Held => {
                 let place = Some(self.reads.join(cx.now));
-                let ticket = self.ticket(Ticket { caller, hash, fence: None, place })?;
+                let ticket = self.ticket(Ticket { caller, hash, pin: None, fence: None, place })?;
                 shelf.chunks.read(cx, hash, ticket);
                 Ok(())
             }
@@ -101,11 +106,16 @@ impl Serving {
         cx: &mut Cx,
         shelf: &mut Shelf,
         (caller, hash, fence): (Caller, Hash, Option<Fence>),
+        pin: PinId,
         body: Option<Bytes>,
     ) -> Result<(), Refusal> {
         let slot = slot_of(shelf, &hash);
         may_vouch(cx, shelf, slot, fence.as_ref())?;
         match &body {
+            // The peer has held this back until its view was confirmed.
+            _ if !shelf.view.knows_pin(pin) => {
+                return Err(Refusal::Invalid(format!("there is no pin {pin}")));
+            }
             Some(body) if body.len() > MAX_CHUNK_BYTES => {
                 return Err(Refusal::Invalid(format!(
                     "a chunk is at most {MAX_CHUNK_BYTES} bytes"
@@ -118,28 +128,42 @@ impl Serving {
             _ => {}
         }
         fence.iter().for_each(|fence| shelf.replicas.raise_fence(slot, fence));
-        let ticket = self.ticket(Ticket { caller, hash, fence, place: None })?;
+        let ticket = self.ticket(Ticket { caller, hash, pin: Some(pin), fence, place: None })?;
         match body {
             Some(body) => shelf
                 .chunks
-                .put(cx, hash, body, ticket)
+                .put(cx, hash, pin, body, ticket)
                 .inspect_err(|_| drop(self.tickets.remove(&ticket))),
             None => {
-                shelf.chunks.vouch(cx, hash, ticket);
+                shelf.chunks.vouch(cx, hash, pin, ticket);
                 Ok(())
             }
         }
     }
 
-    /// Vouches for a chunk in today's epoch, since from now on levelling finds it. Returns its name.
+    /// Records a takedown, and vouches for it as for a chunk.
+    pub fn take_down(
+        &mut self,
+        cx: &mut Cx,
+        shelf: &mut Shelf,
+        caller: Caller,
+        hash: Hash,
+    ) -> Result<(), Refusal> {
+        may_vouch(cx, shelf, slot_of(shelf, &hash), None)?;
+        let ticket = self.ticket(Ticket { caller, hash, pin: None, fence: None, place: None })?;
+        shelf.chunks.take_down(cx, hash, ticket).inspect_err(|_| drop(self.tickets.remove(&ticket)))
+    }
+
+    /// Vouches for a chunk in today's epoch, since from now on levelling finds it. Returns its name
+    /// and its pin.
     pub fn on_stored(
         &mut self,
         cx: &mut Cx,
         shelf: &mut Shelf,
         ticket: u64,
         ok: bool,
-    ) -> Option<Hash> {
-        let Ticket { caller, hash, fence, .. } = self.tickets.remove(&ticket)?;
+    ) -> Option<(Hash, PinId)> {
+        let Ticket { caller, hash, pin, fence, .. } = self.tickets.remove(&ticket)?;
         let (slot, epoch) = (slot_of(shelf, &hash), epoch_of(shelf, &hash));
         match (may_vouch(cx, shelf, slot, fence.as_ref()), fence) {
             (Err(fenced @ Refusal::Fenced(_)), _) => caller.refuse(cx, epoch, fenced),
@@ -159,7 +183,10 @@ impl Serving {
             // The bytes may be on the disk all the same, so this is no refusal.
             _ => caller.answer(cx, epoch, Say::Deposed),
         }
-        Some(hash)
+        if shelf.slots.get(slot).is_none() {
+            shelf.chunks.drop_late_writes(cx, slot);
+        }
+        Some((hash, pin.unwrap_or_default()))
     }
 }
 

@@ -12,7 +12,7 @@ use selvedge_types::net::SocketAddr;
 use selvedge_types::operation::Topic;
 use selvedge_types::request::{Answer, Ask, Refusal, Say};
 use selvedge_types::{
-    Cx, Duration, Generation, Hash, Now, PeerId, RoleId, SlotId, SmolStr, Standing, Time,
+    Cx, Duration, Generation, Hash, Now, PeerId, PinId, RoleId, SlotId, SmolStr, Standing, Time,
     ViewVersion,
 };
 use selvedge_view::View;
@@ -231,6 +231,11 @@ impl Peer {
     pub fn holds(&self, hash: &Hash) -> bool {
         self.parts.holds(hash)
     }
+
+    /// Whether it has the chunk under this pin.
+    pub fn keeps(&self, hash: &Hash, pin: PinId) -> bool {
+        self.parts.holding.as_ref().is_some_and(|it| it.shelf.chunks.keeps(hash, pin))
+    }
 }
 
 impl Parts {
@@ -246,6 +251,9 @@ impl Parts {
                     return caller.refuse(cx, ViewVersion(0), Refusal::CatchingUp);
                 };
                 serde_json::to_vec(&crate::listing::page(shelf, kind.as_deref(), after.as_ref()))
+            }
+            Topic::Space => {
+                serde_json::to_vec(&self.holding.as_ref().and_then(|it| it.shelf.holdings()))
             }
             Topic::Clock => serde_json::to_vec(&cx.wall_ms),
             Topic::Roles(roles) => {

@@ -45,7 +45,12 @@ fn request(ask: Ask) -> Request {
 
 #[test]
 fn a_forwarder_does_not_lend_its_access_to_a_caller() {
-    let request = request(Ask::Put { hash: Hash::of(b""), fence: None, has_body: true });
+    let request = request(Ask::Put {
+        hash: Hash::of(b""),
+        pin: Default::default(),
+        fence: None,
+        has_body: true,
+    });
     let head = Frame::new(Sender::default(), &request, Bytes::new()).head;
     let to = Endpoint::Peer(([127, 0, 0, 1], 7001).into());
     let forward = Forward { leg: Leg::ToTrunk, ..Forward::new(to, to, Lane::Data, head) };

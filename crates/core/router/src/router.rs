@@ -14,7 +14,7 @@ use selvedge_types::net::{Endpoint, LinkEvent, Sender};
 use selvedge_types::operation::{Failure, Operation, Outcome};
 use selvedge_types::request::{Answer, CallId, Say};
 use selvedge_types::{
-    Bytes, Cx, Duration, Hash, OpId, PeerId, Rng, SmolStr, Table, Time, ViewVersion,
+    Bytes, Cx, Duration, Hash, OpId, PeerId, PinId, Rng, SmolStr, Table, Time, ViewVersion,
 };
 use selvedge_view::View;
 
@@ -134,8 +134,15 @@ impl Router {
     }
 
     /// Stores a chunk for a `writer` who has sent this peer the only copy.
-    pub fn spread(&mut self, cx: &mut Cx, op: OpId, chunk: Bytes, writer: Option<PeerId>) {
-        self.begin(cx, op, chunk.len(), |_| Task::spread(chunk, writer));
+    pub fn spread(
+        &mut self,
+        cx: &mut Cx,
+        op: OpId,
+        chunk: Bytes,
+        pin: PinId,
+        writer: Option<PeerId>,
+    ) {
+        self.begin(cx, op, chunk.len(), |_| Task::spread(chunk, pin, writer));
     }
 
     fn begin(&mut self, cx: &mut Cx, op: OpId, bytes: usize, task: impl FnOnce(u64) -> Task) {

@@ -36,6 +36,10 @@ pub const PLANTED: &[&str] = &[
     "segment-skips-sync",
     "segment-ignores-failed-sync",
     "segment-trusts-page-cache",
+    "pin-not-recorded",
+    "drop-frees-shared-chunks",
+    "repair-pins-for-good",
+    "takedown-leaves-bytes",
 ];
 
 /// How often a read is tried at once. A start then waits and tries again, and a body is fetched.

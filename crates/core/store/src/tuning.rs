@@ -31,6 +31,8 @@ pub struct Tuning {
     pub compact_after: Duration,
     /// The pace of compaction, and of the scrubber once it has found rot.
     pub upkeep_bytes_per_s: u64,
+    /// How many times faster compaction goes while there are no requests.
+    pub quiet_haste: u64,
 }
 
 impl Default for Tuning {
@@ -48,6 +50,7 @@ impl Default for Tuning {
             scrub_every: Duration::from_secs(60),
             compact_after: Duration::from_secs(10),
             upkeep_bytes_per_s: 16 << 20,
+            quiet_haste: 16,
         }
     }
 }
@@ -68,6 +71,7 @@ impl Tuning {
             scrub_every: Duration::from_secs(rng.pick(&[2, 5])),
             compact_after: Duration::from_millis(rng.pick(&[1, 300, 10_000])),
             upkeep_bytes_per_s: rng.pick(&[2 << 20, 16 << 20]),
+            quiet_haste: 16,
         }
     }
 }

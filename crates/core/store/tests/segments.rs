@@ -2,11 +2,11 @@
 
 mod common;
 
-use common::{Rig, SLOTS, chunk};
+use common::{Rig, SLOTS, chunk, permanent};
 use selvedge_store::{Presence, SegmentNotice, Span, Tuning};
 use selvedge_types::disk::DiskOp;
 use selvedge_types::request::Refusal;
-use selvedge_types::{Duration, Hash, Rng, SlotId, Time};
+use selvedge_types::{Duration, Hash, PinId, Rng, SlotId, Time};
 use std::collections::BTreeSet;
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -33,8 +33,8 @@ fn churn(rig: &mut Rig, held: &mut BTreeSet<u64>, wanted: &mut BTreeSet<u64>) {
                 held.retain(stays);
                 wanted.retain(stays);
             }
-            5..8 => drop(rig.store.want(&mut rig.bench.cx(), vec![name], WANT + number)),
-            8..10 => rig.store.vouch(&mut rig.bench.cx(), name, number),
+            5..8 => drop(rig.store.want(&mut rig.bench.cx(), permanent(&[name]), WANT + number)),
+            8..10 => rig.store.vouch(&mut rig.bench.cx(), name, PinId::PERMANENT, number),
             10..13 => rig.store.read(&mut rig.bench.cx(), name, number),
             13..26 => drop(rig.put(number)),
             26..32 => {
@@ -202,7 +202,10 @@ fn a_failed_sync_is_never_retried_into_a_success() {
         rig.store.on_disk(&mut rig.bench.cx(), done);
         assert_eq!(rig.store.poll(), Some(SegmentNotice::Stored { ticket: 2, ok: false }));
         let (name, body) = chunk(3);
-        assert_eq!(rig.store.put(&mut rig.bench.cx(), name, body, 3), Err(Refusal::Disk));
+        assert_eq!(
+            rig.store.put(&mut rig.bench.cx(), name, PinId::PERMANENT, body, 3),
+            Err(Refusal::Disk)
+        );
         // The next process finds the bytes in the page cache, where a sync would skip them.
         rig.reopen();
         assert_eq!(rig.lookup(2), Presence::Held);
@@ -269,7 +272,7 @@ fn the_same_chunk_is_stored_once_and_passed_by_reference() {
     let mut rig = Rig::new(1, Tuning::default());
     let (name, body) = chunk(1);
     for ticket in 0..3 {
-        rig.store.put(&mut rig.bench.cx(), name, body.clone(), ticket).unwrap();
+        rig.store.put(&mut rig.bench.cx(), name, PinId::PERMANENT, body.clone(), ticket).unwrap();
         rig.store.flush(&mut rig.bench.cx());
     }
     let [request] = &rig.bench.out.disk[..] else { panic!("there is one group commit") };
@@ -288,7 +291,7 @@ fn a_rotten_chunk_is_not_vouched_for() {
     rig.rot(1);
     rig.rot(2);
     assert!(rig.keep(1) && rig.reads_back(1));
-    rig.store.vouch(&mut rig.bench.cx(), chunk(2).0, 2);
+    rig.store.vouch(&mut rig.bench.cx(), chunk(2).0, PinId::PERMANENT, 2);
     rig.settle();
     assert!(rig.notices.contains(&SegmentNotice::Stored { ticket: 2, ok: false }));
     assert_eq!(rig.lookup(2), Presence::Wanted);
@@ -305,20 +308,20 @@ fn a_slow_disk_refuses_early_and_an_idle_store_sleeps() {
 }
 
 #[test]
-fn the_index_agrees_with_a_plain_set_in_under_48_bytes_a_name() {
+fn the_index_agrees_with_a_plain_set_in_under_52_bytes_a_name() {
     let mut rig = Rig::new(1, Tuning::default());
     let mut names: BTreeSet<_> = (0..60_000_u32).map(|n| Hash::of(&n.to_le_bytes())).collect();
     names.extend([Hash([0; 32]), Hash([255; 32])]);
     let mut shuffled: Vec<_> = names.iter().copied().collect();
     rig.bench.rng.shuffle(&mut shuffled);
     for some in shuffled.chunks(1000) {
-        rig.store.want(&mut rig.bench.cx(), some.to_vec(), 0).unwrap();
+        rig.store.want(&mut rig.bench.cx(), permanent(some), 0).unwrap();
         rig.settle();
     }
     let grown = rig.store.clone();
     rig.reopen();
     for store in [&grown, &rig.store] {
-        assert!(store.index_bytes() < 48 * names.len());
+        assert!(store.index_bytes() < 52 * names.len());
     }
     let rng = &mut rig.bench.rng;
     let spans = (0..50).map(|_| (rng.u64(), rng.u64() >> rng.below(20)));

@@ -15,6 +15,7 @@ pub mod file;
 mod ids;
 pub mod net;
 pub mod operation;
+pub mod pin;
 mod pos;
 mod probe;
 pub mod request;
@@ -31,6 +32,7 @@ pub use ids::{
     BadHash, BadRoleId, ClientId, FabricId, Fence, Generation, Hash, Incarnation, OpId, PeerId,
     RoleId, SiteId, SlotId, ViewVersion,
 };
+pub use pin::{PinId, Pins};
 pub use pos::Pos;
 pub use probe::Probe;
 pub use rng::Rng;

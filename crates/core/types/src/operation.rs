@@ -1,6 +1,6 @@
 //! What a user asks of a fabric, and how it can end.
 
-use crate::{Duration, Fence, Generation, Hash, PeerId, RoleId};
+use crate::{Duration, Fence, Generation, Hash, PeerId, PinId, RoleId};
 use alloc::{string::String, vec::Vec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -53,6 +53,37 @@ pub enum Order {
         /// How many.
         count: u32,
     },
+    /// Make a pin, unless one of this name is live. It ends with [`Done::Pinned`].
+    CreatePin {
+        /// The pin's name.
+        name: SmolStr,
+        /// Set if a role makes it.
+        fence: Option<Fence>,
+    },
+    /// Drop a pin for good, which frees the chunks that have no other.
+    DropPin {
+        /// The pin.
+        pin: PinId,
+        /// Set if a role drops it.
+        fence: Option<Fence>,
+    },
+    /// Erase a chunk whatever its pins, and refuse it from then on.
+    TakeDown(Hash),
+}
+
+impl Order {
+    /// Whether it is about a pin or a takedown.
+    pub fn is_deletion(&self) -> bool {
+        matches!(self, Order::CreatePin { .. } | Order::DropPin { .. } | Order::TakeDown(_))
+    }
+
+    /// The fence of the role that gives it, unless a person does.
+    pub fn fence(&self) -> Option<&Fence> {
+        match self {
+            Order::CreatePin { fence, .. } | Order::DropPin { fence, .. } => fence.as_ref(),
+            _ => None,
+        }
+    }
 }
 
 /// One thing to do. The router retries it until it ends or its time is up.
@@ -65,8 +96,10 @@ pub enum Operation {
     GetHeld(Hash),
     /// Fetches a chunk for this peer's cache. It gives up once a holder lacks the chunk.
     Fill(Hash),
-    /// Stores a chunk, on a role's behalf if there is a fence.
+    /// Stores a chunk for good, on a role's behalf if there is a fence.
     Put { bytes: Bytes, fence: Option<Fence> },
+    /// Stores a chunk until `pin` is dropped.
+    PutPinned { bytes: Bytes, pin: PinId, fence: Option<Fence> },
     /// Runs a method once. Calls with the same `key` count as one.
     Call { invocation: Invocation, key: Option<SmolStr> },
     /// Runs a read-only method, linearizably.
@@ -78,6 +111,16 @@ pub enum Operation {
     Order(Order),
     /// Asks one peer, up or down, what it knows.
     Inspect { peer: PeerId, topic: Topic },
+}
+
+impl Operation {
+    /// A person's write of a chunk under `pin`, which may be the permanent one.
+    pub fn put(bytes: Bytes, pin: PinId) -> Operation {
+        match pin {
+            PinId::PERMANENT => Operation::Put { bytes, fence: None },
+            pin => Operation::PutPinned { bytes, pin, fence: None },
+        }
+    }
 }
 
 /// What a peer can report on, as JSON.
@@ -100,6 +143,8 @@ pub enum Topic {
         /// Only those after this one.
         after: Option<RoleId>,
     },
+    /// The space that its chunks take, by pin.
+    Space,
 }
 
 impl Topic {
@@ -121,6 +166,8 @@ pub enum Done {
     Reply { generation: Generation, result: Result<Bytes, RoleError> },
     /// The order is in a view.
     Ordered,
+    /// The pin is live.
+    Pinned(PinId),
     /// The peer's JSON.
     Report(Bytes),
 }
@@ -139,6 +186,11 @@ impl Done {
     /// What a `Put` stored.
     pub fn into_hash(self) -> Result<Hash, Failure> {
         if let Done::Stored(hash) = self { Ok(hash) } else { Err(mismatch("a write")) }
+    }
+
+    /// The pin that an [`Order::CreatePin`] made or found.
+    pub fn into_pin(self) -> Result<PinId, Failure> {
+        if let Done::Pinned(pin) = self { Ok(pin) } else { Err(mismatch("the making of a pin")) }
     }
 
     /// The generation that ran a `Call` or a `Query`, and what the method gave.
@@ -205,6 +257,9 @@ pub enum Failure {
     /// The resource has accepted this later generation of the acting role.
     #[error("fenced by generation {0}")]
     Fenced(Generation),
+    /// The chunk has been taken down, or the pin dropped. Neither is ever undone.
+    #[error("{0}")]
+    Gone(String),
 }
 
 /// How an operation ended.

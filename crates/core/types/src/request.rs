@@ -5,7 +5,7 @@
 
 use crate::net::{Message, Protocol};
 use crate::operation::{Invocation, Order, RoleError, Runaway, Topic};
-use crate::{Fence, Generation, Hash, OpId, PeerId, Pos, RoleId, ViewVersion};
+use crate::{Fence, Generation, Hash, OpId, PeerId, PinId, Pos, RoleId, ViewVersion};
 use alloc::{format, string::String};
 use arrayvec::ArrayVec;
 use bytes::Bytes;
@@ -151,7 +151,7 @@ pub enum Ask {
     AwaitCached(Hash),
     /// For a holder, with the bytes as the frame's body: `Stored`. Without `has_body`, it asks a
     /// holder that should have them already to vouch for them again, in its present epoch.
-    Put { hash: Hash, fence: Option<Fence>, has_body: bool },
+    Put { hash: Hash, pin: PinId, fence: Option<Fence>, has_body: bool },
     /// Tells a peer that the bytes it sent did not match the hash. Not answered.
     Rotten(Hash),
     /// For the owner: `Reply`, perhaps also from a replica.
@@ -174,6 +174,21 @@ pub enum Ask {
     QueryReplica { invocation: Invocation, ahead: Option<Ahead> },
     /// For any peer, which tells the role's holders: `Pong`.
     SetAside(Runaway),
+    /// For a holder, once a view has the takedown: `Stored`, when its disk has it too.
+    TakeDown(Hash),
+}
+
+impl Ask {
+    /// The chunk that it reads or writes, and the pin of a write.
+    pub fn chunk(&self) -> Option<(&Hash, PinId)> {
+        match self {
+            Ask::Get(hash) | Ask::Confirm(hash) | Ask::GetCached { hash, .. } => {
+                Some((hash, PinId::PERMANENT))
+            }
+            Ask::Put { hash, pin, .. } => Some((hash, *pin)),
+            _ => None,
+        }
+    }
 }
 
 /// To a caller.
@@ -305,6 +320,10 @@ pub enum Refusal {
     NoSuchMethod(String),
     #[error("the site's cache can't get the chunk")]
     NotCached,
+    #[error("the chunk has been taken down")]
+    TakenDown,
+    #[error("pin {0} has been dropped")]
+    PinDropped(PinId),
 }
 
 impl Message for Request {

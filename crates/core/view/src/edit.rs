@@ -61,6 +61,8 @@ pub enum Edit {
     Renew(SlotId),
     /// The listed incarnation is now at this address.
     Readdress { peer: PeerId, incarnation: Incarnation, address: SocketAddr },
+    /// Stops listing this many of the first takedowns.
+    ForgetTakedowns(u64),
 }
 
 /// What one version changes.

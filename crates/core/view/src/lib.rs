@@ -15,6 +15,7 @@ mod member;
 mod pages;
 mod planner;
 mod site_names;
+mod space_report;
 mod target;
 mod tuning;
 mod view;
@@ -26,14 +27,16 @@ pub use edit::{ApplyError, Change, Edit, Wish};
 pub use follower::{FollowMessage, Followed, Follower};
 pub use member::{Applicant, Cause, Member, State};
 pub use planner::Planner;
+pub use space_report::{Holdings, PeerSpace, PinDescription, PinSpace, SpaceReport, Taken};
 pub use target::{Candidate, target};
 pub use tuning::Tuning;
-pub use view::{DecodeError, Founding, FoundingError, Grace, View};
+pub use view::{DecodeError, Founding, FoundingError, Grace, Pin, View};
 pub use views::{Unshared, Views};
 
 /// The newest rules for applying changes and placing slots that this build knows.
 ///
-/// Rules 2 added the edits about disks, [`Edit::Excuse`], [`Edit::Renew`] and [`Edit::Readdress`].
+/// Rules 2 added the edits about disks, [`Edit::Excuse`], [`Edit::Renew`], [`Edit::Readdress`],
+/// pins and takedowns.
 pub const RULES: u16 = 2;
 
 /// The number of slots unless a fabric is founded with another.

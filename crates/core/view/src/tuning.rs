@@ -33,6 +33,8 @@ pub struct Tuning {
     pub move_patience: Duration,
     /// How long any move may take.
     pub move_timeout: Duration,
+    /// How many of the latest takedowns a view lists. A cache that has missed more empties itself.
+    pub listed_takedowns: u64,
 }
 
 impl Default for Tuning {
@@ -52,6 +54,7 @@ impl Default for Tuning {
             moves_per_view: 1 << 16,
             move_patience: Duration::from_secs(30),
             move_timeout: Duration::from_secs(6 * 3600),
+            listed_takedowns: 1024,
         }
     }
 }
@@ -60,8 +63,9 @@ impl Tuning {
     /// Legal but odd values, for sweeps.
     pub fn draw(rng: &mut Rng) -> Tuning {
         let ms = Duration::from_millis;
+        let history = rng.pick(&[1, 3, 16, 256]);
         Tuning {
-            history: rng.pick(&[1, 3, 16, 256]),
+            history,
             history_bytes: rng.pick(&[256, 1 << 20]),
             fetch_retry: rng.between(ms(20), ms(300)),
             snapshot_retry: rng.between(ms(200), ms(1500)),
@@ -75,6 +79,7 @@ impl Tuning {
             moves_per_view: rng.pick(&[64, 1 << 16]),
             move_patience: rng.between(ms(100), ms(10_000)),
             move_timeout: rng.between(ms(20_000), ms(120_000)),
+            listed_takedowns: history as u64 - 1,
         }
     }
 }

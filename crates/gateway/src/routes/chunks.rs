@@ -12,18 +12,18 @@ use hyper::http::request::Parts;
 use selvedge_live::PeerHandle;
 use selvedge_types::net::Access;
 use selvedge_types::operation::Operation;
-use selvedge_types::{Bytes, Hash, MAX_CHUNK_BYTES};
+use selvedge_types::{Bytes, Hash, MAX_CHUNK_BYTES, PinId};
 
 pub const OCTETS: &str = "application/octet-stream";
 
-pub async fn put(gateway: &Gateway, granted: Granted, body: Incoming) -> Answer {
+pub async fn put(gateway: &Gateway, granted: Granted, pin: PinId, body: Incoming) -> Answer {
     granted.require(Access::Write)?;
     let (bytes, _counted) = gateway.uploads.read(body, "a chunk", MAX_CHUNK_BYTES).await?;
-    Ok(created(store(&gateway.peer, bytes).await?))
+    Ok(created(store(&gateway.peer, pin, bytes).await?))
 }
 
-pub async fn store(peer: &PeerHandle, bytes: Bytes) -> Result<Hash, Error> {
-    Ok(peer.execute(Operation::Put { bytes, fence: None }).await?.into_hash()?)
+pub async fn store(peer: &PeerHandle, pin: PinId, bytes: Bytes) -> Result<Hash, Error> {
+    Ok(peer.execute(Operation::put(bytes, pin)).await?.into_hash()?)
 }
 
 pub fn created(hash: Hash) -> Reply {

@@ -14,17 +14,17 @@ use hyper::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, HeaderValue, I
 use hyper::http::request::Parts;
 use selvedge_types::file::{self, ChunkList, PART_BYTES};
 use selvedge_types::net::Access;
-use selvedge_types::{Bytes, Hash};
+use selvedge_types::{Bytes, Hash, PinId};
 use std::ops::Range;
 
 /// How many of a file's parts are under way at once.
 const WINDOW: usize = 4;
 
-pub async fn put(gateway: &Gateway, granted: Granted, body: Incoming) -> Answer {
+pub async fn put(gateway: &Gateway, granted: Granted, pin: PinId, body: Incoming) -> Answer {
     granted.require(Access::Write)?;
     let mut share = gateway.uploads.share((WINDOW + 2) * PART_BYTES);
     let parts = upload::parts(body, PART_BYTES, &mut share);
-    let stored = file::write(parts, WINDOW, |part| store(&gateway.peer, part), drop).await?;
+    let stored = file::write(parts, WINDOW, |part| store(&gateway.peer, pin, part), drop).await?;
     Ok(created(stored.hash))
 }
 

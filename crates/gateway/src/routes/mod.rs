@@ -1,6 +1,7 @@
 //! From a request's path to its handler.
 
 mod chunks;
+mod deletion;
 mod fabric;
 mod files;
 mod health;
@@ -102,7 +103,7 @@ async fn route(
     match *segments {
         ["v1", "chunks"] => {
             is("chunk_put", "POST")?;
-            chunks::put(gateway, granted, body).await
+            chunks::put(gateway, granted, deletion::pin_of(head)?, body).await
         }
         ["v1", "chunks", hash] => {
             is("chunk_get", "GET")?;
@@ -110,7 +111,7 @@ async fn route(
         }
         ["v1", "files"] => {
             is("file_put", "POST")?;
-            files::put(gateway, granted, body).await
+            files::put(gateway, granted, deletion::pin_of(head)?, body).await
         }
         ["v1", "files", hash] | ["v1", "files", hash, _] => {
             is("file_get", "GET")?;
@@ -137,6 +138,26 @@ async fn route(
         ["v1", "roles", kind] => {
             is("order", "PUT")?;
             fabric::declare(gateway, granted, &decode(kind)?, body).await
+        }
+        ["v1", "pins"] => {
+            is("pins", "GET")?;
+            deletion::pins(gateway).await
+        }
+        ["v1", "pins", id] if head.method == Method::DELETE => {
+            is("order", "DELETE")?;
+            deletion::drop_pin(gateway, granted, &decode(id)?).await
+        }
+        ["v1", "pins", name] => {
+            is("order", "PUT").map_err(|_| Error::wrong_method("PUT, DELETE"))?;
+            deletion::create_pin(gateway, granted, &decode(name)?).await
+        }
+        ["v1", "takedowns", what @ ("chunks" | "files"), hash] => {
+            is("order", "PUT")?;
+            deletion::take_down(gateway, granted, parse_hash(hash)?, what == "files").await
+        }
+        ["v1", "space"] => {
+            is("space", "GET")?;
+            deletion::space(gateway).await
         }
         ["v1", "peers"] => {
             is("peers", "GET")?;

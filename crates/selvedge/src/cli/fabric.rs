@@ -121,7 +121,10 @@ fn is_mistake(error: &anyhow::Error) -> bool {
         None => (error.downcast_ref(), error.downcast_ref()),
     };
     !(error.is::<Failed>()
-        || matches!(failure, Some(Failure::Refused { .. } | Failure::Unknown(_)))
+        || matches!(
+            failure,
+            Some(Failure::Refused { .. } | Failure::Unknown(_) | Failure::Gone(_))
+        )
         || matches!(role_error, Some(RoleError::Rejected(_) | RoleError::Crashed(_))))
 }
 

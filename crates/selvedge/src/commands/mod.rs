@@ -15,6 +15,7 @@ mod load_worker;
 mod orders;
 mod peer;
 mod peers;
+mod pin;
 mod put;
 mod read_back;
 mod report;
@@ -23,8 +24,10 @@ mod rotate;
 mod run;
 mod scenario_file;
 mod sim;
+mod space;
 mod status;
 mod sweep;
+mod takedown;
 mod trace;
 mod up;
 
@@ -70,6 +73,9 @@ commands! {
     Peer => peer,
     Put => put,
     Get => get,
+    Pin => pin,
+    Takedown => takedown,
+    Space => space,
     Call => call,
     Status => status,
     Peers => peers,

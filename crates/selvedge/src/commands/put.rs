@@ -13,16 +13,21 @@ use tokio::io::AsyncRead;
 pub struct Args {
     /// The file, or - for standard input
     file: PathBuf,
+    /// Keep it only until this pin is dropped, and not for good
+    #[arg(long, value_name = "NAME|ID")]
+    pin: Option<String>,
     #[command(flatten)]
     fabric: Fabric,
 }
 
-pub fn run(Args { file, fabric }: Args, _: &Program) -> Result<ExitCode> {
+pub fn run(Args { file, pin, fabric }: Args, _: &Program) -> Result<ExitCode> {
     fabric.run(async |session| {
+        let pin =
+            pin.map(|pin| super::pin::resolve(session, &pin)).transpose()?.unwrap_or_default();
         let (source, size) =
             open(&file).await.with_context(|| format!("can't read {}", file.display()))?;
         let bar = output::progress(size);
-        let stored = session.client.put_file(source, |bytes| bar.inc(bytes)).await;
+        let stored = session.client.put_file_pinned(pin, source, |bytes| bar.inc(bytes)).await;
         bar.finish_and_clear();
         let stored = stored?;
         let report = json!({ "hash": stored.hash, "bytes": stored.bytes });

@@ -7,6 +7,7 @@ mod balance;
 mod chain;
 mod chunks;
 pub mod copies;
+pub mod deletion;
 mod fences;
 pub mod health;
 mod held_reads;

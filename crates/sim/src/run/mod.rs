@@ -15,6 +15,7 @@ mod twin;
 pub(crate) use outside::MakeResource;
 pub(crate) use repairs::REPAIRED;
 
+use crate::check::deletion::Ledger;
 use crate::check::{Balance, Checkers};
 use crate::trace::{Header, Log, Recorder, Trace, build};
 use crate::users::Script;
@@ -26,7 +27,7 @@ use selvedge_scenario::{Bodies, Director, Evidence, Report, Scenario, Violation,
 use selvedge_types::{Rng, Time};
 use std::collections::BTreeMap;
 use std::io::Write;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 /// Above this many bytes of chunks, a run uses stand-ins unless it is told otherwise.
 const MOST_REAL_BYTES: f64 = (256 << 20) as f64;
@@ -92,6 +93,7 @@ struct Runner<'a> {
     outside: outside::Outside,
     aftermath: Aftermath,
     checkers: Checkers,
+    ledger: Arc<Mutex<Ledger>>,
     evidence: Evidence,
     violations: Vec<Violation>,
     /// Something has happened after which no figure means anything.
@@ -115,6 +117,8 @@ pub fn run(
     let simulator = simulator.with_couriers(settings.couriers).with_heirlooms(settings.upgrade);
     let simulator = simulator.with_mayflies(settings.mayflies);
     let simulator = simulator.with_hoard(settings.hoard_kb, settings.hoard_kb_s);
+    let ledger = Arc::<Mutex<Ledger>>::default();
+    let simulator = simulator.with_publishers(settings.publishers.then(|| ledger.clone()));
     let workload = Workload::new(scenario, seed, bodies(scenario, &settings), 0);
     let Options { threads, trace, steps, log } = options;
 
@@ -144,6 +148,7 @@ pub fn run(
         outside: outside::Outside::new(&resources),
         aftermath: Aftermath::default(),
         checkers: Checkers::default(),
+        ledger,
         evidence: Evidence::default(),
         violations: Vec::new(),
         is_wrecked: false,

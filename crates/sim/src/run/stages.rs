@@ -8,6 +8,7 @@ use crate::users::{Stage, Traffic, User};
 use crate::world::{MILLISECOND, Nanos, NodeId, SECOND, nanos};
 use selvedge_scenario::{Director, Errands, SiteLoad};
 use selvedge_types::Time;
+use std::sync::PoisonError;
 
 /// How often the end of a stage is looked for.
 const GLANCE: Nanos = 100 * MILLISECOND;
@@ -204,6 +205,7 @@ impl Runner<'_> {
     /// Waits for every move to end and every acknowledged chunk to be on all its holders.
     fn audit(&mut self) -> Result<(), Halted> {
         self.begin("audit");
+        let ledger = self.ledger.lock().unwrap_or_else(PoisonError::into_inner).clone();
         let mut obstacle = |run: &mut Self| {
             let (view, outlook) = (run.checkers.chain.newest().clone(), run.outlook());
             let must_work = |slot| outlook.must_work(&view, &view.slot(slot));
@@ -215,7 +217,12 @@ impl Runner<'_> {
             let moving = if view.retargeted().0 > 1 { misplaced() } else { None };
             let unrepaired = || run.checkers.chunks.unrepaired(&run.world, &view, &outlook);
             let unsettled = || settling::unsettled(&view, &outlook);
-            moving.or_else(unrepaired).or_else(unsettled).filter(|_| outlook.can_agree(&view))
+            let undeleted = || ledger.unfinished(&run.world, &view, &outlook);
+            moving
+                .or_else(unrepaired)
+                .or_else(unsettled)
+                .or_else(undeleted)
+                .filter(|_| outlook.can_agree(&view))
         };
         let (start, mut before) = (self.world.now, None);
         while let Some(left) = self.wait(REPAIR_LIMIT, &mut obstacle)? {

@@ -45,6 +45,7 @@ pub fn draw(seed: u64) -> Scenario {
     hoard::add(hoard_rng, &mut settings);
     settings.misses = rng.pick(&[0, 3]);
     settings.scale = scale(rng, scenario.fabric.peers);
+    settings.publishers = Rng::new(seed ^ 0x7069_6e73).one_in(3);
     super::network::add(&mut scenario, seed);
     super::addresses::add(&mut scenario, seed);
     settings.store_in(&mut scenario);

@@ -8,6 +8,7 @@ mod hoard;
 mod mayfly;
 mod mischief;
 mod network;
+mod publisher;
 mod replacements;
 mod set_pieces;
 mod shortfall;
@@ -18,6 +19,7 @@ pub use draw::draw;
 pub(crate) use heirloom::{Heirlooms, Pence, Pounds};
 pub(crate) use hoard::{Hoard, Hoarder};
 pub(crate) use mayfly::{Mayflies, Mayfly};
+pub(crate) use publisher::{Librarian, Publishers};
 pub use shrink::shrink;
 
 use crate::{Error, Run, Simulator, Violation};

@@ -88,7 +88,10 @@ pub fn input(names: &Names, me: NodeId, input: &Input) -> Text {
             Ok(DiskReply::Data(bytes)) => format!("disk {:?}: {} bytes", done.tag, bytes.len()),
             result => format!("disk {:?}: {result:?}", done.tag),
         },
-        Input::Submit { op, operation: Operation::Put { bytes, .. } } => {
+        Input::Submit {
+            op,
+            operation: Operation::Put { bytes, .. } | Operation::PutPinned { bytes, .. },
+        } => {
             format!("submit {op} put {:?} of {} bytes", Hash::of(bytes), bytes.len())
         }
         Input::Submit { op, operation } => format!("submit {op} {operation:?}"),

@@ -5,8 +5,8 @@ use crate::world::nanos;
 use futures_util::{TryStreamExt, stream};
 use selvedge_role::{Call, CallError};
 use selvedge_types::file::{self, ChunkList, FileError, PART_BYTES};
-use selvedge_types::operation::{Failure, Operation, Outcome};
-use selvedge_types::{Bytes, Duration, Hash, Rng};
+use selvedge_types::operation::{Failure, Operation, Order, Outcome};
+use selvedge_types::{Bytes, Duration, Hash, PinId, Rng};
 use serde::de::DeserializeOwned;
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -73,6 +73,22 @@ impl User {
         Ok(self.execute(Operation::Put { bytes, fence: None }).await?.into_hash()?)
     }
 
+    /// Makes a pin, or finds the live one with this name.
+    pub async fn create_pin(&self, name: &str) -> Result<PinId, CallError> {
+        let order = Order::CreatePin { name: name.into(), fence: None };
+        Ok(self.execute(Operation::Order(order)).await?.into_pin()?)
+    }
+
+    /// Drops a pin for good.
+    pub async fn drop_pin(&self, pin: PinId) -> Result<(), CallError> {
+        Ok(self.execute(Operation::Order(Order::DropPin { pin, fence: None })).await.map(drop)?)
+    }
+
+    /// Stores a chunk until `pin` is dropped.
+    pub async fn put_pinned(&self, pin: PinId, bytes: Bytes) -> Result<Hash, CallError> {
+        Ok(self.execute(Operation::put(bytes, pin)).await?.into_hash()?)
+    }
+
     /// Reads a chunk. `None` means that it is certainly absent.
     pub async fn get(&self, hash: Hash) -> Result<Option<Bytes>, CallError> {
         Ok(self.execute(Operation::Get(hash)).await?.into_chunk()?)
@@ -85,9 +101,14 @@ impl User {
 
     /// Stores a file as a live client does, and gives its name.
     pub async fn put_file(&self, bytes: &[u8]) -> Result<Hash, CallError> {
+        self.put_file_pinned(PinId::PERMANENT, bytes).await
+    }
+
+    /// The same, until `pin` is dropped.
+    pub async fn put_file_pinned(&self, pin: PinId, bytes: &[u8]) -> Result<Hash, CallError> {
         let parts: Vec<_> = bytes.chunks(PART_BYTES).map(Bytes::copy_from_slice).map(Ok).collect();
         let store = |bytes| {
-            let stored = self.persist(Operation::Put { bytes, fence: None });
+            let stored = self.persist(Operation::put(bytes, pin));
             async move { stored.await?.into_hash() }
         };
         Ok(file::write(stream::iter(parts), file::WINDOW, store, drop).await?.hash)

@@ -195,6 +195,12 @@ impl Files {
         self.0.iter().filter(|(name, _)| !name.starts_with(selvedge_cache::PREFIX)).map(|it| it.1)
     }
 
+    /// Whether `body` can be read from any file, the cache's included.
+    pub fn has_anywhere(&self, body: &[u8]) -> bool {
+        let mut parts = self.0.values().flat_map(|file| &file.parts);
+        parts.any(|(_, part)| memchr::memmem::find(part, body).is_some())
+    }
+
     /// Whether `body` was appended as one part and would survive a power cut.
     pub fn has_durable_part(&self, body: &[u8]) -> bool {
         let fingerprint = fingerprint(body);

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use selvedge_chunks::{Chunks, Notice, Tuning};
 use selvedge_store::testing::Bench;
 use selvedge_types::disk::{DiskDone, DiskError, DiskOp, DiskReply};
-use selvedge_types::{Bytes, Hash, SmolStr};
+use selvedge_types::{Bytes, Hash, PinId, SmolStr};
 use std::collections::{BTreeMap, btree_map::Entry};
 use std::fs::{self, File};
 use std::io::{self, IoSlice, Write};
@@ -32,7 +32,7 @@ impl Folder {
     pub fn put(&mut self, chunks: Vec<(Hash, Bytes)>) -> Result<()> {
         let count = chunks.len();
         for (name, body) in chunks {
-            self.chunks.put(&mut self.bench.cx(), name, body, 0)?;
+            self.chunks.put(&mut self.bench.cx(), name, PinId::PERMANENT, body, 0)?;
         }
         ensure!(
             self.settle() == vec![Notice::Stored { ticket: 0, ok: true }; count],

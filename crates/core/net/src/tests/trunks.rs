@@ -48,7 +48,7 @@ fn only_delivery(mesh: &mut Mesh, at: usize) -> Delivery {
 }
 
 fn put() -> Ask {
-    Ask::Put { hash: Hash::of(b""), fence: None, has_body: true }
+    Ask::Put { hash: Hash::of(b""), pin: Default::default(), fence: None, has_body: true }
 }
 
 #[test]

@@ -10,8 +10,9 @@ use crate::shelf::{Pos, Shelf};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use arrayvec::ArrayVec;
+use selvedge_chunks::Presence;
 use selvedge_types::net::Lane;
-use selvedge_types::{Cx, Hash, PeerId, RoleId, SlotConfig, SlotId, Table};
+use selvedge_types::{Cx, Hash, PeerId, PinId, RoleId, SlotConfig, SlotId, Table};
 use serde::{Deserialize, Serialize};
 
 /// A receipt is asked for after this many looks, and its peer is named after that many.
@@ -27,10 +28,23 @@ const MOST_CHUNKS: usize = 8 * CHUNKS_PER_LOOK;
 /// The most late receipts that one peer is asked for at one look.
 const CHECKS_PER_LOOK: usize = 1024;
 
+/// A chunk under one pin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Pinned {
+    hash: Hash,
+    pin: PinId,
+}
+
+impl Pinned {
+    fn is_kept(&self, shelf: &Shelf) -> bool {
+        shelf.chunks.keeps(&self.hash, self.pin)
+    }
+}
+
 /// Something that every member of a slot should have.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Write {
-    Chunk(Hash),
+    Chunk(Pinned),
     /// A role's log, up to this place.
     Log(RoleId, Pos),
 }
@@ -55,9 +69,9 @@ struct Role {
 #[derive(Default)]
 pub struct Receipts {
     /// The chunks stored since the last look, and the receipts that came before they were followed.
-    stored: Vec<Hash>,
-    early: Vec<(PeerId, Hash)>,
-    chunks: Table<Hash, Awaited>,
+    stored: Vec<Pinned>,
+    early: Vec<(PeerId, Pinned)>,
+    chunks: Table<Pinned, Awaited>,
     roles: Table<RoleId, Role>,
 }
 
@@ -106,8 +120,8 @@ impl Role {
 
 impl Receipts {
     /// A writer's chunk is durable here, unless the disk refused it.
-    pub fn on_stored(&mut self, hash: Hash) {
-        self.stored.extend((self.stored.len() < CHUNKS_PER_LOOK).then_some(hash));
+    pub fn on_stored(&mut self, hash: Hash, pin: PinId) {
+        self.stored.extend((self.stored.len() < CHUNKS_PER_LOOK).then_some(Pinned { hash, pin }));
     }
 
     /// A replica has told this peer, as the role's owner, what it has on disk.
@@ -121,9 +135,9 @@ impl Receipts {
     pub fn on_have(&mut self, from: PeerId, writes: Vec<Write>) {
         for write in writes {
             match write {
-                Write::Chunk(hash) => match self.chunks.get_mut(&hash) {
+                Write::Chunk(chunk) => match self.chunks.get_mut(&chunk) {
                     Some(awaited) => awaited.peers.retain(|peer| *peer != from),
-                    None if self.early.len() < MOST_CHUNKS => self.early.push((from, hash)),
+                    None if self.early.len() < MOST_CHUNKS => self.early.push((from, chunk)),
                     None => {}
                 },
                 Write::Log(role, last) => {
@@ -157,23 +171,25 @@ impl Receipts {
 
     fn follow_stored(&mut self, cx: &mut Cx, shelf: &Shelf, me: PeerId) {
         let mut receipts = BTreeMap::<PeerId, Vec<Write>>::new();
-        for hash in core::mem::take(&mut self.stored).into_iter().filter(|hash| shelf.holds(hash)) {
-            let Some(held) = shelf.slots.get(hash.slot(shelf.view.slot_count())) else { continue };
+        for chunk in core::mem::take(&mut self.stored).into_iter().filter(|it| it.is_kept(shelf)) {
+            let Some(held) = shelf.slots.get(chunk.hash.slot(shelf.view.slot_count())) else {
+                continue;
+            };
             let up = &held.config.up;
             let Some(place) = up.iter().position(|&peer| peer == me) else { continue };
             // Two neighbours may both miss a write that a slot of four members took.
             let reach = if up.len() > 3 { 2 } else { (up.len() - 1).min(1) };
             let round = |step: usize| up[(place + step) % up.len()];
             for step in 1..=reach {
-                receipts.entry(round(step)).or_default().push(Write::Chunk(hash));
+                receipts.entry(round(step)).or_default().push(Write::Chunk(chunk));
             }
             if self.chunks.len() < MOST_CHUNKS {
                 let peers = (1..=reach).map(|step| round(up.len() - step)).collect();
-                self.chunks.entry(hash).or_insert(Awaited { peers, looks: 0 });
+                self.chunks.entry(chunk).or_insert(Awaited { peers, looks: 0 });
             }
         }
-        for (from, hash) in core::mem::take(&mut self.early) {
-            self.chunks.get_mut(&hash).into_iter().for_each(|it| it.peers.retain(|p| *p != from));
+        for (from, chunk) in core::mem::take(&mut self.early) {
+            self.chunks.get_mut(&chunk).into_iter().for_each(|it| it.peers.retain(|p| *p != from));
         }
         for (peer, writes) in receipts {
             shelf.send(cx, peer, Lane::Data, &HealthMessage::Have(writes));
@@ -182,16 +198,16 @@ impl Receipts {
 
     /// A member that goes down owes nothing more, since it counts as behind when it returns.
     fn look_at_chunks(&mut self, shelf: &Shelf, late: &mut Late) {
-        self.chunks.retain(|hash, Awaited { peers, looks }| {
-            let slot = hash.slot(shelf.view.slot_count());
+        self.chunks.retain(|chunk, Awaited { peers, looks }| {
+            let slot = chunk.hash.slot(shelf.view.slot_count());
             let held = (!peers.is_empty()).then(|| shelf.slots.get(slot)).flatten();
             let Some(config) = held.map(|held| &held.config) else { return false };
             peers.retain(|peer| config.up.contains(peer));
             *looks = looks.saturating_add(1);
             for &peer in &*peers {
-                late.note((slot, config), peer, Write::Chunk(*hash), *looks);
+                late.note((slot, config), peer, Write::Chunk(*chunk), *looks);
             }
-            is_known(shelf, hash)
+            is_owed(shelf, chunk)
         });
     }
 
@@ -227,15 +243,16 @@ impl Receipts {
 }
 
 /// A body that fails to read here is still owed to the others.
-fn is_known(shelf: &Shelf, hash: &Hash) -> bool {
-    shelf.chunks.lookup(hash) != selvedge_chunks::Presence::Absent
+fn is_owed(shelf: &Shelf, Pinned { hash, pin }: &Pinned) -> bool {
+    matches!(shelf.chunks.lookup(hash), Presence::Held | Presence::Wanted)
+        && shelf.view.check_not_deleted(hash, *pin).is_ok()
 }
 
 /// Says which of the writes this peer has, once that is on disk.
 pub fn answer(cx: &mut Cx, shelf: &mut Shelf, from: PeerId, mut writes: Vec<Write>) {
     let mut lsn = Default::default();
     writes.retain_mut(|write| match write {
-        Write::Chunk(hash) => shelf.holds(hash),
+        Write::Chunk(chunk) => chunk.is_kept(shelf),
         Write::Log(role, goal) => {
             let replica = shelf.replicas.get(role).filter(|replica| replica.log.last() >= *goal);
             replica.inspect(|it| (*goal, lsn) = (it.log.last(), it.lsn.max(lsn))).is_some()

@@ -464,13 +464,6 @@ fn is_moving(shelf: &Shelf, slot: SlotId) -> bool {
     shelf.slots.get(slot).is_some_and(|held| held.config.next.is_some())
 }
 
-/// A trusted holder among two more that are up gains nothing from being level, unless it waits
-/// to settle.
 fn must_level(shelf: &Shelf, slot: SlotId) -> bool {
-    shelf.slots.get(slot).is_some_and(|held| {
-        let config = &held.config;
-        let calm = config.next.is_none() && config.up.len() == config.holders.len();
-        !held.has_gathered() && (held.standing != Standing::Trusted || !calm)
-            || shelf.slots.is_behind(slot)
-    })
+    shelf.slots.must_level(slot)
 }

@@ -224,6 +224,11 @@ impl Owners {
         }
     }
 
+    /// Whether `op` is an effect on chunks or pins, which every peer judges alike.
+    pub fn is_about_chunks(&self, op: OpId) -> bool {
+        matches!(self.shared.effects.get(&op), Some((.., Target::Chunks(_) | Target::Pins)))
+    }
+
     pub fn flush(&mut self, cx: &mut Cx, around: &mut Around) {
         self.take_wakeups(cx, around);
         if self.shared.unsent.is_empty() || cx.now < self.next_batch {

@@ -8,7 +8,7 @@ use super::{Around, Shared};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::format;
 use selvedge_role::{Effect, Input, State};
-use selvedge_types::operation::{Operation, OutsideEffect, RoleError};
+use selvedge_types::operation::{Operation, Order, OutsideEffect, RoleError};
 use selvedge_types::{Bytes, Cx, Duration, Fence, RoleId, SmolStr, Time};
 
 /// How many of a role's chunk operations may run at once.
@@ -27,6 +27,7 @@ pub enum Target {
     Role(RoleId),
     Resource(SmolStr),
     Chunks(u64),
+    Pins,
 }
 
 #[derive(Default)]
@@ -81,7 +82,10 @@ impl Outbox {
             let target = match &effect {
                 Effect::Letter { invocation, .. } => Target::Role(invocation.role.clone()),
                 Effect::Outside { resource, .. } => Target::Resource(resource.clone()),
-                Effect::Put(_) | Effect::Get(_) => Target::Chunks(number % CHUNK_QUEUES),
+                Effect::Put(_) | Effect::PutPinned(..) | Effect::Get(_) => {
+                    Target::Chunks(number % CHUNK_QUEUES)
+                }
+                Effect::CreatePin(_) | Effect::DropPin(_) => Target::Pins,
             };
             if !skip {
                 self.backlog += 1;
@@ -164,6 +168,15 @@ impl Activation {
                 }
                 Effect::Put(bytes) => {
                     around.asks.submit(Operation::Put { bytes, fence: Some(fence) })
+                }
+                Effect::PutPinned(pin, bytes) => {
+                    around.asks.submit(Operation::PutPinned { bytes, pin, fence: Some(fence) })
+                }
+                Effect::CreatePin(name) => around
+                    .asks
+                    .submit(Operation::Order(Order::CreatePin { name, fence: Some(fence) })),
+                Effect::DropPin(pin) => {
+                    around.asks.submit(Operation::Order(Order::DropPin { pin, fence: Some(fence) }))
                 }
                 Effect::Get(hash) => around.asks.submit(Operation::Get(hash)),
                 Effect::Outside { resource, seq, payload } => {

@@ -20,6 +20,7 @@ impl Parts {
         let shelf = &self.holding.as_ref()?.shelf;
         let rests_on_view = match ask {
             Ask::Confirm(hash) => !shelf.holds(hash) && !cx.bug("absent-on-old-proof"),
+            Ask::Put { pin, .. } => !shelf.view.knows_pin(*pin),
             Ask::Order(order) => orders::rests_on_view(&shelf.view, order),
             _ => false,
         };

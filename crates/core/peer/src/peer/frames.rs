@@ -197,7 +197,7 @@ impl Parts {
             }
             (ask, Some(holding)) => {
                 let held = matches!(&ask, Ask::Get(hash) if holding.shelf.holds(hash));
-                let writes = matches!(ask, Ask::Put { .. } | Ask::Call { .. });
+                let writes = matches!(ask, Ask::Put { .. } | Ask::Call { .. } | Ask::TakeDown(_));
                 let refusal = if epoch > holding.shelf.view.version() && !held {
                     Refusal::CatchingUp
                 } else if writes && !holding.contact.majority {
@@ -274,7 +274,9 @@ fn access_needed(ask: &Ask) -> Access {
         Ask::Call { invocation, .. } if Control::named(&invocation.method).is_some() => {
             Access::Admin
         }
-        Ask::Order(_) => Access::Admin,
+        Ask::Order(order) if order.fence().is_some() => Access::Peer,
+        Ask::Order(Order::CreatePin { .. }) => Access::Write,
+        Ask::Order(_) | Ask::TakeDown(_) => Access::Admin,
         Ask::Put { .. } | Ask::Call { .. } => Access::Write,
         Ask::Get(_)
         | Ask::GetCached { .. }

@@ -3,6 +3,7 @@
 use super::{CLOSE_LIMIT, Parts, Stage};
 use crate::holding::{FIRST_OWN_OP, Holding};
 use crate::parking::Arrival;
+use crate::parts::Spread;
 use crate::shelf::Admitted;
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_membership::Notice;
@@ -91,9 +92,9 @@ impl Parts {
         for (hash, at) in self.router.moving_fills() {
             holding.home.on_moved(&hash, at);
         }
-        for (op, chunk, writer) in holding.asks.spreads.drain(..) {
+        for Spread { op, chunk, pin, writer } in holding.asks.spreads.drain(..) {
             busy = true;
-            self.router.spread(cx, op, chunk, writer);
+            self.router.spread(cx, op, chunk, pin, writer);
         }
         for (op, operation) in holding.asks.operations.drain(..) {
             busy = true;

@@ -25,14 +25,14 @@ pub use partial::{Added, Cursor, Page, Partial};
 pub use record::{Pos, Record};
 use recovery::Recovery;
 pub use replicas::{Replica, Replicas};
-use selvedge_chunks::{Chunks, Presence};
+use selvedge_chunks::{Chunks, Presence, Stats};
 use selvedge_store::{Journal, JournalNotice, Lsn};
 use selvedge_types::disk::{Area, DiskDone};
 use selvedge_types::net::{Endpoint, Frame, Lane, Message, Outgoing};
 use selvedge_types::{
     Bytes, Cx, Event, Hash, Incarnation, PeerId, RoleId, SlotId, Standing, Time, ViewVersion,
 };
-use selvedge_view::View;
+use selvedge_view::{Holdings, Taken, View};
 pub use slots::{Slot, Slots};
 use trust::Trust;
 pub use trust::{Contents, Ends, Remembered};
@@ -228,6 +228,13 @@ impl Shelf {
 
     pub fn holds(&self, hash: &Hash) -> bool {
         self.chunks.lookup(hash) == Presence::Held
+    }
+
+    /// The space that its chunks take, once the disk has been read.
+    pub fn holdings(&self) -> Option<Holdings> {
+        let Stats { chunks, bytes, disk_bytes, .. } = self.chunks.stats();
+        let pins = self.chunks.store().use_by_pin().into_iter().collect();
+        self.is_open().then_some(Holdings { taken: Taken { chunks, bytes, disk_bytes }, pins })
     }
 
     /// The slot, if the peer may seal, witness and accept fenced effects for it.

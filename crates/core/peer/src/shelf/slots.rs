@@ -97,6 +97,17 @@ impl Slots {
         self.behind.contains(&slot)
     }
 
+    /// A trusted holder among two more that are up gains nothing from being level, unless it waits
+    /// to settle.
+    pub fn must_level(&self, slot: SlotId) -> bool {
+        self.get(slot).is_some_and(|held| {
+            let config = &held.config;
+            let calm = config.next.is_none() && config.up.len() == config.holders.len();
+            !held.has_gathered() && (held.standing != Standing::Trusted || !calm)
+                || self.is_behind(slot)
+        })
+    }
+
     pub fn mark_caught_up(&mut self, slot: SlotId) {
         self.behind.remove(&slot);
     }

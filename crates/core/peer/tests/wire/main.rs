@@ -100,8 +100,8 @@ fn temptations() -> impl Iterator<Item = Frame> {
     let call =
         |id| Ask::Call { invocation: invocation.clone(), id, round_trips: Default::default() };
     let asks = [
-        Ask::Put { hash, fence: None, has_body: true },
-        Ask::Put { hash, fence: Some(from.clone()), has_body: true },
+        Ask::Put { hash, pin: Default::default(), fence: None, has_body: true },
+        Ask::Put { hash, pin: Default::default(), fence: Some(from.clone()), has_body: true },
         call(CallId::Key("key".into())),
         call(CallId::Letter { from, seq: 1, backlog: Default::default() }),
         Ask::Query { invocation: invocation.clone(), round_trips: Default::default() },

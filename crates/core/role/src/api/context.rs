@@ -9,9 +9,9 @@ use crate::engine::overlay::Overlay;
 use crate::engine::pressure::Cause;
 use crate::engine::timers::{Action, Timer};
 use crate::engine::undo::Stop;
-use crate::{Call, Env, Lifecycle, Result, Tuning, limits};
+use crate::{Call, Effect, Env, Lifecycle, Result, Tuning, limits};
 use core::cell::Cell;
-use selvedge_types::{Duration, Rng, RoleId};
+use selvedge_types::{Duration, PinId, Rng, RoleId};
 use serde::Serialize;
 
 /// One turn of one role. Everything done through it commits together, or not at all, and
@@ -69,6 +69,11 @@ impl Context<'_> {
         let payload = json::encode_message("the effect", payload);
         let posted = payload.map(|payload| self.post_outside(resource, payload));
         self.require(posted);
+    }
+
+    /// Drops a pin of this role's for good, once the turn has committed. Any other is left alone.
+    pub fn drop_pin(&mut self, pin: PinId) {
+        self.post(&Effect::DropPin(pin));
     }
 
     /// Makes `call` once, after `delay`. It replaces any timer of the same name. If the call is

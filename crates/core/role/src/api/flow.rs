@@ -7,7 +7,8 @@ use crate::{Call, Context, Effect, Error, Result, Role, limits};
 use core::marker::PhantomData;
 use core::pin::{Pin, pin};
 use core::task::{self, Poll, Waker};
-use selvedge_types::{Bytes, Duration, Hash, MAX_CHUNK_BYTES, RoleId};
+use selvedge_types::pin::check_pin_name;
+use selvedge_types::{Bytes, Duration, Hash, MAX_CHUNK_BYTES, PinId, RoleId};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// The context of an async method, which goes on over several turns and survives failover.
@@ -92,17 +93,44 @@ impl<'a, R: Role> Flow<'a, R> {
         self.pending(operation, |reply| Call::decode_reply(&reply?))
     }
 
-    /// Stores a chunk under this role's fence, and gives its hash once a quorum has it.
+    /// Stores a chunk for good under this role's fence, and gives its hash once a quorum has it.
     pub fn put(&self, bytes: impl Into<Bytes>) -> Pending<'a, Hash> {
+        self.put_pinned(PinId::PERMANENT, bytes)
+    }
+
+    /// Makes a pin of this role's, or finds its live one with this name.
+    pub fn create_pin(&self, name: &str) -> Pending<'a, PinId> {
+        let is_legal = check_pin_name(name).map_err(Error::Rejected);
+        let effect =
+            is_legal.and_then(|()| self.effect("create-pin", Effect::CreatePin(name.into())));
+        self.pending(effect, |pin| {
+            let pin = pin?[..].try_into().map(|id| PinId(u64::from_le_bytes(id)));
+            pin.map_err(|_| Error::Crashed("the new pin's id is malformed".into()))
+        })
+    }
+
+    /// Drops a pin of this role's for good, which frees the chunks that have no other.
+    pub fn drop_pin(&self, pin: PinId) -> Pending<'a, ()> {
+        self.pending(self.effect("drop-pin", Effect::DropPin(pin)), |done| done.map(drop))
+    }
+
+    /// As [`put`](Self::put), until `pin` is dropped. It is rejected if that has happened.
+    pub fn put_pinned(&self, pin: PinId, bytes: impl Into<Bytes>) -> Pending<'a, Hash> {
         let bytes = bytes.into();
         let fits = within("the chunk", bytes.len(), MAX_CHUNK_BYTES);
-        self.pending(fits.and_then(|()| self.effect("put", Effect::Put(bytes))), |hash| {
+        // Older builds can read the first kind.
+        let effect = if pin == PinId::PERMANENT {
+            Effect::Put(bytes)
+        } else {
+            Effect::PutPinned(pin, bytes)
+        };
+        self.pending(fits.and_then(|()| self.effect("put", effect)), |hash| {
             let hash = hash?[..].try_into().map(Hash);
             hash.map_err(|_| Error::Crashed("the stored chunk's hash is malformed".into()))
         })
     }
 
-    /// Reads a chunk. `None` means that it is certainly absent.
+    /// Reads a chunk. `None` means that it is certainly absent, or taken down.
     pub fn get(&self, hash: Hash) -> Pending<'a, Option<Bytes>> {
         self.pending(self.effect("get", Effect::Get(hash)), |chunk| match chunk {
             Err(Error::Rejected(_)) => Ok(None),

@@ -3,7 +3,7 @@
 use alloc::{boxed::Box, collections::BTreeMap, string::String, vec::Vec};
 use selvedge_types::operation::{Invocation, RoleError, Runaway};
 use selvedge_types::request::{CallId, Refusal};
-use selvedge_types::{Bytes, Generation, Hash, Probe, RoleId, SmolStr};
+use selvedge_types::{Bytes, Generation, Hash, PinId, Probe, RoleId, SmolStr};
 use serde::{Deserialize, Serialize};
 
 /// Everything that one role keeps. Only the engine knows what the keys mean.
@@ -95,4 +95,10 @@ pub enum Effect {
     Get(Hash),
     /// Acts on an outside resource. The result is the resource's JSON answer.
     Outside { resource: SmolStr, seq: u64, payload: Bytes },
+    /// Stores a chunk under a pin. The result is the hash's 32 bytes.
+    PutPinned(PinId, Bytes),
+    /// Makes a pin of this role's. The result is its id, as 8 little-endian bytes.
+    CreatePin(SmolStr),
+    /// Drops a pin of this role's. The result is empty.
+    DropPin(PinId),
 }

@@ -157,7 +157,10 @@ impl World {
                     Err(refusal) => panic!("a letter was refused: {refusal}"),
                 }
             }
-            Effect::Put(bytes) => {
+            Effect::CreatePin(_) | Effect::DropPin(_) => {
+                Err(selvedge_role::reject("no views here"))
+            }
+            Effect::Put(bytes) | Effect::PutPinned(_, bytes) => {
                 let hash = Hash::of(&bytes);
                 self.chunks.insert(hash, bytes);
                 Ok(Bytes::copy_from_slice(&hash.0))

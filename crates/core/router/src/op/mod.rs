@@ -6,6 +6,7 @@
 
 mod call;
 mod contacts;
+mod deletion;
 mod get;
 mod order;
 mod overload;
@@ -23,8 +24,8 @@ use selvedge_types::operation::{
 };
 use selvedge_types::request::{Answer, Ask, CallId, Refusal, Say, Source, check_key};
 use selvedge_types::{
-    Bytes, Duration, Generation, MAX_CHUNK_BYTES, MAX_MESSAGE_BYTES, OpId, PeerId, Probe, RoleId,
-    Time,
+    Bytes, Duration, Generation, MAX_CHUNK_BYTES, MAX_MESSAGE_BYTES, OpId, PeerId, PinId, Probe,
+    RoleId, Time,
 };
 use visit::Visit;
 
@@ -35,6 +36,7 @@ pub(crate) enum Task {
     Call(call::Call),
     Query(query::Query),
     Order(Order),
+    Deletion(deletion::Deletion),
     Inspect(PeerId, Topic),
 }
 
@@ -64,7 +66,9 @@ pub(crate) fn weigh(operation: &Operation) -> Result<usize, Failure> {
         | Operation::Fill(_)
         | Operation::Order(_)
         | Operation::Inspect { .. } => return Ok(0),
-        Operation::Put { bytes, .. } => ("a chunk", bytes.len(), MAX_CHUNK_BYTES),
+        Operation::Put { bytes, .. } | Operation::PutPinned { bytes, .. } => {
+            ("a chunk", bytes.len(), MAX_CHUNK_BYTES)
+        }
         // The sending role has checked a letter, which may carry a little more than its argument.
         Operation::Deliver { invocation, .. } => return Ok(invocation.args.len()),
         Operation::Call { invocation, .. } | Operation::Query(invocation) => {
@@ -88,7 +92,12 @@ impl Task {
             Operation::Get(hash) => Task::Get(get::Get::new(hash, get::Purpose::Read)),
             Operation::GetHeld(hash) => Task::Get(get::Get::new(hash, get::Purpose::Check)),
             Operation::Fill(hash) => Task::Get(get::Get::new(hash, get::Purpose::Fill)),
-            Operation::Put { bytes, fence } => Task::Put(put::Put::new(bytes, fence)),
+            Operation::Put { bytes, fence } => {
+                Task::Put(put::Put::new(bytes, PinId::PERMANENT, fence))
+            }
+            Operation::PutPinned { bytes, pin, fence } => {
+                Task::Put(put::Put::new(bytes, pin, fence))
+            }
             Operation::Call { invocation, key } => {
                 Task::Call(call::Call { invocation, id: key.map_or(session, CallId::Key) })
             }
@@ -96,14 +105,17 @@ impl Task {
                 Task::Call(call::Call { invocation, id: CallId::Letter { from, seq, backlog } })
             }
             Operation::Query(invocation) => Task::Query(query::Query::new(invocation)),
+            Operation::Order(order) if order.is_deletion() => {
+                Task::Deletion(deletion::Deletion { order, decided: None })
+            }
             Operation::Order(order) => Task::Order(order),
             Operation::Inspect { peer, topic } => Task::Inspect(peer, topic),
         }
     }
 
     /// A write on behalf of `writer`, who has sent this peer the only copy.
-    pub fn spread(bytes: Bytes, writer: Option<PeerId>) -> Task {
-        let mut put = put::Put::new(bytes, None);
+    pub fn spread(bytes: Bytes, pin: PinId, writer: Option<PeerId>) -> Task {
+        let mut put = put::Put::new(bytes, pin, None);
         put.plan = put::Plan::Direct { asks_first: writer };
         Task::Put(put)
     }
@@ -122,8 +134,20 @@ impl Task {
         }
     }
 
+    /// Refuses a chunk or a pin that the caller's own view says is gone.
+    fn check_not_deleted(&self, run: &Run) -> Result<(), Refusal> {
+        match self {
+            Task::Get(get) => run.view.check_not_deleted(&get.hash, PinId::PERMANENT),
+            Task::Put(put) => run.view.check_not_deleted(&put.hash, put.pin),
+            _ => Ok(()),
+        }
+    }
+
     /// Sends what is missing. Returns the outcome if there is one by now.
     pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
+        if let Err(refusal) = self.check_not_deleted(run) {
+            return Some(Err(Failure::Gone(format!("{refusal}"))));
+        }
         // This comes first, since a read that has a home does not depend on its holders' bars.
         if let Task::Get(get) = self
             && run.contacts.is_untried()
@@ -145,6 +169,7 @@ impl Task {
             Task::Call(call) => call.drive(run),
             Task::Query(query) => query.drive(run),
             Task::Order(order) => order::drive(order, run),
+            Task::Deletion(deletion) => deletion.drive(run),
             Task::Inspect(peer, topic) => {
                 let version = run.view.version();
                 if !run.is_awaited(*peer) && run.may_ask(*peer, version) {
@@ -210,6 +235,8 @@ impl Task {
                 *run.ordered = epoch.max(*run.ordered);
                 return Some(Ok(Done::Ordered));
             }
+            (Task::Deletion(deletion), Say::Ordered) => deletion.on_ordered(run, peer, epoch),
+            (Task::Deletion(_), Say::Stored) if listed => run.note(peer, vouched(Generation(0))),
             (Task::Inspect(..), Say::Report) => return Some(Ok(Done::Report(body))),
             (Task::Get(get), Say::StillAbsent) if listed && get.lacked == Some(epoch) => {
                 return Some(Ok(Done::Absent));
@@ -270,6 +297,9 @@ impl Task {
         run.retry_later(peer, op, wait);
         match (&mut *self, &refusal) {
             (_, Refusal::Fenced(generation)) => return Some(Err(Failure::Fenced(*generation))),
+            (_, Refusal::TakenDown | Refusal::PinDropped(_)) => {
+                return Some(Err(Failure::Gone(format!("{refusal}"))));
+            }
             // Every peer judges a token and a request alike, so no other attempt has run either.
             (_, Refusal::Forbidden) => return Some(Err(Failure::Forbidden(format!("{refusal}")))),
             (Task::Get(_), Refusal::Invalid(_)) => {}

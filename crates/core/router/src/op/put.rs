@@ -7,7 +7,7 @@ use super::{Heard, Run};
 use arrayvec::ArrayVec;
 use selvedge_types::operation::{Done, Outcome};
 use selvedge_types::request::Ask;
-use selvedge_types::{Bytes, Fence, Hash, PeerId, SlotConfig};
+use selvedge_types::{Bytes, Fence, Hash, PeerId, PinId, SlotConfig};
 
 /// A quorum needs this many copies. If they would queue for the writer's line, one is quicker.
 const FAR_COPIES: u64 = 2;
@@ -31,6 +31,7 @@ pub(crate) enum Plan {
 pub(crate) struct Put {
     pub hash: Hash,
     pub bytes: Bytes,
+    pub pin: PinId,
     pub fence: Option<Fence>,
     pub plan: Plan,
     /// The holders that have said that they lack it.
@@ -40,9 +41,9 @@ pub(crate) struct Put {
 }
 
 impl Put {
-    pub fn new(bytes: Bytes, fence: Option<Fence>) -> Put {
+    pub fn new(bytes: Bytes, pin: PinId, fence: Option<Fence>) -> Put {
         let (hash, needy) = (Hash::of(&bytes), ArrayVec::new());
-        Put { hash, bytes, fence, plan: Plan::Undecided, needy, is_stored: false }
+        Put { hash, bytes, pin, fence, plan: Plan::Undecided, needy, is_stored: false }
     }
 
     pub fn on_lack(&mut self, run: &mut Run, peer: PeerId) {
@@ -126,7 +127,8 @@ impl Put {
             if is_needy && !has_body && !has_vouched {
                 continue;
             }
-            let ask = || Ask::Put { hash: self.hash, fence: self.fence.clone(), has_body };
+            let ask =
+                || Ask::Put { hash: self.hash, pin: self.pin, fence: self.fence.clone(), has_body };
             let spread = self.plan == Plan::Through(peer);
             if !(self.is_stored && heard.is_some()) && run.may_ask(peer, config.epoch) {
                 if has_body {

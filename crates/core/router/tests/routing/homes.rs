@@ -37,7 +37,7 @@ fn a_chunk_has_one_home_until_it_gets_hot() {
             assert!(is_visit(&sent) && caller.outcome() == Some(Ok(Done::Chunk(body.clone()))));
             sent.to
         };
-        assert_eq!(BTreeSet::from_iter((0..200).map(read)).len(), homes.into());
+        assert_eq!(BTreeSet::from_iter((0..200).map(read)).len(), usize::from(homes));
     }
 }
 

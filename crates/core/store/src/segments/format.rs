@@ -2,8 +2,9 @@
 
 use crate::block::{HEADER, Header, Site};
 use alloc::{vec, vec::Vec};
-use selvedge_types::{Bytes, Hash, MAX_CHUNK_BYTES, SmolStr};
-use serde::{Deserialize, Serialize};
+use core::iter::repeat_n;
+use selvedge_types::{Bytes, Hash, MAX_CHUNK_BYTES, Pins, SmolStr};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use smol_str::format_smolstr;
 
 pub(super) const PREFIX: &str = "chunks-";
@@ -13,6 +14,11 @@ pub(super) const LIMIT: u32 = 1 << 28;
 
 /// The most that one name can add to a segment besides its body.
 pub(super) const OVERHEAD: u64 = HEADER as u64 + 40;
+
+/// The most that a name's pins add to that, until 2^35 pins have been made.
+pub(super) fn cost_of_pins(pins: &Pins) -> u64 {
+    pins.listed().len() as u64 * 5 + if *pins == Pins::Permanent { 0 } else { 8 }
+}
 
 /// Where a body lies in its segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,7 +48,12 @@ impl Place {
 }
 
 /// One name in a segment.
-pub(super) type Listed = (Hash, Option<Extent>);
+#[derive(Clone, Debug)]
+pub(super) struct Listed {
+    pub name: Hash,
+    pub body: Option<Extent>,
+    pub pins: Pins,
+}
 
 /// The two files of a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,12 +79,52 @@ impl File {
     }
 }
 
-fn encode(list: &impl Serialize, names: usize) -> Bytes {
-    let bytes = postcard::to_extend(list, Vec::with_capacity(4 + 44 * names));
+/// The list of names, and then their pins as runs of a count and a set. Both are under one
+/// checksum, so no body is ever found without its pins. If all are permanent, no run is written.
+fn encode<'a>(list: &impl Serialize, pins: impl ExactSizeIterator<Item = &'a Pins>) -> Bytes {
+    let (bytes, mut runs) = (Vec::with_capacity(4 + 44 * pins.len()), Vec::<(u32, &Pins)>::new());
+    for pins in pins {
+        match runs.last_mut() {
+            Some((count, last)) if *last == pins => *count += 1,
+            _ => runs.push((1, pins)),
+        }
+    }
+    let bytes = match runs[..] {
+        [] | [(_, Pins::Permanent)] => postcard::to_extend(list, bytes),
+        _ => postcard::to_extend(&(list, runs), bytes),
+    };
     bytes.expect("lists have only encodable fields").into()
 }
 
-/// One group commit: a block that lists names and lengths, and then the bodies.
+/// What [`encode`] wrote. `extent` says where each body lies.
+fn decode<Body: DeserializeOwned>(
+    bytes: &[u8],
+    mut extent: impl FnMut(Body) -> Option<Extent>,
+) -> Option<Vec<Listed>> {
+    let (list, rest): (Vec<(Hash, Option<Body>)>, _) = postcard::take_from_bytes(bytes).ok()?;
+    let runs: Vec<(u32, Pins)> = match rest {
+        [] => vec![(list.len() as u32, Pins::Permanent)],
+        _ => postcard::from_bytes(rest).ok()?,
+    };
+    let mut pins = runs.into_iter().flat_map(|(count, pins)| repeat_n(pins, count as usize));
+    let listed = |(name, body)| {
+        let body = match body {
+            Some(body) => Some(extent(body).filter(|it| it.is_legal())?),
+            None => None,
+        };
+        Some(Listed { name, body, pins: pins.next()? })
+    };
+    list.into_iter().map(listed).collect()
+}
+
+/// One name on its way into a segment.
+pub(super) struct Record<'a> {
+    pub name: Hash,
+    pub body: Option<&'a Bytes>,
+    pub pins: Pins,
+}
+
+/// One group commit: a block that lists names, lengths and pins, and then the bodies.
 pub(super) struct Batch {
     pub parts: Vec<Bytes>,
     pub listed: Vec<Listed>,
@@ -82,47 +133,44 @@ pub(super) struct Batch {
 }
 
 impl Batch {
-    pub fn new<'a>(
-        segment: u32,
-        offset: u32,
-        names: impl Iterator<Item = (Hash, Option<&'a Bytes>)> + Clone,
-    ) -> Batch {
+    pub fn new(segment: u32, offset: u32, records: Vec<Record>) -> Batch {
         let lengths: Vec<_> =
-            names.clone().map(|(name, body)| (name, body.map(|body| body.len() as u32))).collect();
-        let list = encode(&lengths, lengths.len());
+            records.iter().map(|it| (it.name, it.body.map(|body| body.len() as u32))).collect();
+        let list = encode(&lengths, records.iter().map(|it| &it.pins));
         let bodies: u32 = lengths.iter().filter_map(|(_, len)| *len).sum();
         let header = Header::of([bodies.into(), 0], &[&list]);
-        let start = offset + HEADER as u32 + header.len;
+        let mut end = offset + HEADER as u32 + header.len;
         let mut parts = Vec::with_capacity(2 + lengths.len());
         parts.extend([header.encode(File::Data.site(segment, offset.into())), list]);
-        parts.extend(names.filter_map(|(_, body)| body.cloned()));
-        let listed = lay_out(lengths, start).expect("batches and segments are bounded");
-        Batch { parts, listed, end: start + bodies }
+        parts.extend(records.iter().filter_map(|it| it.body.cloned()));
+        let mut place = |body: &Bytes| {
+            let extent = lay_out(&mut end, body.len() as u32).filter(|it| it.is_legal());
+            extent.expect("batches and segments are bounded")
+        };
+        let list = |Record { name, body, pins }| Listed { name, body: body.map(&mut place), pins };
+        Batch { parts, listed: records.into_iter().map(list).collect(), end }
     }
 
     /// The names in a batch's list, whose bodies start at `start`.
     pub fn decode(list: &[u8], start: u64) -> Option<Vec<Listed>> {
-        lay_out(postcard::from_bytes(list).ok()?, start.try_into().ok()?)
+        let mut end = start.try_into().ok()?;
+        decode(list, |len| lay_out(&mut end, len))
     }
 }
 
-fn lay_out(lengths: Vec<(Hash, Option<u32>)>, mut offset: u32) -> Option<Vec<Listed>> {
-    let place = |(name, len): (Hash, Option<u32>)| {
-        let body = len.map(|len| Extent { offset, len });
-        offset = offset.checked_add(len.unwrap_or(0))?;
-        body.is_none_or(Extent::is_legal).then_some((name, body))
-    };
-    lengths.into_iter().map(place).collect()
+/// Places a body at `end`, and moves that past it.
+fn lay_out(end: &mut u32, len: u32) -> Option<Extent> {
+    Some(Extent { offset: core::mem::replace(end, end.checked_add(len)?), len })
 }
 
 /// The contents of a segment's index file.
 pub(super) fn index_file(segment: u32, listed: &[Listed]) -> Vec<Bytes> {
-    let list = encode(&listed, listed.len());
+    let places: Vec<_> = listed.iter().map(|it| (it.name, it.body)).collect();
+    let list = encode(&places, listed.iter().map(|it| &it.pins));
     vec![Header::of([0, 0], &[&list]).encode(File::Index.site(segment, 0)), list]
 }
 
 /// The names in an index file's list.
 pub(super) fn decode_index(list: &[u8]) -> Option<Vec<Listed>> {
-    let listed: Vec<Listed> = postcard::from_bytes(list).ok()?;
-    listed.iter().all(|(_, body)| body.is_none_or(Extent::is_legal)).then_some(listed)
+    decode(list, Some)
 }

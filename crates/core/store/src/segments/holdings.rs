@@ -1,11 +1,15 @@
 //! The index, and the counts that must stay in step with it.
+//!
+//! Every record of a name lists all the pins that the name had when it was written. So a name
+//! needs at most two segments: the one with its body, and the one with its newest record.
 
-use super::format::{Listed, Place};
-use super::index::{Entry, Index};
-use super::span::Span;
+use super::format::{Listed, OVERHEAD, Place, cost_of_pins};
+use super::index::{Index, Label, LabelId};
+use super::span::{Span, word};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
-use selvedge_types::{Hash, SlotId};
+use selvedge_types::pin::Dropped;
+use selvedge_types::{Hash, Pins, SlotId};
 
 /// How far a segment is from having an index file.
 #[derive(Clone, Debug, Default)]
@@ -19,23 +23,34 @@ pub(super) enum Seal {
     Unreadable,
 }
 
+/// Enough of a name to find its dead bytes. A false match costs one needless compaction.
+pub(super) type Fingerprint = u32;
+
+pub(super) fn fingerprint(name: &Hash) -> Fingerprint {
+    word(name, 1) as Fingerprint
+}
+
 /// One segment's use.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Segment {
     /// How much of it is known to list its names: all, if the start found its index.
     pub sound: u32,
     pub size: u64,
-    /// The names whose place is here, and the space that they take.
+    /// The names whose place or pins are here, and the space that they take.
     pub names: u64,
     pub live: u64,
     pub seal: Seal,
+    /// The names that may have left bytes here which nothing points at.
+    pub dead: Vec<Fingerprint>,
+    /// Whether one of those has been taken down, so that the segment must go.
+    pub is_condemned: bool,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Counts {
     slots: u32,
     pub segments: BTreeMap<u32, Segment>,
-    /// How many names have no body, for the slots that have any.
+    /// How many names lack a body that they should have, for the slots that have any.
     pub wanted: BTreeMap<SlotId, u64>,
     pub names: u64,
     pub live: u64,
@@ -43,32 +58,57 @@ pub(super) struct Counts {
     pub filled: VecDeque<SlotId>,
 }
 
+/// The space that a name takes in each of its segments.
+fn costs(place: Place, label: &Label) -> impl Iterator<Item = (u32, u64)> + use<> {
+    let pins = cost_of_pins(&label.pins);
+    let apart = label.segment.map(|segment| (segment, OVERHEAD + pins));
+    let own = (place.segment, place.cost() + if apart.is_none() { pins } else { 0 });
+    core::iter::once(own).chain(apart)
+}
+
+fn is_wanted(place: Place, label: &Label) -> bool {
+    place.body.is_none() && label.pins != Pins::TakenDown
+}
+
 impl Counts {
-    fn add(&mut self, name: &Hash, place: Place) {
-        let segment = self.segments.entry(place.segment).or_default();
-        segment.names += 1;
-        segment.live += place.cost();
+    fn add(&mut self, name: &Hash, place: Place, label: &Label) {
+        for (number, cost) in costs(place, label) {
+            let segment = self.segments.entry(number).or_default();
+            segment.names += 1;
+            segment.live += cost;
+            self.live += cost;
+        }
         self.names += 1;
-        self.live += place.cost();
-        if place.body.is_none() {
+        if is_wanted(place, label) {
             *self.wanted.entry(name.slot(self.slots)).or_default() += 1;
         }
     }
 
-    fn subtract(&mut self, name: &Hash, place: Place) {
-        let segment = self.segments.entry(place.segment).or_default();
-        segment.names -= 1;
-        segment.live -= place.cost();
+    fn subtract(&mut self, name: &Hash, place: Place, label: &Label) {
+        for (number, cost) in costs(place, label) {
+            let segment = self.segments.entry(number).or_default();
+            segment.names -= 1;
+            segment.live -= cost;
+            self.live -= cost;
+        }
         self.names -= 1;
-        self.live -= place.cost();
         let slot = name.slot(self.slots);
-        if let (None, Some(wanted)) = (place.body, self.wanted.get_mut(&slot)) {
+        if let (true, Some(wanted)) = (is_wanted(place, label), self.wanted.get_mut(&slot)) {
             *wanted -= 1;
             if *wanted == 0 {
                 self.wanted.remove(&slot);
                 self.filled.push_back(slot);
             }
         }
+    }
+
+    fn bury(&mut self, name: &Hash, segment: u32) {
+        self.segments.entry(segment).or_default().dead.push(fingerprint(name));
+    }
+
+    fn forget(&mut self, name: &Hash, place: Place, label: &Label) {
+        self.subtract(name, place, label);
+        self.bury(name, place.segment);
     }
 }
 
@@ -77,33 +117,109 @@ impl Counts {
 pub(super) struct Holdings {
     index: Index,
     pub counts: Counts,
-    /// Places that may hold a good body but can't be relied on: the last batch before a restart,
-    /// and bodies whose read failed. Each is checked and written again.
+    /// Places that may hold a good body or a pin but can't be relied on: the last batch before a
+    /// restart, and bodies whose read failed. Each is checked and written again.
     pub salvage: BTreeSet<(Hash, Place)>,
+    pub dropped: Dropped,
+    /// The takedowns whose dead bytes have yet to be looked for.
+    pub erasing: BTreeSet<Fingerprint>,
 }
 
 impl Holdings {
-    pub fn new(slots: u32, index: Index, segments: BTreeMap<u32, Segment>) -> Holdings {
+    pub fn new(
+        slots: u32,
+        index: Index,
+        segments: BTreeMap<u32, Segment>,
+        dropped: Dropped,
+    ) -> Holdings {
         let mut counts = Counts { slots, segments, ..Counts::default() };
-        index.after(None).for_each(|entry| counts.add(&entry.name, entry.place()));
-        Holdings { index, counts, salvage: BTreeSet::new() }
+        let mut erasing = BTreeSet::new();
+        for entry in index.after(None) {
+            counts.add(&entry.name, entry.place(), index.label_of(entry));
+            if entry.label() == LabelId::TAKEN_DOWN {
+                erasing.insert(fingerprint(&entry.name));
+            }
+        }
+        Holdings { index, counts, salvage: BTreeSet::new(), dropped, erasing }
     }
 
     pub fn index(&self) -> &Index {
         &self.index
     }
 
-    /// Gives the name's place before.
-    pub fn set(&mut self, name: Hash, place: Place) -> Option<Place> {
-        self.counts.add(&name, place);
-        self.index.insert(Entry::new(name, place)).inspect(|&old| self.counts.subtract(&name, old))
+    /// Every change to one name comes through here. It strips the dropped pins, keeps no body
+    /// under a takedown, and forgets a name that has neither a body nor a pin.
+    pub fn set(&mut self, name: Hash, mut place: Place, label: Label) {
+        let (pins, mut segment) = (self.dropped.strip(label.pins), label.segment);
+        if pins == Pins::TakenDown {
+            place = Place { segment: segment.unwrap_or(place.segment), body: None };
+            self.stop_salvaging(name, |place| place.body.is_some());
+            self.erasing.insert(fingerprint(&name));
+        } else if pins.is_none() && place.body.is_none() {
+            return self.remove(&name);
+        }
+        segment.take_if(|segment| *segment == place.segment || pins.is_none());
+        let label = Label { pins, segment };
+        self.counts.add(&name, place, &label);
+        if let Some((old, label)) = self.index.insert(name, place, label) {
+            self.counts.subtract(&name, old, &label);
+            if old != place {
+                self.counts.bury(&name, old.segment);
+            }
+        }
     }
 
-    pub fn remove(&mut self, span: Span, take: impl Fn(&Hash) -> bool) {
-        self.salvage.retain(|(name, _)| !(span.contains(name) && take(name)));
-        self.index.remove(span, |entry| {
-            take(&entry.name).then(|| self.counts.subtract(&entry.name, entry.place())).is_some()
-        });
+    /// Takes note of a record that has become durable, and that adds `pins`.
+    pub fn record(&mut self, name: Hash, at: Place, pins: &Pins) {
+        let (place, pins) = match self.index.find(&name) {
+            Some((old, label)) if old.body.is_some() && at.body.is_none() => {
+                (old, label.pins.join(pins))
+            }
+            Some((_, label)) => (at, label.pins.join(pins)),
+            None => (at, pins.clone()),
+        };
+        if at.body.is_some() {
+            self.stop_salvaging(name, |_| true);
+            if pins == Pins::TakenDown {
+                self.bury(&name, at.segment);
+            }
+        }
+        self.set(name, place, Label { pins, segment: Some(at.segment) });
+    }
+
+    /// Notes that `segment` may have bytes of `name` that nothing points at.
+    pub fn bury(&mut self, name: &Hash, segment: u32) {
+        self.counts.bury(name, segment);
+        if self.pins(name) == Some(&Pins::TakenDown) {
+            self.erasing.insert(fingerprint(name));
+        }
+    }
+
+    pub fn remove(&mut self, name: &Hash) {
+        self.stop_salvaging(*name, |_| true);
+        if let Some((place, label)) = self.index.take(name) {
+            self.counts.forget(name, place, &label);
+        }
+    }
+
+    pub fn remove_span(&mut self, span: Span) {
+        self.salvage.retain(|(name, _)| !span.contains(name));
+        self.index.remove(span, |name, place, label| self.counts.forget(name, place, label));
+    }
+
+    pub fn pins(&self, name: &Hash) -> Option<&Pins> {
+        self.index.find(name).map(|(_, label)| &label.pins)
+    }
+
+    /// Whether the name has those of `pins` that are live.
+    pub fn covers(&self, name: &Hash, pins: &Pins) -> bool {
+        let pins = self.dropped.strip(pins.clone());
+        self.pins(name).map_or(pins.is_none(), |own| own.covers(&pins))
+    }
+
+    /// Whether it has them in a record that is known to be durable.
+    pub fn has_recorded(&self, name: &Hash, pins: &Pins) -> bool {
+        self.covers(name, pins) && self.salvaged(*name).all(|place| place.body.is_some())
     }
 
     /// Where the name's body is, or may be.
@@ -117,25 +233,24 @@ impl Holdings {
         from.take_while(move |(other, _)| *other == name).map(|&(_, place)| place)
     }
 
-    /// Records a durable body that is known to be good, which makes any other needless.
-    pub fn hold(&mut self, name: Hash, place: Place) -> Option<Place> {
-        assert!(place.body.is_some(), "a name is held only with its body");
-        for other in self.salvaged(name).collect::<Vec<_>>() {
-            self.salvage.remove(&(name, other));
+    fn stop_salvaging(&mut self, name: Hash, is_needless: impl Fn(&Place) -> bool) {
+        for place in self.salvaged(name).filter(is_needless).collect::<Vec<_>>() {
+            self.salvage.remove(&(name, place));
         }
-        self.set(name, place)
     }
 
-    /// Whether the name still depends on `place`.
+    /// Whether the name still depends on `place`, for its body or for its pins.
     pub fn relies_on(&self, name: &Hash, place: Place) -> bool {
-        self.index.get(name) == Some(place) || self.salvage.contains(&(*name, place))
+        let is_label = |label: &Label| place.body.is_none() && label.segment == Some(place.segment);
+        self.index.find(name).is_some_and(|(own, label)| own == place || is_label(label))
+            || self.salvage.contains(&(*name, place))
     }
 
     /// Gives up a bad body, and keeps its name as wanted.
     pub fn lose(&mut self, name: Hash, place: Place) {
         self.salvage.remove(&(name, place));
-        if self.index.get(&name) == Some(place) {
-            self.set(name, Place { body: None, ..place });
+        if let Some((_, label)) = self.index.find(&name).filter(|(own, _)| *own == place) {
+            self.set(name, Place { body: None, ..place }, label.clone());
         }
     }
 }

@@ -1,10 +1,11 @@
 //! Chunks packed into append-only segments, with an index in memory.
 //!
-//! Deletion is never recorded. Dropping names only forgets them, and a segment is removed once
-//! the index points at nothing in it. So a restart may bring dropped chunks back, which is
-//! harmless since a name has only one possible body, but no deletion can outrun a later put.
+//! Pins and takedowns are recorded, and deletion never is. Freeing names only forgets them, and a
+//! segment is removed once the index points at nothing in it. So a restart may bring freed chunks
+//! back, under pins that are still dropped, but no deletion can outrun a later put.
 
 mod format;
+mod freeing;
 mod holdings;
 mod index;
 mod reading;
@@ -22,15 +23,16 @@ use crate::{Space, Tuning};
 use alloc::collections::{BTreeSet, VecDeque};
 use alloc::{boxed::Box, format, vec::Vec};
 use format::File;
+use freeing::Freeing;
 use holdings::Holdings;
 use reading::{Purpose, Read, Unreadable};
 use recovery::{Recovery, Scan};
 use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskTag};
 use selvedge_types::request::Refusal;
-use selvedge_types::{Bytes, Cx, Hash, MAX_CHUNK_BYTES, SlotId, Table, Time};
+use selvedge_types::{Bytes, Cx, Hash, MAX_CHUNK_BYTES, PinId, Pins, SlotId, Table, Time};
 use serde::{Deserialize, Serialize};
 use upkeep::Upkeep;
-use writing::{Write, Writer};
+use writing::{Claim, Write, Writer};
 
 /// The most rechecks that run at once. The scrubber finds what is left out.
 const RECHECKS: usize = 64;
@@ -44,6 +46,8 @@ pub enum Presence {
     Wanted,
     /// Nothing is known.
     Absent,
+    /// It has been taken down.
+    TakenDown,
 }
 
 /// What a store tells its user. Tickets are the user's own.
@@ -140,6 +144,7 @@ pub struct Segments<T> {
     holdings: Holdings,
     writer: Writer<T>,
     upkeep: Upkeep,
+    freeing: Freeing,
     rechecking: BTreeSet<Hash>,
     unreadable: Unreadable,
     rotten: u64,
@@ -165,6 +170,7 @@ impl<T> Segments<T> {
             holdings: Holdings::default(),
             writer: Writer::new(),
             upkeep: Upkeep::new(),
+            freeing: Freeing::IDLE,
             rechecking: BTreeSet::new(),
             unreadable: Unreadable::default(),
             rotten: 0,
@@ -190,6 +196,11 @@ impl<T> Segments<T> {
             self.upkeep.review_by(Time(0));
         }
         self.space = space;
+    }
+
+    /// Says whether the disk is free of requests, so that compaction may be faster and more thorough.
+    pub fn set_quiet(&mut self, is_quiet: bool) {
+        self.upkeep.is_quiet = is_quiet;
     }
 
     /// How many bytes this process has written, and how many segments it has removed.
@@ -259,11 +270,17 @@ impl<T> Segments<T> {
 
     /// What is known of `name`.
     pub fn lookup(&self, name: &Hash) -> Presence {
-        match self.holdings.index().get(name) {
-            Some(place) if place.body.is_some() => Presence::Held,
+        match self.holdings.index().find(name) {
+            Some((place, _)) if place.body.is_some() => Presence::Held,
+            Some((_, label)) if label.pins == Pins::TakenDown => Presence::TakenDown,
             Some(_) => Presence::Wanted,
             None => Presence::Absent,
         }
+    }
+
+    /// Whether `pins` would add nothing to what is known of `name`.
+    pub fn covers(&self, name: &Hash, pins: &Pins) -> bool {
+        self.holdings.covers(name, pins)
     }
 
     /// Whether a body for `name` is on its way to the disk.
@@ -276,33 +293,67 @@ impl<T> Segments<T> {
         Some(self.holdings.readable(name)?.body?.len)
     }
 
-    /// Stores a body whose hash the caller has checked. One that is held already is compared
-    /// with the disk, and written again only if that differs.
-    pub fn put(&mut self, cx: &mut Cx, name: Hash, body: Bytes, ticket: T) -> Result<(), Refusal> {
+    /// Stores a body whose hash the caller has checked, and says `Stored` once both it and `pin`
+    /// are durable. One that is held already is compared with the disk, and written again only if
+    /// that differs.
+    pub fn put(
+        &mut self,
+        cx: &mut Cx,
+        name: Hash,
+        pin: PinId,
+        body: Bytes,
+        ticket: T,
+    ) -> Result<(), Refusal> {
+        self.store(cx, name, body, Claim { pins: pin.into(), ticket })
+    }
+
+    /// Stores the body of a name that is wanted, and adds no pin.
+    pub fn fill(&mut self, cx: &mut Cx, name: Hash, body: Bytes, ticket: T) -> Result<(), Refusal> {
+        let pins = if cx.bug("repair-pins-for-good") { Pins::Permanent } else { Pins::none() };
+        self.store(cx, name, body, Claim { pins, ticket })
+    }
+
+    fn store(
+        &mut self,
+        cx: &mut Cx,
+        name: Hash,
+        body: Bytes,
+        claim: Claim<T>,
+    ) -> Result<(), Refusal> {
         if body.len() > MAX_CHUNK_BYTES {
             return Err(Refusal::Invalid(format!("a chunk holds at most {MAX_CHUNK_BYTES} bytes")));
         }
-        match self.holdings.index().get(&name).filter(|place| place.body.is_some()) {
-            Some(place) => {
+        match self.holdings.index().find(&name) {
+            Some((_, label)) if label.pins == Pins::TakenDown => return Err(Refusal::TakenDown),
+            Some((place, label)) if place.body.is_some() => {
                 self.admit(Time::NEVER)?;
+                if self.space.for_bodies == 0 && !label.pins.covers(&claim.pins) {
+                    return Err(Refusal::Disk);
+                }
                 self.writer.unsynced += body.len() + 1;
-                self.read_at(cx, name, place, Purpose::Compare(ticket, body));
+                self.read_at(cx, name, place, Purpose::Compare(claim, body));
             }
-            None => {
+            _ => {
                 self.admit(cx.now)?;
                 let needed = (self.writer.unsynced + body.len()) as u64;
                 if needed > self.space.for_bodies && !self.is_writing(&name) {
                     cx.mark("segment-keeps-reserve");
                     return Err(Refusal::Disk);
                 }
-                self.writer.put(name, body, ticket);
+                self.writer.put(name, body, claim);
             }
         }
         Ok(())
     }
 
-    /// Durably records that `names` exist. Those that are absent become wanted.
-    pub fn want(&mut self, cx: &mut Cx, names: Vec<Hash>, ticket: T) -> Result<(), Refusal> {
+    /// Durably records that `names` exist with these pins. Those that are absent become wanted,
+    /// and those that are taken down lose their bodies.
+    pub fn want(
+        &mut self,
+        cx: &mut Cx,
+        names: Vec<(Hash, Pins)>,
+        ticket: T,
+    ) -> Result<(), Refusal> {
         self.admit(cx.now)?;
         self.writer.push(Write::Want(names, ticket));
         Ok(())
@@ -320,11 +371,13 @@ impl<T> Segments<T> {
         }
     }
 
-    /// Says `Stored` with whether `name` is held and matches its hash, or is about to be.
-    pub fn vouch(&mut self, cx: &mut Cx, name: Hash, ticket: T) {
+    /// Says `Stored` with whether `name` is held and matches its hash, or is about to be. If so, it
+    /// has `pin` by then.
+    pub fn vouch(&mut self, cx: &mut Cx, name: Hash, pin: PinId, ticket: T) {
+        let claim = Claim { pins: pin.into(), ticket };
         match self.writer.waiting.get_mut(&name) {
-            Some(tickets) => tickets.push(ticket),
-            None => self.read_for(cx, name, Purpose::Vouch(ticket)),
+            Some(claims) => claims.push(claim),
+            None => self.read_for(cx, name, Purpose::Vouch(claim)),
         }
     }
 
@@ -342,9 +395,8 @@ impl<T> Segments<T> {
 
     /// Stops wanting `name`, unless its body may still be salvaged here.
     pub fn give_up(&mut self, cx: &mut Cx, name: &Hash) {
-        if self.holdings.readable(name).is_none() {
-            let first = span::word(name, 0);
-            self.holdings.remove(Span { first, last: first }, |other| other == name);
+        if self.holdings.readable(name).is_none() && self.lookup(name) == Presence::Wanted {
+            self.holdings.remove(name);
             self.upkeep.review_by(cx.now + self.tuning.compact_after);
         }
     }
@@ -352,7 +404,7 @@ impl<T> Segments<T> {
     /// Forgets a slot's names. Puts in flight still land, and a restart may bring names back.
     pub fn drop_slot(&mut self, cx: &mut Cx, slot: SlotId) {
         if self.names(self.span(slot)).next().is_some() {
-            self.holdings.remove(self.span(slot), |_| true);
+            self.holdings.remove_span(self.span(slot));
             self.upkeep.review_by(cx.now + self.tuning.compact_after);
         }
     }
@@ -362,12 +414,19 @@ impl<T> Segments<T> {
         Span::of_slot(slot, self.slots)
     }
 
-    /// A digest of the held and wanted names in `span`.
+    /// A digest of what [`pinned`](Segments::pinned) lists.
     pub fn summary(&self, span: Span) -> Summary {
         self.holdings.index().summary(span)
     }
 
-    /// The held and wanted names in `span`, in order.
+    /// The names in `span` that have a pin or are taken down, in order.
+    pub fn pinned(&self, span: Span) -> impl Iterator<Item = (Hash, Pins)> {
+        let index = self.holdings.index();
+        let all = index.within(span).map(|entry| (entry.name, index.label_of(entry).pins.clone()));
+        all.filter(|(_, pins)| !pins.is_none())
+    }
+
+    /// All names in `span`, in order.
     pub fn names(&self, span: Span) -> impl Iterator<Item = Hash> {
         self.holdings.index().within(span).map(|entry| entry.name)
     }
@@ -424,11 +483,11 @@ impl<T> Segments<T> {
     /// The store's figures.
     pub fn stats(&self) -> Stats {
         let counts = &self.holdings.counts;
-        let wanted = counts.wanted.values().sum();
+        let labels = || self.holdings.index().labels().iter();
         Stats {
-            chunks: counts.names - wanted,
-            bytes: counts.live - counts.names * format::OVERHEAD,
-            wanted,
+            chunks: labels().map(|it| it.chunks).sum(),
+            bytes: labels().map(|it| it.bytes).sum(),
+            wanted: counts.wanted.values().sum(),
             rotten: self.rotten,
             segments: counts.segments.len() as u64,
             disk_bytes: counts.segments.values().map(|segment| segment.size).sum(),
@@ -489,7 +548,7 @@ impl<T> Segments<T> {
         self.keeps_evidence = self.was_torn() || recovery.damaged;
         self.writer.segment = recovery.highest + 1;
         let vanished = core::mem::take(&mut recovery.vanished);
-        self.holdings = recovery.finish(self.slots);
+        self.holdings = recovery.finish(self.slots, core::mem::take(&mut self.holdings.dropped));
         self.found = self.ends().collect();
         self.on_vanished(cx, &vanished);
         self.upkeep.salvage_by(cx.now);
@@ -507,7 +566,8 @@ impl<T> Segments<T> {
 
     /// When [`flush`](Segments::flush) is next needed.
     pub fn deadline(&self) -> Time {
-        self.recovery.as_ref().map_or_else(|| self.upkeep.deadline(), Recovery::deadline)
+        let due = || self.upkeep.deadline().min(self.freeing.due);
+        self.recovery.as_ref().map_or_else(due, Recovery::deadline)
     }
 
     /// The next notice.

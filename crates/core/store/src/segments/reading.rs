@@ -1,11 +1,11 @@
 //! Reading bodies, and what follows when one is bad.
 
 use super::format::{File, Place};
-use super::writing::Write;
+use super::writing::{Claim, Write};
 use super::{Job, SegmentNotice, Segments};
 use alloc::format;
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
-use selvedge_types::{Bytes, Cx, Hash};
+use selvedge_types::{Bytes, Cx, Hash, Pins};
 
 /// The disk counts as failing once this many bodies in a row could not be read.
 const UNREADABLE_BODIES: u32 = 8;
@@ -23,8 +23,8 @@ pub(super) struct Unreadable {
 pub(super) enum Purpose<T> {
     Serve(T),
     /// It was put again, with these bytes.
-    Compare(T, Bytes),
-    Vouch(T),
+    Compare(Claim<T>, Bytes),
+    Vouch(Claim<T>),
     Recheck,
     Scrub,
     Copy,
@@ -43,7 +43,7 @@ impl<T> Segments<T> {
     pub(super) fn read_for(&mut self, cx: &mut Cx, name: Hash, purpose: Purpose<T>) {
         match self.holdings.readable(&name) {
             Some(place) => self.read_at(cx, name, place, purpose),
-            None => self.conclude(name, None, purpose),
+            None => self.conclude(cx, name, None, purpose),
         }
     }
 
@@ -114,7 +114,7 @@ impl<T> Segments<T> {
                 None => self.upkeep.copy_ended(place),
             }
         } else {
-            self.conclude(name, body, purpose);
+            self.conclude(cx, name, body, purpose);
         }
     }
 
@@ -148,7 +148,13 @@ impl<T> Segments<T> {
         }
     }
 
-    fn conclude(&mut self, name: Hash, body: Option<(Place, Bytes)>, purpose: Purpose<T>) {
+    fn conclude(
+        &mut self,
+        cx: &mut Cx,
+        name: Hash,
+        body: Option<(Place, Bytes)>,
+        purpose: Purpose<T>,
+    ) {
         // Its slot may have been dropped during the read, and a salvaged body is not durable.
         let is_held = |(place, _): &(Place, Bytes)| {
             let now = self.holdings.index().get(&name);
@@ -156,20 +162,23 @@ impl<T> Segments<T> {
         };
         match purpose {
             Purpose::Serve(ticket) => {
-                let bytes = body.map(|(_, bytes)| bytes);
+                let is_forbidden = self.holdings.pins(&name) == Some(&Pins::TakenDown);
+                let bytes = body.map(|(_, bytes)| bytes).filter(|_| !is_forbidden);
                 self.notices.push_back(SegmentNotice::Read { ticket, bytes });
             }
-            Purpose::Compare(ticket, bytes) => {
+            Purpose::Compare(claim, bytes) => {
                 self.writer.unsynced -= bytes.len() + 1;
                 if body.as_ref().is_some_and(is_held) {
-                    self.notices.push_back(SegmentNotice::Stored { ticket, ok: true });
+                    self.confirm(cx, name, claim);
                 } else {
-                    self.writer.put(name, bytes, ticket);
+                    self.writer.put(name, bytes, claim);
                 }
             }
-            Purpose::Vouch(ticket) => {
-                let ok = body.as_ref().is_some_and(is_held);
-                self.notices.push_back(SegmentNotice::Stored { ticket, ok });
+            Purpose::Vouch(claim) if body.as_ref().is_some_and(is_held) => {
+                self.confirm(cx, name, claim);
+            }
+            Purpose::Vouch(Claim { ticket, .. }) => {
+                self.notices.push_back(SegmentNotice::Stored { ticket, ok: false });
             }
             Purpose::Recheck => drop(self.rechecking.remove(&name)),
             Purpose::Scrub => self.upkeep.scrubbed(),

@@ -1,15 +1,17 @@
 //! Finding every name again at a start: from index files, or else from the segments themselves.
 
 use super::format::{self, Batch, File, Listed, Place};
-use super::holdings::{Holdings, Seal, Segment};
-use super::index::{Builder, Entry};
+use super::holdings::{Holdings, Seal, Segment, fingerprint};
+use super::index::{Builder, Label, Surplus};
 use super::{Extent, Job, Jobs};
 use crate::Tuning;
 use crate::backoff::Backoff;
 use crate::block::{HEADER, Header};
-use alloc::{collections::BTreeMap, format, vec::Vec};
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::{format, vec::Vec};
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
-use selvedge_types::{Cx, Duration, Event, Hash, SmolStr, Time};
+use selvedge_types::pin::Dropped;
+use selvedge_types::{Cx, Duration, Event, Hash, Pins, SmolStr, Time};
 
 /// How many segments are read at once.
 const AT_ONCE: usize = 8;
@@ -50,7 +52,7 @@ pub(super) struct Recovery {
     waiting: BTreeMap<u32, Scan>,
     running: usize,
     entries: Builder,
-    unproven: Vec<(Hash, Place)>,
+    unproven: Vec<(Hash, Place, Pins)>,
     segments: BTreeMap<u32, Segment>,
     pub highest: u32,
     pub damaged: bool,
@@ -117,14 +119,41 @@ impl Recovery {
         }
     }
 
-    pub fn finish(self, slots: u32) -> Holdings {
-        let mut holdings = Holdings::new(slots, self.entries.finish(), self.segments);
-        for (name, place) in self.unproven {
-            let known = holdings.index().get(&name).is_some();
-            if !known {
-                holdings.set(name, Place { body: None, ..place });
+    pub fn finish(mut self, slots: u32, dropped: Dropped) -> Holdings {
+        let mut needed = BTreeSet::new();
+        let index = self.entries.finish(&dropped, |name, segment, surplus| match surplus {
+            Surplus::Dead => {
+                self.segments.entry(segment).or_default().dead.push(fingerprint(&name))
             }
-            if place.body.is_some() || !known {
+            Surplus::Needed => drop(needed.insert((name, Place { segment, body: None }))),
+        });
+        let mut holdings = Holdings::new(slots, index, self.segments, dropped);
+        holdings.salvage = needed;
+        // Any of these records may be the only durable one, so each that differs from what is
+        // proven stays, with the proven ones, until the name has been written again.
+        for (name, place, pins) in &self.unproven {
+            if holdings.pins(name) != Some(&holdings.dropped.strip(pins.clone())) {
+                let is_new_body = place.body.is_some() && holdings.pins(name).is_none();
+                let listing = (*name, Place { body: None, ..*place });
+                holdings
+                    .salvage
+                    .extend((!is_new_body || *pins == Pins::TakenDown).then_some(listing));
+            }
+        }
+        for (name, place, pins) in &self.unproven {
+            let is_moot = holdings.dropped.strip(pins.clone()).is_none();
+            match holdings.index().find(name).map(|(own, label)| (own, label.clone())) {
+                _ if is_moot => {}
+                Some((own, label)) if *pins != Pins::TakenDown || label.pins == *pins => {
+                    holdings.set(*name, own, Label { pins: label.pins.join(pins), ..label });
+                }
+                _ => holdings.set(*name, Place { body: None, ..*place }, pins.clone().into()),
+            }
+            holdings.bury(name, place.segment);
+        }
+        // A body whose own pin is dropped may have another, in any segment's last batch.
+        for (name, place, _) in self.unproven.into_iter().filter(|it| it.1.body.is_some()) {
+            if holdings.pins(&name).is_some_and(|pins| *pins != Pins::TakenDown) {
                 holdings.salvage.insert((name, place));
             }
         }
@@ -167,8 +196,8 @@ impl Recovery {
                     if cx.bug("segment-trusts-page-cache") {
                         scan.proven.append(&mut scan.last);
                     }
-                    let names = scan.last.iter().map(|&(name, _)| (name, None));
-                    Seal::Due(scan.proven.iter().copied().chain(names).collect())
+                    let names = scan.last.iter().map(|it| Listed { body: None, ..it.clone() });
+                    Seal::Due(scan.proven.iter().cloned().chain(names).collect())
                 }
             },
             _ if scan.failures + 1 < crate::READ_TRIES => {
@@ -209,10 +238,10 @@ impl Recovery {
     fn keep<T>(&mut self, cx: &mut Cx, jobs: &mut Jobs<T>, scan: Scan, seal: Seal) {
         let Scan { segment, data_size, index_size, proven, last, gap, sound, .. } = scan;
         let place = |body: Option<_>| Place { segment, body: body.filter(|_| data_size.is_some()) };
-        for (name, body) in proven {
-            self.entries.push(Entry::new(name, place(body)));
+        for Listed { name, body, pins } in proven {
+            self.entries.push(name, place(body), pins);
         }
-        self.unproven.extend(last.into_iter().map(|(name, body)| (name, place(body))));
+        self.unproven.extend(last.into_iter().map(|it| (it.name, place(it.body), it.pins)));
         if gap {
             cx.mark("segment-torn-tail");
             self.torn.push(Extent { segment, size: sound });

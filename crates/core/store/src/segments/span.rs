@@ -3,6 +3,7 @@
 use core::ops::{AddAssign, SubAssign};
 use selvedge_types::{Hash, SlotId};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 /// The names whose first 64 bits lie between two numbers, both included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,18 +47,24 @@ pub(super) fn word(name: &Hash, at: usize) -> u64 {
     u64::from_be_bytes(name.0.as_chunks().0[at])
 }
 
-/// A digest of a set of names, whatever their order. It is the default for the empty set.
+/// A digest of a set of names and their pins, whatever their order. It is the default for the empty set.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Summary {
     /// How many names there are.
     pub count: u64,
-    /// The sums of their last two quarters. Unlike an XOR, a sum can't be steered by elimination.
+    /// The sums of their last two quarters, or of their hashes under the digest of their pins.
+    /// Unlike an XOR, a sum can't be steered by elimination.
     sums: [u64; 2],
 }
 
 impl Summary {
-    pub(super) fn of(name: &Hash) -> Summary {
-        Summary { count: 1, sums: [word(name, 2), word(name, 3)] }
+    /// `pins` is 0 for the permanent pin.
+    pub(super) fn of(name: &Hash, pins: u64) -> Summary {
+        if pins == 0 {
+            return Summary { count: 1, sums: [word(name, 2), word(name, 3)] };
+        }
+        let hash = xxh3_128_with_seed(&name.0, pins);
+        Summary { count: 1, sums: [(hash >> 64) as u64, hash as u64] }
     }
 }
 

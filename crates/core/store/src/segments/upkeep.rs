@@ -19,13 +19,19 @@ const COPY_READS: usize = 4;
 const COPY_BYTES: u64 = 4 << 20;
 
 /// How many names one step of compaction looks at.
-const STRIDE: usize = 16_384;
+pub(super) const STRIDE: usize = 16_384;
+
+/// A pass frees nothing until it ends, so it takes no more segments once it has this much to copy.
+const PASS_BYTES: u64 = 256 << 20;
 
 /// Each start leaves a small segment. They are merged once there are more than this.
 const SMALL_SEGMENTS: usize = 16;
 
 /// How long compaction rests between strides.
-const BREATH: Duration = Duration::from_millis(2);
+pub(super) const BREATH: Duration = Duration::from_millis(2);
+
+/// The least wait before a busy store looks whether it has become quiet.
+const QUIET_AGAIN: Duration = Duration::from_secs(5);
 
 /// A walk over the names that need copying.
 #[derive(Clone, Debug, Default)]
@@ -45,6 +51,8 @@ pub(super) struct Upkeep {
     resume_at: Time,
     /// Whether something finished that may let the work go on.
     stirred: bool,
+    /// Whether the disk has no request to serve, so that compaction may take more of its time.
+    pub is_quiet: bool,
     pass: Pass,
     pace: Pace,
     copy_reads: usize,
@@ -59,6 +67,7 @@ impl Upkeep {
             salvage_at: Time::NEVER,
             resume_at: Time::NEVER,
             stirred: false,
+            is_quiet: false,
             pass: Pass::Idle,
             pace: Pace::default(),
             copy_reads: 0,
@@ -100,6 +109,7 @@ impl Upkeep {
 impl<T> Segments<T> {
     pub(super) fn keep_up(&mut self, cx: &mut Cx) {
         self.upkeep.scrub.begin(cx, &self.holdings, &self.tuning);
+        self.condemn(cx);
         if !core::mem::take(&mut self.upkeep.stirred) && cx.now < self.upkeep.deadline() {
             return;
         }
@@ -121,22 +131,26 @@ impl<T> Segments<T> {
         if self.keeps_evidence {
             return;
         }
-        let pinned: BTreeSet<u32> =
+        let salvaged: BTreeSet<u32> =
             self.holdings.salvage.iter().map(|(_, at)| at.segment).collect();
         let (mut sparse, mut small) = (Vec::new(), Vec::new());
         self.holdings.counts.segments.retain(|&number, segment| {
-            let eighths = if self.space.is_short { 7 } else { 4 };
-            let is_sparse = segment.live * 8 < segment.size * eighths;
+            let is_below = |eighths| segment.live * 8 < segment.size * eighths;
+            let is_eager = self.space.is_short || self.upkeep.is_quiet;
+            let is_sparse = segment.is_condemned || is_below(if is_eager { 7 } else { 4 });
+            if !is_sparse && is_below(7) {
+                self.upkeep.review_by(cx.now + self.tuning.compact_after.max(QUIET_AGAIN));
+            }
             if number == self.writer.segment {
                 if !is_sparse {
                     return true;
                 } else if self.writer.since.is_some() {
-                    self.upkeep.review_at = cx.now + self.tuning.compact_after;
+                    self.upkeep.review_by(cx.now + self.tuning.compact_after);
                     return true;
                 }
                 self.writer.roll();
             }
-            if pinned.contains(&number)
+            if salvaged.contains(&number)
                 || matches!(segment.seal, Seal::Writing(_) | Seal::Unreadable)
             {
                 return true;
@@ -174,9 +188,10 @@ impl<T> Segments<T> {
         }
         // No segment is freed until the pass ends, so the copies of all must fit.
         sparse.sort_unstable();
-        let fitting = sparse.iter().scan(self.space.for_copies, |room, &(live, number)| {
-            *room = room.checked_sub(live)?;
-            Some(number)
+        let fitting = sparse.iter().scan(0, |copied, &(live, number)| {
+            let is_open = *copied < PASS_BYTES;
+            *copied += live;
+            (is_open && *copied <= self.space.for_copies).then_some(number)
         });
         let victims: BTreeSet<u32> = fitting.collect();
         if victims.is_empty() {
@@ -242,16 +257,18 @@ impl<T> Segments<T> {
                 return None;
             }
             Pass::Compact(cursor, victims) => {
-                let mut entries = self.holdings.index().after(*cursor);
+                let index = self.holdings.index();
+                let mut entries = index.after(*cursor);
                 let mut stride = entries.by_ref().take(STRIDE).inspect(|e| *cursor = Some(e.name));
-                let found = stride.find(|entry| victims.contains(&entry.place().segment));
-                if let Some(entry) = found {
-                    upkeep.pace.charge(now, entry.place().cost(), self.tuning.upkeep_bytes_per_s);
+                let found = stride.find_map(|it| Some((it.name, index.place_in(it, victims)?)));
+                if let Some((_, place)) = found {
+                    let haste = if upkeep.is_quiet { self.tuning.quiet_haste } else { 1 };
+                    upkeep.pace.charge(now, place.cost(), self.tuning.upkeep_bytes_per_s * haste);
                 } else if entries.next().is_some() {
                     upkeep.resume_at = now + BREATH;
                     return None;
                 }
-                found.map(|entry| (entry.name, entry.place()))
+                found
             }
         };
         if next.is_none() {

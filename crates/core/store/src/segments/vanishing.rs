@@ -28,9 +28,13 @@ impl<T> Segments<T> {
         if gone.contains(&self.writer.segment) {
             self.writer.abandon();
         }
-        let entries = self.holdings.index().after(None).map(|entry| (entry.name, entry.place()));
-        let lost: Vec<_> = entries.filter(|(_, place)| gone.contains(&place.segment)).collect();
-        self.holdings.salvage.retain(|(_, place)| !gone.contains(&place.segment));
+        let index = self.holdings.index();
+        let entries =
+            index.after(None).filter_map(|it| Some((it.name, index.place_in(it, &gone)?)));
+        let lost: Vec<_> = entries.collect();
+        let is_gone =
+            |(_, place): &(_, Place)| place.body.is_some() && gone.contains(&place.segment);
+        self.holdings.salvage.retain(|it| !is_gone(it));
         for &(name, place) in &lost {
             self.holdings.lose(name, place);
             self.holdings.salvage.insert((name, Place { body: None, ..place }));

@@ -1,42 +1,54 @@
 //! Group commit into the open segment.
 
-use super::format::{Batch, File, LIMIT, Listed, OVERHEAD, Place};
+use super::format::{Batch, File, LIMIT, Listed, OVERHEAD, Place, Record};
 use super::holdings::Seal;
-use super::{Job, SegmentNotice, Segments};
+use super::{Job, Presence, SegmentNotice, Segments};
 use crate::backoff::Backoff;
 use alloc::{collections::VecDeque, format, vec::Vec};
 use selvedge_types::disk::{DiskError, DiskOp};
-use selvedge_types::{Bytes, Cx, Event, Hash, Table, Time};
+use selvedge_types::{Bytes, Cx, Event, Hash, Pins, Table, Time};
 
 /// A batch takes no more once it has this many names, which bounds what a start must check.
 const BATCH_NAMES: usize = 4096;
 
-/// Something to record.
+/// One who waits for a body to be durable, with these pins.
+#[derive(Clone, Debug)]
+pub(super) struct Claim<T> {
+    pub pins: Pins,
+    pub ticket: T,
+}
+
+/// Something to record. Its record also lists the pins that the name has already.
 #[derive(Clone, Debug)]
 pub(super) enum Write<T> {
-    /// A new body. Its tickets are in [`Writer::waiting`].
-    Put(Hash, Bytes),
+    /// A new body. Its claims are in [`Writer::waiting`].
+    Put(Hash, Pins, Bytes),
+    /// New pins for a body that is held.
+    Pin(Hash, Claim<T>),
     /// A name that moves here from another place, with its checked body if it has one.
     Copy(Hash, Place, Option<Bytes>),
-    /// Names that are known to exist elsewhere.
-    Want(Vec<Hash>, T),
+    /// Names and pins that are known to exist elsewhere.
+    Want(Vec<(Hash, Pins)>, T),
     /// Nothing. It shows whether the disk takes writes again.
     Trial,
 }
 
 impl<T> Write<T> {
-    fn names(&self) -> impl Iterator<Item = (Hash, Option<&Bytes>)> + Clone {
-        let (names, body) = match self {
-            Write::Put(name, body) => (core::slice::from_ref(name), Some(body)),
-            Write::Copy(name, _, body) => (core::slice::from_ref(name), body.as_ref()),
-            Write::Want(names, _) => (&names[..], None),
-            Write::Trial => (&[][..], None),
+    fn records(&self) -> impl Iterator<Item = Record<'_>> {
+        let one = |name: &Hash, body, pins| Some(Record { name: *name, body, pins });
+        let (one, many) = match self {
+            Write::Put(name, pins, body) => (one(name, Some(body), pins.clone()), &[][..]),
+            Write::Pin(name, claim) => (one(name, None, claim.pins.clone()), &[][..]),
+            Write::Copy(name, _, body) => (one(name, body.as_ref(), Pins::none()), &[][..]),
+            Write::Want(names, _) => (None, &names[..]),
+            Write::Trial => (None, &[][..]),
         };
-        names.iter().map(move |&name| (name, body))
+        let many = many.iter().cloned().map(|(name, pins)| Record { name, body: None, pins });
+        one.into_iter().chain(many)
     }
 
     fn cost(&self) -> usize {
-        self.names().map(|(_, body)| OVERHEAD as usize + body.map_or(0, Bytes::len)).sum()
+        self.records().map(|it| OVERHEAD as usize + it.body.map_or(0, Bytes::len)).sum()
     }
 }
 
@@ -49,7 +61,7 @@ pub(super) struct Writer<T> {
     end: u32,
     pub since: Option<Time>,
     /// Who waits for each body that is queued or in flight.
-    pub waiting: Table<Hash, Vec<T>>,
+    pub waiting: Table<Hash, Vec<Claim<T>>>,
     /// The cost of everything that is queued, in flight or being compared.
     pub unsynced: usize,
     /// The segment that takes the next batch, and its size.
@@ -86,11 +98,11 @@ impl<T> Writer<T> {
     }
 
     /// Queues a body, unless the same one is on its way already.
-    pub fn put(&mut self, name: Hash, body: Bytes, ticket: T) {
-        let tickets = self.waiting.entry(name).or_default();
-        tickets.push(ticket);
-        if tickets.len() == 1 {
-            self.push(Write::Put(name, body));
+    pub fn put(&mut self, name: Hash, body: Bytes, claim: Claim<T>) {
+        let (pins, claims) = (claim.pins.clone(), self.waiting.entry(name).or_default());
+        claims.push(claim);
+        if claims.len() == 1 {
+            self.push(Write::Put(name, pins, body));
         }
     }
 
@@ -122,12 +134,25 @@ impl<T> Segments<T> {
             && names < BATCH_NAMES
             && let Some(write) = writer.queue.pop_front()
         {
+            if let Write::Copy(name, from, _) = &write
+                && !self.holdings.relies_on(name, *from)
+            {
+                writer.unsynced -= write.cost();
+                self.upkeep.copy_ended(*from);
+                continue;
+            }
             cost += write.cost();
-            names += write.names().count();
+            names += write.records().count();
             writer.batch.push(write);
         }
-        let names = writer.batch.iter().flat_map(Write::names);
-        let Batch { parts, listed, end } = Batch::new(writer.segment, writer.size, names);
+        // Only a batch adds pins to the index, and none is in flight, so these are all of them.
+        let mut records: Vec<_> = writer.batch.iter().flat_map(Write::records).collect();
+        for record in &mut records {
+            if let Some(known) = self.holdings.pins(&record.name) {
+                record.pins = known.join(&record.pins);
+            }
+        }
+        let Batch { parts, listed, end } = Batch::new(writer.segment, writer.size, records);
         (writer.listed, writer.end) = (listed, end);
         let (file, sync) = (File::Data.name(writer.segment), !cx.bug("segment-skips-sync"));
         self.jobs.start(cx, Job::Commit, DiskOp::Append { file, parts, sync });
@@ -170,46 +195,67 @@ impl<T> Segments<T> {
                 }
             }
         }
-        let mut places = listed.into_iter().map(|(_, body)| Place { segment: number, body });
+        let mut bodies = listed.into_iter().map(|it| it.body);
         let mut batch = core::mem::take(&mut self.writer.batch);
         for write in batch.drain(..) {
             self.writer.unsynced -= write.cost();
-            let place = places.by_ref().take(write.names().count()).last().filter(|_| ok);
-            self.on_written(cx, write, place, ok);
+            let body = bodies.by_ref().take(write.records().count()).last().flatten();
+            self.on_written(cx, write, Place { segment: number, body }, ok);
         }
         self.writer.batch = batch;
     }
 
-    /// `place` is where the write now lies, if it is durable.
-    fn on_written(&mut self, cx: &mut Cx, write: Write<T>, place: Option<Place>, ok: bool) {
+    /// Ends a claim on a body that has just been written or checked, once its pins are durable too.
+    pub(super) fn confirm(&mut self, cx: &mut Cx, name: Hash, claim: Claim<T>) {
+        let ok = self.lookup(&name) == Presence::Held;
+        if ok && !self.holdings.has_recorded(&name, &claim.pins) && !cx.bug("pin-not-recorded") {
+            cx.mark("segment-adds-pin");
+            self.writer.push(Write::Pin(name, claim));
+        } else {
+            self.notices.push_back(SegmentNotice::Stored { ticket: claim.ticket, ok });
+        }
+    }
+
+    /// `place` is where the write's last record lies, which is durable if `ok`.
+    fn on_written(&mut self, cx: &mut Cx, write: Write<T>, place: Place, ok: bool) {
         let holdings = &mut self.holdings;
         match write {
-            Write::Put(name, _) => {
-                assert_eq!(place.is_some(), ok, "a body is acknowledged only with its place");
-                if place.is_some_and(|place| holdings.hold(name, place).is_some()) {
+            Write::Put(name, pins, _) => {
+                let claims = self.writer.waiting.remove(&name).into_iter().flatten();
+                if !ok {
+                    holdings.bury(&name, place.segment);
+                    let fail = |claim: Claim<T>| SegmentNotice::Stored { ticket: claim.ticket, ok };
+                    return self.notices.extend(claims.map(fail));
+                }
+                assert!(place.body.is_some(), "a body is acknowledged only with its place");
+                if holdings.index().get(&name).is_some() {
                     self.upkeep.review_by(cx.now + self.tuning.compact_after);
                 }
-                let tickets = self.writer.waiting.remove(&name).into_iter().flatten();
-                self.notices.extend(tickets.map(|ticket| SegmentNotice::Stored { ticket, ok }));
+                holdings.record(name, place, &pins);
+                claims.for_each(|claim| self.confirm(cx, name, claim));
             }
-            Write::Copy(name, from, body) => {
+            Write::Pin(name, Claim { pins, ticket }) => {
+                // The body may have been freed meanwhile, and then the writer must send it again.
+                let ok = ok && holdings.index().get(&name).is_some_and(|it| it.body.is_some());
+                if ok {
+                    holdings.record(name, place, &pins);
+                }
+                self.notices.push_back(SegmentNotice::Stored { ticket, ok });
+            }
+            Write::Copy(name, from, _) => {
                 // A name that was dropped or written again meanwhile is left as it is now.
-                match place.filter(|_| holdings.relies_on(&name, from)) {
-                    Some(place) if body.is_some() => drop(holdings.hold(name, place)),
-                    Some(place) => {
-                        holdings.salvage.remove(&(name, from));
-                        if holdings.index().get(&name) == Some(from) {
-                            holdings.set(name, place);
-                        }
-                    }
-                    None => {}
+                if ok && holdings.relies_on(&name, from) {
+                    holdings.salvage.remove(&(name, from));
+                    holdings.record(name, place, &Pins::none());
+                } else if from.body.is_some() {
+                    holdings.bury(&name, place.segment);
                 }
                 self.upkeep.copy_ended(from);
             }
             Write::Want(names, ticket) => {
-                for name in names {
-                    if let Some(place) = place.filter(|_| holdings.index().get(&name).is_none()) {
-                        holdings.set(name, place);
+                for (name, pins) in names.into_iter().filter(|_| ok) {
+                    if !holdings.has_recorded(&name, &pins) {
+                        holdings.record(name, place, &pins);
                     }
                 }
                 self.notices.push_back(SegmentNotice::Stored { ticket, ok });

@@ -3,7 +3,8 @@
 
 use selvedge_store::testing::Bench;
 use selvedge_store::{Presence, SegmentNotice, Segments, Tuning};
-use selvedge_types::{Bytes, Duration, Hash, Rng};
+use selvedge_types::pin::Dropped;
+use selvedge_types::{Bytes, Duration, Hash, PinId, Pins, Rng};
 
 pub const SLOTS: u32 = 7;
 
@@ -14,19 +15,33 @@ pub fn chunk(number: u64) -> (Hash, Bytes) {
     (Hash::of(&body), body.into())
 }
 
+pub fn permanent(names: &[Hash]) -> Vec<(Hash, Pins)> {
+    names.iter().map(|&name| (name, Pins::Permanent)).collect()
+}
+
 /// Tickets are chunk numbers.
 pub struct Rig {
     pub bench: Bench,
     pub tuning: Tuning,
     pub store: Segments<u64>,
     pub notices: Vec<SegmentNotice<u64>>,
+    /// What views would tell each process.
+    pub dropped: Dropped,
+    pub may_free: bool,
 }
 
 impl Rig {
     pub fn new(seed: u64, tuning: Tuning) -> Rig {
         let mut bench = Bench::new(seed);
         let store = Segments::open(&mut bench.cx(), SLOTS, tuning.clone());
-        let mut rig = Rig { bench, tuning, store, notices: Vec::new() };
+        let mut rig = Rig {
+            bench,
+            tuning,
+            store,
+            notices: Vec::new(),
+            dropped: Dropped::default(),
+            may_free: true,
+        };
         rig.settle();
         rig
     }
@@ -36,14 +51,21 @@ impl Rig {
         self.bench.kill();
         self.notices.clear();
         self.store = Segments::open(&mut self.bench.cx(), SLOTS, self.tuning.clone());
+        self.store.set_dropped(self.bench.now, self.dropped.clone());
         while !self.store.is_open() {
             assert!(self.step(), "the store never opened");
         }
         self.notices.contains(&SegmentNotice::Opened { damaged: true })
     }
 
+    pub fn drop_pin(&mut self, pin: u64) {
+        self.dropped.live.retain(|live| live.0 != pin);
+        self.store.set_dropped(self.bench.now, self.dropped.clone());
+    }
+
     /// Finishes one file operation, if any is waiting.
     pub fn step(&mut self) -> bool {
+        self.store.free(&mut self.bench.cx(), |_| self.may_free);
         self.store.flush(&mut self.bench.cx());
         let done = self.bench.step().map(|done| self.store.on_disk(&mut self.bench.cx(), done));
         self.store.flush(&mut self.bench.cx());
@@ -71,7 +93,7 @@ impl Rig {
 
     pub fn put(&mut self, number: u64) -> bool {
         let (name, body) = chunk(number);
-        self.store.put(&mut self.bench.cx(), name, body, number).is_ok()
+        self.store.put(&mut self.bench.cx(), name, PinId::PERMANENT, body, number).is_ok()
     }
 
     /// Puts a chunk, and says whether it was acknowledged.

@@ -4,8 +4,10 @@
 //! that would be too long names further lists. Everything that stores files cuts them the same
 //! way, so equal files get equal names and share their chunks.
 
+mod takedown;
 mod transfer;
 
+pub use takedown::take_down;
 pub use transfer::{WINDOW, persist, read, write};
 
 use crate::{Bytes, Hash, operation::Failure};

@@ -136,6 +136,11 @@ impl Roster {
         settling.sort_unstable();
         settling.truncate((view.roster_len() / 40).max(2));
         round.edits.extend(settling.into_iter().map(|(_, peer)| Edit::Settle(peer)));
+        let unlisted = view.takedowns().saturating_sub(round.tuning.listed_takedowns);
+        if unlisted > view.forgotten_takedowns() {
+            cx.mark("planner-forgets-takedowns");
+            round.edits.push(Edit::ForgetTakedowns(unlisted));
+        }
         if view.rules() < RULES && view.check(&Edit::Rules(RULES)).is_ok() {
             round.edits.push(Edit::Rules(RULES));
         }

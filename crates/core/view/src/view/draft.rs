@@ -109,6 +109,7 @@ impl<'a> Draft<'a> {
             Edit::Readdress { peer, incarnation, address } => {
                 self.readdress(peer, incarnation, address)
             }
+            Edit::ForgetTakedowns(count) => self.forget_takedowns(count),
             Edit::Evict(peer) => self.evict(peer),
             Edit::Excuse { slot, placed, ref peers } => self.excuse(slot, placed, peers),
         }

@@ -1,6 +1,7 @@
 //! One version of the roster and of every slot's holders.
 
 mod declared;
+mod deletions;
 mod draft;
 mod founding;
 mod layout;
@@ -11,6 +12,7 @@ mod slot_edits;
 mod snapshot;
 mod wishes;
 
+pub use deletions::Pin;
 pub use founding::{Founding, FoundingError, Grace};
 pub(crate) use row::Row;
 pub use snapshot::DecodeError;
@@ -19,6 +21,7 @@ use crate::{Candidate, Member, pages::Pages};
 use alloc::{collections::BTreeSet, sync::Arc, vec::Vec};
 use core::fmt;
 use declared::Declared;
+use deletions::Deletions;
 use layout::Layout;
 use once_cell::race::OnceBox;
 use row::{Fields, Rare};
@@ -61,6 +64,7 @@ struct Body {
     rows: Rows,
     sites: Arc<Vec<SmolStr>>,
     declared: Arc<Declared>,
+    deletions: Arc<Deletions>,
     // The rest follows from the fields above.
     by_name: Arc<Vec<PeerId>>,
     slots_of: Pages<Arc<[SlotId]>, 64>,

@@ -194,6 +194,9 @@ impl Draft<'_> {
                 self.change_member(find(name)?, |m| (m.draining, m.leaving) = (true, true));
             }
             Order::DeclareLost(name) => self.declare_lost(find(name)?),
+            Order::CreatePin { .. } | Order::DropPin { .. } | Order::TakeDown(_) => {
+                self.order_deletion(order);
+            }
             Order::DeclareRoles { kind, count } => {
                 let declared = self.body.declared.with(kind, *count);
                 self.body.declared = Arc::new(declared.map_err(|_| "too many roles")?);

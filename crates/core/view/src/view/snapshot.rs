@@ -1,11 +1,11 @@
 //! A whole view as bytes, and the digest that both ways of getting a view must agree on.
 
-use super::{Body, Declared, Delta, Header, Members, Row, Rows, View};
+use super::{Body, Declared, Deletions, Delta, Header, Members, Row, Rows, View};
 use crate::{Disk, MAX_SLOTS, Member, RULES};
 use alloc::{boxed::Box, format, string::String, sync::Arc, vec, vec::Vec};
 use once_cell::race::OnceBox;
 use selvedge_types::{Bytes, Hash, PeerId, SlotId, SmolStr};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The first byte of a snapshot.
 const FORMAT: u8 = 1;
@@ -33,6 +33,7 @@ struct Snapshot {
 }
 
 /// Follows the snapshot if any member has said something of its disk, which takes rules 2.
+/// The pins and takedowns follow it in turn, once there have been any.
 type Disks = Vec<(PeerId, Disk)>;
 
 impl View {
@@ -44,7 +45,9 @@ impl View {
             let mut bytes = encode(&fields, Vec::new());
             let disks = (0..).map(PeerId).zip(members.iter().map(|member| member.disk));
             let disks: Disks = disks.filter(|(_, disk)| *disk != Disk::default()).collect();
-            if !disks.is_empty() {
+            if self.body.deletions.digest().is_some() {
+                bytes = encode(&(disks, &self.body.deletions), bytes);
+            } else if !disks.is_empty() {
                 bytes = encode(&disks, bytes);
             }
             Box::new(bytes.into_boxed_slice().into())
@@ -64,22 +67,31 @@ impl View {
         if header.rules > RULES {
             return Err(DecodeError::Rules(header.rules));
         }
-        if !rest.is_empty() {
-            for (peer, disk) in postcard::from_bytes::<Disks>(rest).map_err(damaged)? {
-                if members.get(peer.0).is_none() {
-                    return Err(DecodeError::Damaged("it lists the disk of no member".into()));
-                }
-                members.get_mut(peer.0).disk = disk;
+        let (disks, rest) = take_addition::<Disks>(rest).map_err(damaged)?;
+        for (peer, disk) in disks {
+            if members.get(peer.0).is_none() {
+                return Err(DecodeError::Damaged("it lists the disk of no member".into()));
             }
+            members.get_mut(peer.0).disk = disk;
+        }
+        let (deletions, _) = take_addition::<Deletions>(rest).map_err(damaged)?;
+        if !deletions.is_sound() {
+            return Err(DecodeError::Damaged("its pins and takedowns don't fit together".into()));
         }
         let body = Declared::new(declared)
             .and_then(|declared| Body::assemble(header, members, rows, sites.into(), declared));
-        let view = body.map_err(DecodeError::Damaged)?.seal(None);
+        let body = Body { deletions: deletions.into(), ..body.map_err(DecodeError::Damaged)? };
+        let view = body.seal(None);
         if view.digest != digest {
             return Err(DecodeError::Damaged("it does not match its digest".into()));
         }
         Ok(view)
     }
+}
+
+/// Reads a part that a snapshot may end without.
+fn take_addition<T: Default + DeserializeOwned>(bytes: &[u8]) -> postcard::Result<(T, &[u8])> {
+    if bytes.is_empty() { Ok((T::default(), bytes)) } else { postcard::take_from_bytes(bytes) }
 }
 
 pub(super) fn encode(value: &impl Serialize, buffer: Vec<u8>) -> Vec<u8> {
@@ -166,6 +178,7 @@ impl Body {
             header,
             sites,
             declared: Arc::new(declared),
+            deletions: Arc::default(),
             by_name: Arc::new(by_name),
             slots_of: slots_by_member(members.len(), &rows).collect(),
             unusual: Arc::new(unusual.map(|(slot, _)| slot).collect()),
@@ -181,8 +194,10 @@ impl Body {
 
     pub(super) fn seal(self, delta: Option<Delta>) -> View {
         let covered = (&self.header, &self.sites, &self.declared.kinds, self.sum);
+        let mut covered = encode(&covered, Vec::new());
+        covered.extend(self.deletions.digest().iter().flat_map(|digest| digest.0));
         View {
-            digest: Hash::of(&encode(&covered, Vec::new())),
+            digest: Hash::of(&covered),
             body: self,
             delta,
             succession: OnceBox::new(),

@@ -117,6 +117,9 @@ impl Body {
                 Ok(member(name)?.lost
                     && self.find(name).is_ok_and(|peer| !self.has_stale_floor(peer)))
             }
+            Order::CreatePin { .. } | Order::DropPin { .. } | Order::TakeDown(_) => {
+                self.has_deletion(order)
+            }
             Order::DeclareRoles { kind, count } => {
                 Ok(self.declared.with(kind, *count)?.kinds == self.declared.kinds)
             }

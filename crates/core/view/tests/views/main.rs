@@ -1,5 +1,6 @@
 //! Views, placement, the planner and the follower, through the public interface.
 
+mod deletions;
 mod disks;
 mod edits;
 mod fabric;

@@ -238,7 +238,8 @@ impl Run<'_, '_> {
             self.contacts.taken = self.contacts.taken.saturating_add(1);
         }
         self.contacts.attempts = LAST_ATTEMPT.min(attempt + 1);
-        let writes = matches!(ask, Ask::Put { .. } | Ask::Call { .. } | Ask::Order(_));
+        let writes =
+            matches!(ask, Ask::Put { .. } | Ask::Call { .. } | Ask::Order(_) | Ask::TakeDown(_));
         let as_owner = matches!(ask, Ask::Call { .. } | Ask::Query { .. });
         let as_witness =
             matches!(ask, Ask::Witness(_) | Ask::Progress { .. } | Ask::QueryReplica { .. });

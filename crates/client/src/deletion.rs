@@ -1,0 +1,39 @@
+//! Pins, takedowns, and the space that chunks take.
+
+use crate::Client;
+use selvedge_types::operation::{Failure, Operation, Order};
+use selvedge_types::{Bytes, Hash, PinId, file};
+use selvedge_view::SpaceReport;
+
+impl Client {
+    /// Makes a pin, or finds the live one with this name. [`Client::view`] lists them.
+    pub async fn create_pin(&self, name: &str) -> Result<PinId, Failure> {
+        let order = Order::CreatePin { name: name.into(), fence: None };
+        self.execute(Operation::Order(order)).await?.into_pin()
+    }
+
+    /// Stores a chunk until `pin` is dropped. It is [`Failure::Gone`] if that has happened.
+    pub async fn put_pinned(&self, pin: PinId, bytes: Bytes) -> Result<Hash, Failure> {
+        self.execute(Operation::put(bytes, pin)).await?.into_hash()
+    }
+
+    /// Drops a pin for good, which frees the chunks that have no other. It takes an admin's token.
+    pub async fn drop_pin(&self, pin: PinId) -> Result<(), Failure> {
+        self.execute(Operation::Order(Order::DropPin { pin, fence: None })).await.map(drop)
+    }
+
+    /// Erases a chunk whatever its pins, and refuses it from then on. It takes an admin's token.
+    pub async fn take_down(&self, hash: Hash) -> Result<(), Failure> {
+        self.execute(Operation::Order(Order::TakeDown(hash))).await.map(drop)
+    }
+
+    /// The same for every chunk of a file, even one that other files share. Gives their number.
+    pub async fn take_down_file(&self, name: Hash) -> Result<u64, Failure> {
+        file::take_down(name, |operation| self.persist(operation)).await
+    }
+
+    /// Asks every peer that is up what its chunks take. `None` until the client has a view.
+    pub async fn space(&self) -> Option<SpaceReport> {
+        Some(self.view()?.report_space(|operation| self.execute(operation)).await)
+    }
+}

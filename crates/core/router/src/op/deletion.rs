@@ -1,0 +1,66 @@
+//! Making or dropping a pin, and taking a chunk down.
+//!
+//! Each is an order, and ends only when the caller's own view has it, so that the caller's later
+//! requests heed it. Views forget a takedown in time, so its holders must then record it too.
+
+use super::{Run, order};
+use alloc::format;
+use selvedge_types::operation::{Done, Failure, Order, Outcome};
+use selvedge_types::request::{Ask, Refusal};
+use selvedge_types::{Bytes, Hash, PeerId, ViewVersion};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Deletion {
+    pub order: Order,
+    /// A view that has the order.
+    pub decided: Option<ViewVersion>,
+}
+
+impl Deletion {
+    pub fn drive(&self, run: &mut Run) -> Option<Outcome> {
+        let Some(decided) = self.decided else { return order::drive(&self.order, run) };
+        if run.view.version() < decided {
+            run.blocked(Refusal::CatchingUp);
+            return None;
+        }
+        match &self.order {
+            Order::CreatePin { name, fence } => {
+                let pin = run.view.find_pin(fence.as_ref().map(|fence| &fence.role), name);
+                let gone = || Failure::Gone(format!("the pin {name:?} was dropped at once"));
+                Some(pin.map(Done::Pinned).ok_or_else(gone))
+            }
+            Order::TakeDown(hash) => record(*hash, run),
+            _ => Some(Ok(Done::Ordered)),
+        }
+    }
+
+    /// `peer` has said that view `version` has the order.
+    pub fn on_ordered(&mut self, run: &mut Run, peer: PeerId, version: ViewVersion) {
+        *run.ordered = version.max(*run.ordered);
+        if self.decided.is_none() {
+            self.decided = Some(version);
+            run.contacts.forget(peer);
+            if let Order::TakeDown(hash) = self.order {
+                let config = run.view.slot(hash.slot(run.view.slot_count()));
+                config.members().for_each(|member| run.contacts.forget(member));
+            }
+        }
+    }
+}
+
+/// Asks the chunk's holders until a quorum has the takedown on disk.
+fn record(hash: Hash, run: &mut Run) -> Option<Outcome> {
+    let config = run.view.slot(hash.slot(run.view.slot_count()));
+    if config.is_quorum(|peer| run.vouched(peer, config.epoch).is_some()) {
+        return Some(Ok(Done::Ordered));
+    }
+    run.has_quorum(&config);
+    for &peer in &config.up {
+        if run.may_ask(peer, config.epoch) {
+            run.ask(peer, config.epoch, Ask::TakeDown(hash), Bytes::new());
+        } else {
+            run.is_awaited(peer);
+        }
+    }
+    None
+}

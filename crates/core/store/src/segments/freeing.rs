@@ -1,0 +1,127 @@
+//! Forgetting the pins that have been dropped, and the chunks that have no other.
+
+use super::Segments;
+use super::holdings::fingerprint;
+use super::index::{Entry, LabelId};
+use super::upkeep::{BREATH, STRIDE};
+use alloc::{collections::BTreeMap, vec::Vec};
+use selvedge_types::pin::{Dropped, PinUse};
+use selvedge_types::{Cx, Hash, PinId, Pins, SlotId, Time};
+
+/// How many names one step changes at most.
+const CHANGES: usize = 2048;
+
+/// A walk over all names.
+#[derive(Clone, Debug)]
+pub(super) struct Freeing {
+    pub due: Time,
+    cursor: Option<Hash>,
+}
+
+impl Freeing {
+    pub const IDLE: Freeing = Freeing { due: Time::NEVER, cursor: None };
+}
+
+impl<T> Segments<T> {
+    /// Says which pins have been dropped. [`free`](Segments::free) acts on it.
+    pub fn set_dropped(&mut self, now: Time, dropped: Dropped) {
+        self.holdings.dropped = dropped;
+        if self.has_dropped_pins() {
+            self.freeing.due = now;
+        }
+    }
+
+    /// How many pins it knows to be dropped.
+    pub fn dropped_count(&self) -> u64 {
+        self.holdings.dropped.count()
+    }
+
+    fn has_dropped_pins(&self) -> bool {
+        let mut labels = self.holdings.index().labels().iter();
+        labels.any(|it| self.holdings.dropped.touches(&it.label.pins))
+    }
+
+    /// Takes a step if one is due. A body with no pin left is forgotten only if `may_free` its
+    /// slot, and is looked at again a little later. Call this with each flush.
+    pub fn free(&mut self, cx: &mut Cx, may_free: impl Fn(SlotId) -> bool) {
+        let has_unpinned = self.holdings.index().labels().get(LabelId::UNPINNED).names > 0;
+        if self.freeing.due == Time::NEVER && has_unpinned {
+            self.freeing.due = cx.now + self.tuning.retry * 64;
+        }
+        if cx.now < self.freeing.due {
+            return;
+        }
+        let (index, dropped, slots) = (self.holdings.index(), &self.holdings.dropped, self.slots);
+        let needs_work = |entry: &&Entry| match entry.label() {
+            LabelId::UNPINNED => may_free(entry.name.slot(slots)),
+            _ => dropped.touches(&index.label_of(entry).pins),
+        };
+        let mut cursor = None;
+        let stride = index.after(self.freeing.cursor).take(STRIDE);
+        let found = stride.inspect(|entry| cursor = Some(entry.name)).filter(needs_work);
+        let found: Vec<_> = found
+            .take(CHANGES)
+            .map(|it| (it.name, it.place(), index.label_of(it).clone()))
+            .collect();
+        for (name, place, label) in found {
+            let is_unpinned = self.holdings.dropped.strip(label.pins.clone()).is_none()
+                || cx.bug("drop-frees-shared-chunks");
+            if is_unpinned && may_free(name.slot(slots)) {
+                cx.mark("segment-frees-chunk");
+                self.holdings.remove(&name);
+                self.upkeep.review_by(cx.now + self.tuning.retry * 8);
+            } else {
+                cx.mark("segment-forgets-pin");
+                self.holdings.set(name, place, label);
+            }
+        }
+        self.freeing = Freeing { due: cx.now + BREATH, cursor };
+        if cursor.is_none() && !self.has_dropped_pins() {
+            self.freeing = Freeing::IDLE;
+            self.free(cx, may_free);
+        }
+    }
+
+    /// Rewrites the segments that may have dead bytes of a chunk that has been taken down.
+    pub fn erase(&mut self, name: &Hash) {
+        self.holdings.erasing.insert(fingerprint(name));
+    }
+
+    /// Rewrites every segment that has dead bytes, when it is not known what has been taken down.
+    pub fn erase_all_dead(&mut self, cx: &mut Cx) {
+        for segment in self.holdings.counts.segments.values_mut() {
+            segment.is_condemned |= !segment.dead.is_empty();
+        }
+        self.upkeep.review_by(cx.now);
+    }
+
+    /// Marks the segments that the takedowns since the last call concern.
+    pub(super) fn condemn(&mut self, cx: &mut Cx) {
+        let erasing = core::mem::take(&mut self.holdings.erasing);
+        if erasing.is_empty() || cx.bug("takedown-leaves-bytes") {
+            return;
+        }
+        for segment in self.holdings.counts.segments.values_mut() {
+            if segment.dead.iter().any(|name| erasing.contains(name)) {
+                cx.mark("segment-condemned");
+                segment.is_condemned = true;
+                self.upkeep.review_by(cx.now + self.tuning.retry * 8);
+            }
+        }
+    }
+
+    /// What each pin keeps here. A permanent chunk counts for no other pin.
+    pub fn use_by_pin(&self) -> BTreeMap<PinId, PinUse> {
+        let mut uses = BTreeMap::<PinId, PinUse>::new();
+        for it in self.holdings.index().labels().iter() {
+            let live = self.holdings.dropped.strip(it.label.pins.clone());
+            let pins = if live == Pins::Permanent { &[PinId::PERMANENT] } else { live.listed() };
+            for &pin in pins {
+                let unshared_bytes = if pins.len() == 1 { it.bytes } else { 0 };
+                *uses.entry(pin).or_default() +=
+                    PinUse { chunks: it.chunks, bytes: it.bytes, unshared_bytes };
+            }
+        }
+        uses
+    }
+}

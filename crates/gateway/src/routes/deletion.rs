@@ -1,0 +1,67 @@
+//! Pins, takedowns, and the space that chunks take.
+
+use super::Answer;
+use crate::auth::Granted;
+use crate::error::Error;
+use crate::{Gateway, reply};
+use hyper::http::request::Parts;
+use selvedge_types::net::Access;
+use selvedge_types::operation::{Operation, Order};
+use selvedge_types::{Hash, PinId, file};
+use serde::Deserialize;
+use serde_json::json;
+
+/// A misspelt key is refused, or the write would be kept for good.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WriteQuery {
+    pin: Option<String>,
+}
+
+/// The pin that a write names.
+pub fn pin_of(head: &Parts) -> Result<PinId, Error> {
+    let query = serde_urlencoded::from_str(head.uri.query().unwrap_or_default());
+    let WriteQuery { pin } = query.map_err(Error::invalid)?;
+    pin.map_or(Ok(PinId::PERMANENT), |id| parse_pin(&id))
+}
+
+/// A name may come to mean another pin, so a request that is repeated must not go by one.
+fn parse_pin(id: &str) -> Result<PinId, Error> {
+    let cause = || format!("a pin is given by its id, and {id:?} is none; GET /v1/pins lists them");
+    id.parse().map(PinId).map_err(|_| Error::invalid(cause()))
+}
+
+pub async fn pins(gateway: &Gateway) -> Answer {
+    let view = gateway.view().await?;
+    let pins: Vec<_> = view.describe_pins().collect();
+    Ok(reply::json(&json!({ "view": view.version(), "pins": pins })))
+}
+
+pub async fn create_pin(gateway: &Gateway, granted: Granted, name: &str) -> Answer {
+    granted.require(Access::Write)?;
+    let order = Order::CreatePin { name: name.into(), fence: None };
+    let id = gateway.peer.execute(Operation::Order(order)).await?.into_pin()?;
+    Ok(reply::json(&json!({ "id": id, "name": name })))
+}
+
+pub async fn drop_pin(gateway: &Gateway, granted: Granted, id: &str) -> Answer {
+    granted.require(Access::Admin)?;
+    let pin = parse_pin(id)?;
+    gateway.peer.execute(Operation::Order(Order::DropPin { pin, fence: None })).await?;
+    Ok(reply::json(&json!({ "dropped": pin })))
+}
+
+pub async fn take_down(gateway: &Gateway, granted: Granted, hash: Hash, is_file: bool) -> Answer {
+    granted.require(Access::Admin)?;
+    let execute = |operation| gateway.peer.execute(operation);
+    let chunks = match is_file {
+        true => file::take_down(hash, execute).await?,
+        false => execute(Operation::Order(Order::TakeDown(hash))).await.map(|_| 1)?,
+    };
+    Ok(reply::json(&json!({ "chunks": chunks })))
+}
+
+pub async fn space(gateway: &Gateway) -> Answer {
+    let view = gateway.view().await?;
+    Ok(reply::json(&view.report_space(|operation| gateway.peer.execute(operation)).await))
+}

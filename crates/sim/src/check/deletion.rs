@@ -1,0 +1,91 @@
+//! What has a live pin is on every holder, and what has none, or is taken down, is on none.
+
+use super::Outlook;
+use super::chain::node_of;
+use crate::world::{NodeId, World};
+use selvedge_types::{Bytes, Hash, PinId, Rng};
+use selvedge_view::View;
+use std::collections::BTreeSet;
+
+/// How many chunks the publishers' pool has.
+pub const CHUNKS: u64 = 24;
+
+/// One of the pool's chunks.
+pub fn body(chunk: u64) -> Bytes {
+    let mut rng = Rng::new(chunk ^ 0x7069_6e73);
+    let mut body = vec![0; rng.pick(&[64, 600, 5000])];
+    rng.fill(&mut body);
+    body.into()
+}
+
+/// What the publishers asked for, and what they were told.
+#[derive(Clone, Default)]
+pub struct Ledger {
+    pub made: BTreeSet<PinId>,
+    /// Chunks and their pins: those that were sent, and those that were acknowledged.
+    pub written: BTreeSet<(u64, PinId)>,
+    pub stored: BTreeSet<(u64, PinId)>,
+    /// The same of drops.
+    pub retired: BTreeSet<PinId>,
+    pub dropped: BTreeSet<PinId>,
+    /// And of takedowns.
+    pub condemned: BTreeSet<u64>,
+    pub taken_down: BTreeSet<u64>,
+}
+
+fn pins_of(pairs: &BTreeSet<(u64, PinId)>, chunk: u64) -> impl Iterator<Item = PinId> {
+    pairs.range((chunk, PinId(0))..(chunk + 1, PinId(0))).map(|&(_, pin)| pin)
+}
+
+impl Ledger {
+    /// The pins that are certain to keep the chunk.
+    pub fn kept_by(&self, chunk: u64) -> impl Iterator<Item = PinId> {
+        let is_safe =
+            move |pin: &PinId| !self.retired.contains(pin) && !self.condemned.contains(&chunk);
+        pins_of(&self.stored, chunk).filter(is_safe)
+    }
+
+    /// Names something that repair or deletion has yet to do.
+    pub fn unfinished(&self, world: &World, view: &View, outlook: &Outlook) -> Option<String> {
+        let dropped = view.dropped();
+        if let Some(pin) = self.dropped.iter().find(|&&pin| !dropped.contains(pin)) {
+            return Some(format!("the drop of pin {pin} has been undone"));
+        } else if let Some(pin) =
+            self.made.difference(&self.retired).find(|&&it| dropped.contains(it))
+        {
+            return Some(format!("pin {pin} was dropped, though nobody asked for that"));
+        }
+        (0..CHUNKS).filter(|_| !self.made.is_empty() || !self.condemned.is_empty()).find_map(
+            |chunk| {
+                let (body, hash) = (body(chunk), Hash::of(&body(chunk)));
+                let config = view.slot(hash.slot(view.slot_count()));
+                let is_unpinned = pins_of(&self.written, chunk).all(|pin| dropped.contains(pin));
+                let fault = |node: NodeId, is_holder: bool| {
+                    let (peer, disk) = (world.node(node).peer()?, &world.node(node).disk);
+                    if self.taken_down.contains(&chunk) {
+                        // Erasing takes a copy of the rest of the segment.
+                        let can_write = !disk.dead && !disk.full && disk.size.is_none();
+                        let is_left =
+                            peer.holds(&hash) || can_write && disk.files.has_anywhere(&body);
+                        is_left.then(|| "has its bytes, though it is taken down".into())
+                    } else if is_unpinned {
+                        let is_left = config.missing.is_empty() && peer.holds(&hash);
+                        is_left.then(|| "holds it, though all its pins are dropped".into())
+                    } else {
+                        let is_on_disk = disk.rotten || disk.files.has_durably(&body);
+                        let lacks =
+                            |&pin: &PinId| is_holder && !(is_on_disk && peer.keeps(&hash, pin));
+                        Some(format!("lacks it under pin {}", self.kept_by(chunk).find(lacks)?))
+                    }
+                };
+                let mut members = view.members().filter(|_| outlook.must_work(view, &config));
+                members.find_map(|(peer, member)| {
+                    let node =
+                        Some(node_of(view, peer)).filter(|&node| outlook.is_connected(node))?;
+                    let fault: String = fault(node, config.holders.contains(&peer))?;
+                    Some(format!("of pool chunk {chunk} ({hash:?}), {} {fault}", member.name))
+                })
+            },
+        )
+    }
+}
