@@ -152,3 +152,20 @@ def test_roles_are_listed_suspended_and_deleted(fabric: Fabric) -> None:
     assert client.call("list/x", "read").value["length"] == 1
     client.delete_role("list/x")
     assert "list/x" not in [row["role"] for row in client.roles()]
+
+
+def test_a_file_is_kept_by_its_pins_until_it_is_taken_down(fabric: Fabric) -> None:
+    data = random.Random(5).randbytes(2_500_000)
+    with Client.local(fabric.folder) as client:
+        old, new = client.create_pin("old"), client.create_pin("new")
+        name = client.put_file(io.BytesIO(data), pin=old)
+        assert client.put_file(io.BytesIO(data), pin=new) == name
+        client.drop_pin(old)
+        assert client.pins() == [{"id": new, "name": "new", "role": None}]
+        assert client.space()["pins"][1]["bytes"] > 2 * len(data)
+        with pytest.raises(RequestError, match="has been dropped"):
+            client.put(b"late", pin=old)
+        assert b"".join(client.read_file(name)) == data
+        client.take_down_file(name)
+        with pytest.raises(RequestError, match="taken down"):
+            client.get(name)

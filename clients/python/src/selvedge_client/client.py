@@ -137,8 +137,6 @@ class Client:
         """Ends a suspension, and brings back methods that were set aside."""
         self.call(role, "$resume")
 
-    def put_file(self, file: IO[bytes]) -> str:
-
     def put_file(self, file: IO[bytes], *, pin: int | None = None) -> str:
         """Stores the rest of a seekable file, of any size, and gives its name."""
         return str(self._transport.request("POST", _pinned("/v1/files", pin), file).json()["hash"])
