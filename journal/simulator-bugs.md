@@ -177,8 +177,30 @@ Two more:
 Seed 20231255 raised the question whether an incomplete slot could go on once one of its two missing holders is back, since that one and the survivor are a quorum.
 It could only if both were trusted when the slot was refilled, which no view records. Otherwise the survivor may be the rolled-back disk, so the wait stays.
 
+## Found with bad disks, sleeps and a drawn scale
+
+Each has a file in `scenarios/regressions`, except where a test is named.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| An acknowledged chunk is lost. | A rolled-back holder passed over a failing one, on answers from before the view called it so. | All answers come from one view (`only-copy-on-a-failing-disk`). |
+| A move ends without an acknowledged chunk. | One holder was failing, and the other had been declared lost, which counted as "never had it". | Every other holder must answer (`lost-holder-beside-a-failing-one`). |
+| A minority takes writes after its 3 s. | The wall clock was set back during a sleep, and only a jump forward voided proofs. | Either does (`clock-set-back-in-a-sleep`). |
+| A cut-off owner stays up for 30 s. | Each jump of the wall clock voided a proof, and each new proof began the count of silence again. | Only a lapse does (`clock-jumps-hide-a-silence`). |
+| An order is applied again after its reversal. | A peer that heard nothing kept asking for it. | An order that is older than the last one carried out is refused (`peer/tests/wire/orders.rs`). |
+| A refill never ends. | The survivor's disk died, and the missing holders that were back were not asked for bodies. | They are, and if all are sure, the survivor is passed over (`survivor-dies-during-a-refill`). |
+| A restarted peer is never admitted. | A patient proposer waits a minute for helpers, and called a voter only on a cut link. | It calls through relays (`patient-proposer-is-cut-from-a-voter`). |
+| Health does not name a holder that lacks a chunk. | The one holder that knew went down; or the peer's own finding had yet to come back from the root. | `uncompared`, and own findings count at once (`watcher-stops-before-naming`, `own-finding-comes-back-late`). |
+
+**Open:** a refill can still wait on a survivor's dead disk for the body of a write that was never acknowledged, if one of the others has restarted out of order. Nobody is then sure
+that it was not acknowledged. Declaring the survivor lost should end the wait, but `status` names the missing holders.
+
+Four checks had become too lenient. A freeze anywhere restarted the minority's 3 s for everyone. Any pause excused a peer's verdict, and one bad disk excused all other troubles.
+A router test passed if answers of two epochs were counted. With all four narrowed, 6,000 seeds showed no failure that they had hidden.
+
 ## False alarms
 
+- A peer that had left was expected to be named for its dead disk. A disk that died every 2 s was taken for dead throughout, since the check looks every 2 s.
 - A run could end milliseconds after repair made room for a joiner, which then seemed not to converge. Runs now wait
   for recovery again after the audit.
 - A fenced write's answer can wait on a failing journal until the slot has moved and its chunks are dropped. It was

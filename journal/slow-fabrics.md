@@ -67,6 +67,21 @@ seeds of that scenario, the longest gap fell from 50 s to 25 s at the median, an
 Ending such a move once names and logs are pooled would be quicker still. It is not built, since the stand-in that makes way may hold
 one of a chunk's two copies.
 
+## Handshakes on a host that is behind
+
+Seed 24,885,546 has 287 peers, 12 to a core, with 10 to 20 ms a handshake. A third restart, and all are drained. We had blamed the orders, but with two drains in place of 376 it still
+took 50 s to reach one view, and with free handshakes 0.6 s. One host opened about 2,400 links, at 35 a second, and most were opened because it was late.
+
+| Added in turn | One view after, six seeds |
+|---|---|
+| Before | 30 to 72 s, median 57 |
+| Searches for detours keep to standing links; views rest 3 s for a peer that is five behind; fewer orders are scattered | 26 to 43 s, median 31 |
+| A troubled site supplies no early judge; a prover tries three relays of a group that it can do without | 14 to 36 s, median 29 |
+| The searches are sparing only while some peer says that it is overloaded | 22 to 40 s, median 32 |
+
+Without the rest between views, the median was 8 s longer. Sparing searches at all times raised the p99 of `partial-cuts.toml` from 0.16 s to 3.8 s, hence the last row.
+Leaving out an overloaded peer's pings of trunk ends changed nothing, and was dropped. **The limit of 30 s is still missed by four of the six.** The largest part left is the links to judges and relays.
+
 ## What is left
 
 These are counts of drawn scenarios, picked by a filter on the draw.

@@ -84,12 +84,14 @@ impl Holder {
         let Some(source) = view.peer_at(source).filter(|&peer| is_failing(view, peer)) else {
             return false;
         };
-        let is_alone = config.holders.iter().all(|&peer| peer == source || !may_return(view, peer));
+        // A holder that was declared lost may have had the other copy, so it must answer like any.
+        let can_answer = |peer| view.is_up(peer) && !is_failing(view, peer);
+        let is_alone = config.holders.iter().all(|&peer| peer == source || can_answer(peer));
         // In an incomplete slot the missing holders are asked too. Nobody there has levelled, so
         // only a disk that has never been in doubt can be sure.
         let is_sure = |&peer: &PeerId| {
             let is_trusted = view.member(peer).is_some_and(|it| it.standing == Standing::Trusted);
-            peer == source || is_trusted && view.is_up(peer) && !is_failing(view, peer)
+            peer == source || is_trusted && can_answer(peer)
         };
         let hears_all =
             config.missing.is_empty() || config.holders.iter().chain(&config.missing).all(is_sure);

@@ -105,6 +105,11 @@ impl Health {
         self.acknowledged.push((hash, body));
     }
 
+    /// A disk that works between two glances has not been dead all along.
+    pub fn disk_works(&mut self, node: NodeId) {
+        self.lacking.retain(|&it, (lack, _)| it != node || !matches!(lack, Lack::Disk));
+    }
+
     pub fn is_due(&self, now: Nanos) -> bool {
         now >= self.next
     }

@@ -65,7 +65,12 @@ impl Runner<'_> {
             Action::Heal(id) => {
                 self.world.shared.net.cuts.retain(|cut| cut.id != id);
             }
-            Action::Impair { peer, impairment } => self.impair(peer as NodeId, impairment),
+            Action::Impair { peer, impairment } => {
+                if !impairment.disk_dead {
+                    self.checkers.health.disk_works(peer as NodeId);
+                }
+                self.impair(peer as NodeId, impairment);
+            }
             Action::Corrupt { peer, amount } => self.corrupt(peer as NodeId, amount),
             Action::LoseFiles { peer, ppm } => {
                 self.checkers.chunks.damaged.push(peer as NodeId);
