@@ -1,4 +1,4 @@
-//! A large role that never rests is copied over a thin line.
+//! A large role that never rests is copied over a thin line, and so are many slots.
 
 use selvedge_role::Registry;
 use selvedge_sim::{Run, Scenario, Simulator};
@@ -42,4 +42,16 @@ fn a_named_owner_with_a_slow_copy_leaves_the_role_to_a_sound_one() {
     };
     let run = refill(&[1, 2].map(stop).join(", "), 1);
     assert!(run.marks.contains_key("owner-yields-to-sound-copy"));
+}
+
+#[test]
+fn levelling_many_slots_sends_no_more_than_the_lines_carry() {
+    let text = "name = 'x'
+        duration = '60s'
+        fabric = { peers = 3, sites = 3, roles = 0, slots = 65536, wan_rtt = '40ms' }
+        fault = [{ at = '1s', kind = 'wipe', who = 'peer:0', lasts = '100ms' }]
+        sim = { host = { card_mbit_s = 1 } }";
+    let scenario = Scenario::parse(text).unwrap();
+    let report = Simulator::new(Registry::stock()).run(&scenario, 1).unwrap().report;
+    assert!(report.ok && report.wan_bytes < 3 * 60 * 125_000, "{report}");
 }
