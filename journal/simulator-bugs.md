@@ -189,6 +189,7 @@ Each has a file in `scenarios/regressions`, except where a test is named.
 | A cut-off owner stays up for 30 s. | Each jump of the wall clock voided a proof, and each new proof began the count of silence again. | Only a lapse does (`clock-jumps-hide-a-silence`). |
 | An order is applied again after its reversal. | A peer that heard nothing kept asking for it. | An order that is older than the last one carried out is refused (`peer/tests/wire/orders.rs`). |
 | A refill never ends. | The survivor's disk died, and the missing holders that were back were not asked for bodies. | They are, and if all are sure, the survivor is passed over (`survivor-dies-during-a-refill`). |
+| A role stays on two copies. | Its owner unloaded it before the third had its last records, and nothing compared the slot. | Being asked for a receipt that it can't give makes a holder compare (`role-unloads-before-its-third-copy`). |
 | A restarted peer is never admitted. | A patient proposer waits a minute for helpers, and called a voter only on a cut link. | It calls through relays (`patient-proposer-is-cut-from-a-voter`). |
 | Health does not name a holder that lacks a chunk. | The one holder that knew went down; or the peer's own finding had yet to come back from the root. | `uncompared`, and own findings count at once (`watcher-stops-before-naming`, `own-finding-comes-back-late`). |
 

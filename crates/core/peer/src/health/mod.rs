@@ -30,7 +30,7 @@ use receipts::Receipts;
 use receipts::Write;
 use selvedge_types::disk::DiskState;
 use selvedge_types::net::{Lane, Message, Protocol};
-use selvedge_types::{Cx, Duration, PeerId, Time};
+use selvedge_types::{Cx, Duration, PeerId, SlotId, Time};
 use serde::{Deserialize, Serialize};
 pub use summary::Cause;
 use summary::{Finding, Space, Summary};
@@ -55,6 +55,21 @@ pub enum HealthMessage {
     Have(Vec<Write>),
     /// Which of these do you have on disk? Answered with `Have`.
     Check(Vec<Write>),
+}
+
+impl HealthMessage {
+    /// The slots of the logs that it asks for, and that this peer lacks. An owner that has unloaded
+    /// a role sends its records no more, so they must be fetched.
+    pub(crate) fn missed_logs(&self, shelf: &Shelf) -> Vec<SlotId> {
+        let HealthMessage::Check(writes) = self else { return Vec::new() };
+        let missed = writes.iter().filter_map(|write| match write {
+            Write::Log(role, goal) if shelf.replicas.last_of(role) < *goal => {
+                Some(shelf.slot_of(role))
+            }
+            _ => None,
+        });
+        missed.collect()
+    }
 }
 
 impl Message for HealthMessage {

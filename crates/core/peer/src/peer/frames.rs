@@ -3,6 +3,7 @@
 use super::Parts;
 use crate::ReplicationMessage;
 use crate::echoes::Echoes;
+use crate::health::HealthMessage;
 use crate::holding::Caller;
 use crate::parking::Arrival;
 use alloc::format;
@@ -92,8 +93,11 @@ impl Parts {
                 holding.on_replication(cx, from, message);
             }
             Protocol::Health => {
-                let message = envelope.message()?;
+                let message: HealthMessage = envelope.message()?;
                 if let Some((holding, peer)) = holding {
+                    for slot in message.missed_logs(&holding.shelf) {
+                        holding.levelling.audit_later(cx, &holding.shelf, slot);
+                    }
                     holding.health.on_message(cx, &mut holding.shelf, peer, message);
                 }
             }
