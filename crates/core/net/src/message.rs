@@ -137,7 +137,7 @@ impl Forward {
     /// that it has not run.
     pub(crate) fn is_repeatable(&self) -> bool {
         let ask = ask_in(&self.inner(Bytes::new()));
-        !matches!(ask, Some(Ask::Put { .. } | Ask::Call { .. } | Ask::Order(_)))
+        !ask.is_some_and(|ask| ask.writes())
     }
 
     pub(crate) fn by(self, sender: Sender, (link, leg): (Endpoint, Leg), body: Bytes) -> Outgoing {

@@ -100,6 +100,7 @@ impl Admission {
             | Ask::Confirm(_)
             | Ask::Put { .. }
             | Ask::Call { .. }
+            | Ask::Gather { .. }
             | Ask::QueryReplica { .. }
             | Ask::Query { .. } => priority >= self.bar(),
             // These cost no more than a refusal, or are how an operator deals with the overload.

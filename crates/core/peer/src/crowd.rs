@@ -2,7 +2,8 @@
 //!
 //! A machine pays for a packet before the peer can refuse what is in it, and pays little more for
 //! one with several requests. So the peer publishes a gap on every frame, and each caller leaves
-//! that much time between its packets.
+//! that much time between its packets. Those who ask one role often turn to gatherers instead, and
+//! the least gap then stays for as long as they are needed.
 
 use crate::echoes::Echoes;
 use arrayvec::ArrayVec;
@@ -27,8 +28,20 @@ const LONGEST_LEAP: Duration = Duration::from_millis(600);
 /// A peer whose frames wait this long, or that runs this seldom, is starved or was paused.
 const STARVED: Duration = Duration::from_millis(200);
 
+/// So many packets from gatherers in one period show that a role is still hot, for a while.
+const GATHERED_PACKETS: u32 = 8;
+/// So many of their requests show that it would drown some machine, though this one is not late.
+const GATHERED_FLOOD: u32 = 100;
+const GATHERED_FOR: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub struct Crowd {
+    /// The last gatherer, and how often in this period that has changed.
+    gatherer: Option<Endpoint>,
+    gathered_packets: u32,
+    gathered_requests: u32,
+    /// The periods for which gatherers still count as busy.
+    gathered_periods: u32,
     /// The last callers, oldest first.
     callers: ArrayVec<Endpoint, FEW>,
     /// The requests of this period whose callers were not among those.
@@ -72,6 +85,12 @@ impl Crowd {
         }
     }
 
+    /// The request was a gatherer's.
+    pub fn on_gathered(&mut self, from: Endpoint) {
+        self.gathered_packets += u32::from(self.gatherer.replace(from) != Some(from));
+        self.gathered_requests += 1;
+    }
+
     pub fn on_frame(&mut self, cx: &mut Cx, view: &View, arrived: Time) {
         self.wait = self.wait.min(cx.now - arrived);
         let passed = cx.now - self.began;
@@ -83,6 +102,13 @@ impl Crowd {
         let span = arrived - core::mem::replace(&mut self.first_arrived, arrived);
         self.is_crowded = packets > FEW as u32 && HARMLESS_SPACING * packets > span;
         self.began = cx.now;
+        let gathered_requests = core::mem::take(&mut self.gathered_requests);
+        if core::mem::take(&mut self.gathered_packets) >= GATHERED_PACKETS {
+            self.gathered_periods = (GATHERED_FOR.as_millis() / PERIOD.as_millis()) as u32;
+            if gathered_requests >= GATHERED_FLOOD && passed < 2 * PERIOD {
+                self.gap = self.gap.max(LEAST_GAP);
+            }
+        }
         if cx.rare("crowd-without-cause") {
             (self.is_crowded, self.gap) = (true, cx.rng.between(Duration::ZERO, 3 * LEAST_GAP));
         }
@@ -100,6 +126,7 @@ impl Crowd {
 
     fn adjust(&mut self, delay: Duration, periods: u32) {
         let before = core::mem::replace(&mut self.delay, delay);
+        self.gathered_periods = self.gathered_periods.saturating_sub(periods);
         let lasting = delay.min(before);
         if self.is_crowded && lasting > LONGEST_DELAY {
             self.clear = 0;
@@ -110,6 +137,9 @@ impl Crowd {
                 self.gap = (self.gap + step * periods.min(8))
                     .clamp(lasting.min(LONGEST_LEAP), LONGEST_GAP);
             }
+        } else if self.gathered_periods > 0 && !self.gap.is_zero() {
+            // The gap was for callers that have since left, and would be back without one.
+            self.gap = (self.gap - self.gap / 8).max(LEAST_GAP);
         } else {
             // Slowly while the crowd lasts, since a machine tips over soon after it is first late.
             self.clear = (self.clear + periods).min(if self.is_crowded { 60 } else { 400 });

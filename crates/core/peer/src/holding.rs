@@ -206,7 +206,9 @@ impl Holding {
             Ask::Query { invocation, round_trips } => {
                 return self.on_work(cx, caller, Work { invocation, id: None, round_trips });
             }
-            Ask::Order(_) | Ask::SetAside(_) | Ask::Ping | Ask::Inspect(_) => return,
+            Ask::Order(_) | Ask::SetAside(_) | Ask::Gather { .. } | Ask::Ping | Ask::Inspect(_) => {
+                return;
+            }
         };
         if let Err(refusal) = result {
             let slot = hash.slot(shelf.view.slot_count());

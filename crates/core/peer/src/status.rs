@@ -52,6 +52,8 @@ pub struct Counters {
     pub wan_sent_bytes: u64,
     /// The bytes of the frames received from other sites.
     pub wan_received_bytes: u64,
+    /// Requests for hot roles that it took from their callers, to pass on in batches.
+    pub gathered: u64,
 }
 
 impl Counters {

@@ -9,6 +9,7 @@ extern crate alloc;
 mod allowance;
 mod client;
 mod flows;
+mod gathering;
 mod health;
 mod homes;
 mod op;
@@ -16,6 +17,7 @@ mod router;
 mod tuning;
 
 pub use client::{Client, ClientConfig, ClientInput};
+pub use gathering::Consignment;
 pub use router::{Counters, Router};
 pub use tuning::Tuning;
 
@@ -28,6 +30,7 @@ pub const PLANTED: &[&str] = &[
     "router-mixes-epochs",
     "router-skips-witnesses",
     "router-new-id-on-retry",
+    "gatherer-joins-running-read",
     "poll-ignores-move",
     "poll-ignores-later-record",
     "poll-takes-lone-record",

@@ -3,6 +3,7 @@
 use crate::Tuning;
 use crate::allowance::Allowance;
 use crate::flows::Flows;
+use crate::gathering::{Consignment, Gatherer, Known, Read};
 use crate::health::{Health, PING};
 use crate::homes::Homes;
 use crate::op::{ATTEMPT_BITS, Contacts, Op, Run, Task, weigh};
@@ -12,7 +13,7 @@ use core::cmp::Reverse;
 use selvedge_net::Paths;
 use selvedge_types::net::{Endpoint, LinkEvent, Sender};
 use selvedge_types::operation::{Failure, Operation, Outcome};
-use selvedge_types::request::{Answer, CallId, Say};
+use selvedge_types::request::{Answer, CallId, GATHERED, Say, is_gathered};
 use selvedge_types::{
     Bytes, Cx, Duration, Hash, OpId, PeerId, PinId, Rng, SmolStr, Table, Time, ViewVersion,
 };
@@ -71,6 +72,7 @@ pub struct Router {
     health: Health,
     allowance: Allowance,
     homes: Homes,
+    gatherer: Gatherer,
     counters: Counters,
     outcomes: VecDeque<(OpId, Outcome)>,
 }
@@ -78,11 +80,13 @@ pub struct Router {
 impl Router {
     /// A router for a caller at `site`. Operations wait until it has a view.
     pub fn new(rng: &mut Rng, site: Option<SmolStr>, tuning: Tuning) -> Router {
+        let (session, mut health) = (rng.u64(), Health::default());
+        health.hot_roles.salt = session;
         Router {
             tuning,
             site,
             view: None,
-            session: rng.u64(),
+            session,
             next_id: rng.u64() >> (ATTEMPT_BITS + 3),
             ops: Table::default(),
             bytes: 0,
@@ -96,9 +100,10 @@ impl Router {
             worried_until: Time(0),
             majority: true,
             ordered: ViewVersion(0),
-            health: Health::default(),
+            health,
             allowance: Allowance::default(),
             homes: Homes::default(),
+            gatherer: Gatherer::default(),
             counters: Counters::default(),
             outcomes: VecDeque::new(),
         }
@@ -156,8 +161,17 @@ impl Router {
         }
         let id = self.next_id;
         self.next_id += 1;
+        self.start(cx, (id, op), task(id), bytes);
+    }
+
+    fn start(&mut self, cx: &mut Cx, (id, op): (u64, OpId), task: Task, bytes: usize) {
         self.bytes += bytes;
-        let (task, contacts) = (task(id), Contacts::new(id, cx.now));
+        let mut contacts = Contacts::new(id, cx.now);
+        if is_gathered(OpId(id << ATTEMPT_BITS)) {
+            // It answers many readers for the price of one.
+            contacts.claim.priority = u16::MAX;
+        }
+
         let (caller, wake, unstored) = (Some(op), Time::NEVER, task.written_bytes(cx.probe));
         self.flows.unstored_bytes += u64::from(unstored);
         self.ops.insert(
@@ -173,6 +187,31 @@ impl Router {
     /// The chunks being fetched for the cache that have moved since this was last called, and when.
     pub fn moving_fills(&mut self) -> impl Iterator<Item = (Hash, Time)> {
         self.moving_fills.drain(..)
+    }
+
+    /// Takes another caller's request for a hot role, to pass it on with others.
+    pub fn gather(&mut self, cx: &mut Cx, request: Consignment) {
+        if let Some(view) = &self.view {
+            self.gatherer.take(cx, Known { view, health: &self.health }, request);
+        }
+    }
+
+    /// Sends the batches of gathered requests that are due.
+    fn send_gathered(&mut self, cx: &mut Cx) {
+        let Some(view) = self.view.as_ref().filter(|_| self.gatherer.deadline() <= cx.now) else {
+            return;
+        };
+        let new_id = || {
+            let id = self.next_id | GATHERED >> ATTEMPT_BITS;
+            self.next_id += 1;
+            (id, OpId(id << ATTEMPT_BITS))
+        };
+        for Read { id, invocation } in
+            self.gatherer.depart(cx, Known { view, health: &self.health }, new_id)
+        {
+            let bytes = invocation.args.len();
+            self.start(cx, (id, OpId(id)), Task::query(invocation), bytes);
+        }
     }
 
     /// Takes an answer.
@@ -227,6 +266,12 @@ impl Router {
     fn hear(&mut self, cx: &mut Cx, (peer, sender): (PeerId, Sender), answer: Answer, body: Bytes) {
         self.health.set_gap(cx.now, peer, sender.gap_ms);
         let id = answer.op.0 >> ATTEMPT_BITS;
+        if let Some(view) = &self.view
+            && is_gathered(answer.op)
+            && !self.ops.contains_key(&id)
+        {
+            return self.gatherer.on_said(cx, Known { view, health: &self.health }, id, answer.say);
+        }
         self.step(cx, id, |task, run| task.hear(run, (peer, sender.peer.is_some()), answer, body));
         self.serve_queues(cx);
     }
@@ -276,6 +321,7 @@ impl Router {
     /// Hedges, resends and gives up where it is time to.
     pub fn tick(&mut self, cx: &mut Cx) {
         self.health.release(cx);
+        self.send_gathered(cx);
         if !self.broken.is_empty() && self.next_sweep <= cx.now {
             let (broken, now, tuning) = (core::mem::take(&mut self.broken), cx.now, self.tuning);
             self.next_sweep = now + SWEEP_GAP;
@@ -288,7 +334,7 @@ impl Router {
             if op.contacts.moved + self.tuning.budget <= cx.now {
                 cx.mark("router-gave-up");
                 let failure = op.give_up(self.view.is_some());
-                self.finish(id, Err(failure));
+                self.finish(cx, id, Err(failure));
             } else {
                 self.step(cx, id, Task::drive);
             }
@@ -299,7 +345,10 @@ impl Router {
     /// When [`Router::tick`] is due.
     pub fn deadline(&self) -> Time {
         let sweep = if self.broken.is_empty() { Time::NEVER } else { self.next_sweep };
-        let upkeep = sweep.min(self.health.next_departure()).min(self.flows.deadline());
+        let upkeep = sweep
+            .min(self.health.next_departure())
+            .min(self.flows.deadline())
+            .min(self.gatherer.deadline());
         self.timers.peek().map_or(upkeep, |top| upkeep.min(top.0.0))
     }
 
@@ -379,7 +428,7 @@ impl Router {
                 ordered: &mut self.ordered,
             };
             if let Some(outcome) = pass(&mut op.task, &mut run) {
-                return self.finish(id, outcome);
+                return self.finish(cx, id, outcome);
             }
             let Run { is_queued, settled, worried, .. } = run;
             wake = run.wake;
@@ -392,7 +441,7 @@ impl Router {
             if let Some(outcome) = settled.filter(|_| op.caller.is_some()) {
                 if self.lingering_bytes + op.bytes > LINGERING_BYTES {
                     cx.mark("router-leaves-copy-to-repair");
-                    return self.finish(id, outcome);
+                    return self.finish(cx, id, outcome);
                 }
                 self.lingering_bytes += op.bytes;
                 self.flows.unstored_bytes -= u64::from(core::mem::take(&mut op.unstored));
@@ -418,7 +467,7 @@ impl Router {
         }
     }
 
-    fn finish(&mut self, id: u64, outcome: Outcome) {
+    fn finish(&mut self, cx: &mut Cx, id: u64, outcome: Outcome) {
         if let Some(op) = self.ops.remove(&id) {
             self.bytes -= op.bytes;
             if outcome.is_ok() {
@@ -430,7 +479,15 @@ impl Router {
             match op.caller {
                 Some(caller) => {
                     self.flows.waiting -= usize::from(op.is_queued);
-                    self.outcomes.push_back((caller, outcome));
+                    match self.view.as_ref().filter(|_| is_gathered(OpId(id << ATTEMPT_BITS))) {
+                        Some(view) => self.gatherer.on_read(
+                            cx,
+                            Known { view, health: &self.health },
+                            id,
+                            outcome,
+                        ),
+                        None => self.outcomes.push_back((caller, outcome)),
+                    }
                 }
                 None => self.lingering_bytes -= op.bytes,
             }

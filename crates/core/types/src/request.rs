@@ -54,6 +54,17 @@ pub fn check_key(key: &str) -> Result<(), String> {
 /// a replica hand over the reply, where that is sooner than waiting for its acknowledgement.
 pub type RoundTrips = ArrayVec<(PeerId, u16), 4>;
 
+/// Marks the ids of the requests that a gatherer sends for its callers.
+pub const GATHERED: u64 = 1 << 62;
+
+/// Whether a gatherer made the request with this id. Pings have ids with higher bits set.
+pub fn is_gathered(op: OpId) -> bool {
+    op.0 >> 62 == GATHERED >> 62
+}
+
+/// A larger argument fills packets by itself, so it goes straight to the owner.
+pub const LARGEST_GATHERED_ARGUMENT: usize = 4 << 10;
+
 /// A member whose log is known to reach `last`. One that is behind pulls from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
@@ -176,9 +187,25 @@ pub enum Ask {
     SetAside(Runaway),
     /// For a holder, once a view has the takedown: `Stored`, when its disk has it too.
     TakeDown(Hash),
+    /// For any peer, which passes it on with others for the role: `Gathered`, or what the owner
+    /// says in place of a reply. Without an id it is a query.
+    Gather { invocation: Invocation, id: Option<CallId> },
 }
 
 impl Ask {
+    /// Whether it may change something. Such a request must not arrive twice, since its caller
+    /// takes one refusal to mean that it has not run.
+    pub fn writes(&self) -> bool {
+        matches!(
+            self,
+            Ask::Put { .. }
+                | Ask::Call { .. }
+                | Ask::Order(_)
+                | Ask::TakeDown(_)
+                | Ask::Gather { id: Some(_), .. }
+        )
+    }
+
     /// The chunk that it reads or writes, and the pin of a write.
     pub fn chunk(&self) -> Option<(&Hash, PinId)> {
         match self {
@@ -245,10 +272,12 @@ pub enum Say {
     Cached { source: Source, homes: u8 },
     /// The result is as of the member's last record, which may be uncommitted or out of date.
     Progress { progress: Progress, result: Option<Result<Bytes, RoleError>> },
-    /// The home is at work on the chunk, which last moved `idle_ms` ago.
+    /// The home or gatherer is at work on the request, which last moved `idle_ms` ago.
     Coming { idle_ms: u16 },
     /// The home has the chunk, and has begun to answer.
     Left,
+    /// As `Reply`, from a gatherer, with whether the role's holders still need one.
+    Gathered { generation: Generation, result: Result<Bytes, RoleError>, is_hot: bool },
 }
 
 /// What the sender of a chunk says of its site's cache.

@@ -106,7 +106,7 @@ impl Vouching {
         {
             // An operation's requests from the 128th on share one id.
             if self.watches_roles
-                && matches!(ask, Ask::Put { .. } | Ask::Call { .. } | Ask::Order(_))
+                && ask.writes()
                 && op.0 & 127 != 127
                 && self.writes.insert((op, portion.offset()), ()).is_some()
             {

@@ -121,7 +121,11 @@ pub fn handler(names: &Names, input: &Input) -> String {
             let request = (envelope.protocol == Protocol::Request).then(|| envelope.message());
             match request {
                 Some(Ok(Request {
-                    ask: Ask::Call { invocation, .. } | Ask::Query { invocation, .. },
+                    ask:
+                        Ask::Call { invocation, .. }
+                        | Ask::Query { invocation, .. }
+                        | Ask::QueryReplica { invocation, .. }
+                        | Ask::Gather { invocation, .. },
                     ..
                 })) => format!("{} {:?} from {from}", invocation.role, invocation.method),
                 _ => format!("{:?} from {from}", envelope.protocol),

@@ -10,9 +10,12 @@ use alloc::format;
 use selvedge_membership::Wish;
 use selvedge_net::{Delivery, Forward, PathMessage};
 use selvedge_role::Control;
+use selvedge_router::Consignment;
 use selvedge_types::net::{Access, Envelope, Lane, Protocol, WireError};
 use selvedge_types::operation::Order;
-use selvedge_types::request::{Answer, Ask, CallId, Portion, Refusal, Request, Say};
+use selvedge_types::request::{
+    Answer, Ask, CallId, LARGEST_GATHERED_ARGUMENT, Portion, Refusal, Request, Say, is_gathered,
+};
 use selvedge_types::{Bytes, Cx, ViewVersion};
 
 impl Parts {
@@ -65,8 +68,12 @@ impl Parts {
             |version| holding.as_ref().is_some_and(|(it, _)| it.shelf.view.version() >= version);
         match envelope.protocol {
             Protocol::Request => {
-                self.crowd.on_request(arrival.link);
-                return Ok(self.on_request(cx, arrival, envelope.message()?, may_wait));
+                let request: Request = envelope.message()?;
+                self.crowd.on_request(from);
+                if is_gathered(request.op) && arrival.access == Access::Peer {
+                    self.crowd.on_gathered(from);
+                }
+                return Ok(self.on_request(cx, arrival, request, may_wait));
             }
             Protocol::Answer => match envelope.message::<Answer>()? {
                 answer if Echoes::is_echo(answer.op) => {
@@ -199,6 +206,18 @@ impl Parts {
                 }
                 return Taken::Yes;
             }
+            (Ask::Gather { invocation, .. }, _)
+                if invocation.args.len() > LARGEST_GATHERED_ARGUMENT =>
+            {
+                Refusal::Misdirected
+            }
+            (Ask::Gather { invocation, id }, Some(holding))
+                if epoch <= holding.shelf.view.version() =>
+            {
+                self.counters.gathered += 1;
+                self.router.gather(cx, Consignment { from: caller.to, op, invocation, id });
+                return Taken::Yes;
+            }
             (ask, Some(holding)) => {
                 let held = matches!(&ask, Ask::Get(hash) if holding.shelf.holds(hash));
                 let writes = matches!(ask, Ask::Put { .. } | Ask::Call { .. } | Ask::TakeDown(_));
@@ -271,23 +290,26 @@ fn may_forward(cx: &mut Cx, arrival: &Arrival, forward: &Forward) -> Result<bool
 
 fn access_needed(ask: &Ask) -> Access {
     match ask {
-        Ask::Put { fence: Some(_), .. } | Ask::Call { id: CallId::Letter { .. }, .. } => {
-            Access::Peer
-        }
+        Ask::Put { fence: Some(_), .. }
+        | Ask::Call { id: CallId::Letter { .. }, .. }
+        | Ask::Gather { id: Some(CallId::Letter { .. }), .. } => Access::Peer,
         Ask::SetAside(_) => Access::Peer,
-        Ask::Call { invocation, .. } if Control::named(&invocation.method).is_some() => {
+        Ask::Call { invocation, .. } | Ask::Gather { invocation, id: Some(_) }
+            if Control::named(&invocation.method).is_some() =>
+        {
             Access::Admin
         }
         Ask::Order(order) if order.fence().is_some() => Access::Peer,
         Ask::Order(Order::CreatePin { .. }) => Access::Write,
         Ask::Order(_) | Ask::TakeDown(_) => Access::Admin,
-        Ask::Put { .. } | Ask::Call { .. } => Access::Write,
+        Ask::Put { .. } | Ask::Call { .. } | Ask::Gather { id: Some(_), .. } => Access::Write,
         Ask::Get(_)
         | Ask::GetCached { .. }
         | Ask::AwaitCached(_)
         | Ask::Confirm(_)
         | Ask::Rotten(_)
         | Ask::Query { .. }
+        | Ask::Gather { id: None, .. }
         | Ask::QueryReplica { .. }
         | Ask::Progress { .. }
         | Ask::Witness(_)

@@ -36,12 +36,14 @@ impl Health {
         record.map_or(Duration::ZERO, |record| record.gap(now))
     }
 
-    /// Takes a place in the next packet for `peer`, and returns when that leaves.
-    pub fn book(&mut self, now: Time, peer: PeerId) -> Time {
-        let record = (now < self.gaps_until).then(|| self.peers.get_mut(&peer)).flatten();
+    /// Takes a place in the next packet for `peer`, and returns when that leaves. Packets are at
+    /// `least` so far apart.
+    pub fn book(&mut self, now: Time, peer: PeerId, least: Duration) -> Time {
+        let is_spaced = now < self.gaps_until || !least.is_zero();
+        let record = is_spaced.then(|| self.peers.get_mut(&peer)).flatten();
         let Some(record) = record else { return now };
         if record.departure <= now {
-            record.departure = now.max(record.departure + record.gap(now));
+            record.departure = now.max(record.departure + record.gap(now).max(least));
         }
         record.departure
     }

@@ -5,11 +5,14 @@
 
 mod gaps;
 
+use crate::gathering::{Chooser, HotRoles, Pair};
 use alloc::vec::Vec;
 use selvedge_net::{LINK_LIFE, WIDE_AREA};
 use selvedge_types::net::Lane;
 use selvedge_types::request::{Ask, Request};
-use selvedge_types::{Cx, Duration, OpId, PeerId, SiteId, Table, Time, ViewVersion};
+use selvedge_types::{
+    Cx, Duration, OpId, PeerId, RoleId, SiteId, SlotConfig, Table, Time, ViewVersion,
+};
 use selvedge_view::{Member, View};
 
 /// Marks the id of a ping. The other bits are the time at which it was sent.
@@ -111,6 +114,7 @@ pub(crate) struct Health {
     /// The peers that may need another path.
     pub unanswered: Vec<PeerId>,
     pub slow_start: selvedge_net::SlowStart,
+    pub hot_roles: HotRoles,
     sites: Vec<Site>,
     peers: Table<PeerId, Peer>,
     /// The smoothed lag of all answers, and its deviation. Under load both rise, so that hedges
@@ -180,6 +184,17 @@ impl Health {
     /// Whether the peers of `site` are reached without a handshake each.
     fn has_trunk(&self, site: SiteId) -> bool {
         self.round_trip(site) >= Some(WIDE_AREA)
+    }
+
+    /// Whether `peer` owes an answer that is overdue.
+    pub fn is_overdue(&self, now: Time, peer: PeerId) -> bool {
+        self.peers.get(&peer).is_some_and(|record| record.due <= now && !record.is_broken)
+    }
+
+    /// This caller's gatherers for a hot role.
+    pub fn gatherers(&mut self, now: Time, view: &View, role: (&RoleId, &SlotConfig)) -> Pair {
+        let round_trip = |site: SiteId| self.sites.get(usize::from(site.0))?.round_trip;
+        self.hot_roles.gatherers((now, view), role, Chooser { home: self.home, round_trip })
     }
 
     /// Asks for another path to `peer`, if its own may be cut.
@@ -319,6 +334,11 @@ impl Health {
 
     pub fn knows_of_bars(&self, now: Time) -> bool {
         now < self.bars_until
+    }
+
+    /// The least priority that `peer` serves, as far as is known.
+    pub fn bar(&self, now: Time, peer: PeerId) -> u16 {
+        self.peers.get(&peer).filter(|it| now < it.bar.1).map_or(0, |it| it.bar.0)
     }
 
     /// Whether `peer` has lately said that it refuses requests of this priority.

@@ -104,7 +104,7 @@ impl Task {
             Operation::Deliver { invocation, from, seq, backlog } => {
                 Task::Call(call::Call { invocation, id: CallId::Letter { from, seq, backlog } })
             }
-            Operation::Query(invocation) => Task::Query(query::Query::new(invocation)),
+            Operation::Query(invocation) => Task::query(invocation),
             Operation::Order(order) if order.is_deletion() => {
                 Task::Deletion(deletion::Deletion { order, decided: None })
             }
@@ -123,6 +123,10 @@ impl Task {
     /// The size of the chunk that it writes, if any.
     pub fn written_bytes(&self, probe: &Probe) -> u32 {
         if let Task::Put(put) = self { probe.size_of(&put.bytes) } else { 0 }
+    }
+
+    pub fn query(invocation: Invocation) -> Task {
+        Task::Query(query::Query::new(invocation))
     }
 
     /// The role that it is for, if any.
@@ -230,6 +234,18 @@ impl Task {
             (Task::Put(put), Say::Spread) => put.on_spread(run, peer),
             (Task::Call(_) | Task::Query(_), Say::Reply { generation, result }) => {
                 return Some(Ok(Done::Reply { generation, result }));
+            }
+            (
+                task @ (Task::Call(_) | Task::Query(_)),
+                Say::Gathered { generation, result, is_hot },
+            ) => {
+                if let Some(role) = task.role().filter(|_| is_hot) {
+                    run.health.hot_roles.prolong(run.cx.now, role);
+                }
+                return Some(Ok(Done::Reply { generation, result }));
+            }
+            (task @ (Task::Call(_) | Task::Query(_)), Say::Coming { .. }) => {
+                task.role().inspect(|role| run.health.hot_roles.prolong(run.cx.now, role));
             }
             (Task::Order(_), Say::Ordered) => {
                 *run.ordered = epoch.max(*run.ordered);

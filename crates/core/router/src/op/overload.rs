@@ -26,6 +26,8 @@ pub(crate) struct Claim {
     pub held_until: Time,
     /// Whether any peer has answered that it is busy.
     pub met_busy: bool,
+    /// Whether it has been given to a gatherer.
+    pub is_consigned: bool,
 }
 
 impl Claim {
@@ -125,5 +127,8 @@ fn is_shut_out(task: &Task, run: &mut Run) -> bool {
         }
         _ => task.role(),
     };
-    role.and_then(|role| view.owner(role)).is_some_and(|owner| run.would_refuse(owner))
+    let Some((role, owner)) = role.and_then(|role| Some((role, view.owner(role)?))) else {
+        return false;
+    };
+    run.is_refused_through_gatherer() || run.would_refuse(owner) && !run.has_gatherer(role)
 }

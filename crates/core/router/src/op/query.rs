@@ -50,6 +50,9 @@ impl Query {
             return Some(Ok(Done::Reply { generation, result }));
         }
         run.recast(owner, true);
+        if self.reading.is_none() && run.consign((owner, &config), &self.invocation, None) {
+            return None;
+        }
         let unread = self.reading.as_ref().is_none_or(|reading| reading.from != owner);
         if unread && run.vouched(owner, config.epoch).is_some() {
             run.discard(owner);

@@ -1,6 +1,7 @@
 //! What one operation has asked of whom, and what came back.
 
 mod bodies;
+mod consigning;
 mod lateness;
 mod run;
 

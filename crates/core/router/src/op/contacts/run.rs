@@ -1,5 +1,6 @@
 //! Whom an operation may ask now, and how its request is sent.
 
+use super::consigning::GATHERING;
 use super::{ATTEMPT_BITS, Contact, Contacts, FRESH, Heard, LAST_ATTEMPT, Progress, attempt_of};
 use crate::allowance::Allowance;
 use crate::flows::Flows;
@@ -238,8 +239,7 @@ impl Run<'_, '_> {
             self.contacts.taken = self.contacts.taken.saturating_add(1);
         }
         self.contacts.attempts = LAST_ATTEMPT.min(attempt + 1);
-        let writes =
-            matches!(ask, Ask::Put { .. } | Ask::Call { .. } | Ask::Order(_) | Ask::TakeDown(_));
+        let writes = ask.writes();
         let as_owner = matches!(ask, Ask::Call { .. } | Ask::Query { .. });
         let as_witness =
             matches!(ask, Ask::Witness(_) | Ask::Progress { .. } | Ask::QueryReplica { .. });
@@ -251,10 +251,11 @@ impl Run<'_, '_> {
             && self.homes.reads_files()
             && self.spares_line(peer);
         let work = if is_near_file { crate::homes::FILE_PATIENCE } else { work };
+        let work = if matches!(ask, Ask::Gather { .. }) { WORK + GATHERING } else { work };
         // An overloaded peer is slow, not gone, and hedges and pings would only make it slower.
         let work = if self.health.was_overloaded(now, peer) { work + QUEUE_PATIENCE } else { work };
         // A chunk fills packets by itself.
-        let sent = if body.is_empty() { self.health.book(now, peer) } else { now };
+        let sent = if body.is_empty() { self.departure(peer, &ask) } else { now };
         // A crowded peer is often a little late, and a hedge would crowd the next one too.
         let work = work + self.health.gap(now, peer);
         let overdue = sent + (self.health.patience(member.site, self.tuning.hedge_slack) + work);
@@ -348,7 +349,7 @@ impl Run<'_, '_> {
     pub fn round_trips(&mut self, config: &SlotConfig) -> RoundTrips {
         let mut trips = RoundTrips::new();
         let mut far = false;
-        if self.view.site_count() > 1 {
+        if self.view.site_count() > 1 && !self.is_gathered() {
             for &peer in &config.up {
                 let (_, silent, _) = self.rank(peer);
                 let measured = self.view.member(peer).and_then(|m| self.health.round_trip(m.site));

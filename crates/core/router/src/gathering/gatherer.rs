@@ -1,0 +1,251 @@
+//! A peer's work for the callers that it gathers.
+//!
+//! A call is passed on once, under its caller's id, and whatever the owner says is passed back. So
+//! a refusal still means that the request changed nothing. Equal reads in one batch share a query,
+//! which begins after all of them have arrived.
+
+use super::choice::{batch_interval, count};
+use crate::health::Health;
+use alloc::collections::{BTreeMap, VecDeque};
+use alloc::vec::Vec;
+use selvedge_types::net::{Endpoint, LONGEST_GAP, Lane};
+use selvedge_types::operation::{Done, Invocation, Outcome};
+use selvedge_types::request::{Answer, Ask, CallId, Refusal, Request, RoundTrips, Say};
+use selvedge_types::{Cx, Duration, OpId, PeerId, RoleId, Table, Time, ViewVersion};
+use selvedge_view::View;
+
+/// The most requests that may wait here, for their batch or for an answer.
+const MOST_WAITING: usize = 1 << 14;
+/// The most calls that a role's gatherers together have on their way. The owner's bar shrinks it.
+const WINDOW: usize = 8192;
+/// A call that has had no room in the window for this long is refused.
+const LONGEST_QUEUE: Duration = Duration::from_secs(4);
+/// A call that has had no answer in this time may have been lost, so a repeat of it is passed on.
+const CALL_LIFE: Duration = Duration::from_secs(3);
+/// Holders that are late in spite of their gatherers get this many batches in each of their gaps.
+const BATCHES_PER_GAP: u32 = 4;
+/// After so long without an answer, batches slow down and callers are told to be patient.
+const STALL: Duration = Duration::from_millis(250);
+const BUSY: Say = Say::Refused(Refusal::Busy { retry_after_ms: 50 });
+
+/// A caller's request to a gatherer.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub struct Consignment {
+    pub from: Endpoint,
+    pub op: OpId,
+    pub invocation: Invocation,
+    /// `None` for a read.
+    pub id: Option<CallId>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Caller {
+    to: Endpoint,
+    op: OpId,
+}
+
+impl Caller {
+    fn answer(self, cx: &mut Cx, say: Say) {
+        cx.send(self.to, Lane::Data, &Answer { op: self.op, epoch: ViewVersion(0), say });
+    }
+}
+
+/// A query for the router to begin, under this id.
+pub struct Read {
+    pub id: u64,
+    pub invocation: Invocation,
+}
+
+/// What the router lends its gatherer.
+#[derive(Clone, Copy)]
+pub struct Known<'a> {
+    pub view: &'a View,
+    pub health: &'a Health,
+}
+
+impl Known<'_> {
+    /// The longest gap that the role's holders have asked for.
+    fn gap(self, now: Time, role: &RoleId) -> Duration {
+        let holders = self.view.slot(role.slot(self.view.slot_count())).up;
+        holders.into_iter().map(|peer| self.health.gap(now, peer)).max().unwrap_or_default()
+    }
+}
+
+/// A call or a read, whoever asks for it.
+type Work = (Invocation, Option<CallId>);
+
+#[derive(Clone, Debug, Default)]
+struct Role {
+    /// The owner that the calls on their way were sent to.
+    owner: Option<PeerId>,
+    /// Those who wait for work that has not left, and that work in order of arrival.
+    callers: Table<Work, Vec<Caller>>,
+    reads: Vec<Work>,
+    calls: VecDeque<(Time, Work)>,
+    /// The calls on their way, by the ids that they were given here.
+    sent: Table<Work, u64>,
+    expiries: VecDeque<(Time, u64)>,
+    /// When the first batch left since the last answer.
+    unanswered: Option<Time>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Gatherer {
+    /// Each of these has one entry in `departures`.
+    roles: Table<RoleId, Role>,
+    departures: BTreeMap<Time, Vec<RoleId>>,
+    /// The work that has left, and those who wait for it.
+    passed: Table<u64, (Work, Vec<Caller>)>,
+    waiting: usize,
+}
+
+impl Gatherer {
+    /// Puts a request in its role's next batch.
+    pub fn take(&mut self, cx: &mut Cx, known: Known, request: Consignment) {
+        let Consignment { from, op, invocation, id } = request;
+        let (caller, name) = (Caller { to: from, op }, invocation.role.clone());
+        if self.waiting >= MOST_WAITING {
+            return caller.answer(cx, BUSY);
+        }
+        self.waiting += 1;
+        let role = self.roles.entry(name.clone()).or_insert_with(|| {
+            self.departures.entry(cx.now).or_default().push(name.clone());
+            Role::default()
+        });
+        if let Some(idle) = role.unanswered.map(|since| cx.now - since).filter(|&it| it > STALL) {
+            caller.answer(
+                cx,
+                Say::Coming { idle_ms: idle.as_millis().try_into().unwrap_or(u16::MAX) },
+            );
+        }
+        let work = (invocation, id);
+        let running = match work.1 {
+            Some(_) if role.owner == known.view.owner(&name) => {
+                role.sent.get(&work).and_then(|id| self.passed.get_mut(id))
+            }
+            None if cx.bug("gatherer-joins-running-read") => {
+                self.passed.values_mut().find(|(running, _)| *running == work)
+            }
+            _ => None,
+        };
+        if let Some((_, callers)) = running {
+            return callers.push(caller);
+        }
+        let callers = role.callers.entry(work.clone()).or_default();
+        callers.push(caller);
+        match (callers.len(), &work.1) {
+            (1, Some(_)) => role.calls.push_back((cx.now, work)),
+            (1, None) => role.reads.push(work),
+            (_, None) => cx.mark("gatherer-shares-query"),
+            _ => {}
+        }
+    }
+
+    /// Sends the calls of the batches that are due, and returns their reads. `new_id` names each.
+    pub fn depart(
+        &mut self,
+        cx: &mut Cx,
+        known: Known,
+        mut new_id: impl FnMut() -> (u64, OpId),
+    ) -> Vec<Read> {
+        let mut reads = Vec::new();
+        while let Some(due) = self.departures.first_entry().filter(|it| *it.key() <= cx.now) {
+            for name in due.remove() {
+                let Some(mut role) = self.roles.remove(&name) else { continue };
+                self.expire(cx, known.view.owner(&name), &mut role);
+                if role.callers.is_empty() && role.sent.is_empty() {
+                    continue;
+                }
+                let silence = cx.now - *role.unanswered.get_or_insert(cx.now);
+                self.send_calls(cx, known, &mut role, &mut new_id);
+                for work in role.reads.drain(..) {
+                    let (id, callers) = (new_id().0, role.callers.remove(&work));
+                    reads.push(Read { id, invocation: work.0.clone() });
+                    self.passed.insert(id, (work, callers.unwrap_or_default()));
+                }
+                let wait = batch_interval(known.view)
+                    .max(known.gap(cx.now, &name) / BATCHES_PER_GAP)
+                    .max(silence.saturating_sub(STALL).min(LONGEST_GAP));
+                self.departures.entry(cx.now + wait).or_default().push(name.clone());
+                self.roles.insert(name, role);
+            }
+        }
+        reads
+    }
+
+    /// Gives up the calls that have waited too long, or that went to an earlier owner.
+    fn expire(&mut self, cx: &mut Cx, owner: Option<PeerId>, role: &mut Role) {
+        let has_moved = core::mem::replace(&mut role.owner, owner) != owner;
+        role.unanswered.take_if(|_| has_moved);
+        while let Some((_, id)) = role.expiries.pop_front_if(|(at, _)| has_moved || *at <= cx.now) {
+            if let Some((work, callers)) = self.passed.remove(&id) {
+                role.sent.remove(&work);
+                self.waiting -= callers.len();
+            }
+        }
+        while let Some((_, work)) = role.calls.pop_front_if(|it| cx.now - it.0 > LONGEST_QUEUE) {
+            for caller in role.callers.remove(&work).unwrap_or_default() {
+                self.waiting -= 1;
+                caller.answer(cx, BUSY);
+            }
+        }
+    }
+
+    fn send_calls(
+        &mut self,
+        cx: &mut Cx,
+        Known { view, health }: Known,
+        role: &mut Role,
+        mut new_id: impl FnMut() -> (u64, OpId),
+    ) {
+        let Some((owner, to)) = role.owner.and_then(|it| Some((it, view.endpoint(it)?))) else {
+            return;
+        };
+        let admitted = usize::from(u16::MAX - health.bar(cx.now, owner));
+        let window = (WINDOW / count(view) * admitted).div_ceil(u16::MAX.into()).max(1);
+        while let Some((_, work)) = role.calls.pop_front_if(|_| role.sent.len() < window) {
+            let ((key, op), (invocation, Some(id))) = (new_id(), work.clone()) else { continue };
+            let ask = Ask::Call { invocation, id, round_trips: RoundTrips::new() };
+            let request =
+                Request { epoch: view.version(), priority: u16::MAX, ..Request::new(op, ask) };
+            cx.send(to, Lane::Data, &request);
+            role.sent.insert(work.clone(), key);
+            role.expiries.push_back((cx.now + CALL_LIFE, key));
+            let callers = role.callers.remove(&work).unwrap_or_default();
+            self.passed.insert(key, (work, callers));
+        }
+    }
+
+    /// Passes back what was said to the call or query `id`.
+    pub fn on_said(&mut self, cx: &mut Cx, known: Known, id: u64, say: Say) {
+        let Some((work, callers)) = self.passed.remove(&id) else { return };
+        self.waiting -= callers.len();
+        if let Some(role) = self.roles.get_mut(&work.0.role) {
+            role.sent.remove(&work);
+            role.unanswered = None;
+        }
+        let say = match say {
+            Say::Reply { generation, result } => {
+                let is_hot = !known.gap(cx.now, &work.0.role).is_zero();
+                Say::Gathered { generation, result, is_hot }
+            }
+            refused @ Say::Refused(_) => refused,
+            _ => Say::Deposed,
+        };
+        callers.into_iter().for_each(|caller| caller.answer(cx, say.clone()));
+    }
+
+    /// A reader whose query has failed here learns why by asking for itself.
+    pub fn on_read(&mut self, cx: &mut Cx, known: Known, id: u64, outcome: Outcome) {
+        let say = match outcome {
+            Ok(Done::Reply { generation, result }) => Say::Reply { generation, result },
+            _ => Say::Refused(Refusal::Misdirected),
+        };
+        self.on_said(cx, known, id, say);
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.departures.first_key_value().map_or(Time::NEVER, |(&at, _)| at)
+    }
+}
