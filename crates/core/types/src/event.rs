@@ -1,6 +1,6 @@
 //! What the core tells logs, traces and checkers.
 
-use crate::{Fence, Generation, Hash, RoleId, SlotId, ViewVersion};
+use crate::{Fence, Generation, Hash, OpId, Pos, RoleId, SlotId, ViewVersion};
 use alloc::string::String;
 use serde::Serialize;
 
@@ -25,6 +25,8 @@ pub enum Event {
     Deactivated { role: RoleId, generation: Generation },
     /// This holder of `slot` vouched for a chunk written under `fence`. Only with marks on.
     FencedPut { slot: SlotId, epoch: ViewVersion, hash: Hash, fence: Fence },
+    /// The read whose first request was `op` took its result from replicas. Only with marks on.
+    Polled { op: OpId, role: RoleId, epoch: ViewVersion, record: Pos },
     /// A rare path was reached. Only with marks on.
     Mark(&'static str),
     /// A line for the log.

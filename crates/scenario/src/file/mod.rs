@@ -264,6 +264,9 @@ pub struct Expect {
     pub most_generation_changes: Option<u64>,
     pub slots_moved: Option<u64>,
     pub view_convergence_ms: Option<u64>,
+    pub role_read_p99_ms: Option<u64>,
+    pub role_write_p99_ms: Option<u64>,
+    pub other_roles_p99_ms: Option<u64>,
 }
 
 fn is_false(flag: &bool) -> bool {

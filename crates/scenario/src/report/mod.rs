@@ -197,6 +197,8 @@ impl Report {
     fn hold_to(&mut self, expect: &Expect) {
         let convergence_ms = self.view_convergence_ms.unwrap_or(f64::INFINITY);
         let most_changes = self.most_generation_changes as f64;
+        let p99 = |kind| self.requests.get(&kind).map_or(0.0, |requests| requests.p99_ms);
+        let others = self.strain.other_roles_p99_ms.unwrap_or_default();
         for (key, limit, figure) in [
             ("failed", expect.failed, self.failed() as f64),
             ("acknowledged_lost", expect.acknowledged_lost, self.acknowledged_lost as f64),
@@ -210,6 +212,9 @@ impl Report {
             ("most_generation_changes", expect.most_generation_changes, most_changes),
             ("slots_moved", expect.slots_moved, self.slots_moved as f64),
             ("view_convergence_ms", expect.view_convergence_ms, convergence_ms),
+            ("role_read_p99_ms", expect.role_read_p99_ms, p99(Kind::RoleRead)),
+            ("role_write_p99_ms", expect.role_write_p99_ms, p99(Kind::RoleWrite)),
+            ("other_roles_p99_ms", expect.other_roles_p99_ms, others),
         ] {
             if let Some(limit) = limit.filter(|&limit| figure > limit as f64) {
                 let detail = format!("{key} is {figure}, and the scenario allows {limit}");

@@ -13,6 +13,7 @@ pub mod health;
 mod held_reads;
 mod letters;
 mod owners;
+mod polls;
 mod receipts;
 mod recovery;
 pub mod settling;
@@ -29,7 +30,7 @@ pub use recovery::{Outlook, unrecovered};
 pub use vouching::Vouching;
 pub use work::check_work;
 
-use crate::world::{NodeId, World};
+use crate::world::{NodeId, WATCHED_REPLICAS, World};
 pub use selvedge_scenario::Promise;
 use selvedge_types::Event;
 
@@ -45,6 +46,7 @@ pub struct Checkers {
     pub health: health::Health,
     pub resources: Resources,
     pub settling: settling::Settling,
+    pub polls: polls::Polls,
     fences: fences::Fences,
 }
 
@@ -67,6 +69,11 @@ impl Checkers {
                 let is_quorum = |nodes: &[NodeId]| self.chain.is_quorum(slot, epoch, nodes);
                 let vouched = self.fences.vouched(node, (slot, epoch), (hash, fence), is_quorum);
                 vouched.map_err(|detail| (Promise::Fencing, detail))
+            }
+            &Event::Polled { op, ref role, epoch, record }
+                if world.shared.net.peers <= WATCHED_REPLICAS =>
+            {
+                self.polls.concluded((node, op), (role, record), (&self.chain, epoch))
             }
             _ => Ok(()),
         }

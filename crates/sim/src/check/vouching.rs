@@ -10,7 +10,7 @@ use selvedge_net::flow::Assembly;
 use selvedge_peer::{Pos, ReplicationMessage, Step};
 use selvedge_types::Probe;
 use selvedge_types::net::{Endpoint, Frame, Outgoing, Protocol};
-use selvedge_types::request::{Answer, Ask, CallId, Portion, Request, Say};
+use selvedge_types::request::{Answer, Ask, CallId, Portion, Progress, Request, Say};
 use selvedge_types::{Bytes, Generation, Hash, OpId, RoleId, Table, ViewVersion};
 use selvedge_view::View;
 
@@ -21,6 +21,7 @@ enum Question {
     /// With whether it is fenced.
     Put(Hash, Bytes, bool),
     Witness(RoleId),
+    Progress(RoleId),
     Letter(Letter),
     /// When it arrived.
     Confirm(Nanos),
@@ -52,6 +53,8 @@ pub struct Vouching {
     pub held_reads: HeldReads,
     /// For each chunk that it has just confirmed absent: when it was asked, and its view.
     pub denials: Vec<(Nanos, ViewVersion)>,
+    /// What it has just told readers of its logs.
+    pub progress: Vec<(OpId, ViewVersion, Progress)>,
 }
 
 /// An answer may go back to a client through another peer than its question came by.
@@ -124,6 +127,8 @@ impl Vouching {
                     Question::Put(hash, body, fence.is_some())
                 }
                 Ask::Confirm(_) => Question::Confirm(at),
+                Ask::Progress { role, .. } => Question::Progress(role),
+                Ask::QueryReplica { invocation, .. } => Question::Progress(invocation.role),
                 Ask::Witness(role) => Question::Witness(role),
                 Ask::Call { invocation, id: CallId::Letter { from, .. }, .. } => {
                     Question::Letter(self.letters.arrived(invocation.role, from))
@@ -191,6 +196,9 @@ impl Vouching {
             && let Ok(Answer { op, epoch, say }) = envelope.message()
             && !matches!(say, Say::Received { .. })
         {
+            if let Say::Progress { progress, .. } = say {
+                self.progress.push((op, epoch, progress));
+            }
             match (self.open.remove(&(asker(send.to), op)), say) {
                 (Some(Question::Put(hash, body, is_fenced)), Say::Stored)
                     if !(is_fenced && has_moved(&hash) || disk.has_synced(&body)) =>
@@ -202,6 +210,14 @@ impl Vouching {
                 }
                 (Some(Question::Letter(letter)), Say::Reply { .. }) => {
                     return self.letters.answered(letter).map_err(|why| (Promise::Fencing, why));
+                }
+                (Some(Question::Progress(role)), Say::Progress { progress, .. }) => {
+                    let record = self.replicas.get(&role).and_then(|it| it.record.as_ref());
+                    if let Some((pos, value)) = record.filter(|(pos, _)| *pos == progress.last)
+                        && disk.is_still_writing(value)
+                    {
+                        return unsynced(format!("record {} of {role}", pos.index));
+                    }
                 }
                 (Some(Question::Witness(role)), Say::Sealed(seal)) => {
                     // Within an epoch the slot stays where it is, so nothing excuses forgetting.

@@ -60,6 +60,9 @@ impl Runner<'_> {
                 return chunks.acknowledged(&self.world, chain, (hash, body), since);
             }
             Seen::Denied { asked, view } => return self.checkers.chain.was_current(view, asked),
+            Seen::Progress { op, epoch, progress } => {
+                return self.checkers.polls.answered(node, op, epoch, progress);
+            }
             Seen::Outside(op, effect) => {
                 let result = self.outside.answer(&mut self.checkers.resources, &effect)?;
                 let delay = self.rng.below(20 * MILLISECOND);

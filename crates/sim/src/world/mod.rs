@@ -32,7 +32,7 @@ pub use conditions::{Conditions, Cut, Host, LOCAL_LATENCY, Life, NodeId, address
 pub use disk::Disk;
 pub use files::Files;
 pub use hardware::Hardware;
-pub use node::{FIRST_MISS, Node};
+pub use node::{FIRST_MISS, Node, WATCHED_REPLICAS};
 pub use post::{Happening, Post};
 pub use process::Machine;
 pub use site::{Local, Seen, Sighting, Site};

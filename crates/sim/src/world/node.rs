@@ -20,7 +20,7 @@ use selvedge_types::{Event, Now, OpId, Outputs};
 const BATCH: usize = 128;
 
 /// Decoding every request a second time is costly, so only this many peers have theirs decoded.
-const WATCHED_REPLICAS: NodeId = 300;
+pub const WATCHED_REPLICAS: NodeId = 300;
 
 /// From this number up, the reads that are given to a peer are of chunks that nobody has stored.
 pub const FIRST_MISS: u64 = 1 << 40;
@@ -408,6 +408,9 @@ impl Node {
             let view = process.machine.view().map(|view| &**view);
             if let Err((promise, detail)) = process.vouching.answered(&send, &self.disk, view) {
                 local.see(id, Seen::Broken(promise, detail));
+            }
+            for (op, epoch, progress) in process.vouching.progress.drain(..) {
+                local.see(id, Seen::Progress { op, epoch, progress });
             }
             for (asked, view) in process.vouching.denials.drain(..) {
                 local.see(id, Seen::Denied { asked, view });

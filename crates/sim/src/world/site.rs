@@ -17,6 +17,7 @@ use crate::check::{Promise, Receipt};
 use crate::trace::Recorder;
 use crate::users::Users;
 use selvedge_types::operation::{Outcome, OutsideEffect};
+use selvedge_types::request::Progress;
 use selvedge_types::{Bytes, Event, Hash, OpId, Outputs, Rng, Table, ViewVersion};
 use selvedge_view::View;
 use std::sync::Arc;
@@ -41,6 +42,12 @@ pub enum Seen {
     Denied {
         asked: Nanos,
         view: ViewVersion,
+    },
+    /// A replica told a reader how far its log is.
+    Progress {
+        op: OpId,
+        epoch: ViewVersion,
+        progress: Progress,
     },
     Outside(OpId, Box<OutsideEffect>),
     /// The process reached a moment at which a fault is aimed.

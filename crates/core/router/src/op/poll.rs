@@ -8,11 +8,13 @@
 //!
 //! A replica may say these in two answers, so the read ends even while writes go on.
 
-use super::{Heard, Run};
+use super::{ATTEMPT_BITS, Heard, Run};
 use arrayvec::ArrayVec;
 use selvedge_types::operation::{Done, Invocation, RoleError};
 use selvedge_types::request::{Ahead, Ask, Progress};
-use selvedge_types::{Bytes, Generation, PeerId, Pos, SlotConfig, ViewVersion};
+use selvedge_types::{
+    Bytes, Event, Generation, OpId, PeerId, Pos, RoleId, SlotConfig, ViewVersion,
+};
 
 /// Replicas that still disagree after this many requests need an owner to settle the matter.
 const MOST_REQUESTS: u8 = 12;
@@ -92,7 +94,7 @@ impl Poll {
     }
 
     /// Takes the result, if it is proven committed and current.
-    pub fn conclude(&mut self, run: &Run, config: &SlotConfig) -> Option<Done> {
+    pub fn conclude(&mut self, run: &mut Run, role: &RoleId, config: &SlotConfig) -> Option<Done> {
         let record = self.candidate.as_ref()?.from.last;
         let agrees = |peer| self.member(peer).is_some_and(|it| it.vouches_for(run, record));
         let is_proven = match run.cx.bug("poll-ignores-move") {
@@ -100,6 +102,11 @@ impl Poll {
             false => config.is_quorum(agrees),
         };
         let Candidate { result, .. } = self.candidate.take_if(|_| is_proven)?;
+        run.cx.mark("router-reads-without-owner");
+        if run.cx.probe.marks {
+            let (op, role) = (OpId(run.id << ATTEMPT_BITS), role.clone());
+            run.cx.emit(Event::Polled { op, role, epoch: self.epoch, record });
+        }
         Some(Done::Reply { generation: record.generation, result })
     }
 

@@ -42,8 +42,9 @@ impl Query {
             Err(failure) => return Some(Err(failure)),
         };
         self.poll.take_if(|poll| poll.epoch != config.epoch || poll.owner != owner);
-        if let Some(done) = self.poll.as_mut().and_then(|poll| poll.conclude(run, &config)) {
-            run.cx.mark("router-reads-without-owner");
+        if let Some(done) =
+            self.poll.as_mut().and_then(|poll| poll.conclude(run, &self.invocation.role, &config))
+        {
             return Some(Ok(done));
         }
         if let Some(Reading { generation, result, .. }) = self.confirmed(run, &config) {

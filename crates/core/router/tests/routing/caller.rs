@@ -111,6 +111,12 @@ impl Caller {
         self.out.sends.drain(..).map(read).collect()
     }
 
+    /// Takes what the router has sent to the clients that it gathers.
+    pub fn answers(&mut self) -> Vec<Answer> {
+        let sent = self.out.sends.extract_if(.., |it| matches!(it.to, net::Endpoint::Client(_)));
+        sent.map(|sent| sent.frame.open().unwrap().message().unwrap()).collect()
+    }
+
     /// The requests since the last look, without pings.
     pub fn drain(&mut self) -> Vec<Sent> {
         self.all_sent().into_iter().filter(|sent| sent.request.ask != Ask::Ping).collect()

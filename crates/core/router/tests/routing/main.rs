@@ -3,6 +3,7 @@
 mod caller;
 mod chunks;
 mod client;
+mod gathering;
 mod homes;
 mod overload;
 mod roles;

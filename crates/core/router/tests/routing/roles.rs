@@ -151,3 +151,21 @@ fn a_peer_in_a_minority_sends_no_write_until_it_has_a_majority_again() {
     caller.act(|router, cx| router.on_contact(cx, true));
     caller.sent::<1>();
 }
+
+#[test]
+fn a_read_polls_the_replicas_once_its_owner_is_late() {
+    let mut caller = Caller::warm(3, 3, 1);
+    caller.submit(Operation::Query(invocation("list")));
+    let [_, witness] = caller.sent();
+    caller.answer(&witness, Say::Sealed(Generation(4)));
+    caller.wait(100);
+    let last = Pos { generation: Generation(4), index: 7 };
+    let progress = request::Progress { seal: Generation(4), last, is_firm: true };
+    for sent in caller.sent::<2>() {
+        assert_eq!(caller.outcome(), None);
+        let runs = matches!(sent.request.ask, Ask::QueryReplica { .. });
+        caller.answer(&sent, Say::Progress { progress, result: runs.then(|| Ok("7".into())) });
+    }
+    let done = Done::Reply { generation: Generation(4), result: Ok("7".into()) };
+    assert_eq!(caller.outcome(), Some(Ok(done)));
+}
