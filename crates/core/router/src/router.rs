@@ -206,9 +206,9 @@ impl Router {
             self.next_id += 1;
             (id, OpId(id << ATTEMPT_BITS))
         };
-        for Read { id, invocation } in
-            self.gatherer.depart(cx, Known { view, health: &self.health }, new_id)
-        {
+        let departed = self.gatherer.depart(cx, Known { view, health: &self.health }, new_id);
+        self.health.unanswered.extend(departed.unanswered);
+        for Read { id, invocation } in departed.reads {
             let bytes = invocation.args.len();
             self.start(cx, (id, OpId(id)), Task::query(invocation), bytes);
         }

@@ -5,7 +5,7 @@
 //! which begins after all of them have arrived.
 
 use super::choice::{batch_interval, count};
-use crate::health::Health;
+use crate::health::{CUT_AFTER, Health};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 use selvedge_types::net::{Endpoint, LONGEST_GAP, Lane};
@@ -55,6 +55,14 @@ impl Caller {
 pub struct Read {
     pub id: u64,
     pub invocation: Invocation,
+}
+
+/// What the router is to do after a batch has left.
+#[derive(Default)]
+pub struct Departed {
+    pub reads: Vec<Read>,
+    /// The owners that are so late that their path may be cut.
+    pub unanswered: Vec<PeerId>,
 }
 
 /// What the router lends its gatherer.
@@ -142,14 +150,14 @@ impl Gatherer {
         }
     }
 
-    /// Sends the calls of the batches that are due, and returns their reads. `new_id` names each.
+    /// Sends the calls of the batches that are due. `new_id` names each call and read.
     pub fn depart(
         &mut self,
         cx: &mut Cx,
         known: Known,
         mut new_id: impl FnMut() -> (u64, OpId),
-    ) -> Vec<Read> {
-        let mut reads = Vec::new();
+    ) -> Departed {
+        let mut departed = Departed::default();
         while let Some(due) = self.departures.first_entry().filter(|it| *it.key() <= cx.now) {
             for name in due.remove() {
                 let Some(mut role) = self.roles.remove(&name) else { continue };
@@ -161,17 +169,19 @@ impl Gatherer {
                 self.send_calls(cx, known, &mut role, &mut new_id);
                 for work in role.reads.drain(..) {
                     let (id, callers) = (new_id().0, role.callers.remove(&work));
-                    reads.push(Read { id, invocation: work.0.clone() });
+                    departed.reads.push(Read { id, invocation: work.0.clone() });
                     self.passed.insert(id, (work, callers.unwrap_or_default()));
                 }
+                let gap = known.gap(cx.now, &name);
+                departed.unanswered.extend(role.owner.filter(|_| silence > CUT_AFTER + 4 * gap));
                 let wait = batch_interval(known.view)
-                    .max(known.gap(cx.now, &name) / BATCHES_PER_GAP)
+                    .max(gap / BATCHES_PER_GAP)
                     .max(silence.saturating_sub(STALL).min(LONGEST_GAP));
                 self.departures.entry(cx.now + wait).or_default().push(name.clone());
                 self.roles.insert(name, role);
             }
         }
-        reads
+        departed
     }
 
     /// Gives up the calls that have waited too long, or that went to an earlier owner.

@@ -49,7 +49,7 @@ const HEDGE_BURST: u32 = 16;
 const HANDSHAKE_ROUND_TRIPS: u32 = 2;
 
 /// A peer whose answer is this long overdue may need another path.
-const CUT_AFTER: Duration = Duration::from_millis(500);
+pub(crate) const CUT_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
 struct Site {

@@ -59,8 +59,13 @@ impl Run<'_, '_> {
                 self.contacts.forget(gatherer);
             }
             let is_usable = match self.contacts.heard(gatherer) {
-                // One that runs is asked again in the end, and passes no call on twice.
-                Some(Heard::Nothing) => self.is_awaited(gatherer) || !self.rank(gatherer).1,
+                // One that runs is asked once more, and passes no call on twice. After that it may
+                // be the only one that can't reach the owner.
+                Some(Heard::Nothing) => {
+                    let is_repeat = self.contacts.of(gatherer).is_some_and(|it| it.tries > 1);
+                    let is_running = self.is_awaited(gatherer) || !self.rank(gatherer).1;
+                    is_running && !(is_repeat && self.is_resend_due(gatherer))
+                }
                 // A busy owner is no reason to go round its gatherer.
                 Some(_) => self.contacts.claim.met_busy,
                 None => self.is_fit_gatherer(gatherer),
