@@ -4,11 +4,13 @@ use super::choice::{Chooser, Pair, choose};
 use selvedge_types::{Duration, RoleId, SiteId, SlotConfig, Table, Time, ViewVersion};
 use selvedge_view::View;
 
-/// A role is hot once this many of a caller's requests in a row have found its holders strained.
+/// A role is hot once this many of a caller's requests have found its holders strained.
 const STREAK: u8 = 3;
 /// It stays so for this long after the last sign of that.
 const MEMORY: Duration = Duration::from_secs(2);
-/// Requests further apart than this are not in a row.
+/// Or for this long after a gatherer has denied it, since the holders may not have noticed yet.
+const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(300);
+/// Requests further apart than this are not counted together.
 const STREAK_GAP: Duration = Duration::from_secs(1);
 /// The gatherers are chosen again this often, as the caller learns how far away they are.
 const CHOICE_LIFE: Duration = Duration::from_secs(1);
@@ -46,9 +48,12 @@ impl HotRoles {
         }
     }
 
-    /// A gatherer has said that the role's holders still need it.
-    pub fn prolong(&mut self, now: Time, role: &RoleId) {
-        self.roles.get_mut(role).into_iter().for_each(|record| record.hot_until = now + MEMORY);
+    /// A gatherer has said whether the role's holders need it.
+    pub fn on_word(&mut self, now: Time, role: &RoleId, is_hot: bool) {
+        if let Some(Role { hot_until, .. }) = self.roles.get_mut(role) {
+            *hot_until =
+                if is_hot { now + MEMORY } else { (*hot_until).min(now + BENEFIT_OF_DOUBT) };
+        }
     }
 
     pub fn is_hot(&mut self, now: Time, role: &RoleId) -> bool {

@@ -239,13 +239,13 @@ impl Task {
                 task @ (Task::Call(_) | Task::Query(_)),
                 Say::Gathered { generation, result, is_hot },
             ) => {
-                if let Some(role) = task.role().filter(|_| is_hot) {
-                    run.health.hot_roles.prolong(run.cx.now, role);
+                if let Some(role) = task.role() {
+                    run.health.hot_roles.on_word(run.cx.now, role, is_hot);
                 }
                 return Some(Ok(Done::Reply { generation, result }));
             }
             (task @ (Task::Call(_) | Task::Query(_)), Say::Coming { .. }) => {
-                task.role().inspect(|role| run.health.hot_roles.prolong(run.cx.now, role));
+                task.role().inspect(|role| run.health.hot_roles.on_word(run.cx.now, role, true));
             }
             (Task::Order(_), Say::Ordered) => {
                 *run.ordered = epoch.max(*run.ordered);
