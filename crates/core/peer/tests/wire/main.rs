@@ -99,11 +99,15 @@ fn temptations() -> impl Iterator<Item = Frame> {
     let (hash, invocation) = (Hash::of(b"loot"), list("append", r#"{"value":2}"#));
     let call =
         |id| Ask::Call { invocation: invocation.clone(), id, round_trips: Default::default() };
+    let gather = |id| Ask::Gather { invocation: invocation.clone(), id: Some(id) };
+    let letter = CallId::Letter { from: from.clone(), seq: 1, backlog: Default::default() };
     let asks = [
         Ask::Put { hash, pin: Default::default(), fence: None, has_body: true },
         Ask::Put { hash, pin: Default::default(), fence: Some(from.clone()), has_body: true },
         call(CallId::Key("key".into())),
-        call(CallId::Letter { from, seq: 1, backlog: Default::default() }),
+        call(letter.clone()),
+        gather(CallId::Key("key".into())),
+        gather(letter),
         Ask::Query { invocation: invocation.clone(), round_trips: Default::default() },
         Ask::Order(Order::Remove("p3".into())),
         Ask::Order(Order::DeclareLost("p3".into())),
@@ -138,6 +142,9 @@ fn is_allowed(frame: &Frame, access: Access) -> bool {
     match request.map(|request| request.ask) {
         Some(Ask::Put { fence: Some(_), .. } | Ask::Call { id: CallId::Letter { .. }, .. }) => {
             false
+        }
+        Some(Ask::Gather { id: Some(id), .. }) => {
+            access != Access::Read && !matches!(id, CallId::Letter { .. })
         }
         Some(Ask::Order(_)) => access == Access::Admin,
         Some(Ask::Put { .. } | Ask::Call { .. }) => access != Access::Read,

@@ -17,7 +17,7 @@ use selvedge_view::View;
 /// The most requests that may wait here, for their batch or for an answer.
 const MOST_WAITING: usize = 1 << 14;
 /// The most calls that a role's gatherers together have on their way. The owner's bar shrinks it.
-const WINDOW: usize = 8192;
+const WINDOW: usize = 1 << 14;
 /// A call that has had no room in the window for this long is refused.
 const LONGEST_QUEUE: Duration = Duration::from_secs(4);
 /// A call that has had no answer in this time may have been lost, so a repeat of it is passed on.

@@ -103,7 +103,7 @@ fn calls_beyond_the_window_wait_and_are_refused_in_the_end() {
     gatherer.wait(10_000);
     let refused = said(&mut gatherer);
     let passed = gatherer.drain().len();
-    assert!(passed < 1000 && passed + refused.len() == 2000, "{passed}, {}", refused.len());
+    assert!(passed < 1500 && passed + refused.len() == 2000, "{passed}, {}", refused.len());
     assert!(refused.iter().all(|(op, say)| *op >= passed as u64 && matches!(say, Say::Refused(_))));
 }
 
