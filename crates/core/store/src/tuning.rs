@@ -50,7 +50,7 @@ impl Default for Tuning {
             scrub_every: Duration::from_secs(60),
             compact_after: Duration::from_secs(10),
             upkeep_bytes_per_s: 16 << 20,
-            quiet_haste: 16,
+            quiet_haste: 32,
         }
     }
 }
@@ -71,7 +71,7 @@ impl Tuning {
             scrub_every: Duration::from_secs(rng.pick(&[2, 5])),
             compact_after: Duration::from_millis(rng.pick(&[1, 300, 10_000])),
             upkeep_bytes_per_s: rng.pick(&[2 << 20, 16 << 20]),
-            quiet_haste: 16,
+            quiet_haste: 32,
         }
     }
 }

@@ -164,10 +164,13 @@ fn lay_out(end: &mut u32, len: u32) -> Option<Extent> {
 }
 
 /// The contents of a segment's index file.
-pub(super) fn index_file(segment: u32, listed: &[Listed]) -> Vec<Bytes> {
+pub(super) fn index_file(segment: u32, listed: &[Listed], has_unlisted_bytes: bool) -> Vec<Bytes> {
     let places: Vec<_> = listed.iter().map(|it| (it.name, it.body)).collect();
     let list = encode(&places, listed.iter().map(|it| &it.pins));
-    vec![Header::of([0, 0], &[&list]).encode(File::Index.site(segment, 0)), list]
+    vec![
+        Header::of([has_unlisted_bytes.into(), 0], &[&list]).encode(File::Index.site(segment, 0)),
+        list,
+    ]
 }
 
 /// The names in an index file's list.

@@ -90,7 +90,7 @@ impl<T> Segments<T> {
     /// Rewrites every segment that has dead bytes, when it is not known what has been taken down.
     pub fn erase_all_dead(&mut self, cx: &mut Cx) {
         for segment in self.holdings.counts.segments.values_mut() {
-            segment.is_condemned |= !segment.dead.is_empty();
+            segment.is_condemned |= segment.has_unlisted_bytes || !segment.dead.is_empty();
         }
         self.upkeep.review_by(cx.now);
     }
@@ -102,7 +102,8 @@ impl<T> Segments<T> {
             return;
         }
         for segment in self.holdings.counts.segments.values_mut() {
-            if segment.dead.iter().any(|name| erasing.contains(name)) {
+            if segment.has_unlisted_bytes || segment.dead.iter().any(|name| erasing.contains(name))
+            {
                 cx.mark("segment-condemned");
                 segment.is_condemned = true;
                 self.upkeep.review_by(cx.now + self.tuning.retry * 8);

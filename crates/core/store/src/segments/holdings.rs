@@ -42,6 +42,8 @@ pub(super) struct Segment {
     pub seal: Seal,
     /// The names that may have left bytes here which nothing points at.
     pub dead: Vec<Fingerprint>,
+    /// Whether a torn or failed write may have left bytes of any name at all.
+    pub has_unlisted_bytes: bool,
     /// Whether one of those has been taken down, so that the segment must go.
     pub is_condemned: bool,
 }

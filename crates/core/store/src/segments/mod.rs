@@ -107,7 +107,7 @@ enum Job<T> {
     Seal(u32),
     /// The removal of a segment's index, and then of the segment.
     Remove(u32),
-    RemoveData,
+    RemoveData(u32),
     Ignore,
 }
 
@@ -514,14 +514,14 @@ impl<T> Segments<T> {
             (Job::Seal(segment), result) => self.on_sealed(cx, segment, result.is_ok()),
             (Job::Remove(segment), Ok(_)) => {
                 let file = File::Data.name(segment);
-                self.jobs.start(cx, Job::RemoveData, DiskOp::Remove { file });
+                self.jobs.start(cx, Job::RemoveData(segment), DiskOp::Remove { file });
             }
-            (Job::Remove(segment), Err(_)) => {
+            (Job::Remove(segment) | Job::RemoveData(segment), Err(_)) => {
                 // It is empty, so a later review removes it again.
                 self.holdings.counts.segments.entry(segment).or_default();
                 self.upkeep.review_by(cx.now + self.tuning.retry * 32);
             }
-            (Job::RemoveData, _) => self.removed += 1,
+            (Job::RemoveData(_), Ok(_)) => self.removed += 1,
             (Job::Ignore, _) => {}
             (Job::List, result) => {
                 let recovery = self.recovery.as_mut().expect("only recovery lists");

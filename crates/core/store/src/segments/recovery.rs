@@ -32,6 +32,8 @@ pub(super) struct Scan {
     last: Vec<Listed>,
     /// Whether there have been unreadable bytes since the last good batch.
     gap: bool,
+    /// Whether there have been any before that.
+    has_unlisted_bytes: bool,
     /// Where that batch ends.
     sound: u64,
 }
@@ -187,6 +189,7 @@ impl Recovery {
                     Some(listed) => scan.proven = listed,
                     None => return self.without_index(cx, jobs, scan),
                 }
+                scan.has_unlisted_bytes = header.is_some_and(|header| header.words[0] != 0);
                 Seal::Done
             }
             Ok(DiskReply::Data(bytes)) => match self.parse(cx, &mut scan, &bytes) {
@@ -236,6 +239,7 @@ impl Recovery {
     }
 
     fn keep<T>(&mut self, cx: &mut Cx, jobs: &mut Jobs<T>, scan: Scan, seal: Seal) {
+        let has_unlisted_bytes = scan.has_unlisted_bytes || scan.gap;
         let Scan { segment, data_size, index_size, proven, last, gap, sound, .. } = scan;
         let place = |body: Option<_>| Place { segment, body: body.filter(|_| data_size.is_some()) };
         for Listed { name, body, pins } in proven {
@@ -249,7 +253,10 @@ impl Recovery {
         let size = data_size.unwrap_or(0);
         let is_indexed = index_size.is_some() && matches!(seal, Seal::Done) && !gap;
         let sound = if is_indexed { u32::MAX } else { sound.min(size) as u32 };
-        self.segments.insert(segment, Segment { size, sound, seal, ..Segment::default() });
+        self.segments.insert(
+            segment,
+            Segment { size, sound, seal, has_unlisted_bytes, ..Segment::default() },
+        );
         self.running -= 1;
         self.start_more(cx, jobs);
     }
@@ -272,7 +279,9 @@ impl Recovery {
             if header.is_foreign(cx, &scan.file()) {
                 return Step::Foreign;
             }
-            self.damaged |= core::mem::take(&mut scan.gap) || skipped > 0;
+            let follows_gap = core::mem::take(&mut scan.gap) || skipped > 0;
+            self.damaged |= follows_gap;
+            scan.has_unlisted_bytes |= follows_gap;
             scan.proven.append(&mut scan.last);
             scan.offset += skipped as u64;
             let bodies = scan.offset + HEADER as u64 + u64::from(header.len);

@@ -135,10 +135,11 @@ impl<T> Segments<T> {
             self.holdings.salvage.iter().map(|(_, at)| at.segment).collect();
         let (mut sparse, mut small) = (Vec::new(), Vec::new());
         self.holdings.counts.segments.retain(|&number, segment| {
-            let is_below = |eighths| segment.live * 8 < segment.size * eighths;
-            let is_eager = self.space.is_short || self.upkeep.is_quiet;
-            let is_sparse = segment.is_condemned || is_below(if is_eager { 7 } else { 4 });
-            if !is_sparse && is_below(7) {
+            let is_below = |sixteenths| segment.live * 16 < segment.size * sixteenths;
+            let busy = if self.space.is_short { 14 } else { 8 };
+            let is_sparse =
+                segment.is_condemned || is_below(if self.upkeep.is_quiet { 15 } else { busy });
+            if !is_sparse && is_below(15) {
                 self.upkeep.review_by(cx.now + self.tuning.compact_after.max(QUIET_AGAIN));
             }
             if number == self.writer.segment {
@@ -165,7 +166,10 @@ impl<T> Segments<T> {
                 return false;
             }
             if let Seal::Due(listed) = &mut segment.seal {
-                let (file, parts) = (File::Index.name(number), format::index_file(number, listed));
+                let (file, parts) = (
+                    File::Index.name(number),
+                    format::index_file(number, listed, segment.has_unlisted_bytes),
+                );
                 self.jobs.start(cx, Job::Ignore, DiskOp::Remove { file: file.clone() });
                 self.jobs.start(cx, Job::Seal(number), DiskOp::Append { file, parts, sync: true });
                 segment.seal = Seal::Writing(core::mem::take(listed));

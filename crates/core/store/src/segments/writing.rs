@@ -171,6 +171,7 @@ impl<T> Segments<T> {
             segment.seal = Seal::Due(Vec::new());
         }
         segment.size = self.writer.end.into();
+        segment.has_unlisted_bytes |= !ok;
         if ok {
             segment.sound = self.writer.end;
         }
