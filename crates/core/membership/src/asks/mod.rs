@@ -105,7 +105,8 @@ impl Ask {
             Ask::Down { .. } => true,
             Ask::Admit { .. } | Ask::Up { .. } | Ask::Conclude(_) => false,
             // Stalls and yields have waited for seconds already, and overload makes thousands.
-            Ask::Wish { wish, .. } => matches!(wish, Wish::Order(_)),
+            // Programs may make and drop pins all day, so those share views too.
+            Ask::Wish { wish, .. } => matches!(wish, Wish::Order(order) if !order.is_deletion()),
         }
     }
 

@@ -38,6 +38,10 @@ pub struct Planner {
     allowed: Time,
     /// When the last housekeeping was planned, until a view follows.
     planned_at: Option<Time>,
+    /// When housekeeping last had edits.
+    acted_at: Time,
+    /// The count of orders about pins and takedowns, and when a view last raised it.
+    deletions: (u64, Option<Time>),
     /// How long the last two such views took. One that was late may have met a fault, which is over.
     took: [Duration; 2],
 }
@@ -53,6 +57,8 @@ impl Planner {
             due: Time::NEVER,
             allowed: Time(0),
             planned_at: None,
+            acted_at: Time(0),
+            deletions: (0, None),
             took: Default::default(),
         }
     }
@@ -63,6 +69,10 @@ impl Planner {
             self.took = [now - at, self.took[0]];
             self.allowed = self.allowed.max(at + self.interval(view));
         }
+        let deletions = view.pins().len() as u64 + 2 * view.dropped_count() + view.takedowns();
+        if deletions > self.deletions.0 {
+            self.deletions = (deletions, Some(now));
+        }
         self.roster.on_view(now, view);
         self.moves.on_view(now, view);
         self.due = self.due.min(now);
@@ -70,7 +80,10 @@ impl Planner {
 
     /// Notes that a member is still working through earlier views.
     pub fn on_laggard(&mut self, now: Time) {
-        self.allowed = self.allowed.max(now + LAGGARD_REST);
+        // While users keep making views, it would never catch up, and repair would never begin.
+        let is_endless = self.deletions.1.is_some_and(|at| now - at < LAGGARD_REST);
+        let since = if is_endless { self.acted_at } else { now };
+        self.allowed = self.allowed.max(since + LAGGARD_REST);
     }
 
     /// Notes a wish of the incarnation of `from` that `view` lists.
@@ -112,7 +125,7 @@ impl Planner {
         self.moves.plan(cx, &mut round, &self.roster);
         self.due = round.wake;
         if !round.edits.is_empty() {
-            self.allowed = cx.now + interval;
+            (self.allowed, self.acted_at) = (cx.now + interval, cx.now);
             (self.due, self.planned_at) = (self.allowed, Some(cx.now));
         }
         edits.append(&mut round.edits);
