@@ -121,9 +121,18 @@ async fn relay(session: &Session, site: String, folder: &Path) -> Result<()> {
     let (client, mesh, mut done) = (&session.client, mesh(session)?, Vec::new());
     let coordinator = mesh.coordinator(&site);
     while let Some(work) = client.invoke(coordinator.claim(site.clone(), LEASE_SECONDS)).await? {
-        let target = folder.join(&work.dataset).join(work.release.version.to_string());
+        // The newest release stands in for one that was deleted while the transfer waited.
+        let (indexer, dataset) = (mesh.indexer(&work.dataset), &work.dataset);
+        let release = match client
+            .invoke(indexer.release(dataset.clone(), work.release.version))
+            .await?
+        {
+            Some(release) => release,
+            None => client.invoke(indexer.latest(dataset.clone())).await?.unwrap_or(work.release),
+        };
+        let target = folder.join(dataset).join(release.version.to_string());
         if !target.exists() {
-            folder::fetch(client, mesh, &work.dataset, &work.release, &target).await?;
+            folder::fetch(client, mesh, dataset, &release, &target).await?;
         }
         client.invoke(coordinator.complete(work.lease)).await?;
         done.push(work.transfer);

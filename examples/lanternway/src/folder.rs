@@ -12,15 +12,19 @@ const FILES_AT_ONCE: usize = 8;
 
 /// Stores the files under `folder` as the dataset's next release.
 pub async fn publish(client: &Client, mesh: Mesh, dataset: &str, folder: &Path) -> Result<Release> {
-    let uploads = stream::iter(list(folder)?).map(async |path| {
+    let paths = list(folder)?;
+    let pin = client.invoke(mesh.indexer(dataset).begin(dataset.into())).await?;
+    let uploads = stream::iter(paths).map(async |path| {
         let file = tokio::fs::File::open(folder.join(&path)).await;
-        let hash =
-            client.put_file(file.with_context(|| format!("can't read {path}"))?, drop).await?.hash;
+        let hash = client
+            .put_file_pinned(pin, file.with_context(|| format!("can't read {path}"))?, drop)
+            .await?
+            .hash;
         anyhow::Ok(Entry { path, hash })
     });
     let entries: Vec<Entry> = uploads.buffered(FILES_AT_ONCE).try_collect().await?;
-    let manifest = client.put(serde_json::to_vec(&entries)?.into()).await?;
-    Ok(client.invoke(mesh.indexer(dataset).publish(dataset.into(), manifest)).await?)
+    let manifest = client.put_pinned(pin, serde_json::to_vec(&entries)?.into()).await?;
+    Ok(client.invoke(mesh.indexer(dataset).publish(dataset.into(), manifest, pin)).await?)
 }
 
 /// Writes a release into `folder`, which must not exist. It appears whole or not at all.

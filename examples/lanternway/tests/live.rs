@@ -43,4 +43,16 @@ fn a_published_folder_comes_back_identical_while_a_site_restarts() {
     assert!(contents(&fabric.path("mirror/maps/1")) == contents(&source));
     eventually("the audit", || fabric.json(&["audit", "maps"])["audited"] == 1);
     assert_eq!(fabric.json(&["audit", "maps"])["damaged"], serde_json::json!([]));
+
+    fs::remove_file(source.join("deep/er/large.bin")).unwrap();
+    for _ in 0..4 {
+        fabric.json(&["publish", "maps", "source"]);
+    }
+    eventually("the first release's space", || {
+        let space = fabric.json(&["space"]);
+        space["pins"].as_array().unwrap().len() == 1 + 3
+            && space["total"]["disk_bytes"].as_u64().unwrap() < 9_000_001
+    });
+    fabric.json(&["fetch", "maps", "newest"]);
+    assert!(contents(&fabric.path("newest")) == contents(&source));
 }

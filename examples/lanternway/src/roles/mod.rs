@@ -5,7 +5,7 @@ mod indexer;
 mod scheduler;
 
 pub use coordinator::{Assignment, Coordinator, CoordinatorRef, Tally};
-pub use indexer::{Entry, Indexer, IndexerRef, MAX_FILES, Release};
+pub use indexer::{Entry, Indexer, IndexerRef, KEPT_RELEASES, MAX_FILES, Release};
 pub use scheduler::{Audit, Scheduler, SchedulerRef};
 
 use selvedge::{Hash, Operation, Order, Role};

@@ -1,9 +1,9 @@
 //! What must hold once the faults are over.
 
 use super::{Record, Setback, Tries, files, require};
-use crate::roles::{Mesh, Release};
-use selvedge::Duration;
+use crate::roles::{KEPT_RELEASES, Mesh, Release};
 use selvedge::sim::{User, Verdict};
+use selvedge::{CallError, Duration, Failure};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// How long messages and audits that are still under way get to end.
@@ -75,6 +75,12 @@ async fn check_dataset(
     );
     for release in &published.done {
         let kept = user.call(indexer.release(dataset.into(), release.version)).await?;
+        if release.version + KEPT_RELEASES <= version {
+            let late = user.put_pinned(release.pin, "late".into()).await;
+            let is_dropped = matches!(late, Err(CallError::Fabric(Failure::Gone(_))));
+            require!(kept.is_none() && is_dropped, "{dataset} still has {release:?}");
+            continue;
+        }
         require!(kept.as_ref() == Some(release), "{dataset} has {kept:?} in place of {release:?}");
         files::verify(user, mesh, dataset, release).await?;
     }

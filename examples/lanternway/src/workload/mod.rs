@@ -110,8 +110,10 @@ impl Workload for Volunteers {
 
 impl Record {
     async fn publish(&mut self, user: &User, mesh: Mesh, dataset: String) -> Result<(), Setback> {
-        let manifest = files::invent(user).await?;
-        let release = user.call(mesh.indexer(&dataset).publish(dataset.clone(), manifest)).await;
+        let pin = user.call(mesh.indexer(&dataset).begin(dataset.clone())).await?;
+        let manifest = files::invent(user, pin).await?;
+        let release =
+            user.call(mesh.indexer(&dataset).publish(dataset.clone(), manifest, pin)).await;
         if let Ok(release) = &release {
             self.newest_seen.insert(dataset.clone(), release.version);
         }
