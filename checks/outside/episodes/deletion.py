@@ -15,13 +15,12 @@ from .stage import Episode, Stage
 Release = dict[str, bytes]
 
 
-def _insist(on: Stage, method: str, path: str, body: bytes = b"", peer: int = -1) -> Any:
-    """Repeats a request, by default through any peer, until it succeeds. Returns its JSON."""
+def _insist(on: Stage, method: str, path: str, body: bytes = b"", away: int = -1) -> Any:
+    """Repeats a request, through any peer but the one that is away, until it succeeds."""
     answers: list[bytes] = []
 
     def succeeded() -> bool:
-        through = on.rng.choice(on.peers) if peer < 0 else peer
-        status, answer = on.probes.client.ask(through, method, path, body)
+        status, answer = on.probes.client.ask(on.rng.choice(on.others(away)), method, path, body)
         answers.append(answer)
         return status in (200, 201)
 
@@ -29,18 +28,20 @@ def _insist(on: Stage, method: str, path: str, body: bytes = b"", peer: int = -1
     return json.loads(answers[-1])
 
 
-def _publish(on: Stage, bodies: list[bytes]) -> tuple[int, Release]:
-    pin = _insist(on, "PUT", f"/v1/pins/r{on.rng.getrandbits(64):x}")["id"]
-    return pin, {_insist(on, "POST", f"/v1/chunks?pin={pin}", it)["hash"]: it for it in bodies}
+def _publish(on: Stage, bodies: list[bytes], away: int = -1) -> tuple[int, Release]:
+    pin = _insist(on, "PUT", f"/v1/pins/r{on.rng.getrandbits(64):x}", away=away)["id"]
+    path = f"/v1/chunks?pin={pin}"
+    return pin, {_insist(on, "POST", path, it, away)["hash"]: it for it in bodies}
 
 
 def _fresh(on: Stage, count: int) -> list[bytes]:
     return [on.rng.randbytes(on.rng.choice([100, 5000, 300_000])) for _ in range(count)]
 
 
-def _expect_kept(on: Stage, release: Release, why: str) -> None:
+def _expect_kept(on: Stage, release: Release, why: str, away: int = -1) -> None:
     for name, body in release.items():
-        status, answer = on.probes.client.ask(on.rng.choice(on.peers), "GET", f"/v1/chunks/{name}")
+        peer = on.rng.choice(on.others(away))
+        status, answer = on.probes.client.ask(peer, "GET", f"/v1/chunks/{name}")
         if status in (404, 410) or (status == 200 and answer != body):
             on.history.deletions.append(f"{why}, the pinned chunk {name} reads as {status}")
 
@@ -65,13 +66,14 @@ def _releases(on: Stage) -> None:
     pin, release = _publish(on, _fresh(on, 24))
     for _ in range(3):
         bodies = [*on.rng.sample(list(release.values()), 12), *_fresh(on, 12)]
-        with on.away(*on.some(1)):
+        [away] = on.some(1)
+        with on.away(away):
             # The drop goes through a client of its own, so that it races with the writes.
             with ThreadPoolExecutor() as pool, closing(Client(on.fabric, on.history)) as rival:
-                pool.submit(rival.ask, on.rng.choice(on.peers), "DELETE", f"/v1/pins/{pin}")
-                newer, kept = _publish(on, bodies)
-            _insist(on, "DELETE", f"/v1/pins/{pin}")
-            _expect_kept(on, kept, "with a peer away")
+                pool.submit(rival.ask, on.others(away)[0], "DELETE", f"/v1/pins/{pin}")
+                newer, kept = _publish(on, bodies, away)
+            _insist(on, "DELETE", f"/v1/pins/{pin}", away=away)
+            _expect_kept(on, kept, "with a peer away", away)
         on.rage(on.some(len(on.peers)))
         on.probes.recover()
         _await_freed(on, pin, {name: it for name, it in release.items() if name not in kept})
@@ -85,15 +87,15 @@ def _second_pin(on: Stage) -> None:
     first, release = _publish(on, _fresh(on, 24))
     missed, wiped, lost = on.probes.holders(on.peers[0], f"chunks/{next(iter(release))}")
     on.fabric.kill(missed)
-    second, _ = _publish(on, list(release.values()))
+    second, _ = _publish(on, list(release.values()), missed)
     on.fabric.start(missed)
     on.probes.recover()
     on.return_wiped(wiped)
     on.probes.recover()
     on.fabric.kill(lost)
-    _insist(on, "DELETE", f"/v1/pins/{first}")
+    _insist(on, "DELETE", f"/v1/pins/{first}", away=lost)
     on.sleep(4, 5)
-    _expect_kept(on, release, "after a wipe and a loss")
+    _expect_kept(on, release, "after a wipe and a loss", lost)
     on.fabric.start(lost)
     _insist(on, "DELETE", f"/v1/pins/{second}")
 
