@@ -118,6 +118,12 @@ impl Cache {
     pub fn lookup(&mut self, cx: &mut Cx, hash: Hash, ticket: u64) -> Lookup {
         self.frequency.count(&hash, self.chunks());
         if let Some(bytes) = self.buffer.get(&hash) {
+            // Real rot seldom meets a chunk that is both cached and read again.
+            if cx.rare("cache-body-rots") {
+                let mut rotten = bytes.to_vec();
+                rotten.last_mut().into_iter().for_each(|byte| *byte ^= 1);
+                return Lookup::Found(rotten.into());
+            }
             return Lookup::Found(bytes.clone());
         } else if !self.is_open {
             return Lookup::Missing;
