@@ -5,7 +5,7 @@ use anyhow::Result;
 use selvedge_links::{
     Arrival, Clock, Command, Handle, Limits, Links, Mailbox, Next, drive, random,
 };
-use selvedge_router::{CachePath, Client as Core, ClientConfig, ClientInput, Tuning};
+use selvedge_router::{Client as Core, ClientConfig, ClientInput, Tuning};
 use selvedge_types::net::SocketAddr;
 use selvedge_types::{Event, Outputs, Probe, Time};
 use selvedge_view::View;
@@ -42,14 +42,7 @@ pub fn spawn(options: Options) -> Result<(Handle<State>, watch::Receiver<Contact
     if let Some(faults) = options.faults {
         links.set_faults(faults);
     }
-    let (probe, tuning) = (
-        Probe::default(),
-        Tuning {
-            cache_path: CachePath::named(std::env::var(CachePath::VARIABLE).ok().as_deref()),
-            keep_links,
-            ..Tuning::default()
-        },
-    );
+    let (probe, tuning) = (Probe::default(), Tuning { keep_links, ..Tuning::default() });
     let config = ClientConfig { seeds, site, seed: random(), views, probe, tuning };
     let (clock, mut out) = (Clock::default(), Outputs::default());
     let core = Core::new(clock.now(), config, &mut out);

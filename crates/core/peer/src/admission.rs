@@ -106,7 +106,6 @@ impl Admission {
             // These cost no more than a refusal, or are how an operator deals with the overload.
             Ask::Witness(_)
             | Ask::AwaitCached(_)
-            | Ask::Offer(_)
             | Ask::Progress { .. }
             | Ask::Rotten(_)
             | Ask::SetAside(_)

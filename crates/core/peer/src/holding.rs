@@ -180,7 +180,6 @@ impl Holding {
                 (hash, serving.get(cx, shelf, *contact, (caller, hash), Say::StillAbsent))
             }
             Ask::GetCached { hash, homes } => return home.get(cx, asks, caller, hash, homes),
-            Ask::Offer(hash) => return home.on_offer(cx, hash, body),
             Ask::AwaitCached(hash) => return home.on_awaited(cx, caller, hash),
             Ask::TakeDown(hash) => (hash, serving.take_down(cx, shelf, caller, hash)),
             Ask::Put { hash, pin, fence, has_body } => {

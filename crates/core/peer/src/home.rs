@@ -120,8 +120,7 @@ impl Home {
     }
 
     fn fetch(&mut self, cx: &mut Cx, asks: &mut Asks, reader: Reader, hash: Hash) {
-        // A reader that names no homes fetches the chunk itself.
-        if self.cache.usage().limit == 0 || reader.homes == 0 {
+        if self.cache.usage().limit == 0 {
             return reader.caller.refuse(cx, ViewVersion(0), Refusal::NotCached);
         } else if self.waiting >= MAX_WAITING || self.is_stuck(cx.now, &hash) {
             return reader.caller.refuse(cx, ViewVersion(0), BUSY);
@@ -153,12 +152,6 @@ impl Home {
             caller.answer(cx, ViewVersion(0), fetch.news(cx.now));
         } else {
             caller.answer(cx, ViewVersion(0), Say::Left);
-        }
-    }
-
-    pub fn on_offer(&mut self, cx: &Cx, hash: Hash, body: Bytes) {
-        if Hash::of(&body) == hash {
-            self.cache.insert(cx.now, hash, body);
         }
     }
 

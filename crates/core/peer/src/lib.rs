@@ -58,7 +58,6 @@ pub use levelling::LevellingMessage;
 pub use peer::{Config, Input, Peer};
 pub use replication::{ReplicationMessage, Step};
 pub use selvedge_membership::{Identity, founding_files};
-pub use selvedge_router::CachePath;
 pub use shelf::{Pos, Record};
 pub use status::{Counters, DiskStatus, RoleStatus, SlotCounts, Status, WaitingSlot};
 pub use tuning::{HoldingTuning, Tuning};

@@ -19,7 +19,7 @@ mod tuning;
 pub use client::{Client, ClientConfig, ClientInput};
 pub use gathering::Consignment;
 pub use router::{Counters, Router};
-pub use tuning::{CachePath, Tuning};
+pub use tuning::Tuning;
 
 /// The bugs that can be planted in this crate.
 pub const PLANTED: &[&str] = &[

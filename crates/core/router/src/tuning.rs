@@ -3,31 +3,6 @@
 use selvedge_net::flow::UNIT_BYTES;
 use selvedge_types::{Duration, Rng};
 
-/// The designs that are being compared.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum CachePath {
-    /// The home fetches what it lacks.
-    Through,
-    /// The reader fetches what the home lacks, and gives it a copy.
-    Beside,
-    /// No home is asked.
-    Off,
-}
-
-impl CachePath {
-    /// The environment variable that names one.
-    pub const VARIABLE: &str = "SELVEDGE_CACHE_PATH";
-
-    /// From that variable's value.
-    pub fn named(name: Option<&str>) -> CachePath {
-        match name {
-            Some("beside") => CachePath::Beside,
-            Some("off") => CachePath::Off,
-            _ => CachePath::Through,
-        }
-    }
-}
-
 /// No answer's correctness depends on any of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Tuning {
@@ -52,8 +27,6 @@ pub struct Tuning {
     /// A site with fewer peers is reached on their own links. A trunk would merge few of those, and
     /// load two of its peers with all the traffic.
     pub least_trunk_peers: usize,
-    /// How a read uses its site's cache.
-    pub cache_path: CachePath,
     /// How a client follows views.
     pub follow: selvedge_view::Tuning,
 }
@@ -71,7 +44,6 @@ impl Default for Tuning {
             backoff: Duration::from_millis(5),
             keep_links: None,
             least_trunk_peers: 5,
-            cache_path: CachePath::Through,
             follow: selvedge_view::Tuning::default(),
         }
     }

@@ -160,8 +160,6 @@ pub enum Ask {
     GetCached { hash: Hash, homes: u8 },
     /// For a home that has said `Coming`: the same again, `Left`, or a refusal.
     AwaitCached(Hash),
-    /// For a home, with a chunk that it lacked as the body. It has no answer.
-    Offer(Hash),
     /// For a holder, with the bytes as the frame's body: `Stored`. Without `has_body`, it asks a
     /// holder that should have them already to vouch for them again, in its present epoch.
     Put { hash: Hash, pin: PinId, fence: Option<Fence>, has_body: bool },

@@ -8,7 +8,7 @@ use crate::world::{
     SharedViews, Site, Wan, Wings, World, address, nanos,
 };
 use crate::{Error, Settings};
-use selvedge_peer::{CachePath, Config, Identity, Peer, Tuning, founding_files};
+use selvedge_peer::{Config, Identity, Peer, Tuning, founding_files};
 use selvedge_role::Registry;
 use selvedge_router::{Client, ClientConfig};
 use selvedge_scenario::{Internet, Workload, peer_name, site_name};
@@ -117,8 +117,6 @@ impl Fleet {
         if let Some(rng) = &mut settings.tuning.map(|seed| Rng::new(seed.into())) {
             tuning = Tuning::draw(rng);
         }
-        tuning.router.cache_path =
-            CachePath::named(std::env::var(CachePath::VARIABLE).ok().as_deref());
         if let Some(kib) = settings.cache_kib {
             tuning.holding.cache_bytes = u64::from(kib) << 10;
         }

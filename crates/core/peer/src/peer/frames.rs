@@ -306,7 +306,6 @@ fn access_needed(ask: &Ask) -> Access {
         Ask::Get(_)
         | Ask::GetCached { .. }
         | Ask::AwaitCached(_)
-        | Ask::Offer(_)
         | Ask::Confirm(_)
         | Ask::Rotten(_)
         | Ask::Query { .. }

@@ -128,18 +128,13 @@ impl Get {
         run: &mut Run,
         (peer, op): (PeerId, OpId),
         say: &Say,
-        body: &Bytes,
+        body: &[u8],
     ) -> bool {
         let is_trusted = run.cx.bug("router-trusts-cache") && matches!(say, Say::Cached { .. });
         if Hash::of(body) != self.hash && !is_trusted {
             self.visit_to(peer).for_each(Visit::end);
             self.on_rotten(run, peer, op);
             return false;
-        }
-        let home = self.home().filter(|&home| home != peer).and_then(|it| run.view.endpoint(it));
-        if let Some(to) = home.filter(|_| run.tuning.cache_path == crate::CachePath::Beside) {
-            let lane = Lane::for_size(run.cx.probe.size_of(body) as usize);
-            run.cx.send_with(to, lane, &Request::new(op, Ask::Offer(self.hash)), body.clone());
         }
         true
     }

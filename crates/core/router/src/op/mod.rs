@@ -296,10 +296,7 @@ impl Task {
             get.visit_to(peer).for_each(|visit| visit.on_refusal(run, &refusal));
             // What matters is why the holders can't answer.
             if refusal == Refusal::NotCached {
-                run.homes.on_read(
-                    Source::Fetched { is_full: run.tuning.cache_path != crate::CachePath::Beside },
-                    0,
-                );
+                run.homes.on_read(Source::Fetched { is_full: true }, 0);
                 run.retry_later(peer, op, Duration::ZERO);
                 return self.drive(run);
             }

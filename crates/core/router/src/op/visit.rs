@@ -3,7 +3,6 @@
 
 use super::Run;
 use super::contacts::Heard;
-use crate::CachePath;
 use crate::homes::{FILE_PATIENCE, ranked, score};
 use selvedge_net::WIDE_AREA;
 use selvedge_types::request::{Ask, Refusal};
@@ -45,7 +44,7 @@ pub(crate) struct Visit {
 impl Visit {
     /// The visit that a read should begin with, if any.
     pub fn for_read(run: &mut Run, hash: Hash) -> Option<Visit> {
-        let site = run.health.nearest_site().filter(|_| run.tuning.cache_path != CachePath::Off)?;
+        let site = run.health.nearest_site()?;
         let config = run.view.slot(hash.slot(run.view.slot_count()));
         let is_large = run.view.roster_len() >= run.cx.probe.scale.caching;
         let spread = if is_large && !run.health.slow_start.covers(run.cx.now, site) {
@@ -95,8 +94,7 @@ impl Visit {
 
     pub fn begin(&self, run: &mut Run, hash: Hash) {
         run.counters.cached_reads += 1;
-        let homes = if run.tuning.cache_path == CachePath::Beside { 0 } else { self.spread };
-        let ask = Ask::GetCached { hash, homes };
+        let ask = Ask::GetCached { hash, homes: self.spread };
         run.ask(self.home, ViewVersion(0), ask, Bytes::new());
     }
 
