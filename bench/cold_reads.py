@@ -22,7 +22,9 @@ def fio(peer: Peer, segments: list[Path], size: int) -> str:
     output = subprocess.check_output(["fio", "--output-format=json", *reads, *writes])
     scratch.unlink()
     read = json.loads(output)["jobs"][0]["read"]
-    return f"{read['iops']:.0f} reads/s, p99 {read['clat_ns']['percentile']['99.000000'] / 1e6:.1f}ms"
+    return (
+        f"{read['iops']:.0f} reads/s, p99 {read['clat_ns']['percentile']['99.000000'] / 1e6:.1f}ms"
+    )
 
 
 def main() -> None:
@@ -38,7 +40,7 @@ def main() -> None:
     with peer.running():
         peer.ask("chunks", b"first")
     # It ends by `abort`, as a crash would.
-    fill = ["fill", peer.data, f"--count={args.count}", f"--size={args.size}"]
+    fill = ["fill", str(peer.data), f"--count={args.count}", f"--size={args.size}"]
     subprocess.run([args.examples / "measure", *fill], check=False)
     segments = [path for path in peer.data.glob("*.seg") if path.stat().st_size >= args.size]
     read = [args.dir / "write.toml", peer.links, str(args.count), str(args.size)]
