@@ -126,6 +126,8 @@ impl Vouching {
                     let Some(body) = body else { return };
                     Question::Put(hash, body, fence.is_some())
                 }
+                // A request that a trunk has sent twice was asked when it first came.
+                Ask::Confirm(_) if self.open.contains_key(&(asker(from), op)) => return,
                 Ask::Confirm(_) => Question::Confirm(at),
                 Ask::Progress { role, .. } => Question::Progress(role),
                 Ask::QueryReplica { invocation, .. } => Question::Progress(invocation.role),

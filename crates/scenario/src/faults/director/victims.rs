@@ -40,14 +40,17 @@ impl Director {
             members.iter().copied().filter(|&peer| sites.contains(&machines[peer].site)).collect()
         };
         let draw = |count: usize, rng: &mut Rng| {
-            // An operator gives up the dead, and every other fault falls on the living.
-            let wanted = match self.workload.scenario().faults[fault].kind {
-                FaultKind::DeclareLost | FaultKind::Remove => Process::Dead,
-                _ => Process::Running,
+            // An operator gives up the dead, and any machine may move. Other faults fall on the living.
+            let is_fit = |&peer: &usize| match self.workload.scenario().faults[fault].kind {
+                FaultKind::DeclareLost | FaultKind::Remove => {
+                    machines[peer].process == Process::Dead
+                }
+                FaultKind::NewAddress => true,
+                _ => machines[peer].process == Process::Running,
             };
             let mut peers = members.clone();
             rng.shuffle(&mut peers);
-            peers.into_iter().filter(|&peer| machines[peer].process == wanted).take(count).collect()
+            peers.into_iter().filter(is_fit).take(count).collect()
         };
         let hottest = || self.workload.hottest_role(now - self.start);
         let mut peers: Vec<usize> = match who {
