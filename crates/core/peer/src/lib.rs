@@ -92,6 +92,7 @@ pub fn planted() -> Vec<&'static str> {
         "outbox-not-resent",
         "outbox-scans-every-queue",
         "checkpoint-skips-changes",
+        "checkpoint-drops-deleted",
         "idle-despite-timers",
         "copy-skips-changes",
         "copy-needs-quiet-role",

@@ -37,7 +37,7 @@ impl Runner<'_> {
         // Repair may have made room for a joiner, or given a role another owner.
         self.await_recovery()?;
         self.await_health()?;
-        self.check_hoard_agrees();
+        self.check_copies_agree();
         self.start_twin()
     }
 

@@ -32,6 +32,7 @@ pub(super) fn gap(shelf: &Shelf) -> Duration {
 
 impl Levelling {
     pub(super) fn begin(&mut self, cx: &mut Cx, shelf: &mut Shelf, slot: SlotId) {
+        shelf.replicas.sum_up(slot);
         let (Some(me), Some(held)) = (shelf.me, shelf.slots.get(slot)) else { return };
         if !held.config.up.contains(&me) {
             return;

@@ -8,7 +8,6 @@ use selvedge_chunks::Summary;
 use selvedge_types::net::{Lane, Message, Protocol};
 use selvedge_types::{Cx, Fence, Generation, PeerId, RoleId, SlotId, ViewVersion};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 /// A message is cut off once it lists this many slots, roles and fences.
 const ITEMS_PER_MESSAGE: usize = 4096;
@@ -57,7 +56,7 @@ pub struct Report {
 
 impl Question {
     pub fn about(shelf: &Shelf, slot: SlotId, held: &Slot, after: Option<RoleId>) -> Question {
-        let (chunks, roles) = (shelf.chunks.summary(slot), digest(shelf, slot));
+        let (chunks, roles) = (shelf.chunks.summary(slot), shelf.replicas.digest(slot));
         Question { slot, epoch: held.config.epoch, chunks, roles, after }
     }
 }
@@ -72,15 +71,6 @@ fn logs(shelf: &Shelf, slot: SlotId) -> impl Iterator<Item = (&RoleId, Generatio
 
 fn fences(shelf: &Shelf, slot: SlotId) -> impl Iterator<Item = (&RoleId, &Generation)> {
     shelf.replicas.contents(slot).into_iter().flat_map(|contents| &contents.fences)
-}
-
-/// A sum, because members come by their roles in different orders.
-fn digest(shelf: &Shelf, slot: SlotId) -> u64 {
-    let logs = logs(shelf, slot)
-        .map(|(role, seal, last)| [role.point(), seal.0, last.generation.0, last.index]);
-    let fences = fences(shelf, slot).map(|(role, fence)| [role.point(), 0, 0, fence.0]);
-    let hash = |words: [u64; 4]| xxh3_64(words.map(u64::to_le_bytes).as_flattened());
-    logs.chain(fences).map(hash).fold(0, u64::wrapping_add)
 }
 
 /// Fills in one page of the lists. Pages go by name, since a restart may change any other order.
@@ -102,13 +92,14 @@ fn list(shelf: &Shelf, report: &mut Report) {
 /// Answers `questions`, and says of each slot in its present epoch whether the asker has the same.
 pub fn answer(
     cx: &mut Cx,
-    shelf: &Shelf,
+    shelf: &mut Shelf,
     from: PeerId,
     questions: &[Question],
     number: BatchNumber,
 ) -> Vec<(SlotId, bool)> {
     let (mut compared, mut reports, mut items) = (Vec::new(), Vec::new(), 0);
     for &Question { slot, epoch, chunks, roles, ref after } in questions {
+        shelf.replicas.sum_up(slot);
         let Some(held) = shelf.slots.get(slot).filter(|held| held.config.epoch == epoch) else {
             continue;
         };
@@ -117,7 +108,7 @@ pub fn answer(
         let (logs, fences, after) = (Vec::new(), Vec::new(), after.clone());
         let mut report =
             Report { slot, epoch, claim, same_chunks, logs, fences, after, until: None };
-        let same_roles = digest(shelf, slot) == roles;
+        let same_roles = shelf.replicas.digest(slot) == roles;
         if !same_roles {
             list(shelf, &mut report);
         }

@@ -17,7 +17,7 @@ const STARTS_PER_STEP: usize = 128;
 /// While this many activations are unfinished, a step starts only one more.
 const MOST_STARTING: usize = 512;
 /// With this many active roles, idle ones are unloaded so many times sooner.
-const CROWD: usize = 16_384;
+const CROWD: usize = 4096;
 const CROWD_HASTE: u32 = 60;
 /// A view has only so many generations for each role, and each activation takes one.
 const MOST_RELOADS: u64 = 512;

@@ -5,6 +5,7 @@ use super::entry::Entry;
 use super::partial::{Cursor, Page};
 use super::replicas::Replicas;
 use alloc::vec::Vec;
+use selvedge_role::Lifecycle;
 use selvedge_store::Lsn;
 use selvedge_types::{Cx, Fence, PeerId, RoleId, ViewVersion};
 
@@ -108,6 +109,9 @@ impl Checkpoint {
         let (role, from) = self.copying.take().or_else(next)?;
         replicas.unpin(&role, me);
         let Some(replica) = replicas.get(&role) else { return Some(ROLE_BYTES) };
+        if cx.bug("checkpoint-drops-deleted") && Lifecycle::of(replica.log.state()).is_deleted() {
+            return Some(ROLE_BYTES);
+        }
         let spent = bytes.min(ROLE_BYTES + replica.log.state_bytes());
         let (generation, mut page) = (replica.seal, Page::of(&replica.log, from, bytes));
         if !page.changes.is_empty() {

@@ -2,6 +2,7 @@
 
 mod budget;
 mod checkpoint;
+mod digest;
 mod disk;
 mod entry;
 mod gauge;

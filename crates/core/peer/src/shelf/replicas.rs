@@ -2,6 +2,7 @@
 //!
 //! A change shows in memory at once. Whoever vouches for it first waits for its [`Lsn`].
 
+use super::digest::Sum;
 use super::entry::Entry;
 use super::log::{Log, page_of};
 use super::record::{Pos, Record};
@@ -28,12 +29,15 @@ pub struct Replica {
     pub lsn: Lsn,
     /// Whether it has timers or effects to see to.
     has_work: bool,
+    /// Whether its slot's [`Sum`] lists it as changed.
+    pub(super) is_changed: bool,
 }
 
 /// What the journal says about one slot.
 #[derive(Default)]
 pub struct Contents {
     pub roles: Vec<RoleId>,
+    pub(super) sum: Sum,
     /// For each role that stored a chunk here, the highest generation that did.
     pub fences: BTreeMap<RoleId, Generation>,
     /// The disk had everything acknowledged before this epoch, or 0.
@@ -130,11 +134,15 @@ impl Replicas {
 
     pub(super) fn replica(&mut self, role: &RoleId) -> &mut Replica {
         let (slots, names, slot_count) = (&mut self.slots, &mut self.names, self.slot_count);
-        self.roles.entry(role.clone()).or_insert_with(|| {
+        let replica = self.roles.entry(role.clone()).or_insert_with(|| {
             slots.entry(role.slot(slot_count)).or_default().roles.push(role.clone());
             names.insert(role.clone());
             Replica::default()
-        })
+        });
+        if !core::mem::replace(&mut replica.is_changed, true) {
+            slots.entry(role.slot(slot_count)).or_default().sum.take_out(role, replica);
+        }
+        replica
     }
 
     /// Changes a role's log, and keeps its seal and the total size in step.

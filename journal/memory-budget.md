@@ -1,0 +1,15 @@
+# A memory budget
+
+All three holders of a role keep it in memory, and they ran out together, with no refusal first.
+
+The process's resident size would be exact, but the core can't read it, the simulator has none, and an allocator may keep what a deletion frees.
+So the budget counts states, recent records and 1.5 KiB for each role. Against resident memory that was about 0.8 for values of 500 kB, 0.9 for 500,000 tiny
+roles and 0.5 for 12 million tiny rows. Hence roles get two fifths of the memory.
+
+Only the owner can refuse a turn, and a replica that refused records would just fall behind. So each replica's answer says whether it has room,
+and the smallest holder sets the limit. One threshold would let a single role stop all others, so large and new roles stop at seven eighths.
+
+Under a limit of 1,400 MiB, appends of 500 kB to 64 lists were refused after 709, at 609 MiB resident. No peer ended.
+
+Slots are not placed by memory, and a peer takes a moved slot's roles whatever its budget. `host` does not divide a machine's memory among its peers:
+one busy role may need more than an equal part.
