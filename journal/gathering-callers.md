@@ -22,7 +22,10 @@ Simulated, seed 1. "Gaps" is `76b743c`.
 |---|---|---|---|---|
 | `hot-owner.toml`, 2,500 a second | 0 | 0.49 s | 0 | 0.33 s |
 | `hot-crowd.toml`, 10,000 | 8% | 0.46 s | 0 | 0.25 s |
-| `hot-flood.toml`, 25,000 | 55%, and two generation changes | 10 s | 2 of 410,000 | Reads 0.5 s, writes 6.4 s |
+| `hot-flood.toml`, 25,000 | 55%, and two generation changes | 10 s | 0 | 0.33 s |
+
+Over five seeds `hot-crowd.toml` has a p99 of 232 to 298 ms, and its other roles 139 to 178 ms. The last is seed 5, which has 153 ms in calm.
+On the ordinary network, seed 1 has 263 ms, and the flood fails nothing.
 
 ## What went wrong on the way
 
@@ -34,4 +37,4 @@ Simulated, seed 1. "Gaps" is `76b743c`.
 
 ## What is left
 
-The flood's first three seconds go to handshakes and to what callers sent before they knew, and its writes take over ten seconds to catch up. Gatherers have not run on real machines.
+The flood's first three seconds go to handshakes and to what callers sent before they knew. On a slightly earlier base its writes took over ten seconds to catch up, and up to 0.24% failed. The router's slow start came in between, but that cause was not isolated. Gatherers have not run on real machines.

@@ -44,6 +44,9 @@ so its reads take a second round. Polling only when late leaves a calm read's fr
 
 An owner is late after its own round trip and the caller's to the nearest replica, which bounds a reply that waits for a commit and is handed over.
 
+On seeds 2 to 5 of `few-pauses.toml` the p99 of reads is 183 to 203 ms, and on the ordinary network 216 ms (seed 1). Single seconds reach 1.3 and 2.0 s on two seeds,
+probably where two holders of a busy role are paused at once. Live, cut to 100 peers and 1,500 requests a second on a loaded machine, it was 189 ms. No generation changed.
+
 ## Not built
 
 While a new owner seals, no record is firm, and reads wait for it. A replica could remember that it had its record before that seal. `lanternway.toml`, cut to 19 s,
