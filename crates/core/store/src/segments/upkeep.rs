@@ -213,7 +213,12 @@ impl<T> Segments<T> {
         if let (Seal::Writing(listed), false) = (core::mem::take(&mut segment.seal), ok) {
             segment.seal = Seal::Due(listed);
         }
-        if !ok || segment.names == 0 {
+        // Reviews have passed it over meanwhile.
+        if !ok
+            || segment.is_condemned
+            || segment.live * 16 < segment.size * 15
+            || segment.names == 0
+        {
             self.upkeep.review_by(cx.now + self.tuning.retry * 32);
         }
     }
