@@ -50,6 +50,8 @@ The time runs from the drop until 85% of its bytes are back.
 Below a tenth the rate falls under 20 MB/s, and below a sixteenth nothing comes back. Punching holes in segments would free any share without a copy, but
 the disk port only appends, and the recovery of a torn file rests on that.
 
+The index went from 47.5 to 53.3 resident bytes a chunk at a million chunks. It first read 66.8, because a start grew its lists of names by doubling.
+
 ## Known limits
 
 - A holder that missed more than 1,024 takedowns serves those chunks until it has levelled, and a cache may keep what it got then.

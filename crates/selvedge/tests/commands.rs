@@ -130,3 +130,24 @@ fn status_and_the_metrics_name_a_peer_that_is_down_and_peers_lists_builds_and_di
     eventually("the alert", || metrics().contains(series));
     assert!(metrics().contains("selvedge_fabric_healthy 0"));
 }
+
+#[test]
+fn files_are_pinned_dropped_and_taken_down() {
+    let fabric = Fabric::up(PROGRAM, &["--peers", "3"]);
+    fs::write(fabric.path("file"), noise(2_500_000)).unwrap();
+    assert_eq!(fabric.json(&["pin", "create", "first"])["id"], 1);
+    assert_eq!(fabric.json(&["pin", "list"])["pins"][0]["name"], "first");
+    let stored = fabric.json(&["put", "--pin", "first", "file"]);
+    let on_disk = || fabric.json(&["space"])["total"]["disk_bytes"].as_u64().unwrap();
+    assert!(on_disk() > 2 * 2_500_000);
+    fabric.json(&["pin", "drop", "first"]);
+    eventually("the space comes back", || on_disk() == 0);
+    fails(&fabric, &["put", "--pin", "first", "file"], 2, "no live pin");
+
+    assert_eq!(fabric.json(&["put", "file"]), stored);
+    let hash = stored["hash"].as_str().unwrap();
+    assert_eq!(fabric.json(&["takedown", hash, "--for-good"])["chunks"], 4);
+    eventually("the bytes are erased", || on_disk() < 100_000);
+    fails(&fabric, &["get", hash], 1, "taken down");
+    fails(&fabric, &["put", "file"], 1, "taken down");
+}

@@ -104,7 +104,7 @@ impl Indexer {
         RELEASES.remove(cx, &key);
         match REPEATS.get(cx, &manifest)? {
             Some(1) => _ = REPEATS.remove(cx, &manifest),
-            Some(repeats) => _ = REPEATS.insert(cx, &manifest, &(repeats - 1)),
+            Some(repeats) => REPEATS.insert(cx, &manifest, &(repeats - 1)),
             None => (0..files).for_each(|number| _ = FILES.remove(cx, &(manifest, number))),
         }
         cx.drop_pin(pin);

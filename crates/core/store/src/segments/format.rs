@@ -107,14 +107,16 @@ fn decode<Body: DeserializeOwned>(
         _ => postcard::from_bytes(rest).ok()?,
     };
     let mut pins = runs.into_iter().flat_map(|(count, pins)| repeat_n(pins, count as usize));
-    let listed = |(name, body)| {
+    // Growing this would leave the allocator with megabytes of every size after a start.
+    let mut listed = Vec::with_capacity(list.len());
+    for (name, body) in list {
         let body = match body {
             Some(body) => Some(extent(body).filter(|it| it.is_legal())?),
             None => None,
         };
-        Some(Listed { name, body, pins: pins.next()? })
-    };
-    list.into_iter().map(listed).collect()
+        listed.push(Listed { name, body, pins: pins.next()? });
+    }
+    Some(listed)
 }
 
 /// One name on its way into a segment.
