@@ -2,6 +2,17 @@
 
 use crate::Fabric;
 use serde_json::json;
+use std::time::Duration;
+
+/// The limit only keeps a broken test from hanging.
+async fn eventually(holds: impl AsyncFn() -> bool) {
+    let waiting = async {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), waiting).await.expect("it never came true");
+}
 
 #[tokio::test]
 async fn a_chunk_goes_with_its_last_pin_and_a_file_with_its_takedown() {
@@ -15,18 +26,17 @@ async fn a_chunk_goes_with_its_last_pin_and_a_file_with_its_takedown() {
     };
     let (own, shared) = (put("chunks?pin=1", "own").await, put("chunks?pin=1", "shared").await);
     put("chunks?pin=2", "shared").await;
-    let space = fabric.ask("GET /v1/space", "").await.json();
-
-    assert_eq!(space["pins"][1]["name"], "one");
-    assert!((1..=3).contains(&(space["pins"][1]["unshared_bytes"].as_u64().unwrap() / 3)));
+    // The third copy of a chunk or of a pin may come later.
+    let one = json!({
+        "id": 1, "name": "one", "role": null, "chunks": 6, "bytes": 27, "unshared_bytes": 9
+    });
+    eventually(async || fabric.ask("GET /v1/space", "").await.json()["pins"][1] == one).await;
 
     assert_eq!(fabric.ask("DELETE /v1/pins/1", "").await.status, 200);
     assert_eq!(fabric.ask("POST /v1/chunks?pin=1", "late").await.json()["error"], "gone");
     let pins = fabric.ask("GET /v1/pins", "").await.json();
     assert_eq!(pins["pins"], json!([{ "id": 2, "name": "two", "role": null }]));
-    while fabric.ask(&format!("GET /v1/chunks/{own}"), "").await.status != 404 {
-        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
-    }
+    eventually(async || fabric.ask(&format!("GET /v1/chunks/{own}"), "").await.status == 404).await;
     assert_eq!(fabric.ask(&format!("GET /v1/chunks/{shared}"), "").await.status, 200);
 
     let file = put("files", "shared").await;
