@@ -27,5 +27,8 @@ Five live peers on a machine with a load of 50 on 32 cores, 39 other roles calle
 | Overflows its stack | 1 | 0 | 249 ms |
 | The same from a timer | 1 | 0 | 287 ms |
 
+In seven alternating runs of `bench native/role` on that machine, the medians per core-second went from 183,000 to 184,000 reads and from 25,800 to 24,800 updates.
+That covers the lifecycle checks too, and runs of one build differed by 12% or more.
+
 The first caller waits its whole 10 s and is told that the outcome is unknown, with the cause, since its first attempt was never answered.
 A bug in a method that many roles run costs one restart for each of them.
