@@ -45,9 +45,14 @@ def answers(history: History) -> Iterator[str]:
 
 
 def deadline(history: History) -> Iterator[str]:
-    """A gateway that runs gives a request up in time. A file is many requests."""
+    """A gateway that runs gives a request up in time. A file is many requests.
+
+    A chunk's time runs from when it last moved, which can't be seen here. So one that did arrive
+    may have taken longer.
+    """
     for request in history.requests:
-        if request.end - request.start > _DEADLINE_S and request.status > 0 and not request.file:
+        has_moved = request.file or (request.kind in ("put", "get") and request.ok)
+        if request.end - request.start > _DEADLINE_S and request.status > 0 and not has_moved:
             # A paused or starved gateway can't, so only the time counts in which it was answering.
             awake = sorted(
                 seen.end

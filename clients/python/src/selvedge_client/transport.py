@@ -1,5 +1,6 @@
 """Sends each request to one peer after another, until one gives a final answer."""
 
+import io
 import json
 import os
 import random
@@ -21,6 +22,12 @@ FIRST_PAUSE = 0.02
 LONGEST_PAUSE = 1.0
 # A `Retry-After` up to this long is waited for even if patience runs out meanwhile.
 SHORT_WAIT = 10.0
+# A body that has been handed over may still be on its way, in sockets and from the gateway to its
+# holders. Up to this much of it is given the time that 1 Mbit/s needs.
+BUFFERED_BYTES = 16 << 20
+SLOWEST_BYTES_PER_S = 125_000
+# `timeout` applies to the sending of each block.
+BLOCK_BYTES = 1 << 16
 TRANSIENT = (HTTPStatus.BAD_GATEWAY, HTTPStatus.SERVICE_UNAVAILABLE, HTTPStatus.GATEWAY_TIMEOUT)
 
 
@@ -35,6 +42,7 @@ class Transport:
         if not all(peer.startswith(("http://", "https://")) for peer in peers):
             raise ValueError("a peer's address begins with http:// or https://")
         self.patience = patience
+        self._timeout = timeout
         self._peers = [peer.rstrip("/") for peer in peers]
         self._current = 0
         self._authorization = {"Authorization": f"Bearer {token}"}
@@ -44,9 +52,8 @@ class Transport:
             urllib3.PoolManager,
             maxsize=16,
             ssl_context=tls,
-            timeout=timeout,
             retries=False,
-            blocksize=1 << 18,
+            blocksize=BLOCK_BYTES,
         )
         self._pools: dict[int, urllib3.PoolManager] = {}
 
@@ -81,14 +88,24 @@ class Transport:
         headers = {**self._authorization, **(headers or {})}
         if key is not None:
             headers["Idempotency-Key"] = header_of(key)
-        start = 0 if isinstance(body, bytes | None) else body.tell()
+        if isinstance(body, bytes) and len(body) > BLOCK_BYTES:
+            headers["Content-Length"] = str(len(body))
+            body = io.BytesIO(body)
+        start, size = (0, 0) if isinstance(body, bytes | None) else _extent(body)
+        on_its_way = min(size, BUFFERED_BYTES) / SLOWEST_BYTES_PER_S
+        timeout = urllib3.Timeout(connect=self._timeout, read=self._timeout + on_its_way)
         turn, pause, may_have_run = self._current, FIRST_PAUSE, False
         deadline, not_before = None, [0.0] * len(self._peers)
         while True:
             peer = self._peers[turn % len(self._peers)]
             try:
                 response = self._pool.request(
-                    method, peer + path, body=body, headers=headers, preload_content=not stream
+                    method,
+                    peer + path,
+                    body=body,
+                    headers=headers,
+                    timeout=timeout,
+                    preload_content=not stream,
                 )
                 if response.status < HTTPStatus.MULTIPLE_CHOICES:
                     return response
@@ -118,6 +135,14 @@ class Transport:
             pause = min(2 * pause, LONGEST_PAUSE)
             if not isinstance(body, bytes | None):
                 body.seek(start)
+
+
+def _extent(body: IO[bytes]) -> tuple[int, int]:
+    """Where `body` stands, and how much of it is left."""
+    start = body.tell()
+    end = body.seek(0, os.SEEK_END)
+    body.seek(start)
+    return start, end - start
 
 
 def _next_turn(turn: int, waits: Sequence[float]) -> tuple[int, float]:

@@ -4,7 +4,7 @@ use crate::holder::PER_BODY;
 use crate::message::{MendingMessage, Wanted};
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
-use selvedge_net::flow::{Assembly, Class, Destination, Flow, Stage};
+use selvedge_net::flow::{Arrival, Assembly, Class, Destination, Flow, Stage};
 use selvedge_types::net::{Endpoint, Lane};
 use selvedge_types::{Bytes, Cx, Duration, Hash, PeerId, Time};
 
@@ -125,7 +125,7 @@ impl Downloads {
         };
         let id = (download.id, download.source.peer, offset);
         self.flow.on_announced(now, id, size + PER_BODY as u32, held);
-        self.flow.on_arrived(now, id, None);
+        self.flow.on_arrived(now, id, Arrival::Part);
         if is_whole {
             return Some(body);
         } else if download.parts.as_ref().is_some_and(|parts| parts.total() != total) {

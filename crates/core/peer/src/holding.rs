@@ -4,7 +4,7 @@ use crate::Tuning;
 use crate::deletion::Deletion;
 use crate::disk_report::DiskReport;
 use crate::health::Health;
-use crate::home::Home;
+use crate::home::{Home, Reader};
 use crate::levelling::{Levelling, LevellingMessage};
 use crate::owner::{Around, Owners, Report, Work};
 use crate::parts::{Spread, Uploads};
@@ -94,7 +94,7 @@ pub struct Holding {
     pulls: Pulls,
     exports: Exports,
     serving: Serving,
-    uploads: Uploads,
+    pub uploads: Uploads,
     stall: Stall,
     deletion: Deletion,
     disk_report: DiskReport,
@@ -179,7 +179,9 @@ impl Holding {
             Ask::Confirm(hash) => {
                 (hash, serving.get(cx, shelf, *contact, (caller, hash), Say::StillAbsent))
             }
-            Ask::GetCached { hash, homes } => return home.get(cx, asks, caller, hash, homes),
+            Ask::GetCached { hash, homes, may_fetch } => {
+                return home.get(cx, asks, Reader { caller, homes, may_fetch }, hash);
+            }
             Ask::AwaitCached(hash) => return home.on_awaited(cx, caller, hash),
             Ask::TakeDown(hash) => (hash, serving.take_down(cx, shelf, caller, hash)),
             Ask::Put { hash, pin, fence, has_body } => {

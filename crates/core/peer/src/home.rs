@@ -49,10 +49,12 @@ pub struct CacheCounters {
 }
 
 #[derive(Clone, Copy)]
-struct Reader {
-    caller: Caller,
+pub struct Reader {
+    pub caller: Caller,
     /// How many homes the reader spreads this chunk's reads over.
-    homes: u8,
+    pub homes: u8,
+    /// False while too many of its reads wait for the line already.
+    pub may_fetch: bool,
 }
 
 struct Fetch {
@@ -99,8 +101,8 @@ impl Home {
         }
     }
 
-    pub fn get(&mut self, cx: &mut Cx, asks: &mut Asks, caller: Caller, hash: Hash, homes: u8) {
-        let reader = Reader { caller, homes };
+    pub fn get(&mut self, cx: &mut Cx, asks: &mut Asks, reader: Reader, hash: Hash) {
+        let Reader { caller, homes, .. } = reader;
         if caller.send_more(cx, &self.recent, Hints { homes, source: Some(Source::Kept) }, &hash) {
             return;
         } else if self.reads.is_full() {
@@ -120,7 +122,7 @@ impl Home {
     }
 
     fn fetch(&mut self, cx: &mut Cx, asks: &mut Asks, reader: Reader, hash: Hash) {
-        if self.cache.usage().limit == 0 {
+        if self.cache.usage().limit == 0 || !reader.may_fetch && !self.fetches.contains_key(&hash) {
             return reader.caller.refuse(cx, ViewVersion(0), Refusal::NotCached);
         } else if self.waiting >= MAX_WAITING || self.is_stuck(cx.now, &hash) {
             return reader.caller.refuse(cx, ViewVersion(0), BUSY);
@@ -135,8 +137,9 @@ impl Home {
         reader.caller.answer(cx, ViewVersion(0), fetch.news(cx.now));
     }
 
-    pub fn on_moved(&mut self, hash: &Hash, at: Time) {
-        self.fetches.get_mut(hash).into_iter().for_each(|fetch| fetch.moved = at);
+    pub fn on_moved(&mut self, op: OpId, at: Time) {
+        let fetch = self.operations.get(&op).and_then(|hash| self.fetches.get_mut(hash));
+        fetch.into_iter().for_each(|fetch| fetch.moved = at);
     }
 
     fn is_stuck(&self, now: Time, hash: &Hash) -> bool {

@@ -15,6 +15,7 @@ const KEPT_FOR: Duration = Duration::from_secs(20);
 
 /// A larger body may take longer than its reader would wait for a word, so it is announced.
 pub const PROMPT_BYTES: u32 = 256 << 10;
+const NEWS_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Caller {
     /// Sends the chunk, or the part of it that was asked for and keeps it for the next.
@@ -40,12 +41,14 @@ impl Caller {
     /// Returns whether only a part was asked for.
     fn send_part(self, cx: &mut Cx, hints: Hints, chunk: &Bytes) -> bool {
         let total = cx.probe.size_of(chunk);
-        let (ReadPart { offset, most, announce }, asked) =
-            self.part.unwrap_or((ReadPart { offset: 0, most: total, announce: false }, cx.now));
+        let (ReadPart { offset, most, announce, yields }, asked) = self.part.unwrap_or((
+            ReadPart { offset: 0, most: total, announce: false, yields: false },
+            cx.now,
+        ));
         let body = cut(cx.probe, chunk, offset..offset.saturating_add(most));
         let bytes = cx.probe.size_of(&body);
         let is_part = bytes < total;
-        let lane = if is_part { Lane::Bulk } else { Lane::for_size(bytes as usize) };
+        let lane = if is_part || yields { Lane::Bulk } else { Lane::for_size(bytes as usize) };
         if announce && lane == Lane::Bulk || bytes > PROMPT_BYTES {
             let held_ms = (cx.now - asked).as_millis().try_into().unwrap_or(u16::MAX);
             self.answer(cx, ViewVersion(0), Say::Sending { offset, bytes, total, held_ms });
@@ -78,7 +81,8 @@ pub struct Uploads {
     arriving: Table<(OpId, Hash), Upload>,
     bytes: usize,
     sweep_at: Time,
-    spreading: Table<OpId, Caller>,
+    /// With when each writer was last told that its chunk is moving.
+    spreading: Table<OpId, (Caller, Time)>,
 }
 
 impl Uploads {
@@ -124,12 +128,22 @@ impl Uploads {
     ) {
         let op = asks.new_op();
         asks.spreads.push(Spread { op, chunk, pin, writer });
-        self.spreading.insert(op, caller);
+        self.spreading.insert(op, (caller, Time(0)));
+    }
+
+    /// Tells the writer, now and then, that the chunk which `op` spreads is moving.
+    pub fn on_moved(&mut self, cx: &mut Cx, op: OpId) {
+        if let Some((caller, told)) = self.spreading.get_mut(&op)
+            && cx.now - *told >= NEWS_INTERVAL
+        {
+            *told = cx.now;
+            caller.answer(cx, ViewVersion(0), Say::Coming { idle_ms: 0 });
+        }
     }
 
     /// Returns whether `op` was spreading a chunk. Its writer asks the holders how that went.
     pub fn on_outcome(&mut self, cx: &mut Cx, op: OpId) -> bool {
         let caller = self.spreading.remove(&op);
-        caller.map(|caller| caller.answer(cx, ViewVersion(0), Say::Spread)).is_some()
+        caller.map(|(caller, _)| caller.answer(cx, ViewVersion(0), Say::Spread)).is_some()
     }
 }

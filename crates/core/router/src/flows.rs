@@ -1,55 +1,107 @@
 //! The windows and queues of a router's chunks, in both directions.
 
-use selvedge_net::flow::{Class, Flow};
+use selvedge_net::flow::{Arrival, Class, Flow, Laggards};
 use selvedge_types::request::{Answer, Say};
-use selvedge_types::{Duration, PeerId, Time};
+use selvedge_types::{Duration, PeerId, Table, Time};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Flows {
     pub down: Flow,
     pub up: Flow,
+    pub laggards: Laggards,
     /// A read's size is not known until it is answered, so it counts as the recent average.
     pub usual_bytes: u32,
     /// How many operations wait for room in a window.
     pub waiting: usize,
     /// The size of all the chunks that are being written.
     pub unstored_bytes: u64,
+    /// How many of those each holder is to spread.
+    spreads: Table<PeerId, u32>,
+}
+
+/// What one operation adds to those counts.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Claims {
+    pub waits: bool,
+    pub unstored: u32,
+    pub via: Option<PeerId>,
 }
 
 impl Flows {
     pub fn new(unit: u32) -> Flows {
         let flow = Flow::new(Class::Foreground, unit);
-        Flows { down: flow.clone(), up: flow, usual_bytes: 2 * unit, waiting: 0, unstored_bytes: 0 }
+        Flows {
+            down: flow.clone(),
+            up: flow,
+            laggards: Laggards::default(),
+            usual_bytes: 2 * unit,
+            waiting: 0,
+            unstored_bytes: 0,
+            spreads: Table::default(),
+        }
     }
 
     /// Accounts for an answer with a body of `size`, whether or not its operation has ended.
     pub fn on_answer(&mut self, now: Time, peer: PeerId, answer: &Answer, size: u32) {
         let part = |offset| (answer.op.0, peer, offset);
+        if matches!(answer.say, Say::Stored | Say::Refused(_)) {
+            self.laggards.on_answer(now, peer, answer.op.0);
+        }
         match answer.say {
             Say::Sending { offset, bytes, held_ms, .. } => {
                 let held = Duration::from_millis(held_ms.into());
                 self.down.on_announced(now, part(offset), bytes, held);
             }
-            Say::Coming { .. } => self.down.on_held(part(0)),
+            Say::Coming { .. } => self.down.disregard(part(0)),
             Say::Left => {}
             Say::Chunk | Say::Hot { .. } | Say::Cached { .. } => {
                 self.note_size(size);
-                self.down.on_arrived(now, part(0), Some(size));
+                let is_usual = self.down.is_small(size) && self.down.is_small(self.usual_bytes);
+                let arrival =
+                    if is_usual { Arrival::AmongSmall(size) } else { Arrival::Whole(size) };
+                self.down.on_arrived(now, part(0), arrival);
             }
             Say::Part { offset, total, .. } => {
                 (offset == 0).then(|| self.note_size(total));
-                self.down.on_arrived(now, part(offset), None);
+                self.down.on_arrived(now, part(offset), Arrival::Part);
             }
-            Say::Received { offset } => self.up.on_arrived(now, part(offset), None),
-            Say::Stored => self.up.on_arrived(now, part(0), None),
+            Say::Received { offset } => self.up.on_arrived(now, part(offset), Arrival::Part),
+            Say::Stored => self.up.on_arrived(now, part(0), Arrival::Part),
             _ => [&mut self.down, &mut self.up]
                 .into_iter()
                 .for_each(|it| it.cancel(answer.op.0, peer)),
         }
     }
 
+    /// An answer comes while either end is overloaded, so its delay is not the line's.
+    pub fn disregard(&mut self, peer: PeerId, answer: &Answer) {
+        let offset = match answer.say {
+            Say::Part { offset, .. } | Say::Received { offset } => offset,
+            _ => 0,
+        };
+        self.down.disregard((answer.op.0, peer, offset));
+        self.up.disregard((answer.op.0, peer, offset));
+    }
+
     fn note_size(&mut self, size: u32) {
         self.usual_bytes = self.usual_bytes - self.usual_bytes / 16 + size / 16;
+    }
+
+    pub fn spreads_at(&self, peer: PeerId) -> u32 {
+        self.spreads.get(&peer).copied().unwrap_or(0)
+    }
+
+    /// Brings what one operation `counted` for up to date.
+    pub fn recount(&mut self, counted: &mut Claims, claims: Claims) {
+        let old = core::mem::replace(counted, claims);
+        self.waiting = self.waiting + usize::from(claims.waits) - usize::from(old.waits);
+        self.unstored_bytes =
+            self.unstored_bytes + u64::from(claims.unstored) - u64::from(old.unstored);
+        if old.via != claims.via {
+            claims.via.into_iter().for_each(|via| *self.spreads.entry(via).or_default() += 1);
+            old.via.into_iter().for_each(|via| *self.spreads.entry(via).or_insert(1) -= 1);
+            self.spreads.retain(|_, count| *count > 0);
+        }
     }
 
     /// The next operation whose turn it is.

@@ -24,6 +24,7 @@ pub use tuning::Tuning;
 /// The bugs that can be planted in this crate.
 pub const PLANTED: &[&str] = &[
     "router-quorum-of-one",
+    "router-trusts-spread",
     "router-absent-from-one",
     "router-trusts-cache",
     "router-checks-the-cache",

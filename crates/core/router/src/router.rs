@@ -2,7 +2,7 @@
 
 use crate::Tuning;
 use crate::allowance::Allowance;
-use crate::flows::Flows;
+use crate::flows::{Claims, Flows};
 use crate::gathering::{Consignment, Gatherer, Known, Read};
 use crate::health::{Health, PING};
 use crate::homes::Homes;
@@ -15,7 +15,7 @@ use selvedge_types::net::{Endpoint, LinkEvent, Sender};
 use selvedge_types::operation::{Failure, Operation, Outcome};
 use selvedge_types::request::{Answer, CallId, GATHERED, Say, is_gathered};
 use selvedge_types::{
-    Bytes, Cx, Duration, Hash, OpId, PeerId, PinId, Rng, SmolStr, Table, Time, ViewVersion,
+    Bytes, Cx, Duration, OpId, PeerId, PinId, Rng, SmolStr, Table, Time, ViewVersion,
 };
 use selvedge_view::View;
 
@@ -57,7 +57,7 @@ pub struct Router {
     ops: Table<u64, Box<Op>>,
     bytes: usize,
     lingering_bytes: usize,
-    moving_fills: Vec<(Hash, Time)>,
+    moving: Vec<(OpId, Time)>,
     flows: Flows,
     /// How many of the operations have had to wait for an overloaded peer.
     kept_back: usize,
@@ -91,7 +91,7 @@ impl Router {
             ops: Table::default(),
             bytes: 0,
             lingering_bytes: 0,
-            moving_fills: Vec::new(),
+            moving: Vec::new(),
             flows: Flows::new(tuning.unit),
             kept_back: 0,
             timers: BinaryHeap::new(),
@@ -172,21 +172,16 @@ impl Router {
             contacts.claim.priority = u16::MAX;
         }
 
-        let (caller, wake, unstored) = (Some(op), Time::NEVER, task.written_bytes(cx.probe));
-        self.flows.unstored_bytes += u64::from(unstored);
-        self.ops.insert(
-            id,
-            Box::new(Op { caller, is_queued: false, wake, bytes, unstored, task, contacts }),
-        );
-        self.step(cx, id, |task, run| {
-            run.is_new = true;
-            task.drive(run)
-        });
+        let (caller, wake, claims) = (Some(op), Time::NEVER, Claims::default());
+        let mut op = Box::new(Op { caller, claims, wake, bytes, task, contacts });
+        self.flows.recount(&mut op.claims, op.task.claims(cx.probe, false));
+        self.ops.insert(id, op);
+        self.step(cx, id, Task::drive);
     }
 
-    /// The chunks being fetched for the cache that have moved since this was last called, and when.
-    pub fn moving_fills(&mut self) -> impl Iterator<Item = (Hash, Time)> {
-        self.moving_fills.drain(..)
+    /// The fills and spreads whose chunks have moved since this was last called, and when.
+    pub fn moving(&mut self) -> impl Iterator<Item = (OpId, Time)> {
+        self.moving.drain(..)
     }
 
     /// Takes another caller's request for a hot role, to pass it on with others.
@@ -226,6 +221,9 @@ impl Router {
         if let Some(peer) = self.identify(from, sender) {
             self.measure(cx.now, peer, &answer, cx.probe.size_of(&body));
             self.health.set_bar(cx.now, peer, sender.bar);
+            if sender.is_overloaded() || cx.sender.is_overloaded() {
+                self.flows.disregard(peer, &answer);
+            }
             self.flows.on_answer(cx.now, peer, &answer, cx.probe.size_of(&body));
             self.hear(cx, (peer, sender), answer, body);
         }
@@ -412,7 +410,6 @@ impl Router {
                 health: &mut self.health,
                 homes: &mut self.homes,
                 flows: &mut self.flows,
-                is_new: false,
                 is_queued: false,
                 settled: None,
                 counters: &mut self.counters,
@@ -432,11 +429,8 @@ impl Router {
             }
             let Run { is_queued, settled, worried, .. } = run;
             wake = run.wake;
-            if let Task::Get(get) = &op.task
-                && get.is_fill()
-                && op.contacts.moved > moved
-            {
-                self.moving_fills.push((get.hash, op.contacts.moved));
+            if op.contacts.moved > moved && op.task.is_on_behalf() {
+                self.moving.extend(op.caller.map(|caller| (caller, op.contacts.moved)));
             }
             if let Some(outcome) = settled.filter(|_| op.caller.is_some()) {
                 if self.lingering_bytes + op.bytes > LINGERING_BYTES {
@@ -444,14 +438,10 @@ impl Router {
                     return self.finish(cx, id, outcome);
                 }
                 self.lingering_bytes += op.bytes;
-                self.flows.unstored_bytes -= u64::from(core::mem::take(&mut op.unstored));
-                self.flows.waiting -= usize::from(op.is_queued);
                 self.outcomes.extend(op.caller.take().map(|caller| (caller, outcome)));
             }
-            if core::mem::replace(&mut op.is_queued, is_queued) != is_queued && op.caller.is_some()
-            {
-                self.flows.waiting = self.flows.waiting + 2 * usize::from(is_queued) - 1;
-            }
+            let claims = op.caller.map(|_| op.task.claims(cx.probe, is_queued));
+            self.flows.recount(&mut op.claims, claims.unwrap_or_default());
             if !is_queued {
                 self.flows.leave(id);
             }
@@ -468,17 +458,16 @@ impl Router {
     }
 
     fn finish(&mut self, cx: &mut Cx, id: u64, outcome: Outcome) {
-        if let Some(op) = self.ops.remove(&id) {
+        if let Some(mut op) = self.ops.remove(&id) {
             self.bytes -= op.bytes;
             if outcome.is_ok() {
                 self.allowance.give_back(op.contacts.taken);
             }
             self.kept_back -= usize::from(op.contacts.claim.waits > 0);
             self.flows.leave(id);
-            self.flows.unstored_bytes -= u64::from(op.unstored);
+            self.flows.recount(&mut op.claims, Claims::default());
             match op.caller {
                 Some(caller) => {
-                    self.flows.waiting -= usize::from(op.is_queued);
                     match self.view.as_ref().filter(|_| is_gathered(OpId(id << ATTEMPT_BITS))) {
                         Some(view) => self.gatherer.on_read(
                             cx,

@@ -136,6 +136,8 @@ pub struct ReadPart {
     pub most: u32,
     /// Whether `Sending` should go ahead of a body that may have to queue.
     pub announce: bool,
+    /// Whether even a small chunk should let calls pass, because such chunks fill the line.
+    pub yields: bool,
 }
 
 /// The frame's body is a part of a `Put`'s chunk: `Received`. The last to arrive runs the `Put`.
@@ -156,8 +158,8 @@ pub enum Ask {
     /// For a holder: `Chunk`, `Absent`, or a refusal.
     Get(Hash),
     /// For one of the `homes` over which the caller spreads the chunk's reads. It fetches the chunk
-    /// if it must, and keeps it: `Cached` or a refusal, perhaps after `Coming`.
-    GetCached { hash: Hash, homes: u8 },
+    /// if it must and may, and keeps it: `Cached` or a refusal, perhaps after `Coming`.
+    GetCached { hash: Hash, homes: u8, may_fetch: bool },
     /// For a home that has said `Coming`: the same again, `Left`, or a refusal.
     AwaitCached(Hash),
     /// For a holder, with the bytes as the frame's body: `Stored`. Without `has_body`, it asks a
@@ -272,7 +274,7 @@ pub enum Say {
     Cached { source: Source, homes: u8 },
     /// The result is as of the member's last record, which may be uncommitted or out of date.
     Progress { progress: Progress, result: Option<Result<Bytes, RoleError>> },
-    /// The home or gatherer is at work on the request, which last moved `idle_ms` ago.
+    /// A home, gatherer or spreading holder is at work on the request, which last moved `idle_ms` ago.
     Coming { idle_ms: u16 },
     /// The home has the chunk, and has begun to answer.
     Left,

@@ -18,7 +18,7 @@ use selvedge_types::{Bytes, Hash, PinId};
 use std::ops::Range;
 
 /// How many of a file's parts are under way at once.
-const WINDOW: usize = 4;
+const WINDOW: usize = 8;
 
 pub async fn put(gateway: &Gateway, granted: Granted, pin: PinId, body: Incoming) -> Answer {
     granted.require(Access::Write)?;

@@ -7,16 +7,13 @@ use crate::stream::UNACKNOWLEDGED;
 use crate::wire::{Outbox, Ticket};
 use quinn_proto::{ConnectionHandle, Event};
 use selvedge_net::fec::{Decoder, Encoder, HEADER_BYTES};
-use selvedge_types::net::{Frame, Lane};
+use selvedge_types::net::Frame;
 use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
 /// The most packets that one link sends before the others have their turn.
 const PACKETS_PER_TURN: usize = 512;
-/// With this many windows waiting, a lost packet is sent again long before the end, and parity
-/// would only slow the transfer.
-const LONG_BACKLOG: usize = 8;
 const PING_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -161,8 +158,7 @@ impl Connection {
             let fed = (outbox.as_deref_mut().filter(|_| self.stage == Stage::Ready))
                 .is_some_and(|outbox| self.streams.feed(&mut self.inner, outbox, is_empty));
             self.has_unsent |= fed;
-            let backlog = outbox.as_ref().map_or(0, |outbox| outbox.bytes_in(Lane::Bulk));
-            match self.transmit(now, backlog, out) {
+            match self.transmit(now, out) {
                 Sent::Packets(packets) => (sent, is_empty) = (sent + packets, false),
                 Sent::HeldBack => {
                     is_held_back = true;
@@ -184,7 +180,7 @@ impl Connection {
         is_unfinished
     }
 
-    fn transmit(&mut self, now: Instant, backlog: usize, out: &mut Output) -> Sent {
+    fn transmit(&mut self, now: Instant, out: &mut Output) -> Sent {
         let pace = self.control.lock().pace(now);
         let most = self.encoder.room().min(pace.unwrap_or(1) as usize);
         out.packets.clear();
@@ -202,8 +198,7 @@ impl Connection {
             let time = state.time(now);
             state.congestion.on_sent(time, transmit.size as u64);
         }
-        let is_protected =
-            has_frames && backlog < LONG_BACKLOG * state.congestion.window() as usize;
+        let is_protected = has_frames && !state.congestion.is_saturated();
         let loss = state.congestion.random_loss();
         drop(state);
         self.streams.on_sent(transmit.size);

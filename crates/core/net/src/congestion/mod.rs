@@ -34,6 +34,9 @@ const GROWTH_STEPS: u64 = 16;
 /// Fewer bytes than this say nothing of the path's rate, and make no queue.
 const LEAST_SAMPLE: u64 = 16 * PACKET_BYTES;
 
+/// A burst of chunks ends within this many round trips, and a long transfer does not.
+const SATURATED_ROUNDS: u8 = 6;
+
 /// A window is sent in this share of a round trip.
 const PACING_SHARE: f64 = 0.8;
 /// Packets leave in bursts of this much time, or of two packets.
@@ -75,6 +78,8 @@ pub struct Congestion {
     round: Round,
     last_round_acked: u64,
     calm_rounds: u64,
+    /// Rises with each round trip that used most of the window, and falls with any other.
+    full_rounds: u8,
     backed_off: Time,
     /// When the path last changed the window.
     learned: Time,
@@ -96,6 +101,7 @@ impl Congestion {
             round: Round { began: now, ..Round::default() },
             last_round_acked: 0,
             calm_rounds: GROWTH_STEPS,
+            full_rounds: 0,
             backed_off: Time(0),
             learned: Time(0),
             proof: (0, now),
@@ -122,6 +128,11 @@ impl Congestion {
     /// The share of packets that the path loses when it has no queue.
     pub fn random_loss(&self) -> f64 {
         self.loss.random()
+    }
+
+    /// Whether the link carries all that it can. Parity would then only lengthen its queue.
+    pub fn is_saturated(&self) -> bool {
+        self.full_rounds >= SATURATED_ROUNDS
     }
 
     /// How many packets pacing lets go now, or else when to ask again.
@@ -227,6 +238,10 @@ impl Congestion {
         let is_steady = since_back_off > self.delay.current() * 3 / 2;
         self.delay.end_round(is_steady && !self.rivals.has_overflowed_lately(now));
         self.last_round_acked = round.acked;
+        self.full_rounds = match round.acked >= (self.window / 2).max(LEAST_WINDOW) {
+            true => (self.full_rounds + 1).min(2 * SATURATED_ROUNDS),
+            false => self.full_rounds.saturating_sub(1),
+        };
         if round.grew {
             self.calm_rounds =
                 if round.queued { self.calm_rounds / 2 } else { self.calm_rounds + 1 }

@@ -34,11 +34,6 @@ impl Assembly {
         self.total
     }
 
-    /// How much of it has arrived.
-    pub fn received(&self) -> u32 {
-        self.received
-    }
-
     /// The first bytes that are missing, from `from` on.
     pub fn gap(&self, from: u32) -> Option<Range<u32>> {
         let before = self.parts.range(..=from).next_back();

@@ -6,13 +6,15 @@
 
 mod assembly;
 mod destination;
+mod laggards;
 mod queues;
 mod recent;
 mod window;
 
 pub use assembly::{Assembly, cut};
 pub use destination::{Destination, Place};
-pub use queues::{Flow, PartId, Stage};
+pub use laggards::Laggards;
+pub use queues::{Arrival, Flow, PartId, Stage};
 pub use recent::Recent;
 pub use window::Class;
 

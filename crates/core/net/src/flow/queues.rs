@@ -13,6 +13,8 @@ const LEAST_STALL: Duration = Duration::from_millis(500);
 const LONGEST_STALL: Duration = Duration::from_secs(5);
 /// Until a path is measured, it is given the time that 1 Mbit/s needs.
 const SLOWEST_BYTE: Duration = Duration::from_micros(8);
+/// Nobody says how long a small chunk waited for its disk, so this much of its time is excused.
+const DISK_TIME: Duration = Duration::from_millis(300);
 /// A part that is this old won't be answered.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
 /// The parts under way are looked through at most this often.
@@ -31,6 +33,17 @@ pub enum Stage {
     Opening,
     /// Any other.
     Bulk,
+}
+
+/// What has arrived.
+#[derive(Clone, Copy, Debug)]
+pub enum Arrival {
+    /// A part whose size was known.
+    Part,
+    /// A chunk of this size. A small one has passed the queue of large ones, and says nothing of it.
+    Whole(u32),
+    /// A small chunk, when hardly any are large.
+    AmongSmall(u32),
 }
 
 /// Names a part by its request, its peer and its offset.
@@ -83,6 +96,8 @@ struct Path {
     waiting: [BTreeMap<u64, Time>; 2],
     /// When a part last arrived, and when the latest that has arrived was sent.
     moved: (Time, Time),
+    /// When anything last arrived, however small.
+    arrived: Time,
     /// How much longer than the baseline parts have lately taken.
     delay: Duration,
     /// What the last part took, and the average fall from one to the next.
@@ -138,6 +153,7 @@ impl Flow {
             baseline: Baseline::new(self.class),
             waiting: Default::default(),
             moved: Default::default(),
+            arrived: Time(0),
             delay: Duration::ZERO,
             last_taken: Duration::ZERO,
             jitter: Duration::ZERO,
@@ -207,7 +223,16 @@ impl Flow {
             Stage::Opening => it.window.size().saturating_sub(it.total()).max(it.window.part()),
             Stage::Bulk => it.window.part(),
         };
-        self.accounts(to).map(most).fold(u32::MAX.into(), u64::min) as u32
+        // On a line that may be very slow, small parts soon show that they are moving.
+        let is_wary = stage == Stage::Bulk && !self.is_measured(to);
+        let limit = if is_wary { 2 * self.unit } else { u32::MAX.into() };
+        self.accounts(to).map(most).fold(limit, u64::min) as u32
+    }
+
+    /// The size up to which a whole transfer fits the half of a window that openings may take.
+    pub fn short_bytes(&mut self, to: Destination) -> u32 {
+        self.path(to);
+        self.accounts(to).map(|it| it.window.size() / 2).fold(u32::MAX.into(), u64::min) as u32
     }
 
     /// Notes a part of about `bytes` that was asked for. It counts until it is `overdue`.
@@ -241,11 +266,9 @@ impl Flow {
         }
     }
 
-    /// The other end says that it must fetch the part first.
-    pub fn on_held(&mut self, id: PartId) {
-        if let Some(flight) = self.flights.get_mut(&id).filter(|it| !it.is_sure) {
-            flight.held = None;
-        }
+    /// The time that this part takes will say nothing of the path, unless it is announced yet.
+    pub fn disregard(&mut self, id: PartId) {
+        self.flights.get_mut(&id).into_iter().for_each(|flight| flight.held = None);
     }
 
     fn assure(&mut self, now: Time, id: PartId, bytes: u32, held: Duration) -> Time {
@@ -277,23 +300,30 @@ impl Flow {
         Some(flight)
     }
 
-    /// A part has arrived. If `bytes` are given, it had that many.
-    pub fn on_arrived(&mut self, now: Time, id: PartId, bytes: Option<u32>) {
-        let Some(Flight { to, sent, totals, held: Some(held), bytes: charged, .. }) =
-            self.forget(id)
-        else {
+    /// A part has arrived.
+    pub fn on_arrived(&mut self, now: Time, id: PartId, arrival: Arrival) {
+        let Some(Flight { to, sent, totals, held, bytes: charged, .. }) = self.forget(id) else {
             return;
         };
-        let (taken, size) = ((now - sent).saturating_sub(held), bytes.map_or(charged, u64::from));
-        // A small body has passed the queue, and says nothing of it.
-        let is_telling = size >= self.unit && (size > 2 * self.unit || id.2 > 0 || bytes.is_none());
-        let (is_telling, line_moved) = (is_telling || self.class == Class::Background, now);
+        self.line_moved = now;
+        self.path(to).arrived = now;
+        let Some(held) = held else { return };
+        let size = match arrival {
+            Arrival::Part => charged,
+            Arrival::Whole(size) | Arrival::AmongSmall(size) => size.into(),
+        };
         let [total, on_line] = totals.map(|total| total - charged + size);
-        self.line_moved = line_moved;
-        let path = self.path(to);
+        let is_telling = match arrival {
+            Arrival::Part => size >= self.unit || self.class == Class::Background,
+            Arrival::Whole(size) => !self.is_small(size),
+            Arrival::AmongSmall(_) => true,
+        };
+        let (mut taken, path) = ((now - sent).saturating_sub(held), self.path(to));
         let base = path.baseline.update(now, taken);
         if !is_telling {
             return;
+        } else if matches!(arrival, Arrival::AmongSmall(_)) {
+            taken = taken.saturating_sub(DISK_TIME).max(base);
         }
         path.delay = (path.delay + (taken - base)) / 2;
         path.moved = (now, path.moved.1.max(sent));
@@ -337,14 +367,22 @@ impl Flow {
                 (stall(&path.account.window, 0), now - flight.sent > FORGOTTEN_AFTER);
             let is_queued = flight.is_sure && flight.sent + stall >= path.moved.1;
             let moving_until = if is_queued { path.moved.0 + stall } else { now };
-            for (until, account) in flight
-                .charged
-                .iter_mut()
-                .zip([&mut path.account, &mut self.lines[line_of(flight.to)]])
-            {
-                *until = until.map(|until| until.max(moving_until));
+            // While nothing at all arrives, more parts would only lengthen the line's queue.
+            let is_still =
+                flight.is_sure && self.line_moved <= flight.sent && flight.charged[0].is_some();
+            let is_line_late = now - self.line_moved > stall;
+            let accounts = [
+                (&mut path.account, false, true),
+                (&mut self.lines[line_of(flight.to)], is_still, is_line_late),
+            ];
+            for (until, (account, is_kept, is_blamed)) in flight.charged.iter_mut().zip(accounts) {
+                let least = if is_kept { moving_until.max(now + REVIEW) } else { moving_until };
+                *until = until.map(|until| until.max(least));
                 if until.take_if(|until| *until <= now || is_old).is_some() {
                     account.in_flight[flight.stage as usize] -= flight.bytes;
+                    if flight.is_sure && is_blamed {
+                        account.window.on_timeout(now, flight.sent);
+                    }
                 }
                 next = next.min(until.unwrap_or(now + FORGOTTEN_AFTER));
             }
@@ -365,9 +403,20 @@ impl Flow {
         waiting.filter_map(|it| Some(now - *it.first_key_value()?.1)).max().unwrap_or_default()
     }
 
-    /// When anything last arrived.
-    pub fn moved(&self) -> Time {
-        self.line_moved
+    /// When the queue that a transfer to `to` waits in last moved.
+    pub fn moved(&self, now: Time, to: Destination, stage: Stage) -> Time {
+        let full = self.paths.get(&to).filter(|path| !path.account.has_room(now, stage));
+        full.map_or(self.line_moved, |path| path.arrived)
+    }
+
+    /// Whether the window of `to`, or of its line, has lately had to shrink.
+    pub fn is_congested(&self, now: Time, to: Destination) -> bool {
+        self.accounts(to).any(|it| it.window.is_congested(now))
+    }
+
+    /// Whether anything is known of the speed of the line to `to`.
+    pub fn is_measured(&self, to: Destination) -> bool {
+        self.lines[line_of(to)].window.taken().is_some()
     }
 
     /// Whether `to` is so near and fast that bytes cost less than messages about them.

@@ -8,13 +8,14 @@ use selvedge_types::{Duration, Time};
 /// In units. The first window takes a chunk of 256 KiB in one round trip.
 const FIRST: u64 = 34;
 const LEAST: u64 = 4;
-const MOST_BYTES: u64 = 128 << 20;
+const MOST_BYTES: u64 = 1 << 30;
 const PARTS_PER_WINDOW: u64 = 4;
 /// One sample raises the window to at most this many times what was under way.
 const GROWTH: u64 = 4;
 
-/// The queue that is allowed on a short path, and on a long one.
-const QUEUE: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(200)];
+/// The queue that is allowed, besides the round trips in which a link mends a loss.
+const QUEUE: Duration = Duration::from_millis(100);
+const MENDING_TRIPS: u32 = 2;
 /// The queue that background work allows. It is below what other flows keep, so it yields to them.
 const BACKGROUND_QUEUE: Duration = Duration::from_millis(15);
 /// A queue builds and drains slowly, so delay that jumps about is allowed for on top.
@@ -143,18 +144,31 @@ impl Window {
         self.shrunk.is_some_and(|at| now - at < CONGESTED_FOR)
     }
 
+    /// A part that was `sent` then is overdue. It may only be far back in a queue, so what takes
+    /// its place must be less, and is given longer.
+    pub fn on_timeout(&mut self, now: Time, sent: Time) {
+        if self.shrunk.is_none_or(|at| sent >= at) {
+            self.size = (self.size / GROWTH).max(self.unit * LEAST).min(self.size);
+            self.taken = Some(self.taken.unwrap_or_default().max((now - sent) / 2));
+            self.shrunk = Some(now);
+        }
+    }
+
     /// Follows the path.
     pub fn update(&mut self, now: Time, sample: Sample) {
         let Sample { sent, taken, total, base, jitter, bytes } = sample;
         let (queue, least) = match self.class {
-            Class::Foreground => (base.clamp(QUEUE[0], QUEUE[1]), self.unit * LEAST),
+            Class::Foreground => (QUEUE + MENDING_TRIPS * base, self.unit * LEAST),
             Class::Background => (
                 BACKGROUND_QUEUE + (JITTER_FACTOR * jitter).min(2 * (base + BACKGROUND_QUEUE)),
                 LEAST_BACKGROUND_BYTES,
             ),
         };
         self.target = (base + queue).min(LONGEST_TARGET);
-        self.taken = Some(self.taken.map_or(taken, |usual| (3 * usual + taken) / 4));
+        // A small body that is on time does not show that a large one would be.
+        if self.taken.is_some() || bytes >= 2 * self.unit || taken > self.target {
+            self.taken = Some(self.taken.map_or(taken, |usual| (3 * usual + taken) / 4));
+        }
         let fits = u128::from(total) * self.target.as_nanos() / taken.as_nanos().max(1);
         let fits = fits.min((GROWTH * total).into()) as u64;
         if taken <= self.target {

@@ -89,8 +89,9 @@ impl Parts {
         for peer in holding.asks.unanswered.drain(..) {
             self.paths.on_unanswered(cx, peer);
         }
-        for (hash, at) in self.router.moving_fills() {
-            holding.home.on_moved(&hash, at);
+        for (op, at) in self.router.moving() {
+            holding.home.on_moved(op, at);
+            holding.uploads.on_moved(cx, op);
         }
         for Spread { op, chunk, pin, writer } in holding.asks.spreads.drain(..) {
             busy = true;

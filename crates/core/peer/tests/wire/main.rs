@@ -112,7 +112,7 @@ fn temptations() -> impl Iterator<Item = Frame> {
         Ask::Order(Order::Remove("p3".into())),
         Ask::Order(Order::DeclareLost("p3".into())),
         Ask::Order(Order::DeclareRoles { kind: "list".into(), count: 3 }),
-        Ask::GetCached { hash, homes: 1 },
+        Ask::GetCached { hash, homes: 1, may_fetch: true },
         Ask::AwaitCached(hash),
         Ask::Rotten(Hash::of(&[1; 40])),
     ];

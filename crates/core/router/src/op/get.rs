@@ -87,6 +87,7 @@ impl Get {
             }
         }
         self.visit.iter_mut().for_each(Visit::end);
+        let mut is_waiting = false;
         // Holders that the view calls down come last but are asked, since a minority's view is old.
         let mut ranked = run.by_rank(config.members());
         // One that has not been asked goes before one that has already failed, and a crowded one
@@ -104,10 +105,14 @@ impl Get {
         for ((down, silent, _), peer) in ranked {
             let is_near = |peer| run.spares_line(peer) && run.contacts.heard(peer).is_none();
             let waits = is_far(run, peer) && config.members().any(is_near);
-            if run.is_queued && (down || silent || waits) {
+            if is_waiting && (down || silent || waits) {
                 break;
             }
-            if run.may_ask(peer, config.epoch) && !run.would_refuse(peer) && run.may_read(peer) {
+            if run.may_ask(peer, config.epoch) && !run.would_refuse(peer) {
+                if !run.may_read(peer) {
+                    is_waiting = true;
+                    continue;
+                }
                 run.counters.hedges += u64::from(!first);
                 let ask = if self.lacked.is_some() { Ask::Confirm } else { Ask::Get };
                 run.ask(peer, config.epoch, ask(self.hash), Bytes::new());

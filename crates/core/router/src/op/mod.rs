@@ -17,6 +17,7 @@ mod visit;
 
 pub(crate) use contacts::{ATTEMPT_BITS, Contacts, Run};
 
+use crate::flows::Claims;
 use alloc::{format, string::String};
 use contacts::Heard;
 use selvedge_types::operation::{
@@ -44,13 +45,10 @@ pub(crate) enum Task {
 pub(crate) struct Op {
     /// `None` once it has had its outcome, while a write sends its last copy.
     pub caller: Option<OpId>,
-    /// Whether it waits for room in a window.
-    pub is_queued: bool,
+    pub claims: Claims,
     /// The time of its live entry in the router's timers.
     pub wake: Time,
     pub bytes: usize,
-    /// Its share of the bytes that are being written.
-    pub unstored: u32,
     pub task: Task,
     pub contacts: Contacts,
 }
@@ -116,13 +114,24 @@ impl Task {
     /// A write on behalf of `writer`, who has sent this peer the only copy.
     pub fn spread(bytes: Bytes, pin: PinId, writer: Option<PeerId>) -> Task {
         let mut put = put::Put::new(bytes, pin, None);
-        put.plan = put::Plan::Direct { asks_first: writer };
+        (put.plan, put.is_spread) = (put::Plan::Direct { asks_first: writer }, true);
         Task::Put(put)
     }
 
-    /// The size of the chunk that it writes, if any.
-    pub fn written_bytes(&self, probe: &Probe) -> u32 {
-        if let Task::Put(put) = self { probe.size_of(&put.bytes) } else { 0 }
+    /// What it counts for among the router's bodies, until it has its outcome.
+    pub fn claims(&self, probe: &Probe, waits: bool) -> Claims {
+        let Task::Put(put) = self else { return Claims { waits, ..Claims::default() } };
+        let via = if let put::Plan::Through(via) = put.plan { Some(via) } else { None };
+        Claims { waits, unstored: probe.size_of(&put.bytes), via }
+    }
+
+    /// Whether it works for another process's operation, which must hear that it is moving.
+    pub fn is_on_behalf(&self) -> bool {
+        match self {
+            Task::Get(get) => get.is_fill(),
+            Task::Put(put) => put.is_spread,
+            _ => false,
+        }
     }
 
     pub fn query(invocation: Invocation) -> Task {
@@ -230,7 +239,8 @@ impl Task {
                     return Some(Ok(Done::Chunk(chunk)));
                 }
             }
-            (Task::Put(_), Say::Received { offset }) => run.on_received(peer, op, offset),
+            (Task::Put(_), Say::Received { .. }) => run.on_received(peer, op),
+            (Task::Put(_), Say::Coming { .. }) => run.on_spreading(peer, op),
             (Task::Put(put), Say::Spread) => put.on_spread(run, peer),
             (Task::Call(_) | Task::Query(_), Say::Reply { generation, result }) => {
                 return Some(Ok(Done::Reply { generation, result }));
@@ -351,7 +361,9 @@ impl Op {
             None if self.contacts.has_moved() => {
                 String::from("the chunk stopped moving on its way")
             }
-            None if self.is_queued => String::from("nothing is moving on the line to its holders"),
+            None if self.claims.waits => {
+                String::from("nothing is moving on the line to its holders")
+            }
             Some(refusal) => format!("{refusal}"),
             None if has_view => String::from("too few of the peers that it needs answered in time"),
             None => String::from("no peer of the fabric could be reached"),

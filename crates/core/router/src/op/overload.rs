@@ -14,7 +14,7 @@ use selvedge_types::{Duration, Hash, Time};
 const FIRST_WAIT: Duration = Duration::from_millis(40);
 
 /// A queue for a window is standing when its oldest body is this old.
-const LONGEST_BACKLOG: Duration = Duration::from_millis(400);
+const LONGEST_BACKLOG: Duration = Duration::from_secs(1);
 
 /// One operation's place among those that compete for overloaded peers.
 #[derive(Clone, Debug, Default)]
@@ -28,6 +28,8 @@ pub(crate) struct Claim {
     pub met_busy: bool,
     /// Whether it has been given to a gatherer.
     pub is_consigned: bool,
+    /// Whether it has had a place in a window or its queue.
+    pub is_in_line: bool,
 }
 
 impl Claim {
@@ -51,11 +53,12 @@ pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
     if !run.reached(run.contacts.claim.held_until) {
         return Ok(false);
     }
-    // A home's readers can wait in their own queues, which are fewer than the homes'.
-    let is_fill = matches!(task, Task::Get(get) if get.is_fill());
-    let may_wait = !is_fill && run.flows.waiting < run.tuning.max_kept_back;
-    if run.is_new && !may_wait && is_backlogged(task, run) {
-        return Err(shed(run, "the line to the chunk's holders is full".into()));
+    if run.is_full() && !run.contacts.claim.is_in_line && is_backlogged(task, run) {
+        let cause = match run.health.knows_of_bars(run.cx.now) {
+            true => format!("{}", Refusal::Busy { retry_after_ms: 0 }),
+            false => "the line to or from the chunk's holders is full".into(),
+        };
+        return Err(shed(run, cause));
     }
     let suspect = run.contacts.claim.met_busy || run.health.knows_of_bars(run.cx.now);
     if !suspect || !is_shut_out(task, run) {
@@ -97,11 +100,13 @@ fn is_backlogged(task: &Task, run: &Run) -> bool {
     match task {
         Task::Get(get) => {
             let up = config(&get.hash).up;
-            get.home().is_none() && !up.is_empty() && up.into_iter().all(is_long)
+            let has_failed = |home| run.contacts.heard(home) == Some(Heard::Failure);
+            get.home().is_none_or(has_failed) && !up.is_empty() && up.into_iter().all(is_long)
         }
         Task::Put(put) => {
             let config = config(&put.hash);
-            !run.is_small(&put.bytes)
+            run.contacts.is_untried()
+                && !run.is_small(&put.bytes)
                 && config.is_quorum(|_| true)
                 && (!config.is_quorum(|peer| !is_long(peer)))
         }

@@ -34,6 +34,8 @@ pub(crate) struct Put {
     pub pin: PinId,
     pub fence: Option<Fence>,
     pub plan: Plan,
+    /// Whether a writer has given this peer the chunk to spread.
+    pub is_spread: bool,
     /// The holders that have said that they lack it.
     needy: ArrayVec<PeerId, 5>,
     /// Whether a quorum has it, and only the last copy is still being sent.
@@ -43,7 +45,16 @@ pub(crate) struct Put {
 impl Put {
     pub fn new(bytes: Bytes, pin: PinId, fence: Option<Fence>) -> Put {
         let (hash, needy) = (Hash::of(&bytes), ArrayVec::new());
-        Put { hash, bytes, pin, fence, plan: Plan::Undecided, needy, is_stored: false }
+        Put {
+            hash,
+            bytes,
+            pin,
+            fence,
+            plan: Plan::Undecided,
+            is_spread: false,
+            needy,
+            is_stored: false,
+        }
     }
 
     pub fn on_lack(&mut self, run: &mut Run, peer: PeerId) {
@@ -58,6 +69,7 @@ impl Put {
     pub fn on_spread(&mut self, run: &mut Run, peer: PeerId) {
         if self.plan == Plan::Through(peer) {
             self.plan = Plan::Spread;
+            self.is_stored |= run.cx.bug("router-trusts-spread");
             self.needy.drain(..).for_each(|peer| run.contacts.forget(peer));
         }
     }
@@ -91,25 +103,37 @@ impl Put {
                 if is_dear && self.fence.is_none() { Plan::Asking } else { direct }
             }
             Plan::Asking => {
-                let is_settled = !config.up.iter().any(|&peer| run.is_awaited(peer));
+                let is_settled = !config.up.iter().any(|&it| run.is_awaited(it) && !run.rank(it).1);
                 let fit = self.needy.iter().copied().filter(|&peer| Some(peer) != me);
                 let fit = fit.filter(|peer| config.up.contains(peer));
-                match fit.min_by_key(|&peer| run.is_slow_to_write_to(peer)) {
-                    Some(via) if is_settled || !run.is_slow_to_write_to(via) => Plan::Through(via),
+                // Spreading takes twice the chunk's bytes of that holder's own line.
+                let load = |peer| (run.is_slow_to_write_to(peer), run.flows.spreads_at(peer));
+                match fit.min_by_key(|&peer| load(peer)) {
+                    Some(via) if is_settled || load(via) == (false, 0) => Plan::Through(via),
                     _ => Plan::Asking,
                 }
             }
             Plan::Through(via) if !config.up.contains(&via) || !may_answer(run, via) => direct,
             Plan::Spread => {
                 let mut hopeful = config.up.clone();
-                hopeful.retain(|&mut peer| {
-                    !self.needy.contains(&peer)
-                        && (run.vouched(peer, config.epoch).is_some() || may_answer(run, peer))
-                });
+                hopeful.retain(|&mut it| !self.needy.contains(&it) && is_hopeful(run, config, it));
                 if config.is_quorum(|peer| hopeful.contains(&peer)) { Plan::Spread } else { direct }
             }
             plan => plan,
         };
+    }
+
+    /// Whether a small chunk's copy for `peer` is left to repair, because it has a backlog of them.
+    fn may_skip(&self, run: &mut Run, config: &SlotConfig, peer: PeerId) -> bool {
+        let is_behind = |run: &Run, peer| run.flows.laggards.is_behind(run.cx.now, peer);
+        if !is_behind(run, peer) || !run.is_small(&self.bytes) {
+            return false;
+        }
+        let mut prompt = config.up.clone();
+        prompt.retain(|&mut peer| {
+            !is_behind(run, peer) && !run.rank(peer).1 && is_hopeful(run, config, peer)
+        });
+        config.is_quorum(|peer| prompt.contains(&peer))
     }
 
     /// Sends what is due. Returns whether some holder has yet to be sent all that it needs.
@@ -124,7 +148,7 @@ impl Put {
                     Plan::Through(via) if via == peer => true,
                     _ => run.cx.sender.peer == Some(peer),
                 };
-            if is_needy && !has_body && !has_vouched {
+            if is_needy && !has_body && !has_vouched || self.may_skip(run, config, peer) {
                 continue;
             }
             let ask =
@@ -143,6 +167,10 @@ impl Put {
         }
         is_sending
     }
+}
+
+fn is_hopeful(run: &mut Run, config: &SlotConfig, peer: PeerId) -> bool {
+    run.vouched(peer, config.epoch).is_some() || may_answer(run, peer)
 }
 
 /// Whether `peer` has yet to be asked, or its answer is not yet overdue.

@@ -94,7 +94,7 @@ impl Visit {
 
     pub fn begin(&self, run: &mut Run, hash: Hash) {
         run.counters.cached_reads += 1;
-        let ask = Ask::GetCached { hash, homes: self.spread };
+        let ask = Ask::GetCached { hash, homes: self.spread, may_fetch: !run.is_full() };
         run.ask(self.home, ViewVersion(0), ask, Bytes::new());
     }
 
@@ -119,6 +119,7 @@ impl Visit {
             run.remind(self.home, Ask::AwaitCached(hash), FILE_PATIENCE);
             return true;
         }
+        run.is_queued |= self.polls > 0 && self.next_poll.is_some();
         let Some(next_poll) = self.next_poll else { return false };
         if run.reached(next_poll) {
             (self.next_poll, self.polls) = (None, self.polls.saturating_add(1));

@@ -1,5 +1,6 @@
 //! A router against scripted answers.
 
+mod bodies;
 mod caller;
 mod chunks;
 mod client;

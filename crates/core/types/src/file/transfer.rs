@@ -9,7 +9,9 @@ use core::task::{Poll, ready};
 use futures_util::stream::{self, FuturesOrdered, Stream, StreamExt, TryStreamExt};
 
 /// The most parts that a client has under way, which bounds the memory that a transfer takes.
-pub const WINDOW: usize = 16;
+pub const WINDOW: usize = 64;
+/// How many are under way at first. The router's windows decide how fast they move.
+const FIRST_WINDOW: usize = 8;
 
 /// A chunk that has failed so often ends the transfer. Each try is itself retried for a while.
 const TRIES: usize = 3;
@@ -98,13 +100,14 @@ where
     overlap(reads, window)
 }
 
-/// Runs up to `most` of `jobs` side by side, and gives their results in order. It begins with one
-/// and adds one with each result, so that a slow link does not time out at the start.
+/// Runs up to `most` of `jobs` side by side, and gives their results in order. It begins with a few
+/// and adds one with each result, so that a slow line holds little memory.
 fn overlap<T, E, Job: Future<Output = Result<T, E>>>(
     jobs: impl Stream<Item = Result<Job, E>>,
     most: usize,
 ) -> impl Stream<Item = Result<T, E>> + Unpin {
-    let (mut jobs, mut under_way, mut window) = (Box::pin(jobs.fuse()), FuturesOrdered::new(), 1);
+    let (mut jobs, mut under_way, mut window) =
+        (Box::pin(jobs.fuse()), FuturesOrdered::new(), FIRST_WINDOW.min(most).max(1));
     stream::poll_fn(move |cx| {
         while under_way.len() < window
             && let Poll::Ready(Some(job)) = jobs.poll_next_unpin(cx)

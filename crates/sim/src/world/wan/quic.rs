@@ -41,7 +41,7 @@ impl Transport for Congestion {
     }
 
     fn parity(&self, packets: u64) -> u64 {
-        parity_for(packets as u8, self.random_loss()).into()
+        if self.is_saturated() { 0 } else { parity_for(packets as u8, self.random_loss()).into() }
     }
 
     fn has_streams(&self) -> bool {

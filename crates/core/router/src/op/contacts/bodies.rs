@@ -6,8 +6,8 @@ use selvedge_types::net::Lane;
 use selvedge_types::request::{Ask, Portion, ReadPart, Request, WritePart};
 use selvedge_types::{Bytes, Duration, Hash, OpId, PeerId, Time, ViewVersion};
 
-/// What is allowed for storing a body that has arrived, or for spreading it.
-const STORING: Duration = Duration::from_secs(3);
+/// For how long an upload that has begun to move may stand still.
+const STORING: Duration = Duration::from_secs(5);
 /// An operation that waits for room looks this often whether the queue is moving.
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
 
@@ -18,8 +18,6 @@ pub(super) struct Progress {
     pub next: u32,
     /// Whether a read is of a cache, or a write is to be spread.
     pub is_indirect: bool,
-    /// How many of a write's parts have not been acknowledged.
-    pub unacknowledged: u32,
 }
 
 /// The parts of a chunk that a read has so far. Any holder can supply the rest.
@@ -61,15 +59,23 @@ impl Run<'_, '_> {
         self.flows.down.delay(self.cx.now, self.destination(peer))
     }
 
-    /// How long the oldest body that waits for `peer`'s window has waited.
+    /// How long the oldest body that waits for `peer`'s window has waited, unless that window is
+    /// only still growing.
     pub fn backlog(&self, peer: PeerId) -> Duration {
         let flow = if self.stores { &self.flows.up } else { &self.flows.down };
-        flow.wait(self.cx.now, self.destination(peer))
+        let (now, to) = (self.cx.now, self.destination(peer));
+        if flow.is_congested(now, to) { flow.wait(now, to) } else { Duration::ZERO }
+    }
+
+    /// Whether as many operations wait for lines as may.
+    pub fn is_full(&self) -> bool {
+        self.flows.waiting >= self.tuning.max_kept_back
     }
 
     /// Whether there is room for a part. If not, the operation gets a pass when there is.
     fn has_room(&mut self, peer: PeerId, stage: Stage) -> bool {
         let (now, to, turn) = (self.cx.now, self.destination(peer), (self.id, self.contacts.began));
+        self.contacts.claim.is_in_line = true;
         if self.flow().admit(now, to, stage, turn) {
             return true;
         }
@@ -77,15 +83,18 @@ impl Run<'_, '_> {
         self.is_queued = true;
         self.wake = self.wake.min(now + LOOK_AGAIN);
         // Its turn comes nearer while the queue moves, unless it only keeps going to the back.
-        if self.contacts.list.iter().all(|contact| contact.tries <= 1) {
-            self.contacts.moved = self.flow().moved().max(self.contacts.moved);
+        if self.contacts.of(peer).is_none_or(|contact| contact.tries <= 1) {
+            self.contacts.moved = self.flow().moved(now, to, stage).max(self.contacts.moved);
         }
         false
     }
 
-    /// Whether a read may be sent to `peer` now. A caller that reads only small chunks never waits.
+    /// Whether a read may be sent to `peer` now. Small chunks wait only for a line that they have filled.
     pub fn may_read(&mut self, peer: PeerId) -> bool {
-        self.flows.down.is_small(self.flows.usual_bytes) || self.has_room(peer, Stage::Opening)
+        let down = &self.flows.down;
+        down.is_small(self.flows.usual_bytes)
+            && !down.is_congested(self.cx.now, self.destination(peer))
+            || self.has_room(peer, Stage::Opening)
     }
 
     /// The part that a read first asks `peer` for. It counts until it is `overdue`.
@@ -94,10 +103,17 @@ impl Run<'_, '_> {
         let gap = self.contacts.download.as_ref().and_then(|it| it.parts.gap(0));
         let (offset, left) =
             gap.as_ref().map_or((0, u32::MAX), |gap| (gap.start, gap.end - gap.start));
-        let most = self.flows.down.part(to, Stage::Opening).min(left);
+        // On a line that may be very slow, two first parts would be a dear way to spare a round trip.
+        let is_hedge = self.contacts.list.iter().any(|it| it.heard == Heard::Nothing);
+        let is_probe = is_hedge && !self.flows.down.is_measured(to);
+        let most =
+            if is_probe { 2 * self.tuning.unit } else { self.flows.down.part(to, Stage::Opening) };
+        let most = most.min(left);
         let bytes = if gap.is_some() { most } else { most.min(self.flows.usual_bytes) };
         self.flows.down.ask(now, (op.0, peer, offset), (to, Stage::Opening), (bytes, overdue));
-        ReadPart { offset, most, announce: !self.flows.down.is_fast(now, to) }
+        let down = &self.flows.down;
+        let yields = down.is_small(self.flows.usual_bytes) && down.is_congested(now, to);
+        ReadPart { offset, most, announce: !down.is_fast(now, to), yields }
     }
 
     /// `peer` has said that the chunk has `total` bytes, and may have brought a part of it. Gives
@@ -118,9 +134,11 @@ impl Run<'_, '_> {
         let download = self.contacts.download.as_mut().filter(|it| it.parts.total() == total)?;
         download.source = if takes_over { peer } else { download.source };
         let (offset, part) = part?;
-        download.parts.add(self.cx.probe, offset, part);
-        let (received, whole) = (download.parts.received(), download.parts.whole(self.cx.probe));
-        self.contacts.advance(self.cx.now, received);
+        let is_new = download.parts.add(self.cx.probe, offset, part);
+        let whole = download.parts.whole(self.cx.probe);
+        if is_new {
+            self.contacts.advance(self.cx.now);
+        }
         self.contacts.download.take_if(|_| whole.is_some());
         whole
     }
@@ -139,12 +157,12 @@ impl Run<'_, '_> {
             self.flows.down.launch(now, (op.0, peer, offset), (to, Stage::Bulk), most);
             self.set_progress(peer, Progress { next: offset + most, ..progress });
             let ask = if progress.is_indirect {
-                Ask::GetCached { hash, homes: 1 }
+                Ask::GetCached { hash, homes: 1, may_fetch: true }
             } else {
                 Ask::Get(hash)
             };
             let announce = !self.flows.down.is_fast(now, to);
-            let portion = Portion::Read(ReadPart { offset, most, announce });
+            let portion = Portion::Read(ReadPart { offset, most, announce, yields: true });
             let request = Request { op, epoch: ViewVersion(0), priority: u16::MAX, ask, portion };
             self.send(peer, now, Lane::Data, &request, Bytes::new());
             self.excuse(peer, op, LOOK_AGAIN / 2);
@@ -166,21 +184,28 @@ impl Run<'_, '_> {
         (body, spread): (&Bytes, bool),
     ) -> bool {
         if self.is_small(body) {
+            let request = self.next_op().0;
+            self.flows.laggards.on_sent(self.cx.now, peer, request);
             self.ask(peer, epoch, ask, body.clone());
             return true;
-        } else if !self.has_room(peer, Stage::Opening) {
-            return false;
         }
         let (now, to, total) = (self.cx.now, self.destination(peer), self.cx.probe.size_of(body));
+        // A long upload begins only in its turn, since a holder soon drops one that stands still.
+        let is_short = total <= self.flows.up.short_bytes(to);
+        let stage = if is_short { Stage::Opening } else { Stage::Bulk };
+        if !self.has_room(peer, stage) {
+            return false;
+        }
         let flow = &mut self.flows.up;
         let is_whole = !spread && flow.is_fast(now, to) && total <= flow.part(to, Stage::Opening);
         let bytes = if is_whole { total } else { self.part_size(to, total) };
         let part = WritePart { offset: 0, total, spread };
         let portion = if is_whole { Portion::Whole } else { Portion::Write(part) };
         let id = (self.next_op().0, peer, 0);
-        let overdue = self.flows.up.launch(now, id, (to, Stage::Opening), bytes);
+        let overdue = self.flows.up.launch(now, id, (to, stage), bytes);
+        let overdue = if spread { overdue.max(now + STORING) } else { overdue };
         self.ask_for(peer, (epoch, ask, portion), cut(self.cx.probe, body, 0..bytes), overdue);
-        self.set_progress(peer, Progress { next: bytes, is_indirect: spread, unacknowledged: 1 });
+        self.set_progress(peer, Progress { next: bytes, is_indirect: spread });
         true
     }
 
@@ -201,8 +226,7 @@ impl Run<'_, '_> {
             let (to, offset) = (self.destination(peer), progress.next);
             let next = offset + self.part_size(to, total - offset);
             self.flows.up.launch(now, (op.0, peer, offset), (to, Stage::Bulk), next - offset);
-            let unacknowledged = progress.unacknowledged + 1;
-            self.set_progress(peer, Progress { next, unacknowledged, ..progress });
+            self.set_progress(peer, Progress { next, ..progress });
             let portion = Portion::Write(WritePart { offset, total, spread: progress.is_indirect });
             let request = Request { op, epoch, priority: u16::MAX, ask: ask(), portion };
             self.send(peer, now, Lane::Bulk, &request, cut(self.cx.probe, body, offset..next));
@@ -211,15 +235,19 @@ impl Run<'_, '_> {
         false
     }
 
-    /// `peer` has the part at `offset` of request `op`.
-    pub fn on_received(&mut self, peer: PeerId, op: OpId, offset: u32) {
-        let Some((_, mut progress)) = self.progress(peer).filter(|it| it.0 == op) else { return };
-        progress.unacknowledged = progress.unacknowledged.saturating_sub(1);
-        self.set_progress(peer, progress);
-        self.contacts.advance(self.cx.now, offset.saturating_add(1));
-        if progress.unacknowledged == 0 {
-            self.excuse(peer, op, STORING);
+    /// `peer` has a part of request `op`.
+    pub fn on_received(&mut self, peer: PeerId, op: OpId) {
+        if self.progress(peer).is_none_or(|it| it.0 != op) {
+            return;
         }
+        self.contacts.advance(self.cx.now);
+        self.excuse(peer, op, STORING);
+    }
+
+    /// `peer` has all of request `op`'s chunk, and is sending it to the other holders.
+    pub fn on_spreading(&mut self, peer: PeerId, op: OpId) {
+        self.contacts.advance(self.cx.now);
+        self.postpone(peer, op, self.cx.now + STORING);
     }
 
     /// `peer` is itself fetching what request `op` asks for, and that last moved `idle` ago.
@@ -255,6 +283,10 @@ impl Run<'_, '_> {
     pub fn excuse(&mut self, peer: PeerId, op: OpId, time: Duration) {
         let now = self.cx.now;
         let until = self.flow().overdue(now, op.0, peer).unwrap_or(now + time);
+        // Any holder can finish a read, but a write that turns to another begins again.
+        let is_spread = self.progress(peer).is_some_and(|it| it.1.is_indirect);
+        let is_dear = self.stores && (is_spread || self.contacts.has_moved());
+        let until = if is_dear { until.max(self.contacts.moved + STORING) } else { until };
         self.postpone(peer, op, until);
     }
 

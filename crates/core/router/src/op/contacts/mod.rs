@@ -21,6 +21,9 @@ pub(crate) const ATTEMPT_BITS: u32 = 7;
 /// Every request from this one on shares its number, so none of them can be ruled out.
 const LAST_ATTEMPT: u8 = (1 << ATTEMPT_BITS) - 1;
 
+/// Enough to ask every holder several times.
+const MOVING_ATTEMPTS: u8 = 32;
+
 /// An operation that is older is part of a backlog, and all its requests need the allowance.
 const FRESH: Duration = Duration::from_secs(1);
 
@@ -68,9 +71,9 @@ pub(crate) struct Contacts {
     pub refusal: Option<Refusal>,
     pub claim: Claim,
     began: Time,
-    /// When its body last got further than ever, and how far that was.
+    /// When its body last moved, or else when it began.
     pub moved: Time,
-    furthest: u32,
+    has_moved: bool,
     download: Option<Box<Download>>,
     /// What it has taken of the router's allowance.
     pub taken: u8,
@@ -85,15 +88,16 @@ impl Contacts {
         Contacts { claim: Claim::new(id), began: now, moved: now, ..Contacts::default() }
     }
 
-    fn advance(&mut self, now: Time, reached: u32) {
-        if reached > self.furthest {
-            (self.moved, self.furthest) = (now, reached);
+    /// A part of its body has arrived. That is no progress once it keeps beginning again.
+    fn advance(&mut self, now: Time) {
+        if self.attempts <= MOVING_ATTEMPTS {
+            (self.moved, self.has_moved) = (now, true);
         }
     }
 
     /// Whether its body began to move in parts.
     pub fn has_moved(&self) -> bool {
-        self.furthest > 0
+        self.has_moved
     }
 
     /// Whether some peer has done its part, or may have.

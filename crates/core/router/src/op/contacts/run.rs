@@ -49,8 +49,6 @@ pub(crate) struct Run<'a, 'b> {
     pub id: u64,
     /// Whether the operation stores a chunk.
     pub stores: bool,
-    /// Whether this is its first pass.
-    pub is_new: bool,
     /// Whether it waits for room in a window.
     pub is_queued: bool,
     /// Its outcome, if it has one and still has a copy to send.
@@ -264,8 +262,7 @@ impl Run<'_, '_> {
             let (part, is_indirect) =
                 (self.first_part(peer, op, overdue), matches!(ask, Ask::GetCached { .. }));
             let next = part.offset.saturating_add(part.most);
-            (portion, progress) =
-                (Portion::Read(part), Some(Progress { next, is_indirect, unacknowledged: 0 }));
+            (portion, progress) = (Portion::Read(part), Some(Progress { next, is_indirect }));
         }
 
         let tries = self.contacts.of(peer).map_or(1, |contact| contact.tries.saturating_add(1));

@@ -1,0 +1,95 @@
+//! Chunks that are too large for one window.
+
+use crate::caller::{Caller, Sent};
+use selvedge_types::operation::{Done, Failure, Operation};
+use selvedge_types::request::{Ask, Hints, Portion, ReadPart, Refusal, Say};
+use selvedge_types::*;
+use std::collections::VecDeque;
+
+const SIZE: u32 = 2 << 20;
+/// 1 Mbit/s.
+const BYTES_PER_MS: usize = 125;
+
+fn chunk() -> Bytes {
+    (0..SIZE).map(|place| (place % 251) as u8).collect()
+}
+
+/// Answers a read as a holder behind a thin line would. Returns how many bytes that sent.
+fn serve(caller: &mut Caller, sent: &Sent, chunk: &Bytes) -> usize {
+    let Portion::Read(ReadPart { offset, most, .. }) = sent.request.portion else { panic!() };
+    let part = chunk.slice(offset as usize..SIZE.min(offset + most) as usize);
+    let bytes = part.len();
+    caller.answer(sent, Say::Sending { offset, bytes: bytes as u32, total: SIZE, held_ms: 0 });
+    caller.wait((bytes / BYTES_PER_MS) as u64);
+    caller.answer_with(sent, Say::Part { offset, total: SIZE, hints: Hints::default() }, part);
+    bytes
+}
+
+#[test]
+fn a_read_outlasts_its_budget_while_it_moves_and_asks_for_nothing_twice() {
+    let (mut caller, chunk) = (Caller::warm(3, 3, 1), chunk());
+    let began = caller.now;
+    caller.submit(Operation::Get(Hash::of(&chunk)));
+    let (mut asked, mut bytes) = (VecDeque::from(caller.drain()), 0);
+    while let Some(sent) = asked.pop_front() {
+        bytes += serve(&mut caller, &sent, &chunk);
+        asked.extend(caller.drain());
+    }
+    assert_eq!((caller.outcome(), bytes), (Some(Ok(Done::Chunk(chunk))), SIZE as usize));
+    assert!(caller.now - began > Duration::from_secs(15));
+}
+
+#[test]
+fn a_read_that_stops_moving_keeps_its_parts_and_fails_ten_seconds_later() {
+    let (mut caller, chunk) = (Caller::warm(3, 3, 1), chunk());
+    caller.submit(Operation::Get(Hash::of(&chunk)));
+    let [first] = caller.sent();
+    let bytes = serve(&mut caller, &first, &chunk);
+    caller.wait(9_900);
+    let others = Vec::from_iter(caller.drain().into_iter().filter(|it| it.to != first.to));
+    assert!(!others.is_empty() && caller.outcome().is_none());
+    assert!(others.iter().all(|it| it.request.portion.offset() as usize == bytes));
+    caller.wait(200);
+    assert!(matches!(caller.outcome(), Some(Err(Failure::Refused { .. }))));
+}
+
+#[test]
+fn a_chunk_that_is_stored_already_is_not_sent() {
+    let mut caller = Caller::warm(3, 3, 1);
+    caller.submit(Operation::Put { bytes: chunk(), fence: None });
+    for sent in caller.sent::<3>() {
+        assert!(sent.body.is_empty());
+        caller.answer(&sent, Say::Stored);
+    }
+    caller.sent::<0>();
+    assert!(matches!(caller.outcome(), Some(Ok(Done::Stored(_)))));
+}
+
+#[test]
+fn one_copy_is_sent_and_only_the_holders_own_words_count() {
+    let mut caller = Caller::warm(3, 3, 1);
+    caller.submit(Operation::Put { bytes: chunk(), fence: None });
+    let lack = Say::Refused(Refusal::NeedBody);
+    caller.sent::<3>().iter().for_each(|sent| caller.answer(sent, lack.clone()));
+    let (mut parts, mut bytes) = (VecDeque::from(caller.drain()), 0);
+    let first = parts[0].clone();
+    while let Some(sent) = parts.pop_front() {
+        assert_eq!(sent.to, first.to);
+        bytes += sent.body.len();
+        caller.wait((sent.body.len() / BYTES_PER_MS) as u64);
+        caller.answer(&sent, Say::Received { offset: sent.request.portion.offset() });
+        parts.extend(caller.drain());
+    }
+    assert_eq!(bytes, SIZE as usize);
+    for _ in 0..20 {
+        caller.wait(1000);
+        caller.answer(&first, Say::Coming { idle_ms: 0 });
+    }
+    caller.answer(&first, Say::Spread);
+    let asked = caller.sent::<3>();
+    assert!(asked.iter().all(|it| matches!(it.request.ask, Ask::Put { has_body: false, .. })));
+    caller.answer(&asked[0], Say::Stored);
+    assert!(caller.outcome().is_none());
+    caller.answer(&asked[1], Say::Stored);
+    assert!(matches!(caller.outcome(), Some(Ok(Done::Stored(_)))));
+}
