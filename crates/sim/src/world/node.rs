@@ -12,7 +12,7 @@ use super::site::{Local, Seen};
 use super::{Shared, panics, probes};
 use crate::check::Promise;
 use selvedge_peer::{Input, Peer, Pressure};
-use selvedge_types::net::{Access, Endpoint, KernelProbe, LinkEvent};
+use selvedge_types::net::{Access, LinkEvent};
 use selvedge_types::operation::Done;
 use selvedge_types::{Event, Now, OpId, Outputs};
 
@@ -343,9 +343,23 @@ impl Node {
                 process.machine.handle(now, input, &mut local.out);
                 local.collect_events(id, &process.machine);
             }
-            let deadline = process.machine.flush(now, &mut local.out);
-            local.collect_events(id, &process.machine);
-            deadline
+            loop {
+                let deadline = process.machine.flush(now, &mut local.out);
+                local.collect_events(id, &process.machine);
+                // A probe's report needs no wait, so it is part of the batch.
+                let probes = std::mem::take(&mut local.out.kernel_probes);
+                if probes.is_empty() {
+                    break deadline;
+                }
+                for probe in probes {
+                    cost += OUTPUT_COST;
+                    let mut wire = local.wire(shared, id, self.boot, self.hardware);
+                    if let Some(input) = process.probes.carry_out(&mut wire, probe) {
+                        local.recorder.input(&shared.names, &input);
+                        process.machine.handle(now, input, &mut local.out);
+                    }
+                }
+            }
         });
         let deadline = match handled {
             Ok(deadline) => deadline,
@@ -357,7 +371,7 @@ impl Node {
         }
 
         let out = &local.out;
-        let outputs = out.sends.len() + out.disk.len() + out.kernel_probes.len();
+        let outputs = out.sends.len() + out.disk.len();
         let bytes: u64 = out.sends.iter().map(|send| wire_size(&send.frame)).sum();
         cost += outputs as u64 * OUTPUT_COST + bytes * COST_PER_KB / 1000;
         let views = local.marks_hit.iter().filter(|&&mark| mark == super::ADOPTING).count() as u64;
@@ -429,17 +443,6 @@ impl Node {
             let (takes, connected) = shared.net.dial(id, to, timeout);
             let input = Happening::Input(Box::new(Input::Dialled { to, connected }));
             local.post.send(&shared.net, at + takes, id, self.boot, input);
-        }
-        for probe in out.kernel_probes.drain(..) {
-            let (KernelProbe::Send(to) | KernelProbe::Close(to)) = probe;
-            let Some(node) = shared.net.node(Endpoint::Peer(to)) else { continue };
-            if let KernelProbe::Close(_) = probe {
-                process.probes.close(node);
-                continue;
-            }
-            let mut wire = local.wire(shared, id, self.boot, self.hardware);
-            let ack = process.probes.probe(&mut wire, node);
-            process.inbox.push_back(Input::Probed { to, ack });
         }
         let used = process.busy_until - local.now - wait.cpu;
         self.cpu += used;

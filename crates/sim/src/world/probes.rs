@@ -4,7 +4,8 @@ use super::clock::{MILLISECOND, Nanos};
 use super::conditions::{Life, NodeId};
 use super::links::{FIRST_RETRANSMISSION, STALL_TIMEOUT, Wire};
 use super::post::{Happening, Packet};
-use selvedge_types::net::Ack;
+use selvedge_peer::Input;
+use selvedge_types::net::{Ack, Endpoint, KernelProbe};
 use selvedge_types::{Duration, Table, Time};
 
 /// TCP's window after a loss. Beyond it only retransmissions leave.
@@ -29,14 +30,25 @@ struct Link {
 pub struct ProbeLinks(Table<NodeId, Link>);
 
 impl ProbeLinks {
-    pub fn probe(&mut self, wire: &mut Wire, to: NodeId) -> Ack {
+    /// Gives the report, if there is one.
+    pub fn carry_out(&mut self, wire: &mut Wire, probe: KernelProbe) -> Option<Input> {
+        let (KernelProbe::Send(to) | KernelProbe::Close(to)) = probe;
+        let node = wire.net.node(Endpoint::Peer(to))?;
+        if let KernelProbe::Close(_) = probe {
+            self.0.remove(&node);
+            return None;
+        }
+        Some(Input::Probed { to, ack: self.probe(wire, node) })
+    }
+
+    fn probe(&mut self, wire: &mut Wire, to: NodeId) -> Ack {
         let (net, now, host) = (wire.net, wire.now, wire.net.host(to));
         let round_trip = 2 * net.latency(wire.me, to);
         let has_ended = |it: &Link| {
             it.is_reset || it.unacknowledged > 0 && now > it.first_unacknowledged + STALL_TIMEOUT
         };
         let Some(link) = self.0.get_mut(&to).filter(|link| !has_ended(link)) else {
-            self.close(to);
+            self.0.remove(&to);
             let is_open = host.life == Life::Running && net.nat(to, wire.me).is_none();
             if is_open && gets_through(wire, to) && !net.is_cut(to, wire.me) {
                 let link = Link { boot: host.boot, opens_at: now + round_trip, ..Link::default() };
@@ -66,10 +78,6 @@ impl ProbeLinks {
         } else {
             Ack::Missing
         }
-    }
-
-    pub fn close(&mut self, to: NodeId) {
-        self.0.remove(&to);
     }
 
     pub fn on_ack(&mut self, from: NodeId) {

@@ -10,8 +10,9 @@ use selvedge_types::{Cx, Duration, PeerId, Time, ViewVersion};
 /// The patrol first probes alone for this much longer than a round trip, which gets past a lost
 /// packet and a delayed acknowledgement.
 const ALONE: Duration = Duration::from_millis(50);
-/// How long the witnesses that have answered wait for one that has not.
-const SLOWEST_WITNESS: Duration = Duration::from_millis(700);
+/// Two silent witnesses are enough once a distant third has had this long to object. Its word may
+/// have been lost, and TCP takes longer to send that again.
+const TIME_TO_OBJECT: Duration = Duration::from_millis(350);
 /// After this the case is left to the ward's neighbours.
 const LONGEST: Duration = Duration::from_secs(2);
 
@@ -102,7 +103,7 @@ impl Inquest {
 
     fn is_agreed(&self, cx: &Cx, called: Time) -> bool {
         self.awaited.is_empty() && self.silences >= 1
-            || cx.now - called >= SLOWEST_WITNESS && self.silences >= 2
+            || cx.now - called >= TIME_TO_OBJECT && self.silences >= 2
             || cx.bug("probe-needs-no-witness")
     }
 

@@ -30,6 +30,11 @@ const SWAMPED_EVERY: Duration = Duration::from_secs(2);
 /// A process that outlives such a verdict is spared another for this long.
 const SPARED: Duration = Duration::from_secs(300);
 
+/// Whether this machine is so busy that it may drop packets, and should take on no more work.
+fn is_swamped(cx: &Cx, post: &Post) -> bool {
+    cx.sender.is_overloaded() || post.strain.lag() > STEP * 2
+}
+
 /// A patrol's question to this witness.
 #[derive(Clone, Copy)]
 struct Hearing {
@@ -181,15 +186,15 @@ impl Prober {
             cx.out.kernel_probes.extend(is_due.then_some(KernelProbe::Send(ward.address)));
         }
         if is_patrol {
-            self.next_patrol = cx.now + post.tuning.probe;
+            // An overloaded machine could not accuse soon anyway, and has no time to spare.
+            self.next_patrol = cx.now + post.tuning.probe + post.allowance();
             self.warn_patrol(cx, post);
         }
     }
 
     /// A swamped machine drops packets, but can still send.
     fn warn_patrol(&mut self, cx: &mut Cx, post: &mut Post) {
-        let is_swamped = cx.sender.is_overloaded() || post.strain.lag() > STEP * 2;
-        if is_swamped && self.next_swamped <= cx.now {
+        if is_swamped(cx, post) && self.next_swamped <= cx.now {
             self.next_swamped = cx.now + SWAMPED_EVERY;
             if let Some(patrol) = wards::patrol(&post.view, post.me) {
                 post.send(cx, patrol, WatchMessage::Swamped);
@@ -230,7 +235,11 @@ impl Prober {
                 ward.redial_after = (rest * 2).clamp(STEP * 4, LONGEST_REDIAL);
             }
             Ack::Missing => {
-                if ward.duty == Duty::Patrol && ward.is_steady(cx.now) && !is_spared {
+                if ward.duty == Duty::Patrol
+                    && ward.is_steady(cx.now)
+                    && !is_spared
+                    && !is_swamped(cx, post)
+                {
                     ward.inquest.get_or_insert_with(|| Inquest::new(peer, ward.since, cx.now));
                 }
                 let round_trip = ward.round_trip;
@@ -263,6 +272,7 @@ impl Prober {
         let hearing = Hearing { patrol, stamp, began: cx.now, probes: 0 };
         let testimony = match self.wards.get_mut(&ward) {
             _ if is_spared => Testimony::Objection,
+            _ if is_swamped(cx, post) => Testimony::Unsure,
             Some(ward) if ward.is_steady(cx.now) && !ward.is_in_question() => {
                 ward.hearing = Some(hearing);
                 return cx.out.kernel_probes.push(KernelProbe::Send(ward.address));
