@@ -1,0 +1,46 @@
+# Telling a dead machine from a pause
+
+One machine that lost power kept its roles for 4.8 s, because a process that pauses for 4 s is just as silent.
+In `silent-owner.toml` that made the storm's p99 2.9 s. A paused process's kernel still acknowledges TCP, so that is what [the probes](../docs/detection.md#dead-or-paused) read.
+
+## Choices
+
+- **A standing patrol, not probes that callers ask for.** A role with no caller needs an owner too, and a link opened on demand proves nothing.
+  Only the patrol was built. It costs each peer five wake-ups and five tiny packets a second, inside its site. The CPU that this takes on an idle live peer was not measured.
+- **The witnesses are the patrol's neighbours, not the ward's.** The patrol has open links to those, which saves two round trips.
+- **Four observers were too few.** With 30% of 60 peers cut from 45%, all four were sometimes on the wrong side, and the test of holes failed with 16 changes of generation.
+  With twelve bystanders that ping the process, 120 such runs had no verdict.
+- **Waiting 0.7 s for the third witness lost** (`3d24e46`). One lost testimony made a gap of 1.5 s. Two witnesses are now enough after 0.35 s.
+- **The five minutes of grace belong to a process, not a peer.** If it comes back as a new incarnation, the verdict was right.
+
+## The gain
+
+Simulated, with the wait of 0.7 s. The five seeds ran at a tenth of the scenario's load.
+
+| `silent-owner.toml` | Without an owner | Storm p99 | Calm p99 |
+|---|---|---|---|
+| Before, seed 1 | 4.79 s | 2,929 ms | 143 ms |
+| Seed 1, before there were bystanders | 0.94 s | 144 ms | 143 ms |
+| Seeds 1 to 5 | 0.89 to 1.11 s | 145 to 151 ms | 146 to 160 ms |
+| The same on the ordinary network | 0.94 to 1.13 s, and once 1.51 s | 146 to 153 ms | 148 to 159 ms |
+| Live: 48 peers in namespaces on a busy machine, ordinary network, one run | 1.20 s | 578 ms | 134 ms |
+
+## The cost
+
+One seed each, with 100 peers in 10 sites unless it says otherwise.
+
+| Trouble | Needless failovers |
+|---|---|
+| 2% loss for an hour: between sites; on every path; or among 20 peers that are each a site | 0, 0, 0 |
+| The last, with bursts of 0.3 s for 1% of the time | 0 |
+| 10% loss on every path for ten minutes | 0 |
+| 20 peers in turn cut off for 0.3 s; 0.5 s; 1, 2 or 4 s | 0; 1; all 20 |
+| One of 30 peers cut off for 1 to 3 s, every 15 s for an hour | 12, which is one in five minutes |
+| `hot-owner.toml` at ten times its load | None by probe, and two by silence |
+| `pause-storm.toml` | No change of generation |
+
+## What is left
+
+In `regressions/housekeeping-outruns-a-host.toml`, 40% of the peers lose power on saturated hosts. It misses its 30 s for one view in 5 seeds of 32, and in 2 with probes off.
+I guessed that the bystanders' handshakes were the cause, but it fails as often without them. The collapse comes from searches for detours to a host that is merely slow:
+it failed in none of 32 seeds when late answers began no search. Sparing peers that say they are overloaded did not help, and sparing links that had answered late left 2 failures.
