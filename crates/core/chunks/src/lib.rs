@@ -33,8 +33,12 @@ use selvedge_view::View;
 use server::Server;
 
 /// The bugs that can be planted in this crate.
-pub const PLANTED: &[&str] =
-    &["mending-learns-nothing", "mending-skips-pins", "mending-skips-takedowns"];
+pub const PLANTED: &[&str] = &[
+    "mending-learns-nothing",
+    "mending-skips-pins",
+    "mending-skips-takedowns",
+    "start-undoes-drops",
+];
 
 /// What [`Chunks`] tells the peer. Poll after every call, `flush` included.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,7 +77,14 @@ impl Chunks {
 
     /// Adopts a view. `me` is set while the view lists this very process.
     pub fn on_view(&mut self, cx: &mut Cx, view: Arc<View>, me: Option<PeerId>) {
-        if view.dropped_count() > self.holder.store.dropped_count() {
+        if view.dropped_count() > self.holder.store.dropped_count()
+            && (self
+                .holder
+                .seat
+                .as_ref()
+                .is_some_and(|(last, _)| last.dropped_count() < view.dropped_count())
+                || !cx.bug("start-undoes-drops"))
+        {
             self.holder.store.set_dropped(cx.now, view.dropped());
         }
         self.holder.seat = me.map(|me| (view, me));
