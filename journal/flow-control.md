@@ -44,6 +44,10 @@ A repeated `put` sent 1% of the file or less. A rebalance of 143 MiB over three 
 
 ## Open
 
+- Live, the thin profile misses its target. One run on a busy machine had a p99 under 1 s for every kind of request from second 5 until the lost site returned.
+  For the next seven seconds 554 reads failed, probably that site's, with a backlog, a cold cache and repair on one line. The simulator does not show this.
+  On a machine with about ten times more work than cores, both the thin and the ordinary profile collapsed, and many refusals blamed the line.
+- An upload of 24 MiB at a gateway behind 10 Mbit/s takes 49 s where the line needs 20.
 - Windows belong to a process. Six sites that preload through one site's line of 20 Mbit/s still build a queue of over 10 s there, and writes fail.
 - In `overload-line.toml` the slowest reads that are served take 23 s.
 - The router's bar, gap, trials, hedge ration and retry allowance are still separate mechanisms. Only the check for a clogged link was replaced.
