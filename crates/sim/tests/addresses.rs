@@ -62,3 +62,25 @@ fn chunks_are_read_from_moved_peers_that_no_view_can_list() {
     let loss = "{ at = '2s', kind = 'kill', who = 'peer:1' }";
     run("peers = 3, sites = 1", &format!("{loss}, {}", restart("power_loss", "peers:100%")));
 }
+
+#[test]
+fn a_peer_behind_nat_asks_the_seeds_when_all_others_have_moved() {
+    for [peer, one, other] in [[0, 1, 2], [1, 2, 0]] {
+        let scenario = format!(
+            "name = 'left-behind'
+            duration = '10s'
+            fabric = {{ peers = 3, sites = 3, roles = 1, slots = 1 }}
+            network = {{ site = [{{ sites = [{peer}], nat = true }}] }}
+            fault = [
+                {{ at = '2s', kind = 'kill', who = 'site:{peer}', lasts = '1s' }},
+                {{ at = '2500ms', kind = 'new_address', who = 'site:{one}' }},
+                {{ at = '2500ms', kind = 'new_address', who = 'site:{other}' }},
+            ]"
+        );
+        let scenario = Scenario::parse(&scenario).unwrap();
+        for seed in 1..=3 {
+            let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
+            assert!(report.ok, "seed {seed}: {report}");
+        }
+    }
+}

@@ -27,7 +27,11 @@ impl Links {
     /// Forgets the peers that `view` has marked down, removed or moved since `old`.
     pub fn on_view(&mut self, old: &View, view: &View) {
         let since = |view: &View, peer| view.member(peer).map(|member| member.since);
-        self.0.retain(|&peer, _| {
+        self.0.retain(|&peer, link| {
+            // What kept frames off the trunks was the failure that this peer is back from.
+            if since(old, peer) != since(view, peer) {
+                link.bypass_until = Time(0);
+            }
             old.endpoint(peer) == view.endpoint(peer)
                 && (since(old, peer) == since(view, peer) || view.is_up(peer))
         });

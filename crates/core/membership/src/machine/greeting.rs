@@ -4,7 +4,7 @@ use super::Membership;
 use crate::wire::MembershipMessage as Message;
 use alloc::format;
 use selvedge_types::net::{Endpoint, Sender, SocketAddr};
-use selvedge_types::{Cx, FabricId, PeerId, Time};
+use selvedge_types::{Cx, Duration, FabricId, PeerId, Time};
 
 /// A newcomer says that no seed answers after this many greetings, and then ever less often.
 const GREETINGS_BEFORE_WARNING: usize = 16;
@@ -12,15 +12,22 @@ const GREETINGS_BEFORE_WARNING: usize = 16;
 /// After this many referrals have come to nothing, a newcomer fetches from the seed itself.
 const REFERRALS: usize = 3;
 
+/// A peer without a majority asks the seeds after this long. A large fabric is slow to start.
+const ADRIFT: Duration = Duration::from_secs(5);
+const ADRIFT_PER_MEMBER: Duration = Duration::from_millis(20);
+
 /// How far the greeting of seeds has come.
 pub(super) struct Greetings {
     next: Time,
     sent: usize,
     referrals: usize,
+    /// Since when this peer has had a view, and no majority.
+    adrift_since: Option<Time>,
 }
 
 impl Greetings {
-    pub const NOT_BEGUN: Greetings = Greetings { next: Time::NEVER, sent: 0, referrals: 0 };
+    pub const NOT_BEGUN: Greetings =
+        Greetings { next: Time::NEVER, sent: 0, referrals: 0, adrift_since: None };
 }
 
 impl Membership {
@@ -34,11 +41,15 @@ impl Membership {
 
     /// Greets a seed while this peer has no view, or nobody in its view answers.
     pub(super) fn greet(&mut self, cx: &mut Cx) -> Time {
-        let (seeds, Greetings { next, sent, .. }) =
-            (&self.presence.identity.seeds, &mut self.greetings);
-        if seeds.is_empty() || (self.view.is_some() && !self.courier.is_lost()) {
+        if self.presence.identity.seeds.is_empty() {
             return Time::NEVER;
         }
+        let lost_at = self.lost_at(cx.now);
+        if cx.now < lost_at {
+            return lost_at;
+        }
+        let (seeds, Greetings { next, sent, .. }) =
+            (&self.presence.identity.seeds, &mut self.greetings);
         if *next <= cx.now {
             Message::Hello.send(cx, seeds[*sent % seeds.len()]);
             *sent += 1;
@@ -49,6 +60,18 @@ impl Membership {
             }
         }
         *next
+    }
+
+    /// From when the view's addresses are in doubt. The first in rank petitions nobody, and would
+    /// never find out by that.
+    fn lost_at(&mut self, now: Time) -> Time {
+        let Some(view) = self.view.as_ref().filter(|_| !self.courier.is_lost()) else {
+            return Time(0);
+        };
+        let wait = ADRIFT + ADRIFT_PER_MEMBER * view.roster_len() as u32;
+        let since = self.greetings.adrift_since.unwrap_or(now);
+        self.greetings.adrift_since = (!self.has_majority(now)).then_some(since);
+        self.greetings.adrift_since.map_or(Time::NEVER, |since| since + wait)
     }
 
     pub(super) fn welcome(&mut self, cx: &mut Cx, newcomer: SocketAddr) {
