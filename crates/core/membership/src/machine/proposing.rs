@@ -53,6 +53,18 @@ impl Membership {
             return Time::NEVER;
         }
         due = due.min(self.lead.deadline(&office));
+        // The process that this one would replace may be where only members reach it, as behind NAT.
+        let would_displace = self.presence.me().is_none()
+            && view
+                .member(id)
+                .is_some_and(|it| it.is_up() && it.address != self.presence.identity.address);
+        if would_displace
+            && self.lead.fanout.is_none()
+            && cx.now - self.escalated_at >= self.tuning.stuck_after
+        {
+            self.escalated_at = cx.now;
+            self.courier.call_helpers(cx, (view, &self.addresses), id, &self.desk);
+        }
         if let Some(since) = self.lead.unanswered_since().filter(|_| is_first) {
             // A large roster that is slow to vote is not helped by more proposers.
             let is_slow = self.desk.is_patient(view);
