@@ -13,7 +13,7 @@ use crate::world::{Happening, Local, NEVER, Nanos, Node, Seen, Shared, panics};
 use desk::Bell;
 use selvedge_peer::Input;
 use selvedge_scenario::{Errands, SiteLoad, Source};
-use selvedge_types::operation::{Done, Operation, Outcome};
+use selvedge_types::operation::{Done, Operation, Outcome, RoleError};
 use selvedge_types::{Bytes, Generation, Hash, OpId, RoleId, Table, Time, ViewVersion};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
@@ -170,6 +170,14 @@ impl Users {
                     local.see(client.id, Seen::Broken(Promise::Durability, detail));
                 }
             }
+            // The peer's build refused the method, and no generation of the role was asked.
+            (
+                _,
+                Ok(Done::Reply {
+                    generation: Generation(0),
+                    result: Err(RoleError::NoSuchMethod(_)),
+                }),
+            ) => {}
             (Some(Asked::Role(role, known)), &Ok(Done::Reply { generation, .. }))
                 if generation < known =>
             {
