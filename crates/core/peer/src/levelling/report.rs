@@ -6,7 +6,7 @@ use crate::shelf::{Pos, Shelf, Slot};
 use alloc::vec::Vec;
 use selvedge_chunks::Summary;
 use selvedge_types::net::{Lane, Message, Protocol};
-use selvedge_types::{Cx, Fence, Generation, PeerId, RoleId, SlotId, ViewVersion};
+use selvedge_types::{Cx, Fence, Generation, PeerId, RoleId, SlotId, Standing, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// A message is cut off once it lists this many slots, roles and fences.
@@ -127,4 +127,20 @@ pub fn answer(
     }
     shelf.send(cx, from, Lane::Data, &LevellingMessage::Tell(reports, Some(number)));
     compared
+}
+
+/// Answers for a process that can't open its disk and was declared lost, as for an empty disk. It
+/// is up, so the others would otherwise wait for it whatever an operator says.
+pub fn disclaim(cx: &mut Cx, shelf: &Shelf, from: PeerId, message: LevellingMessage) {
+    let LevellingMessage::Ask(questions, number) = message else { return };
+    let view = &shelf.view;
+    let is_current =
+        |it: &Question| it.slot.0 < view.slot_count() && view.slot(it.slot).epoch == it.epoch;
+    let claim = Claim { standing: Standing::Blank, level: ViewVersion(0) };
+    let report = |Question { slot, epoch, after, .. }| {
+        let (logs, fences) = (Vec::new(), Vec::new());
+        Report { slot, epoch, claim, same_chunks: true, logs, fences, after, until: None }
+    };
+    let reports = questions.into_iter().filter(is_current).map(report).collect();
+    shelf.send(cx, from, Lane::Data, &LevellingMessage::Tell(reports, Some(number)));
 }

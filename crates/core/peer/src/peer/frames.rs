@@ -5,6 +5,7 @@ use crate::ReplicationMessage;
 use crate::echoes::Echoes;
 use crate::health::HealthMessage;
 use crate::holding::Caller;
+use crate::levelling;
 use crate::parking::Arrival;
 use alloc::format;
 use selvedge_membership::Wish;
@@ -59,6 +60,15 @@ impl Parts {
             Protocol::Request | Protocol::Follow | Protocol::Path
         ) {
             self.counters.bad_frames += 1;
+            return Ok(Taken::Yes);
+        }
+        if envelope.protocol == Protocol::Levelling
+            && let Some((holding, (me, peer))) =
+                self.holding.as_ref().zip(self.membership.me().zip(sender.peer))
+            && !holding.shelf.is_open()
+            && holding.shelf.view.member(me).is_some_and(|member| member.lost)
+        {
+            levelling::disclaim(cx, &holding.shelf, peer, envelope.message()?);
             return Ok(Taken::Yes);
         }
         // What a fellow holder says can't be judged without its view.
