@@ -190,6 +190,8 @@ Each has a file in `scenarios/regressions`, except where a test is named.
 | An order is applied again after its reversal. | A peer that heard nothing kept asking for it. | An order that is older than the last one carried out is refused (`peer/tests/wire/orders.rs`). |
 | A refill never ends. | The survivor's disk died, and the missing holders that were back were not asked for bodies. | They are, and if all are sure, the survivor is passed over (`survivor-dies-during-a-refill`). |
 | A role stays on two copies. | Its owner unloaded it before the third had its last records, and nothing compared the slot. | Being asked for a receipt that it can't give makes a holder compare (`role-unloads-before-its-third-copy`). |
+| A role waits though its full holder was declared lost. | That peer had restarted, could not open its journal, and was up and silent. | Once declared lost, it answers as an empty disk (`lost-peer-is-up-with-no-disk`). |
+| A twin displaces a running peer. | It had that peer's first rank, so it made the roll call itself, and could not reach behind NAT. | It asks members to make it too (`twin-of-a-peer-behind-nat`). |
 | A restarted peer is never admitted. | A patient proposer waits a minute for helpers, and called a voter only on a cut link. | It calls through relays (`patient-proposer-is-cut-from-a-voter`). |
 | Health does not name a holder that lacks a chunk. | The one holder that knew went down; or the peer's own finding had yet to come back from the root. | `uncompared`, and own findings count at once (`watcher-stops-before-naming`, `own-finding-comes-back-late`). |
 

@@ -10,6 +10,8 @@ pub struct Scale {
     pub sparing_groups: usize,
     /// With more peers up, each heartbeat goes to half of the neighbours, in turn.
     pub alternate_beats: usize,
+    /// With more members, searches for detours could keep an overloaded host busy with handshakes.
+    pub thrifty_searches: usize,
     /// With more members, silence more likely means overload than death.
     pub patient: usize,
     /// With more members, a peer with no news reports its health at every second look.
@@ -36,6 +38,7 @@ impl Scale {
             sparing_groups: 12 / factor.isqrt(),
             // Halving takes four neighbours, since two accusers make a verdict.
             alternate_beats: (32 / factor).max(4),
+            thrifty_searches: 32 / factor,
             patient: 128 / factor,
             terse_health: 256 / factor,
             sparse_links: 512 / factor,

@@ -82,7 +82,7 @@ impl Detours {
     /// Whether a search may open links only to a peer whose link has failed again and again. In a
     /// large roster, the handshakes of hundreds of searches would keep an overloaded host so.
     pub fn is_thrifty(&self, cx: &Cx, view: &View) -> bool {
-        view.roster_len() > cx.probe.scale.patient
+        view.roster_len() > cx.probe.scale.thrifty_searches
             && (cx.now < self.overload_until || cx.sender.is_overloaded())
     }
 
