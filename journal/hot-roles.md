@@ -73,7 +73,7 @@ Not built:
 
 ## Live
 
-[39 machines](../docs/scale.md#a-hot-role) showed the failure and its cure. Two things differed from the model. The drowned machines sent under 60 packets a second again, which suggests a
+[39 machines](earlier-cluster-runs.md#a-hot-role) showed the failure and its cure. Two things differed from the model. The drowned machines sent under 60 packets a second again, which suggests a
 queue that is deep rather than lossy; the clients' counters were not read. And these machines carried 2,500 requests a second, where those among 1,000 had not.
 
 At that rate the old build coped at the edge, with a p99 of 372 ms, and gaps made it 459 ms. A delay of 20 ms is taken for overload, and we did not try a higher one.

@@ -2,7 +2,7 @@
 
 The simulator passed `lanternway.toml`, which says nothing of real disks and networks. We went up twice, at the same load
 for each peer. The first attempt, in steps of 12, 104 and 1,000 one-core machines, failed at the last. [The second](#the-second-attempt) added the missing step,
-and passed there. [docs/scale.md](../docs/scale.md) has its figures and the method.
+and passed there. [The earlier runs](earlier-cluster-runs.md) has its figures and the method.
 
 ## 12 machines: the tools broke
 

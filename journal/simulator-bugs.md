@@ -138,7 +138,7 @@ Detours also healed the set piece for `longest-log-wins`, which 1,000 seeds then
 aimed runs: its callers retried at the successor, whose log was then never the shorter. Cutting it from each peer but not from its clients, and resting
 the writes, caught 0 of 32 in one site, where levelling mends the old log first, and 30 of 32 over a 60 ms round trip.
 
-Five fresh ranges of 100,000 followed, which [the manual](../docs/simulator.md#fresh-seeds) lists. Narrower excuses have a price: five of
+Five fresh ranges of 100,000 followed, which [the earlier figures](earlier-simulations.md#fresh-seeds) lists. Narrower excuses have a price: five of
 the nine failures were the checkers' or the simulator's own. Two were bugs of the product: a storm of petitions, and a read that never
 asked a busy holder again while another member was silent. I first took the latter for plain overload under odd tuning. The move check took two tries, because the first
 only discounted the holder that went missing, and the incoming holder had just fetched one chunk from it.

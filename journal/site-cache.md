@@ -1,7 +1,7 @@
 # A site fetches a chunk once
 
 Nearly every read crossed the internet: 395 GB in a run of the main job, and one more copy of a file for each download at a site.
-The memory cache caught only chunks with over 2% of one caller's reads. `docs/cache.md` has the present design and its figures.
+The memory cache caught only chunks with over 2% of one caller's reads. `docs/cache.md` has the present design, and `docs/performance.md` its figures.
 
 ## Through the home, or beside it
 

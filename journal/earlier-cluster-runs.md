@@ -1,4 +1,7 @@
-# On many machines
+# Earlier runs on many machines
+
+These runs are of builds from before trunks, QUIC, the site cache, probe links, reads without an owner and deletion.
+[Performance](../docs/performance.md) has the present figures.
 
 Lanternway's main job has run live: 4,000 peers, 12,000 roles and 150,000 requests a second, through a site's real loss of power.
 **On 255 three-core machines no request failed, and it met every target but that for CPU. On 1,000 one-core machines it lost no write
@@ -6,7 +9,7 @@ and gave no wrong answer, but missed the other targets,** because the most popul
 The fix for that works on [39 machines](#a-hot-role) and in the simulator. **The run on 1,000 machines has not been repeated.**
 
 Every figure is from a single run, on a network with 60,000-byte packets and BBR; [ordinary ones](#ordinary-packets) make large chunks slower.
-[One machine](one-machine.md) has its own page.
+[One machine](earlier-figures.md#4000-peers-on-one-machine) has its own page.
 
 ## Targets
 
@@ -43,7 +46,7 @@ A cost that shows only among thousands of peers is not ruled out.
 ## Other faults
 
 None of these runs gave a wrong answer or lost an acknowledged write. Failed requests leave out the
-[stranded](scenarios.md#the-report). The 4,000 peers ran `pause-storm.toml` and `minority.toml` as written, at 15,000 requests a second.
+[stranded](../docs/scenarios.md#the-report). The 4,000 peers ran `pause-storm.toml` and `minority.toml` as written, at 15,000 requests a second.
 
 | Machines | Commit | Fault | Acknowledged | Failed | Longest time without an owner |
 |---|---|---|---|---|---|
@@ -56,10 +59,10 @@ None of these runs gave a wrong answer or lost an acknowledged write. Failed req
 | 1,000 | `56a546a` | The pauses | 176,986 | 0 | [Not known](#on-1000-machines) |
 | 1,000 | `56a546a` | The cut | 157,551 | 2.8% | Not known |
 
-Several of these are over the 3 s set for a site's loss. A lone machine that falls silent is [waited for](detection.md) for about 5 s, in case it
+Several of these are over the 3 s set for a site's loss. A lone machine that falls silent is [waited for](../docs/detection.md) for about 5 s, in case it
 has only paused. With a third of the sites cut off, many slots have no quorum on the majority's side, and their requests fail.
 
-In the three runs with a loss of 10 s, a 13th machine also ran the [outside check](outside-check.md)'s HTTP load and judges, and read its own 10,827 acknowledged writes back.
+In the three runs with a loss of 10 s, a 13th machine also ran the [outside check](../docs/outside-check.md)'s HTTP load and judges, and read its own 10,827 acknowledged writes back.
 Only `answers` objected, to 28 requests that got no answer. The 13 whose times were kept had been sent to a machine at most 0.3 s before it lost power.
 
 ## A rising rate
@@ -82,8 +85,8 @@ In the site's loss, every client left its record and every acknowledged write wa
   roles and chunks. A peer got under a tenth of such a core, and the tunnel, the kernel and the host took most of the rest.
 - **The hottest roles lost their owners.** `list/0` got 2,500 requests a second. It went 53 s without an owner, and `list/3` 57 s, while single peers
   were marked silent and came back. It appears that each holder drowned as its turn came. Three roles made 99% of a sample of the failed role reads.
-  That build refused a request only after the machine had paid to receive it, and had no [gaps](overload.md#crowds).
-- **418,000 chunk reads failed,** nearly all refused as overloaded, and most for 4 KiB chunks. Reads now turn to [caches](overload.md) sooner, which has not been run on these machines.
+  That build refused a request only after the machine had paid to receive it, and had no [gaps](../docs/overload.md#crowds).
+- **418,000 chunk reads failed,** nearly all refused as overloaded, and most for 4 KiB chunks. Reads now turn to [caches](../docs/overload.md) sooner, which has not been run on these machines.
 - **The network had holes, and they were not the cause.** Pings between the machines lost 0.2% before any peer ran, and 1.2% under load. The provider listed
   6 to 78 machines with missing links, and they were not replaced. At 15,000 requests a second, with the same holes and a fifth of the peers pausing, no request failed.
 - **It already broke at 75,000 requests a second,** the lowest step of the rising rate: `list/0` lost its owner there. With 300,000 offered, it still served about 250,000 a second, and lost no write.
@@ -133,7 +136,7 @@ and costlier than a real one, and processors differed in speed by up to a factor
 or in four for 40 peers. Within a region the round trip was about 1 ms. Each machine pinged the others in turn, apart from Selvedge. Up to 255 machines, no ping
 was lost under load before a fault, at 150,000 requests a second or less.
 
-The counts of 12, 104 and 255 leave out the machine that gathered the records. The commands were `init --scenario`, `host --records`, `load`, `faults` and `report`, as in [across hosts](scenarios.md#across-hosts), with
+The counts of 12, 104 and 255 leave out the machine that gathered the records. The commands were `init --scenario`, `host --records`, `load`, `faults` and `report`, as in [across hosts](../docs/scenarios.md#across-hosts), with
 `--clock-error 50ms --fault-lag 300ms`. Before `7d5a95e`, release builds had no link-time optimisation, and the fault runs of one commit and size followed each other on one fabric.
 At `7d5a95e`, each run had a fresh fabric, no pings were sent, and a file written without a sync was gone after each loss of power.
 CPU is that of the peers' processes from second 2 to 14, background work included.
