@@ -1,7 +1,8 @@
 //! What is known of this process's own links.
 
+use crate::Forward;
 use alloc::vec::Vec;
-use selvedge_types::net::Sender;
+use selvedge_types::net::{Endpoint, Protocol, Sender};
 use selvedge_types::{Cx, Duration, PeerId, Table, Time};
 use selvedge_view::View;
 
@@ -80,10 +81,20 @@ impl Links {
     }
 
     /// Notes that `peer` is being passed another's frame. Returns whether its link is in doubt.
-    pub fn owes(&mut self, now: Time, peer: PeerId) -> bool {
-        let since = &mut self.0.entry(peer).or_default().owed_since;
-        let is_late = since.take_if(|since| now - *since > OWED_FOR).is_some();
-        since.get_or_insert(now);
+    pub fn owes(&mut self, now: Time, peer: PeerId, forward: &Forward) -> bool {
+        let link = self.0.entry(peer).or_default();
+        let is_late = link.owed_since.take_if(|since| now - *since > OWED_FOR).is_some();
+        let is_owed = match forward.protocol() {
+            Some(Protocol::Request) => true,
+            // Nothing answers a receipt, or a reply that a replica hands over.
+            Some(Protocol::Health) => false,
+            _ if matches!(forward.to, Endpoint::Relayed { .. }) => false,
+            // Any other frame that closely follows the peer's own is most likely the answer to it.
+            _ => link.open_until + OWED_FOR < now + LINK_LIFE,
+        };
+        if is_owed {
+            link.owed_since.get_or_insert(now);
+        }
         is_late
     }
 }

@@ -124,6 +124,10 @@ impl Forward {
         Frame { head: self.head.clone(), body }
     }
 
+    pub(crate) fn protocol(&self) -> Option<Protocol> {
+        self.inner(Bytes::new()).open().ok().map(|envelope| envelope.protocol)
+    }
+
     /// The envelope that a relay's envelope holds, or else this one.
     pub(crate) fn innermost(&self) -> Forward {
         let inner = self.inner(Bytes::new());
