@@ -3,7 +3,7 @@
 use crate::Tuning;
 use crate::deletion::Deletion;
 use crate::disk_report::DiskReport;
-use crate::health::Health;
+use crate::health::{Health, Pinned};
 use crate::home::{Home, Reader};
 use crate::levelling::{Levelling, LevellingMessage};
 use crate::owner::{Around, Owners, Report, Work};
@@ -123,6 +123,9 @@ impl Holding {
     /// Apart from `tick`, since the model of the slot protocol has no use for it.
     pub fn tick_health(&mut self, cx: &mut Cx) {
         self.health.tick(cx, &self.shelf, &self.pulls, &self.levelling, &mut self.asks);
+        for chunk in self.health.receipts.take_complete() {
+            self.levelling.on_receipts(&self.shelf, chunk);
+        }
     }
 
     fn owners(&mut self) -> (&mut Owners, Around<'_>) {
@@ -368,8 +371,8 @@ impl Holding {
             Notice::Read { ticket, bytes } => serving.on_read(cx, shelf, ticket, bytes),
             Notice::Stored { ticket, ok } => {
                 if let Some((hash, pin)) = serving.on_stored(cx, shelf, ticket, ok) {
-                    levelling.on_stored(cx, shelf, hash.slot(shelf.view.slot_count()));
-                    self.health.receipts.on_stored(hash, pin);
+                    levelling.on_stored(cx, shelf, Pinned { hash, pin });
+                    self.health.receipts.on_stored(Pinned { hash, pin });
                 }
             }
             Notice::Learned { ticket, ok } => levelling.on_learned(cx, shelf, ticket, ok),

@@ -89,6 +89,7 @@ pub fn planted() -> Vec<&'static str> {
         "health-ignores-disk",
         "health-trusts-silence",
         "health-trusts-third-copy",
+        "levelling-assumes-receipts",
         "outbox-not-resent",
         "outbox-scans-every-queue",
         "checkpoint-skips-changes",

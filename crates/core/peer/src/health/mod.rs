@@ -9,7 +9,8 @@
 //! | `verdict` | The fabric's summary and the view, as operators are shown them |
 //! | `drains` | Why a draining peer still holds slots |
 //!
-//! Nothing here decides anything about data. Silence is never taken for health.
+//! Receipts spare levelling a comparison, and nothing else here decides anything about data.
+//! Silence is never taken for health.
 
 mod backlog;
 mod drains;
@@ -26,6 +27,7 @@ use alloc::vec::Vec;
 use backlog::Backlog;
 pub use drains::Drain;
 use gather::Gather;
+pub use receipts::Pinned;
 use receipts::Receipts;
 use receipts::Write;
 use selvedge_types::disk::DiskState;

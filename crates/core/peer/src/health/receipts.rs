@@ -31,11 +31,15 @@ const CHECKS_PER_LOOK: usize = 1024;
 /// A chunk under one pin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Pinned {
-    hash: Hash,
-    pin: PinId,
+    pub(crate) hash: Hash,
+    pub(crate) pin: PinId,
 }
 
 impl Pinned {
+    pub(crate) fn slot(&self, shelf: &Shelf) -> SlotId {
+        self.hash.slot(shelf.view.slot_count())
+    }
+
     fn is_kept(&self, shelf: &Shelf) -> bool {
         shelf.chunks.keeps(&self.hash, self.pin)
     }
@@ -72,6 +76,7 @@ pub struct Receipts {
     stored: Vec<Pinned>,
     early: Vec<(PeerId, Pinned)>,
     chunks: Table<Pinned, Awaited>,
+    complete: Vec<Pinned>,
     roles: Table<RoleId, Role>,
 }
 
@@ -120,8 +125,13 @@ impl Role {
 
 impl Receipts {
     /// A writer's chunk is durable here, unless the disk refused it.
-    pub fn on_stored(&mut self, hash: Hash, pin: PinId) {
-        self.stored.extend((self.stored.len() < CHUNKS_PER_LOOK).then_some(Pinned { hash, pin }));
+    pub fn on_stored(&mut self, chunk: Pinned) {
+        self.stored.extend((self.stored.len() < CHUNKS_PER_LOOK).then_some(chunk));
+    }
+
+    /// The chunks that the last look found to have all their receipts.
+    pub fn take_complete(&mut self) -> Vec<Pinned> {
+        core::mem::take(&mut self.complete)
     }
 
     /// A replica has told this peer, as the role's owner, what it has on disk.
@@ -156,7 +166,7 @@ impl Receipts {
     ) -> impl Iterator<Item = Finding> + use<> {
         self.follow_stored(cx, shelf, me);
         let mut late = Late::default();
-        self.look_at_chunks(shelf, &mut late);
+        self.look_at_chunks(cx, shelf, &mut late);
         self.look_at_roles(shelf, me, &mut late);
         for (peer, writes) in late.checks {
             cx.mark("health-asks-for-receipt");
@@ -172,9 +182,7 @@ impl Receipts {
     fn follow_stored(&mut self, cx: &mut Cx, shelf: &Shelf, me: PeerId) {
         let mut receipts = BTreeMap::<PeerId, Vec<Write>>::new();
         for chunk in core::mem::take(&mut self.stored).into_iter().filter(|it| it.is_kept(shelf)) {
-            let Some(held) = shelf.slots.get(chunk.hash.slot(shelf.view.slot_count())) else {
-                continue;
-            };
+            let Some(held) = shelf.slots.get(chunk.slot(shelf)) else { continue };
             let up = &held.config.up;
             let Some(place) = up.iter().position(|&peer| peer == me) else { continue };
             // Two neighbours may both miss a write that a slot of four members took.
@@ -197,9 +205,12 @@ impl Receipts {
     }
 
     /// A member that goes down owes nothing more, since it counts as behind when it returns.
-    fn look_at_chunks(&mut self, shelf: &Shelf, late: &mut Late) {
+    fn look_at_chunks(&mut self, cx: &mut Cx, shelf: &Shelf, late: &mut Late) {
         self.chunks.retain(|chunk, Awaited { peers, looks }| {
-            let slot = chunk.hash.slot(shelf.view.slot_count());
+            let slot = chunk.slot(shelf);
+            if peers.is_empty() || cx.bug("levelling-assumes-receipts") {
+                self.complete.push(*chunk);
+            }
             let held = (!peers.is_empty()).then(|| shelf.slots.get(slot)).flatten();
             let Some(config) = held.map(|held| &held.config) else { return false };
             peers.retain(|peer| config.up.contains(peer));

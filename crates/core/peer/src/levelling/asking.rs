@@ -162,7 +162,7 @@ impl Levelling {
         if cx.now >= self.audit_at {
             self.audit_at = Time::NEVER;
             self.unbegun.append(&mut self.unaudited);
-            self.unbegun.append(&mut self.written);
+            self.unbegun.extend(self.written.take());
             self.begin_at = cx.now;
         }
         if cx.now >= self.begin_at {

@@ -13,7 +13,9 @@ mod flow;
 mod introductions;
 mod report;
 mod survivor;
+mod written;
 
+use crate::health::Pinned;
 use crate::holding::Asks;
 use crate::replication::Pulls;
 use crate::shelf::{Pos, Shelf, Slot};
@@ -30,6 +32,7 @@ use selvedge_store::Lsn;
 use selvedge_types::{Cx, Duration, PeerId, RoleId, SlotId, Standing, Time, ViewVersion};
 use selvedge_view::Wish;
 use survivor::Survivors;
+use written::Written;
 
 /// When peers go down, trusted holders let the roles fail over first. They wait for up to this long
 /// for each peer that is down, and within the limit, since the crowd is what has to be spread out.
@@ -81,9 +84,7 @@ pub struct Levelling {
     /// Slots whose copies may differ, and when to compare them.
     unaudited: BTreeSet<SlotId>,
     audit_at: Time,
-    /// Slots that are to be compared only because they took a chunk. Every member takes it, and
-    /// the first to ask the others does so for all.
-    written: BTreeSet<SlotId>,
+    written: Written,
     /// Moves that this peer is ready for, once the journal is durable.
     ready: VecDeque<(Lsn, SlotId, ViewVersion)>,
     /// The return that the peer has caught up with, and what must be durable before it says so.
@@ -106,7 +107,7 @@ impl Levelling {
             introductions: None,
             unaudited: BTreeSet::new(),
             audit_at: Time::NEVER,
-            written: BTreeSet::new(),
+            written: Written::default(),
             ready: VecDeque::new(),
             caught_up: None,
             survivors: Survivors::default(),
@@ -161,11 +162,19 @@ impl Levelling {
     }
 
     /// The slot was sent a chunk, which another member may have missed.
-    pub fn on_stored(&mut self, cx: &mut Cx, shelf: &Shelf, slot: SlotId) {
+    pub fn on_stored(&mut self, cx: &mut Cx, shelf: &Shelf, chunk: Pinned) {
+        let slot = chunk.slot(shelf);
         // A question that is asked again may tell one member of the chunk, and not the other.
-        let is_asking = self.rounds.contains_key(&slot);
-        if is_asking { &mut self.unaudited } else { &mut self.written }.insert(slot);
+        match self.rounds.contains_key(&slot) {
+            true => _ = self.unaudited.insert(slot),
+            false => self.written.on_stored(slot, chunk),
+        }
         self.plan_audit(cx, shelf);
+    }
+
+    /// The members that this one listens for have the chunk too.
+    pub fn on_receipts(&mut self, shelf: &Shelf, chunk: Pinned) {
+        self.written.on_receipts(chunk.slot(shelf), chunk);
     }
 
     fn plan_audit(&mut self, cx: &mut Cx, shelf: &Shelf) {
@@ -201,7 +210,7 @@ impl Levelling {
             LevellingMessage::Ask(questions, number) => {
                 for (slot, same) in report::answer(cx, shelf, from, &questions, number) {
                     if same {
-                        self.written.remove(&slot);
+                        self.written.forget(slot);
                     } else if shelf.slots.get(slot).is_some_and(|held| !held.has_gathered())
                         && !must_level(shelf, slot)
                         && !self.rounds.contains_key(&slot)
