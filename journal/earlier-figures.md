@@ -32,7 +32,7 @@ virtual disk. The simulated ones are of `7d5a95e`. Each seed ran once, and [scen
 | CPU of all peers, s | 245, 247, 251 | |
 | Requests a peer core-second | 2,450, 2,430, 2,390 | |
 | Memory | At most 27.8 MB a peer | 4.5 GB in all |
-| Whole command, s | 51 to 53 | See [the simulator](../docs/simulator.md) |
+| Whole command, s | 51 to 53 | See [the simulator](earlier-simulations.md#speed) |
 
 - The p99s leave out stranded requests, which come from a client whose own site is down: 2.3% of the live
   ones and 1.5% of the simulated. None of those failed either.

@@ -98,7 +98,7 @@ A peer's costs are for one simulated second: the median, and in brackets the bus
 
 ## Overload and skew
 
-All are from `selvedge sim scenarios/FILE --json`, on seed 1 unless a range shows seeds 1 to 3. The simulator's costs are [round estimates](../docs/simulator.md#what-is-modelled), so its capacities are not those of real peers. The figures are under `strain` in the report.
+All are from `selvedge sim scenarios/FILE --json`, on seed 1 unless a range shows seeds 1 to 3. The simulator's costs are [round estimates](../crates/sim/README.md#what-is-modelled), so its capacities are not those of real peers. The figures are under `strain` in the report.
 
 ### Twice the capacity
 
@@ -193,3 +193,87 @@ the journal has more on [detours](detours.md), [forwarding](forwarding.md) and [
 
 In `selvedge sim scenarios/behind-nat.toml`, three of eight sites are behind NAT. If all have UDP, the storm's p99 is 134 to 135 ms with seeds 1 to 3, against 131 to 133 with no NAT.
 As the file stands, one of the three has no UDP, and the p99 is 845 ms with seed 1.
+
+## Planted bugs
+
+Each count is from the build that added the bug, or a later one. At `7d5a95e` there were 34 bugs, all caught within 534 seeds.
+
+| Planted bug | Seeds to detection | Broken promise |
+|---|---|---|
+| `replica-ignores-seal` | 1 | liveness |
+| `ack-before-journal-sync` | 1 | durability |
+| `commit-without-quorum` | 1 | durability |
+| `activate-without-quorum` | 26 | durability |
+| `longest-log-wins` | 53 | durability |
+| `trust-restarted-disk` | 11 | durability |
+| `record-ignores-files` | 11 | durability |
+| `record-trusts-all` | 11 | durability |
+| `probe-needs-no-witness` | 35 | liveness |
+| `level-from-any-one` | 15 | expectation |
+| `move-ready-before-copy` | 9 | durability |
+| `pin-not-recorded`, `drop-frees-shared-chunks` | 2 each | expectation |
+| `repair-pins-for-good` | 2 | durability |
+| `start-undoes-drops` | 144 | durability |
+| `mending-skips-pins` | 18 | durability |
+| `mending-skips-takedowns` | 92 | durability |
+| `takedown-leaves-bytes` | 35 | durability |
+| `cache-ignores-takedown` | 27 | durability |
+| `put-ignores-fence` | 31 | fencing |
+| `write-without-majority` | 33 | minority |
+| `witness-hides-seal` | 1 | fencing |
+| `health-counts-names` | 158 | health |
+| `health-ignores-disk` | 8 | health |
+| `health-trusts-silence` | 31 | health |
+| `health-trusts-third-copy` | 305 | health |
+| `outbox-not-resent` | 1 | expectation |
+| `idle-despite-timers` | 2 | expectation |
+| `deletion-leaves-maps` | 2 | expectation |
+| `checkpoint-skips-changes` | 179 | durability |
+| `checkpoint-drops-deleted` | 248 | durability |
+| `copy-skips-changes` | 15 | durability |
+| `copy-needs-quiet-role` | 44 | durability |
+| `copy-dropped-when-late` | 15 | durability |
+| `outbox-scans-every-queue` | 1 | liveness |
+| `planner-finishes-move-early` | 1 | durability |
+| `planner-sheds-a-copy` | 447 | durability |
+| `planner-keeps-bad-disk` | 31 | liveness |
+| `planner-waits-for-bad-disk` | 413 | durability |
+| `planner-settles-on-a-timer` | 46 | liveness |
+| `any-survivor-excuses` | 978 | durability |
+| `member-minority-decides` | 1 | one_placement |
+| `member-ignores-accepted` | 14 | one_placement |
+| `member-trusts-doubted-votes` | 534 | one_placement |
+| `member-trusts-restart` | 11 | durability |
+| `member-keeps-old-addresses` | 37 | liveness |
+| `watch-proof-from-arrival` | 33 | minority |
+| `watch-count-twice` | 31 | minority |
+| `watch-no-lapse` | 33 | minority |
+| `watch-misses-sleep` | 50 | minority |
+| `watch-hides-vote` | 72 | durability |
+| `absent-on-old-proof` | 28 | durability |
+| `journal-skips-sync` | 1 | durability |
+| `journal-gives-up-reading` | 94 | liveness |
+| `journal-ignores-full-disk` | 4 | liveness |
+| `segment-ignores-vanished-files` | 58 | durability |
+| `segment-skips-sync` | 1 | durability |
+| `segment-ignores-failed-sync` | 23 | durability |
+| `segment-trusts-page-cache` | 23 | durability |
+| `mending-learns-nothing` | 1 | durability |
+| `role-forgets-call-id` | 1 | expectation |
+| `role-skips-letter-fence` | 31 | fencing |
+| `role-repeats-letter` | 1 | expectation |
+| `router-quorum-of-one` | 1 | durability |
+| `cache-says-absent` | 65 | durability |
+| `router-checks-the-cache` | 2 | durability |
+| `router-trusts-cache` | 194 | right_answers |
+| `router-absent-from-one` | 3 | durability |
+| `router-mixes-epochs` | 5 | durability |
+| `router-skips-witnesses` | 37 | fencing |
+| `replica-reads-in-doubt` | 237 | linearizability |
+| `replica-reads-before-sync` | 17 | durability |
+| `replica-reads-under-later-seal` | 1 | fencing |
+| `poll-ignores-move` | 23 | linearizability |
+| `poll-ignores-later-record` | 23 | linearizability |
+| `poll-takes-lone-record` | 1 | linearizability |
+| `gatherer-joins-running-read` | 19 | linearizability |
+| `router-new-id-on-retry` | 1 | expectation |
