@@ -7,7 +7,7 @@ use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use selvedge_store::{Pace, Presence};
 use selvedge_types::net::{Endpoint, Lane};
-use selvedge_types::{Cx, Hash, SlotConfig, SlotId, Time, ViewVersion};
+use selvedge_types::{Backoff, Cx, Hash, SlotConfig, SlotId, Time, ViewVersion};
 
 /// The most bodies asked for at once.
 const WINDOW: u64 = 256;
@@ -197,7 +197,7 @@ impl Fetcher {
     fn end_pass(&mut self, now: Time, holder: &Holder) {
         self.cursor = None;
         if holder.store.next_unfilled(SlotId(0)).is_some() {
-            let wait = holder.tuning.refetch * (1 << self.idle_passes.min(4));
+            let wait = Backoff::new(holder.tuning.refetch, 4).wait(self.idle_passes);
             self.next_pass = self.next_pass.min(now + wait);
             self.idle_passes = self.idle_passes.saturating_add(1);
         }

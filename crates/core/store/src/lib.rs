@@ -7,8 +7,8 @@
 
 extern crate alloc;
 
-mod backoff;
 mod block;
+mod failures;
 mod journal;
 mod pace;
 mod segments;

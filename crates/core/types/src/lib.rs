@@ -8,6 +8,7 @@
 
 extern crate alloc;
 
+mod backoff;
 mod cx;
 pub mod disk;
 mod event;
@@ -18,6 +19,7 @@ pub mod operation;
 pub mod pin;
 mod pos;
 mod probe;
+mod rate_limit;
 pub mod request;
 mod rng;
 mod scale;
@@ -25,6 +27,7 @@ mod slot;
 pub mod stand_in;
 mod time;
 
+pub use backoff::Backoff;
 pub use bytes::Bytes;
 pub use cx::{Cx, Outputs};
 pub use event::{Event, Severity};
@@ -35,6 +38,7 @@ pub use ids::{
 pub use pin::{PinId, Pins};
 pub use pos::Pos;
 pub use probe::Probe;
+pub use rate_limit::RateLimit;
 pub use rng::Rng;
 pub use scale::Scale;
 pub use slot::{Holders, SlotConfig, Standing};

@@ -14,6 +14,11 @@ pub struct Time(pub u64);
 impl Time {
     /// The deadline of a machine that wants no tick.
     pub const NEVER: Time = Time(u64::MAX);
+
+    /// The time `span` earlier, or the clock's origin.
+    pub fn before(self, span: Duration) -> Time {
+        Time(self.0.saturating_sub(u64::try_from(span.as_nanos()).unwrap_or(u64::MAX)))
+    }
 }
 
 impl Add<Duration> for Time {

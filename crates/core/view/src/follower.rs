@@ -4,7 +4,7 @@ use crate::{DecodeError, Tuning, View, Views};
 use alloc::collections::{BTreeSet, VecDeque};
 use alloc::{format, string::String, sync::Arc};
 use selvedge_types::net::{Endpoint, Envelope, Lane, Message, Protocol, Sender, WireError};
-use selvedge_types::{Bytes, Cx, FabricId, Time, ViewVersion};
+use selvedge_types::{Backoff, Bytes, Cx, FabricId, Time, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// The most processes that may wait here for the next view.
@@ -250,7 +250,7 @@ impl Follower {
         let Tuning { fetch_retry, snapshot_retry, .. } = self.tuning;
         let wait = if fetch.size == Size::Small { fetch_retry } else { snapshot_retry };
         self.send(cx, fetch.source, Say::Ask(self.version(), fetch.size));
-        fetch.retry = cx.now + wait * (1 << fetch.attempts.min(2));
+        fetch.retry = cx.now + Backoff::new(wait, 2).wait(fetch.attempts);
         fetch.attempts += 1;
         self.fetch = Some(fetch);
     }

@@ -8,7 +8,7 @@ use crate::wire::MembershipMessage;
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 use selvedge_types::net::{LinkEvent, SocketAddr};
-use selvedge_types::{Cx, Duration, PeerId, Time};
+use selvedge_types::{Backoff, Cx, Duration, PeerId, Time};
 use selvedge_view::View;
 
 const ASKS_PER_PETITION: usize = 4096;
@@ -259,7 +259,7 @@ impl Courier {
     /// How long a rank may take to answer.
     fn patience(&self, is_urgent: bool, roster: usize, tuning: &Tuning) -> Duration {
         let most = if is_urgent { Duration::ZERO } else { PATIENCE_PER_MEMBER * roster as u32 };
-        let doubled = tuning.patience * (2 << self.silences.min(MOST_DOUBLINGS - 1));
+        let doubled = Backoff::new(2 * tuning.patience, MOST_DOUBLINGS - 1).wait(self.silences);
         doubled.min(most).max(tuning.patience)
     }
 

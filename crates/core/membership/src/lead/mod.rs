@@ -13,7 +13,7 @@ use crate::tree::{Fanout, News};
 use crate::wire::Topic;
 use alloc::vec::Vec;
 use compose::{compose, joiners, room_for_joiners};
-use selvedge_types::{Bytes, Cx, Duration, PeerId, Time, ViewVersion};
+use selvedge_types::{Backoff, Bytes, Cx, Duration, PeerId, Time, ViewVersion};
 use selvedge_view::{Cause, Edit};
 
 /// No real contest gets this far, and a garbled round must not make this peer's own overflow.
@@ -225,7 +225,7 @@ impl Lead {
 
     fn retry(&mut self, cx: &mut Cx, office: &mut Office) {
         self.has_retried |= self.fanout.as_ref().is_none_or(|fanout| !fanout.is_unfolding());
-        let patience = office.tuning.verdict_life / 2 * (1 << self.withdrawals.min(5));
+        let patience = Backoff::new(office.tuning.verdict_life / 2, 5).wait(self.withdrawals);
         let is_offering = self.proposer.as_ref().is_some_and(|p| p.call().phase == Phase::Accept);
         if is_offering && self.has_verdicts && cx.now - self.called_at > patience {
             // Verdicts that find no quorum were probably reached on the wrong side of a cut, and

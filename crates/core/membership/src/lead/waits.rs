@@ -4,7 +4,7 @@ use super::compose::room_for_joiners;
 use super::{Lead, Office};
 use crate::Tuning;
 use crate::paxos::Votes;
-use selvedge_types::{Duration, Time};
+use selvedge_types::{Backoff, Duration, Time};
 
 /// The wait after being outbid doubles this often at most.
 const MOST_DOUBLINGS: u32 = 2;
@@ -47,7 +47,7 @@ impl Lead {
         let Tuning { patience, relay_patience, .. } = *office.tuning;
         // A vote may wait for one write and then need its own, and the other disks may be as slow.
         let voting = (office.disk_time * 4).min(LONGEST_DISK_GRACE);
-        let usual = (patience + relay_patience) * (1 << (self.losses / 2).min(MOST_DOUBLINGS))
+        let usual = Backoff::new(patience + relay_patience, MOST_DOUBLINGS).wait(self.losses / 2)
             + voting
             + office.allowance;
         // Thousands of overloaded voters may need any time, so it grows with the contest.

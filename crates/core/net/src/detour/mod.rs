@@ -10,7 +10,7 @@ use crate::{Forward, Leg, PathMessage};
 use alloc::collections::{BTreeMap, VecDeque};
 use choice::{Choice, Turn};
 use selvedge_types::net::{Endpoint, Frame, Lane, LinkEvent, SocketAddr};
-use selvedge_types::{Bytes, Cx, Duration, PeerId, SiteId, Time};
+use selvedge_types::{Backoff, Bytes, Cx, Duration, PeerId, SiteId, Time};
 use selvedge_view::View;
 
 /// The time between the steps of a search. The first tries only the ways that are known.
@@ -241,7 +241,8 @@ impl Detours {
             }
             if search.steps == STEPS {
                 cx.mark("detour-not-found");
-                (path.via, path.check_at) = (None, cx.now + REST * (1 << path.failures.min(4)));
+                (path.via, path.check_at) =
+                    (None, cx.now + Backoff::new(REST, 4).wait(path.failures));
                 (path.failures, path.breaks) =
                     (path.failures.saturating_add(1), path.breaks.min(1));
                 return false;

@@ -4,7 +4,7 @@ use crate::PathMessage;
 use crate::links::Links;
 use alloc::vec::Vec;
 use selvedge_types::net::Lane;
-use selvedge_types::{Cx, Duration, PeerId, Time};
+use selvedge_types::{Backoff, Cx, Duration, PeerId, Time};
 use selvedge_view::View;
 
 /// The time after the first round of asking. It doubles with each.
@@ -80,7 +80,7 @@ impl DialBack {
                 );
             }
         }
-        self.due = cx.now + (FIRST_WAIT * (1 << self.rounds.min(9))).min(LONGEST_WAIT);
+        self.due = cx.now + Backoff::new(FIRST_WAIT, 9).wait(self.rounds).min(LONGEST_WAIT);
         self.rounds += 1;
     }
 

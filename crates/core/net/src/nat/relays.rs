@@ -6,7 +6,7 @@ use crate::ends::Ends;
 use crate::trunks::{Trunks, rendezvous};
 use alloc::vec::Vec;
 use arrayvec::ArrayVec;
-use selvedge_types::{Cx, Duration, PeerId, SiteId, Time};
+use selvedge_types::{Backoff, Cx, Duration, PeerId, SiteId, Time};
 use selvedge_view::View;
 
 /// How often the relays are pinged, and how often candidates are while one is missing.
@@ -90,7 +90,7 @@ impl Relays {
         }
         let is_settled = self.chosen.is_full() && self.chosen == old;
         self.misses = if self.chosen == old { self.misses.saturating_add(1) } else { 0 };
-        let search = (SEARCH * (1 << self.misses.min(5))).min(KEEPALIVE);
+        let search = Backoff::new(SEARCH, 5).wait(self.misses).min(KEEPALIVE);
         self.due = cx.now + if is_settled { KEEPALIVE } else { search };
     }
 }

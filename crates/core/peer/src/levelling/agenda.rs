@@ -4,7 +4,7 @@
 //! of all of them. Asked at once, that takes the processors from the requests and the failovers.
 
 use alloc::collections::{BTreeMap, BTreeSet};
-use selvedge_types::{Duration, PeerId, SlotId, Time};
+use selvedge_types::{Duration, PeerId, RateLimit, SlotId, Time};
 
 /// So many fellows may be asked together, which in a small fabric is all of them.
 const BURST: u32 = 8;
@@ -18,8 +18,7 @@ pub struct Agenda {
     /// Fellows take turns in the order of their ids, from this one on. Each peer begins at its
     /// own, so they don't all turn to the same fellow.
     next: Option<PeerId>,
-    /// When the turns so far will have been paid for.
-    paid: Time,
+    turns: RateLimit,
 }
 
 impl Agenda {
@@ -30,8 +29,7 @@ impl Agenda {
     /// What there is to ask of `fellow`, in its turn or out of it. That puts the next off by `gap`.
     pub fn take(&mut self, now: Time, gap: Duration, fellow: PeerId) -> BTreeSet<SlotId> {
         let Some(slots) = self.slots.remove(&fellow) else { return BTreeSet::new() };
-        let saved = (gap * BURST).as_nanos() as u64;
-        self.paid = self.paid.max(Time(now.0.saturating_sub(saved))) + gap;
+        self.turns.charge(now.before(gap * BURST), gap);
         slots
     }
 
@@ -47,7 +45,7 @@ impl Agenda {
     }
 
     pub fn next_turn(&self) -> Time {
-        if self.slots.is_empty() { Time::NEVER } else { self.paid }
+        if self.slots.is_empty() { Time::NEVER } else { self.turns.paid_until() }
     }
 
     pub fn deadline(&self) -> Time {

@@ -9,7 +9,7 @@ use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::format;
 use selvedge_role::{Effect, Input, State};
 use selvedge_types::operation::{Operation, Order, OutsideEffect, RoleError};
-use selvedge_types::{Bytes, Cx, Duration, Fence, RoleId, SmolStr, Time};
+use selvedge_types::{Backoff, Bytes, Cx, Duration, Fence, RoleId, SmolStr, Time};
 
 /// How many of a role's chunk operations may run at once.
 const CHUNK_QUEUES: u64 = 16;
@@ -218,8 +218,8 @@ impl Activation {
             self.outbox.committing.insert((after, target.clone()));
         } else {
             cx.mark("outbox-sends-again");
-            let rest =
-                around.shelf.tuning.resend * (1 << failures.saturating_sub(1).min(DOUBLINGS));
+            let rest = Backoff::new(around.shelf.tuning.resend, DOUBLINGS)
+                .wait(failures.saturating_sub(1));
             self.outbox.resting.insert((cx.now + rest, target.clone()));
             if failures > DOUBLINGS && !core::mem::replace(&mut self.outbox.has_warned, true) {
                 cx.warn(format!(

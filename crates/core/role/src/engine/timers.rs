@@ -10,7 +10,7 @@ use crate::api::flow::Waiter;
 use crate::{Context, Result};
 use alloc::{string::String, vec::Vec};
 use selvedge_types::operation::Invocation;
-use selvedge_types::{Bytes, Duration};
+use selvedge_types::{Backoff, Bytes, Duration};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -73,7 +73,7 @@ impl Context<'_> {
 
     /// Arms a timer whose action has failed, for a delay that doubles from 1 s to about 4 minutes.
     pub(crate) fn retry(&mut self, name: &[u8], mut timer: Timer) {
-        let due = self.after(Duration::from_secs(1 << timer.failures.min(8)));
+        let due = self.after(Backoff::new(Duration::from_secs(1), 8).wait(timer.failures));
         timer.failures = timer.failures.saturating_add(1);
         self.arm(name, due, &timer);
     }

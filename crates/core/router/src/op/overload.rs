@@ -8,7 +8,7 @@ use alloc::{format, string::String};
 use selvedge_types::net::LONGEST_GAP;
 use selvedge_types::operation::Failure;
 use selvedge_types::request::Refusal;
-use selvedge_types::{Duration, Hash, Time};
+use selvedge_types::{Backoff, Duration, Hash, Time};
 
 /// The first wait of an operation that is kept back. It doubles three times.
 const FIRST_WAIT: Duration = Duration::from_millis(40);
@@ -77,7 +77,7 @@ pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
         }
         *run.kept_back += 1;
     }
-    let wait = FIRST_WAIT * (1 << claim.waits.min(3));
+    let wait = Backoff::new(FIRST_WAIT, 3).wait(claim.waits);
     claim.held_until = run.cx.now + run.cx.rng.between(wait / 2, wait);
     claim.waits = claim.waits.saturating_add(1);
     claim.priority += (u16::MAX - claim.priority) / 2;

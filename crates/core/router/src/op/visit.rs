@@ -6,7 +6,9 @@ use super::contacts::Heard;
 use crate::homes::{FILE_PATIENCE, ranked, score};
 use selvedge_net::WIDE_AREA;
 use selvedge_types::request::{Ask, Refusal};
-use selvedge_types::{Bytes, Duration, Hash, OpId, PeerId, SiteId, SlotConfig, Time, ViewVersion};
+use selvedge_types::{
+    Backoff, Bytes, Duration, Hash, OpId, PeerId, SiteId, SlotConfig, Time, ViewVersion,
+};
 
 /// How many homes that are up are passed over before a read does without.
 const SPARES: usize = 3;
@@ -131,7 +133,7 @@ impl Visit {
     /// The home's own fetch last moved `idle` ago.
     pub fn on_coming(&mut self, run: &mut Run, op: OpId, idle: Duration) {
         if !self.is_over {
-            let poll = run.cx.now + POLL * (1 << self.polls.min(2));
+            let poll = run.cx.now + Backoff::new(POLL, 2).wait(self.polls);
             self.next_poll = Some(poll);
             run.on_held(self.home, op, poll, idle);
         }

@@ -5,7 +5,7 @@ mod format;
 mod opening;
 mod replay;
 
-use crate::{Tuning, backoff::Backoff, block::Header};
+use crate::{Tuning, block::Header, failures::Failures};
 use alloc::{collections::VecDeque, format, vec::Vec};
 use files::{Files, Job};
 use format::{Batch, File, Start};
@@ -109,7 +109,7 @@ pub struct Journal {
     commit: Option<Commit>,
     /// How long the last commit took.
     commit_time: Duration,
-    backoff: Backoff,
+    backoff: Failures,
     /// The chain's last batch, and the highest number used.
     head: u64,
     highest: u64,
@@ -144,7 +144,7 @@ impl Journal {
             riders_leave_at: Time::NEVER,
             commit: None,
             commit_time: Duration::ZERO,
-            backoff: Backoff::default(),
+            backoff: Failures::default(),
             head: 0,
             highest: 0,
             end: JournalEnd::default(),

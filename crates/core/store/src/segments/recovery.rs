@@ -5,8 +5,8 @@ use super::holdings::{Holdings, Seal, Segment, fingerprint};
 use super::index::{Builder, Label, Surplus};
 use super::{Extent, Job, Jobs};
 use crate::Tuning;
-use crate::backoff::Backoff;
 use crate::block::{HEADER, Header};
+use crate::failures::Failures;
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{format, vec::Vec};
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
@@ -47,7 +47,7 @@ pub(super) struct Recovery {
     /// The scans whose reads have failed. With no listing, that is what failed.
     stuck: Vec<Scan>,
     retries: bool,
-    pub backoff: Backoff,
+    pub backoff: Failures,
     pub may_skip_unreadable: bool,
     /// The files that were deleted meanwhile.
     pub vanished: Vec<SmolStr>,

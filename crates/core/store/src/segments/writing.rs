@@ -3,7 +3,7 @@
 use super::format::{Batch, File, LIMIT, Listed, OVERHEAD, Place, Record};
 use super::holdings::Seal;
 use super::{Job, Presence, SegmentNotice, Segments};
-use crate::backoff::Backoff;
+use crate::failures::Failures;
 use alloc::{collections::VecDeque, format, vec::Vec};
 use selvedge_types::disk::{DiskError, DiskOp};
 use selvedge_types::{Bytes, Cx, Event, Hash, Pins, Table, Time};
@@ -71,7 +71,7 @@ pub(super) struct Writer<T> {
     is_void: bool,
     /// All that this process has added to segments.
     pub written: u64,
-    pub backoff: Backoff,
+    pub backoff: Failures,
 }
 
 impl<T> Writer<T> {
@@ -88,7 +88,7 @@ impl<T> Writer<T> {
             size: 0,
             is_void: false,
             written: 0,
-            backoff: Backoff::default(),
+            backoff: Failures::default(),
         }
     }
 

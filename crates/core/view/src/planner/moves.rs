@@ -9,7 +9,7 @@ use super::{Roster, Round};
 use crate::view::Row;
 use crate::{Edit, Member, Tuning, View};
 use alloc::{collections::BTreeMap, vec, vec::Vec};
-use selvedge_types::{Cx, Holders, PeerId, SlotId, Time, ViewVersion};
+use selvedge_types::{Backoff, Cx, Holders, PeerId, SlotId, Time, ViewVersion};
 
 /// However busy the roster is, rebalancing waits for at most this many quiet times.
 const MAX_QUIET_TIMES: u32 = 30;
@@ -119,7 +119,7 @@ impl Moves {
         let mut load = Load::new(view);
         let mut finished = BTreeMap::new();
         let mut slow = 0;
-        let timeout = round.tuning.move_timeout * (1 << self.timeouts.min(MAX_TIMEOUTS));
+        let timeout = Backoff::new(round.tuning.move_timeout, MAX_TIMEOUTS).wait(self.timeouts);
         let mut has_timed_out = false;
         for slot in view.unusual_slots() {
             let row = view.row(slot).expect("a view indexes only its own slots");

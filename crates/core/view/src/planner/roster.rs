@@ -3,7 +3,7 @@
 use super::Round;
 use crate::{Condition, Edit, Member, RULES, View};
 use alloc::{collections::BTreeMap, vec::Vec};
-use selvedge_types::{Cx, PeerId, Time, ViewVersion};
+use selvedge_types::{Backoff, Cx, PeerId, Time, ViewVersion};
 
 /// The longest probation is this many doublings of the shortest.
 const MAX_FLAPS: u8 = 5;
@@ -104,7 +104,8 @@ impl Roster {
                 }
                 false
             } else if member.is_up() {
-                let probation = round.tuning.probation * (1 << member.flaps.min(MAX_FLAPS));
+                let probation =
+                    Backoff::new(round.tuning.probation, MAX_FLAPS.into()).wait(member.flaps);
                 let has_caught_up = has_caught_up || cx.bug("planner-settles-on-a-timer");
                 let is_ready = !member.settled && has_caught_up && view.may_settle(member);
                 if is_ready && round.reached(started + probation) {

@@ -3,7 +3,7 @@
 use super::lenders::Lenders;
 use super::pace::Pace;
 use super::relays::{Patience, Relays};
-use super::{Desk, PROOF_LIFE, before, evidence};
+use super::{Desk, PROOF_LIFE, evidence};
 use crate::post::{Post, golden_stride, group, relays};
 use crate::{Roster, WatchMessage};
 use alloc::vec::Vec;
@@ -165,7 +165,7 @@ impl Holder {
             }
         } else if is_news && !was_stranded {
             // Proofs are coming, though slowly, and more lenders would not have newer ones.
-            self.trying = self.trying.max(Some(before(now, post.hedge())));
+            self.trying = self.trying.max(Some(now.before(post.hedge())));
         }
         if was_stranded && self.wanted.is_some() {
             self.next_ask = self.next_ask.min(self.pace.next());

@@ -66,7 +66,7 @@ pub(crate) struct Question {
 impl Question {
     /// Evidence that began at this time or later will do.
     fn floor(&self) -> Time {
-        before(self.arrived, self.max_lead.min(PROOF_LIFE) * 15 / 16)
+        self.arrived.before(self.max_lead.min(PROOF_LIFE) * 15 / 16)
     }
 
     /// The lead to report for evidence that began at `since`.
@@ -75,13 +75,8 @@ impl Question {
     }
 }
 
-/// `span` before `time`, or the clock's origin.
-fn before(time: Time, span: Duration) -> Time {
-    Time(time.0.saturating_sub(u64::try_from(span.as_nanos()).unwrap_or(u64::MAX)))
-}
-
 /// When the evidence in an answer began. The clock has no reading for a time before its origin,
 /// and rounding up would err young.
 fn evidence(asked: Time, lead: Duration) -> Option<Time> {
-    (lead <= asked - Time(0)).then(|| before(asked, lead))
+    (lead <= asked - Time(0)).then(|| asked.before(lead))
 }

@@ -1,8 +1,7 @@
 //! Limits how often a peer starts work for fresh proofs, which every peer must answer.
 
-use super::before;
 use crate::post::Post;
-use selvedge_types::Time;
+use selvedge_types::{RateLimit, Time};
 
 /// Starts that may follow each other at the shortest spacing, as after a failover.
 const BURST: u32 = 8;
@@ -12,8 +11,7 @@ const SLOWDOWN: u32 = 8;
 #[derive(Clone, Default)]
 pub(super) struct Pace {
     next: Time,
-    /// When the starts so far will have been paid for, at the steady rate.
-    paid: Time,
+    starts: RateLimit,
 }
 
 impl Pace {
@@ -24,7 +22,7 @@ impl Pace {
 
     pub fn started(&mut self, now: Time, post: &Post) {
         let steady = post.tuning.spacing * SLOWDOWN;
-        self.paid = self.paid.max(now) + steady;
-        self.next = before(self.paid, steady * BURST).max(now + post.spacing());
+        self.starts.charge(now, steady);
+        self.next = self.starts.paid_until().before(steady * BURST).max(now + post.spacing());
     }
 }

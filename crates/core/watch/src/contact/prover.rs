@@ -4,7 +4,7 @@ use super::holder::prover_of;
 use super::pace::Pace;
 use super::relays::{Patience, Relays, WINDOW};
 use super::tally::Tally;
-use super::{Desk, Grade, PROOF_LIFE, Question, before, evidence};
+use super::{Desk, Grade, PROOF_LIFE, Question, evidence};
 use crate::post::{Post, group, relays};
 use crate::{Roster, WatchMessage};
 use selvedge_types::{Cx, Duration, PeerId, Time, ViewVersion};
@@ -205,7 +205,7 @@ impl Prover {
             if fresh {
                 self.pace.started(cx.now, post);
             }
-            let need = Need { floor: floor.max(before(cx.now, post.tuning.poll_reuse)), fresh };
+            let need = Need { floor: floor.max(cx.now.before(post.tuning.poll_reuse)), fresh };
             self.round = Some(Round { began: cx.now, need, retries: 0 });
             self.not_before = cx.now + post.spacing();
             self.ask(cx, post, desk.grade, lenience);
@@ -240,7 +240,7 @@ impl Prover {
             // Dialling a dead site is wasted, unless a majority can't be had without it.
             let may_serve = |&relay: &PeerId| self.stalls > 0 || view.is_up(relay);
             // Another relay may reach the members that one which has had its say did not.
-            let quiet = before(cx.now, hedge / 2);
+            let quiet = cx.now.before(hedge / 2);
             let is_spent = |&relay: &PeerId| {
                 retries > 1 && !is_slow && self.relays.is_done(relay, began, quiet)
             };

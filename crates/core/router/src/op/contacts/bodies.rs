@@ -252,7 +252,7 @@ impl Run<'_, '_> {
 
     /// `peer` is itself fetching what request `op` asks for, and that last moved `idle` ago.
     pub fn on_held(&mut self, peer: PeerId, op: OpId, until: Time, idle: Duration) {
-        let moved = Time(self.cx.now.0.saturating_sub(idle.as_nanos() as u64));
+        let moved = self.cx.now.before(idle);
         self.contacts.moved = self.contacts.moved.max(moved);
         self.postpone(peer, op, until);
     }

@@ -2,7 +2,7 @@
 
 use super::run::WORK;
 use super::{Heard, Run};
-use selvedge_types::{Duration, PeerId, SlotConfig, Time};
+use selvedge_types::{Duration, PeerId, SlotConfig};
 
 /// What is allowed for the two fsyncs behind a record that a read must wait for.
 const SYNCS: Duration = Duration::from_millis(10);
@@ -22,7 +22,6 @@ impl Run<'_, '_> {
         let replicas = config.up.iter().filter(|&&peer| peer != owner);
         let trips = replicas.filter_map(|&it| self.health.round_trip(self.view.member(it)?.site));
         let allowed = trips.min().map_or(WORK, |nearest| nearest + SYNCS);
-        let sooner = WORK.saturating_sub(allowed).as_nanos() as u64;
-        self.reached(Time(overdue.0.saturating_sub(sooner))) || self.rank(owner).1
+        self.reached(overdue.before(WORK.saturating_sub(allowed))) || self.rank(owner).1
     }
 }

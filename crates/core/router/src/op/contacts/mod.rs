@@ -13,7 +13,7 @@ use alloc::boxed::Box;
 use arrayvec::ArrayVec;
 use bodies::{Download, Progress};
 use selvedge_types::request::Refusal;
-use selvedge_types::{Duration, Generation, OpId, PeerId, Time, ViewVersion};
+use selvedge_types::{Backoff, Duration, Generation, OpId, PeerId, Time, ViewVersion};
 
 /// The low bits of a request's id count the operation's requests.
 pub(crate) const ATTEMPT_BITS: u32 = 7;
@@ -168,7 +168,7 @@ impl Contacts {
 
 impl Contact {
     fn fail(&mut self, now: Time, tuning: &Tuning, at_least: Duration) {
-        let backoff = tuning.backoff * (1 << self.tries.saturating_sub(1).min(6));
+        let backoff = Backoff::new(tuning.backoff, 6).wait(self.tries.saturating_sub(1));
         (self.heard, self.again) = (Heard::Failure, now + backoff.max(at_least));
     }
 }

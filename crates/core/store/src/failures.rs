@@ -1,11 +1,11 @@
 //! Waiting after a disk failure.
 
 use selvedge_types::disk::DiskError;
-use selvedge_types::{Cx, Duration, Time};
+use selvedge_types::{Backoff, Cx, Duration, Time};
 
 /// A run of failures, and when to try again.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Backoff {
+pub(crate) struct Failures {
     failures: u32,
     since: Time,
     pub until: Time,
@@ -13,20 +13,20 @@ pub(crate) struct Backoff {
     pub error: Option<DiskError>,
 }
 
-impl Backoff {
+impl Failures {
     /// Records a failure, and says whether it is the first of a run.
     pub fn fail(&mut self, cx: &Cx, first_wait: Duration, error: &DiskError) -> bool {
         if self.failures == 0 {
             self.since = cx.now;
         }
         self.error = Some(error.clone());
-        self.until = cx.now + first_wait * (1 << self.failures.min(5));
+        self.until = cx.now + Backoff::new(first_wait, 5).wait(self.failures);
         self.failures = self.failures.saturating_add(1);
         self.failures == 1
     }
 
     pub fn succeed(&mut self) {
-        *self = Backoff::default();
+        *self = Failures::default();
     }
 
     /// When the run began.
