@@ -5,6 +5,7 @@ extern crate alloc;
 
 pub mod congestion;
 pub mod fec;
+pub mod throttle;
 pub mod transport;
 
 mod custody;
@@ -25,7 +26,7 @@ pub use links::LINK_LIFE;
 pub use message::{Cause, Forward, Leg, PathMessage};
 pub use nat::Listing;
 pub use paths::{Delivery, Notice, Paths, Reach};
-pub use rtt::RttEstimator;
+pub use rtt::{BaseRtt, Lateness, RttEstimator};
 pub use slow_start::SlowStart;
 pub use trunks::WIDE_AREA;
 

@@ -1,6 +1,6 @@
 //! How long an answer takes on one path.
 
-use selvedge_types::Duration;
+use selvedge_types::{Duration, Time};
 
 /// The smoothed round trip, its variation and its minimum, as in RFC 9002.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -36,5 +36,67 @@ impl RttEstimator {
     /// The time after which an answer is late.
     pub fn timeout(&self) -> Option<Duration> {
         self.min.map(|_| self.smoothed + 4 * self.variation)
+    }
+}
+
+/// The round trip to a site without its queues, which follows a change of route.
+#[derive(Clone, Copy, Debug)]
+pub struct BaseRtt {
+    estimate: Option<Duration>,
+    measured: Time,
+    /// When the first answer came, for as long as every timed request was sent before then. Those
+    /// waited for a handshake, and a site that seems far for that reason would not be asked again.
+    rough_since: Option<Time>,
+}
+
+impl BaseRtt {
+    /// Before any measurement.
+    pub const UNKNOWN: BaseRtt =
+        BaseRtt { estimate: None, measured: Time(0), rough_since: Some(Time::NEVER) };
+    const STALE: Duration = Duration::from_secs(10);
+
+    /// Takes one measurement, and gives how much longer it is than the estimate.
+    pub fn update(&mut self, now: Time, sample: Duration) -> Duration {
+        // Queues, pauses and handshakes only ever add time, so the estimate falls at once and
+        // rises slowly.
+        let known = self.estimate.unwrap_or(sample).min(sample);
+        let step = (sample - known).min(known / 4) / 32;
+        self.rough_since =
+            self.rough_since.map(|first| first.min(now)).filter(|&first| now <= first + sample);
+        (self.estimate, self.measured) = (Some(known + step), now);
+        sample - known
+    }
+
+    /// The estimate, once there is one.
+    pub fn get(&self) -> Option<Duration> {
+        self.estimate
+    }
+
+    /// Whether it should be measured again.
+    pub fn is_unsure(&self, now: Time) -> bool {
+        self.rough_since.is_some() || now - self.measured > Self::STALE
+    }
+}
+
+/// How much longer than their [`BaseRtt`] answers take. Under load that rises, so that hedges don't
+/// add to the load.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Lateness {
+    mean: Duration,
+    deviation: Duration,
+}
+
+impl Lateness {
+    /// Takes one measurement, and gives it as counted: an outlier is cut short.
+    pub fn update(&mut self, sample: Duration) -> Duration {
+        let sample = sample.min(4 * (self.mean + self.deviation) + Duration::from_millis(4));
+        self.deviation = (31 * self.deviation + sample.abs_diff(self.mean)) / 32;
+        self.mean = (31 * self.mean + sample) / 32;
+        sample
+    }
+
+    /// What few answers exceed.
+    pub fn limit(&self) -> Duration {
+        self.mean + 4 * self.deviation
     }
 }

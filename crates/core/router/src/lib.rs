@@ -6,7 +6,6 @@
 
 extern crate alloc;
 
-mod allowance;
 mod client;
 mod flows;
 mod gathering;

@@ -1,7 +1,6 @@
 //! The table of unfinished operations, and their timers.
 
 use crate::Tuning;
-use crate::allowance::Allowance;
 use crate::flows::{Claims, Flows};
 use crate::gathering::{Consignment, Gatherer, Known, Read};
 use crate::health::{Health, PING};
@@ -11,6 +10,7 @@ use alloc::collections::{BinaryHeap, VecDeque};
 use alloc::{boxed::Box, sync::Arc, vec::Vec};
 use core::cmp::Reverse;
 use selvedge_net::Paths;
+use selvedge_net::throttle::RetryBudget;
 use selvedge_types::net::{Endpoint, LinkEvent, Sender};
 use selvedge_types::operation::{Failure, Operation, Outcome};
 use selvedge_types::request::{Answer, CallId, GATHERED, Say, is_gathered};
@@ -70,7 +70,7 @@ pub struct Router {
     /// The newest view in which one of its orders was found. Its own may be older.
     ordered: ViewVersion,
     health: Health,
-    allowance: Allowance,
+    retry_budget: RetryBudget,
     homes: Homes,
     gatherer: Gatherer,
     counters: Counters,
@@ -101,7 +101,7 @@ impl Router {
             majority: true,
             ordered: ViewVersion(0),
             health,
-            allowance: Allowance::default(),
+            retry_budget: RetryBudget::default(),
             homes: Homes::default(),
             gatherer: Gatherer::default(),
             counters: Counters::default(),
@@ -220,7 +220,7 @@ impl Router {
     ) {
         if let Some(peer) = self.identify(from, sender) {
             self.measure(cx.now, peer, &answer, cx.probe.size_of(&body));
-            self.health.set_bar(cx.now, peer, sender.bar);
+            self.health.set_threshold(cx.now, peer, sender.bar);
             if sender.is_overloaded() || cx.sender.is_overloaded() {
                 self.flows.disregard(peer, &answer);
             }
@@ -262,7 +262,7 @@ impl Router {
     }
 
     fn hear(&mut self, cx: &mut Cx, (peer, sender): (PeerId, Sender), answer: Answer, body: Bytes) {
-        self.health.set_gap(cx.now, peer, sender.gap_ms);
+        self.health.set_send_interval(cx.now, peer, sender.gap_ms);
         let id = answer.op.0 >> ATTEMPT_BITS;
         if let Some(view) = &self.view
             && is_gathered(answer.op)
@@ -415,7 +415,7 @@ impl Router {
                 counters: &mut self.counters,
                 contacts: &mut op.contacts,
                 kept_back: &mut self.kept_back,
-                allowance: &mut self.allowance,
+                retry_budget: &mut self.retry_budget,
                 crowd,
                 id,
                 stores: matches!(op.task, Task::Put(_)),
@@ -461,7 +461,7 @@ impl Router {
         if let Some(mut op) = self.ops.remove(&id) {
             self.bytes -= op.bytes;
             if outcome.is_ok() {
-                self.allowance.give_back(op.contacts.taken);
+                self.retry_budget.give_back(op.contacts.taken);
             }
             self.kept_back -= usize::from(op.contacts.claim.waits > 0);
             self.flows.leave(id);

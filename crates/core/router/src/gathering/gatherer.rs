@@ -76,7 +76,11 @@ impl Known<'_> {
     /// The longest gap that the role's holders have asked for.
     fn gap(self, now: Time, role: &RoleId) -> Duration {
         let holders = self.view.slot(role.slot(self.view.slot_count())).up;
-        holders.into_iter().map(|peer| self.health.gap(now, peer)).max().unwrap_or_default()
+        holders
+            .into_iter()
+            .map(|peer| self.health.send_interval(now, peer))
+            .max()
+            .unwrap_or_default()
     }
 }
 
@@ -212,7 +216,7 @@ impl Gatherer {
         let Some((owner, to)) = role.owner.and_then(|it| Some((it, view.endpoint(it)?))) else {
             return;
         };
-        let admitted = usize::from(u16::MAX - health.bar(cx.now, owner));
+        let admitted = usize::from(u16::MAX - health.threshold(cx.now, owner));
         let window = (WINDOW / count(view) * admitted).div_ceil(u16::MAX.into()).max(1);
         while let Some((_, work)) = role.calls.pop_front_if(|_| role.sent.len() < window) {
             let ((key, op), (invocation, Some(id))) = (new_id(), work.clone()) else { continue };

@@ -54,13 +54,13 @@ pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
         return Ok(false);
     }
     if run.is_full() && !run.contacts.claim.is_in_line && is_backlogged(task, run) {
-        let cause = match run.health.knows_of_bars(run.cx.now) {
+        let cause = match run.health.knows_of_overload(run.cx.now) {
             true => format!("{}", Refusal::Busy { retry_after_ms: 0 }),
             false => "the line to or from the chunk's holders is full".into(),
         };
         return Err(shed(run, cause));
     }
-    let suspect = run.contacts.claim.met_busy || run.health.knows_of_bars(run.cx.now);
+    let suspect = run.contacts.claim.met_busy || run.health.knows_of_overload(run.cx.now);
     if !suspect || !is_shut_out(task, run) {
         return Ok(true);
     }
@@ -69,7 +69,7 @@ pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
     let is_hopeless = task
         .role()
         .and_then(|role| run.view.owner(role))
-        .is_some_and(|owner| run.health.gap(run.cx.now, owner) == LONGEST_GAP);
+        .is_some_and(|owner| run.health.send_interval(run.cx.now, owner) == LONGEST_GAP);
     let claim = &mut run.contacts.claim;
     if claim.waits == 0 {
         if *run.kept_back >= run.tuning.max_kept_back || is_hopeless {

@@ -24,7 +24,7 @@ const LAST_ATTEMPT: u8 = (1 << ATTEMPT_BITS) - 1;
 /// Enough to ask every holder several times.
 const MOVING_ATTEMPTS: u8 = 32;
 
-/// An operation that is older is part of a backlog, and all its requests need the allowance.
+/// An operation that is older is part of a backlog, and all its requests need the retry budget.
 const FRESH: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,7 +75,7 @@ pub(crate) struct Contacts {
     pub moved: Time,
     has_moved: bool,
     download: Option<Box<Download>>,
-    /// What it has taken of the router's allowance.
+    /// What it has taken of the router's retry budget.
     pub taken: u8,
 }
 

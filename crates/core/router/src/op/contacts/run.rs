@@ -2,12 +2,12 @@
 
 use super::consigning::GATHERING;
 use super::{ATTEMPT_BITS, Contact, Contacts, FRESH, Heard, LAST_ATTEMPT, Progress, attempt_of};
-use crate::allowance::Allowance;
 use crate::flows::Flows;
-use crate::health::{BAR_LIFE, Health, Rank};
+use crate::health::{Health, Rank};
 use crate::{Counters, Tuning};
 use arrayvec::ArrayVec;
 use selvedge_net::WIDE_AREA;
+use selvedge_net::throttle::{AdmissionThreshold, RetryBudget};
 use selvedge_types::net::{Frame, Lane, Outgoing};
 use selvedge_types::operation::Outcome;
 use selvedge_types::request::{Ask, Portion, Refusal, Request, RoundTrips};
@@ -43,7 +43,7 @@ pub(crate) struct Run<'a, 'b> {
     pub contacts: &'a mut Contacts,
     /// How many of the router's operations have had to wait for an overloaded peer.
     pub kept_back: &'a mut usize,
-    pub allowance: &'a mut Allowance,
+    pub retry_budget: &'a mut RetryBudget,
     /// How many operations the router has.
     pub crowd: usize,
     pub id: u64,
@@ -116,8 +116,12 @@ impl Run<'_, '_> {
         match self.contacts.of(peer) {
             Some(contact) if contact.heard == Heard::Nothing => false,
             // The refusal lapses, or waiting for a silent peer would keep this one from being asked.
-            Some(contact) if contact.busy && self.cx.now < contact.again + BAR_LIFE => true,
-            _ => self.health.bars(self.cx.now, peer, self.contacts.claim.priority),
+            Some(contact)
+                if contact.busy && self.cx.now < contact.again + AdmissionThreshold::LIFE =>
+            {
+                true
+            }
+            _ => self.health.sheds(self.cx.now, peer, self.contacts.claim.priority),
         }
     }
 
@@ -129,7 +133,7 @@ impl Run<'_, '_> {
 
     /// Whether `peer` has asked its callers to space their packets.
     pub fn is_crowded(&self, peer: PeerId) -> bool {
-        !self.health.gap(self.cx.now, peer).is_zero()
+        !self.health.send_interval(self.cx.now, peer).is_zero()
     }
 
     /// Whether `peer` is silent or has failed this operation, and has no request of it.
@@ -147,7 +151,7 @@ impl Run<'_, '_> {
         let (sent, limit) = (last.sent, last.overdue + QUEUE_PATIENCE);
         !site.is_some_and(|at| self.health.is_queueing(self.cx.now, at, sent))
             || self.reached(limit)
-            || self.health.spend_hedge()
+            || self.health.hedge_budget.try_take()
     }
 
     /// Whether to ask `peer` now about a slot that is in `epoch`.
@@ -156,18 +160,18 @@ impl Run<'_, '_> {
             return false;
         }
         let now = self.cx.now;
-        let is_rationed = self.needs_allowance(peer) && !self.allowance.has_some(now);
-        if !is_rationed && !self.health.is_on_trial(now, peer, self.stores) {
+        let is_over_budget = self.needs_retry_budget(peer) && !self.retry_budget.has_some(now);
+        if !is_over_budget && !self.health.is_breaker_open(now, peer, self.stores) {
             return true;
         }
-        self.cx.mark(if is_rationed { "router-rations" } else { "router-awaits-trial" });
+        self.cx.mark(if is_over_budget { "router-rations" } else { "router-awaits-trial" });
         let crowd = LOOK_AGAIN_PER_OPERATION * self.crowd as u32;
         let wait = (LOOK_AGAIN + crowd).min(LONGEST_LOOK_AGAIN);
         self.wake = self.wake.min(now + self.cx.rng.between(wait / 4, wait));
         false
     }
 
-    fn needs_allowance(&self, peer: PeerId) -> bool {
+    fn needs_retry_budget(&self, peer: PeerId) -> bool {
         self.cx.now > self.contacts.moved + FRESH
             || matches!(self.contacts.heard(peer), Some(Heard::Nothing | Heard::Failure))
     }
@@ -232,8 +236,8 @@ impl Run<'_, '_> {
     ) {
         let Some(member) = self.view.member(peer) else { return };
         let (now, attempt) = (self.cx.now, self.contacts.attempts);
-        if self.needs_allowance(peer) {
-            self.allowance.take(now);
+        if self.needs_retry_budget(peer) {
+            self.retry_budget.take(now);
             self.contacts.taken = self.contacts.taken.saturating_add(1);
         }
         self.contacts.attempts = LAST_ATTEMPT.min(attempt + 1);
@@ -255,7 +259,7 @@ impl Run<'_, '_> {
         // A chunk fills packets by itself.
         let sent = if body.is_empty() { self.departure(peer, &ask) } else { now };
         // A crowded peer is often a little late, and a hedge would crowd the next one too.
-        let work = work + self.health.gap(now, peer);
+        let work = work + self.health.send_interval(now, peer);
         let overdue = sent + (self.health.patience(member.site, self.tuning.hedge_slack) + work);
         let (op, overdue, mut progress) = (self.op(attempt), overdue.max(patient_until), None);
         if matches!(ask, Ask::Get(_) | Ask::GetCached { .. } | Ask::Confirm(_)) {

@@ -1,51 +1,39 @@
-//! Spaces the packets to a peer that has asked for that, so that several requests share each.
+//! Holds requests until their peer's send interval lets a packet go.
 
-use super::{Health, Peer};
+use super::Health;
 use alloc::{collections::BTreeMap, vec::Vec};
-use selvedge_types::net::{LONGEST_GAP, Outgoing};
+use selvedge_net::throttle::SendInterval;
+use selvedge_types::net::Outgoing;
 use selvedge_types::{Cx, Duration, PeerId, Time};
-
-/// A peer's gap is believed for this long after its last answer.
-const GAP_LIFE: Duration = Duration::from_secs(10);
 
 /// Requests that wait for their packets, by when those leave.
 pub(super) type Held = BTreeMap<Time, Vec<Outgoing>>;
 
-impl Peer {
-    pub(super) fn gap(&self, now: Time) -> Duration {
-        if now - self.heard < GAP_LIFE { self.gap } else { Duration::ZERO }
-    }
-}
-
 impl Health {
-    /// Notes the gap on an answer from `peer`.
-    pub fn set_gap(&mut self, now: Time, peer: PeerId, gap_ms: u16) {
-        if gap_ms > 0 {
-            self.gaps_until = now + GAP_LIFE;
+    /// Notes the send interval on an answer from `peer`.
+    pub fn set_send_interval(&mut self, now: Time, peer: PeerId, millis: u16) {
+        if millis > 0 {
+            self.intervals_until = now + SendInterval::LIFE;
         }
-        if now < self.gaps_until
+        if now < self.intervals_until
             && let Some(record) = self.peers.get_mut(&peer)
         {
-            record.gap = Duration::from_millis(gap_ms.into()).min(LONGEST_GAP);
+            record.interval.set(Duration::from_millis(millis.into()));
         }
     }
 
     /// The time that `peer` has asked callers to leave between their packets.
-    pub fn gap(&self, now: Time, peer: PeerId) -> Duration {
-        let record = (now < self.gaps_until).then(|| self.peers.get(&peer)).flatten();
-        record.map_or(Duration::ZERO, |record| record.gap(now))
+    pub fn send_interval(&self, now: Time, peer: PeerId) -> Duration {
+        let record = (now < self.intervals_until).then(|| self.peers.get(&peer)).flatten();
+        record.map_or(Duration::ZERO, |record| record.interval.get(now))
     }
 
     /// Takes a place in the next packet for `peer`, and returns when that leaves. Packets are at
     /// `least` so far apart.
     pub fn book(&mut self, now: Time, peer: PeerId, least: Duration) -> Time {
-        let is_spaced = now < self.gaps_until || !least.is_zero();
+        let is_spaced = now < self.intervals_until || !least.is_zero();
         let record = is_spaced.then(|| self.peers.get_mut(&peer)).flatten();
-        let Some(record) = record else { return now };
-        if record.departure <= now {
-            record.departure = now.max(record.departure + record.gap(now).max(least));
-        }
-        record.departure
+        record.map_or(now, |record| record.interval.book(now, least))
     }
 
     /// Sends a request at its `departure`.
