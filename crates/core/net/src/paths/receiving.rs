@@ -163,7 +163,10 @@ impl Paths {
         // Only members are dialled, and only a member's frames take a detour.
         let (receiver, _) = member_at(view, forward.to)?;
         let is_behind_me = Some(receiver) == self.me;
-        if self.me.is_none() || forward.to == self.own || forward.from == self.own {
+        // The far end of a trunk may go round its own cut link by way of the sender.
+        if forward.from == self.own && forward.leg == Leg::Aside {
+            self.links.bypass(cx.now, receiver);
+        } else if self.me.is_none() || forward.to == self.own || forward.from == self.own {
             return None;
         }
         self.carried += 1;
