@@ -55,6 +55,23 @@ Its first 1,000 seeds had nine failures, and later ranges a few more.
 - The check itself asked too much in four ways. Nobody can know of a write that only peers that are down have. A process whose clock stopped can't know what time it lost, so its 10 s begin when it wakes.
   While a fellow holder comes and goes, naming it as refilling will do. And a peer goes on reporting a rotten body that nobody else ever had, until its slot's epoch ends.
 
+Later sweeps still failed one seed in 2,500, and patching each had not ended that. Nearly all had one of two causes.
+
+**A report's age was counted from its arrival, at each level anew.** A report stood for 7 s and the summary made from it for 8 s more,
+and time spent in a cut link or a frozen collector was not counted at all. So a verdict could rest on news over 15 s old.
+
+| Option | Why not |
+|---|---|
+| Shorter lives at each level | A pause of 3 s would call a whole site unreported, and time in a link is still not counted |
+| Date reports by the wall clock | Volunteers' clocks are wrong by minutes |
+| Each receiver estimates each sender's offset | A frozen sender looks stale for ever, and a delayed one can't be told from it |
+| **One clock, which each message moves up to its sender's** | No new frames. A summary carries the date of its oldest report |
+
+**Only one holder knows of a missed write, and its report goes when it does.** The fellow that missed it was named again only after two retried comparisons.
+Receipts from every holder to every other would double the frames, and both witnesses can still go. Now a holder is `uncompared` from the view
+that takes a fellow down until it has compared, and a report from an earlier view counts the same. That names sound peers for some seconds after each failure,
+but only while the verdict is `degraded` anyway.
+
 We expected the usual seeds to catch the planted bugs. Counting names as copies was caught once in 1,000 seeds, and ignoring the disk never:
 a copy that is missing for 10 s nearly always belongs to a peer that is down. One seed in 40 now refills over a thin line or kills an idle disk.
 

@@ -107,7 +107,7 @@ impl Holding {
             shelf: Shelf::open(cx, view, tuning),
             levelling: Levelling::new(),
             owners: Owners::new(registry),
-            health: Health::default(),
+            health: Health::new(cx.now),
             home: Home::open(cx),
             asks: Asks::default(),
             contact: Contact::default(),

@@ -61,7 +61,10 @@ impl Backlog {
         if cx.bug("health-counts-names") {
             return (self.behind.values().filter(|end| end.is_none()).count(), 0);
         }
-        let lacking = self.unfilled.iter().filter(|slot| before.binary_search(slot).is_ok());
+        // After a loss, the comparison that has just found the names was the last warning.
+        let lacking = self.unfilled.iter().filter(|&&slot| {
+            before.binary_search(&slot).is_ok() || shelf.slots.get(slot).is_some_and(Slot::has_loss)
+        });
         (self.behind.len(), lacking.count())
     }
 

@@ -4,11 +4,12 @@
 //! collector is the root. So only one report and one answer for each group cross between sites.
 
 use super::HealthMessage;
-use super::summary::Summary;
+use super::clock::Reading;
+use super::summary::{Cause, Finding, Losses, Summary};
 use crate::shelf::Shelf;
 use alloc::{collections::BTreeMap, vec, vec::Vec};
 use selvedge_types::net::Lane;
-use selvedge_types::{Cx, Duration, PeerId, Time, ViewVersion};
+use selvedge_types::{Cx, Duration, PeerId, ViewVersion};
 use selvedge_view::View;
 
 /// The most peers in a group.
@@ -17,8 +18,8 @@ const GROUP: usize = 128;
 /// How long a report stands for its peers. That outlasts a pause which marks nobody down.
 const REPORT_LIFE: Duration = Duration::from_secs(7);
 
-/// How long the fabric's summary stands after the root made it.
-const SUMMARY_LIFE: Duration = Duration::from_secs(8);
+/// How long a report counts in a verdict, however long it took to go up the tree and come down.
+const NEWS_LIFE: Duration = Duration::from_millis(7500);
 
 /// After this many reports in a row with no answer, the link is taken to be cut.
 const UNANSWERED: u32 = 5;
@@ -62,16 +63,15 @@ impl Place {
     }
 }
 
-/// The last report from each sender, and when it came.
-type Reports = BTreeMap<PeerId, (Time, Summary)>;
+/// The last report from each sender.
+type Reports = BTreeMap<PeerId, Summary>;
 
 #[derive(Default)]
 pub struct Gather {
     place: Place,
     peers: Reports,
     groups: Reports,
-    /// The fabric's summary, when it came and how old it was then.
-    fabric: Option<(Summary, Time, Duration)>,
+    fabric: Option<Summary>,
     /// The last report about this peer alone, if it was sent at the last look.
     just_sent: Option<Summary>,
     unanswered: u32,
@@ -86,13 +86,13 @@ impl Gather {
         me: PeerId,
         own: &Summary,
     ) -> Option<PeerId> {
-        let view = &*shelf.view;
+        let (view, now) = (&*shelf.view, own.made);
         if self.place.view != view.version() {
             let before = core::mem::replace(&mut self.place, Place::new(view, me));
             self.unanswered *= u32::from(before.parent == self.place.parent);
         }
         for reports in [&mut self.peers, &mut self.groups] {
-            reports.retain(|_, (at, _)| cx.now - *at < REPORT_LIFE);
+            reports.retain(|_, report| now.saturating_sub(report.made) < REPORT_LIFE);
         }
         let message = if self.place.group.is_empty() {
             let is_same = |sent: Summary| sent.view == own.view && sent.findings == own.findings;
@@ -104,10 +104,10 @@ impl Gather {
             self.just_sent = Some(own.clone());
             HealthMessage::Own(own.clone())
         } else {
-            self.peers.insert(me, (cx.now, own.clone()));
-            let summary = self.collect(cx, view);
+            self.peers.insert(me, own.clone());
+            let summary = self.collect(cx, view, now);
             if self.place.parent.is_none() {
-                self.fabric = Some((summary, cx.now, Duration::ZERO));
+                self.fabric = Some(summary);
                 return None;
             }
             HealthMessage::Group(summary)
@@ -118,36 +118,51 @@ impl Gather {
         (self.unanswered > UNANSWERED).then_some(parent)
     }
 
-    fn collect(&self, cx: &Cx, view: &View) -> Summary {
-        let mut summary = Summary { view: view.version(), ..Summary::default() };
+    fn collect(&self, cx: &Cx, view: &View, made: Reading) -> Summary {
+        let mut summary = Summary { view: view.version(), made, ..Summary::default() };
         let peers = self.place.group.chunks(1).map(|peer| (peer, &self.peers));
         let groups = self.place.others.iter().map(|group| (&group[..], &self.groups));
-        for (peers, reports) in peers.chain(groups) {
-            let report = reports.get(&peers[0]).map(|(_, report)| report);
+        let reports = peers.chain(groups).map(|(peers, reports)| (peers, reports.get(&peers[0])));
+        let losses = Losses::after(view, reports.clone().filter_map(|(_, report)| report));
+        for (peers, report) in reports {
             if report.is_some() || !cx.bug("health-trusts-silence") {
-                summary.add(view, peers.iter().copied(), report);
+                summary.add((view, &losses), peers.iter().copied(), report);
             }
         }
         summary.trimmed()
     }
 
     /// A report is kept whoever this peer's children are, since its sender may have a newer view.
-    pub fn on_own(&mut self, now: Time, view: &View, from: PeerId, summary: Summary) {
-        self.peers.extend(view.member(from).map(|_| (from, (now, summary.trimmed()))));
+    pub fn on_own(&mut self, view: &View, from: PeerId, summary: Summary) {
+        self.peers.extend(view.member(from).map(|_| (from, summary.trimmed())));
     }
 
-    pub fn on_group(&mut self, now: Time, view: &View, from: PeerId, summary: Summary) {
-        self.groups.extend(view.member(from).map(|_| (from, (now, summary.trimmed()))));
+    pub fn on_group(&mut self, view: &View, from: PeerId, summary: Summary) {
+        self.groups.extend(view.member(from).map(|_| (from, summary.trimmed())));
     }
 
-    pub fn on_fabric(&mut self, now: Time, summary: Summary, age_ms: u32) {
-        self.fabric = Some((summary.trimmed(), now, Duration::from_millis(age_ms.into())));
+    pub fn on_fabric(&mut self, summary: Summary) {
+        self.fabric = Some(summary.trimmed());
         self.unanswered = 0;
     }
 
-    /// The fabric's summary and its age, unless it is too old to go by.
-    pub fn fabric(&self, now: Time) -> Option<(&Summary, Duration)> {
-        let (summary, came, age) = self.fabric.as_ref()?;
-        Some((summary, now - *came + *age)).filter(|(_, age)| *age < SUMMARY_LIFE)
+    /// The fabric's summary, unless it is too old to pass on.
+    pub fn fabric(&self, now: Reading) -> Option<&Summary> {
+        self.fabric.as_ref().filter(|summary| now.saturating_sub(summary.made) < NEWS_LIFE)
+    }
+
+    /// The fabric's summary as a verdict may use it, and its age. If it rests on a report that is
+    /// too old, it names that peer, unless most of the time was lost on the way down.
+    pub fn news(&self, now: Reading) -> Option<(Summary, Duration)> {
+        let mut summary = self.fabric(now)?.clone();
+        let age = now.saturating_sub(summary.made);
+        match summary.oldest.filter(|(made, _)| now.saturating_sub(*made) >= NEWS_LIFE) {
+            Some(_) if age > NEWS_LIFE / 2 => return None,
+            Some((_, peer)) => {
+                summary.findings.push(Finding { cause: Cause::Unreported, peer, slots: 0 })
+            }
+            None => {}
+        }
+        Some((summary, age))
     }
 }

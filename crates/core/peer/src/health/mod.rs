@@ -5,6 +5,7 @@
 //! | `backlog` | The slots that this peer has yet to catch up on |
 //! | `receipts` | Whether the other holders have what was lately written here |
 //! | `summary` | What a set of peers has found |
+//! | `clock` | The clock that summaries are dated by |
 //! | `gather` | Carrying summaries up a tree of two levels, and the fabric's back down |
 //! | `verdict` | The fabric's summary and the view, as operators are shown them |
 //! | `drains` | Why a draining peer still holds slots |
@@ -13,6 +14,7 @@
 //! Silence is never taken for health.
 
 mod backlog;
+mod clock;
 mod drains;
 mod gather;
 mod receipts;
@@ -25,6 +27,7 @@ use crate::replication::Pulls;
 use crate::shelf::Shelf;
 use alloc::vec::Vec;
 use backlog::Backlog;
+use clock::{Clock, Reading};
 pub use drains::Drain;
 use gather::Gather;
 pub use receipts::Pinned;
@@ -51,8 +54,8 @@ pub enum HealthMessage {
     Own(Summary),
     /// From a collector to the root, about its group. Answered with `Fabric`.
     Group(Summary),
-    /// The summary of all peers, and how many milliseconds ago the root made it.
-    Fabric(Summary, u32),
+    /// The summary of all peers, and what the sender's clock shows.
+    Fabric(Summary, Reading),
     /// The sender has these on disk.
     Have(Vec<Write>),
     /// Which of these do you have on disk? Answered with `Have`.
@@ -78,17 +81,22 @@ impl Message for HealthMessage {
     const PROTOCOL: Protocol = Protocol::Health;
 }
 
-#[derive(Default)]
 pub struct Health {
     pub backlog: Backlog,
     pub receipts: Receipts,
     gather: Gather,
+    clock: Clock,
     /// What the last look found.
     own: Summary,
     look_at: Time,
 }
 
 impl Health {
+    pub fn new(now: Time) -> Health {
+        let (backlog, receipts, gather, own) = Default::default();
+        Health { backlog, receipts, gather, clock: Clock::new(now), own, look_at: now }
+    }
+
     pub fn tick(
         &mut self,
         cx: &mut Cx,
@@ -100,6 +108,7 @@ impl Health {
         if cx.now < self.look_at {
             return;
         }
+        let missed = ((cx.now - self.look_at).as_millis() / LOOK.as_millis()) as u32;
         self.look_at = cx.now + cx.rng.between(LOOK * 9 / 10, LOOK);
         let Some(me) = shelf.me else { return };
         let (refilling, lacking) = self.backlog.look(cx, shelf);
@@ -108,17 +117,25 @@ impl Health {
         let copies = [
             (Cause::Refilling, refilling),
             (Cause::MissingBodies, lacking),
-            (
-                Cause::Uncompared,
-                levelling.overdue(shelf).filter(|&it| !self.backlog.has(it)).count(),
-            ),
             (Cause::RoleBehind, self.backlog.lagging(cx, shelf, pulls)),
         ];
         let own = copies.into_iter().filter(|(_, slots)| *slots > 0).chain(disk);
         let own = own.map(|(cause, slots)| Finding { peer: me, cause, slots: slots as u32 });
-        let findings = own.chain(self.receipts.look(cx, shelf, me));
-        let health = shelf.disk_health();
-        self.own = Summary::new(shelf.view.version(), findings, Space::of(me, health));
+        // What it may have missed is not known, and a slot with a holder down is counted anyway.
+        let uncompared = levelling.uncompared(shelf).find(|&slot| !self.backlog.has(slot));
+        let uncompared =
+            uncompared.map(|_| Finding { peer: me, cause: Cause::Uncompared, slots: 0 });
+        let findings = own.chain(uncompared).chain(self.receipts.look(cx, shelf, me, missed));
+        let made = self.clock.read(cx.now);
+        let own = Summary {
+            view: shelf.view.version(),
+            made,
+            oldest: Some((made, me)),
+            findings: findings.collect(),
+            space: Space::of(me, shelf.disk_health()),
+            ..Summary::default()
+        };
+        self.own = own.trimmed();
         asks.unanswered.extend(self.gather.report(cx, shelf, me, &self.own));
     }
 
@@ -134,26 +151,31 @@ impl Health {
         message: HealthMessage,
     ) {
         match message {
-            HealthMessage::Own(summary) => self.gather.on_own(cx.now, &shelf.view, from, summary),
-            HealthMessage::Group(summary) => {
-                self.gather.on_group(cx.now, &shelf.view, from, summary)
+            HealthMessage::Own(summary) => {
+                self.clock.advance(cx.now, summary.made);
+                self.gather.on_own(&shelf.view, from, summary)
             }
-            HealthMessage::Fabric(summary, age) => {
-                return self.gather.on_fabric(cx.now, summary, age);
+            HealthMessage::Group(summary) => {
+                self.clock.advance(cx.now, summary.made);
+                self.gather.on_group(&shelf.view, from, summary)
+            }
+            HealthMessage::Fabric(summary, heard) => {
+                self.clock.advance(cx.now, heard);
+                return self.gather.on_fabric(summary);
             }
             HealthMessage::Have(writes) => return self.receipts.on_have(from, writes),
             HealthMessage::Check(writes) => return receipts::answer(cx, shelf, from, writes),
         }
-        if let Some((summary, age)) = self.gather.fabric(cx.now) {
-            let answer = HealthMessage::Fabric(summary.clone(), age.as_millis() as u32);
-            shelf.send(cx, from, Lane::Control, &answer);
+        let now = self.clock.read(cx.now);
+        if let Some(summary) = self.gather.fabric(now) {
+            shelf.send(cx, from, Lane::Control, &HealthMessage::Fabric(summary.clone(), now));
         }
     }
 
     /// The fabric's health, as far as this peer has heard.
     pub fn verdict(&self, now: Time, shelf: &Shelf, has_majority: bool) -> Verdict {
-        let heard = self.gather.fabric(now).filter(|_| has_majority);
-        Verdict::new(&shelf.view, heard, &self.own)
+        let heard = self.gather.news(self.clock.read(now)).filter(|_| has_majority);
+        Verdict::new(&shelf.view, heard.as_ref().map(|(it, age)| (it, *age)), &self.own)
     }
 }
 

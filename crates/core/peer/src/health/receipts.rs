@@ -83,11 +83,18 @@ pub struct Receipts {
 /// What one look has to send and to report.
 #[derive(Default)]
 struct Late {
+    missed: u32,
     checks: BTreeMap<PeerId, Vec<Write>>,
     slots: BTreeMap<(PeerId, Cause), BTreeSet<SlotId>>,
 }
 
 impl Late {
+    /// A write's looks with this one. Missed ones count too, but nobody is named before being asked.
+    fn count(&self, looks: u32) -> u32 {
+        let looks = looks.saturating_add(1);
+        looks.max(looks.saturating_add(self.missed).min(ASK_AFTER))
+    }
+
     fn note(
         &mut self,
         (slot, config): (SlotId, &SlotConfig),
@@ -158,14 +165,16 @@ impl Receipts {
     }
 
     /// Sends the receipts that are due, asks for those that are late, and names who owes them.
+    /// The peer has `missed` so many looks, since it was paused.
     pub fn look(
         &mut self,
         cx: &mut Cx,
         shelf: &Shelf,
         me: PeerId,
+        missed: u32,
     ) -> impl Iterator<Item = Finding> + use<> {
         self.follow_stored(cx, shelf, me);
-        let mut late = Late::default();
+        let mut late = Late { missed, ..Late::default() };
         self.look_at_chunks(cx, shelf, &mut late);
         self.look_at_roles(shelf, me, &mut late);
         for (peer, writes) in late.checks {
@@ -214,7 +223,7 @@ impl Receipts {
             let held = (!peers.is_empty()).then(|| shelf.slots.get(slot)).flatten();
             let Some(config) = held.map(|held| &held.config) else { return false };
             peers.retain(|peer| config.up.contains(peer));
-            *looks = looks.saturating_add(1);
+            *looks = late.count(*looks);
             for &peer in &*peers {
                 late.note((slot, config), peer, Write::Chunk(*chunk), *looks);
             }
@@ -233,14 +242,14 @@ impl Receipts {
             let last = shelf.replicas.last_of(name);
             let (goal, looks) = match role.goal {
                 Some((goal, looks)) if !lagging(role, goal).is_empty() => {
-                    (goal.min(last), looks.saturating_add(1))
+                    (goal.min(last), late.count(looks))
                 }
                 // A replica that was late stays named until it reaches a goal within one look.
                 Some((_, looks)) if looks >= NAME_AFTER && !role.is_renewed => {
                     role.is_renewed = true;
                     (last, looks)
                 }
-                _ => (last, 1),
+                _ => (last, late.count(0)),
             };
             role.is_renewed &= role.goal.is_none_or(|(old, _)| old != goal);
             role.goal = Some((goal, looks));

@@ -1,6 +1,7 @@
 //! What a set of peers has found, in a size that does not grow with the set.
 
-use alloc::vec::Vec;
+use super::clock::Reading;
+use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::disk::DiskHealth;
 use selvedge_types::{PeerId, ViewVersion};
 use selvedge_view::View;
@@ -31,10 +32,10 @@ pub enum Cause {
     RoleBehind,
     /// It has not confirmed a chunk that another holder stored seconds ago.
     Undelivered,
-    /// A fellow holder has gone down, and it has tried for seconds to compare with the other.
-    Uncompared,
     /// It is up, but has not said how its copies are.
     Unreported,
+    /// A fellow holder went down or restarted, and it has yet to compare with those that are up.
+    Uncompared,
 }
 
 /// One cause on one peer.
@@ -42,7 +43,7 @@ pub enum Cause {
 pub struct Finding {
     pub cause: Cause,
     pub peer: PeerId,
-    /// How many slots it concerns.
+    /// How many slots it leaves short, as far as is known.
     pub slots: u32,
 }
 
@@ -68,6 +69,9 @@ impl Space {
 pub struct Summary {
     /// It says nothing of a process that a later view brought up.
     pub view: ViewVersion,
+    pub made: Reading,
+    /// When the oldest report that it rests on was made, and by whom.
+    pub oldest: Option<(Reading, PeerId)>,
     pub findings: Vec<Finding>,
     /// How many findings did not fit, and the slots that they concern.
     pub unlisted: u32,
@@ -75,34 +79,45 @@ pub struct Summary {
     pub space: Space,
 }
 
-impl Summary {
-    pub fn new(
-        view: ViewVersion,
-        findings: impl Iterator<Item = Finding>,
-        space: Space,
-    ) -> Summary {
-        Summary { view, findings: findings.collect(), space, ..Summary::default() }.trimmed()
-    }
+/// For each peer that shares a slot with one that has lately gone down, the view in which it did.
+/// That one may have been alone in knowing of a write that its fellow missed.
+pub struct Losses(BTreeMap<PeerId, ViewVersion>);
 
-    /// Adds what `report` says of `peers`. Those that it can't speak for are called unreported.
+impl Losses {
+    /// Those that some of the reports know nothing of.
+    pub fn after<'a>(view: &View, reports: impl Iterator<Item = &'a Summary>) -> Losses {
+        let mut losses = BTreeMap::new();
+        let known = reports.map(|report| report.view).min().unwrap_or(view.version());
+        for (lost, member) in view.members().filter(|(_, it)| !it.is_up() && it.since > known) {
+            for fellow in view.slots_of(lost).flat_map(|slot| view.slot(slot).holders) {
+                let since = losses.entry(fellow).or_insert(member.since);
+                *since = member.since.max(*since);
+            }
+        }
+        Losses(losses)
+    }
+}
+
+impl Summary {
+    /// Adds what `report` says of `peers`, and names those that it can't speak for.
     pub fn add(
         &mut self,
-        view: &View,
+        (view, losses): (&View, &Losses),
         peers: impl Iterator<Item = PeerId>,
         report: Option<&Summary>,
     ) {
-        let is_unreported = |&peer: &PeerId| {
-            let member = view.member(peer).filter(|member| member.is_up());
-            member.is_some_and(|member| report.is_none_or(|report| report.view < member.since))
-        };
-        let unreported = peers.filter(is_unreported);
-        self.findings.extend(unreported.map(|peer| Finding {
-            cause: Cause::Unreported,
-            peer,
-            slots: 0,
+        let predates = |version| report.is_none_or(|report| report.view < version);
+        self.findings.extend(peers.filter_map(|peer| {
+            let cause = if predates(view.member(peer).filter(|member| member.is_up())?.since) {
+                Cause::Unreported
+            } else {
+                predates(*losses.0.get(&peer)?).then_some(Cause::Uncompared)?
+            };
+            Some(Finding { cause, peer, slots: 0 })
         }));
         let Some(report) = report else { return };
         self.findings.extend(report.findings.iter().filter(|finding| view.is_up(finding.peer)));
+        self.oldest = self.oldest.into_iter().chain(report.oldest).min();
         self.unlisted = self.unlisted.saturating_add(report.unlisted);
         self.unlisted_slots = self.unlisted_slots.saturating_add(report.unlisted_slots);
         self.space = Space {

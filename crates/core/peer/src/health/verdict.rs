@@ -1,7 +1,7 @@
 //! The fabric's health as commands, metrics and the web page all show it.
 
 use super::drains::{Drain, drains};
-use super::summary::{Cause, Finding, Space, Summary};
+use super::summary::{Cause, Finding, Losses, Space, Summary};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{format, string::String, vec::Vec};
 use selvedge_types::{Duration, PeerId, SlotId, SmolStr, ViewVersion};
@@ -74,7 +74,9 @@ impl Verdict {
     pub(super) fn new(view: &View, heard: Option<(&Summary, Duration)>, own: &Summary) -> Verdict {
         let mut summary = Summary::default();
         let members = view.members().map(|(peer, _)| peer).filter(|_| heard.is_some());
-        summary.add(view, members, Some(heard.map_or(own, |(summary, _)| summary)));
+        let report = heard.map(|(summary, _)| summary);
+        let losses = Losses::after(view, report.into_iter());
+        summary.add((view, &losses), members, report.or(Some(own)));
         // The peer's own findings take seconds to go up the tree and come back.
         let is_news = |own: &&Finding| {
             let is_same = |it: &Finding| (it.cause, it.peer) == (own.cause, own.peer);
@@ -131,7 +133,6 @@ impl Verdict {
 
     fn judge(&self) -> (Condition, String) {
         let Verdict { slots, slots_short: short, slots_unavailable: unavailable, .. } = *self;
-        let is_unreported = |trouble: &Trouble| trouble.cause == Cause::Unreported;
         if unavailable > 0 {
             (Condition::Unavailable, format!("{unavailable} of {slots} slots can't serve"))
         } else if short > 0 {
@@ -139,7 +140,8 @@ impl Verdict {
             (Condition::Degraded, text)
         } else if self.age_ms.is_none() {
             (Condition::Unknown, "there is no recent report from the fabric".into())
-        } else if self.unlisted > 0 || self.troubles.iter().any(is_unreported) {
+        } else if self.unlisted > 0 || self.troubles.iter().any(|it| it.cause >= Cause::Unreported)
+        {
             (Condition::Unknown, "some peers have not reported".into())
         } else {
             (Condition::Healthy, "everything has three durable copies".into())
@@ -188,7 +190,7 @@ impl Cause {
             Cause::Refilling => "is refilling",
             Cause::MissingBodies => "lacks the bodies of some chunks",
             Cause::RoleBehind => "is behind with its copy of some roles",
-            Cause::Uncompared => "has not managed to compare its copies since a holder went down",
+            Cause::Uncompared => "has yet to compare its copies since it lost a fellow holder",
             Cause::Undelivered => "has not received its copy of some new chunks",
             Cause::Unreported => "has not reported on its copies",
         }

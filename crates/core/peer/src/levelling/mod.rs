@@ -410,17 +410,20 @@ impl Levelling {
         core::mem::take(&mut self.compared)
     }
 
-    /// The slots that have lost a member, and whose rounds have been retried in vain. That member may
-    /// have been the only one to know that this peer missed a write.
-    pub fn overdue(&self, shelf: &Shelf) -> impl Iterator<Item = SlotId> {
-        let has_loss =
-            |held: &Slot| held.config.holders.iter().any(|it| !held.config.up.contains(it));
+    /// The slots that have not been compared in this epoch, though a holder is down or a round has
+    /// been retried. A member that went down or restarted may have been the only one to know that
+    /// this peer missed a write.
+    pub fn uncompared<'a>(&'a self, shelf: &'a Shelf) -> impl Iterator<Item = SlotId> + 'a {
         let is_open = |(_, progress): &(PeerId, Progress)| !matches!(progress, Progress::Taken(_));
-        let late = self
-            .rounds
-            .iter()
-            .filter(move |(_, it)| it.retries >= 2 && it.sources.iter().any(is_open));
-        late.map(|(&slot, _)| slot).filter(move |&slot| shelf.slots.get(slot).is_some_and(has_loss))
+        let slots = shelf.slots.iter().filter(|(_, held)| !held.has_gathered());
+        let slots = slots.filter(move |(slot, held)| match self.rounds.get(slot) {
+            Some(round) => {
+                (held.has_loss() || round.retries > 0) && round.sources.iter().any(is_open)
+            }
+            None => held.has_loss(),
+        });
+        let is_holder = |held: &Slot| shelf.me.is_some_and(|me| held.config.holders.contains(&me));
+        slots.filter(move |(_, held)| is_holder(held)).map(|(slot, _)| slot)
     }
 
     /// The holders of the slot that are silent, or whose answers count as silence.

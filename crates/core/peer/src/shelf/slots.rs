@@ -27,6 +27,11 @@ impl Slot {
         self.is_level() || self.pooled == self.config.epoch
     }
 
+    /// Whether a holder is down.
+    pub fn has_loss(&self) -> bool {
+        self.config.holders.iter().any(|holder| !self.config.up.contains(holder))
+    }
+
     /// Whether the peer may seal, witness and accept fenced effects.
     pub fn vouches(&self, me: PeerId) -> bool {
         self.standing == Standing::Trusted && self.config.up.contains(&me)

@@ -7,6 +7,7 @@ use selvedge_store::testing::Disk;
 use selvedge_types::net::Protocol;
 use selvedge_types::operation::{Operation, Order};
 use selvedge_types::{Bytes, Hash, SlotId};
+use std::{cell::RefCell, rc::Rc};
 
 const BODY: Bytes = Bytes::from_static(&[7; 200]);
 
@@ -153,4 +154,45 @@ fn a_drain_says_where_its_slots_are_going() {
     assert!(drains[0].text.contains("being copied to p"), "{drains:?}");
     mend(&mut fabric);
     assert_eq!(verdicts(&fabric).next().unwrap().drains, []);
+}
+
+#[test]
+fn a_report_that_waited_in_a_link_is_not_taken_for_new() {
+    let mut fabric = healthy_fabric();
+    let held = Rc::new(RefCell::new(Vec::new()));
+    let link = held.clone();
+    fabric.loses = Box::new(move |it| {
+        if is_for(it, 3, &[Protocol::Health]) {
+            link.borrow_mut().push(Letter { from: it.from, to: 3, frame: it.frame.clone() });
+        }
+        is_for(it, 3, &[Protocol::Health, Protocol::Path])
+    });
+    fabric.wait(12);
+    let first = held.borrow_mut().remove(0);
+    fabric.deliver(first);
+    assert_eq!(verdicts(&fabric).nth(3).unwrap().condition, Condition::Unknown);
+    mend(&mut fabric);
+}
+
+#[test]
+fn a_missed_write_is_reported_whichever_holder_knew_of_it_and_went_down() {
+    for nth in 0..2 {
+        let mut fabric = healthy_fabric();
+        let node = replica(&fabric, |slots| Hash::of(&BODY).slot(slots));
+        let view = fabric.peers[node].as_ref().unwrap().view().unwrap().clone();
+        let holders = view.slot(Hash::of(&BODY).slot(view.slot_count())).holders;
+        let fellow = holders.iter().map(|it| it.0 as usize).filter(|&it| it != node).nth(nth);
+        let lost = [Protocol::Request, Protocol::Levelling];
+        fabric.loses = Box::new(move |it| is_for(it, node, &lost));
+        fabric.submit(Operation::Put { bytes: BODY, fence: None });
+        fabric.wait(8);
+        fabric.peers[fellow.unwrap()] = None;
+        for _ in 0..500 {
+            fabric.step(&mut |_, _| {});
+            for verdict in verdicts(&fabric).filter(|it| it.age_ms.is_some()) {
+                let name = format!("p{node}");
+                assert!(verdict.troubles.iter().any(|it| it.peer == name), "{verdict:?}");
+            }
+        }
+    }
 }
