@@ -277,3 +277,21 @@ Each count is from the build that added the bug, or a later one. At `7d5a95e` th
 | `poll-takes-lone-record` | 1 | linearizability |
 | `gatherer-joins-running-read` | 19 | linearizability |
 | `router-new-id-on-retry` | 1 | expectation |
+
+## The site's cache
+
+These are from the build that brought the cache in, with seed 1.
+
+| | Without | With | Command |
+|---|---|---|---|
+| The main job from cold: between sites during the load | | 188 GB | `selvedge sim scenarios/lanternway.toml` |
+| The same with its preload and read-back | | 247 GB | |
+| Its chunk reads, p50 and p99 | | 0.5 and 98 ms | |
+| The small job: between sites during the load | 23.9 GB | 10.9 GB | `selvedge sim scenarios/lanternway-small.toml` |
+| Its chunk reads, p50 and p99 | 33 and 97 ms | 0.4 and 92 ms | |
+| Lines of 100 Mbit/s: storm p99 | 985 ms | 423 ms | `selvedge sim scenarios/thin-lines.toml` |
+| Reads that almost never hit, p50 and p99 | 26.4 and 95.4 ms | 26.4 and 96.1 ms | `selvedge sim scenarios/uniform-reads.toml` |
+| The share of a 16 MiB file that crosses: first download, second, and 100 at once | | 0.75, 0.00 and 0.89 | `cargo test -p selvedge-sim --test cache -- --nocapture` |
+| Hits with 5% of the data, Zipf 0.8, and every other read a scan's | | 45.3%; the best fixed choice gets 48.6% | `cargo test -p selvedge-cache -- --nocapture` |
+
+A quarter of that file has a holder at the site.
