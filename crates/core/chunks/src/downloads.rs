@@ -2,7 +2,7 @@
 
 use crate::holder::PER_BODY;
 use crate::message::{MendingMessage, Wanted};
-use alloc::collections::BTreeMap;
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use selvedge_net::flow::{Arrival, Assembly, Class, Destination, Flow, Stage};
 use selvedge_types::net::{Endpoint, Lane};
@@ -17,6 +17,9 @@ pub(crate) struct Part {
     pub held: Duration,
     pub body: Bytes,
 }
+
+/// The most abandoned downloads that are remembered.
+const MOST_ABANDONED: usize = 4096;
 
 /// A holder that is asked.
 #[derive(Clone, Copy, Debug)]
@@ -36,6 +39,8 @@ struct Download {
     next: u32,
     /// How many parts the source owes, and since when none has come.
     owed: (u32, Time),
+    /// Whether the source may still answer an earlier request, which would make the path seem short.
+    is_repeat: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -44,6 +49,8 @@ pub(crate) struct Downloads {
     by_name: BTreeMap<Hash, Download>,
     names: BTreeMap<u64, Hash>,
     issued: u64,
+    /// The downloads that ended while their source owed a part.
+    abandoned: BTreeSet<(Hash, PeerId)>,
     asks: BTreeMap<Endpoint, Vec<Wanted>>,
     /// Sizes are not known in advance, so a first part counts as a moving average.
     pub usual_bytes: u64,
@@ -60,6 +67,7 @@ impl Downloads {
             by_name,
             names,
             issued: 0,
+            abandoned: BTreeSet::new(),
             asks,
             usual_bytes: 64 << 10,
             owed_since: Time::NEVER,
@@ -71,13 +79,21 @@ impl Downloads {
         let (id, parts) = (self.issued, self.end(&name));
         self.issued += 1;
         self.names.insert(id, name);
-        self.by_name.insert(name, Download { id, source, parts, next: 0, owed: (0, now) });
+        let is_repeat = self.abandoned.remove(&(name, source.peer));
+        self.by_name
+            .insert(name, Download { id, source, parts, next: 0, owed: (0, now), is_repeat });
         self.flow.enqueue(source.way, Stage::Bulk, (id, now));
     }
 
     /// Stops fetching a body, and gives what has come of it.
     pub fn end(&mut self, name: &Hash) -> Option<Assembly> {
         let Download { id, source, parts, .. } = self.by_name.remove(name)?;
+        if self.flow.is_owed(id, source.peer) {
+            if self.abandoned.len() >= MOST_ABANDONED {
+                self.abandoned.pop_first();
+            }
+            self.abandoned.insert((*name, source.peer));
+        }
         self.names.remove(&id);
         self.flow.leave(id);
         self.flow.cancel(id, source.peer);
@@ -124,7 +140,11 @@ impl Downloads {
             return is_whole.then_some(body);
         };
         let id = (download.id, download.source.peer, offset);
-        self.flow.on_announced(now, id, size + PER_BODY as u32, held);
+        if download.is_repeat {
+            self.flow.disregard(id);
+        } else {
+            self.flow.on_announced(now, id, size + PER_BODY as u32, held);
+        }
         self.flow.on_arrived(now, id, Arrival::Part);
         if is_whole {
             return Some(body);

@@ -339,6 +339,11 @@ impl Flow {
         self.lines[line_of(to)].window.update(now, Sample { total: on_line, ..sample });
     }
 
+    /// Whether any part of `request` at `peer` has yet to arrive.
+    pub fn is_owed(&self, request: u64, peer: PeerId) -> bool {
+        self.flights.range((request, peer, 0)..=(request, peer, u32::MAX)).next().is_some()
+    }
+
     /// No more will come of the parts of `request` at `peer`.
     pub fn cancel(&mut self, request: u64, peer: PeerId) {
         let parts = (request, peer, 0)..=(request, peer, u32::MAX);
