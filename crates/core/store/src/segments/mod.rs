@@ -403,8 +403,12 @@ impl<T> Segments<T> {
 
     /// Forgets a slot's names. Puts in flight still land, and a restart may bring names back.
     pub fn drop_slot(&mut self, cx: &mut Cx, slot: SlotId) {
-        if self.names(self.span(slot)).next().is_some() {
-            self.holdings.remove_span(self.span(slot));
+        let span = self.span(slot);
+        // A body that could not be read may be waiting to be tried again under no name.
+        if self.names(span).next().is_some()
+            || self.holdings.salvage.iter().any(|(name, _)| span.contains(name))
+        {
+            self.holdings.remove_span(span);
             self.upkeep.review_by(cx.now + self.tuning.compact_after);
         }
     }
