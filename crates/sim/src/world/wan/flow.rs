@@ -192,7 +192,7 @@ impl Flow {
             0 if self.in_flight > PAYLOAD_BYTES => 2 * self.round_trip + 2 * MILLISECOND,
             _ => FIRST_RETRANSMISSION + self.round_trip,
         };
-        (first << self.timeouts.saturating_sub(1)).min(60 * SECOND)
+        (first << self.timeouts.saturating_sub(1).min(16)).min(60 * SECOND)
     }
 
     /// Sends what is due and allowed. Returns whether the link still stands.
