@@ -192,6 +192,8 @@ Each has a file in `scenarios/regressions`, except where a test is named.
 | A role stays on two copies. | Its owner unloaded it before the third had its last records, and nothing compared the slot. | Being asked for a receipt that it can't give makes a holder compare (`role-unloads-before-its-third-copy`). |
 | A role waits though its full holder was declared lost. | That peer had restarted, could not open its journal, and was up and silent. | Once declared lost, it answers as an empty disk (`lost-peer-is-up-with-no-disk`). |
 | A twin displaces a running peer. | It had that peer's first rank, so it made the roll call itself, and could not reach behind NAT. | It asks members to make it too (`twin-of-a-peer-behind-nat`). |
+| Repair moves 1 KiB a round trip for minutes. | A late answer to an abandoned request was timed against the new one, so the path seemed short and always queued. | Such parts are not timed (`late-part-shortens-a-path`). |
+| A deleted chunk stays on a disk. | Its unread body was tried again after its slot, which had no other name, was dropped. | It is dropped too (`store/tests/pins.rs`). |
 | A restarted peer is never admitted. | A patient proposer waits a minute for helpers, and called a voter only on a cut link. | It calls through relays (`patient-proposer-is-cut-from-a-voter`). |
 | Health does not name a holder that lacks a chunk. | The one holder that knew went down; or the peer's own finding had yet to come back from the root. | `uncompared`, and own findings count at once (`watcher-stops-before-naming`, `own-finding-comes-back-late`). |
 

@@ -260,3 +260,18 @@ fn a_takedown_that_comes_while_its_segment_is_being_sealed_is_erased() {
     rig.wait(MINUTE);
     assert!(!is_on_disk(&rig, 1) && rig.reads_back(2));
 }
+
+#[test]
+fn a_body_that_could_not_be_read_does_not_come_back_after_its_slot_is_dropped() {
+    let mut rig = Rig::new(1, Tuning::default());
+    (rig.dropped.last, rig.dropped.live) = (PinId(1), [PinId(1)].into());
+    store(&mut rig, 1, 1);
+    (rig.may_free, rig.bench.disk.failing_reads) = (false, u32::MAX);
+    rig.drop_pin(1);
+    rig.wait(MINUTE);
+    assert!(!rig.reads_back(1));
+    rig.store.drop_slot(&mut rig.bench.cx(), chunk(1).0.slot(SLOTS));
+    rig.bench.disk.failing_reads = 0;
+    rig.wait(10 * MINUTE);
+    assert_eq!(rig.store.stats().chunks, 0);
+}
