@@ -4,7 +4,7 @@ use crate::Interrupt;
 use crate::fabric::{Fleet, Folder, News};
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
-use selvedge_scenario::{Fabric, Scenario, peer_name, site_name};
+use selvedge_scenario::{Capacity, Fabric, Scenario, peer_name, site_name};
 use selvedge_types::net::Access;
 use selvedge_types::{Duration, SmolStr};
 use serde_json::json;
@@ -28,7 +28,7 @@ const STUCK: Duration = Duration::from_secs(30);
 /// How long peers get to stop in order.
 const STOPPING: Duration = Duration::from_secs(8);
 
-/// What to start. A size that is left out is that of the fabric in `dir`, or else the default.
+/// What to start. A figure that is left out is that of the fabric in `dir`, or else the default.
 #[derive(Clone, Debug)]
 #[allow(missing_docs)]
 pub struct UpOptions {
@@ -36,6 +36,8 @@ pub struct UpOptions {
     pub peers: Option<usize>,
     pub sites: Option<usize>,
     pub roles: Option<u32>,
+    /// The sizes that the peers take in turn.
+    pub sizes: Vec<Capacity>,
     /// The kinds of role that this program runs.
     pub kinds: Vec<SmolStr>,
 }
@@ -47,6 +49,7 @@ impl UpOptions {
             peers,
             sites: self.sites.unwrap_or(peers.min(DEFAULT_SITES)),
             roles: self.roles.unwrap_or(DEFAULT_ROLES),
+            sizes: self.sizes.clone(),
             ..Fabric::default()
         });
         for (flag, asked, is) in [
@@ -59,6 +62,10 @@ impl UpOptions {
                 "its fabric was founded with --{flag} {is}; leave that flag out, or use another --dir"
             );
         }
+        ensure!(
+            self.sizes.is_empty() || self.sizes == fabric.sizes,
+            "its fabric was founded with other sizes; leave --sizes out, or use another --dir"
+        );
         let scenario = Scenario { fabric, duration: Duration::from_secs(1), ..Scenario::default() };
         scenario.validate()?;
         Ok(scenario)

@@ -23,8 +23,8 @@ mod topology;
 pub use check::{Evidence, HostClock, Promise, Seen, Sighting, Violation};
 pub use faults::{Action, Cut, Director, Disk, Impairment, Place, Timeline};
 pub use file::{
-    Amount, Expect, Fabric, Fault, FaultKind, Load, Mix, Network, Phase, Profile, Rate, Scenario,
-    ScenarioError, Share, SiteNetwork, Size, Span, Who,
+    Amount, Capacity, Expect, Fabric, Fault, FaultKind, Load, Mix, Network, Phase, Profile, Rate,
+    Scenario, ScenarioError, Share, SiteNetwork, Size, Span, Who,
 };
 pub use internet::{DOWNLOAD_ROUND_TRIP, Duplex, Gateway, Internet, Line};
 pub use load::{

@@ -29,7 +29,7 @@ impl DiskReport {
         self.due = None;
         let (me, member) = shelf.me.and_then(|me| Some((me, shelf.view.member(me)?)))?;
         let last = *self.last.get_or_insert((member.disk, member.disk));
-        let mut disk = last.0;
+        let mut disk = Disk { size: shelf.tuning.size, ..last.0 };
         disk.condition = self.condition(now, shelf.disk_health(), disk.condition);
         if now >= self.measure_at && shelf.disk_health().total > 0 {
             self.measure_at = now + MEASURE_EVERY;

@@ -42,6 +42,7 @@ mod owner;
 mod parking;
 mod parts;
 mod peer;
+mod quota;
 mod replication;
 mod serving;
 mod shelf;
@@ -85,6 +86,7 @@ pub fn planted() -> Vec<&'static str> {
         "replica-reads-in-doubt",
         "replica-reads-before-sync",
         "replica-reads-under-later-seal",
+        "size-forgets-old-files",
         "health-counts-names",
         "health-ignores-disk",
         "health-trusts-silence",

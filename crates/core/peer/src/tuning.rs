@@ -75,6 +75,8 @@ pub struct HoldingTuning {
     pub checkpoint_bytes: u64,
     /// The most of its disk that the peer gives to its site's cache.
     pub cache_bytes: u64,
+    /// The most that all its files may take, which also sets its share of the slots.
+    pub size: Option<u64>,
 }
 
 impl Default for HoldingTuning {
@@ -95,6 +97,7 @@ impl Default for HoldingTuning {
             memory_bytes: u64::MAX / 16,
             checkpoint_bytes: 32 << 20,
             cache_bytes: 4 << 30,
+            size: None,
         }
     }
 }

@@ -12,7 +12,9 @@ const SLOTS: u32 = DEFAULT_SLOTS;
 /// 60 sites, of which the first has 7.5% of the first 4,000 peers.
 fn roster(peers: u32) -> Vec<Candidate> {
     let site = |id: u32| SiteId(if id < 4000 && id % 40 < 3 { 0 } else { 1 + id % 59 } as u16);
-    (0..peers).map(|id| Candidate { peer: PeerId(id), site: site(id), weight: 1 }).collect()
+    (0..peers)
+        .map(|id| Candidate { peer: PeerId(id), site: site(id), weight: 1, size: None })
+        .collect()
 }
 
 fn plain_rendezvous(roster: &[Candidate], slots: u32) -> Vec<Holders> {

@@ -1,6 +1,9 @@
 //! What a view records about a member's disk.
 
+use crate::shares::Shares;
 use crate::{Member, View};
+use alloc::vec::Vec;
+use selvedge_types::PeerId;
 use serde::{Deserialize, Serialize};
 
 /// Moves fill a disk up to this many tenths, which leaves the rest for new writes.
@@ -35,15 +38,22 @@ pub struct Disk {
     pub condition: Condition,
     /// `None` while it could take at least as much again as it holds.
     pub space: Option<Space>,
+    /// The most bytes that its files may take, if it was given a size.
+    pub size: Option<u64>,
+}
+
+impl Space {
+    /// How many slots moves may put on it.
+    fn slots(&self) -> u64 {
+        let bytes = (u128::from(self.capacity) * FILL_TENTHS / 10) as u64;
+        bytes.checked_div(self.slot_bytes).unwrap_or(u64::MAX)
+    }
 }
 
 impl Disk {
     /// Whether it has room for this many slots in all.
     pub fn fits(&self, slots: u64) -> bool {
-        self.space.is_none_or(|space| {
-            let bytes = u128::from(slots) * u128::from(space.slot_bytes);
-            bytes <= u128::from(space.capacity) * FILL_TENTHS / 10
-        })
+        self.space.is_none_or(|space| slots <= space.slots())
     }
 }
 
@@ -51,12 +61,58 @@ impl View {
     /// Whether settling would give the member no more slots than fit on its disk. One that is out
     /// and came back for a share too large would fill up and lose it again.
     pub fn may_settle(&self, member: &Member) -> bool {
-        if !member.out || member.disk.space.is_none() {
-            return true;
+        let Some(mut space) = member.disk.space.filter(|_| member.out) else { return true };
+        // Its own figure dates from when it went out, and much may have been deleted since.
+        space.slot_bytes = space.slot_bytes.min(self.slot_bytes_by_size().unwrap_or(u64::MAX));
+        let own = member.candidate(PeerId(0));
+        let all: Vec<_> = self.takers().map(|(peer, it)| it.candidate(peer)).chain([own]).collect();
+        let (shares, slots) = (Shares::among(&all), u128::from(self.slot_count()));
+        let total: u128 = all.iter().map(|it| u128::from(shares.of(it))).sum();
+        let share = (slots * 3 * u128::from(shares.of(&own)) * 11).div_ceil(total * 10).min(slots);
+        Disk { space: Some(space), ..member.disk }.fits(share as u64)
+    }
+
+    fn takers(&self) -> impl Iterator<Item = (PeerId, &Member)> {
+        self.members().filter(|(_, member)| member.takes_slots())
+    }
+
+    /// About the most that a slot takes, going by the peers with a size. One that says nothing of
+    /// its space is under half full.
+    fn slot_bytes_by_size(&self) -> Option<u64> {
+        let word = |(peer, member): (PeerId, &Member)| {
+            let bound = (member.disk.size? / 2).checked_div(self.slots_of(peer).len() as u64)?;
+            Some(member.disk.space.map_or(bound, |space| space.slot_bytes))
+        };
+        let mut words: Vec<u64> = self.takers().filter_map(word).collect();
+        words.sort_unstable();
+        words.get(words.len() / 2).copied()
+    }
+
+    /// Whether the peers that have reached their size hold more than all others have room for.
+    /// Putting them out would then only waste their disks, and fill the others sooner.
+    pub(crate) fn is_full(&self) -> bool {
+        let Some(slot_bytes) = self.slot_bytes_by_size() else { return false };
+        let all: Vec<_> = self.takers().map(|(peer, member)| member.candidate(peer)).collect();
+        let (shares, mut needed, mut spare) = (Shares::among(&all), 0, 0);
+        for ((peer, member), candidate) in self.takers().zip(&all) {
+            let held = self.slots_of(peer).len() as u64;
+            if member.has_reached_size() {
+                needed += held;
+            } else if member.can_write() {
+                let capacity = shares.bytes(candidate).unwrap_or(0);
+                let space = member.disk.space.unwrap_or(Space { capacity, slot_bytes });
+                spare += space.slots().min(self.slot_count().into()).saturating_sub(held);
+            }
         }
-        let others = self.members().filter(|(_, other)| other.takes_slots());
-        let (weight, slots) = (u64::from(member.weight), u64::from(self.slot_count()));
-        let total = weight + others.map(|(_, other)| u64::from(other.weight)).sum::<u64>();
-        member.disk.fits((slots * 3 * weight * 11).div_ceil(total.max(1) * 10).min(slots))
+        needed > spare
+    }
+}
+
+impl Member {
+    /// Whether it is full because it holds most of its size, and not because its disk is smaller.
+    pub(crate) fn has_reached_size(&self) -> bool {
+        let Disk { condition, space, size } = self.disk;
+        condition == Condition::Full
+            && space.zip(size).is_some_and(|(space, size)| space.capacity >= size / 2)
     }
 }

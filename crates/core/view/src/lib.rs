@@ -14,6 +14,7 @@ mod follower;
 mod member;
 mod pages;
 mod planner;
+mod shares;
 mod site_names;
 mod space_report;
 mod target;
@@ -36,7 +37,7 @@ pub use views::{Unshared, Views};
 /// The newest rules for applying changes and placing slots that this build knows.
 ///
 /// Rules 2 added the edits about disks, [`Edit::Excuse`], [`Edit::Renew`], [`Edit::Readdress`],
-/// pins and takedowns.
+/// pins, takedowns and sizes.
 pub const RULES: u16 = 2;
 
 /// The number of slots unless a fabric is founded with another.

@@ -1,9 +1,9 @@
 //! What a view records about each peer.
 
-use crate::{Condition, Disk};
+use crate::{Candidate, Condition, Disk};
 use alloc::{format, string::String, sync::Arc, vec::Vec};
 use selvedge_types::net::SocketAddr;
-use selvedge_types::{Hash, Incarnation, RoleId, SiteId, SmolStr, Standing, ViewVersion};
+use selvedge_types::{Hash, Incarnation, PeerId, RoleId, SiteId, SmolStr, Standing, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// How a peer describes itself when it founds, joins or comes back.
@@ -145,6 +145,11 @@ impl Member {
             stop_token: None,
             disk: Disk::default(),
         }
+    }
+
+    /// What placement needs of it, as the member with this id.
+    pub(crate) fn candidate(&self, peer: PeerId) -> Candidate {
+        Candidate { peer, site: self.site, weight: self.weight, size: self.disk.size }
     }
 
     /// Whether its listed incarnation acts.

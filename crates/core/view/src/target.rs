@@ -5,6 +5,7 @@
 //! which it reaches a slot is the pair's score. So pairs come out best first, and the walk ends
 //! when every slot is full, after about S ln S steps however many peers there are.
 
+use crate::shares::{Shares, caps};
 use alloc::collections::{BTreeMap, BinaryHeap};
 use alloc::{vec, vec::Vec};
 use core::cmp::Reverse;
@@ -19,12 +20,19 @@ pub struct Candidate {
     pub site: SiteId,
     /// Its share, relative to the others.
     pub weight: u16,
+    /// Its size in bytes, which then sets its share.
+    pub size: Option<u64>,
 }
+
+/// Where peers have sizes, each walk has room for this percentage of the copies, with at most
+/// this many copies of a slot in one site. The first walk places nearly all of them.
+const WALKS_BY_SIZE: [(u64, usize); 5] = [(102, 1), (105, 1), (110, 1), (110, 2), (110, 3)];
 
 /// The holders of each of `slots` slots. The order of `candidates` makes no difference.
 ///
 /// No peer gets over 1.1 times its share, and no site two copies of a slot. Where both can't
-/// hold, the spread over sites yields first.
+/// hold, the spread over sites yields first. Peers with sizes are kept nearer to their shares,
+/// since the fullest decides when the fabric is full.
 pub fn target(candidates: &[Candidate], slots: u32) -> Vec<Holders> {
     let copies = candidates.len().min(3);
     let mut table = Table {
@@ -35,18 +43,24 @@ pub fn target(candidates: &[Candidate], slots: u32) -> Vec<Holders> {
         copies,
         blocked: vec![0; candidates.iter().map(|c| usize::from(c.site.0) + 1).max().unwrap_or(0)],
     };
-    let weight = |candidate: &Candidate| u64::from(candidate.weight.max(1));
+    let shares = Shares::among(candidates);
+    let weight = |candidate: &Candidate| shares.of(candidate);
     let total: u64 = candidates.iter().map(weight).sum();
     let mut by_weight = BTreeMap::<u64, Vec<Walker>>::new();
     for candidate in candidates {
         let share = weight(candidate) * copies as u64 * u64::from(slots);
-        let room = share.div_ceil(total).max(share * 11 / (total * 10));
+        let by_weight_alone = || share.div_ceil(total).max(share * 11 / (total * 10));
+        let cap = if shares.are_by_size() { 0 } else { by_weight_alone() };
         let key = mix(u64::from(candidate.peer.0));
-        let walker = Walker { peer: candidate.peer, site: candidate.site, key, room };
+        let walker = Walker { peer: candidate.peer, site: candidate.site, key, cap, taken: 0 };
         by_weight.entry(weight(candidate)).or_default().push(walker);
     }
     for walkers in by_weight.values_mut() {
         walkers.sort_unstable_by_key(|walker| (walker.phase(), walker.peer));
+    }
+    if shares.are_by_size() {
+        table.fill_by_size(&mut by_weight);
+        return table.holders;
     }
     for per_site in 1..=3 {
         table.walk(&mut by_weight, per_site);
@@ -54,7 +68,7 @@ pub fn target(candidates: &[Candidate], slots: u32) -> Vec<Holders> {
     // What is left can go only to peers that are at their cap. They take turns to pass it.
     let mut extra = 1;
     while table.open > 0 {
-        by_weight.values_mut().flatten().for_each(|walker| walker.room += extra);
+        by_weight.values_mut().flatten().for_each(|walker| walker.cap += extra);
         table.walk(&mut by_weight, 3);
         extra *= 2;
     }
@@ -73,8 +87,9 @@ struct Walker {
     peer: PeerId,
     site: SiteId,
     key: u64,
-    /// How many more slots it may take.
-    room: u64,
+    /// How many slots it may take, and has taken.
+    cap: u64,
+    taken: u64,
 }
 
 impl Walker {
@@ -127,10 +142,37 @@ struct Table {
 }
 
 impl Table {
+    /// Walks under ever higher caps. It ends, since in the end every peer may take every slot.
+    fn fill_by_size(&mut self, by_weight: &mut BTreeMap<u64, Vec<Walker>>) {
+        let each = by_weight.iter().flat_map(|(&share, all)| all.iter().map(move |_| share));
+        let (shares, slots): (Vec<u64>, _) = (each.collect(), self.full.len() as u32);
+        let beyond = (0..).map(|doublings| (110 + (5 << doublings), 3));
+        for (percent, per_site) in WALKS_BY_SIZE.into_iter().chain(beyond) {
+            if self.open == 0 {
+                return;
+            }
+            let copies = (self.copies as u64 * u64::from(slots)).saturating_mul(percent) / 100;
+            for (walker, cap) in by_weight.values_mut().flatten().zip(caps(&shares, slots, copies))
+            {
+                walker.cap = cap;
+            }
+            self.walk(by_weight, per_site);
+        }
+    }
+
+    fn count_blocked(&mut self, per_site: usize) {
+        self.blocked.fill(0);
+        for (holders, sites) in self.holders.iter().zip(&self.sites) {
+            let open = if holders.len() < self.copies { &sites[..holders.len()] } else { &[] };
+            for site in sites_at_limit(open, per_site) {
+                self.blocked[usize::from(site.0)] += 1;
+            }
+        }
+    }
+
     /// Lets every peer with room walk its order once.
     fn walk(&mut self, by_weight: &mut BTreeMap<u64, Vec<Walker>>, per_site: usize) {
-        // Each walk allows more than the last, or all three, so no site starts out blocked.
-        self.blocked.fill(0);
+        self.count_blocked(per_site);
         let bits = self.full.len().next_power_of_two().ilog2().max(1);
         let mut packs: Vec<_> = by_weight
             .iter_mut()
@@ -144,7 +186,7 @@ impl Table {
         while let Some(Reverse((_, index))) = queue.pop().filter(|_| self.open > 0) {
             let pack = &mut packs[index];
             if let Some(walker) = pack.waiting.next()
-                && walker.room > 0
+                && walker.taken < walker.cap
                 && self.blocked[usize::from(walker.site.0)] < self.open
             {
                 self.offer(walker.slot(pack.step, bits), walker, per_site);
@@ -159,7 +201,6 @@ impl Table {
             return;
         }
         let (holders, sites) = (&mut self.holders[slot], &mut self.sites[slot]);
-        let copies_in = |sites: &[SiteId], site| sites.iter().filter(|&&own| own == site).count();
         let before = holders.len();
         let here = copies_in(&sites[..before], walker.site);
         if here >= per_site || holders.contains(&walker.peer) {
@@ -167,16 +208,25 @@ impl Table {
         }
         sites[before] = walker.site;
         holders.push(walker.peer);
-        walker.room -= 1;
+        walker.taken += 1;
         if holders.len() < self.copies {
             self.blocked[usize::from(walker.site.0)] += u32::from(here + 1 == per_site);
             return;
         }
         self.full[slot] = true;
         self.open -= 1;
-        for (index, &site) in sites[..before].iter().enumerate() {
-            let reached_limit = copies_in(&sites[..=index], site) == per_site;
-            self.blocked[usize::from(site.0)] -= u32::from(reached_limit);
+        for site in sites_at_limit(&sites[..before], per_site) {
+            self.blocked[usize::from(site.0)] -= 1;
         }
     }
+}
+
+fn copies_in(sites: &[SiteId], site: SiteId) -> usize {
+    sites.iter().filter(|&&own| own == site).count()
+}
+
+/// Those of a slot's `sites` that have `per_site` of its copies, each once.
+fn sites_at_limit(sites: &[SiteId], per_site: usize) -> impl Iterator<Item = SiteId> {
+    let is_last = move |&index: &usize| copies_in(&sites[..=index], sites[index]) == per_site;
+    (0..sites.len()).filter(is_last).map(|index| sites[index])
 }

@@ -57,6 +57,7 @@ impl Fabric {
             seeds: members.iter().map(|member| member.address).collect(),
             weight: 1,
             cache_bytes: None,
+            size: None,
             memory_bytes: 1 << 30,
             method_limit: None,
             registry: registry.clone(),

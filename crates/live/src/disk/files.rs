@@ -121,7 +121,11 @@ impl Files {
         let mut files = Vec::new();
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
-            if let Some(name) = entry.file_name().to_str().filter(|name| name.starts_with(prefix)) {
+            // A listing of everything may meet a volume's `lost+found`.
+            let is_wanted = |name: &&str| {
+                name.starts_with(prefix) && !(prefix.is_empty() && entry.path().is_dir())
+            };
+            if let Some(name) = entry.file_name().to_str().filter(is_wanted) {
                 // Waiting would not help, and the core would take the file for a damaged one.
                 let opened = open_waiting(&self.path_of(name), OFlags::empty());
                 if opened.is_err_and(|it| it.kind() == ErrorKind::PermissionDenied) {

@@ -25,6 +25,12 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinHandle;
 
+/// Refuses a size that leaves too little beside a peer's reserve.
+pub fn check_size(bytes: u64) -> Result<()> {
+    ensure!(bytes >= 64 << 20, "a peer's size is at least 64MiB, not {bytes} bytes");
+    Ok(())
+}
+
 /// How to run a peer.
 #[derive(Clone)]
 pub struct Settings {
@@ -42,6 +48,8 @@ pub struct Settings {
     pub seeds: Vec<SocketAddr>,
     /// Its share of the slots, relative to others.
     pub weight: u16,
+    /// The most bytes that its data folder may take. It sets the share, in place of the weight.
+    pub size: Option<u64>,
     /// The most of its disk that it gives to its site's cache, if not the default.
     pub cache_bytes: Option<u64>,
     /// The memory that it may use. Its copies of roles get two fifths.
@@ -101,6 +109,7 @@ pub fn start(settings: Settings) -> Result<Running> {
     Applicant { name: name.clone(), site: site.clone(), address, weight, kinds: kinds.clone() }
         .check()
         .map_err(anyhow::Error::msg)?;
+    settings.size.map(check_size).transpose()?;
     let folder = DataFolder::open(&settings.dir, fabric, &name)?;
     let listener = selvedge_links::listen(settings.listen)?;
     let links = Links::of_peer(&credentials, site.clone(), address, listener, settings.limits)?;
@@ -109,6 +118,7 @@ pub fn start(settings: Settings) -> Result<Running> {
     let logbook = Logbook::open(settings.record.as_deref())?;
     let mut tuning = Tuning::default();
     tuning.holding.cache_bytes = settings.cache_bytes.unwrap_or(tuning.holding.cache_bytes);
+    tuning.holding.size = settings.size;
     tuning.chunks.site_repair_bytes_per_s = settings.site_repair_bytes_per_s;
     tuning.holding.memory_bytes = settings.memory_bytes / 5 * 2;
     let config = Config {

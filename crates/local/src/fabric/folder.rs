@@ -129,6 +129,7 @@ impl Folder {
         flag("--site", site_name(self.topology.site_of(peer)).as_str().into());
         flag("--listen", self.ports.links(peer).to_string().into());
         flag("--http", self.ports.http(peer).to_string().into());
+        self.fabric.size_of(peer).into_iter().for_each(|it| flag("--size", it.to_string().into()));
         self.seeds(peer).iter().for_each(|seed| flag("--seed", seed.to_string().into()));
         command
     }
@@ -145,6 +146,7 @@ fn read_layout(path: &Path) -> Result<Layout> {
 
 /// Makes the credentials of everyone who will ever run, and the founders' first data.
 fn found(content: &Path, scenario: &Scenario, kinds: &[SmolStr]) -> Result<Ports> {
+    scenario.fabric.sizes.iter().try_for_each(|size| selvedge_live::check_size(size.0))?;
     let parent = content.parent().context("it has no parent")?;
     let draft = tempfile::Builder::new().prefix("founding-").tempdir_in(parent)?;
     let (authority, peers) = (Authority::generate()?, scenario.most_peers());
@@ -152,7 +154,8 @@ fn found(content: &Path, scenario: &Scenario, kinds: &[SmolStr]) -> Result<Ports
         Some(_) => Ports::Hosts(crate::internet::peer_addresses(scenario)),
         None => Ports::choose(peers, &mut Rng::new(authority.fabric().0))?,
     };
-    let view = View::found(scenario.founding(authority.fabric(), kinds, |peer| ports.links(peer)))?;
+    let founding = scenario.founding(authority.fabric(), kinds, |peer| ports.links(peer));
+    let view = View::found_with_sizes(founding, |peer| scenario.fabric.size_of(peer))?;
 
     let make = |peer: usize| -> Result<()> {
         let name = peer_name(peer);

@@ -50,6 +50,8 @@ pub enum Promise {
     Liveness,
     /// Operators are told of every copy that is missing, and of no other.
     Health,
+    /// No peer's files pass its size.
+    Capacity,
     /// No peer ends by itself.
     NoCrash,
     /// One seed gives one trace.
@@ -73,6 +75,7 @@ impl From<Promise> for &str {
             Promise::Minority => "minority",
             Promise::Liveness => "liveness",
             Promise::Health => "health",
+            Promise::Capacity => "capacity",
             Promise::NoCrash => "no_crash",
             Promise::Determinism => "determinism",
             Promise::Expectation => "expectation",

@@ -78,6 +78,8 @@ impl Scenario {
         table.within("sites", fabric.sites, 1..=fabric.peers.min(MOST_SITES))?;
         table.within("roles", fabric.roles, 0..=MAX_DECLARED)?;
         table.within("slots", fabric.slots.unwrap_or(1), 1..=MAX_SLOTS)?;
+        let is_usable = fabric.sizes.iter().all(|size| size.0 >= 1 << 20);
+        table.require(is_usable, "sizes", "has a size under 1MiB")?;
         if let Some(largest) = fabric.largest_site {
             let fewest = if fabric.sites == 1 { fabric.peers } else { 1 };
             table.within("largest_site", largest, fewest..=fabric.peers - (fabric.sites - 1))?;

@@ -6,7 +6,7 @@ mod values;
 
 pub(crate) use limits::MOST_SITES;
 pub use network::{Network, Profile, SiteNetwork};
-pub use values::{Amount, Rate, Share, Size, Span, Who};
+pub use values::{Amount, Capacity, Rate, Share, Size, Span, Who};
 
 use selvedge_types::Duration;
 use serde::{Deserialize, Serialize};
@@ -77,6 +77,16 @@ pub struct Fabric {
     pub grace: Option<Duration>,
     /// Units of placement.
     pub slots: Option<u32>,
+    /// The peers take these sizes in turn.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sizes: Vec<Capacity>,
+}
+
+impl Fabric {
+    /// The size in bytes of peer number `peer`, if the peers have sizes.
+    pub fn size_of(&self, peer: usize) -> Option<u64> {
+        Some(self.sizes[peer.checked_rem(self.sizes.len())?].0)
+    }
 }
 
 /// "4KiB" and "4096B" are one key, and the second must not silently replace the first.

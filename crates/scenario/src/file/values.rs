@@ -114,6 +114,28 @@ impl fmt::Display for Size {
     }
 }
 
+/// A peer's size in bytes, written "500GB" or "2TiB".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, SerializeDisplay, DeserializeFromStr)]
+pub struct Capacity(pub u64);
+
+impl FromStr for Capacity {
+    type Err = String;
+    fn from_str(text: &str) -> Result<Capacity, String> {
+        let size = text.parse::<bytesize::ByteSize>();
+        size.map(|it| Capacity(it.0))
+            .map_err(|_| format!("{text:?} is not a size such as \"500GB\""))
+    }
+}
+
+impl fmt::Display for Capacity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let units = [(1 << 30, "GiB"), (1_000_000_000, "GB"), (1 << 20, "MiB"), (1_000_000, "MB")];
+        let whole = units.into_iter().find(|&(unit, _)| self.0.is_multiple_of(unit));
+        let (unit, name) = whole.unwrap_or((1, "B"));
+        write!(f, "{}{name}", self.0 / unit)
+    }
+}
+
 /// Parts per million, written "0.5%".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, SerializeDisplay, DeserializeFromStr)]
 pub struct Share(pub u32);

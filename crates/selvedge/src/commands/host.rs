@@ -5,6 +5,7 @@ use crate::Program;
 use crate::cli::{resolve, resolve_peer};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
+use selvedge_scenario::Capacity;
 use serde_json::json;
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -35,6 +36,9 @@ pub struct Args {
     /// The address that a peer of the fabric advertises. Give several.
     #[arg(long = "seed", required = true, value_name = "HOST:PORT", value_delimiter = ',')]
     seeds: Vec<String>,
+    /// The most that each peer's data folder may take, such as 500GB. It sets the peer's share.
+    #[arg(long)]
+    size: Option<Capacity>,
     /// Has each peer record to NAME.jsonl in this folder, for a run's checkers.
     #[arg(long, value_name = "DIR", help_heading = "Testing")]
     records: Option<PathBuf>,
@@ -121,6 +125,7 @@ fn start(args: &Args) -> Result<Peers> {
         };
         command.args(["--listen", &named(listen)?, "--advertise", &named(&args.advertise)?]);
         command.args(["--http", &address(http)?]);
+        command.args(args.size.map(|size| format!("--size={size}")));
         if let Some(records) = &args.records {
             std::fs::create_dir_all(records)?;
             command

@@ -5,8 +5,8 @@ use super::scenario_file;
 use crate::Program;
 use crate::cli::resolve_peer;
 use anyhow::{Context, Result, bail, ensure};
-use selvedge_live::{Authority, found_folder};
-use selvedge_scenario::{Scenario, peer_name};
+use selvedge_live::{Authority, check_size, found_folder};
+use selvedge_scenario::{Capacity, Scenario, peer_name};
 use selvedge_types::{Duration, SmolStr};
 use selvedge_view::{Applicant, DEFAULT_SLOTS, Founding, Grace, View};
 use std::collections::BTreeMap;
@@ -20,8 +20,8 @@ pub struct Args {
     /// A new folder for the results.
     #[arg(long)]
     dir: PathBuf,
-    /// A founding host, whose peers take ports from PORT up. More hosts can join later.
-    #[arg(long = "host", required = true, value_name = "NAME,SITE,HOST:PORT[,PEERS]", value_parser = parse_host)]
+    /// A founding host, whose peers take ports from PORT up and each have SIZE. More hosts can join later.
+    #[arg(long = "host", required = true, value_name = "NAME,SITE,HOST:PORT[,PEERS[,SIZE]]", value_parser = parse_host)]
     hosts: Vec<FoundingHost>,
     /// Keeps KIND/0 to KIND/(COUNT - 1) always on. A bare count is for the kind `list`.
     #[arg(long, value_name = "[KIND=]COUNT", value_parser = parse_roles)]
@@ -45,18 +45,22 @@ struct FoundingHost {
     site: SmolStr,
     address: SocketAddr,
     peers: u16,
+    size: Option<Capacity>,
 }
 
 fn parse_host(text: &str) -> Result<FoundingHost> {
-    let (name, site, address, peers) = match text.split(',').collect::<Vec<_>>()[..] {
-        [name, site, address] => (name, site, address, 1),
-        [name, site, address, peers] => (name, site, address, peers.parse()?),
-        _ => bail!("write NAME,SITE,HOST:PORT or NAME,SITE,HOST:PORT,PEERS"),
+    let (name, site, address, peers, size) = match text.split(',').collect::<Vec<_>>()[..] {
+        [name, site, address] => (name, site, address, 1, None),
+        [name, site, address, peers] => (name, site, address, peers.parse()?, None),
+        [name, site, address, peers, size] => (name, site, address, peers.parse()?, Some(size)),
+        _ => bail!("write NAME,SITE,HOST:PORT, and then perhaps ,PEERS or ,PEERS,SIZE"),
     };
+    let size: Option<Capacity> = size.map(str::parse).transpose().map_err(anyhow::Error::msg)?;
+    size.map(|size| check_size(size.0)).transpose()?;
     ensure!(peers > 0, "a host has at least one peer");
     let address = resolve_peer(address)?[0];
     ensure!(!address.ip().is_unspecified() && address.port() != 0, "others can't dial {address}");
-    Ok(FoundingHost { name: name.into(), site: site.into(), address, peers })
+    Ok(FoundingHost { name: name.into(), site: site.into(), address, peers, size })
 }
 
 fn parse_roles(text: &str) -> Result<(SmolStr, u32)> {
@@ -119,7 +123,17 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
         Some(scenario) => fit(founding, scenario, &kinds)?,
         None => founding,
     };
-    let view = View::found(founding).context("can't found the fabric")?;
+    let each = args.hosts.iter().flat_map(|host| vec![host.size; host.peers.into()]);
+    let sizes: Vec<_> = each.map(|size| size.map(|it| it.0)).collect();
+    ensure!(
+        scenario.is_none_or(|it| {
+            it.fabric.sizes.is_empty()
+                || (0..).zip(&sizes).all(|(n, &size)| size == it.fabric.size_of(n))
+        }),
+        "the hosts' sizes are not the scenario's"
+    );
+    let view =
+        View::found_with_sizes(founding, |peer| sizes[peer]).context("can't found the fabric")?;
 
     authority.save_in(dir)?;
     for (bundle, credentials) in &founders {
@@ -131,9 +145,12 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
     println!("Keep {} secret. Clients use read.toml, write.toml or admin.toml.", Authority::FILE);
     println!("Move each folder under hosts/ to its host, and start it there:");
     let seeds: Vec<_> = firsts.iter().take(5).map(SocketAddr::to_string).collect();
-    for FoundingHost { name, site, address, .. } in &args.hosts {
+    for FoundingHost { name, site, address, size, .. } in &args.hosts {
         let (site, seeds) = (shlex::try_quote(site)?, seeds.join(","));
-        println!("  selvedge host --dir {name} --site {site} --advertise {address} --seed {seeds}");
+        let size = size.map_or(String::new(), |size| format!(" --size {size}"));
+        println!(
+            "  selvedge host --dir {name} --site {site} --advertise {address} --seed {seeds}{size}"
+        );
     }
     Ok(ExitCode::SUCCESS)
 }

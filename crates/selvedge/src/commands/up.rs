@@ -2,6 +2,7 @@
 
 use crate::Program;
 use selvedge_local::{DEFAULT_DIR, UpOptions};
+use selvedge_scenario::Capacity;
 use std::{path::PathBuf, process::ExitCode};
 
 /// Start a fabric on this machine, one process per peer, and stay in the foreground
@@ -19,12 +20,23 @@ pub struct Args {
     /// Declare the roles list/0 up to list/R-1 [default: 16]
     #[arg(long, value_name = "R")]
     roles: Option<u32>,
+    /// The peers take these sizes in turn, such as 1GB,5GB [default: no limit]
+    #[arg(long, value_name = "SIZE", value_delimiter = ',')]
+    sizes: Vec<Capacity>,
     /// The fabric's folder
     #[arg(long, env = "SELVEDGE_DIR", default_value = DEFAULT_DIR)]
     dir: PathBuf,
 }
 
-pub fn run(Args { peers, sites, roles, dir }: Args, program: &Program) -> anyhow::Result<ExitCode> {
-    selvedge_local::up(&UpOptions { dir, peers, sites, roles, kinds: program.registry().kinds() })?;
+pub fn run(args: Args, program: &Program) -> anyhow::Result<ExitCode> {
+    let Args { peers, sites, roles, sizes, dir } = args;
+    selvedge_local::up(&UpOptions {
+        dir,
+        peers,
+        sites,
+        roles,
+        sizes,
+        kinds: program.registry().kinds(),
+    })?;
     Ok(ExitCode::SUCCESS)
 }

@@ -211,7 +211,7 @@ pub fn false_alarm(world: &World, view: &View) -> Option<String> {
         let Some(peer) = view.find(&trouble.peer) else { return false };
         let disk = &world.node(node_of(view, peer)).disk;
         match trouble.cause {
-            Cause::DiskFull => disk.full || disk.size.is_some(),
+            Cause::DiskFull => disk.full || disk.is_tight(),
             Cause::DiskFailing => disk.dead,
             _ => false,
         }

@@ -137,7 +137,7 @@ fn misjudged_disk(world: &World, view: &View, outlook: &Outlook) -> Option<Strin
     view.members().filter(|(_, member)| member.is_up()).find_map(|(peer, member)| {
         let node = node_of(view, peer);
         let (disk, condition) = (&world.node(node).disk, member.disk.condition);
-        let is_sound = outlook.is_connected(node) && disk.size.is_none();
+        let is_sound = outlook.is_connected(node) && !disk.is_tight();
         if (disk.dead || disk.full && member.has_bad_disk()) && !member.out {
             Some(format!("{} can't write, and keeps its slots", member.name))
         } else {

@@ -11,7 +11,7 @@ use crate::{Error, Settings};
 use selvedge_peer::{Config, Identity, Peer, Tuning, founding_files};
 use selvedge_role::Registry;
 use selvedge_router::{Client, ClientConfig};
-use selvedge_scenario::{Internet, Workload, peer_name, site_name};
+use selvedge_scenario::{Fabric, Internet, Workload, peer_name, site_name};
 use selvedge_types::{Duration, FabricId, Probe, Rng, Scale, SmolStr};
 use selvedge_view::{Unshared, View, Views};
 use std::sync::Arc;
@@ -98,6 +98,7 @@ pub struct Fleet {
     first: Registry,
     views: Arc<dyn Views>,
     tuning: Tuning,
+    fabric: Fabric,
     probe: Probe,
 }
 
@@ -127,13 +128,21 @@ impl Fleet {
         let mut founding =
             workload.scenario().founding(id, &first.kinds(), |peer| address(peer as NodeId));
         founding.declared.extend(declared);
-        let founding = View::found(founding)?;
+        let founding = View::found_with_sizes(founding, |peer| fabric.size_of(peer))?;
         let folder = |peer| founding_files(&founding, &peer_name(peer));
         for (peer, files) in (0..).zip(world.make_each(fabric.peers, folder)) {
             world.with(peer, |node, _, _| node.disk.files = files.into_iter().collect());
         }
         let views = Arc::new(SharedViews::default());
-        Ok(Fleet { founding: Arc::new(founding), registry, first, views, tuning, probe })
+        Ok(Fleet {
+            founding: Arc::new(founding),
+            registry,
+            first,
+            views,
+            tuning,
+            fabric: fabric.clone(),
+            probe,
+        })
     }
 
     /// Starts a peer or a client, on whatever its disk holds.
@@ -153,7 +162,9 @@ impl Fleet {
         let views = if is_independent { Arc::new(Unshared) } else { self.views.clone() };
         world.with(id, |node, local, shared| {
             let (seed, seeds) = (local.rng.u64(), seeds(&shared.net, view, id, &mut local.rng));
-            let (probe, tuning) = (self.probe, self.tuning.clone());
+            let (probe, mut tuning) = (self.probe, self.tuning.clone());
+            node.disk.allowed = self.fabric.size_of(name as usize);
+            tuning.holding.size = node.disk.allowed;
             // A founder's weight is 1 in the founding view, so any other makes slots move.
             let heaviest = if is_first { 1 } else { shared.settings.heaviest.max(1) };
             let weight = 1 + (seed % u64::from(heaviest)) as u16;

@@ -3,7 +3,7 @@
 //! Most fabrics are small and have few slots, so that faults often meet on one slot and a seed
 //! stays cheap. Each choice is often at an extreme, since a middling mix starves and fills nothing.
 
-use super::{hoard, mischief, shortfall};
+use super::{hoard, mischief, shortfall, sizes};
 use crate::{HostSettings, Settings};
 use selvedge_scenario::{Fabric, Load, Mix, Scenario, Size, Span};
 use selvedge_types::{Duration, Rng};
@@ -30,6 +30,10 @@ pub fn draw(seed: u64) -> Scenario {
     if shortfall_rng.one_in(40) {
         return shortfall::draw(shortfall_rng, seed);
     }
+    let filling_rng = &mut Rng::new(seed.rotate_left(48) ^ 0x6675_6c6c);
+    if filling_rng.one_in(50) {
+        return sizes::filling(filling_rng, seed);
+    }
     let fabric = fabric(rng);
     let mut settings = settings(rng, seed);
     let mut scenario = Scenario {
@@ -48,6 +52,7 @@ pub fn draw(seed: u64) -> Scenario {
     settings.publishers = Rng::new(seed ^ 0x7069_6e73).one_in(3);
     super::network::add(&mut scenario, seed);
     super::addresses::add(&mut scenario, seed);
+    sizes::add(&mut scenario, seed);
     settings.store_in(&mut scenario);
     scenario
 }
@@ -73,6 +78,7 @@ fn fabric(rng: &mut Rng) -> Fabric {
         wan_rtt: (high > 0).then_some(Span { low: ms(low), high: ms(high) }),
         grace: rng.one_in(2).then(|| ms(rng.pick(&[500, 2000, 6000]))),
         slots: Some(rng.pick(&[1, 2, 4, 8, 16, 2 * peers as u32]).max(peers as u32 / 4)),
+        sizes: Vec::new(),
     }
 }
 

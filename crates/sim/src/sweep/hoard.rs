@@ -107,15 +107,7 @@ pub fn on_thin_lines(rng: &mut Rng, seed: u64) -> Scenario {
         name: format!("seed-{seed}"),
         // The faults, the time to come back, and a few copies.
         duration: ms(lasts + 25_000 + 4000 * u64::from(copy_s)),
-        fabric: Fabric {
-            peers,
-            sites: 3,
-            roles: 0,
-            wan_rtt,
-            slots: Some(4),
-            largest_site: None,
-            grace: None,
-        },
+        fabric: Fabric { peers, sites: 3, roles: 0, wan_rtt, slots: Some(4), ..Fabric::default() },
         faults,
         ..Scenario::default()
     };

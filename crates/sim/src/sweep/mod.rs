@@ -13,6 +13,7 @@ mod replacements;
 mod set_pieces;
 mod shortfall;
 mod shrink;
+mod sizes;
 
 pub(crate) use courier::{Courier, Couriers};
 pub use draw::draw;

@@ -29,15 +29,7 @@ pub fn draw(rng: &mut Rng, seed: u64) -> Scenario {
     let mut scenario = Scenario {
         name: format!("seed-{seed}"),
         duration: ms(24_000),
-        fabric: Fabric {
-            peers,
-            sites: 3,
-            roles: 1,
-            slots: Some(4),
-            wan_rtt: None,
-            largest_site: None,
-            grace: None,
-        },
+        fabric: Fabric { peers, sites: 3, roles: 1, slots: Some(4), ..Fabric::default() },
         load: Some(load),
         faults: vec![fault],
         ..Scenario::default()

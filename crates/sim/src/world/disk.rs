@@ -29,6 +29,8 @@ pub struct Disk {
     pub full: bool,
     /// How many bytes its files may take.
     pub size: Option<u64>,
+    /// The size that its peer was given. Nothing here enforces it.
+    pub allowed: Option<u64>,
     /// Every operation fails.
     pub dead: bool,
     /// Syncs that fail, in a million.
@@ -143,6 +145,17 @@ impl Disk {
     /// How many more bytes it takes.
     pub fn free(&self) -> u64 {
         if self.full { 0 } else { self.total().saturating_sub(self.files.bytes()) }
+    }
+
+    /// Whether its peer may be short of space with no fault but a small disk or size.
+    pub fn is_tight(&self) -> bool {
+        self.size.is_some() || self.allowed.is_some_and(|size| self.files.bytes() > size / 4)
+    }
+
+    /// Says by how much its files pass the size that its peer was given, if they do.
+    pub fn excess(&self) -> Option<String> {
+        let (size, bytes) = (self.allowed?, self.files.bytes());
+        (bytes > size).then(|| format!("its files take {bytes} bytes, and its size is {size}"))
     }
 
     fn total(&self) -> u64 {

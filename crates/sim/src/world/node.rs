@@ -261,6 +261,9 @@ impl Node {
             Happening::Disk(id) => {
                 process.inbox.extend(self.disk.report_vanished().map(Input::Disk));
                 process.inbox.extend(self.disk.complete(id, &mut local.rng).map(Input::Disk));
+                if let Some(detail) = self.disk.excess() {
+                    local.see(self.id, Seen::Broken(Promise::Capacity, detail));
+                }
             }
             Happening::Timer if now == process.timer_at => {
                 process.timer_at = NEVER;

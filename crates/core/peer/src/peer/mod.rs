@@ -11,6 +11,7 @@ use crate::crowd::Crowd;
 use crate::holding::{Contact, Holding};
 use crate::orders::Orders;
 use crate::parking::{Arrival, Parking};
+use crate::quota::Quota;
 use crate::shelf::{Admitted, Remembered};
 use crate::status::Counters;
 use alloc::{format, string::String, sync::Arc, vec::Vec};
@@ -117,6 +118,7 @@ pub(crate) struct Parts {
     /// What the last process recorded, until this one is admitted.
     remembered: Option<Remembered>,
     boot_record: BootRecord,
+    quota: Option<Quota>,
     pub admission: Admission,
     pub crowd: Crowd,
     pub paths: Paths,
@@ -145,12 +147,16 @@ impl Peer {
         let sender = Sender::default();
         let mut cx =
             Cx { now: now.time, wall_ms: now.wall_ms, sender, rng: &mut rng, probe: &probe, out };
+        let first_op = cx.out.disk.len();
         let mut membership =
             Membership::boot(&mut cx, identity.clone(), views, tuning.membership.clone());
         let (bookmark, remembered) = boot_record::read(&boot_record).unzip();
         bookmark.into_iter().for_each(|bookmark| membership.resume(bookmark));
         boot_record::spend(&mut cx);
+        let mut quota = tuning.holding.size.map(Quota::new);
+        quota.iter_mut().for_each(|quota| quota.vet(&mut cx, first_op));
         let parts = Parts {
+            quota,
             identity,
             registry: registry.with_tuning(tuning.roles),
             admission: Admission::new(now.time, tuning.admission),
@@ -205,11 +211,13 @@ impl Peer {
             let Peer { rng, probe, sender, parts } = self;
             let mut cx =
                 Cx { now: now.time, wall_ms: now.wall_ms, sender: *sender, rng, probe, out };
+            let first_op = cx.out.disk.len();
             parts.admission.on_step(cx.now);
             parts.membership.check_clocks(&mut cx);
             parts.refresh_contact(&cx);
             let first = cx.out.sends.len();
             step(parts, &mut cx);
+            parts.quota.iter_mut().for_each(|quota| quota.vet(&mut cx, first_op));
             parts.route(&mut cx, first);
             if let Some((bookmark, holding)) =
                 parts.membership.bookmark().zip(parts.holding.as_ref())
@@ -259,15 +267,11 @@ impl Parts {
             Input::Link { to, event } => self.paths.on_link(cx, to, event),
             Input::Dialled { to, connected } => self.paths.on_dialled(cx, to, connected),
             Input::Probed { to, ack } => self.membership.on_ack(cx, to, ack),
-            Input::Disk(done) => match (done.tag.area, &mut self.holding) {
-                (Area::Views, _) => self.membership.on_disk(cx, done),
-                (Area::Roles, Some(holding)) => {
-                    holding.shelf.on_journal_disk(cx, done);
-                    holding.on_durable(cx);
+            Input::Disk(done) => match &mut self.quota {
+                Some(quota) => {
+                    quota.on_disk(cx, done).into_iter().for_each(|it| self.on_disk(cx, it))
                 }
-                (Area::Chunks, Some(holding)) => holding.shelf.on_chunks_disk(cx, done),
-                (Area::Cache, Some(it)) => it.home.on_disk(cx, &mut it.asks, done),
-                (_, None) => {}
+                None => self.on_disk(cx, done),
             },
             Input::Tick => self.tick(cx),
             Input::Submit { op, operation } => {
@@ -296,6 +300,19 @@ impl Parts {
                 self.orders.is_leaving = true;
                 self.ask_to_leave(cx);
             }
+        }
+    }
+
+    fn on_disk(&mut self, cx: &mut Cx, done: DiskDone) {
+        match (done.tag.area, &mut self.holding) {
+            (Area::Views, _) => self.membership.on_disk(cx, done),
+            (Area::Roles, Some(holding)) => {
+                holding.shelf.on_journal_disk(cx, done);
+                holding.on_durable(cx);
+            }
+            (Area::Chunks, Some(holding)) => holding.shelf.on_chunks_disk(cx, done),
+            (Area::Cache, Some(it)) => it.home.on_disk(cx, &mut it.asks, done),
+            (_, None) => {}
         }
     }
 

@@ -336,6 +336,7 @@ impl Task {
                 put.on_lack(run, peer);
                 return self.drive(run);
             }
+            (Task::Put(put), Refusal::Disk) => put.on_disk_refusal(peer),
             (_, Refusal::Barred(cause)) if certain => {
                 let (cause, retry_after) = (cause.clone(), Duration::from_secs(10));
                 return Some(Err(Failure::Refused { cause, retry_after }));

@@ -5,12 +5,16 @@
 
 use super::{Heard, Run};
 use arrayvec::ArrayVec;
-use selvedge_types::operation::{Done, Outcome};
+use selvedge_types::operation::{Done, Failure, Outcome};
 use selvedge_types::request::Ask;
-use selvedge_types::{Bytes, Fence, Hash, PeerId, PinId, SlotConfig};
+use selvedge_types::{Bytes, Duration, Fence, Hash, Holders, PeerId, PinId, SlotConfig};
+use selvedge_view::Condition;
 
 /// A quorum needs this many copies. If they would queue for the writer's line, one is quicker.
 const FAR_COPIES: u64 = 2;
+
+const FULL: &str = "the fabric is full: the peers that would hold this chunk have no room. \
+                    Drop a pin, or add peers";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Plan {
@@ -38,6 +42,8 @@ pub(crate) struct Put {
     pub is_spread: bool,
     /// The holders that have said that they lack it.
     needy: ArrayVec<PeerId, 5>,
+    /// The holders whose disks have refused it.
+    refusers: Holders,
     /// Whether a quorum has it, and only the last copy is still being sent.
     is_stored: bool,
 }
@@ -53,6 +59,7 @@ impl Put {
             plan: Plan::Undecided,
             is_spread: false,
             needy,
+            refusers: Holders::new(),
             is_stored: false,
         }
     }
@@ -64,6 +71,12 @@ impl Put {
         }
         self.needy.push(peer);
         run.contacts.forget(peer);
+    }
+
+    pub fn on_disk_refusal(&mut self, peer: PeerId) {
+        if !self.refusers.contains(&peer) && !self.refusers.is_full() {
+            self.refusers.push(peer);
+        }
     }
 
     pub fn on_spread(&mut self, run: &mut Run, peer: PeerId) {
@@ -85,11 +98,46 @@ impl Put {
             let is_sending = is_direct && !run.is_small(&self.bytes) && self.send(run, &config);
             return run.settled.take_if(|_| !is_sending);
         }
+        let is_full = |&peer: &PeerId| {
+            let is_full =
+                run.view.member(peer).is_some_and(|it| it.disk.condition == Condition::Full);
+            is_full && config.up.contains(&peer) && !stored(peer)
+        };
+        let full: Holders = config.holders.iter().copied().filter(is_full).collect();
+        if full.len() * 2 >= config.holders.len() && run.has_quorum(&config) {
+            return self.try_full_holders(run, config, &full);
+        }
         if run.has_quorum(&config) && run.may_write() {
             self.choose(run, &config);
             self.send(run, &config);
         }
         None
+    }
+
+    /// No quorum can do without a holder that is `full`. Those may have the chunk already, or room
+    /// again, so they are asked, but alone: if they refuse, nobody has stored it.
+    fn try_full_holders(
+        &mut self,
+        run: &mut Run,
+        mut config: SlotConfig,
+        full: &Holders,
+    ) -> Option<Outcome> {
+        let refusers = full.iter().filter(|peer| self.refusers.contains(peer)).count();
+        if refusers * 2 < config.holders.len() {
+            if run.may_write() {
+                config.up.retain(|peer| full.contains(peer) && !self.refusers.contains(peer));
+                self.plan = Plan::Direct { asks_first: None };
+                self.send(run, &config);
+            }
+            return None;
+        }
+        if run.contacts.nothing_can_have_run() {
+            run.cx.mark("router-fabric-full");
+            let retry_after = Duration::from_secs(10);
+            return Some(Err(Failure::Refused { cause: FULL.into(), retry_after }));
+        }
+        let is_open = config.up.iter().any(|&peer| run.is_awaited(peer));
+        (!is_open).then(|| Err(Failure::Unknown(FULL.into())))
     }
 
     fn choose(&mut self, run: &mut Run, config: &SlotConfig) {

@@ -4,6 +4,7 @@ use super::Round;
 use crate::{Condition, Edit, Member, RULES, View};
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::{Backoff, Cx, PeerId, Time, ViewVersion};
+use core::cell::LazyCell;
 
 /// The longest probation is this many doublings of the shortest.
 const MAX_FLAPS: u8 = 5;
@@ -89,7 +90,7 @@ impl Roster {
         for (_, member, _) in watched().filter(|(_, member, _)| !member.is_up()) {
             *down_in.entry(member.site).or_insert(0) += 1;
         }
-        let mut settling = Vec::new();
+        let (mut settling, is_fabric_full) = (Vec::new(), LazyCell::new(|| view.is_full()));
         for (peer, member, Clock { state: (_, trouble), started, has_caught_up }) in watched() {
             let away_too_long = if trouble != Trouble::None {
                 // A stall is more often a busy disk than a dead one, so it gets a peer's time.
@@ -98,7 +99,9 @@ impl Roster {
                     _ => grace.peer.min(round.tuning.disk_grace),
                 };
                 let is_due = !member.out && view.rules() >= 2 && round.reached(started + wait);
-                if is_due && !cx.bug("planner-keeps-bad-disk") {
+                if is_due && member.has_reached_size() && *is_fabric_full {
+                    cx.mark("planner-keeps-full-peer");
+                } else if is_due && !cx.bug("planner-keeps-bad-disk") {
                     cx.mark("planner-evict");
                     round.edits.push(Edit::Evict(peer));
                 }

@@ -188,7 +188,7 @@ impl<'a> Draft<'a> {
                 member.map_or(0, |m| member_term(peer.0, m, &mut scratch))
             };
             body.sum = body.sum.wrapping_sub(term(old)).wrapping_add(term(new));
-            let share = |m: &Member| m.takes_slots().then_some((m.site, m.weight));
+            let share = |m: &Member| m.takes_slots().then_some((m.site, m.weight, m.disk.size));
             if old.and_then(share) != new.and_then(share) {
                 body.header.retargeted = body.header.version;
             }

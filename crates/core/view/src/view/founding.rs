@@ -1,7 +1,7 @@
 //! The first view of a fabric.
 
 use super::{Body, Declared, Fields, Header, Row, View};
-use crate::{Applicant, Candidate, MAX_SLOTS, Member, RULES, target};
+use crate::{Applicant, MAX_SLOTS, Member, RULES, target};
 use alloc::{format, string::String, sync::Arc, vec::Vec};
 use selvedge_types::{Duration, FabricId, Hash, PeerId, SiteId, SmolStr, ViewVersion};
 use serde::{Deserialize, Serialize};
@@ -54,11 +54,19 @@ pub struct FoundingError(String);
 impl View {
     /// Version 1, in which every founder is down and already holds its target slots.
     pub fn found(founding: Founding) -> Result<View, FoundingError> {
-        found(founding).map_err(FoundingError)
+        View::found_with_sizes(founding, |_| None)
+    }
+
+    /// The same, where `size_of` gives the size in bytes of the founder with each number.
+    pub fn found_with_sizes(
+        founding: Founding,
+        size_of: impl Fn(usize) -> Option<u64>,
+    ) -> Result<View, FoundingError> {
+        found(founding, &size_of).map_err(FoundingError)
     }
 }
 
-fn found(founding: Founding) -> Result<View, String> {
+fn found(founding: Founding, size_of: &dyn Fn(usize) -> Option<u64>) -> Result<View, String> {
     let Founding { fabric, slots, members: founders, declared, grace } = founding;
     if !(1..=MAX_SLOTS).contains(&slots) {
         return Err(format!("a fabric has 1 to {MAX_SLOTS} slots, not {slots}"));
@@ -72,8 +80,10 @@ fn found(founding: Founding) -> Result<View, String> {
         founder.check()?;
         let name = crate::site_names::spelling(&sites, &founder.site);
         let site = site_id(&mut sites, &name)?;
-        members.push(Member::new(founder, site, version));
-        candidates.push(Candidate { peer, site, weight: founder.weight });
+        let mut member = Member::new(founder, site, version);
+        member.disk.size = size_of(members.len());
+        candidates.push(member.candidate(peer));
+        members.push(member);
     }
     let row = |holders| Row::from(Fields { holders, placed: version, rare: None });
     let rows = target(&candidates, slots).into_iter().map(row).collect();

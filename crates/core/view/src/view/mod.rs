@@ -17,7 +17,7 @@ pub use founding::{Founding, FoundingError, Grace};
 pub(crate) use row::Row;
 pub use snapshot::DecodeError;
 
-use crate::{Candidate, Member, pages::Pages};
+use crate::{Member, pages::Pages};
 use alloc::{collections::BTreeSet, sync::Arc, vec::Vec};
 use core::fmt;
 use declared::Declared;
@@ -253,9 +253,7 @@ impl View {
         let stand_ins = self.stand_ins();
         let takers =
             self.members().filter(|(peer, it)| it.takes_slots() || stand_ins.contains(peer));
-        let candidates: Vec<_> = takers
-            .map(|(peer, member)| Candidate { peer, site: member.site, weight: member.weight })
-            .collect();
+        let candidates: Vec<_> = takers.map(|(peer, member)| member.candidate(peer)).collect();
         crate::target(&candidates, self.slot_count())
     }
 
@@ -280,7 +278,7 @@ impl View {
         self.body.short_slots == 0
     }
 
-    /// The version that last changed which peers take slots, or their sites or weights.
+    /// The version that last changed which peers take slots, or their sites, weights or sizes.
     pub fn retargeted(&self) -> ViewVersion {
         self.body.header.retargeted
     }

@@ -15,7 +15,7 @@ fn space(slots: usize) -> Option<Space> {
 impl Fabric {
     fn report(&mut self, number: u32, condition: Condition, space: Option<Space>) {
         let (peer, incarnation) = (PeerId(number), self.incarnation(number));
-        let disk = Disk { condition, space };
+        let disk = Disk { condition, space, size: None };
         assert_eq!(self.decide(vec![Edit::Disk { peer, incarnation, disk }]), 1);
         self.slow.retain(|other| *other != peer);
         self.slow.extend((condition != Condition::Sound).then_some(peer));
@@ -189,7 +189,7 @@ fn after_any_trouble_with_disks_the_fabric_reaches_its_target_and_rests() {
             fabric.decide(vec![match rng.below(5) {
                 0 => fabric.failure(number),
                 1 => fabric.admission(number, Standing::Doubted),
-                _ => word(&fabric, number, Disk { condition, space }),
+                _ => word(&fabric, number, Disk { condition, space, size: None }),
             }]);
             let seconds = rng.pick(&[0, 1, 20, 700]);
             fabric.run(seconds);

@@ -9,3 +9,4 @@ mod placement;
 mod planning;
 mod schedules;
 mod site_names;
+mod sizes;

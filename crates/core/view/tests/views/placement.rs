@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 fn roster(site_sizes: &[u32]) -> Vec<Candidate> {
     let sites =
         (0..).zip(site_sizes).flat_map(|(site, &size)| (0..size).map(move |_| SiteId(site)));
-    (0..).zip(sites).map(|(id, site)| Candidate { peer: PeerId(id), site, weight: 1 }).collect()
+    (0..)
+        .zip(sites)
+        .map(|(id, site)| Candidate { peer: PeerId(id), site, weight: 1, size: None })
+        .collect()
 }
 
 fn loads(table: &[Holders], peers: usize) -> Vec<u64> {

@@ -99,6 +99,7 @@ fn settings(args: &Args, addresses: &Addresses, program: &Program) -> Result<Set
         listen: addresses.listen,
         advertise: addresses.advertise,
         seeds: addresses.seeds.clone(),
+        size: options.size.map(|size| size.0),
         weight: options.weight.unwrap_or(1),
         cache_bytes: options.cache_mib.map(|mib| u64::from(mib) << 20),
         memory_bytes: (options.memory_mib)

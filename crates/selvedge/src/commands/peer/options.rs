@@ -1,7 +1,7 @@
 //! A peer's options, from flags, the environment and a file, in that order of precedence.
 
 use anyhow::{Context, Result};
-use selvedge_scenario::Rate;
+use selvedge_scenario::{Capacity, Rate};
 use serde::Deserialize;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
@@ -33,7 +33,11 @@ pub struct Options {
         value_delimiter = ','
     )]
     pub seeds: Option<Vec<String>>,
-    /// This peer's share of the data, relative to others [default: 1]
+    /// The most that the data folder may take, such as 500GB. It sets the peer's share of the data
+    /// [default: what is free on its disk, less a reserve]
+    #[arg(long, env = "SELVEDGE_PEER_SIZE")]
+    pub size: Option<Capacity>,
+    /// This peer's share of the data, relative to others, if it has no size [default: 1]
     #[arg(long, env = "SELVEDGE_PEER_WEIGHT")]
     pub weight: Option<u16>,
     /// The most of its disk that this peer gives to its site's cache, in MiB [default: 4096]
@@ -96,6 +100,7 @@ impl Options {
             listen: self.listen.or(file.listen),
             advertise: self.advertise.or(file.advertise),
             seeds: self.seeds.or(file.seeds),
+            size: self.size.or(file.size),
             weight: self.weight.or(file.weight),
             cache_mib: self.cache_mib.or(file.cache_mib),
             http: self.http.or(file.http),

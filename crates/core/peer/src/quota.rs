@@ -1,0 +1,192 @@
+//! Keeps a peer's files within its size, by standing between all its stores and the disk port.
+//!
+//! To the stores the disk is simply that small: a survey says so, and an append that would pass the
+//! size fails as on a full disk. So the reserve, the cache and compaction need know nothing of sizes.
+
+use alloc::collections::BTreeMap;
+use alloc::{format, vec::Vec};
+use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskReply, DiskRequest, DiskTag};
+use selvedge_types::{Cx, SmolStr};
+
+/// A file takes whole blocks.
+const BLOCK_BYTES: u64 = 4096;
+
+/// What is left for the folder itself, and for the space that the disk port holds in a file with no name.
+const UNSEEN_BYTES: u64 = 1 << 20;
+
+/// No store's operation has this tag.
+const CENSUS: DiskTag = DiskTag { area: Area::Views, id: u64::MAX };
+
+/// Nor has any a number from this one up to 2^40 more.
+const FIRST_CHANGE: u64 = 0xf << 59;
+
+/// What a peer that starts with more than its size may add, so that it can vote and shed the rest.
+const LEEWAY_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Census {
+    /// The lengths are unknown, and no change may start.
+    Needed,
+    Running,
+    Exact,
+    /// Some lengths may be too high, since a failed append counts whole.
+    Stale,
+}
+
+enum Change {
+    Append,
+    /// It was emptied, and still goes to the disk so that it ends after those before it.
+    Refused,
+    /// The file had this length. Appends that follow start it anew.
+    Remove(SmolStr, u64),
+}
+
+pub struct Quota {
+    /// The part of the peer's size that is for its files.
+    size: u64,
+    /// The size, unless the folder has held more ever since the start.
+    limit: u64,
+    census: Census,
+    /// Each file's length once the changes under way have ended.
+    lengths: BTreeMap<SmolStr, u64>,
+    /// What those files take, and the ones that are being removed.
+    used: u64,
+    /// The changes under way, by the number that they were given in place of their tag's.
+    running: BTreeMap<u64, (DiskTag, Change)>,
+    started: u64,
+    /// Changes that wait for a census.
+    held: Vec<DiskRequest>,
+}
+
+fn blocks(length: u64) -> u64 {
+    length.next_multiple_of(BLOCK_BYTES)
+}
+
+impl Quota {
+    pub fn new(size: u64) -> Quota {
+        Quota {
+            size: size - UNSEEN_BYTES.min(size / 64),
+            limit: u64::MAX,
+            census: Census::Needed,
+            lengths: BTreeMap::new(),
+            used: 0,
+            running: BTreeMap::new(),
+            started: 0,
+            held: Vec::new(),
+        }
+    }
+
+    /// Vets the operations from index `first` on, which are about to start.
+    pub fn vet(&mut self, cx: &mut Cx, first: usize) {
+        let mut requests = core::mem::take(&mut self.held);
+        requests.extend(cx.out.disk.drain(first..));
+        for request in requests {
+            let is_change = request.op.changed_file().is_some();
+            let is_due = match self.census {
+                Census::Needed => is_change || request.op == DiskOp::Survey,
+                Census::Stale => request.op == DiskOp::Survey && self.running.is_empty(),
+                Census::Running | Census::Exact => false,
+            };
+            if is_due {
+                self.census = Census::Running;
+                cx.disk(CENSUS, DiskOp::List { prefix: SmolStr::default() });
+            }
+            if self.census == Census::Running && (is_change || request.op == DiskOp::Survey) {
+                self.held.push(request);
+            } else {
+                let request = self.start(cx, request);
+                cx.out.disk.push(request);
+            }
+        }
+    }
+
+    fn start(&mut self, cx: &mut Cx, DiskRequest { tag, mut op }: DiskRequest) -> DiskRequest {
+        let change = match &mut op {
+            DiskOp::Append { file, parts, sync } => {
+                let length = self.lengths.entry(file.clone()).or_default();
+                let added: u64 = parts.iter().map(|part| part.len() as u64).sum();
+                let growth = blocks(*length + added) - blocks(*length);
+                if growth > self.limit.saturating_sub(self.used) {
+                    cx.mark("size-refuses-append");
+                    (*parts, *sync) = (Vec::new(), false);
+                    Change::Refused
+                } else {
+                    (*length, self.used) = (*length + added, self.used + growth);
+                    Change::Append
+                }
+            }
+            DiskOp::Remove { file } => {
+                Change::Remove(file.clone(), self.lengths.remove(file).unwrap_or(0))
+            }
+            _ => return DiskRequest { tag, op },
+        };
+        self.started += 1;
+        let id = FIRST_CHANGE + self.started;
+        self.running.insert(id, (tag, change));
+        DiskRequest { tag: DiskTag { id, ..tag }, op }
+    }
+
+    /// Turns what the disk says into what the stores should hear.
+    pub fn on_disk(&mut self, cx: &mut Cx, mut done: DiskDone) -> Vec<DiskDone> {
+        if done.tag == CENSUS {
+            return self.on_census(cx, done.result);
+        }
+        let has_failed = done.result.is_err();
+        if let Some((tag, change)) = self.running.remove(&done.tag.id) {
+            done.tag = tag;
+            match change {
+                Change::Refused => done.result = done.result.and(Err(DiskError::Full)),
+                Change::Append if has_failed => self.census = Census::Stale,
+                Change::Append => {}
+                Change::Remove(file, length) if has_failed => {
+                    *self.lengths.entry(file).or_default() += length;
+                    self.census = Census::Stale;
+                }
+                Change::Remove(_, length) => {
+                    self.used -= blocks(length);
+                    self.tighten();
+                }
+            }
+        }
+        match &mut done.result {
+            Ok(DiskReply::Space { free, total }) => {
+                let left = self.limit.saturating_sub(self.used);
+                // Some file systems give no size.
+                (*free, *total) = match *total {
+                    0 => (left, self.size),
+                    _ => (left.min(*free), self.size.min(*total)),
+                };
+            }
+            Err(DiskError::Vanished(_)) if self.census == Census::Exact => {
+                self.census = Census::Stale;
+            }
+            _ => {}
+        }
+        Vec::from([done])
+    }
+
+    fn on_census(&mut self, cx: &mut Cx, result: Result<DiskReply, DiskError>) -> Vec<DiskDone> {
+        let Ok(DiskReply::Files(mut files)) = result else {
+            self.census = Census::Needed;
+            let fail = |it: DiskRequest| DiskDone { tag: it.tag, result: result.clone() };
+            return self.held.drain(..).map(fail).collect();
+        };
+        if cx.bug("size-forgets-old-files") {
+            files.clear();
+        }
+        let is_first = self.limit == u64::MAX;
+        self.used = files.iter().map(|&(_, length)| blocks(length)).sum();
+        (self.lengths, self.census) = (files.into_iter().collect(), Census::Exact);
+        if is_first && self.used > self.size {
+            let over = (self.used - self.size).div_ceil(1 << 20);
+            cx.warn(format!("the data folder holds {over} MiB more than the peer's size"));
+        }
+        self.tighten();
+        Vec::new()
+    }
+
+    fn tighten(&mut self) {
+        let needed = if self.used > self.size { self.used + LEEWAY_BYTES } else { self.size };
+        self.limit = self.limit.min(needed);
+    }
+}

@@ -1,0 +1,132 @@
+use crate::fabric::Fabric;
+use selvedge_types::{PeerId, Rng, SiteId};
+use selvedge_view::{Candidate, Condition, DEFAULT_SLOTS, Disk, Edit, Space, target};
+use std::collections::BTreeSet;
+
+const GB: u64 = 1_000_000_000;
+const CHUNK_BYTES: u64 = 4 << 20;
+/// More than a peer with few roles keeps back from chunks.
+const KEPT_BYTES: u64 = 140 << 20;
+
+fn roster(peers: u32, sites: u32, mut size: impl FnMut(u32) -> u64) -> Vec<Candidate> {
+    let site = |id| SiteId((id % sites) as u16);
+    let peer = |id| Candidate { peer: PeerId(id), site: site(id), weight: 1, size: Some(size(id)) };
+    (0..peers).map(peer).collect()
+}
+
+/// Writes the largest chunks to random slots, and says how full the fabric is when the first disk is.
+fn percent_at_first_full_disk(roster: &[Candidate]) -> f64 {
+    let (table, rng) = (target(roster, DEFAULT_SLOTS), &mut Rng::new(1));
+    for holders in &table {
+        let sites: BTreeSet<_> = holders.iter().map(|peer| roster[peer.0 as usize].site).collect();
+        assert_eq!(sites.len(), 3);
+    }
+    let sizes = roster.iter().filter_map(|it| it.size);
+    let mut room: Vec<u64> = sizes.clone().map(|it| (it - KEPT_BYTES) / CHUNK_BYTES).collect();
+    let mut copies = 0;
+    loop {
+        for peer in &table[rng.below(table.len() as u64) as usize] {
+            let Some(left) = room[peer.0 as usize].checked_sub(1) else {
+                return 100.0 * (copies * CHUNK_BYTES) as f64 / sizes.sum::<u64>() as f64;
+            };
+            (room[peer.0 as usize], copies) = (left, copies + 1);
+        }
+    }
+}
+
+#[test]
+fn no_disk_of_1_to_20_times_the_smallest_fills_before_the_fabric_is_85_percent_full() {
+    let (rng, least) = (&mut Rng::new(1), 10 * GB);
+    let rosters = [
+        ("evenly spread", roster(4000, 60, |_| least + rng.below(19 * least))),
+        ("half small", roster(4000, 60, |_| rng.pick(&[least, 20 * least]))),
+        ("few small", roster(4000, 60, |id| if id % 101 == 0 { least } else { 20 * least })),
+        ("few large", roster(4000, 60, |id| if id % 101 == 0 { 20 * least } else { least })),
+        ("20 peers", roster(20, 10, |id| least * u64::from(id + 1))),
+    ];
+    for (name, roster) in rosters {
+        let percent = percent_at_first_full_disk(&roster);
+        println!("{name}: {percent:.1}%");
+        assert!(percent >= 85.0, "{name}: {percent:.1}%");
+    }
+}
+
+#[test]
+fn a_peer_that_joins_or_leaves_moves_a_few_times_its_share_at_most() {
+    let rng = &mut Rng::new(1);
+    let all = roster(4000, 60, |_| 10 * GB + rng.below(190 * GB));
+    let (before, after) = (target(&all[1..], DEFAULT_SLOTS), target(&all, DEFAULT_SLOTS));
+    let arrivals = before
+        .iter()
+        .zip(&after)
+        .flat_map(|(old, new)| new.iter().filter(move |peer| !old.contains(peer)));
+    let (own, moved) = (arrivals.clone().filter(|peer| peer.0 == 0).count(), arrivals.count());
+    println!("the peer takes {own} copies, and {moved} move");
+    assert!(moved <= 4 * own, "{moved}");
+}
+
+#[test]
+fn any_mix_of_sizes_and_weights_fills_every_slot_whatever_its_order() {
+    for seed in 0..300 {
+        let rng = &mut Rng::new(seed);
+        let mut roster = roster(rng.pick(&[1, 2, 3, 4, 9, 40]), rng.pick(&[1, 2, 3, 9]), |_| 0);
+        for peer in &mut roster {
+            peer.size = rng.pick(&[None, Some(0), Some(GB), Some(20 * GB), Some(u64::MAX)]);
+            peer.weight = rng.pick(&[1, 3, u16::MAX]);
+        }
+        let slots = rng.pick(&[1, 7, 300]);
+        let table = target(&roster, slots);
+        let distinct = table.iter().map(|it| it.iter().collect::<BTreeSet<_>>().len());
+        assert!(distinct.into_iter().all(|count| count == roster.len().min(3)), "seed {seed}");
+        rng.shuffle(&mut roster);
+        assert_eq!(target(&roster, slots), table, "seed {seed}");
+    }
+}
+
+impl Fabric {
+    fn tell(&mut self, numbers: std::ops::Range<u32>, disk: Disk) {
+        let edit = |it| Edit::Disk { peer: PeerId(it), incarnation: self.incarnation(it), disk };
+        self.decide(numbers.map(edit).collect());
+    }
+
+    fn out(&self) -> usize {
+        self.view.members().filter(|(_, member)| member.out).count()
+    }
+}
+
+/// A disk of 1,000 MB whose slots, of which each of ten peers has 300, take `slot_kb` each.
+fn disk(condition: Condition, slot_kb: Option<u64>) -> Disk {
+    let space = slot_kb.map(|kb| Space { capacity: GB, slot_bytes: kb * 1000 });
+    Disk { condition, space, size: Some(GB) }
+}
+
+#[test]
+fn a_size_sets_the_share_and_a_weight_counts_in_the_others_sizes() {
+    let mut fabric = Fabric::new(10, 10, 1000);
+    fabric.tell(0..3, Disk { size: Some(GB), ..Disk::default() });
+    fabric.tell(3..6, Disk { size: Some(3 * GB), ..Disk::default() });
+    fabric.run(60);
+    fabric.assert_at_target();
+    for (peer, due) in [(0, 150), (3, 450), (9, 300)] {
+        let held = fabric.view.slots_of(PeerId(peer)).len();
+        assert!(held.abs_diff(due) <= due / 10, "peer {peer} has {held}");
+    }
+}
+
+#[test]
+fn a_peer_at_its_size_goes_out_only_if_the_others_have_room_and_returns_after_a_deletion() {
+    let mut fabric = Fabric::new(10, 10, 1000);
+    fabric.tell(0..10, disk(Condition::Sound, Some(3000)));
+    fabric.run(60);
+    fabric.tell(0..2, disk(Condition::Full, Some(3300)));
+    fabric.run(60);
+    assert_eq!(fabric.out(), 0);
+
+    fabric.tell(2..10, disk(Condition::Sound, Some(2000)));
+    fabric.run(60);
+    assert_eq!(fabric.out(), 2);
+    fabric.tell(0..2, disk(Condition::Sound, Some(3300)));
+    fabric.tell(2..10, disk(Condition::Sound, None));
+    fabric.run(120);
+    assert_eq!(fabric.out(), 0);
+}
