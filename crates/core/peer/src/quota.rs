@@ -190,3 +190,61 @@ impl Quota {
         self.limit = self.limit.min(needed);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use selvedge_types::net::Sender;
+    use selvedge_types::{Outputs, Probe, Rng, Time};
+
+    const TAG: DiskTag = DiskTag { area: Area::Chunks, id: 7 };
+    const MIB: u64 = 1 << 20;
+
+    /// Runs `op` against a folder with these files, and returns what its store hears.
+    fn run(quota: &mut Quota, files: &mut BTreeMap<SmolStr, u64>, op: DiskOp) -> DiskDone {
+        let (rng, probe, out) = (&mut Rng::new(1), &Probe::default(), &mut Outputs::default());
+        let cx = &mut Cx { now: Time(0), wall_ms: 0, sender: Sender::default(), rng, probe, out };
+        cx.disk(TAG, op);
+        loop {
+            quota.vet(cx, 0);
+            let DiskRequest { tag, op } = cx.out.disk.pop().unwrap();
+            let mut reply = DiskReply::Done;
+            match op {
+                DiskOp::List { .. } => reply = DiskReply::Files(Vec::from_iter(files.clone())),
+                DiskOp::Append { file, parts, .. } => {
+                    *files.entry(file).or_default() += parts.concat().len() as u64;
+                }
+                DiskOp::Remove { file } => _ = files.remove(&file),
+                _ => reply = DiskReply::Space { free: 1 << 40, total: 1 << 40 },
+            }
+            if let Some(done) = quota.on_disk(cx, DiskDone { tag, result: Ok(reply) }).pop() {
+                assert_eq!(done.tag, TAG);
+                return done;
+            }
+        }
+    }
+
+    fn append(bytes: u64) -> DiskOp {
+        let parts = Vec::from([alloc::vec![0; bytes as usize].into()]);
+        DiskOp::Append { file: "new".into(), parts, sync: true }
+    }
+
+    #[test]
+    fn an_append_past_the_size_fails_until_a_file_is_removed() {
+        let (quota, files) = (&mut Quota::new(64 * MIB), &mut [("old".into(), 62 * MIB)].into());
+        let space = DiskReply::Space { free: MIB, total: 63 * MIB };
+        assert_eq!(run(quota, files, DiskOp::Survey).result, Ok(space));
+        assert_eq!(run(quota, files, append(MIB)).result, Ok(DiskReply::Done));
+        assert_eq!(run(quota, files, append(1)).result, Err(DiskError::Full));
+        assert_eq!(files["new"], MIB);
+        run(quota, files, DiskOp::Remove { file: "old".into() });
+        assert_eq!(run(quota, files, append(1)).result, Ok(DiskReply::Done));
+    }
+
+    #[test]
+    fn a_peer_that_starts_past_its_size_may_write_a_little() {
+        let (quota, files) = (&mut Quota::new(64 * MIB), &mut [("old".into(), 99 * MIB)].into());
+        assert_eq!(run(quota, files, append(LEEWAY_BYTES)).result, Ok(DiskReply::Done));
+        assert_eq!(run(quota, files, append(1)).result, Err(DiskError::Full));
+    }
+}

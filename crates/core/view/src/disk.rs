@@ -90,16 +90,17 @@ impl View {
 
     /// Whether the peers that have reached their size hold more than all others have room for.
     /// Putting them out would then only waste their disks, and fill the others sooner.
-    pub(crate) fn is_full(&self) -> bool {
+    /// It looks at every member.
+    pub fn is_full(&self) -> bool {
         let Some(slot_bytes) = self.slot_bytes_by_size() else { return false };
         let all: Vec<_> = self.takers().map(|(peer, member)| member.candidate(peer)).collect();
         let (shares, mut needed, mut spare) = (Shares::among(&all), 0, 0);
-        for ((peer, member), candidate) in self.takers().zip(&all) {
+        for (peer, member) in self.members().filter(|(_, member)| member.is_up()) {
             let held = self.slots_of(peer).len() as u64;
             if member.has_reached_size() {
                 needed += held;
-            } else if member.can_write() {
-                let capacity = shares.bytes(candidate).unwrap_or(0);
+            } else if member.can_write() && member.takes_slots() {
+                let capacity = shares.bytes(&member.candidate(peer)).unwrap_or(0);
                 let space = member.disk.space.unwrap_or(Space { capacity, slot_bytes });
                 spare += space.slots().min(self.slot_count().into()).saturating_sub(held);
             }
@@ -110,7 +111,7 @@ impl View {
 
 impl Member {
     /// Whether it is full because it holds most of its size, and not because its disk is smaller.
-    pub(crate) fn has_reached_size(&self) -> bool {
+    pub fn has_reached_size(&self) -> bool {
         let Disk { condition, space, size } = self.disk;
         condition == Condition::Full
             && space.zip(size).is_some_and(|(space, size)| space.capacity >= size / 2)

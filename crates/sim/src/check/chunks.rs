@@ -143,6 +143,13 @@ impl Chunks {
                 let disk = disks[*node as usize];
                 let excused = disk.rotten
                     && disk.files.data().map(|file| file.len()).sum::<u64>() > SCRUBBED_SOON;
+                // A peer at its size keeps the slots that fit nowhere else, and can't fetch.
+                let is_spent = disk.allowed.is_some_and(|size| disk.files.bytes() > size / 2)
+                    && view
+                        .find(world.shared.names.of(*node))
+                        .and_then(|it| view.member(it))
+                        .is_some_and(|it| it.has_bad_disk());
+                let excused = excused || is_spent;
                 outlook.is_connected(*node) && !excused && !disk.files.has_durably(body)
             };
             let node = nodes.find(lacks).filter(|_| outlook.must_work(view, &config))?;

@@ -48,6 +48,10 @@ pub fn filling(rng: &mut Rng, seed: u64) -> Scenario {
         load: Some(Load { rate: 50.0, preload_chunks: 8, mix, chunk_sizes, ..Load::default() }),
         ..Scenario::default()
     };
-    Settings { seed: seed.cast_signed(), ..Settings::default() }.store_in(&mut scenario);
+    // A large role that is rewritten competes with the chunks, and so does its compaction.
+    let hoard_kb = rng.pick(&[0, 0, 300]);
+    let seed = seed.cast_signed();
+    Settings { seed, hoard_kb, hoard_kb_s: hoard_kb / 3, ..Settings::default() }
+        .store_in(&mut scenario);
     scenario
 }

@@ -8,7 +8,7 @@ use arrayvec::ArrayVec;
 use selvedge_types::operation::{Done, Failure, Outcome};
 use selvedge_types::request::Ask;
 use selvedge_types::{Bytes, Duration, Fence, Hash, Holders, PeerId, PinId, SlotConfig};
-use selvedge_view::Condition;
+use selvedge_view::{Condition, Member};
 
 /// A quorum needs this many copies. If they would queue for the writer's line, one is quicker.
 const FAR_COPIES: u64 = 2;
@@ -104,8 +104,13 @@ impl Put {
             is_full && config.up.contains(&peer) && !stored(peer)
         };
         let full: Holders = config.holders.iter().copied().filter(is_full).collect();
-        if full.len() * 2 >= config.holders.len() && run.has_quorum(&config) {
-            return self.try_full_holders(run, config, &full);
+        // In a full fabric nobody would ever make the third copy, so one full holder is too many.
+        let is_at_size =
+            |&peer: &PeerId| run.view.member(peer).is_some_and(Member::has_reached_size);
+        let is_strict = full.iter().any(is_at_size) && run.view.is_full();
+        let too_many = if is_strict { 1 } else { config.holders.len().div_ceil(2) };
+        if full.len() >= too_many && run.has_quorum(&config) {
+            return self.try_full_holders(run, config, &full, too_many);
         }
         if run.has_quorum(&config) && run.may_write() {
             self.choose(run, &config);
@@ -114,16 +119,17 @@ impl Put {
         None
     }
 
-    /// No quorum can do without a holder that is `full`. Those may have the chunk already, or room
+    /// The write fails if `too_many` of the holders that are `full` refuse it. They may have the chunk already, or room
     /// again, so they are asked, but alone: if they refuse, nobody has stored it.
     fn try_full_holders(
         &mut self,
         run: &mut Run,
         mut config: SlotConfig,
         full: &Holders,
+        too_many: usize,
     ) -> Option<Outcome> {
         let refusers = full.iter().filter(|peer| self.refusers.contains(peer)).count();
-        if refusers * 2 < config.holders.len() {
+        if refusers < too_many {
             if run.may_write() {
                 config.up.retain(|peer| full.contains(peer) && !self.refusers.contains(peer));
                 self.plan = Plan::Direct { asks_first: None };

@@ -1,0 +1,24 @@
+//! Peers with sizes fill evenly, and a full fabric refuses only writes of chunks.
+
+use selvedge_role::Registry;
+use selvedge_sim::{Run, Scenario, Simulator};
+
+#[test]
+fn a_fabric_fills_to_85_percent_and_then_refuses_chunks_for_that_reason() {
+    let text = "name = 'fill'
+        duration = '40s'
+        fabric = { peers = 8, sites = 8, roles = 8, slots = 1024, sizes = ['32MiB', '64MiB'] }
+        [load]
+        rate = 400
+        preload_chunks = 10
+        mix = { chunk_get = 1, chunk_put = 5, role_read = 1, role_write = 1 }
+        chunk_sizes = { 16KiB = 1 }";
+    let scenario = Scenario::parse(text).unwrap();
+    let Run { report, marks, .. } = Simulator::new(Registry::stock()).run(&scenario, 1).unwrap();
+    assert!(report.ok && !marks.contains_key("planner-evict"), "{report}");
+    let causes = &report.failure_causes;
+    assert!(causes.keys().all(|cause| cause.contains("the fabric is full")), "{causes:?}");
+    let refused = report.requests.values().filter(|kind| kind.failed > 0);
+    let [puts] = refused.collect::<Vec<_>>()[..] else { panic!("{report}") };
+    assert!(puts.ok * 3 * (16 << 10) > (384 << 20) * 85 / 100, "{report}");
+}
