@@ -20,8 +20,8 @@ const CENSUS: DiskTag = DiskTag { area: Area::Views, id: u64::MAX };
 /// Nor has any a number from this one up to 2^40 more.
 const FIRST_CHANGE: u64 = 0xf << 59;
 
-/// What a peer that starts with more than its size may add, so that it can vote and shed the rest.
-const LEEWAY_BYTES: u64 = 1 << 20;
+/// The most that a peer with more than its size may add for votes and role records.
+const LEEWAY_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Census {
@@ -177,7 +177,9 @@ impl Quota {
         let is_first = self.limit == u64::MAX;
         self.used = files.iter().map(|&(_, length)| blocks(length)).sum();
         (self.lengths, self.census) = (files.into_iter().collect(), Census::Exact);
-        if is_first && self.used > self.size {
+        if is_first && self.used <= self.size {
+            self.limit = self.size;
+        } else if is_first {
             let over = (self.used - self.size).div_ceil(1 << 20);
             cx.warn(format!("the data folder holds {over} MiB more than the peer's size"));
         }
@@ -185,9 +187,19 @@ impl Quota {
         Vec::new()
     }
 
+    /// Whether the folder held more than the size at the start, and has yet to shrink enough.
+    pub fn is_exceeded(&self) -> bool {
+        self.limit > self.size && self.limit < u64::MAX
+    }
+
+    /// Lowers the limit towards the size. To shrink at all, the peer needs room to copy what is
+    /// live in a segment, beside a checkpoint.
     fn tighten(&mut self) {
-        let needed = if self.used > self.size { self.used + LEEWAY_BYTES } else { self.size };
-        self.limit = self.limit.min(needed);
+        if self.limit > self.size {
+            let largest = self.lengths.values().copied().max().unwrap_or(0);
+            let needed = self.used + 2 * largest + LEEWAY_BYTES.min(self.size / 16);
+            self.limit = self.limit.min(needed).max(self.size);
+        }
     }
 }
 
@@ -242,9 +254,15 @@ mod tests {
     }
 
     #[test]
-    fn a_peer_that_starts_past_its_size_may_write_a_little() {
-        let (quota, files) = (&mut Quota::new(64 * MIB), &mut [("old".into(), 99 * MIB)].into());
-        assert_eq!(run(quota, files, append(LEEWAY_BYTES)).result, Ok(DiskReply::Done));
-        assert_eq!(run(quota, files, append(1)).result, Err(DiskError::Full));
+    fn a_peer_that_starts_past_its_size_has_room_to_compact_until_it_fits() {
+        let mut files = (0..25).map(|number| (format!("{number}").into(), 4 * MIB)).collect();
+        let (quota, files) = (&mut Quota::new(64 * MIB), &mut files);
+        assert_eq!(run(quota, files, append(4 * MIB)).result, Ok(DiskReply::Done));
+        assert_eq!(run(quota, files, append(8 * MIB)).result, Err(DiskError::Full));
+        for number in 0..14 {
+            assert!(quota.is_exceeded());
+            run(quota, files, DiskOp::Remove { file: format!("{number}").into() });
+        }
+        assert!(!quota.is_exceeded());
     }
 }

@@ -1,6 +1,6 @@
 //! What a view records about a member's disk.
 
-use crate::shares::Shares;
+use crate::shares::{CAP_PERCENT_BY_SIZE, Shares};
 use crate::{Member, View};
 use alloc::vec::Vec;
 use selvedge_types::PeerId;
@@ -68,7 +68,9 @@ impl View {
         let all: Vec<_> = self.takers().map(|(peer, it)| it.candidate(peer)).chain([own]).collect();
         let (shares, slots) = (Shares::among(&all), u128::from(self.slot_count()));
         let total: u128 = all.iter().map(|it| u128::from(shares.of(it))).sum();
-        let share = (slots * 3 * u128::from(shares.of(&own)) * 11).div_ceil(total * 10).min(slots);
+        let percent = if shares.are_by_size() { CAP_PERCENT_BY_SIZE.into() } else { 110 };
+        let share = slots * 3 * u128::from(shares.of(&own)) * percent;
+        let share = share.div_ceil(total * 100).min(slots);
         Disk { space: Some(space), ..member.disk }.fits(share as u64)
     }
 

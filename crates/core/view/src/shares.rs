@@ -6,6 +6,9 @@ use alloc::vec::Vec;
 /// A larger size gets the same share as this one.
 const LARGEST_SIZE: u64 = 1 << 48;
 
+/// The most that a peer gets of its share, where peers have sizes and their sites allow it.
+pub(crate) const CAP_PERCENT_BY_SIZE: u64 = 102;
+
 /// The bytes that a unit of weight stands for, going by the peers that have a size.
 #[derive(Clone, Copy)]
 pub(crate) struct Shares(Option<u64>);

@@ -5,7 +5,7 @@
 //! which it reaches a slot is the pair's score. So pairs come out best first, and the walk ends
 //! when every slot is full, after about S ln S steps however many peers there are.
 
-use crate::shares::{Shares, caps};
+use crate::shares::{CAP_PERCENT_BY_SIZE, Shares, caps};
 use alloc::collections::{BTreeMap, BinaryHeap};
 use alloc::{vec, vec::Vec};
 use core::cmp::Reverse;
@@ -26,7 +26,8 @@ pub struct Candidate {
 
 /// Where peers have sizes, each walk has room for this percentage of the copies, with at most
 /// this many copies of a slot in one site. The first walk places nearly all of them.
-const WALKS_BY_SIZE: [(u64, usize); 5] = [(102, 1), (105, 1), (110, 1), (110, 2), (110, 3)];
+const WALKS_BY_SIZE: [(u64, usize); 5] =
+    [(CAP_PERCENT_BY_SIZE, 1), (105, 1), (110, 1), (110, 2), (110, 3)];
 
 /// The holders of each of `slots` slots. The order of `candidates` makes no difference.
 ///

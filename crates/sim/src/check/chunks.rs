@@ -1,5 +1,6 @@
 //! An acknowledged chunk is on two of its holders' disks, and after repair on all three.
 
+use super::capacity::is_spent;
 use super::chain::node_of;
 use super::{Chain, Checked, Outlook, Promise};
 use crate::world::{Files, NodeId, World};
@@ -136,6 +137,7 @@ impl Chunks {
     pub fn unrepaired(&mut self, world: &World, view: &View, outlook: &Outlook) -> Option<String> {
         let disks: Vec<_> =
             (0..world.shared.net.peers).map(|node| &world.node(node).disk).collect();
+        let names = &world.shared.names;
         let lacking = |(hash, body, _): &(Hash, Bytes, ViewVersion)| {
             let config = view.slot(hash.slot(view.slot_count()));
             let mut nodes = config.holders.iter().map(|&peer| node_of(view, peer));
@@ -143,13 +145,8 @@ impl Chunks {
                 let disk = disks[*node as usize];
                 let excused = disk.rotten
                     && disk.files.data().map(|file| file.len()).sum::<u64>() > SCRUBBED_SOON;
-                // A peer at its size keeps the slots that fit nowhere else, and can't fetch.
-                let is_spent = disk.allowed.is_some_and(|size| disk.files.bytes() > size / 2)
-                    && view
-                        .find(world.shared.names.of(*node))
-                        .and_then(|it| view.member(it))
-                        .is_some_and(|it| it.has_bad_disk());
-                let excused = excused || is_spent;
+                let member = view.find(names.of(*node)).and_then(|it| view.member(it));
+                let excused = excused || member.is_some_and(|it| is_spent(it, disk));
                 outlook.is_connected(*node) && !excused && !disk.files.has_durably(body)
             };
             let node = nodes.find(lacks).filter(|_| outlook.must_work(view, &config))?;

@@ -1,5 +1,6 @@
 //! What peers tell operators about copies agrees with the disks.
 
+use super::capacity::is_spent;
 use super::chain::node_of;
 use super::{Checked, Promise};
 use crate::trace::seconds;
@@ -213,6 +214,9 @@ pub fn false_alarm(world: &World, view: &View) -> Option<String> {
         match trouble.cause {
             Cause::DiskFull => disk.full || disk.is_tight(),
             Cause::DiskFailing => disk.dead,
+            Cause::Refilling | Cause::MissingBodies | Cause::Undelivered => {
+                view.member(peer).is_some_and(|member| is_spent(member, disk))
+            }
             _ => false,
         }
     };

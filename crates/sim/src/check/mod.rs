@@ -4,6 +4,7 @@
 //! can be checked from clients' histories is checked by the scenario crate, in both worlds.
 
 mod balance;
+mod capacity;
 mod chain;
 mod chunks;
 pub mod copies;
@@ -23,6 +24,7 @@ mod work;
 
 pub use balance::Balance;
 pub(crate) use balance::unplaced;
+pub use capacity::within_size;
 pub use chain::Chain;
 pub use fences::Resources;
 pub use receipts::Receipt;

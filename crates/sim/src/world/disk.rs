@@ -152,12 +152,6 @@ impl Disk {
         self.size.is_some() || self.allowed.is_some_and(|size| self.files.bytes() > size / 4)
     }
 
-    /// Says by how much its files pass the size that its peer was given, if they do.
-    pub fn excess(&self) -> Option<String> {
-        let (size, bytes) = (self.allowed?, self.files.bytes());
-        (bytes > size).then(|| format!("its files take {bytes} bytes, and its size is {size}"))
-    }
-
     fn total(&self) -> u64 {
         self.size.unwrap_or(AMPLE_BYTES)
     }

@@ -261,8 +261,8 @@ impl Node {
             Happening::Disk(id) => {
                 process.inbox.extend(self.disk.report_vanished().map(Input::Disk));
                 process.inbox.extend(self.disk.complete(id, &mut local.rng).map(Input::Disk));
-                if let Some(detail) = self.disk.excess() {
-                    local.see(self.id, Seen::Broken(Promise::Capacity, detail));
+                if let Err((promise, detail)) = crate::check::within_size(&self.disk) {
+                    local.see(self.id, Seen::Broken(promise, detail));
                 }
             }
             Happening::Timer if now == process.timer_at => {

@@ -373,6 +373,8 @@ impl Parts {
     fn flush(&mut self, cx: &mut Cx) {
         if let Some(holding) = &mut self.holding {
             holding.shelf.gauge.views_failure = self.membership.disk_failure().cloned();
+            holding.shelf.gauge.budget.is_exceeded =
+                self.quota.as_ref().is_some_and(Quota::is_exceeded);
             holding.shelf.judge_unreadable(self.membership.me());
             holding.flush(cx);
         }

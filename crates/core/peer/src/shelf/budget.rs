@@ -22,13 +22,22 @@ pub struct Budget {
     pub checkpoint: u64,
     /// How much of one is written, until what it replaces is known to be gone.
     pub rewritten: Option<u64>,
+    /// Whether the peer holds more than its size, so that what is free is only for shrinking.
+    pub is_exceeded: bool,
 }
 
 impl Default for Budget {
     /// A disk that has yet to be measured holds nothing back.
     fn default() -> Budget {
         let ample = u64::MAX / 4;
-        Budget { total: ample, free: ample, for_roles: ample, checkpoint: 0, rewritten: None }
+        Budget {
+            total: ample,
+            free: ample,
+            for_roles: ample,
+            checkpoint: 0,
+            rewritten: None,
+            is_exceeded: false,
+        }
     }
 }
 
@@ -50,7 +59,8 @@ impl Budget {
 
     /// What chunks must leave free.
     pub fn reserve(&self) -> u64 {
-        self.base() + self.checkpoint / 4 + self.left_to_write()
+        let usual = self.base() + self.checkpoint / 4 + self.left_to_write();
+        if self.is_exceeded { usual.max(self.free) } else { usual }
     }
 
     /// A disk counts as full once the largest chunk might not fit.
