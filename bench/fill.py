@@ -57,7 +57,7 @@ class Fabric:
 
 
 def fill(fabric: Fabric, pool: ThreadPoolExecutor, pins: list[int]) -> list[str]:
-    """Writes under each pin in turn until nearly all writes fail. Returns the first pin's chunks."""
+    """Writes under each pin in turn until nearly all fail. Returns the first pin's chunks."""
     kept: list[str] = []
     stored, has_failed = 0, False
     while True:
