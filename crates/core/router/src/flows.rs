@@ -4,6 +4,9 @@ use selvedge_net::flow::{Arrival, Class, Flow, Laggards};
 use selvedge_types::request::{Answer, Say};
 use selvedge_types::{Duration, PeerId, Table, Time};
 
+/// No answer of any kind for this long, while chunks wait, is an outage and no queue.
+const OUTAGE: Duration = Duration::from_secs(3);
+
 #[derive(Clone, Debug)]
 pub(crate) struct Flows {
     pub down: Flow,
@@ -17,6 +20,8 @@ pub(crate) struct Flows {
     pub unstored_bytes: u64,
     /// How many of those each holder is to spread.
     spreads: Table<PeerId, u32>,
+    /// When an answer last came.
+    quiet_since: Time,
 }
 
 /// What one operation adds to those counts.
@@ -38,7 +43,13 @@ impl Flows {
             waiting: 0,
             unstored_bytes: 0,
             spreads: Table::default(),
+            quiet_since: Time(0),
         }
+    }
+
+    /// Notes an answer of any kind. Returns whether it ends an outage.
+    pub fn ends_outage(&mut self, now: Time) -> bool {
+        now - core::mem::replace(&mut self.quiet_since, now) > OUTAGE && self.waiting > 0
     }
 
     /// Accounts for an answer with a body of `size`, whether or not its operation has ended.

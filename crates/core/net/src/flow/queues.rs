@@ -119,6 +119,8 @@ pub struct Flow {
     queued: BTreeSet<Destination>,
     flights: BTreeMap<PartId, Flight>,
     review_at: Time,
+    /// Transfers with lower ids are left over from an outage, and go after all others.
+    first_fresh: u64,
 }
 
 impl Flow {
@@ -136,6 +138,7 @@ impl Flow {
             queued,
             flights,
             review_at,
+            first_fresh: 0,
         }
     }
 
@@ -170,13 +173,20 @@ impl Flow {
     pub fn admit(&mut self, now: Time, to: Destination, stage: Stage, turn: (u64, Time)) -> bool {
         self.review(now);
         let (has_room, id) = (self.accounts(to).all(|it| it.has_room(now, stage)), turn.0);
+        let fresh = self.first_fresh;
+        let has_room = has_room && (id >= fresh || self.has_spare(stage));
         let waiting = &mut self.path(to).waiting[stage as usize];
-        if has_room && waiting.first_key_value().is_none_or(|(&first, _)| first >= id) {
+        if has_room && head(waiting, fresh).is_none_or(|head| head >= (id < fresh, id)) {
             waiting.remove(&id);
             return true;
         }
         self.enqueue(to, stage, turn);
         false
+    }
+
+    /// Whether a transfer that is left over may go on. It begins only on a line that is mostly idle.
+    fn has_spare(&self, stage: Stage) -> bool {
+        stage == Stage::Bulk || self.lines[FAR].total() < self.lines[FAR].window.size() / 4
     }
 
     /// Queues a transfer whether or not there is room.
@@ -191,14 +201,24 @@ impl Flow {
         let paths = &self.paths;
         self.queued.retain(|to| paths[to].waiting.iter().any(|it| !it.is_empty()));
         let turns = self.queued.iter().flat_map(|&to| [(to, Stage::Opening), (to, Stage::Bulk)]);
-        let (id, to, stage) = turns
+        let ((_, id), to, stage) = turns
             .filter(|&(to, stage)| self.accounts(to).all(|it| it.has_room(now, stage)))
             .filter_map(|(to, stage)| {
-                Some((*paths[&to].waiting[stage as usize].first_key_value()?.0, to, stage))
+                Some((head(&paths[&to].waiting[stage as usize], self.first_fresh)?, to, stage))
             })
+            .filter(|&((is_left_over, _), _, stage)| !is_left_over || self.has_spare(stage))
             .min()?;
         self.path(to).waiting[stage as usize].remove(&id);
         Some(id)
+    }
+
+    /// The line is back after an outage. What was under way is lost, and the transfers before
+    /// `first_fresh` are late already, so they must not make the later ones late too.
+    pub fn resume(&mut self, first_fresh: u64) {
+        self.first_fresh = first_fresh;
+        while let Some(&id) = self.flights.keys().next() {
+            self.forget(id);
+        }
     }
 
     /// Takes transfer `id` out of every queue.
@@ -405,7 +425,10 @@ impl Flow {
     /// The age of the oldest transfer in the destination's queue.
     pub fn wait(&self, now: Time, to: Destination) -> Duration {
         let waiting = self.paths.get(&to).into_iter().flat_map(|path| &path.waiting);
-        waiting.filter_map(|it| Some(now - *it.first_key_value()?.1)).max().unwrap_or_default()
+        waiting
+            .filter_map(|it| Some(now - *it.range(self.first_fresh..).next()?.1))
+            .max()
+            .unwrap_or_default()
     }
 
     /// When the queue that a transfer to `to` waits in last moved.
@@ -441,6 +464,12 @@ impl Flow {
     pub fn line_carries(&self, bytes: u64) -> bool {
         bytes <= self.lines[FAR].window.size()
     }
+}
+
+/// The next transfer of a queue, after whether it is left over from an outage.
+fn head(waiting: &BTreeMap<u64, Time>, first_fresh: u64) -> Option<(bool, u64)> {
+    let (&id, _) = waiting.range(first_fresh..).next().or(waiting.first_key_value())?;
+    Some((id < first_fresh, id))
 }
 
 const FAR: usize = 1;

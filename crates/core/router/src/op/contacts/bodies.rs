@@ -50,6 +50,10 @@ impl Run<'_, '_> {
         matches!(to, Destination::Local(_)) || self.flows.up.is_fast(self.cx.now, to)
     }
 
+    pub fn is_line_congested(&self, peer: PeerId) -> bool {
+        self.flows.down.is_congested(self.cx.now, self.destination(peer))
+    }
+
     pub fn is_slow_to_write_to(&self, peer: PeerId) -> bool {
         self.flows.up.is_slow(self.cx.now, self.destination(peer))
     }
