@@ -1,7 +1,7 @@
 //! Sending a load's operations through peers' HTTP gateways.
 
 use crate::now;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use http_body_util::{BodyExt, Full};
 use hyper::header::AUTHORIZATION;
 use hyper::{Request, Response, StatusCode};
@@ -15,8 +15,12 @@ use selvedge_types::{Bytes, Duration, Generation, Time};
 use serde::Deserialize;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-/// A gateway that takes this long is passed over, and is a last resort for as long again.
+/// A gateway that takes this long is passed over.
 const ATTEMPT: Duration = Duration::from_secs(3);
+const REST: Duration = Duration::from_secs(1);
+const MOST_OPEN: usize = 64;
+/// How often a request looks for a gateway with room.
+const QUEUE_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Which gateways to use, and how much.
@@ -37,7 +41,25 @@ struct Series {
 #[derive(Clone, Copy, Default)]
 struct Usage {
     open_requests: usize,
-    avoided_until: Time,
+    answered: Time,
+    /// When a request failed, if it has answered none since that one began.
+    failed: Option<Time>,
+}
+
+impl Usage {
+    /// A circuit breaker: after a failure it rests, and then gets one request at a time.
+    fn has_room(&self, now: Time) -> bool {
+        match self.failed {
+            Some(at) => self.open_requests == 0 && now - at >= REST,
+            None => self.open_requests < MOST_OPEN,
+        }
+    }
+
+    fn finish(&mut self, began: Time, is_ok: bool) {
+        self.open_requests -= 1;
+        self.answered = if is_ok { now() } else { self.answered };
+        self.failed = (self.answered < began).then(now);
+    }
 }
 
 /// Kept-alive connections to some gateways, balanced by their open requests.
@@ -80,36 +102,38 @@ impl Gateways {
         let series = matches!(operation, Operation::Call { .. }).then(|| self.take_series());
         let key = series.as_ref().map(|it| format!("selvedge-series:{}:{}", it.name, it.number));
         let (deadline, addresses) = (now() + PATIENCE, &self.options.addresses);
-        loop {
-            let gateway = self.choose();
+        let mut error = String::from("no gateway is in service");
+        while now() < deadline {
+            let Some(gateway) = self.choose() else {
+                tokio::time::sleep(QUEUE_INTERVAL).await;
+                continue;
+            };
+            let began = now();
             let attempt = self.attempt(addresses[gateway], &operation, &key);
             let result = tokio::time::timeout(ATTEMPT.min(deadline - now()), attempt).await;
-            self.usage.lock()[gateway].open_requests -= 1;
-            let error = match result {
-                Ok(Ok(done)) => {
+            let result = result.unwrap_or_else(|_| Err(anyhow!("no answer")));
+            self.usage.lock()[gateway].finish(began, result.is_ok());
+            match result {
+                Ok(done) => {
                     let next = series.map(|it| Series { number: it.number + 1, ..it });
                     self.idle_series.lock().extend(next);
                     return Ok(done);
                 }
-                Ok(Err(error)) => error.to_string(),
-                Err(_) => "no answer".into(),
-            };
-            self.usage.lock()[gateway].avoided_until = now() + ATTEMPT;
-            if now() + RETRY_INTERVAL >= deadline {
-                return Err(Failure::Unknown(format!("through HTTP: {error}")));
+                Err(cause) => error = cause.to_string(),
             }
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
+        Err(Failure::Unknown(format!("through HTTP: {error}")))
     }
 
-    /// Opens a request at the gateway that has fewest. Equal ones take turns.
-    fn choose(&self) -> usize {
+    /// Opens a request at the gateway that has fewest, if any has room. Equal ones take turns.
+    fn choose(&self) -> Option<usize> {
         let (mut usage, first, now) = (self.usage.lock(), self.turn.fetch_add(1, Relaxed), now());
         let gateways = (0..usage.len()).map(|offset| (first + offset) % usage.len());
-        let cost = |&it: &usize| (now < usage[it].avoided_until, usage[it].open_requests);
-        let chosen = gateways.min_by_key(cost).expect("only a load with gateways uses them");
+        let fit = gateways.filter(|&it| usage[it].has_room(now));
+        let chosen = fit.min_by_key(|&it| usage[it].open_requests)?;
         usage[chosen].open_requests += 1;
-        chosen
+        Some(chosen)
     }
 
     fn take_series(&self) -> Series {
