@@ -175,7 +175,10 @@ fn is_worth_a_hop(run: &mut Run, hash: Hash, site: SiteId, config: &SlotConfig) 
         return false;
     }
     // A site that is cut off has only its cache.
-    if run.homes.bypasses(&hash) || run.health.slow_start.covers(run.cx.now, site) && !config.members().any(|peer| run.is_line_congested(peer)) {
+    if run.homes.bypasses(&hash)
+        || run.health.slow_start.covers(run.cx.now, site)
+            && !config.members().any(|peer| run.is_line_congested(peer))
+    {
         return config.members().all(|peer| !is_ready(run, peer));
     }
     // A caller that has named no site pays for none's line, so it goes by time alone.
