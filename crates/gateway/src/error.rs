@@ -16,16 +16,17 @@ pub struct Error {
     code: &'static str,
     /// For people.
     cause: String,
-    header: Option<(HeaderName, HeaderValue)>,
+    headers: Vec<(HeaderName, HeaderValue)>,
 }
 
 impl Error {
     pub fn new(status: StatusCode, code: &'static str, cause: impl ToString) -> Error {
-        Error { status, code, cause: cause.to_string(), header: None }
+        Error { status, code, cause: cause.to_string(), headers: Vec::new() }
     }
 
-    pub fn with(self, name: HeaderName, value: impl Into<HeaderValue>) -> Error {
-        Error { header: Some((name, value.into())), ..self }
+    pub fn with(mut self, name: HeaderName, value: impl Into<HeaderValue>) -> Error {
+        self.headers.push((name, value.into()));
+        self
     }
 
     pub fn invalid(cause: impl ToString) -> Error {
@@ -55,7 +56,7 @@ impl Error {
     pub fn into_reply(self) -> Reply {
         let mut reply = reply::json(&json!({ "error": self.code, "cause": self.cause }));
         *reply.status_mut() = self.status;
-        reply.headers_mut().extend(self.header);
+        reply.headers_mut().extend(self.headers);
         if self.status == StatusCode::UNAUTHORIZED {
             for scheme in ["Bearer", "Basic realm=\"Selvedge: give a token as the password\""] {
                 reply.headers_mut().append(WWW_AUTHENTICATE, HeaderValue::from_static(scheme));

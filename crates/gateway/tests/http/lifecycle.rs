@@ -22,7 +22,9 @@ async fn only_the_admin_token_suspends_and_deletes() {
 
     assert_eq!(fabric.ask("POST /v1/roles/list/a/$suspend", "").await.status, 200);
     fabric.ask(append, ONE).await.assert_error(503, "list/a is suspended");
-    fabric.ask(read, "").await.assert_error(503, "list/a is suspended");
+    let refusal = fabric.ask(read, "").await;
+    refusal.assert_error(503, "list/a is suspended");
+    assert!(refusal.headers.contains_key("retry-after"), "{refusal:?}");
     assert_eq!(fabric.ask("POST /v1/roles/list/a/$resume", "").await.status, 200);
     assert_eq!(fabric.ask(read, "").await.json()["length"], 1);
     assert_eq!(fabric.ask("DELETE /v1/roles/list/a", "").await.status, 200);
