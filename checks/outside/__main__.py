@@ -34,6 +34,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--calm", type=float, default=35, help="seconds of load after the last fault")
     add("--faults", nargs="+", choices=EPISODES, metavar="NAME", help="only these: %(choices)s")
     add("--no-namespaces", action="store_true", help="use loopback: no root, cuts or disk faults")
+    add("--wan", action="store_true", help="delay packets between sites, and lose 1 in 200")
     add("--keep", action="store_true", help="keep the history, logs and disks of a good run too")
     add("--judge", type=Path, metavar="HISTORY", help="only check a kept history.json again")
     return parser
@@ -42,7 +43,7 @@ def _parser() -> argparse.ArgumentParser:
 def _plan(args: argparse.Namespace) -> Plan:
     namespaces = not args.no_namespaces
     faults = list(args.faults or (EPISODES if namespaces else ANYWHERE))
-    tools = ["setpriv", *(("unshare", "nsenter", "ip", "nft") if namespaces else ())]
+    tools = ["setpriv", *(("unshare", "nsenter", "ip", "tc", "nft") if namespaces else ())]
     if WITH_DISKS.keys() & faults:
         tools += ["mkfs.ext4", "mount", "umount", "strace"]
     if not 3 <= args.peers <= 64:
@@ -51,6 +52,8 @@ def _plan(args: argparse.Namespace) -> Plan:
         raise SetupError("--rate must be over 0, and --seconds and --calm from 0 to a day")
     if not namespaces and (impossible := [name for name in faults if name not in ANYWHERE]):
         raise SetupError(f"these episodes need namespaces: {', '.join(impossible)}")
+    if args.wan and not namespaces:
+        raise SetupError("--wan needs namespaces")
     if not args.binary.is_file():
         raise SetupError(f"{args.binary} does not exist; run `cargo build --release`")
     if missing := [tool for tool in tools if not shutil.which(tool)]:
@@ -60,7 +63,7 @@ def _plan(args: argparse.Namespace) -> Plan:
         raise SetupError(f"can't find {', '.join(missing)}; {hint}")
     binary = args.binary.resolve()
     pace = args.seconds, args.rate, args.calm
-    return Plan(binary, args.peers, args.seed, *pace, faults, namespaces, args.couriers)
+    return Plan(binary, args.peers, args.seed, *pace, faults, namespaces, args.couriers, args.wan)
 
 
 def _episodes(history: History) -> Iterator[str]:
@@ -85,6 +88,7 @@ def _report(history: History) -> bool:
     for kind in ("put", "get", "append", "read"):
         statuses = Counter(request.status for request in history.of(kind))
         print(f"{kind} by status:", dict(statuses.most_common()))
+    print("deletions and their reads by status:", dict(Counter(act.status for act in history.acts)))
     if stalls := [line for line in history.log if "machine stalled" in line]:
         print(f"The machine's CPU or disk stalled for over a second {len(stalls)} times.")
     violations = judge(history)

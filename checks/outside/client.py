@@ -18,13 +18,20 @@ _LARGEST_HASHED = 2048
 DOOMS = {"reject-": 409, "panic-": 500}
 # Each value of this list is sent with ballast, which the history leaves out.
 HEAVY, _BALLAST = "list/heavy", "." * 900_000
+_ACTS = {
+    "pin": ("PUT", "/v1/pins"),
+    "drop": ("DELETE", "/v1/pins"),
+    "takedown": ("PUT", "/v1/takedowns/chunks"),
+    "fetch": ("GET", "/v1/chunks"),
+    "fetch-cached": ("GET", "/v1/chunks"),
+}
 
 
 class Client:
     """For one thread. It keeps a connection to each peer that it has used, and never retries."""
 
     def __init__(self, fabric: Fabric, history: History, patience: float = PATIENT_S) -> None:
-        self._links = [HTTPConnection(h.address, h.http, timeout=patience) for h in fabric.hosts]
+        self._links = [HTTPConnection(h.front, h.http, timeout=patience) for h in fabric.hosts]
         self._fabric, self._history = fabric, history
         # Spaces after an append's JSON make it heavy to carry, and leave the lists small.
         self.padding = 0
@@ -84,10 +91,30 @@ class Client:
             request.answer["values"] = [v.removesuffix(_BALLAST) for v in request.answer["values"]]
         return request
 
+    def act(self, kind: str, peer: int, target: str, owed: str = "") -> Request:
+        """Makes or drops a pin, or takes down or fetches a pinned chunk."""
+        request, (method, path) = Request(kind, peer, 0, target=target, owed=owed), _ACTS[kind]
+        self._record(request, method, f"{path}/{target}", None, self._history.acts)
+        return request
+
+    def pinned_put(self, peer: int, pin: str, data: bytes, owed: str = "") -> Request:
+        """Stores a small chunk under a pin."""
+        request = Request("pinned-put", peer, 0, target=blake3(data), pin=pin, owed=owed)
+        request.value = _digest(data)
+        self._record(request, "POST", f"/v1/chunks?pin={pin}", data, self._history.acts)
+        return request
+
+    def step(self, peer: int, role: str, method: str, key: str) -> Request:
+        """Calls a list that gets suspended and deleted. An append's value is its key."""
+        request = Request(method, peer, 0, target=role, value=key, keyed=bool(key))
+        body = json.dumps({"append": {"value": key}, "read": {"from": 0}}.get(method, {})).encode()
+        self._record(request, "POST", f"/v1/roles/{role}/{method}", body, self._history.acts)
+        return request
+
     def look(self, peer: int, subject: str) -> dict[str, Any]:
-        """Returns the peer's "status", or a placement such as "roles/list/0". Empty if it fails."""
+        """Returns "status", "health", or a placement such as "roles/list/0". Empty if it fails."""
         start = time.monotonic()
-        path = "/v1/status" if subject == "status" else f"/v1/placement/{subject}"
+        path = f"/v1/placement/{subject}" if "/" in subject else f"/v1/{subject}"
         status, _, body = self._exchange(peer, "GET", path, None, {})
         if status != 200:
             return {}
@@ -115,9 +142,16 @@ class Client:
                 f"peer {peer} answered {path} with {status}, not {due}"
             )
 
-    def _record(self, request: Request, method: str, path: str, body: bytes | None) -> None:
+    def _record(
+        self,
+        request: Request,
+        method: str,
+        path: str,
+        body: bytes | None,
+        record: list[Request] | None = None,
+    ) -> None:
         headers = {"Idempotency-Key": request.value} if request.keyed else {}
-        if request.kind == "get" and request.owed:
+        if request.kind == "fetch" or (request.kind == "get" and request.owed):
             headers["Cache-Control"] = "no-cache"
         request.start = time.monotonic()
         request.status, head, answer = self._exchange(request.peer, method, path, body, headers)
@@ -125,11 +159,12 @@ class Client:
         request.retry_after = "retry-after" in head
         generation = head.get("selvedge-generation", "")
         request.generation = int(generation) if generation.isdecimal() else None
-        if request.kind == "get" and request.ok:
+        request.size = max(len(body or b""), len(answer))
+        if method == "GET" and request.ok:
             request.value = _digest(answer)
         else:
             request.answer = _object(answer)
-        self._history.requests.append(request)
+        (self._history.requests if record is None else record).append(request)
 
     def _exchange(
         self, peer: int, method: str, path: str, body: bytes | None, headers: dict[str, str]

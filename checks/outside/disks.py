@@ -71,6 +71,8 @@ def make_disks(folder: Path, count: int, cleanup: ExitStack) -> list[Disk]:
     """Moves this process into a mount namespace of its own, which ends with its last process."""
     unshare(_CLONE_NEWNS, "mount")
     command("mount", "--make-rprivate", "/")
+    # Boot records are named after devices, whose numbers other runs use too.
+    command("mount", "-ttmpfs", "none", "/dev/shm")
     disks = []
     for n in range(count):
         disks.append(Disk(folder / str(n)))

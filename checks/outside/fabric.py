@@ -100,6 +100,10 @@ class Fabric:
         """Returns the peers of this one's site."""
         return [p for p in self.peers if self._identities[p].site == self._identities[peer].site]
 
+    def spare(self) -> int:
+        """Returns the host on which no peer runs."""
+        return next(n for n in range(len(self.hosts)) if n not in self.peers)
+
     def disk(self, peer: int) -> Disk:
         """Returns the file system that has the peer's folder."""
         return self._disks[peer]
@@ -121,8 +125,9 @@ class Fabric:
                 f"--credentials={identity.credentials}",
                 f"--dir={identity.data}",
                 f"--site=site{identity.site}",
-                f"--listen={host.address}:{host.port}",
-                f"--http={host.address}:{host.http}",
+                f"--listen={'0.0.0.0' if host.enter else host.address}:{host.port}",
+                f"--advertise={host.address}:{host.port}",
+                f"--http={host.front}:{host.http}",
                 "--allow-plain-http",
                 *(f"--seed={seed.address}:{seed.port}" for seed in self.hosts[:5]),
             ]
@@ -143,21 +148,17 @@ class Fabric:
         words = ["-D", "-f", "-qq", "-o/dev/null", f"--trace={calls}", f"--inject={calls}:{how}"]
         self.start(peer, under=["strace", *words, *(f"-P{file}" for file in files)])
 
-    def expect_exit(self, peer: int) -> None:
-        """Waits for a peer that can't go on."""
-        self._end((peer,), signal.SIGCONT, 1)
-
     def join(self) -> int:
         """Starts a peer with a new name on the spare host."""
         self._joiners += 1
         host = f"j{self._joiners}"
         self.authority("issue", f"--host={host}")
-        return self._start_spare(self._identity(host, self._spare()))
+        return self._start_spare(self._identity(host, self.spare()))
 
     def start_twin(self, peer: int, *, empty: bool) -> int:
         """Starts a paused peer again on the spare host, with an empty folder or a copy."""
         first = self._identities[peer]
-        data = self._home(self._spare()) / first.name
+        data = self._home(self.spare()) / first.name
         if not empty:
             shutil.copytree(first.data, data)
             _sync(data)
@@ -266,19 +267,22 @@ class Fabric:
             with suppress(FileNotFoundError):
                 shutil.copy(file, old)
 
-    def has(self, peer: int, data: bytes) -> bool:
-        """Says whether any file in a peer's folder has these bytes."""
+    def has(self, peer: int, *bodies: bytes) -> bool:
+        """Says whether any file in a peer's folder has one of these."""
         for file in self._data(peer).iterdir():
             with suppress(FileNotFoundError):
-                if data in file.read_bytes():
+                data = file.read_bytes()
+                if any(body in data for body in bodies):
                     return True
         return False
 
     def roll_back(self, peer: int) -> None:
         """Puts the last copy in place of the folder of a peer that is not running."""
         self.note(f"roll back {peer}")
-        shutil.rmtree(self._data(peer))
-        shutil.copytree(self._folder / "old", self._data(peer))
+        # The folder itself stays, so that its boot record is found.
+        for file in self._data(peer).iterdir():
+            file.unlink()
+        shutil.copytree(self._folder / "old", self._data(peer), dirs_exist_ok=True)
         _sync(self._data(peer))
 
     def rot(self, peer: int, rng: random.Random) -> None:
@@ -296,6 +300,20 @@ class Fabric:
                     disk.write(bytes([byte]))
                 if flips:
                     self.note(f"rot {flips} bits of {peer}'s {file.name}, the last at {at}/{size}")
+
+    def damage_cache(self, peer: int, rng: random.Random) -> None:
+        """Deletes each of a peer's cache files, cuts it short, or scribbles on it."""
+        self.note(f"damage the cache of {peer}")
+        for file in sorted(self._data(peer).glob("cache-*")):
+            with suppress(FileNotFoundError), file.open("r+b", buffering=0) as disk:
+                size, draw = file.stat().st_size, rng.random()
+                if draw < 0.1:
+                    file.unlink()
+                elif draw < 0.2:
+                    disk.truncate(size // 2)
+                else:
+                    for at in range(max(0, size - (1 << 20)), size, 97):
+                        os.pwrite(disk.fileno(), b"?", at)
 
     def exited(self) -> list[int]:
         """Returns the peers that should be running and are not."""
@@ -336,11 +354,8 @@ class Fabric:
         home.mkdir(parents=True, exist_ok=True)
         return home
 
-    def _spare(self) -> int:
-        return next(n for n in range(len(self.hosts)) if n not in self.peers)
-
     def _start_spare(self, identity: _Identity) -> int:
-        spare = self._spare()
+        spare = self.spare()
         self._identities[spare] = identity
         self.peers = [*self.peers, spare]
         self.start(spare)

@@ -8,7 +8,7 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
 
-FORMAT = 3
+FORMAT = 4
 
 # What a request can end with, other than an HTTP status.
 UNSENT = 0  # No connection was made, so the peer never saw the request.
@@ -40,6 +40,8 @@ class Request:
     owed: str = ""  # The promise by which this request has to succeed, if any.
     doom: int = 0  # The status of a courier's turn that fails on purpose, after all its writes.
     retry_after: bool = False  # The answer had that header.
+    size: int = 0  # The bytes of the larger body, the request's or the answer's.
+    pin: str = ""
 
     @property
     def ok(self) -> bool:
@@ -59,7 +61,7 @@ class Sighting:
     peer: int
     start: float
     end: float
-    subject: str  # "status", or a path under /v1/placement/.
+    subject: str  # "status", "health", or a path under /v1/placement/.
     answer: dict[str, Any]
 
 
@@ -112,6 +114,8 @@ class History:
     """Everything that the judges see. Threads only ever append to its lists."""
 
     requests: list[Request] = field(default_factory=list)
+    # The requests about what gets deleted, which have judges of their own.
+    acts: list[Request] = field(default_factory=list)
     sightings: list[Sighting] = field(default_factory=list)
     cuts: list[Cut] = field(default_factory=list)
     surveys: list[Survey] = field(default_factory=list)
@@ -121,12 +125,18 @@ class History:
     truces: list[Spell] = field(default_factory=list)
     # The times during which these peers had too little CPU to answer even their own HTTP clients.
     famines: list[Spell] = field(default_factory=list)
+    # The times during which these peers may not call the fabric healthy.
+    ailments: list[Spell] = field(default_factory=list)
+    # What had to be quick, or had to be waited for, and was not.
+    delays: list[str] = field(default_factory=list)
     effects: list[Effect] = field(default_factory=list)
     crashes: list[str] = field(default_factory=list)
     # What the fabric had to turn down, and did not.
     let_through: list[str] = field(default_factory=list)
     # The chunks that could not be read though a pin kept them.
     deletions: list[str] = field(default_factory=list)
+    # What was dropped or taken down, and stayed.
+    undeleted: list[str] = field(default_factory=list)
     log: list[str] = field(default_factory=list)
     # The lists, as read in full after all writing had ended.
     final: dict[str, list[str]] = field(default_factory=dict)
@@ -136,6 +146,10 @@ class History:
     def of(self, *kinds: str) -> list[Request]:
         """Returns the requests of these kinds."""
         return [request for request in self.requests if request.kind in kinds]
+
+    def acts_of(self, *kinds: str) -> list[Request]:
+        """Returns the acts of these kinds."""
+        return [act for act in self.acts if act.kind in kinds]
 
     def save(self, path: Path) -> None:
         """Writes the record as JSON."""
@@ -148,7 +162,7 @@ class History:
         if not isinstance(data, dict) or data.pop("format", None) != FORMAT:
             raise ValueError(f"{path} is not a history of format {FORMAT}")
         kinds = {"requests": Request, "sightings": Sighting, "cuts": Cut, "surveys": Survey}
-        spans = dict.fromkeys(("spells", "truces", "famines"), Spell)
-        for name, kind in (kinds | spans | {"effects": Effect}).items():
+        spans = dict.fromkeys(("spells", "truces", "famines", "ailments"), Spell)
+        for name, kind in (kinds | spans | {"effects": Effect, "acts": Request}).items():
             data[name] = [kind(**item) for item in data[name]]
         return History(**data)

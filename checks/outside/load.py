@@ -11,6 +11,7 @@ from .client import DOOMS, PATIENT_S, Client
 from .fabric import Fabric
 from .history import SERIES, History
 from .judge.couriers import sent_by
+from .lifetimes import Mayfly, Publisher
 
 # How long each of a peer's clients waits. The hasty ones keep asking when a fault stalls the
 # patient ones, and their retries overlap the calls that they gave up on.
@@ -21,6 +22,7 @@ _FILE_BYTES = (1 << 20, 9 << 20)
 # A new list is named this often, so that its first reads race its first appends.
 _NEW_LIST_S = 0.25
 _CROWD = 500
+_PUBLISHERS, _MAYFLIES = 2, 3
 
 
 class Load:
@@ -30,7 +32,12 @@ class Load:
         self._fabric, self._history, self._seed = fabric, history, seed
         self._think_s = len(fabric.peers) * len(_PATIENCE_S) / rate
         self._over = threading.Event()
-        self._pool = ThreadPoolExecutor(len(fabric.hosts) * (len(_PATIENCE_S) + 2))
+        threads = len(fabric.hosts) * (len(_PATIENCE_S) + 3) + _PUBLISHERS + _MAYFLIES
+        self._pool = ThreadPoolExecutor(threads)
+        self.publisher = Publisher(fabric, history, self._over)
+        self.mayflies = [
+            Mayfly(f"list/mayfly-{n}", fabric, history, self._over) for n in range(_MAYFLIES)
+        ]
         self._threads: list[Future[None]] = []
         self._chunks: list[str] = []
         self._files: list[str] = []
@@ -41,9 +48,13 @@ class Load:
         count = len(self._fabric.peers)
         for peer in range(len(self._fabric.hosts)):
             jobs = [(self._request, patience, self._think_s) for patience in _PATIENCE_S]
+            jobs.append((self._read_mortals, 1.0, 0.03 * count))
             for job in [*jobs, (self._watch, 1.0, 0.02 * count), (self._file, PATIENT_S, count)]:
                 rng = random.Random(f"{self._seed}/load/{len(self._threads)}")
                 self._threads.append(self._pool.submit(self._repeat, peer, rng, *job))
+        for life in [self.publisher.publish] * _PUBLISHERS + [it.live for it in self.mayflies]:
+            rng = random.Random(f"{self._seed}/load/{len(self._threads)}")
+            self._threads.append(self._pool.submit(life, rng))
 
     @contextmanager
     def crowd(
@@ -122,8 +133,12 @@ class Load:
 
     def _watch(self, client: Client, peer: int, rng: random.Random) -> None:
         client.look(peer, "status")
+        client.look(peer, "health")
         client.look(peer, f"roles/{self._role(rng)}")
         client.look(peer, f"chunks/{f'{rng.randrange(8):x}' * 64}")
+
+    def _read_mortals(self, client: Client, peer: int, rng: random.Random) -> None:
+        rng.choice([self.publisher.read, rng.choice(self.mayflies).read])(client, peer, rng)
 
     def _request(self, client: Client, peer: int, rng: random.Random) -> None:
         steps = [self._append, self._series, self._read, self._put, self._get]

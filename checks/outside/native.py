@@ -69,3 +69,20 @@ def appending(fabric: Fabric, history: History, requests: list[Request]) -> Iter
             request.status, request.answer = 200, reply["result"]
             request.generation = reply["generation"]
         history.requests.append(request)
+
+
+def round_trip(fabric: Fabric, host: int, data: bytes) -> list[str]:
+    """Stores a file from a host, and reads it back there. Returns what went wrong."""
+    seed = fabric.hosts[fabric.peers[0]]
+    flags = [f"--client={fabric.admin_file}", f"--seed={seed.address}:{seed.port}"]
+
+    def run(*words: str, stdin: bytes = b"") -> subprocess.CompletedProcess[bytes]:
+        fabric.note(f"native {words[0]}")
+        program = [*fabric.hosts[host].enter, *TIED, str(fabric.binary), *words, *flags]
+        return subprocess.run(program, input=stdin, capture_output=True, check=False)
+
+    put = run("put", "-", stdin=data)
+    if put.returncode != 0:
+        return [f"`put` failed: {put.stderr!r}"]
+    get = run("get", put.stdout.decode().strip(), "--no-cache")
+    return [] if get.stdout == data else [f"`get` did not give the file: {get.stderr!r}"]

@@ -4,8 +4,9 @@ import os
 import random
 import socket
 import subprocess
-from collections.abc import Iterable
-from contextlib import ExitStack
+import sys
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -13,15 +14,20 @@ from .processes import TIED, SetupError, command, unshare
 
 _CLONE_NEWNET = 0x40000000
 
+# Round trips between four regions, in milliseconds. Sites are dealt to the regions in turn.
+_RTT_MS = [[10, 25, 80, 120], [25, 10, 70, 105], [80, 70, 10, 50], [120, 105, 50, 10]]
+
 # A sender and a receiver.
 Pair = tuple[int, int]
 
 
 @dataclass
 class Host:
-    """One peer's address, and the words that run a program there."""
+    """One peer's addresses, and the words that run a program there."""
 
     address: str
+    # HTTP clients come here, even after the other address has changed.
+    front: str
     port: int = 7000
     http: int = 8000
     enter: list[str] = field(default_factory=list)
@@ -33,7 +39,7 @@ def loopback(count: int) -> list[Host]:
     hosts = []
     for address in (f"{prefix}.{n + 1}" for n in range(count)):
         with socket.create_server((address, 0)) as a, socket.create_server((address, 0)) as b:
-            hosts.append(Host(address, a.getsockname()[1], b.getsockname()[1]))
+            hosts.append(Host(address, address, a.getsockname()[1], b.getsockname()[1]))
     return hosts
 
 
@@ -47,36 +53,67 @@ class Router:
     def __init__(self, count: int, cleanup: ExitStack) -> None:
         unshare(_CLONE_NEWNET, "network")
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        # A packet that comes back from a relay arrives on another device than its sender's.
+        for devices in ("all", "default"):
+            Path(f"/proc/sys/net/ipv4/conf/{devices}/rp_filter").write_text("0")
         self.hosts = [self._add_host(n, cleanup) for n in range(count)]
         self.cut([])
 
     @staticmethod
     def _add_host(n: int, cleanup: ExitStack) -> Host:
-        keeper = subprocess.Popen(
-            [*TIED, "unshare", "--net", "cat"],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            bufsize=0,
-            start_new_session=True,
-        )
-        cleanup.enter_context(keeper)
-        cleanup.callback(keeper.kill)
+        keeper = _companion(cleanup, "unshare", "--net", "cat")
         assert keeper.stdin and keeper.stdout
         # The echo shows that the namespace exists.
         keeper.stdin.write(b"\n")
         if not keeper.stdout.readline():
             raise SetupError("`unshare --net` failed")
-        host = Host(f"198.18.{n}.2", enter=["nsenter", f"--net=/proc/{keeper.pid}/ns/net"])
+        enter = ["nsenter", f"--net=/proc/{keeper.pid}/ns/net"]
+        host = Host(f"198.18.{n}.3", f"198.18.{n}.2", enter=enter)
         here = f"""link add peer{n} type veth peer name eth0 netns {keeper.pid}
             addr add 198.18.{n}.1/24 dev peer{n}
             link set peer{n} up\n"""
-        there = f"""addr add {host.address}/24 dev eth0
+        there = f"""addr add {host.front}/24 dev eth0
             link set lo up
             link set eth0 up
-            route add default via 198.18.{n}.1\n"""
+            {_settling(n, host.address)}\n"""
         command("ip", "-batch", "-", stdin=here)
         command(*host.enter, "ip", "-batch", "-", stdin=there)
         return host
+
+    def spread(self, sites: int, seed: int, cleanup: ExitStack) -> None:
+        """Puts delay, loss and 1,500-byte packets between the sites, as on an ordinary internet."""
+        hosts = range(len(self.hosts))
+        regions = [n % sites % len(_RTT_MS) for n in hosts]
+        for n in hosts:
+            delays = [str(_RTT_MS[regions[n]][region] / 2) for region in regions]
+            program = str(Path(__file__).with_name("relay.py"))
+            words = ["nice", "-n-10", sys.executable, "-I", program, f"wan{n}", str(seed), *delays]
+            relay = _companion(cleanup, *words)
+            if not (relay.stdout and relay.stdout.readline()):
+                raise SetupError("the relay can't use /dev/net/tun")
+            lines = [f"link set wan{n} txqueuelen 10000 up", f"rule add iif peer{n} table {n + 1}"]
+            far = [m for m in hosts if m % sites != n % sites]
+            lines += [f"route add 198.18.{m}.0/24 dev wan{n} table {n + 1}" for m in far]
+            command("ip", "-batch", "-", stdin="\n".join([*lines, ""]))
+
+    def readdress(self, n: int) -> None:
+        """Takes a host's address away, and gives it the next of its subnet."""
+        host = self.hosts[n]
+        old = host.address
+        host.address = f"198.18.{n}.{(int(old.rpartition('.')[2]) - 2) % 250 + 3}"
+        lines = f"{_settling(n, host.address)}\naddr del {old}/32 dev eth0\n"
+        command(*host.enter, "ip", "-batch", "-", stdin=lines)
+
+    @contextmanager
+    def narrowed(self, n: int, rate: str) -> Iterator[None]:
+        """Limits a host's line, each way."""
+        ends = [(self.hosts[n].enter, "eth0"), ([], f"peer{n}")]
+        limit = ["tbf", "rate", rate, "burst", "8k", "latency", "200ms"]
+        for enter, device in ends:
+            command(*enter, "tc", "qdisc", "add", "dev", device, "root", *limit)
+        yield
+        for enter, device in ends:
+            command(*enter, "tc", "qdisc", "del", "dev", device, "root")
 
     def cut(self, pairs: Iterable[Pair], *, reset: bool = False, percent: int = 100) -> None:
         """Atomically replaces the last cut by one that stops each (sender, receiver) pair.
@@ -86,8 +123,10 @@ class Router:
         """
         verdict = "meta l4proto tcp reject with tcp reset" if reset else "drop"
         share = f"numgen random mod 100 < {percent}" if percent < 100 else ""
-        routes = ", ".join({f"{self.hosts[a].address} . {self.hosts[b].address}" for a, b in pairs})
-        rules = f"ip saddr . ip daddr {{ {routes} }} {share} {verdict}" if routes else ""
+        routes = ", ".join({f"198.18.{a}.0 . 198.18.{b}.0" for a, b in pairs})
+        # A relayed packet passes twice, and is judged as it leaves for its receiver.
+        subnets = 'oifname "peer*" ip saddr & 255.255.255.0 . ip daddr & 255.255.255.0'
+        rules = f"{subnets} {{ {routes} }} {share} {verdict}" if routes else ""
         table = f"""table ip outside
             delete table ip outside
             table ip outside {{
@@ -97,3 +136,20 @@ class Router:
                 }}
             }}\n"""
         command("nft", "-f", "-", stdin=table)
+
+
+def _settling(n: int, address: str) -> str:
+    """Returns the commands that make a host send from this address, with a stock Linux's TCP."""
+    route = f"route replace default via 198.18.{n}.1 src {address} congctl cubic"
+    return f"addr add {address}/32 dev eth0\n{route}"
+
+
+def _companion(cleanup: ExitStack, *words: str) -> subprocess.Popen[bytes]:
+    """Starts a process that lasts as long as the run."""
+    pipe = subprocess.PIPE
+    process = subprocess.Popen(
+        [*TIED, *words], stdin=pipe, stdout=pipe, bufsize=0, start_new_session=True
+    )
+    cleanup.enter_context(process)
+    cleanup.callback(process.kill)
+    return process

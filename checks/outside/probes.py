@@ -3,19 +3,23 @@
 import random
 import time
 from collections.abc import Callable, Iterable
-from contextlib import AbstractContextManager
-from typing import Any
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, closing
+from typing import Any, TypeVar
 
 from . import native
 from .client import Client
 from .fabric import Fabric
 from .history import History, Request, Survey
 from .judge.couriers import called_by, rung_by, sent_by
+from .judge.lifetimes import fates
 from .judge.views import RECOVERY_S
 
 _SEEDED_CHUNKS = 40
 _ECHO_S = 10
 _PROOF = 5
+_READERS = 24
+_Item = TypeVar("_Item")
 
 
 class StuckError(Exception):
@@ -32,18 +36,14 @@ class Probes:
         self._seeded: list[str] = []
         self._keyed: list[Request] = []
 
-    def recover(self, at_least_s: float = 0) -> None:
-        """Waits until all peers are whole and agree, and then writes to every list."""
+    def recover(self, at_least_s: float = 0, *, settled: bool = False) -> None:
+        """Waits until all peers are whole and agree, and then writes to every list.
+
+        A chunk's third copy may take 20 s more, and is waited for only if all must be `settled`.
+        """
         since = time.monotonic()
         while True:
-            self.client.close()
-            statuses = [self.client.look(peer, "status") for peer in self._fabric.peers]
-            unwell = [
-                f"peer {peer}: {ailment}"
-                for peer, status in zip(self._fabric.peers, statuses, strict=True)
-                if (ailment := _ailment(status, len(statuses)))
-            ]
-            views = [status.get("view") for status in statuses]
+            views, unwell = self._survey(settled=settled)
             now = time.monotonic()
             self._history.surveys.append(Survey(since, now, views, unwell))
             well = not unwell and len(set(views)) == 1
@@ -55,6 +55,17 @@ class Probes:
         self._fabric.note(f"recovered after {now - since:.1f} s, in view {views[0]}")
         self.write(self._fabric.peers, self._fabric.roles + self._fabric.couriers, "recovery")
         self._repeat_keys()
+
+    def is_well_within(self, seconds: float) -> bool:
+        """Waits for recovery where none is promised."""
+        end = time.monotonic() + seconds
+        while (unwell := self._survey()[1]) and time.monotonic() < end:
+            time.sleep(0.25)
+        return not unwell
+
+    def recent_chunks(self, count: int) -> list[str]:
+        """Returns the names of the last chunks that were acknowledged."""
+        return [put.target for put in self._history.of("put") if put.ok and not put.file][-count:]
 
     def readiness(self, peer: int) -> Callable[[], bool]:
         """Returns a test of whether a peer says that it is ready."""
@@ -104,12 +115,19 @@ class Probes:
         """Reads every list in full, every acknowledged chunk, and every refused one."""
         self.client.close()
         # Each failure may take 10 s, and a few are proof enough.
-        failures = 0
-        for role in sorted({request.target for request in self._history.of("append", "read")}):
-            if (values := self._whole(peers, role, promise, "read")) is not None:
+        unread: list[str] = []
+
+        def read_list(client: Client, role: str) -> None:
+            if len(unread) >= _PROOF:
+                return
+            if (values := self._whole(client, peers, role, promise, "read")) is None:
+                unread.append(role)
+            else:
                 self._history.final[role] = values
-            elif (failures := failures + 1) >= _PROOF:
-                break
+
+        self._side_by_side(
+            read_list, sorted({r.target for r in self._history.of("append", "read")})
+        )
         carried: set[str] = set()
         for courier in self._fabric.couriers:
             carried.update(due := self._history.final.get(courier, []))
@@ -117,14 +135,44 @@ class Probes:
                 self._history.echoes[role] = self._echoes(peers, role, len(due), promise)
         # A courier that took a value owes its chunk, whatever the caller was told.
         owed = {append.chunk for append in self._history.of("append") if append.value in carried}
-        failures = 0
-        for put in self._history.of("put"):
-            if put.target and (put.ok or put.refused or put.chunk) and failures < _PROOF:
-                peer = self._rng.choice(peers)
-                get = self.client.get(
-                    peer, put.target, promise * (put.ok or put.target in owed), file=put.file
-                )
-                failures += get.status not in (200, 404)
+        puts = [p for p in self._history.of("put") if p.target and (p.ok or p.refused or p.chunk)]
+        failed: list[Request] = []
+
+        def read_chunk(client: Client, put: Request) -> None:
+            if len(failed) < _PROOF:
+                why = promise * (put.ok or put.target in owed)
+                get = client.get(self._rng.choice(peers), put.target, why, file=put.file)
+                if get.status not in (200, 404):
+                    failed.append(get)
+
+        self._side_by_side(read_chunk, puts)
+
+    def read_back_deletions(self, bodies: dict[str, bytes]) -> None:
+        """Requires of each pinned chunk whose fate is certain that it reads so, or is erased."""
+        due, peers, end = fates(self._history), self._fabric.peers, time.monotonic() + RECOVERY_S
+
+        def await_true(what: str, happened: Callable[[], bool]) -> None:
+            while not happened():
+                if time.monotonic() > end:
+                    self._history.undeleted.append(f"{RECOVERY_S} s passed, and not yet: {what}")
+                    return
+                time.sleep(0.5)
+
+        def read(client: Client, name: str) -> None:
+            peer, kind = self._rng.choice(peers), "fetch-cached" if due[name] == 410 else "fetch"
+            if due[name] == 200:
+                client.act(kind, peer, name, owed="kept")
+            else:
+                what = f"peer {peer} answered for {name} with {due[name]}"
+                await_true(what, lambda: client.act(kind, peer, name).status == due[name])
+
+        def search(_: Client, peer: int) -> None:
+            erased = [bodies[name] for name in due if due[name] == 410]
+            what = f"peer {peer} had erased what was taken down"
+            await_true(what, lambda: not self._fabric.has(peer, *erased))
+
+        self._side_by_side(read, list(due))
+        self._side_by_side(search, peers)
 
     def read_some(self, peer: int, promise: str) -> None:
         """Reads, through one peer, some hundreds of the chunks and files that were acknowledged."""
@@ -140,6 +188,27 @@ class Probes:
             if not self.client.append(peer, role, value, keyed=False, owed=promise).ok:
                 return
 
+    def _survey(self, *, settled: bool = False) -> tuple[list[int | None], list[str]]:
+        """Returns each peer's view, and what ails any of them."""
+        self.client.close()
+        peers = self._fabric.peers
+        statuses = [self.client.look(peer, "status") for peer in peers]
+        unwell = [
+            f"peer {peer}: {ailment}"
+            for peer, status in zip(peers, statuses, strict=True)
+            if (
+                ailment := _ailment(status, len(statuses)) or self._complaint(peer, settled=settled)
+            )
+        ]
+        return [status.get("view") for status in statuses], unwell
+
+    def _complaint(self, peer: int, *, settled: bool) -> str:
+        health = self.client.look(peer, "health")
+        causes = {trouble["cause"] for trouble in health.get("troubles", [])}
+        if health.get("condition") == "healthy" or (causes == {"undelivered"} and not settled):
+            return ""
+        return f"its verdict is {health}"
+
     def _repeat_keys(self) -> None:
         """Sends calls from before earlier episodes again, and their keys with another value."""
         for old in self._rng.sample(self._keyed, min(8, len(self._keyed))):
@@ -152,6 +221,15 @@ class Probes:
             peer, value = self._rng.choice(self._fabric.peers), self._rng.randbytes(12).hex()
             if (new := self.client.append(peer, role, value, keyed=True, owed="recovery")).ok:
                 self._keyed.append(new)
+
+    def _side_by_side(self, job: Callable[[Client, _Item], None], items: list[_Item]) -> None:
+        def share(first: int) -> None:
+            with closing(Client(self._fabric, self._history)) as client:
+                for item in items[first::_READERS]:
+                    job(client, item)
+
+        with ThreadPoolExecutor(_READERS) as pool:
+            list(pool.map(share, range(_READERS)))
 
     def _held_by(self, side: list[int]) -> list[str]:
         return [
@@ -171,10 +249,12 @@ class Probes:
             append.value = self._rng.randbytes(12).hex()
         return native.appending(self._fabric, self._history, appends)
 
-    def _whole(self, peers: list[int], role: str, promise: str, kind: str) -> list[str] | None:
+    def _whole(
+        self, client: Client, peers: list[int], role: str, promise: str, kind: str
+    ) -> list[str] | None:
         values: list[str] = []
         peer = self._rng.choice(peers)
-        while (read := self.client.read(peer, role, len(values), promise, kind)).ok:
+        while (read := client.read(peer, role, len(values), promise, kind)).ok:
             values += read.answer["values"]
             if len(values) >= read.answer["length"] or not read.answer["values"]:
                 return values
@@ -183,7 +263,7 @@ class Probes:
     def _echoes(self, peers: list[int], role: str, due: int, promise: str) -> list[str]:
         """Gives the last messages and timers time to arrive."""
         end = time.monotonic() + _ECHO_S
-        while len(values := self._whole(peers, role, promise, "echo") or []) < due:
+        while len(values := self._whole(self.client, peers, role, promise, "echo") or []) < due:
             if time.monotonic() > end:
                 break
             time.sleep(0.5)

@@ -30,6 +30,7 @@ class Plan:
     faults: list[str]
     namespaces: bool
     couriers: bool
+    wan: bool
 
 
 def run(plan: Plan, folder: Path, history: History) -> None:
@@ -42,6 +43,8 @@ def run(plan: Plan, folder: Path, history: History) -> None:
         own_disks = WITH_DISKS.keys() & plan.faults
         disks = make_disks(folder / "disks", len(hosts), cleanup) if own_disks else []
         fabric = Fabric(plan.binary, folder, hosts, disks, history, couriers=plan.couriers)
+        if router and plan.wan:
+            router.spread(fabric.sites, plan.seed, cleanup)
         load = Load(fabric, history, plan.seed, plan.rate)
         probes = Probes(fabric, history, plan.seed)
         stage = Stage(fabric, router, probes, load, history, random.Random(f"{plan.seed}/faults"))
@@ -61,9 +64,12 @@ def run(plan: Plan, folder: Path, history: History) -> None:
                 probes.recover()
             fabric.note("the calm")
             with stage.unnoticed("the last fault", fabric.peers):
-                probes.recover(at_least_s=plan.calm)
+                probes.recover(at_least_s=plan.calm, settled=True)
             load.finish()
             probes.read_back(fabric.peers, "read-back")
+            probes.read_back_deletions(load.publisher.names)
+            for mayfly in load.mayflies:
+                mayfly.read(probes.client, fabric.peers[0], stage.rng)
             lost = random.Random(plan.seed).choice(fabric.peers)
             fabric.kill(lost)
             probes.read_back([peer for peer in fabric.peers if peer != lost], "one-holder-lost")

@@ -8,14 +8,18 @@ import random
 import time
 from collections.abc import Iterator
 
-from . import combinations, cuts, deletion, roster, simple, storage
+from . import combinations, cuts, deletion, lookalikes, overlap, roster, simple, storage
 from .stage import Episode
 
 ANYWHERE: dict[str, Episode] = (
-    simple.EPISODES | combinations.EPISODES | roster.EPISODES | deletion.EPISODES
+    simple.EPISODES
+    | combinations.EPISODES
+    | roster.EPISODES
+    | deletion.EPISODES
+    | lookalikes.ANYWHERE
 )
-WITH_CUTS: dict[str, Episode] = cuts.EPISODES
-WITH_DISKS: dict[str, Episode] = storage.EPISODES
+WITH_CUTS: dict[str, Episode] = cuts.EPISODES | lookalikes.WITH_CUTS
+WITH_DISKS: dict[str, Episode] = storage.EPISODES | overlap.EPISODES
 EPISODES = ANYWHERE | WITH_CUTS | WITH_DISKS
 
 

@@ -18,6 +18,8 @@ from ..probes import Probes, StuckError
 PAST_GIVING_UP_S = (10.5, 13)
 # Slots start to move once the roster has rested for 2 s.
 UNTIL_MOVES_S = 4
+# A missing copy is named within 10 s, and nothing replaces it in the first 15.
+_UNHEALTHY_S = (10, 15)
 
 
 def between(these: Iterable[int], those: Iterable[int]) -> list[Pair]:
@@ -125,6 +127,28 @@ class Stage:
         self.fabric.start(peer)
         self.probes.recover()
 
+    def snapshot(self, peer: int) -> None:
+        """Copies a running peer's disk as of one moment."""
+        self.fabric.pause(peer)
+        self.fabric.copy_disk(peer)
+        self.fabric.resume(peer)
+
+    def cut_power(self, *peers: int) -> None:
+        """Ends them, and takes their memory and what they had not synced."""
+        self.fabric.kill(*peers)
+        for peer in peers:
+            self.fabric.erase_boot_record(peer)
+            self.fabric.disk(peer).fail()
+        for peer in peers:
+            self.fabric.disk(peer).remount()
+        self.fabric.note(f"power loss {peers}")
+
+    def readdress(self, peer: int) -> None:
+        """Gives a peer's machine another address, whether the peer runs or not."""
+        assert self.router
+        self.router.readdress(peer)
+        self.fabric.note(f"{peer} moves to {self.fabric.hosts[peer].address}")
+
     def return_rolled_back(self, peer: int) -> None:
         """Restarts a peer from the last copy of its disk."""
         self.end(peer)
@@ -159,6 +183,17 @@ class Stage:
     def unsuspected(self, why: str, gateways: list[int]) -> AbstractContextManager[None]:
         """Requires that these peers see nobody marked down meanwhile."""
         return _spell(self.history.truces, why, gateways)
+
+    @contextmanager
+    def ailing(self, victim: int) -> Iterator[None]:
+        """Requires that the others soon stop saying `healthy`, if this peer holds anything."""
+        holds = self.probes.client.look(victim, "status").get("slots", {}).get("trusted")
+        start = time.monotonic()
+        known, replaced = (start + seconds for seconds in _UNHEALTHY_S)
+        yield
+        if holds:
+            why, end = f"the trouble of peer {victim}", min(replaced, time.monotonic())
+            self.history.ailments.append(Spell(why, self.others(victim), known, end))
 
     def famished(self, gateways: list[int]) -> AbstractContextManager[None]:
         """Lets these gateways leave their own clients waiting meanwhile."""

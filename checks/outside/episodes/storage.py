@@ -8,13 +8,7 @@ from .stage import PAST_GIVING_UP_S, UNTIL_MOVES_S, Episode, Stage, between
 def _lose_power(on: Stage, victims: list[int], dark_s: tuple[float, float] | None = None) -> None:
     """The cut comes first, so that nobody hears of their end."""
     on.cut(between(victims, on.others(*victims)))
-    on.fabric.kill(*victims)
-    for victim in victims:
-        on.fabric.erase_boot_record(victim)
-        on.fabric.disk(victim).fail()
-    for victim in victims:
-        on.fabric.disk(victim).remount()
-    on.fabric.note(f"power loss {victims}")
+    on.cut_power(*victims)
     on.sleep(*dark_s or (0, on.rng.choice([1, 7])))
     on.cut([])
     on.fabric.start(*victims)
@@ -53,7 +47,11 @@ def _full_disk(on: Stage) -> None:
     """One disk is full, which no client may notice."""
     [victim] = on.some(1)
     on.fabric.note(f"fill {victim}")
-    with on.unnoticed("one disk is full", on.others(victim)), on.fabric.disk(victim).full():
+    with (
+        on.unnoticed("one disk is full", on.others(victim)),
+        on.fabric.disk(victim).full(),
+        on.ailing(victim),
+    ):
         on.sleep(12, 15)
 
 
@@ -74,7 +72,7 @@ def _dead_disk(on: Stage) -> None:
     """One disk fails every operation under a running peer, which no client may notice."""
     [victim] = on.some(1)
     on.fabric.note(f"fail the disk of {victim}")
-    with on.unnoticed("one disk is dead", on.others(victim)):
+    with on.unnoticed("one disk is dead", on.others(victim)), on.ailing(victim):
         on.fabric.disk(victim).fail()
         on.sleep(12, 15)
     on.fabric.kill(victim)
@@ -131,7 +129,11 @@ def _unopened(on: Stage) -> None:
         on.end(peer)
     for peer in holders:
         on.fabric.start_hindered(peer, "openat", "error=EACCES")
-        on.fabric.expect_exit(peer)
+    # They keep trying, and must neither claim to be ready nor give up what they can't read.
+    on.sleep(5, 7)
+    for peer in filter(lambda peer: on.probes.readiness(peer)(), holders):
+        on.history.let_through.append(f"peer {peer} is ready, though it can't open its files")
+    on.fabric.kill(*holders)
     for peer in holders:
         on.fabric.start_hindered(peer, "openat", f"error=EMFILE:when=1..{on.rng.randint(3, 12)}")
     on.probes.recover()

@@ -1,7 +1,7 @@
 """Pure checks of a history against the promises."""
 
 from ..history import History
-from . import chunks, couriers, lists, minority, service, views
+from . import chunks, couriers, lifetimes, lists, minority, service, views
 
 CHECKS = {
     "linearizable": lists.linearizable,
@@ -13,7 +13,9 @@ CHECKS = {
     "chunk-bytes": chunks.chunk_bytes,
     "chunks-kept": chunks.chunks_kept,
     "refused-chunks": chunks.refused_chunks,
-    "pins-kept": chunks.pins_kept,
+    "pins-kept": lifetimes.pins_kept,
+    "deletions-hold": lifetimes.deletions_hold,
+    "role-lifetimes": lifetimes.role_lifetimes,
     "messages": couriers.messages,
     "timers": couriers.timers,
     "role-calls": couriers.calls,
@@ -22,6 +24,7 @@ CHECKS = {
     "one-placement": views.one_placement,
     "one-view": views.one_view,
     "no-verdict": views.no_verdict,
+    "health": views.health,
     "recovery": views.recovery,
     "minority-writes": minority.writes,
     "minority-knows": minority.knows,
@@ -30,6 +33,7 @@ CHECKS = {
     "unnoticed": service.unnoticed,
     "answers": service.answers,
     "deadline": service.deadline,
+    "delays": service.delays,
     "guards": service.guards,
     "crashes": service.crashes,
 }

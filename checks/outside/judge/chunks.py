@@ -34,8 +34,3 @@ def refused_chunks(history: History) -> Iterator[str]:
     for get in history.of("get"):
         if get.ok and get.target in refused:
             yield f"it was refused, and stored all the same: {get}"
-
-
-def pins_kept(history: History) -> Iterator[str]:
-    """No chunk with a live pin is freed."""
-    return iter(history.deletions)

@@ -5,12 +5,22 @@ from collections.abc import Iterator
 from ..history import Cut, History, Request, Sighting
 
 WINDOW_S = 3
+_WRITING_ACTS = (
+    "pin",
+    "pinned-put",
+    "drop",
+    "takedown",
+    "append",
+    "$delete",
+    "$suspend",
+    "$resume",
+)
 
 
 def writes(history: History) -> Iterator[str]:
     """It acknowledges no write that was issued over 3 s after the cut."""
     for cut in history.cuts:
-        for request in history.of("put", "append"):
+        for request in history.of("put", "append") + history.acts_of(*_WRITING_ACTS):
             if request.ok and _inside(cut, request):
                 yield f"acknowledged {request.start - cut.start:.2f} s into {cut}: {request}"
 
@@ -33,7 +43,9 @@ def knows(history: History) -> Iterator[str]:
 def views(history: History) -> Iterator[str]:
     """After those 3 s it gets no new view, unless it can hear the majority and they have it too."""
     for cut in history.cuts:
-        sightings = sorted(history.sightings, key=lambda s: s.start)
+        sightings = sorted(
+            (s for s in history.sightings if s.subject != "health"), key=lambda s: s.start
+        )
         inside = [s for s in sightings if _inside(cut, s)]
         had = max({s.peer: s.answer["view"] for s in reversed(inside)}.values(), default=0)
         # A peer that restarts reports version 0 until it has read the view that it had before.

@@ -8,6 +8,9 @@ from ..history import BROKEN, HUNG, SERIES, UNSENT, History
 
 # A gateway gives up after 10 s. The rest is for carrying the request and its answer.
 _DEADLINE_S = 12
+# No line here is so slow that a body of this size moves for seconds.
+_SMALL_BYTES = 65536
+_ERRORS = {"get": [404], "fetch": [404, 410], "fetch-cached": [404, 410], "pinned-put": [410]}
 
 
 def owed(history: History) -> Iterator[str]:
@@ -28,8 +31,8 @@ def unnoticed(history: History) -> Iterator[str]:
 
 def answers(history: History) -> Iterator[str]:
     """No request hangs, errors are as documented, and calls have a generation."""
-    for request in history.requests:
-        errors = [503, 504, request.doom, *[404] * (request.kind == "get")]
+    for request in history.requests + history.acts:
+        errors = [503, 504, request.doom, *_ERRORS.get(request.kind, [])]
         errors += [422] * request.value.startswith(SERIES)
         if request.status == HUNG:
             # The client gave up while its own gateway was still starved.
@@ -47,11 +50,13 @@ def answers(history: History) -> Iterator[str]:
 def deadline(history: History) -> Iterator[str]:
     """A gateway that runs gives a request up in time. A file is many requests.
 
-    A chunk's time runs from when it last moved, which can't be seen here. So one that did arrive
-    may have taken longer.
+    A chunk's time runs from when it last moved, which can't be seen here. So a large one that did
+    arrive may have taken longer.
     """
-    for request in history.requests:
-        has_moved = request.file or (request.kind in ("put", "get") and request.ok)
+    for request in history.requests + history.acts:
+        has_moved = request.file or (
+            request.kind in ("put", "get") and request.ok and request.size > _SMALL_BYTES
+        )
         if request.end - request.start > _DEADLINE_S and request.status > 0 and not has_moved:
             # A paused or starved gateway can't, so only the time counts in which it was answering.
             awake = sorted(
@@ -61,6 +66,11 @@ def deadline(history: History) -> Iterator[str]:
             )
             if sum(b - a for a, b in itertools.pairwise(awake) if b - a < 1) > _DEADLINE_S:
                 yield f"it took {request.end - request.start:.1f} s: {request}"
+
+
+def delays(history: History) -> Iterator[str]:
+    """A dead machine is found quickly, reads wait for no owner, and a slow body is waited for."""
+    return iter(history.delays)
 
 
 def guards(history: History) -> Iterator[str]:

@@ -3,7 +3,8 @@
 import itertools
 from collections.abc import Iterator
 
-from ..history import History, Survey
+from ..history import History, Spell, Survey
+from .minority import WINDOW_S
 
 ONE_VIEW_S = 30
 RECOVERY_S = 60
@@ -15,7 +16,7 @@ def one_placement(history: History) -> Iterator[str]:
     for sighting in history.sightings:
         answer = sighting.answer
         # A peer that has no view yet reports version 0.
-        if not answer["view"]:
+        if not answer["view"] or sighting.subject == "health":
             continue
         placement = [answer.get(key) for key in ("placement_digest", "owner", "holders")]
         first = known.setdefault((sighting.subject, answer["view"]), placement)
@@ -51,6 +52,15 @@ def no_verdict(history: History) -> Iterator[str]:
             if truce.covers(seen) and seen.answer["peers_up"] < seen.answer["peers"]:
                 yield f"{seen.start - truce.start:.2f} s after {truce.why}: {seen}"
                 break
+
+
+def health(history: History) -> Iterator[str]:
+    """Nobody says `healthy` behind a cut, or once a holder or its disk has failed for a while."""
+    cuts = [Spell("a cut", cut.minority, cut.start + WINDOW_S, cut.end) for cut in history.cuts]
+    claims = [seen for seen in history.sightings if seen.answer.get("condition") == "healthy"]
+    for spell in history.ailments + cuts:
+        if seen := next(filter(spell.covers, claims), None):
+            yield f"{seen.start - spell.start:.2f} s after it had to know of {spell.why}: {seen}"
 
 
 def recovery(history: History) -> Iterator[str]:

@@ -343,8 +343,26 @@ class Service(Case):
         for took, paused, broken in ((14, 0, True), (11, 0, False), (14, 4, False)):
             times = [n / 2 for n in range(2 * paused, 40)]
             sightings = [Sighting(0, at, at + 0.1, "status", {"view": 1}) for at in times]
-            record = History([replace(failed(put(0), 504), end=took)], sightings)
+            record = History([replace(failed(put(0), 504), end=took)], sightings=sightings)
             self.expect(record, *["deadline"] * broken)
+
+    def test_only_a_large_body_may_arrive_late(self) -> None:
+        sightings = [Sighting(0, n / 2, n / 2 + 0.1, "status", {"view": 1}) for n in range(40)]
+        for size, broken in ((100, True), (1 << 20, False)):
+            record = History([replace(put(0), end=14, size=size)], sightings=sightings)
+            self.expect(record, *["deadline"] * broken)
+
+    def test_a_delay(self) -> None:
+        self.expect(History(delays=["it waited for its paused owner"]), "delays")
+
+    def test_a_false_claim_of_health(self) -> None:
+        healthy = {"view": 1, "condition": "healthy"}
+        self.expect(seen("health", healthy, at=14), "health")
+        self.expect(seen("health", healthy, at=11))
+        self.expect(seen("health", healthy | {"condition": "unknown"}, at=14))
+        record = seen("health", healthy, at=2)
+        record.ailments.append(Spell("a full disk", [0], 1, 5))
+        self.expect(record, "health")
 
     def test_something_let_through(self) -> None:
         self.expect(History(let_through=["peer 0 answered with 201, not 401"]), "guards")
