@@ -138,3 +138,20 @@ the disk had loaded before the stop ended.
 - "A minority gets no new view" failed 838 times in one run. The cut dropped only what the minority
   sent, and open TCP connections went on delivering the majority's decisions. For that kind of cut,
   the check now demands that the majority has the view too.
+
+## Earlier results
+
+Before the ordinary network was added, every run below passed every check. They were of a release build at `7d5a95e`, side by side on one busy
+32-core machine, with `--rate 200`. For each size, the runs shared the 64 episodes among them.
+
+| Peers | Program | Runs | Seeds | Requests | 503 | 504 |
+|---|---|---|---|---|---|---|
+| 3 | `couriers` | 8 | 200 to 207 | 403,425 | 3,062 | 850 |
+| 5 | `selvedge` | 8 | 300 to 307 | 363,307 | 3,857 | 1,405 |
+| 7 | `couriers` | 8 | 100 to 107 | 463,860 | 2,376 | 1,916 |
+| 20 | `couriers` | 6 | 400 to 405 | 518,423 | 1,887 | 2,220 |
+
+`hot-role` asks only for right answers and recovery. It failed 11 to 33% of its HTTP requests.
+The same load and judges have also run through [real power loss](earlier-cluster-runs.md#other-faults).
+
+The counts include the read-back, and a courier's append counts also as the put that it makes.
