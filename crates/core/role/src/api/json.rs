@@ -11,9 +11,13 @@ use serde::{Serialize, de::DeserializeOwned};
 /// Reads a method's arguments. An empty body and `null` both mean that there are none.
 pub fn decode_arguments<T: DeserializeOwned>(json: &[u8]) -> Result<T> {
     within("the argument", json.len(), limits::MESSAGE_BYTES)?;
-    let json = if matches!(json.trim_ascii(), b"" | b"null") { b"{}" } else { json };
-    serde_json::from_slice(json)
+    serde_json::from_slice(usual_spelling(json))
         .map_err(|error| Error::BadArgument(format!("the argument does not fit: {error}")))
+}
+
+/// Gives `{}` for each way to say that there are no arguments.
+pub fn usual_spelling(arguments: &[u8]) -> &[u8] {
+    if matches!(arguments.trim_ascii(), b"" | b"null" | b"{}") { b"{}" } else { arguments }
 }
 
 /// Writes a method's reply.

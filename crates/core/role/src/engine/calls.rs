@@ -6,6 +6,7 @@ use super::overlay::Direction;
 use super::pressure::Cause;
 use super::turn::{BUSY, Runner};
 use super::undo::Stop;
+use crate::api::json::usual_spelling;
 use crate::api::role::Handler;
 use crate::{Context, Control, Error, Reply, Result, State, limits};
 use alloc::vec::Vec;
@@ -50,17 +51,21 @@ impl Runner<'_> {
     ) -> Result<Option<Reply>, Refusal> {
         self.cx.cause = Cause::Client;
         let (role, generation, key) = (self.cx.env.role, self.cx.env.generation, locate(id));
-        let request = matches!(id, CallId::Key(_)).then(|| {
-            let hash = xxh3_64_with_seed(args, xxh3_64(method.as_bytes()));
-            series(id).map_or(hash, |(_, number)| u64::from(number) << 32 | hash >> 32)
-        });
+        let digest = |args| {
+            matches!(id, CallId::Key(_)).then(|| {
+                let hash = xxh3_64_with_seed(args, xxh3_64(method.as_bytes()));
+                series(id).map_or(hash, |(_, number)| u64::from(number) << 32 | hash >> 32)
+            })
+        };
+        let request = digest(usual_spelling(args));
         let seen = self.cx.store.get(&key).and_then(|it| self.cx.unpack::<Seen>(it));
         if let Some((seen, result)) = seen
             && seen.place_of(id) != Some(Ordering::Greater)
             && !self.cx.env.probe.bug("role-forgets-call-id")
         {
             self.turn.mark = Some("role-call-repeated");
-            return Ok(match seen.request == request {
+            // The first release remembered each call as it was spelt.
+            return Ok(match seen.request == request || seen.request == digest(args) {
                 true => seen.ended_in.map(|generation| (generation, result)),
                 false => Some((generation, Err(Error::KeyReused))),
             });
