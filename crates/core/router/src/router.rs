@@ -336,7 +336,7 @@ impl Router {
             op.wake = Time::NEVER;
             if op.contacts.moved + self.tuning.budget <= cx.now {
                 cx.mark("router-gave-up");
-                let failure = op.give_up(self.view.is_some());
+                let failure = op.give_up(cx.now, self.view.as_deref(), &self.health);
                 self.finish(cx, id, Err(failure));
             } else {
                 self.step(cx, id, Task::drive);

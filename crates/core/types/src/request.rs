@@ -330,7 +330,7 @@ pub enum Refusal {
     Incomplete,
     #[error("the peer is overloaded")]
     Busy { retry_after_ms: u32 },
-    #[error("the peer can't write to its disk; its status says why")]
+    #[error("the peer can't use its disk; its status says why")]
     Disk,
     #[error("the peer needs the chunk's bytes")]
     NeedBody,

@@ -96,7 +96,7 @@ fn oddities(view: &View, member: &Member) -> impl Iterator<Item = &'static str> 
         (is_small, "its disk is too small for its share of the slots"),
         (member.disk.condition == Condition::Full, "its disk is full"),
         (member.disk.condition == Condition::Failing, "its disk is failing"),
-        (member.stalled, "its disk has stalled"),
+        (member.stalled && member.disk.condition == Condition::Sound, "its disk has stalled"),
         (member.has_bad_disk() && member.out, "its slots go to peers that have room"),
         (
             member.out && !member.has_bad_disk() && !is_small,

@@ -59,7 +59,7 @@ impl Logbook {
         let peers = view.changed_members().unwrap_or_default();
         for member in peers.iter().filter_map(|&peer| view.member(peer)) {
             let state = match member.state {
-                State::Up if member.stalled => "stalled",
+                State::Up if member.stalled => "unable to write",
                 State::Up if member.settled => "up",
                 State::Up => "unsettled",
                 State::Down(Cause::Stopped) => "stopped",

@@ -21,7 +21,7 @@ pub fn isolate() -> Result<()> {
     };
     isolate().context(
         "a scenario with a [network] needs network namespaces, and this user may not make them; \
-         allow unprivileged user namespaces, run it as root, or use `selvedge sim`",
+         allow unprivileged user namespaces, run it as root, or use the `sim` command",
     )
 }
 

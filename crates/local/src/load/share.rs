@@ -47,7 +47,7 @@ impl Share {
                 Ok(postcard::from_bytes(body)?)
             }
             Some(_) => bail!("it is cut short or damaged"),
-            None => bail!("it is not a record that this release's `selvedge load` wrote"),
+            None => bail!("it is not a record that this release's `load` command wrote"),
         };
         load().with_context(|| format!("can't read {}", path.display()))
     }

@@ -42,7 +42,7 @@ pub fn check(scenario: &Scenario, scratch: &Path) -> Result<()> {
         ensure!(
             need <= free,
             "this scenario needs about {} of {what}, and {} is free; make it smaller, \
-             or use `selvedge sim`",
+             or use the `sim` command",
             need.display().si(),
             free.display().si()
         );

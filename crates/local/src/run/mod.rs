@@ -57,7 +57,7 @@ pub struct RunOptions {
 pub fn run(options: &RunOptions) -> Result<Report> {
     let (began, scenario, interrupt) = (now(), &options.scenario, Interrupt::catch()?);
     let is_live = scenario.faults.iter().all(|fault| fault.on_mark.is_none());
-    ensure!(is_live, "a fault with `on_mark` works only in `selvedge sim`");
+    ensure!(is_live, "a fault with `on_mark` works only in the `sim` command");
     let sites_per_worker = Workers::capacity(scenario)?;
     if scenario.network.is_some() {
         isolate()?;

@@ -92,6 +92,11 @@ impl Verdict {
             Finding { slots: finding.slots.min(held), ..finding }
         }));
         findings.sort_unstable();
+        // Writes stall on a full or failing disk too, and that is the cause to name.
+        let bad =
+            findings.iter().filter(|it| matches!(it.cause, Cause::DiskFull | Cause::DiskFailing));
+        let bad: BTreeSet<_> = bad.map(|it| it.peer).collect();
+        findings.retain(|it| it.cause != Cause::DiskStalled || !bad.contains(&it.peer));
 
         let is_unavailable = |slot: &&SlotId| {
             let config = view.slot(**slot);

@@ -5,6 +5,7 @@
 //! a new view and when its timer fires, and it is harmless to run it more often.
 
 mod call;
+mod cause;
 mod contacts;
 mod deletion;
 mod get;
@@ -18,7 +19,8 @@ mod visit;
 pub(crate) use contacts::{ATTEMPT_BITS, Contacts, Run};
 
 use crate::flows::Claims;
-use alloc::{format, string::String};
+use alloc::format;
+use cause::Obstacle;
 use contacts::Heard;
 use selvedge_types::operation::{
     Done, Failure, Invocation, Operation, Order, Outcome, RoleError, Topic,
@@ -350,29 +352,7 @@ impl Task {
             }
             _ => {}
         }
-        run.contacts.refusal = Some(refusal);
+        run.contacts.obstacle = Some(Obstacle { refusal, peer: Some(peer) });
         self.drive(run)
-    }
-}
-
-impl Op {
-    /// The failure of an operation whose time is up.
-    pub fn give_up(&self, has_view: bool) -> Failure {
-        let cause = match &self.contacts.refusal {
-            None if self.contacts.has_moved() => {
-                String::from("the chunk stopped moving on its way")
-            }
-            None if self.claims.waits => {
-                String::from("nothing is moving on the line to its holders")
-            }
-            Some(refusal) => format!("{refusal}"),
-            None if has_view => String::from("too few of the peers that it needs answered in time"),
-            None => String::from("no peer of the fabric could be reached"),
-        };
-        if self.contacts.nothing_can_have_run() {
-            Failure::Refused { cause, retry_after: Duration::from_secs(1) }
-        } else {
-            Failure::Unknown(cause)
-        }
     }
 }

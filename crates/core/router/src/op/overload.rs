@@ -3,8 +3,8 @@
 //! A few such operations wait, and gain priority as they do, so a caller that limits its own
 //! requests in flight is slowed down instead of refused. Any beyond those are refused at once.
 
-use super::{Heard, Run, Task};
-use alloc::{format, string::String};
+use super::{Heard, Obstacle, Run, Task};
+use alloc::string::String;
 use selvedge_types::net::LONGEST_GAP;
 use selvedge_types::operation::Failure;
 use selvedge_types::request::Refusal;
@@ -55,7 +55,7 @@ pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
     }
     if run.is_full() && !run.contacts.claim.is_in_line && is_backlogged(task, run) {
         let cause = match run.health.knows_of_overload(run.cx.now) {
-            true => format!("{}", Refusal::Busy { retry_after_ms: 0 }),
+            true => task.blame(run.view, &Refusal::Busy { retry_after_ms: 0 }),
             false => "the line to or from the chunk's holders is full".into(),
         };
         return Err(shed(run, cause));
@@ -73,7 +73,7 @@ pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
     let claim = &mut run.contacts.claim;
     if claim.waits == 0 {
         if *run.kept_back >= run.tuning.max_kept_back || is_hopeless {
-            return Err(shed(run, format!("{refusal}")));
+            return Err(shed(run, task.blame(run.view, &refusal)));
         }
         *run.kept_back += 1;
     }
@@ -81,7 +81,7 @@ pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
     claim.held_until = run.cx.now + run.cx.rng.between(wait / 2, wait);
     claim.waits = claim.waits.saturating_add(1);
     claim.priority += (u16::MAX - claim.priority) / 2;
-    run.contacts.refusal = Some(refusal);
+    run.contacts.obstacle = Some(Obstacle { refusal, peer: None });
     run.contacts.forget_busy();
     run.reached(run.contacts.claim.held_until);
     Ok(false)

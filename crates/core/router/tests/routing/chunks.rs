@@ -153,6 +153,34 @@ fn a_write_is_refused_only_if_every_request_was() {
 }
 
 #[test]
+fn a_failure_names_the_peers_that_it_failed_at() {
+    let fail = |caller: &mut Caller, answer: &dyn Fn(u32) -> Option<Refusal>| {
+        caller.submit(put());
+        while caller.router.in_flight() > 0 {
+            for sent in caller.drain() {
+                let site = caller.view.member(sent.to).unwrap().site.0.into();
+                answer(site).into_iter().for_each(|it| caller.answer(&sent, Say::Refused(it)));
+            }
+            caller.wait(1);
+        }
+        caller.outcome().unwrap().unwrap_err().to_string()
+    };
+    let new = || Caller::new(3, 3, 1);
+    let silent = fail(&mut new(), &|_| None);
+    assert!(["no answer from", "p0", "p1", "p2"].iter().all(|it| silent.contains(it)), "{silent}");
+    let disk = fail(&mut new(), &|site| (site == 1).then_some(Refusal::Disk));
+    assert!(disk.contains("p1: the peer can't use its disk"), "{disk}");
+    let slow =
+        fail(&mut new(), &|site| (site == 2).then_some(Refusal::Busy { retry_after_ms: 50 }));
+    assert!(slow.contains("p2 has too much waiting") && !slow.contains("overloaded"), "{slow}");
+
+    let mut caller = new();
+    ["p1", "p2"].into_iter().for_each(|name| caller.mark_down(caller.view.find(name).unwrap()));
+    let down = fail(&mut caller, &|_| None);
+    assert!(down.contains("(down: p") && !down.contains("p0"), "{down}");
+}
+
+#[test]
 fn limits_are_enforced_before_anything_is_sent() {
     let mut caller = Caller::new(3, 3, 1);
     caller.submit(Operation::Put { bytes: vec![0; MAX_CHUNK_BYTES + 1].into(), fence: None });

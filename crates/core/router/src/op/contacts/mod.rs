@@ -7,12 +7,12 @@ mod run;
 
 pub(crate) use run::Run;
 
+use super::Obstacle;
 use super::overload::Claim;
 use crate::Tuning;
 use alloc::boxed::Box;
 use arrayvec::ArrayVec;
 use bodies::{Download, Progress};
-use selvedge_types::request::Refusal;
 use selvedge_types::{Backoff, Duration, Generation, OpId, PeerId, Time, ViewVersion};
 
 /// The low bits of a request's id count the operation's requests.
@@ -68,7 +68,7 @@ pub(crate) struct Contacts {
     /// One bit for each request that may have changed something, and was not refused.
     may_have_run: u128,
     /// The last obstacle, to name if time runs out.
-    pub refusal: Option<Refusal>,
+    pub obstacle: Option<Obstacle>,
     pub claim: Claim,
     began: Time,
     /// When its body last moved, or else when it began.
@@ -106,6 +106,11 @@ impl Contacts {
             matches!(contact.heard, Heard::Vouched { .. }) && !contact.as_witness
         };
         !self.nothing_can_have_run() || self.download.is_some() || self.list.iter().any(vouched)
+    }
+
+    /// The peers that were asked, and have not done their part.
+    pub fn unanswered(&self) -> impl Iterator<Item = PeerId> {
+        self.list.iter().filter(|it| !matches!(it.heard, Heard::Vouched { .. })).map(|it| it.peer)
     }
 
     pub fn forget_busy(&mut self) {

@@ -4,6 +4,7 @@ use super::consigning::GATHERING;
 use super::{ATTEMPT_BITS, Contact, Contacts, FRESH, Heard, LAST_ATTEMPT, Progress, attempt_of};
 use crate::flows::Flows;
 use crate::health::{Health, Rank};
+use crate::op::Obstacle;
 use crate::{Counters, Tuning};
 use arrayvec::ArrayVec;
 use selvedge_net::WIDE_AREA;
@@ -210,7 +211,8 @@ impl Run<'_, '_> {
 
     /// Notes that only a newer view can help. Returns false.
     pub fn blocked(&mut self, why: Refusal) -> bool {
-        (self.contacts.refusal, self.worried) = (Some(why), true);
+        self.contacts.obstacle = Some(Obstacle { refusal: why, peer: None });
+        self.worried = true;
         false
     }
 

@@ -1,0 +1,94 @@
+//! Says why an operation failed, and names the peers that it failed at.
+
+use super::{Op, Task};
+use crate::health::Health;
+use alloc::{format, string::String, vec::Vec};
+use selvedge_types::operation::Failure;
+use selvedge_types::request::Refusal;
+use selvedge_types::{Duration, PeerId, SlotConfig, Time};
+use selvedge_view::{Condition, View};
+
+/// What last kept an operation from ending.
+#[derive(Clone, Debug)]
+pub(crate) struct Obstacle {
+    pub refusal: Refusal,
+    /// `None` if the caller saw it by itself.
+    pub peer: Option<PeerId>,
+}
+
+impl Op {
+    /// The failure of an operation whose time is up.
+    pub fn give_up(&self, now: Time, view: Option<&View>, health: &Health) -> Failure {
+        let cause = match view {
+            Some(view) => self.cause(now, view, health),
+            None => "no peer of the fabric could be reached".into(),
+        };
+        if self.contacts.nothing_can_have_run() {
+            Failure::Refused { cause, retry_after: Duration::from_secs(1) }
+        } else {
+            Failure::Unknown(cause)
+        }
+    }
+
+    fn cause(&self, now: Time, view: &View, health: &Health) -> String {
+        let Some(Obstacle { refusal, peer }) = &self.contacts.obstacle else {
+            let cause = if self.contacts.has_moved() {
+                "the chunk stopped moving on its way"
+            } else if self.claims.waits {
+                "nothing is moving on the line to its holders"
+            } else {
+                "too few of the peers that it needs answered in time"
+            };
+            return naming(view, cause, "no answer from", self.contacts.unanswered());
+        };
+        let member = peer.and_then(|peer| Some((peer, view.member(peer)?)));
+        let Some((peer, member)) = member else {
+            return self.task.blame(view, refusal);
+        };
+        let name = &member.name;
+        match (refusal, member.disk.condition) {
+            (Refusal::Disk, Condition::Full) => format!("{name} has a full disk"),
+            (Refusal::Disk, Condition::Failing) => format!("{name} has a failing disk"),
+            (Refusal::Busy { .. }, _) if !health.was_overloaded(now, peer) => {
+                format!("{name} has too much waiting for a line, a disk or a role")
+            }
+            (Refusal::NoQuorum | Refusal::Incomplete, _) => self.task.blame(view, refusal),
+            _ => format!("{name}: {refusal}"),
+        }
+    }
+}
+
+impl Task {
+    /// Puts `refusal` in words, with the members of the task's slot that it is about.
+    pub(super) fn blame(&self, view: &View, refusal: &Refusal) -> String {
+        let cause = format!("{refusal}");
+        let Some(slot) = self.slot(view) else { return cause };
+        match (refusal, self.role()) {
+            (Refusal::NoQuorum, _) => {
+                naming(view, &cause, "down:", slot.members().filter(|&it| !view.is_up(it)))
+            }
+            (Refusal::Incomplete, _) => naming(view, &cause, "lost:", slot.missing.iter().copied()),
+            (Refusal::Busy { .. }, Some(role)) => {
+                naming(view, &cause, "owner:", view.owner(role).into_iter())
+            }
+            (Refusal::Busy { .. }, None) => naming(view, &cause, "holders:", slot.up.into_iter()),
+            _ => cause,
+        }
+    }
+
+    fn slot(&self, view: &View) -> Option<SlotConfig> {
+        Some(view.slot(match self {
+            Task::Get(get) => get.hash.slot(view.slot_count()),
+            Task::Put(put) => put.hash.slot(view.slot_count()),
+            _ => self.role()?.slot(view.slot_count()),
+        }))
+    }
+}
+
+fn naming(view: &View, cause: &str, label: &str, peers: impl Iterator<Item = PeerId>) -> String {
+    let names: Vec<_> = peers.filter_map(|peer| Some(view.member(peer)?.name.as_str())).collect();
+    match names.is_empty() {
+        true => cause.into(),
+        false => format!("{cause} ({label} {})", names.join(", ")),
+    }
+}
