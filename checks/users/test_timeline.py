@@ -39,10 +39,30 @@ def test_it_marks_the_violation_and_keeps_names_as_text(page: Page, tmp_path: Pa
     expect(page.locator("tbody")).to_contain_text("4 of 5 up")
     assert page.locator("#chart rect.odd").count() > 0, "some role has a second generation"
 
+    expect(page.locator("tbody")).to_contain_text("after peer-1: killed at")
+    page.get_by_label("Filter").fill("list/1")
+    expect(page.locator("tbody")).to_contain_text("list/1 ")
+    expect(page.locator("#chart")).not_to_contain_text("list/10")
+    expect(page.locator("tbody")).not_to_contain_text("list/10")
+
     page.get_by_role("button", name="Load only").click()
     expect(page.locator("#chart line.violation")).to_have_count(0)
     page.locator("#verdict button").click()
     expect(page.locator("#chart line.violation")).to_have_count(1)
+
+
+def test_it_does_not_call_a_trace_clean_that_was_cut_short(page: Page, tmp_path: Path) -> None:
+    (tmp_path / "doomed.toml").write_text(DOOMED)
+    show(page, tmp_path / "doomed.toml", tmp_path)
+    trace = tmp_path / "run.trace"
+    whole = trace.read_bytes()
+    line_end = whole.index(b"\n", len(whole) // 2) + 1
+    for length in [line_end, line_end + 3]:
+        trace.write_bytes(whole[:length])
+        subprocess.run([PROGRAM, "trace", trace, "--html", tmp_path / "run.html"], check=True)
+        page.reload()
+        expect(page.locator("#verdict")).to_contain_text("cut short")
+        expect(page.locator("#verdict")).not_to_contain_text("no violation")
 
 
 def test_it_draws_every_kind_of_fault(page: Page, tmp_path: Path) -> None:

@@ -1,12 +1,12 @@
 //! One seed gives one trace, on any threads and in any process, and a role that cheats is named.
 
-use selvedge_role::{Context, Registry, Result, role};
+use selvedge_role::{Context, Flow, Registry, Result, role};
 use selvedge_sim::{Options, Run, Scenario, Simulator, User, Verdict, Workload, draw};
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::io::{BufReader, BufWriter, Write};
 use std::process::{Command, Stdio};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 /// Tells a test that it is the second process, and where its trace goes.
 const SECOND_PROCESS: &str = "SELVEDGE_TEST_TRACE";
@@ -33,6 +33,11 @@ impl Diary {
         let counts: HashMap<char, u32> = ('a'..='z').zip(0..).collect();
         self.entry = counts.keys().collect();
         Ok(())
+    }
+
+    pub async fn stamp_later(flow: Flow<'_, Self>) -> Result {
+        flow.sleep(Duration::from_millis(50)).await?;
+        flow.step("stamp", |diary, cx| diary.stamp(cx))
     }
 
     pub fn stamp(&mut self, _cx: &mut Context) -> Result {
@@ -109,6 +114,14 @@ fn a_role_that_reads_the_wall_clock_is_named() {
     let name = "a_role_that_reads_the_wall_clock_is_named";
     if let Some(run) = against_a_second_process(name, Once(|| Diary::at(3).stamp())) {
         assert_blames(&run, "stamp");
+    }
+}
+
+#[test]
+fn a_method_that_reads_the_wall_clock_after_a_sleep_is_named() {
+    let name = "a_method_that_reads_the_wall_clock_after_a_sleep_is_named";
+    if let Some(run) = against_a_second_process(name, Once(|| Diary::at(3).stamp_later())) {
+        assert_blames(&run, "stamp_later");
     }
 }
 

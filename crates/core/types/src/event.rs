@@ -27,6 +27,8 @@ pub enum Event {
     FencedPut { slot: SlotId, epoch: ViewVersion, hash: Hash, fence: Fence },
     /// The read whose first request was `op` took its result from replicas. Only with marks on.
     Polled { op: OpId, role: RoleId, epoch: ViewVersion, record: Pos },
+    /// An owner ran this method, and logged these bytes for its turn. Only with marks on.
+    Ran { role: RoleId, method: crate::SmolStr, writes: crate::Bytes },
     /// A rare path was reached. Only with marks on.
     Mark(&'static str),
     /// A line for the log.

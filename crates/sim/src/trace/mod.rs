@@ -27,6 +27,8 @@ use std::io::{self, BufRead, Read, Write};
 use std::sync::LazyLock;
 
 const FORMAT: &str = "selvedge-trace 1";
+/// The text of a whole trace's last line.
+const END: &str = "end";
 const DIGEST_EVERY: Nanos = 100 * MILLISECOND;
 const LONGEST_HEADER: u64 = 16 << 20;
 
@@ -161,6 +163,7 @@ impl<'a> Trace<'a> {
     ) -> io::Result<String> {
         self.next_digest = 0;
         self.collect(now, sites, names);
+        self.record(now, "-", END);
         self.error.map_or(Ok(()), Err)?;
         self.file.map_or(Ok(()), |file| file.flush())?;
         self.log.map_or(Ok(()), |mut log| log.flush())?;

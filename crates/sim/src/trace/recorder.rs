@@ -97,6 +97,15 @@ impl Recorder {
             Event::Activated { role, generation } | Event::Deactivated { role, generation } => {
                 self.step.number(role.point() ^ generation.0);
             }
+            // Its record may reach a disk or a link only in a later step, so a turn is a step too.
+            Event::Ran { role, method, writes } => {
+                self.step.bytes(writes);
+                if let Some(steps) = &mut self.steps {
+                    let (digest, handler) = (self.step.0, format!("{role} {method:?}"));
+                    steps.push(Step { at: self.at, node: self.node, digest, handler });
+                }
+                return self.log(Detail::Everything, |_| format!("ran {role} {method:?}").into());
+            }
             Event::FencedPut { hash, .. } => self.step.bytes(&hash.0),
             Event::Mark(name) => self.step.bytes(name.as_bytes()),
             Event::Note(_, text) | Event::Fatal(text) => self.step.bytes(text.as_bytes()),

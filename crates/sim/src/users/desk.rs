@@ -1,12 +1,16 @@
 //! What passes between a workload's task and its site.
 
-use crate::world::{NEVER, Nanos};
+use crate::world::{MILLISECOND, NEVER, Nanos};
 use selvedge_types::operation::{Operation, Outcome};
 use selvedge_types::{Rng, Table};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Poll, Wake, Waker};
+
+/// A task that has more failures than this within `BURST` is retrying without a pause.
+const MOST_FAILURES: u32 = 100;
+const BURST: Nanos = 10 * MILLISECOND;
 
 pub struct Desk {
     pub site: u32,
@@ -16,6 +20,9 @@ pub struct Desk {
     pub requests: Vec<(u64, Operation)>,
     /// Numbers requests and sleeps.
     count: u64,
+    /// When the latest burst of failures began, and how many it has had.
+    burst_at: Nanos,
+    failures: u32,
     outcomes: Table<u64, Outcome>,
     waiters: Table<u64, Waker>,
     sleepers: BTreeMap<(Nanos, u64), Waker>,
@@ -23,8 +30,20 @@ pub struct Desk {
 
 impl Desk {
     pub fn new(site: u32, rng: Rng) -> Desk {
-        let (requests, outcomes, waiters, sleepers) = Default::default();
-        Desk { site, now: 0, over: false, rng, requests, count: 0, outcomes, waiters, sleepers }
+        let (requests, outcomes, waiters, sleepers, burst_at, failures) = Default::default();
+        Desk {
+            site,
+            now: 0,
+            over: false,
+            rng,
+            requests,
+            count: 0,
+            burst_at,
+            failures,
+            outcomes,
+            waiters,
+            sleepers,
+        }
     }
 
     pub fn next_number(&mut self) -> u64 {
@@ -43,6 +62,15 @@ impl Desk {
     pub fn finish(&mut self, number: u64, outcome: Outcome) {
         self.outcomes.insert(number, outcome);
         self.waiters.remove(&number).into_iter().for_each(Waker::wake);
+    }
+
+    /// Counts a failure, and says whether they come as from a loop that never sleeps.
+    pub fn is_spinning(&mut self) -> bool {
+        if self.now >= self.burst_at + BURST {
+            (self.burst_at, self.failures) = (self.now, 0);
+        }
+        self.failures += 1;
+        self.failures > MOST_FAILURES
     }
 
     pub fn poll_sleep(&mut self, end: Nanos, number: u64, waker: &Waker) -> Poll<()> {

@@ -11,6 +11,9 @@ use serde::de::DeserializeOwned;
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+/// A refusal may take no simulated time, so a loop that retries at once is made to wait this long.
+const SPIN_PAUSE: Duration = Duration::from_millis(100);
+
 /// A user of the fabric at one site. Each request is retried for up to ten seconds.
 #[derive(Clone)]
 pub struct User(Arc<Mutex<Desk>>);
@@ -56,7 +59,13 @@ impl User {
         let (user, mut desk) = (self.clone(), self.desk());
         let number = desk.next_number();
         desk.requests.push((number, operation));
-        poll_fn(move |cx| user.desk().poll_outcome(number, cx.waker()))
+        async move {
+            let outcome = poll_fn(|cx| user.desk().poll_outcome(number, cx.waker())).await;
+            if outcome.is_err() && user.desk().is_spinning() {
+                user.sleep(SPIN_PAUSE).await;
+            }
+            outcome
+        }
     }
 
     /// Runs a role's method once. The call is sent at once, as by [`User::execute`].

@@ -123,7 +123,7 @@ impl Local {
                     *self.marks.entry(name).or_default() += 1;
                     self.marks_hit.push(name);
                 }
-                Event::Note(..) => {}
+                Event::Note(..) | Event::Ran { .. } => {}
                 Event::Stopped | Event::Fatal(_) => self.exit = Some(event),
                 Event::ViewAdopted { version, .. } => {
                     self.marks_hit.push(super::ADOPTING);

@@ -206,6 +206,10 @@ impl Activation {
             }
             let pos = Pos { generation: self.generation, index: last.index + 1 };
             let record = Record::new(pos, &turn.writes);
+            if let Some(method) = turn.method {
+                let (role, writes) = (self.role.clone(), record.encoded().clone());
+                cx.emit(selvedge_types::Event::Ran { role, method, writes });
+            }
             self.gate.add_record(cx.now, pos.index, record.size());
             let keep_after = self.gate.commit.min(self.gate.sent);
             let is_logged = shelf.replicas.patch(&self.role, last, vec![record], keep_after);

@@ -38,6 +38,10 @@ impl Record {
         self.borrowed_writes().map(move |(key, value)| (key, value.map(keep)))
     }
 
+    pub(crate) fn encoded(&self) -> &Bytes {
+        &self.writes
+    }
+
     pub(crate) fn keys(&self) -> impl Iterator<Item = &[u8]> {
         self.borrowed_writes().map(|(key, _)| key)
     }

@@ -80,6 +80,7 @@ impl Runner<'_> {
         // A call may end without awaiting everything that it began.
         let Some(mut flow) = Stored::load(&self.cx, waiter.flow) else { return };
         flow.journal.push((Event::Ended(waiter.operation), result.clone()));
+        self.note_method(&flow.header.method);
         let guard = self.guard;
         let advanced = self
             .code_of(&flow)

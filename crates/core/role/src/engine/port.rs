@@ -80,6 +80,8 @@ pub struct Turn {
     pub warning: Option<String>,
     /// A rare path that the turn took.
     pub mark: Option<&'static str>,
+    /// The last of the role's own methods that it ran. Only with marks on.
+    pub method: Option<selvedge_types::SmolStr>,
 }
 
 /// Something that a committed turn wants done. An effect may go out only once the end of the one

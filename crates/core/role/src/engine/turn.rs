@@ -87,6 +87,10 @@ impl<'a> Runner<'a> {
         self.turn.warning = Some(format!("{}: {what}: {error}", self.cx.env.role));
     }
 
+    pub(crate) fn note_method(&mut self, method: &str) {
+        self.turn.method = self.cx.env.probe.marks.then(|| method.into());
+    }
+
     fn invoke_handler(
         &mut self,
         handler: Handler,
@@ -95,6 +99,7 @@ impl<'a> Runner<'a> {
         caller: impl FnOnce() -> Caller,
     ) -> Result<Option<Bytes>, Stop> {
         self.cx.may_run(method)?;
+        self.note_method(method);
         let (guard, role) = (self.guard, self.cx.env.role);
         match handler {
             Handler::Read(read) => {
@@ -114,6 +119,7 @@ impl<'a> Runner<'a> {
             self.stamp();
         } else if self.cx.ledger.format == layout::FORMAT && from < kind.version {
             self.turn.mark = Some("role-migrated");
+            self.note_method("on_migrate");
             let migrated = self.cx.atomically(|cx| {
                 cx.may_run("on_migrate")?;
                 cx.ledger.version = kind.version;

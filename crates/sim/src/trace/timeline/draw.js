@@ -118,11 +118,18 @@ function drawFaults() {
   }
 }
 
-const accused = new Set(run.violations.flatMap(({ text }) => text.split(/[\s,:;()]+/)));
+const words = (text) => text.split(/[\s,:;()]+/);
+const accused = new Set(run.violations.flatMap(({ text }) => words(text)));
+
+/** A whole name means that one thing, so that list/1 does not bring list/10 with it. */
+function mentions(text, wanted) {
+  const isWhole = run.roles.has(wanted) || /^peer-\d+$/.test(wanted);
+  return isWhole ? text === wanted || words(text).includes(wanted) || text.includes(` ${wanted} `) : text.includes(wanted);
+}
 
 function drawGenerations(wanted) {
   const roles = [...run.roles]
-    .filter(([role, generations]) => role.includes(wanted) || generations.some(({ owner }) => owner === wanted))
+    .filter(([role, generations]) => mentions(role, wanted) || generations.some(({ owner }) => owner === wanted))
     .map(([role, generations]) => ({ role, generations, count: generations.filter(isShown).length }))
     .sort((a, b) => accused.has(b.role) - accused.has(a.role) || b.count - a.count);
   const which = roles.length > MOST_ROLE_LANES ? `The ${MOST_ROLE_LANES} most changed of ` : "";
@@ -133,7 +140,7 @@ function drawGenerations(wanted) {
       to: Math.min(generation.to, generations[index + 1]?.from ?? Infinity),
       kind: index % 2 ? "odd" : "even",
       label: `${generation.owner}, ${generation.number}`,
-      title: `${role} at ${generation.owner}, generation ${generation.number}`,
+      title: `${role} at ${generation.owner}, generation ${generation.number}${generation.cause ? `, ${generation.cause}` : ""}`,
     }));
     lane(role, spans, accused.has(role) ? "suspect" : "");
     generations.forEach(({ owner, to: until }, index) => {
@@ -167,7 +174,7 @@ function drawViolations() {
 }
 
 function listEvents(wanted) {
-  const fits = ({ at, text, kind }) => at >= from && at <= to && (kind === "violation" || text.includes(wanted));
+  const fits = ({ at, text, kind }) => at >= from && at <= to && (kind === "violation" || mentions(text, wanted));
   const all = run.events.filter(fits);
   // Thousands of activations would bury the faults and views that caused them.
   const chosen = all.length > MOST_EVENTS && !wanted ? all.filter(({ kind }) => kind !== "activation") : all;
@@ -234,5 +241,9 @@ $("#facts").textContent = [
   ...(bug ? [`planted bug ${bug}`] : []),
 ].join(" · ");
 const violation = ({ at, text }) => element("button", { onclick: () => zoom(at - 5, at + 0.5) }, element("b", {}, `Found at ${seconds(at)}. `), text);
-$("#verdict").append(...(run.violations.length ? run.violations.map(violation) : [element("p", {}, "This trace has no violation.")]));
+$("#verdict").append(...run.violations.map(violation));
+if (!trace.isWhole) {
+  const text = `This trace stops at ${seconds(run.end)} with no end line. It was cut short, or the first release wrote it, so it may lack a violation.`;
+  $("#verdict").append(element("p", { className: "cut-short" }, text));
+} else if (!run.violations.length) $("#verdict").append(element("p", {}, "This trace has no violation."));
 zoom(0, run.end);

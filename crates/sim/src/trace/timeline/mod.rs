@@ -1,6 +1,6 @@
 //! A trace as one web page that needs nothing else.
 
-use super::Header;
+use super::{END, Header};
 use crate::Error;
 use selvedge_scenario::{Scenario, Topology};
 use serde_json::json;
@@ -13,15 +13,21 @@ pub fn timeline(trace: &mut dyn BufRead) -> Result<String, Error> {
     let scenario = Scenario::parse(&header.scenario)?;
     let topology = Topology::new(&scenario, header.seed);
     let (mut lines, mut end) = (Vec::new(), 0);
-    for (number, line) in (3..).zip(trace.lines()) {
-        let line = line?;
+    let (mut is_whole, mut bytes) = (false, Vec::new());
+    for number in 3.. {
+        bytes.clear();
+        trace.read_until(b'\n', &mut bytes)?;
+        // A trace may have been cut short within a line.
+        let Some(line) = bytes.strip_suffix(b"\n") else { break };
+        let line = String::from_utf8_lossy(line.strip_suffix(b"\r").unwrap_or(line));
         let malformed = || Error::Trace(format!("line {number} is malformed"));
         let [at, name, text] = line.splitn(3, '\t').collect::<Vec<_>>()[..] else {
             return Err(malformed());
         };
         let at: u64 = at.parse().map_err(|_| malformed())?;
         end = end.max(at);
-        if !(text.starts_with("digest ") || text.starts_with("step ")) {
+        is_whole = text == END;
+        if !(is_whole || text.starts_with("digest ") || text.starts_with("step ")) {
             lines.push((at, name.to_owned(), text.to_owned()));
         }
     }
@@ -30,6 +36,7 @@ pub fn timeline(trace: &mut dyn BufRead) -> Result<String, Error> {
     let seed = header.seed.to_string();
     let data = json!({
         "name": scenario.name, "seed": seed, "header": header, "sites": sites, "end": end, "lines": lines,
+        "isWhole": is_whole,
     });
     // Without a `<`, no text in the trace can end the element that holds it.
     let data = data.to_string().replace('<', "\\u003c");

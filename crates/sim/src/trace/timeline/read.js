@@ -16,6 +16,28 @@ function impairments({ loss_ppm, disk_delay, disk_full, disk_bytes, disk_dead, f
   ].filter(Boolean);
 }
 
+const GRAVEST_FIRST = ["dead", "paused", "cut", "impaired", "instant"];
+
+/** The fault of either owner that best explains a change of owner, in words. */
+function causeOf(before, after, faultsAt) {
+  const at = after.from;
+  const during = (owner) => (faultsAt.get(owner) ?? []).filter(({ from, to }) => from <= at && to >= before.from);
+  const lost = during(before.owner).map((fault) => ({
+    ...fault,
+    // An impairment may last for long and move nothing.
+    moment: fault.kind === "impaired" ? fault.from : Math.min(fault.to, at),
+    text: `${before.owner}: ${fault.label} at ${fault.from.toFixed(3)} s`,
+  }));
+  const back = during(after.owner).filter(({ to }) => to <= at && after.owner !== before.owner).map((fault) => ({
+    ...fault,
+    moment: fault.to,
+    text: `${after.owner}: ${fault.kind === "instant" ? fault.label : `back from "${fault.label}"`} at ${fault.to.toFixed(3)} s`,
+  }));
+  const rank = ({ kind }) => GRAVEST_FIRST.indexOf(kind);
+  const [fault] = [...lost, ...back].sort((a, b) => b.moment - a.moment || rank(a) - rank(b));
+  return fault ? `after ${fault.text}` : "with no fault at either owner";
+}
+
 function readTrace({ lines, end: endNanos }) {
   const end = endNanos / 1e9;
   const run = { end, stages: [], faults: [], views: [], roles: new Map(), violations: [], events: [] };
@@ -99,7 +121,7 @@ function readTrace({ lines, end: endNanos }) {
         const generation = run.roles.get(role)?.findLast((other) => other.number === number);
         if (generation) generation.to = at;
       } else {
-        const generation = { number, owner, from: at, to: end };
+        const generation = { number, owner, from: at, to: end, event };
         push(run.roles, role, generation);
         push(generationsAt, owner, generation);
       }
@@ -107,6 +129,13 @@ function readTrace({ lines, end: endNanos }) {
       run.violations.push(Object.assign(event, { kind: "violation", text: found[1] }));
     }
     run.events.push(event);
+  }
+  const faultsAt = Map.groupBy(run.faults, ({ peer }) => `peer-${peer}`);
+  for (const generations of run.roles.values()) {
+    generations.slice(1).forEach((after, index) => {
+      after.cause = causeOf(generations[index], after, faultsAt);
+      after.event.text += `, ${after.cause}`;
+    });
   }
   run.events.sort((a, b) => a.at - b.at);
   return run;
