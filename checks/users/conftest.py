@@ -19,6 +19,8 @@ PROGRAM = str(Path(os.environ.get("SELVEDGE", ROOT / "target/debug/selvedge")).r
 # This only keeps a broken test from hanging.
 LIMIT_S = 60
 
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="it mounts, cuts or changes user")
+
 
 @dataclass
 class Fabric:

@@ -1,11 +1,23 @@
 // One view of the fabric: its figures, the map of its sites, and the tables.
 
-import { $, counted, element, figure, fillTable, number } from "./dom.js";
+import { $, counted, element, figure, fillTable, naturally, number, size } from "./dom.js";
 
 const MOST_ROWS = 100;
 const MOST_LARGE_CELLS = 300;
 
-const naturally = new Intl.Collator("en", { numeric: true }).compare;
+/** What the peers of the last survey said of themselves, by name. */
+let surveyed = new Map();
+
+export function addSurvey({ peers }) {
+  surveyed = new Map(Object.entries(peers));
+}
+
+function ownReport({ id }) {
+  if (!surveyed.has(id)) return ["–", "–"];
+  const { disk, build } = surveyed.get(id);
+  const className = disk.full || disk.failing ? "down" : "";
+  return [element("span", { className }, `${size(disk.free_bytes)} of ${size(disk.total_bytes)}`), build];
+}
 
 /** Joins the answer of /v1/overview into peers and roles that point at each other. */
 export function readFabric(overview) {
@@ -31,7 +43,9 @@ export function addTroubles(fabric, troubles, hasMajority) {
   const byPeer = Map.groupBy(reported, (trouble) => trouble.peer);
   for (const peer of fabric.peers) {
     peer.viewNotes ??= peer.notes;
-    peer.notes = [...peer.viewNotes, ...(byPeer.get(peer.id) ?? []).map(({ text }) => text.slice(peer.id.length + 1))];
+    // The view's own notes already say what it knows of a disk.
+    const own = (byPeer.get(peer.id) ?? []).filter(({ cause }) => cause !== `disk_${peer.disk}`);
+    peer.notes = [...peer.viewNotes, ...own.map(({ text }) => text.slice(peer.id.length + 1))];
     peer.isUnknown = peer.up && !hasMajority;
   }
   return true;
@@ -104,9 +118,10 @@ export function showTables({ peers, roles, declared }) {
     number(peer.since_view),
     number(peer.roles),
     number(peer.slots),
+    ...ownReport(peer),
     peer.notes.join("; "),
   ]);
-  const header = ["Peer", "Site", "State", "Since view", "Roles", "Slots", "Notes"];
+  const header = ["Peer", "Site", "State", "Since view", "Roles", "Slots", "Disk free", "Build", "Notes"];
   fillTable($("#peers"), header, peerRows, caption(foundPeers, "peer"));
 
   const nobody = () => [element("span", { className: "down" }, "none"), ""];

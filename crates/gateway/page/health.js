@@ -15,7 +15,7 @@ function headline(health, status) {
   const word = health.condition[0].toUpperCase() + health.condition.slice(1);
   const awaited = status.view_waits_for.slice(0, 5).join(", ");
   if (!awaited) return [CLASSES[health.condition], `${word}: ${health.text}`];
-  return [health.condition === "unavailable" ? "down" : "unsettled", `${word}. The next view waits for ${awaited}`];
+  return [health.condition === "unavailable" ? "down" : "unsettled", `${word}: ${health.text}. The next view waits for ${awaited}`];
 }
 
 /** Each text begins with its peer's name. */

@@ -2,16 +2,19 @@
 
 import { $ } from "./dom.js";
 import { showChanges } from "./changes.js";
-import { addTroubles, readFabric, showFabric, showTables } from "./fabric.js";
+import { addSurvey, addTroubles, readFabric, showFabric, showTables } from "./fabric.js";
 import { showHeadline, showHealth } from "./health.js";
 import { showLatency } from "./latency.js";
+import { showSites } from "./sites.js";
 
 const POLL_MS = 1000;
+const SURVEY_MS = 5000;
 const PATIENCE_MS = 5000;
 
 class Unauthorized extends Error {}
 
 let fabric;
+let surveyAt = 0;
 
 async function get(path) {
   const response = await fetch(path, {
@@ -22,6 +25,16 @@ async function get(path) {
   });
   if (response.ok) return response;
   throw new (response.status === 401 ? Unauthorized : Error)((await response.json()).cause);
+}
+
+/** This waits for other peers, so it runs beside the loop, and a silent one holds nothing up. */
+async function survey() {
+  surveyAt = Infinity;
+  const answer = await get("v1/sites").then((response) => response.json()).catch(() => ({ sites: {}, peers: {} }));
+  surveyAt = performance.now() + SURVEY_MS;
+  addSurvey(answer);
+  showSites(answer, fabric.sites.map(([name]) => name));
+  showTables(fabric);
 }
 
 async function refresh() {
@@ -35,6 +48,7 @@ async function refresh() {
     if (before) showChanges(before, fabric);
   }
   if (addTroubles(fabric, health.troubles, status.majority)) showFabric(fabric);
+  if (performance.now() >= surveyAt) survey();
   showLatency(await (await get("metrics")).text());
 }
 

@@ -47,6 +47,7 @@ pub fn https(certificate: &Path, key: &Path) -> Result<Arc<ServerConfig>> {
 /// A gateway that serves until it is closed or dropped.
 pub struct Server {
     closing: watch::Sender<()>,
+    tls: watch::Sender<Option<Arc<ServerConfig>>>,
 }
 
 impl Server {
@@ -57,18 +58,21 @@ impl Server {
         tls: Option<Arc<ServerConfig>>,
     ) -> Server {
         let (closing, mut watcher) = watch::channel(());
-        let acceptor = Acceptor {
-            gateway: Arc::new(gateway),
-            tls: tls.map(TlsAcceptor::from),
-            closing: watcher.clone(),
-        };
+        let tls = watch::Sender::new(tls);
+        let acceptor =
+            Acceptor { gateway: Arc::new(gateway), tls: tls.subscribe(), closing: watcher.clone() };
         tokio::spawn(async move {
             tokio::select! {
                 () = acceptor.accept(listener) => {}
                 _ = watcher.changed() => {}
             }
         });
-        Server { closing }
+        Server { closing, tls }
+    }
+
+    /// Serves new connections with this certificate. Open ones go on.
+    pub fn renew(&self, tls: Arc<ServerConfig>) {
+        self.tls.send_replace(Some(tls));
     }
 
     /// Takes no more requests, and waits up to `patience` for those under way.
@@ -81,7 +85,7 @@ impl Server {
 #[derive(Clone)]
 struct Acceptor {
     gateway: Arc<Gateway>,
-    tls: Option<TlsAcceptor>,
+    tls: watch::Receiver<Option<Arc<ServerConfig>>>,
     closing: watch::Receiver<()>,
 }
 
@@ -122,11 +126,12 @@ impl Acceptor {
         }
     }
 
-    async fn open(mut self, socket: TcpStream, connection: &Arc<Connection>) {
+    async fn open(self, socket: TcpStream, connection: &Arc<Connection>) {
         let _ = socket.set_nodelay(true);
         let _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
         let socket = Watched(socket, connection);
-        match self.tls.take() {
+        let tls = self.tls.borrow().clone();
+        match tls.map(TlsAcceptor::from) {
             None => self.serve(socket, connection).await,
             Some(tls) => {
                 if let Ok(Ok(stream)) = timeout(HANDSHAKE, tls.accept(socket)).await {

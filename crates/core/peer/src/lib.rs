@@ -48,6 +48,7 @@ mod serving;
 mod shelf;
 mod stall;
 mod status;
+pub mod survey;
 mod tuning;
 
 pub use admission::{AdmissionTuning, Pressure};

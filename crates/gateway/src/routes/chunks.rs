@@ -1,13 +1,14 @@
 //! Storing and reading chunks.
 
 use super::Answer;
+use super::conditions::{etag, unchanged};
 use crate::auth::Granted;
 use crate::error::Error;
 use crate::reply::Reply;
 use crate::{Gateway, reply};
 use hyper::StatusCode;
 use hyper::body::Incoming;
-use hyper::header::{CACHE_CONTROL, ETAG, HeaderValue, IF_NONE_MATCH, X_CONTENT_TYPE_OPTIONS};
+use hyper::header::{CACHE_CONTROL, ETAG, HeaderValue, X_CONTENT_TYPE_OPTIONS};
 use hyper::http::request::Parts;
 use selvedge_live::PeerHandle;
 use selvedge_types::net::Access;
@@ -46,10 +47,8 @@ pub fn read_for(head: &Parts) -> Read {
 }
 
 pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash, read: Read) -> Answer {
-    let reply = match unchanged(head, hash) {
-        Some(reply) => reply,
-        None => reply::bytes(OCTETS, fetch(&gateway.peer, hash, read).await?),
-    };
+    let bytes = fetch(&gateway.peer, hash, read).await?;
+    let reply = unchanged(head, hash)?.unwrap_or_else(|| reply::bytes(OCTETS, bytes));
     Ok(immutable(reply, hash))
 }
 
@@ -63,19 +62,6 @@ pub fn fetch(
         let chunk = read.await?.into_chunk()?;
         chunk.ok_or_else(|| Error::not_found(format!("the chunk {hash} is not in the fabric")))
     }
-}
-
-pub fn etag(hash: Hash) -> String {
-    format!("\"{hash}\"")
-}
-
-/// The answer to a caller that says it has these bytes already.
-pub fn unchanged(head: &Parts, hash: Hash) -> Option<Reply> {
-    head.headers.get(IF_NONE_MATCH)?.to_str().ok()?.contains(&etag(hash)).then(|| {
-        let mut reply = reply::bytes(OCTETS, Bytes::new());
-        *reply.status_mut() = StatusCode::NOT_MODIFIED;
-        reply
-    })
 }
 
 /// Marks a reply as cacheable for good, and as data that a browser must not run.

@@ -1,17 +1,18 @@
 //! Whole files, streamed to and from their chunk lists.
 
 use super::Answer;
-use super::chunks::{OCTETS, Read, created, etag, fetch, immutable, store, unchanged};
+use super::chunks::{OCTETS, Read, created, fetch, immutable, store};
+use super::conditions::{etag, unchanged};
 use crate::auth::Granted;
 use crate::error::Error;
 use crate::{Gateway, reply, upload};
 use futures_util::TryStreamExt;
 use http_body_util::{BodyExt, Either, StreamBody};
 use http_range_header::{RangeUnsatisfiableError, parse_range_header};
-use hyper::StatusCode;
 use hyper::body::{Frame, Incoming};
 use hyper::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, HeaderValue, IF_RANGE, RANGE};
 use hyper::http::request::Parts;
+use hyper::{Method, StatusCode};
 use selvedge_types::file::{self, ChunkList, PART_BYTES};
 use selvedge_types::net::Access;
 use selvedge_types::{Bytes, Hash, PinId};
@@ -29,10 +30,10 @@ pub async fn put(gateway: &Gateway, granted: Granted, pin: PinId, body: Incoming
 }
 
 pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash, read: Read) -> Answer {
-    if let Some(reply) = unchanged(head, hash) {
+    let root = ChunkList::decode(&fetch(&gateway.peer, hash, read).await?)?;
+    if let Some(reply) = unchanged(head, hash)? {
         return Ok(immutable(reply, hash));
     }
-    let root = ChunkList::decode(&fetch(&gateway.peer, hash, read).await?)?;
     let (size, mut reply) = (root.bytes(), reply::bytes(OCTETS, Bytes::new()));
     let range = match wanted_range(head, hash, size)? {
         None => 0..size,
@@ -57,9 +58,10 @@ pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash, read: Read) -> Ans
 }
 
 /// HTTP lets a server ignore a range, as this does with several at once and with malformed ones.
+/// Only a GET has one.
 fn wanted_range(head: &Parts, hash: Hash, size: u64) -> Result<Option<Range<u64>>, Error> {
     let same_file = head.headers.get(IF_RANGE).is_none_or(|tag| *tag == etag(hash));
-    let header = head.headers.get(RANGE).filter(|_| same_file);
+    let header = head.headers.get(RANGE).filter(|_| same_file && head.method == Method::GET);
     let Some(Ok(ranges)) = header.and_then(|text| text.to_str().ok()).map(parse_range_header)
     else {
         return Ok(None);

@@ -3,8 +3,14 @@
 use super::Answer;
 use crate::error::Error;
 use crate::{Gateway, reply};
+use futures_util::future::join_all;
+use selvedge_peer::survey;
 use selvedge_types::Duration;
-use serde_json::json;
+use selvedge_types::operation::{Done, Operation, Topic};
+use serde_json::{Map, Value, json};
+
+/// How long a survey waits for each peer.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 /// The event loop turns.
 pub async fn alive(gateway: &Gateway) -> Answer {
@@ -26,6 +32,26 @@ pub async fn status(gateway: &Gateway) -> Answer {
 
 pub async fn fabric(gateway: &Gateway) -> Answer {
     Ok(reply::json(&gateway.visit(|host| host.peer().health(host.now())).await?))
+}
+
+/// Asks a sample of the peers about themselves, as the `status` command does.
+pub async fn sites(gateway: &Gateway) -> Answer {
+    let view = gateway.view().await?;
+    let ask = async |&peer: &_| {
+        let asked = gateway.peer.execute(Operation::Inspect { peer, topic: Topic::Status });
+        let Ok(Ok(Done::Report(json))) = tokio::time::timeout(PATIENCE, asked).await else {
+            return None;
+        };
+        Some((peer, serde_json::from_slice::<Value>(&json).ok()?))
+    };
+    let asking: Vec<_> = survey::candidates(&view).iter().take(survey::SAMPLE).map(ask).collect();
+    let answers: Vec<_> = join_all(asking).await.into_iter().flatten().collect();
+    let sites = survey::by_site(&view, answers.iter().map(|(peer, status)| (*peer, status)));
+    let peers = answers.iter().filter_map(|(peer, status)| {
+        let own = json!({ "build": status["build"], "disk": status["disk"] });
+        Some((view.member(*peer)?.name.to_string(), own))
+    });
+    Ok(reply::json(&json!({ "sites": sites, "peers": peers.collect::<Map<_, _>>() })))
 }
 
 pub async fn metrics(gateway: &Gateway) -> Answer {

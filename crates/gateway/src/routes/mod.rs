@@ -1,6 +1,7 @@
 //! From a request's path to its handler.
 
 mod chunks;
+mod conditions;
 mod deletion;
 mod fabric;
 mod files;
@@ -100,6 +101,7 @@ async fn route(
     }
     let granted = Granted::to(head, &gateway.tokens)?;
     crate::upload::check_codings(&head.headers)?;
+    conditions::check_write(head)?;
     match *segments {
         ["v1", "chunks"] => {
             is("chunk_put", "POST")?;
@@ -178,6 +180,10 @@ async fn route(
         ["v1", "overview"] => {
             is("overview", "GET")?;
             page::overview(gateway).await
+        }
+        ["v1", "sites"] => {
+            is("status", "GET")?;
+            health::sites(gateway).await
         }
         ["v1", "status"] => {
             is("status", "GET")?;

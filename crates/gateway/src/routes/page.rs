@@ -31,6 +31,7 @@ pub fn file(name: &str) -> Answer {
         "fabric.js" => (script, include_str!("../../page/fabric.js")),
         "health.js" => (script, include_str!("../../page/health.js")),
         "latency.js" => (script, include_str!("../../page/latency.js")),
+        "sites.js" => (script, include_str!("../../page/sites.js")),
         _ => return Err(Error::not_found("the page has no such file")),
     };
     let mut reply = reply::bytes(content_type, text);

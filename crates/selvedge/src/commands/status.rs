@@ -1,10 +1,10 @@
 //! `selvedge status`.
 
 use crate::Program;
-use crate::cli::sites::{self, SiteTraffic};
-use crate::cli::{Fabric, Session, output, wording};
+use crate::cli::{Fabric, Session, output, sites, wording};
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
+use selvedge_peer::survey::{self, SAMPLE, SiteSurvey};
 use selvedge_peer::{Condition, Verdict};
 use selvedge_types::operation::Topic;
 use selvedge_types::{Hash, PeerId, SlotId, SmolStr};
@@ -15,10 +15,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 
-/// How many peers are asked by default, and at a time.
-const SAMPLE: usize = 64;
-
-/// How many of those are asked for the fabric's health.
+/// How many of the sample are asked for the fabric's health.
 const WITNESSES: usize = 5;
 
 /// How many problems the text shows.
@@ -53,7 +50,7 @@ struct Report {
     redundant: bool,
     declared: BTreeMap<SmolStr, u32>,
     slots: Slots,
-    by_site: BTreeMap<SmolStr, SiteTraffic>,
+    by_site: BTreeMap<SmolStr, SiteSurvey>,
     /// `None` if no peer answers.
     health: Option<Verdict>,
     problems: Vec<String>,
@@ -92,12 +89,7 @@ async fn show_peer(session: &Session, name: &str) -> Result<()> {
 
 async fn survey(session: &Session, all: bool) -> Report {
     let view = session.view();
-    // The succession goes round the sites and ends with the peers that are down. Those are
-    // asked only when they are many, since a fabric that is stuck may list nobody as up.
-    let has_majority = view.up_count() * 2 > view.roster_len();
-    let candidates = if has_majority { view.up_count() } else { view.roster_len() };
-    let asked =
-        view.succession().iter().take(if all { candidates } else { candidates.min(SAMPLE) });
+    let asked = survey::candidates(&view).iter().take(if all { usize::MAX } else { SAMPLE });
     let asking =
         stream::iter(asked).map(async |&peer| (peer, session.inspect(peer, Topic::Status).await));
     let answers: Vec<_> = asking.buffered(SAMPLE).collect().await;
@@ -129,7 +121,7 @@ async fn survey(session: &Session, all: bool) -> Report {
         redundant: view.is_redundant(),
         declared: view.declared().iter().cloned().collect(),
         slots,
-        by_site: sites::traffic(
+        by_site: survey::by_site(
             &view,
             answers.iter().filter_map(|(peer, it)| Some((*peer, it.as_ref()?))),
         ),
@@ -214,12 +206,14 @@ impl Report {
                 ),
             ),
         ];
+        rows.extend(sites::builds(self.by_site.values()).map(|text| ("Builds", text)));
         if self.peers_behind_nat > 0 {
             let (hidden, peers) = (self.peers_behind_nat, self.peers);
             rows.push(("NAT", format!("{hidden} of {peers} peers are reached through relays")));
         }
         if self.sites > 1 {
-            let lines: Vec<_> = self.by_site.iter().map(|(name, site)| site.text(name)).collect();
+            let lines: Vec<_> =
+                self.by_site.iter().map(|(name, site)| sites::text(name, site)).collect();
             list(&mut rows, "Site", lines.iter(), 0);
         }
         if !self.redundant {

@@ -1,0 +1,44 @@
+//! Conditional requests. Only chunks and files have an entity tag, which is their hash.
+
+use super::chunks::OCTETS;
+use crate::error::Error;
+use crate::reply::{self, Reply};
+use headers::{ETag, HeaderMapExt, IfMatch, IfNoneMatch};
+use hyper::header::{IF_MATCH, IF_NONE_MATCH};
+use hyper::http::request::Parts;
+use hyper::{Method, StatusCode};
+use selvedge_types::{Bytes, Hash};
+
+pub fn etag(hash: Hash) -> String {
+    format!("\"{hash}\"")
+}
+
+/// Judges a read of something that has been found to exist. Gives the answer to a caller that has
+/// its bytes already.
+pub fn unchanged(head: &Parts, hash: Hash) -> Result<Option<Reply>, Error> {
+    let tag = || etag(hash).parse::<ETag>().expect("a quoted hash is a tag");
+    if head.headers.typed_get().is_some_and(|it: IfMatch| !it.precondition_passes(&tag())) {
+        return Err(failed("If-Match does not have the hash"));
+    }
+    let is_known = |it: IfNoneMatch| !it.precondition_passes(&tag());
+    Ok(head.headers.typed_get().is_some_and(is_known).then(|| {
+        let mut reply = reply::bytes(OCTETS, Bytes::new());
+        *reply.status_mut() = StatusCode::NOT_MODIFIED;
+        reply
+    }))
+}
+
+/// Refuses a write whose sender expects it to depend on what is there.
+pub fn check_write(head: &Parts) -> Result<(), Error> {
+    // What a POST names has no representation, so its If-None-Match always holds.
+    let is_conditional = head.headers.contains_key(IF_MATCH)
+        || head.method != Method::POST && head.headers.contains_key(IF_NONE_MATCH);
+    match is_conditional && !head.method.is_safe() {
+        true => Err(failed("only reads of chunks and files can be conditional")),
+        false => Ok(()),
+    }
+}
+
+fn failed(cause: &str) -> Error {
+    Error::new(StatusCode::PRECONDITION_FAILED, "precondition_failed", cause)
+}
