@@ -89,11 +89,21 @@ fn sync_if_unused(folder: &Path) -> Result<()> {
     let files = fs::read_dir(folder)?.flatten().map(|it| it.path()).filter(|path| path.is_file());
     let files: Vec<_> = files.take(FOUNDING_FILES + 1).collect();
     if files.len() == FOUNDING_FILES {
-        for path in files.into_iter().chain([folder.into(), folder.join("..")]) {
+        for path in files.into_iter().chain([folder.into()]) {
             File::open(path)?.sync_all()?;
         }
+        sync_name(folder)?;
     }
     Ok(())
+}
+
+/// Makes the folder's own name durable. Its parent may be unreadable, or on a file system that is
+/// read-only and has no sync. Syncing the folder's whole file system is slower, but needs neither.
+fn sync_name(folder: &Path) -> Result<()> {
+    match File::open(folder.join("..")).and_then(|parent| parent.sync_all()) {
+        Err(_) => Ok(rustix::fs::syncfs(File::open(folder)?)?),
+        Ok(()) => Ok(()),
+    }
 }
 
 fn claim(folder: &Path, fabric: FabricId, name: &str) -> Result<()> {
@@ -113,7 +123,7 @@ fn claim(folder: &Path, fabric: FabricId, name: &str) -> Result<()> {
         None => {
             write_synced(&folder.join(LABEL), &[label_of(fabric, name).into()])?;
             File::open(folder)?.sync_all()?;
-            Ok(File::open(folder.join(".."))?.sync_all()?)
+            sync_name(folder)
         }
     }
 }

@@ -15,7 +15,7 @@ mod watchdog;
 
 pub use boot_record::erase_boot_record;
 pub use folder::found_folder;
-pub use host::{Host, PeerHandle, Running, Settings, check_size, start};
+pub use host::{Host, PeerHandle, Removed, Running, Settings, check_size, start};
 pub use memory::available_memory;
 pub use records::{Happened, Record, read_records};
 pub use selvedge_links::{

@@ -6,6 +6,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use selvedge_live::{ClientCredentials, Happened, read_records};
 use std::net::{SocketAddr, TcpListener};
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use support::{assert_refused, eventually};
@@ -177,4 +178,12 @@ fn bad_options_are_refused_with_their_cause() {
     let mut overridden = selvedge(dir, "peer --config f/peer.toml");
     assert_refused(overridden.env("SELVEDGE_PEER_WEIGHT", "0"), "weight is at least 1");
     assert!(!dir.join("g").exists() && !dir.join("f/d").exists());
+}
+
+#[test]
+fn init_tells_the_user_of_another_program_to_run_that_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut init = selvedge(folder.path(), "init --dir f --slots 64 --host a,one,127.0.0.1:1");
+    let output = init.arg0("/opt/ledger").stdout(Stdio::piped()).output().unwrap();
+    assert!(String::from_utf8(output.stdout).unwrap().contains("\n  ledger host --dir a "));
 }

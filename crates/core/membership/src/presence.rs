@@ -30,6 +30,8 @@ pub(crate) struct Presence {
     /// Whether the view lists this very process.
     pub is_listed: bool,
     pub was_admitted: bool,
+    /// Whether it has learnt that the fabric removed its peer.
+    pub was_removed: bool,
     /// The last word on the disk, which holds however many views there are.
     pub is_stalled: bool,
     pub ending: Ending,
@@ -48,6 +50,7 @@ impl Presence {
             id: None,
             is_listed: false,
             was_admitted: false,
+            was_removed: false,
             is_stalled: false,
             ending: Ending::No,
             is_deciding: false,
@@ -101,8 +104,9 @@ impl Presence {
         Ok(())
     }
 
-    /// What to tell people when this peer turns out to have been removed.
-    pub fn removal(&self) -> String {
+    /// Notes that this peer turns out to have been removed, and gives what to tell people.
+    pub fn removal(&mut self) -> String {
+        self.was_removed = true;
         format!("peer {:?} was removed from the fabric, for good", self.identity.name)
     }
 

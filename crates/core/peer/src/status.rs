@@ -224,6 +224,11 @@ impl Peer {
         self.parts.health(now.time)
     }
 
+    /// Whether it is ending because the fabric has removed it, so that no restart can help.
+    pub fn was_removed(&self) -> bool {
+        self.parts.membership.was_removed()
+    }
+
     /// What the peer knows of `role`.
     pub fn explain_role(&self, role: &RoleId) -> RoleStatus {
         self.parts.explain_role(role)

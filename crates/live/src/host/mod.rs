@@ -199,3 +199,8 @@ impl Host {
         self.peer.handle(self.clock.now(), input, &mut self.out);
     }
 }
+
+/// The error with which a peer ends if the fabric has removed it.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Removed(String);

@@ -1,7 +1,7 @@
 //! One round of the event loop: take every input that is ready, flush once, write once.
 
 use super::resources::Resources;
-use super::{Host, PeerHandle};
+use super::{Host, PeerHandle, Removed};
 use anyhow::{Result, anyhow};
 use selvedge_links::{Arrival, Command, Mailbox, Next};
 use selvedge_peer::{Input, Pressure};
@@ -184,6 +184,9 @@ impl EventLoop {
                 Event::Stopped => {
                     boot_record.erase();
                     self.ending.get_or_insert(Ok(()));
+                }
+                Event::Fatal(cause) if peer.was_removed() => {
+                    self.ending = Some(Err(Removed(cause.clone()).into()));
                 }
                 Event::Fatal(cause) => self.ending = Some(Err(anyhow!("{cause}"))),
                 Event::ViewAdopted { version, .. } => {

@@ -50,3 +50,9 @@ pub(crate) fn listed(names: &serde_json::Value) -> Option<String> {
     let names: Vec<_> = names.as_array()?.iter().filter_map(serde_json::Value::as_str).collect();
     (!names.is_empty()).then(|| names.join(", "))
 }
+
+/// The running program's name, for a command that its user is told to type.
+pub(crate) fn program() -> String {
+    let path = std::env::args_os().next().map(std::path::PathBuf::from).unwrap_or_default();
+    path.file_name().map_or("selvedge".into(), |name| name.to_string_lossy().into())
+}

@@ -15,7 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 /// Run every peer that has credentials in a host's folder, one process each.
 ///
 /// It stays in the foreground and writes DIR/host.json. SIGTERM or SIGINT stops its peers in
-/// order. It does not restart a peer that dies.
+/// order, and SIGHUP is passed on to them. It does not restart a peer that dies.
 #[derive(clap::Args)]
 pub struct Args {
     /// The host's folder, from `init` or `issue`.
@@ -88,6 +88,7 @@ async fn supervise(args: &Args) -> Result<ExitCode> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut read_faults = signal(SignalKind::user_defined1())?;
+    let mut reload = signal(SignalKind::hangup())?;
     let mut child_ended = signal(SignalKind::child())?;
     let lock = std::fs::File::open(&args.dir)
         .with_context(|| format!("can't open {}", args.dir.display()))?;
@@ -98,6 +99,7 @@ async fn supervise(args: &Args) -> Result<ExitCode> {
             _ = terminate.recv() => peers.signal(Signal::TERM),
             _ = interrupt.recv() => peers.signal(Signal::TERM),
             _ = read_faults.recv() => peers.signal(Signal::USR1),
+            _ = reload.recv() => peers.signal(Signal::HUP),
             _ = child_ended.recv() => well &= peers.reap(),
         }
     }

@@ -144,12 +144,13 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
     println!("Founded fabric {fabric} with {} peers in {}.", founders.len(), dir.display());
     println!("Keep {} secret. Clients use read.toml, write.toml or admin.toml.", Authority::FILE);
     println!("Move each folder under hosts/ to its host, and start it there:");
+    let program = crate::cli::wording::program();
     let seeds: Vec<_> = firsts.iter().take(5).map(SocketAddr::to_string).collect();
     for FoundingHost { name, site, address, size, .. } in &args.hosts {
         let (site, seeds) = (shlex::try_quote(site)?, seeds.join(","));
         let size = size.map_or(String::new(), |size| format!(" --size {size}"));
         println!(
-            "  selvedge host --dir {name} --site {site} --advertise {address} --seed {seeds}{size}"
+            "  {program} host --dir {name} --site {site} --advertise {address} --seed {seeds}{size}"
         );
     }
     Ok(ExitCode::SUCCESS)

@@ -20,12 +20,18 @@ impl Membership {
         if self.is_halted || self.presence.ending != Ending::No {
             return;
         }
+        let cause = self.presence.removal();
         if self.presence.was_admitted {
-            cx.warn(self.presence.removal());
+            cx.warn(cause);
             self.stop(cx);
         } else {
-            self.halt(cx, self.presence.removal());
+            self.halt(cx, cause);
         }
+    }
+
+    /// Whether this process is ending because its peer was removed.
+    pub fn was_removed(&self) -> bool {
+        self.presence.was_removed
     }
 
     /// `view` shows that this process has stopped or left.

@@ -3,8 +3,8 @@
 use super::Round;
 use crate::{Condition, Edit, Member, RULES, View};
 use alloc::{collections::BTreeMap, vec::Vec};
-use selvedge_types::{Backoff, Cx, PeerId, Time, ViewVersion};
 use core::cell::LazyCell;
+use selvedge_types::{Backoff, Cx, PeerId, Time, ViewVersion};
 
 /// The longest probation is this many doublings of the shortest.
 const MAX_FLAPS: u8 = 5;

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod options;
+mod volume;
 
 use crate::Program;
 use crate::cli::resolve;
@@ -10,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use options::Options;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use selvedge_gateway::{Budgets, Gateway, Server};
-use selvedge_live::{Credentials, Host, Limits, Running, Settings};
+use selvedge_live::{Credentials, Host, Limits, Removed, Running, Settings};
 use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -23,12 +24,15 @@ use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 const DRAIN: Duration = Duration::from_secs(5);
 /// How long an orderly stop may take in all. A disk that hangs must not hold the process.
 const STOP: Duration = Duration::from_secs(60);
+/// The exit code which tells a service manager that no restart can help.
+const REMOVED: u8 = 3;
 /// How many lines may wait for the log.
 const LOG_LINES: usize = 1024;
 
 /// Run one peer.
 ///
-/// SIGTERM or SIGINT stops it in order, and SIGUSR2 makes it leave the fabric for good.
+/// SIGTERM or SIGINT stops it in order, and SIGUSR2 makes it leave the fabric for good. SIGHUP
+/// makes it read its HTTPS certificate again. It exits with 3 if the fabric has removed it.
 #[derive(clap::Args)]
 pub struct Args {
     /// A TOML file with any of the options below. Flags and the environment override it.
@@ -116,10 +120,26 @@ fn settings(args: &Args, addresses: &Addresses, program: &Program) -> Result<Set
     })
 }
 
+/// A renewal that is only half written must not end HTTPS, so a bad one changes nothing.
+fn renew_certificate(server: &Server, options: &Options) {
+    let Some((certificate, key)) = options.https_cert.as_ref().zip(options.https_key.as_ref())
+    else {
+        return tracing::info!("there is no HTTPS certificate to read again");
+    };
+    match selvedge_gateway::https(certificate, key) {
+        Ok(tls) => {
+            server.renew(tls);
+            tracing::info!("read the HTTPS certificate again");
+        }
+        Err(error) => tracing::error!("keeping the old HTTPS certificate: {error:#}"),
+    }
+}
+
 async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut read_faults = signal(SignalKind::user_defined1())?;
+    let mut reload = signal(SignalKind::hangup())?;
     let mut leave = signal(SignalKind::user_defined2())?;
 
     let addresses = Addresses::of(&args.options)?;
@@ -135,6 +155,7 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
         "plain HTTP on {http} would expose tokens: give --https-cert and --https-key, \
          or --allow-plain-http"
     );
+    options.credentials.iter().try_for_each(|file| volume::check(&settings.dir, file))?;
     let Settings { credentials, site, advertise, memory_bytes, .. } = settings.clone();
     // The peers of one host share a log, so every line names its own. In JSON, `name` is
     // taken by the span's own name.
@@ -163,6 +184,7 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
         tokio::select! {
             ending = &mut task => break ending.unwrap_or_else(|panic| Err(panic.into())),
             () = &mut stop => break Err(anyhow::anyhow!("the orderly stop took over {STOP:?}")),
+            _ = reload.recv() => renew_certificate(&server, options),
             _ = leave.recv() => drop(handle.visit(Host::leave).await),
             _ = read_faults.recv() => {
                 if let Some(Err(error)) = handle.visit(Host::read_faults).await {
@@ -175,7 +197,7 @@ async fn serve(args: Args, program: &Program) -> Result<ExitCode> {
     Ok(ending.map_or_else(
         |error| {
             tracing::error!("{error:#}");
-            ExitCode::FAILURE
+            if error.is::<Removed>() { ExitCode::from(REMOVED) } else { ExitCode::FAILURE }
         },
         |()| ExitCode::SUCCESS,
     ))
