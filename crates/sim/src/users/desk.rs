@@ -23,6 +23,8 @@ pub struct Desk {
     /// When the latest burst of failures began, and how many it has had.
     burst_at: Nanos,
     failures: u32,
+    /// What `count` was at the last of them.
+    counted: u64,
     outcomes: Table<u64, Outcome>,
     waiters: Table<u64, Waker>,
     sleepers: BTreeMap<(Nanos, u64), Waker>,
@@ -30,7 +32,8 @@ pub struct Desk {
 
 impl Desk {
     pub fn new(site: u32, rng: Rng) -> Desk {
-        let (requests, outcomes, waiters, sleepers, burst_at, failures) = Default::default();
+        let (requests, outcomes, waiters, sleepers, burst_at, failures, counted) =
+            Default::default();
         Desk {
             site,
             now: 0,
@@ -40,6 +43,7 @@ impl Desk {
             count: 0,
             burst_at,
             failures,
+            counted,
             outcomes,
             waiters,
             sleepers,
@@ -64,12 +68,15 @@ impl Desk {
         self.waiters.remove(&number).into_iter().for_each(Waker::wake);
     }
 
-    /// Counts a failure, and says whether they come as from a loop that never sleeps.
-    pub fn is_spinning(&mut self) -> bool {
+    /// Counts a request's failure, and says whether they come as from a loop that never sleeps.
+    pub fn is_spinning(&mut self, number: u64) -> bool {
         if self.now >= self.burst_at + BURST {
             (self.burst_at, self.failures) = (self.now, 0);
         }
-        self.failures += 1;
+        // Requests that were under way together count as one.
+        if number > self.counted {
+            (self.counted, self.failures) = (self.count, self.failures + 1);
+        }
         self.failures > MOST_FAILURES
     }
 

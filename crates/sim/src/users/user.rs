@@ -61,7 +61,7 @@ impl User {
         desk.requests.push((number, operation));
         async move {
             let outcome = poll_fn(|cx| user.desk().poll_outcome(number, cx.waker())).await;
-            if outcome.is_err() && user.desk().is_spinning() {
+            if outcome.is_err() && user.desk().is_spinning(number) {
                 user.sleep(SPIN_PAUSE).await;
             }
             outcome
