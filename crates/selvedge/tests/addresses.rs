@@ -208,6 +208,10 @@ fn two_of_three_are_restored_elsewhere_and_the_third_is_declared_lost() {
     lab.start_all(&FIRST);
     lab.serves_at(&FIRST);
     lab.stop_all(Signal::KILL);
+    // A restored folder has no boot record. With theirs, the two would go on by themselves.
+    for n in 0..2 {
+        selvedge_live::erase_boot_record(&lab.dir.join(format!("f/hosts/p{n}/data/p{n}-0")));
+    }
     let elsewhere = ["10.8.0.1:7100", "10.8.0.1:7101"];
     lab.start_all(&elsewhere);
     eventually("a status that names the moves", || {
