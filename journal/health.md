@@ -72,6 +72,9 @@ Receipts from every holder to every other would double the frames, and both witn
 that takes a fellow down until it has compared, and a report from an earlier view counts the same. That names sound peers for some seconds after each failure,
 but only while the verdict is `degraded` anyway.
 
+With looks four times as often, the check found the mirror of that: a summary leaves out peers that are down, and its reader's view still had them up.
+A summary now says which view it needs.
+
 We expected the usual seeds to catch the planted bugs. Counting names as copies was caught once in 1,000 seeds, and ignoring the disk never:
 a copy that is missing for 10 s nearly always belongs to a peer that is down. One seed in 40 now refills over a thin line or kills an idle disk.
 

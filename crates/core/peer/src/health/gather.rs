@@ -28,6 +28,7 @@ const UNANSWERED: u32 = 5;
 #[derive(Default)]
 struct Place {
     view: ViewVersion,
+    last_loss: ViewVersion,
     /// Whom it reports to. The root, and a peer that is down, have nobody.
     parent: Option<PeerId>,
     /// For a collector, its group's members that are up, itself first.
@@ -51,7 +52,9 @@ impl Place {
             groups[*group].extend(member.is_up().then_some(peer));
         }
         groups.retain(|group| !group.is_empty());
-        let place = Place { view: view.version(), ..Place::default() };
+        let losses = view.members().filter(|(_, it)| !it.is_up()).map(|(_, it)| it.since);
+        let last_loss = losses.max().unwrap_or_default();
+        let place = Place { view: view.version(), last_loss, ..Place::default() };
         match groups.iter().position(|group| group.contains(&me)) {
             None => place,
             Some(own) if groups[own][0] != me => Place { parent: Some(groups[own][0]), ..place },
@@ -102,7 +105,7 @@ impl Gather {
                 return None;
             }
             self.just_sent = Some(own.clone());
-            HealthMessage::Own(own.clone())
+            HealthMessage::Own(Summary { last_loss: self.place.last_loss, ..own.clone() })
         } else {
             self.peers.insert(me, own.clone());
             let summary = self.collect(cx, view, now);
@@ -119,10 +122,13 @@ impl Gather {
     }
 
     fn collect(&self, cx: &Cx, view: &View, made: Reading) -> Summary {
-        let mut summary = Summary { view: view.version(), made, ..Summary::default() };
+        let last_loss = self.place.last_loss;
+        let mut summary = Summary { view: view.version(), last_loss, made, ..Summary::default() };
         let peers = self.place.group.chunks(1).map(|peer| (peer, &self.peers));
         let groups = self.place.others.iter().map(|group| (&group[..], &self.groups));
-        let reports = peers.chain(groups).map(|(peers, reports)| (peers, reports.get(&peers[0])));
+        let reports = peers.chain(groups).map(|(peers, reports)| {
+            (peers, reports.get(&peers[0]).filter(|report| report.last_loss <= view.version()))
+        });
         let losses = Losses::after(view, reports.clone().filter_map(|(_, report)| report));
         for (peers, report) in reports {
             if report.is_some() || !cx.bug("health-trusts-silence") {
@@ -153,8 +159,8 @@ impl Gather {
 
     /// The fabric's summary as a verdict may use it, and its age. If it rests on a report that is
     /// too old, it names that peer, unless most of the time was lost on the way down.
-    pub fn news(&self, now: Reading) -> Option<(Summary, Duration)> {
-        let mut summary = self.fabric(now)?.clone();
+    pub fn news(&self, view: &View, now: Reading) -> Option<(Summary, Duration)> {
+        let mut summary = self.fabric(now).filter(|it| it.last_loss <= view.version())?.clone();
         let age = now.saturating_sub(summary.made);
         match summary.oldest.filter(|(made, _)| now.saturating_sub(*made) >= NEWS_LIFE) {
             Some(_) if age > NEWS_LIFE / 2 => return None,

@@ -174,7 +174,7 @@ impl Health {
 
     /// The fabric's health, as far as this peer has heard.
     pub fn verdict(&self, now: Time, shelf: &Shelf, has_majority: bool) -> Verdict {
-        let heard = self.gather.news(self.clock.read(now)).filter(|_| has_majority);
+        let heard = self.gather.news(&shelf.view, self.clock.read(now)).filter(|_| has_majority);
         Verdict::new(&shelf.view, heard.as_ref().map(|(it, age)| (it, *age)), &self.own)
     }
 }

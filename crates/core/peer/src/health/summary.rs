@@ -69,6 +69,8 @@ impl Space {
 pub struct Summary {
     /// It says nothing of a process that a later view brought up.
     pub view: ViewVersion,
+    /// The newest view that took a peer down. It says nothing of those, so a reader needs that view.
+    pub last_loss: ViewVersion,
     pub made: Reading,
     /// When the oldest report that it rests on was made, and by whom.
     pub oldest: Option<(Reading, PeerId)>,

@@ -196,3 +196,15 @@ fn a_missed_write_is_reported_whichever_holder_knew_of_it_and_went_down() {
         }
     }
 }
+
+#[test]
+fn a_peer_that_has_not_heard_of_a_loss_does_not_go_by_reports_that_leave_the_lost_peer_out() {
+    let mut fabric = healthy_fabric();
+    let views = [Protocol::Membership, Protocol::Follow, Protocol::Path];
+    fabric.loses = Box::new(move |it| is_for(it, 3, &views));
+    fabric.peers[1] = None;
+    fabric.wait(12);
+    let verdicts: Vec<_> = verdicts(&fabric).collect();
+    assert!(verdicts[2].view < verdicts[0].view && status(&fabric, 3).majority);
+    assert_eq!(verdicts[2].condition, Condition::Unknown, "{:?}", verdicts[2]);
+}
