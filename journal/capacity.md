@@ -46,5 +46,5 @@ Refusing from the view alone would save that round trip, but would also refuse a
 
 The planted bug `size-forgets-old-files` is caught by seed 199.
 
-Eight live peers of 64 to 1,280 MiB, on a busy machine, in three runs of `bench/fill.py`: the first write failed at 91.1 to 92.1%, and later ones were refused in 2 to 20 ms.
-Every chunk could be read. Writes resumed 3 to 5 s after half the data was dropped, and no folder took over 99% of its size.
+Eight live peers of 64 to 1,280 MiB, on a busy machine, in four runs of `bench/fill.py`: the first write failed at 91.1 to 92.1%, and later ones were refused in 2 to 20 ms.
+Every chunk could be read. Writes resumed 3 to 5 s after half the data was dropped, and no folder took over 99.2% of its size.
