@@ -206,5 +206,5 @@ fn a_peer_that_has_not_heard_of_a_loss_does_not_go_by_reports_that_leave_the_los
     fabric.wait(12);
     let verdicts: Vec<_> = verdicts(&fabric).collect();
     assert!(verdicts[2].view < verdicts[0].view && status(&fabric, 3).majority);
-    assert_eq!(verdicts[2].condition, Condition::Unknown, "{:?}", verdicts[2]);
+    assert_eq!((verdicts[2].condition, verdicts[2].age_ms), (Condition::Unknown, None));
 }
