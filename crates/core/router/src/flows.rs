@@ -20,7 +20,7 @@ pub(crate) struct Flows {
     pub unstored_bytes: u64,
     /// How many of those each holder is to spread.
     spreads: Table<PeerId, u32>,
-    /// When an answer last came.
+    /// When an answer last came, or an operation began with none waiting.
     quiet_since: Time,
 }
 
@@ -44,6 +44,13 @@ impl Flows {
             unstored_bytes: 0,
             spreads: Table::default(),
             quiet_since: Time(0),
+        }
+    }
+
+    /// Notes a new operation. An idle caller has had no answers because it asked nothing.
+    pub fn on_begin(&mut self, now: Time) {
+        if self.waiting == 0 {
+            self.quiet_since = now;
         }
     }
 

@@ -166,6 +166,7 @@ impl Router {
 
     fn start(&mut self, cx: &mut Cx, (id, op): (u64, OpId), task: Task, bytes: usize) {
         self.bytes += bytes;
+        self.flows.on_begin(cx.now);
         let mut contacts = Contacts::new(id, cx.now);
         if is_gathered(OpId(id << ATTEMPT_BITS)) {
             // It answers many readers for the price of one.

@@ -96,7 +96,9 @@ impl Visit {
 
     pub fn begin(&self, run: &mut Run, hash: Hash) {
         run.counters.cached_reads += 1;
-        let ask = Ask::GetCached { hash, homes: self.spread, may_fetch: !run.is_full() };
+        // Downloads fill the caller's queues by themselves, and gain most from a shared fetch.
+        let may_fetch = !run.is_full() || run.homes.reads_files();
+        let ask = Ask::GetCached { hash, homes: self.spread, may_fetch };
         run.ask(self.home, ViewVersion(0), ask, Bytes::new());
     }
 
