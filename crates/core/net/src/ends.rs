@@ -18,6 +18,8 @@ const SLACK: Duration = Duration::from_millis(20);
 const UNMEASURED: Duration = Duration::from_millis(250);
 /// For how much longer a pong is awaited while the line, and not the end, may be at fault.
 const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(1);
+/// A ping that follows this many bytes of bodies may be behind them on the line.
+const QUEUE_BYTES: usize = 256 << 10;
 /// A link that has not got its QUIC connection in this time is behind a firewall.
 const UPGRADE_WITHIN: Duration = Duration::from_millis(1500);
 /// For how long an end is spared after it has said that it is overloaded.
@@ -46,6 +48,8 @@ struct End {
     due: Time,
     heard: Option<Time>,
     given: Time,
+    /// The bytes of bodies that it has lately been given. Each frame from it halves them.
+    body_bytes: usize,
     pinged: Option<Time>,
     is_silent: bool,
     spared_until: Time,
@@ -91,7 +95,7 @@ impl Ends {
     /// Notes a frame from `peer`, on its own link or through a relay.
     pub fn heard(&mut self, now: Time, peer: PeerId, sender: Sender) {
         let Some(end) = self.ends.get_mut(&peer) else { return };
-        end.heard = Some(now);
+        (end.heard, end.body_bytes) = (Some(now), end.body_bytes / 2);
         if sender.is_overloaded() {
             end.spared_until = now + SPARED;
         }
@@ -174,6 +178,13 @@ impl Ends {
         }
     }
 
+    /// Notes that `peer` has been given a body.
+    pub fn on_body(&mut self, now: Time, peer: PeerId, bytes: usize) {
+        let end = self.ends.entry(peer).or_default();
+        let is_burst = now - end.given < end.time_for(1);
+        end.body_bytes = if is_burst { end.body_bytes + bytes } else { bytes };
+    }
+
     /// Pings `peer`, unless its answer to the last ping is still awaited.
     pub fn ping(&mut self, cx: &mut Cx, view: &View, peer: PeerId, trunk: Option<SiteId>) {
         let end = self.ends.entry(peer).or_default();
@@ -224,7 +235,8 @@ impl Ends {
             // Its other frames show that it runs. If its fellow is as late, the line is full or
             // down, and sending everything again would only add to its queue.
             let is_lively = end.heard.is_some_and(|heard| heard > sent && now - heard < timeout);
-            let is_line_late = end.fellow.is_some_and(|fellow| !self.has_taken(fellow, sent));
+            let is_line_late = end.body_bytes >= QUEUE_BYTES
+                || end.fellow.is_some_and(|fellow| !self.has_taken(fellow, sent));
             if !is_excused && now - due > SLACK {
                 // This process was paused or starved, and the pong may be waiting for it.
                 self.set(peer, Watch::Pinged { is_excused: true }, now + timeout);

@@ -203,6 +203,7 @@ impl Paths {
             *via = end;
         }
         forward.leg = leg;
+        self.ends.on_body(cx.now, end, cx.probe.size_of(&body) as usize);
         let held = Held { sent: cx.now, end, forward: forward.clone(), body: body.clone() };
         self.custody.hold(&self.ends, held);
         cx.out.sends.push(forward.by(cx.sender, (link, leg), body));
