@@ -205,6 +205,7 @@ A router test passed if answers of two epochs were counted. With all four narrow
 
 ## False alarms
 
+- A fenced write's answer waited on a failing journal until its pin was dropped and the chunk freed. A last read of pinned chunks was refused by its own full client.
 - A peer that had left was expected to be named for its dead disk. A disk that died every 2 s was taken for dead throughout, since the check looks every 2 s.
 - A run could end milliseconds after repair made room for a joiner, which then seemed not to converge. Runs now wait
   for recovery again after the audit.

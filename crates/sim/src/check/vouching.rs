@@ -11,7 +11,7 @@ use selvedge_peer::{Pos, ReplicationMessage, Step};
 use selvedge_types::Probe;
 use selvedge_types::net::{Endpoint, Frame, Outgoing, Protocol};
 use selvedge_types::request::{Answer, Ask, CallId, Portion, Progress, Request, Say};
-use selvedge_types::{Bytes, Generation, Hash, OpId, RoleId, Table, ViewVersion};
+use selvedge_types::{Bytes, Generation, Hash, OpId, PinId, RoleId, Table, ViewVersion};
 use selvedge_view::View;
 
 /// A shorter value could be found on a disk by chance.
@@ -19,7 +19,8 @@ const SHORTEST_VALUE: usize = 32;
 
 enum Question {
     /// With whether it is fenced.
-    Put(Hash, Bytes, bool),
+    /// A fenced write has its pin.
+    Put(Hash, Bytes, Option<PinId>),
     Witness(RoleId),
     Progress(RoleId),
     Letter(Letter),
@@ -116,7 +117,7 @@ impl Vouching {
                 self.repeated = Some(op);
             }
             let question = match ask {
-                Ask::Put { hash, fence, .. } if has_body => {
+                Ask::Put { hash, pin, fence, .. } if has_body => {
                     let body = match portion {
                         Portion::Write(part) => {
                             self.join(op, (part.offset, part.total), &frame.body)
@@ -124,7 +125,7 @@ impl Vouching {
                         _ => Some(frame.body.clone()),
                     };
                     let Some(body) = body else { return };
-                    Question::Put(hash, body, fence.is_some())
+                    Question::Put(hash, body, fence.map(|_| pin))
                 }
                 // A request that a trunk has sent twice was asked when it first came.
                 Ask::Confirm(_) if self.open.contains_key(&(asker(from), op)) => return,
@@ -186,6 +187,8 @@ impl Vouching {
             let placed = view.map(|view| view.slot(hash.slot(view.slot_count())).placed);
             placed > Some(envelope.sender.view)
         };
+        // Or drop its pin.
+        let is_dropped = |pin| view.is_some_and(|view| view.dropped().contains(pin));
         let unsynced = |what: String| {
             let detail = format!("it vouched for {what}, which is not in its synced bytes");
             if disk.rotten { Ok(()) } else { Err((Promise::Durability, detail)) }
@@ -202,8 +205,9 @@ impl Vouching {
                 self.progress.push((op, epoch, progress));
             }
             match (self.open.remove(&(asker(send.to), op)), say) {
-                (Some(Question::Put(hash, body, is_fenced)), Say::Stored)
-                    if !(is_fenced && has_moved(&hash) || disk.has_synced(&body)) =>
+                (Some(Question::Put(hash, body, pin)), Say::Stored)
+                    if !(pin.is_some_and(|pin| has_moved(&hash) || is_dropped(pin))
+                        || disk.has_synced(&body)) =>
                 {
                     return unsynced(format!("chunk {hash:?}"));
                 }

@@ -89,7 +89,16 @@ impl Workload for Publishers {
     async fn check(&self, user: User, _: Vec<()>) -> Verdict {
         let ledger = self.ledger().clone();
         for chunk in (0..CHUNKS).filter(|&chunk| ledger.kept_by(chunk).next().is_some()) {
-            let read = user.execute(Operation::GetHeld(Hash::of(&body(chunk)))).await;
+            let get = || user.execute(Operation::GetHeld(Hash::of(&body(chunk))));
+            let (mut read, give_up) = (get().await, user.now() + BINDING_LIMIT);
+            // The client may still be full of the load's requests, and then sends nothing.
+            while let Err(Failure::Refused { cause, retry_after }) = &read
+                && cause.contains("too many unfinished")
+                && user.now() < give_up
+            {
+                user.sleep(*retry_after).await;
+                read = get().await;
+            }
             if !matches!(read, Ok(Done::Chunk(_))) {
                 return Err(format!("pool chunk {chunk} has a live pin, and reads as {read:?}"));
             }
