@@ -39,7 +39,7 @@ def photograph(page: Page, name: str) -> None:
 
 def watch(fabric: Fabric, router: Router, inside: Page, outside: Page) -> None:
     """`inside` watches through peer 0, and `outside` through peer 4."""
-    urls = [f"http://{host.address}:{host.http}" for host in fabric.hosts]
+    urls = [f"http://{host.front}:{host.http}" for host in fabric.hosts]
     client = Client(urls[:1], fabric.token)
     client.call("list/0", "append", {"value": 1})
     for page, url in [(inside, urls[0]), (outside, urls[4])]:
