@@ -1,8 +1,9 @@
 //! Any or all addresses may change.
 
-use selvedge_role::Registry;
+mod support;
+
 use selvedge_scenario::Report;
-use selvedge_sim::{Scenario, Simulator};
+use support::passing_runs;
 
 /// A run ends well only if every peer is up again, and every role and chunk is read back.
 fn run(fabric: &str, faults: &str) -> Vec<Report> {
@@ -13,13 +14,7 @@ fn run(fabric: &str, faults: &str) -> Vec<Report> {
         load = {{ rate = 50, preload_chunks = 30 }}
         fault = [{faults}]"
     );
-    let scenario = Scenario::parse(&scenario).unwrap();
-    let run = |seed| {
-        let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
-        assert!(report.ok, "seed {seed}: {report}");
-        report
-    };
-    (1..=3).map(run).collect()
+    passing_runs(&scenario).into_iter().map(|run| run.report).collect()
 }
 
 fn restart(kind: &str, movers: &str) -> String {
@@ -77,10 +72,6 @@ fn a_peer_behind_nat_asks_the_seeds_when_all_others_have_moved() {
                 {{ at = '2500ms', kind = 'new_address', who = 'site:{other}' }},
             ]"
         );
-        let scenario = Scenario::parse(&scenario).unwrap();
-        for seed in 1..=3 {
-            let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
-            assert!(report.ok, "seed {seed}: {report}");
-        }
+        passing_runs(&scenario);
     }
 }

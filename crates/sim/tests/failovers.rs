@@ -1,8 +1,9 @@
 //! A dead machine costs its roles about a second, and a crash puts no disk in doubt.
 
-use selvedge_role::Registry;
+mod support;
+
 use selvedge_scenario::Report;
-use selvedge_sim::{Scenario, Simulator};
+use support::passing_runs;
 
 const SITES_OF_FIVE: &str = "peers = 30, sites = 6";
 
@@ -14,13 +15,7 @@ fn run(fabric: &str, faults: &str) -> Vec<Report> {
         fault = [{faults}]
         load = {{ rate = 50, mix = {{ chunk_put = 1, role_read = 1, role_write = 1 }} }}"
     );
-    let scenario = Scenario::parse(&scenario).unwrap();
-    let run = |seed| {
-        let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
-        assert!(report.ok, "{report}");
-        report
-    };
-    (1..=3).map(run).collect()
+    passing_runs(&scenario).into_iter().map(|run| run.report).collect()
 }
 
 #[test]

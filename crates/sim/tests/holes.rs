@@ -1,8 +1,10 @@
 //! Peers that can't reach each other, but share a neighbour, carry on as if they could.
 
-use selvedge_role::Registry;
+mod support;
+
 use selvedge_scenario::Report;
-use selvedge_sim::{Scenario, Simulator};
+use selvedge_sim::Run;
+use support::passing_runs;
 
 /// Cuts links for 20 s, which is four times as long as a verdict takes. No request may fail.
 fn run(fabric: &str, cut: &str, refuses: bool) -> Vec<Report> {
@@ -18,15 +20,13 @@ fn run(fabric: &str, cut: &str, refuses: bool) -> Vec<Report> {
         mix = {{ chunk_get = 1, chunk_put = 1, role_read = 1, role_write = 1 }}
         chunk_sizes = {{ 4KiB = 1 }}"
     );
-    let scenario = Scenario::parse(&scenario).unwrap();
-    let run = |seed| {
-        let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
+    let check = |Run { report, .. }| {
         let kinds = || report.requests.values().chain(report.stranded.values());
         let (sent, failed) = kinds().fold((0, 0), |sum, it| (sum.0 + it.sent, sum.1 + it.failed));
-        assert!(report.ok && sent > 4000 && failed == 0, "{report}");
+        assert!(sent > 4000 && failed == 0, "{report}");
         report
     };
-    (1..=3).map(run).collect()
+    passing_runs(&scenario).into_iter().map(check).collect()
 }
 
 fn is_unnoticed(fabric: &str, cut: &str) {

@@ -1,8 +1,10 @@
 //! Sites that can only dial out take part like any other, with no setting.
 
-use selvedge_role::Registry;
+mod support;
+
 use selvedge_scenario::Report;
-use selvedge_sim::{Scenario, Simulator};
+use selvedge_sim::Run;
+use support::passing_runs;
 
 /// The longest round trip is 60 ms. No request may fail.
 fn run(fabric: &str, hidden: &str, rest: &str, rate: u32) -> Vec<Report> {
@@ -17,15 +19,13 @@ fn run(fabric: &str, hidden: &str, rest: &str, rate: u32) -> Vec<Report> {
         mix = {{ chunk_get = 1, chunk_put = 1, role_read = 1, role_write = 1 }}
         chunk_sizes = {{ 4KiB = 1 }}"
     );
-    let scenario = Scenario::parse(&scenario).unwrap();
-    let run = |seed| {
-        let report = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap().report;
+    let check = |Run { report, .. }| {
         let kinds = || report.requests.values();
         let (sent, failed) = kinds().fold((0, 0), |sum, it| (sum.0 + it.sent, sum.1 + it.failed));
-        assert!(report.ok && sent > 200 && failed == 0, "{report}");
+        assert!(sent > 200 && failed == 0, "{report}");
         report
     };
-    (1..=3).map(run).collect()
+    passing_runs(&scenario).into_iter().map(check).collect()
 }
 
 /// No request waits for a dial that can't succeed, which takes seconds.

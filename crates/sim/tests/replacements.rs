@@ -1,7 +1,10 @@
 //! Holders that can't write, or that come back late, cost a while and no operator.
 
+mod support;
+
 use selvedge_role::Registry;
 use selvedge_sim::{Run, Scenario, Simulator};
+use support::passing_runs;
 
 fn run(fabric: &str, seconds: u32, faults: &[&str]) -> Vec<Run> {
     let faults: String = faults.iter().map(|fault| format!("{{ {fault} }},")).collect();
@@ -16,13 +19,7 @@ fn run(fabric: &str, seconds: u32, faults: &[&str]) -> Vec<Run> {
         mix = {{ chunk_get = 1, chunk_put = 1, role_read = 1, role_write = 1 }}
         chunk_sizes = {{ 4KiB = 1 }}"
     );
-    let scenario = Scenario::parse(&scenario).unwrap();
-    let run = |seed| {
-        let run = Simulator::new(Registry::stock()).run(&scenario, seed).unwrap();
-        assert!(run.report.ok, "seed {seed}: {}", run.report);
-        run
-    };
-    (1..=3).map(run).collect()
+    passing_runs(&scenario)
 }
 
 /// Whether every request that was due from this second on was answered.
