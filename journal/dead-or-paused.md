@@ -39,8 +39,9 @@ One seed each, with 100 peers in 10 sites unless it says otherwise.
 | `hot-owner.toml` at ten times its load | None by probe, and two by silence |
 | `pause-storm.toml` | No change of generation |
 
-## What is left
+## On saturated hosts
 
-In `regressions/housekeeping-outruns-a-host.toml`, 40% of the peers lose power on saturated hosts. It misses its 30 s for one view in 5 seeds of 32, and in 2 with probes off.
-I guessed that the bystanders' handshakes were the cause, but it fails as often without them. The collapse comes from searches for detours to a host that is merely slow:
+In `regressions/housekeeping-outruns-a-host.toml`, 40% of the peers lose power on saturated hosts. It missed its 30 s for one view in 5 seeds of 32, and in 2 with probes off.
+I guessed that the bystanders' handshakes were the cause, but it failed as often without them. The collapse came from searches for detours to a host that is merely slow:
 it failed in none of 32 seeds when late answers began no search. Sparing peers that say they are overloaded did not help, and sparing links that had answered late left 2 failures.
+[Sparing searches](slow-fabrics.md) mended it.

@@ -79,7 +79,7 @@ took 50 s to reach one view, and with free handshakes 0.6 s. One host opened abo
 | A troubled site supplies no early judge; a prover tries three relays of a group that it can do without | 14 to 36 s, median 29 |
 | The searches are sparing only while some peer says that it is overloaded | 22 to 40 s, median 32 |
 
-The searches are sparing from 33 members. With 129 as the threshold, `housekeeping-outruns-a-host.toml`, which has 116, missed its 30 s in 4 of 32 seeds. Now it takes 20 s at most.
+The searches are sparing from 33 members. With 129 as the threshold, `housekeeping-outruns-a-host.toml`, which has 116, missed its 30 s in 4 of 32 seeds. Now none of 256 seeds misses it: the slowest takes 29.8 s, and the next 19.1 s.
 
 Without the rest between views, the median was 8 s longer. Sparing searches at all times raised the p99 of `partial-cuts.toml` from 0.16 s to 3.8 s, hence the last row.
 Leaving out an overloaded peer's pings of trunk ends changed nothing, and was dropped. **The limit of 30 s is still missed by four of the six.** The largest part left is the links to judges and relays.
