@@ -450,6 +450,7 @@ impl Router {
             self.flows.recount(&mut op.claims, claims.unwrap_or_default());
             if !is_queued {
                 self.flows.leave(id);
+                op.contacts.waited_until = None;
             }
             if worried {
                 wake = wake.min(cx.now + WORRY_GAP);

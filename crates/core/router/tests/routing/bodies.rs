@@ -93,3 +93,34 @@ fn one_copy_is_sent_and_only_the_holders_own_words_count() {
     caller.answer(&asked[1], Say::Stored);
     assert!(matches!(caller.outcome(), Some(Ok(Done::Stored(_)))));
 }
+
+#[test]
+fn a_moment_in_a_moving_queue_does_not_renew_the_budget() {
+    let (mut caller, chunk) = (Caller::warm(3, 3, 1), chunk());
+    let (began, absent) = (caller.now, Hash::of(b"absent"));
+    caller.submit(Operation::Get(absent));
+    let mut unanswered = caller.drain();
+    for _ in 0..4 {
+        caller.submit(Operation::Get(Hash::of(&chunk)));
+    }
+    let (mut parts, mut has_answered) = (VecDeque::new(), false);
+    while caller.outcome().is_none() {
+        for sent in caller.drain() {
+            match sent.request.ask {
+                Ask::Get(hash) | Ask::Confirm(hash) if hash == absent => unanswered.push(sent),
+                Ask::Get(_) => parts.push_back(sent),
+                _ => {}
+            }
+        }
+        // The holders say late that they lack it, and none confirms that.
+        if caller.now - began > Duration::from_secs(8) && !has_answered {
+            unanswered.iter().for_each(|sent| caller.answer(sent, Say::Absent));
+            has_answered = true;
+        }
+        match parts.pop_front() {
+            Some(sent) => drop(serve(&mut caller, &sent, &chunk)),
+            None => caller.wait(10),
+        }
+    }
+    assert!(caller.now - began < Duration::from_secs(13), "{:?}", caller.now - began);
+}

@@ -88,7 +88,8 @@ impl Run<'_, '_> {
         self.wake = self.wake.min(now + LOOK_AGAIN);
         // Its turn comes nearer while the queue moves, unless it only keeps going to the back.
         if self.contacts.of(peer).is_none_or(|contact| contact.tries <= 1) {
-            self.contacts.moved = self.flow().moved(now, to, stage).max(self.contacts.moved);
+            let queue_moved = self.flow().moved(now, to, stage);
+            self.contacts.wait_in_queue(now, queue_moved);
         }
         false
     }

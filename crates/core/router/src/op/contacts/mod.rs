@@ -71,8 +71,10 @@ pub(crate) struct Contacts {
     pub obstacle: Option<Obstacle>,
     pub claim: Claim,
     began: Time,
-    /// When its body last moved, or else when it began.
+    /// When its body last moved, or else when it began, plus its time in moving queues since.
     pub moved: Time,
+    /// Up to when its present wait in a queue has been added to `moved`.
+    pub waited_until: Option<Time>,
     has_moved: bool,
     download: Option<Box<Download>>,
     /// What it has taken of the router's retry budget.
@@ -93,6 +95,13 @@ impl Contacts {
         if self.attempts <= MOVING_ATTEMPTS {
             (self.moved, self.has_moved) = (now, true);
         }
+    }
+
+    /// Time in a queue that moves costs none of its budget, and gives none back.
+    fn wait_in_queue(&mut self, now: Time, queue_moved: Time) {
+        let from = self.waited_until.unwrap_or(now).max(self.moved);
+        let until = queue_moved.max(from);
+        (self.moved, self.waited_until) = (self.moved + (until - from), Some(until));
     }
 
     /// Whether its body began to move in parts.
