@@ -13,13 +13,15 @@ from .episodes import EPISODES, overlap
 from .processes import TIED
 
 # These move hundreds of megabytes, which would take minutes through the relays.
-_LOCAL = ["overload", "heavy", "hot-role"]
+_LOCAL = ["overload", "heavy", "hot-role", "small-size"]
 # About how long the long episodes take. This only evens the fabrics' shares out.
-_SECONDS = {"unsettled": 80, "releases": 60, "moving-house": 50, "slow-body": 80}
-_SECONDS |= dict.fromkeys(["absence", "exile", "holes", "rejecting-holes", "false-start"], 40)
-_SECONDS |= dict.fromkeys(["rotation", "site-loss", "bridge", "crumbling", "dither"], 35)
-_USUAL_S = 20
-_PEERS = [3, 5, 5, 5, 5, 5, 5, 7, 7, 7, 10]
+_SECONDS = dict.fromkeys(["unsettled", "rotation"], 130)
+_SECONDS |= dict.fromkeys(["rot", "releases", "new-disks", "slow-body", "ghost"], 85)
+_SECONDS |= dict.fromkeys(["moving-house", "false-start", "crumbling", "replace", "dither"], 60)
+_SECONDS |= dict.fromkeys(["drain", "moved-rollback", "mid-move", "exile", "absence", "bury"], 50)
+_SECONDS |= dict.fromkeys(["holes", "rejecting-holes", "outcast", "dead-machine", "cut-move"], 45)
+_USUAL_S = 27
+_PEERS = [3] * 2 + [5] * 10 + [7] * 3 + [10]
 # With 25 peers, the sites are large enough for trunks.
 _TURMOIL_PEERS = [5, 10, 25]
 
@@ -52,10 +54,21 @@ def main() -> int:
     parser.add_argument("program", type=Path)
     parser.add_argument("seed", type=int, help="deals the episodes, and draws faults and load")
     parser.add_argument("--couriers", action="store_true", help="the program is `couriers`")
+    parser.add_argument(
+        "--part",
+        type=int,
+        nargs=2,
+        default=[0, 1],
+        metavar=("I", "N"),
+        help="run only the share of machine I of N, counted from 0",
+    )
     args = parser.parse_args()
+    part, parts = args.part
+    if not 0 <= part < parts <= len(_PEERS):
+        parser.error(f"--part needs 0 <= I < N <= {len(_PEERS)}")
     with ExitStack() as cleanup:
         runs = []
-        for n, share in enumerate(_shares(random.Random(args.seed))):
+        for n, share in list(enumerate(_shares(random.Random(args.seed))))[part::parts]:
             words = ["-m", "checks.outside", f"--binary={args.program}", f"--peers={share.peers}"]
             words += [f"--seed={100 * args.seed + n}", "--rate=60", "--calm=5"]
             words += ["--wan"] * share.wan + ["--couriers"] * args.couriers

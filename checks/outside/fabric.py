@@ -113,7 +113,7 @@ class Fabric:
         wall = time.strftime("%H:%M:%S", time.gmtime())
         self._history.log.append(f"{time.monotonic():.3f} {wall} {text}")
 
-    def start(self, *peers: int, under: Sequence[str] = ()) -> None:
+    def start(self, *peers: int, under: Sequence[str] = (), options: Sequence[str] = ()) -> None:
         """Starts peers that are not running."""
         self.note(f"start {peers}")
         # Couriers panic on purpose, and a backtrace would hold up the event loop.
@@ -129,6 +129,7 @@ class Fabric:
                 f"--advertise={host.address}:{host.port}",
                 f"--http={host.front}:{host.http}",
                 "--allow-plain-http",
+                *options,
                 *(f"--seed={seed.address}:{seed.port}" for seed in self.hosts[:5]),
             ]
             with (self._folder / f"{self.name(peer)}.log").open("ab") as log:
@@ -275,6 +276,15 @@ class Fabric:
                 if any(body in data for body in bodies):
                     return True
         return False
+
+    def bytes_used(self, peer: int) -> int:
+        """Returns the length of a peer's files at one moment."""
+        process = self._running[peer]
+        process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        used = sum(file.stat().st_size for file in self._data(peer).iterdir())
+        process.send_signal(signal.SIGCONT)
+        return used
 
     def roll_back(self, peer: int) -> None:
         """Puts the last copy in place of the folder of a peer that is not running."""
