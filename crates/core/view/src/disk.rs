@@ -95,14 +95,14 @@ impl View {
     /// It looks at every member.
     pub fn is_full(&self) -> bool {
         let Some(slot_bytes) = self.slot_bytes_by_size() else { return false };
-        let all: Vec<_> = self.takers().map(|(peer, member)| member.candidate(peer)).collect();
-        let (shares, mut needed, mut spare) = (Shares::among(&all), 0, 0);
+        let (mut needed, mut spare) = (0, 0);
         for (peer, member) in self.members().filter(|(_, member)| member.is_up()) {
             let held = self.slots_of(peer).len() as u64;
             if member.has_reached_size() {
                 needed += held;
             } else if member.can_write() && member.takes_slots() {
-                let capacity = shares.bytes(&member.candidate(peer)).unwrap_or(0);
+                // A weight says nothing of a disk. One with no size has room until it says otherwise.
+                let capacity = member.disk.size.unwrap_or(u64::MAX);
                 let space = member.disk.space.unwrap_or(Space { capacity, slot_bytes });
                 spare += space.slots().min(self.slot_count().into()).saturating_sub(held);
             }

@@ -30,7 +30,7 @@ impl Shares {
     }
 
     /// The peer's size, or what its weight stands for. `None` if no peer has a size.
-    pub fn bytes(self, candidate: &Candidate) -> Option<u64> {
+    fn bytes(self, candidate: &Candidate) -> Option<u64> {
         let by_weight = self.0?.saturating_mul(candidate.weight.max(1).into());
         Some(candidate.size.unwrap_or(by_weight).min(LARGEST_SIZE))
     }

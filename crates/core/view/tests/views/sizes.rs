@@ -130,3 +130,12 @@ fn a_peer_at_its_size_goes_out_only_if_the_others_have_room_and_returns_after_a_
     fabric.run(120);
     assert_eq!(fabric.out(), 0);
 }
+
+#[test]
+fn one_peer_at_its_size_does_not_fill_a_fabric_whose_other_peers_have_none() {
+    let mut fabric = Fabric::new(10, 10, 1000);
+    fabric.tell(0..1, disk(Condition::Full, Some(3300)));
+    assert!(!fabric.view.is_full());
+    fabric.run(60);
+    assert_eq!(fabric.out(), 1);
+}
