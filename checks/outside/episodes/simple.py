@@ -99,10 +99,11 @@ def _small_size(on: Stage) -> None:
     on.fabric.wipe(victim)
     on.fabric.start(victim, options=["--size=64MiB"])
     most = 0
-    for _ in range(40 * len(on.peers)):
-        on.probes.client.put(on.rng.choice(on.others(victim)), on.rng.randbytes(1 << 20))
-        most = max(most, on.fabric.bytes_used(victim))
-        on.sleep(0.05, 0.1)
+    with on.unnoticed("one peer is too small", on.others(victim)):
+        for _ in range(40 * len(on.peers)):
+            on.probes.client.put(on.rng.choice(on.others(victim)), on.rng.randbytes(1 << 20))
+            most = max(most, on.fabric.bytes_used(victim))
+            on.sleep(0.05, 0.1)
     on.fabric.note(f"peer {victim} used {most} of {size} bytes")
     if most > size:
         on.history.let_through.append(f"peer {victim} used {most} bytes, with a size of {size}")
