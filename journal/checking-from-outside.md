@@ -139,6 +139,24 @@ the disk had loaded before the stop ended.
   sent, and open TCP connections went on delivering the majority's decisions. For that kind of cut,
   the check now demands that the majority has the view too.
 
+## On an ordinary network, with deletion
+
+The kernel here has no `netem`, so a small Python process for each host delays and drops what it sends, through a TUN device. `turmoil` takes up the option
+that was first left: faults drawn at random, up to four at once. It stays within the limits by having at most one old disk, and by declaring that one lost if the fabric waits.
+Deleted roles need no search either, since one client insists on each keyed step before the next, while others read.
+
+The first runs found no wrong answer and no lost write, and three broken promises:
+
+1. **A read of a suspended role got 503 without `Retry-After`.** An error held one header, and the generation replaced it.
+2. **A 404 took 22.9 s.** A file was moving through the same gateway, and the manual lets a chunk wait in a moving queue, so it looked excusable. But that file began later.
+   Meeting a full window for a moment renewed the whole 10 s. A router test with four large reads beside an absent one took 22.6 s; with one, two, nine or sixteen it did not show.
+3. **One full peer made the fabric "full".** It alone had a size, so the others were taken to be as small, and 80 of 200 writes were refused with 25 GB free on each.
+   The episode passed at first, since it only asked that the peer keep to its size. The count of failures in the report gave it away.
+
+Four fabrics also failed a courier's append in the same 40 s, in which the machine's one disk took up to 3 s for a write. That call needs several syncs in a row.
+`unopened` had gone stale: a peer that can't open its files now keeps trying, where it used to exit.
+A native `get` of 1 MiB through a line of 600 kbit/s took 54 s, and its `put` 24 s, where the line needs 14.
+
 ## Earlier results
 
 Before the ordinary network was added, every run below passed every check. They were of a release build at `7d5a95e`, side by side on one busy
