@@ -22,6 +22,8 @@ STOP_LIMIT_S = 30
 # Short enough for one episode to outlast, and longer than the others' faults.
 GRACE_S = 25
 _LISTS, _COURIERS = 16, 4
+# The exit code of a peer that finds that it was removed.
+_REMOVED = 3
 
 
 @dataclass
@@ -176,7 +178,7 @@ class Fabric:
         process = self._running.pop(peer, None)
         code = process.wait() if process else None
         self.note(f"forget {peer}, which ended with {code}")
-        if code not in (None, 0, 1):
+        if code not in (None, 0, 1, _REMOVED):
             self._history.crashes.append(f"peer {peer} exited with {code}")
         self.peers = [other for other in self.peers if other != peer]
         shutil.rmtree(self._data(peer))
