@@ -15,12 +15,14 @@ use tokio::io::{Interest, unix::AsyncFd};
 
 /// The alarm rings this late, so that deadlines close together share a round.
 const SLACK: Duration = Duration::from_micros(500);
-/// A busy loop puts its deadline off in every round, and an early ring costs less than setting it.
-const TOO_EARLY: Duration = Duration::from_millis(50);
+/// An early ring costs a wake-up, which is far more than setting the alarm again. But a busy loop
+/// puts its deadline off in every round, so that is done at most this often.
+const PUT_OFF_GAP: Duration = Duration::from_micros(200);
 
 pub struct Alarm {
     timer: AsyncFd<OwnedFd>,
     set_for: Option<Instant>,
+    set_at: Instant,
 }
 
 impl Alarm {
@@ -28,7 +30,8 @@ impl Alarm {
     pub fn new() -> io::Result<Alarm> {
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
         let timer = timerfd_create(TimerfdClockId::Boottime, flags)?;
-        Ok(Alarm { timer: AsyncFd::with_interest(timer, Interest::READABLE)?, set_for: None })
+        let timer = AsyncFd::with_interest(timer, Interest::READABLE)?;
+        Ok(Alarm { timer, set_for: None, set_at: Instant::now() })
     }
 
     /// Ready if `until` has passed. Otherwise the task is woken by then.
@@ -41,12 +44,13 @@ impl Alarm {
         if until <= now {
             return Poll::Ready(());
         }
-        if self.set_for.is_none_or(|set| until + SLACK < set || until > set + TOO_EARLY) {
+        let is_early = |set| until > set + SLACK && now > self.set_at + PUT_OFF_GAP;
+        if self.set_for.is_none_or(|set| until + SLACK < set || is_early(set)) {
             let wait = Timespec::try_from(until - now + SLACK).expect("an instant is a timespec");
             let once = Itimerspec { it_value: wait, it_interval: Timespec::default() };
             timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)
                 .expect("the timer is open, and the wait is positive");
-            self.set_for = Some(until);
+            (self.set_for, self.set_at) = (Some(until), now);
         }
         Poll::Pending
     }
