@@ -26,6 +26,8 @@ const VARIABLE: &str = "SELVEDGE_PEER_RUNAWAY";
 /// How often it looks for a method that is running, and how often at one that it has found.
 const GLANCE: Duration = Duration::from_millis(500);
 const STARE: Duration = Duration::from_millis(50);
+/// After so many glances with no method run, it sleeps until the next begins.
+const GLANCES_TO_SLEEP: u32 = 10;
 /// How long the other holders are given to confirm the report.
 const LAST_WORDS: Duration = Duration::from_millis(1500);
 
@@ -35,9 +37,12 @@ struct Watched {
     runs: u64,
     running: Option<(RoleId, SmolStr)>,
     view: Option<Arc<View>>,
+    /// The watchdog, while it sleeps.
+    sleeper: Option<std::thread::Thread>,
 }
 
-static WATCHED: Mutex<Watched> = Mutex::new(Watched { runs: 0, running: None, view: None });
+static WATCHED: Mutex<Watched> =
+    Mutex::new(Watched { runs: 0, running: None, view: None, sleeper: None });
 static INNER: OnceLock<Guard> = OnceLock::new();
 
 fn watched() -> MutexGuard<'static, Watched> {
@@ -82,6 +87,7 @@ fn guard(role: &RoleId, method: &str, code: &mut dyn FnMut()) -> Result<(), Stri
     {
         let mut watched = watched();
         (watched.runs, watched.running) = (watched.runs + 1, Some((role.clone(), method.into())));
+        watched.sleeper.take().inspect(|sleeper| sleeper.unpark());
     }
     let result = crash::within(crash::Place::EventLoop, || inner(role, method, code));
     watched().running = None;
@@ -90,11 +96,19 @@ fn guard(role: &RoleId, method: &str, code: &mut dyn FnMut()) -> Result<(), Stri
 
 fn watch(mut meter: Meter, limit: Duration, peer: &str) -> Runaway {
     let (mut last_run, mut spent) = (None, Duration::ZERO);
+    let (mut runs, mut quiet) = (0, 0);
     loop {
-        std::thread::park_timeout(if last_run.is_some() { STARE } else { GLANCE });
+        match last_run {
+            Some(_) => std::thread::park_timeout(STARE),
+            None if quiet < GLANCES_TO_SLEEP => std::thread::park_timeout(GLANCE),
+            None => std::thread::park(),
+        }
         let crash = crash::seen();
         let (run, running) = {
-            let watched = watched();
+            let mut watched = watched();
+            let is_quiet = std::mem::replace(&mut runs, watched.runs) == runs;
+            quiet = if is_quiet && watched.running.is_none() { quiet + 1 } else { 0 };
+            watched.sleeper = (quiet >= GLANCES_TO_SLEEP).then(std::thread::current);
             (watched.runs, watched.running.clone())
         };
         let Some((role, method)) = running else {
