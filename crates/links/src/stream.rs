@@ -78,6 +78,11 @@ impl Stream {
         Poll::Ready(Ok(first == [crate::probes::PROBE]))
     }
 
+    /// How many packets TCP has sent again.
+    pub fn retransmitted(&self) -> io::Result<u32> {
+        Ok(crate::socket::tcp_info(&self.socket)?.tcpi_total_retrans)
+    }
+
     /// The bare socket, which the runtime no longer watches.
     pub fn into_socket(self) -> io::Result<std::net::TcpStream> {
         self.socket.into_std()

@@ -17,6 +17,7 @@ mod message;
 mod nat;
 mod paths;
 mod rtt;
+mod shortcuts;
 mod slow_start;
 #[cfg(test)]
 mod tests;

@@ -80,6 +80,8 @@ pub struct Forward {
     pub leg: Leg,
     /// The most bytes that wait to be sent on any link of the way back.
     pub unsent: u32,
+    /// Whether the trunk that it has crossed loses no packets on the way back.
+    pub is_lossless: bool,
     /// The frame's head.
     pub head: Bytes,
 }
@@ -110,7 +112,16 @@ pub enum Leg {
 impl Forward {
     /// Wraps the head of a frame that starts at `from`.
     pub fn new(from: Endpoint, to: Endpoint, lane: Lane, head: Bytes) -> Forward {
-        Forward { from, to, access: Access::Peer, lane, leg: Leg::Last, unsent: 0, head }
+        Forward {
+            from,
+            to,
+            access: Access::Peer,
+            lane,
+            leg: Leg::Last,
+            unsent: 0,
+            is_lossless: false,
+            head,
+        }
     }
 
     /// Whether the process that this is sent to is its receiver.

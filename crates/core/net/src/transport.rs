@@ -1,4 +1,4 @@
-//! Which links add a QUIC connection to their TCP one.
+//! Which links add a QUIC connection to their TCP one, and what is known of a link's path.
 
 use selvedge_types::Duration;
 use selvedge_types::net::{Frame, Protocol};
@@ -10,6 +10,19 @@ pub const DISTANT: Duration = Duration::from_millis(3);
 const LARGE_BYTES: usize = 14 << 10;
 /// So many small frames that someone waits for show that a link is in steady use.
 const STEADY_FRAMES: u8 = 8;
+
+/// A link that loses fewer than one of so many packets counts as lossless. Loss then delays far
+/// under 1% of requests, even by TCP.
+pub const LOSSLESS_PACKETS: u32 = 2000;
+
+/// What the port knows of the link that a frame came by.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Quality {
+    /// Whether it is distant and busy enough for a QUIC connection, and has none.
+    pub lacks_quic: bool,
+    /// Whether it has lately sent many packets, and lost next to none.
+    pub is_lossless: bool,
+}
 
 /// What a link has carried, in both directions.
 #[derive(Clone, Copy, Debug, Default)]

@@ -27,8 +27,8 @@ pub struct Pressure {
     pub arrived: Time,
     /// The bytes that wait to be sent on the link that it came by.
     pub unsent: usize,
-    /// Whether that link is distant and busy enough for a QUIC connection, and has none.
-    pub lacks_quic: bool,
+    /// What else is known of that link.
+    pub quality: selvedge_net::transport::Quality,
 }
 
 /// When a peer counts as overloaded.

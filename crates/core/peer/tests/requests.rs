@@ -33,7 +33,7 @@ fn answer_to(message: &impl Message, unsent: usize) -> Say {
     let mut peer = Peer::boot(now, config, &mut out);
     let (from, access) = (Endpoint::Client(ClientId(1)), Access::Read);
     let frame = Frame::new(Sender::default(), message, Bytes::new());
-    let pressure = Pressure { arrived: now.time, unsent, lacks_quic: false };
+    let pressure = Pressure { arrived: now.time, unsent, quality: Default::default() };
     peer.handle(now, Input::Frame { from, access, frame, pressure }, &mut out);
     let [sent] = &out.sends[..] else { panic!("{:?}", out.sends) };
     sent.frame.open().unwrap().message::<Answer>().unwrap().say

@@ -185,7 +185,7 @@ impl Core {
         let Delivery { from, ref frame, .. } = delivery;
         let (envelope, body) = (frame.open()?, frame.body.clone());
         if is_direct {
-            self.paths.heard(cx, from, envelope.sender, false);
+            self.paths.heard(cx, from, envelope.sender, Default::default());
         }
         match envelope.protocol {
             Protocol::Answer => {

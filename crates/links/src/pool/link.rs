@@ -1,5 +1,6 @@
 //! What the pool knows about one link.
 
+use super::loss::LossCheck;
 use crate::faults::Path;
 use crate::quic::Connection;
 use crate::stream::{Dial, Stream};
@@ -70,6 +71,7 @@ pub struct Link {
     /// Whether its round trip is long enough for QUIC.
     pub is_distant: bool,
     pub quic: Option<Box<Connection>>,
+    pub loss: LossCheck,
     pub emulated: Emulated,
 }
 
@@ -119,6 +121,7 @@ impl Link {
             usage: Usage::default(),
             is_distant: false,
             quic: None,
+            loss: LossCheck::default(),
             emulated: Emulated {
                 path: Path::default(),
                 last_due: now,

@@ -3,6 +3,7 @@
 mod greet;
 mod lifecycle;
 mod link;
+mod loss;
 mod transfer;
 mod upgrade;
 
@@ -306,6 +307,7 @@ impl Links {
         }
         let before = link.outbox.bytes();
         link.note(&frame, self.now);
+        link.check_loss(frame.size(), self.now);
         link.outbox.push(lane, frame);
         self.traffic.queued_bytes += link.outbox.bytes() - before;
         self.touch(key);

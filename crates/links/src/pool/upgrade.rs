@@ -6,6 +6,7 @@ use super::transfer::THROTTLE_BYTES;
 use crate::quic::{Connection, Owners};
 use crate::wake::Key;
 use crate::wire::{Signal, Ticket};
+use selvedge_net::transport::Quality;
 use selvedge_types::net::Endpoint;
 use slotmap::{Key as _, KeyData, SlotMap};
 use std::io;
@@ -29,12 +30,13 @@ impl Owners for SlotMap<Key, Box<Link>> {
 }
 
 impl Links {
-    /// Whether the link to `to` should have a QUIC connection, and has none yet.
-    pub fn lacks_quic(&self, to: Endpoint) -> bool {
+    /// What is known of the link to `to`.
+    pub fn quality(&self, to: Endpoint) -> Quality {
         let link = self.routes.get(&to).and_then(|&key| self.links.get(key));
-        link.is_some_and(|link| {
+        link.map_or_else(Quality::default, |link| {
             let has_quic = link.quic.as_ref().is_some_and(|quic| quic.is_ready());
-            link.is_distant && link.usage.is_worth_quic() && !has_quic
+            let lacks_quic = link.is_distant && link.usage.is_worth_quic() && !has_quic;
+            Quality { lacks_quic, is_lossless: link.loss.is_lossless(self.now) }
         })
     }
 

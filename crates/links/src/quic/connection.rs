@@ -76,6 +76,11 @@ impl Connection {
         self.stage == Stage::Ready
     }
 
+    /// The share of its packets that the path loses when it has no queue.
+    pub fn random_loss(&self) -> f64 {
+        self.control.lock().congestion.random_loss()
+    }
+
     /// Whether the other end has acknowledged every frame that it was given.
     pub fn is_settled(&self) -> bool {
         !self.has_unsent && self.streams.is_written() && self.control.lock().waiting_since.is_none()

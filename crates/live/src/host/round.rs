@@ -104,9 +104,8 @@ impl EventLoop {
         for arrival in self.arrivals.drain(..) {
             match arrival {
                 Arrival::Frame { from, access, frame } => {
-                    let (unsent, lacks_quic) =
-                        (host.links.unsent(from), host.links.lacks_quic(from));
-                    let pressure = Pressure { arrived, unsent, lacks_quic };
+                    let (unsent, quality) = (host.links.unsent(from), host.links.quality(from));
+                    let pressure = Pressure { arrived, unsent, quality };
                     host.handle(Input::Frame { from, access, frame, pressure })
                 }
                 Arrival::Link { to, event } => host.handle(Input::Link { to, event }),

@@ -168,6 +168,12 @@ impl Conditions {
         self.cuts.iter().any(|cut| cut.blocks(from, to))
     }
 
+    /// Whether no packet is lost by chance. A live link needs some seconds of traffic to tell.
+    pub fn is_lossless(&self, from: NodeId, to: NodeId) -> bool {
+        self.host(from).loss + self.host(to).loss == 0
+            && self.internet.as_ref().is_none_or(|internet| internet.loss.0 == 0)
+    }
+
     /// Whether a packet sent now would reach the other machine.
     pub fn passes(&self, from: NodeId, to: NodeId, rng: &mut Rng) -> bool {
         let loss = self.host(from).loss + self.host(to).loss;

@@ -11,6 +11,7 @@ use super::process::{Machine, Process};
 use super::site::{Local, Seen};
 use super::{Shared, panics, probes};
 use crate::check::Promise;
+use selvedge_net::transport::Quality;
 use selvedge_peer::{Input, Peer, Pressure};
 use selvedge_types::net::{Access, LinkEvent};
 use selvedge_types::operation::Done;
@@ -227,8 +228,8 @@ impl Node {
                     (self.clock.read(now).time, process.links.unsent(from, now));
                 let gateways = [net.gateway(from, self.id), net.gateway(self.id, from)];
                 let lacks_quic = gateways.into_iter().flatten().any(|gateway| !gateway.udp);
-                let (from, pressure) =
-                    (net.endpoint(from), Pressure { arrived, unsent, lacks_quic });
+                let quality = Quality { lacks_quic, is_lossless: net.is_lossless(from, self.id) };
+                let (from, pressure) = (net.endpoint(from), Pressure { arrived, unsent, quality });
                 process.inbox.push_back(Input::Frame { from, access, frame, pressure });
             }
             Happening::Reset { from, boot } => {

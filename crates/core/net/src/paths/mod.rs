@@ -10,6 +10,7 @@ use crate::detour::Detours;
 use crate::ends::Ends;
 use crate::links::Links;
 use crate::nat::{DialBack, Directory, Relays};
+use crate::shortcuts::Shortcuts;
 use crate::slow_start::SlowStart;
 use crate::trunks::{Side, Trunks};
 use crate::{Cause, PathMessage};
@@ -52,6 +53,9 @@ pub struct Paths {
     links: Links,
     ends: Ends,
     trunks: Trunks,
+    shortcuts: Shortcuts,
+    /// Whether the last frame came from another site, on a link that loses nothing.
+    is_last_link_lossless: bool,
     custody: Custody,
     slow_start: SlowStart,
     pub(crate) detours: Detours,
@@ -86,6 +90,8 @@ impl Paths {
             links: Links::default(),
             ends: Ends::default(),
             trunks: Trunks::new(rng, least_trunk_peers),
+            shortcuts: Shortcuts::default(),
+            is_last_link_lossless: false,
             custody: Custody::default(),
             slow_start: SlowStart::default(),
             detours: Detours::new(own),

@@ -2,6 +2,7 @@
 
 use super::sending::member_at;
 use super::{Notice, Paths};
+use crate::transport::Quality;
 use crate::trunks::Side;
 use crate::{Cause, Forward, Leg, PathMessage};
 use selvedge_types::net::{Access, Endpoint, Frame, Lane, LinkEvent, Protocol, Sender, SocketAddr};
@@ -23,7 +24,8 @@ pub struct Delivery {
 
 impl Paths {
     /// Notes a frame of any protocol that came on a link from a peer.
-    pub fn heard(&mut self, cx: &mut Cx, link: Endpoint, sender: Sender, lacks_quic: bool) {
+    pub fn heard(&mut self, cx: &mut Cx, link: Endpoint, sender: Sender, quality: Quality) {
+        self.is_last_link_lossless = false;
         self.detours.last_heard = Some(link);
         if sender.is_overloaded() {
             self.detours.on_overload(cx.now);
@@ -32,7 +34,13 @@ impl Paths {
         let named = sender.peer.filter(|&peer| view.endpoint(peer) == Some(link));
         let Some(peer) = named.or_else(|| view.peer_at(link)) else { return };
         self.ends.heard(cx.now, peer, sender);
-        self.ends.note_transport(cx.now, peer, lacks_quic);
+        self.ends.note_transport(cx.now, peer, quality.lacks_quic);
+        if quality.is_lossless
+            && let Some(member) = view.member(peer).filter(|it| Some(it.site) != self.trunks.home)
+        {
+            self.is_last_link_lossless = true;
+            self.shortcuts.on_lossless(cx.now, member.site);
+        }
         if self.links.heard(cx.now, peer, sender) && self.me.is_some() {
             // It may have just started, and know of no peer behind NAT.
             self.directory.send_digest(cx, link);
@@ -150,7 +158,9 @@ impl Paths {
         mut forward: Forward,
     ) -> Option<Delivery> {
         forward.unsent = forward.unsent.max(unsent.try_into().unwrap_or(u32::MAX));
+        forward.is_lossless |= forward.leg == Leg::Trunk && self.is_last_link_lossless;
         if let Endpoint::Client(client) = link {
+            forward.is_lossless = false;
             // The others take this peer's word for who the client is, and for what it may do.
             (forward.from, forward.access) = (Endpoint::Relayed { client, via: self.me? }, access);
             if forward.is_delivery() || !matches!(forward.to, Endpoint::Peer(_)) {
@@ -205,6 +215,11 @@ impl Paths {
         }
         if is_detour {
             self.bypass(cx.now, view, link);
+        }
+        if forward.is_lossless
+            && let Some((_, site)) = member_at(view, from)
+        {
+            self.shortcuts.on_lossless(cx.now, site);
         }
         let envelope = frame.open().ok()?;
         if envelope.protocol != Protocol::Path {

@@ -4,7 +4,7 @@ use super::{Notice, Paths};
 use crate::custody::Held;
 use crate::trunks::{Pair, Side, WIDE_AREA};
 use crate::{Cause, Forward, Leg, PathMessage};
-use selvedge_types::net::{Endpoint, Lane, Outgoing, Protocol};
+use selvedge_types::net::{Endpoint, Frame, Lane, Outgoing, Protocol};
 use selvedge_types::{Bytes, Cx, Duration, PeerId, SiteId, Time};
 use selvedge_view::View;
 
@@ -109,7 +109,36 @@ impl Paths {
         }
         self.keep_warm(cx, view, site, Side::Local);
         // Until a site is known to be far, a link that is open already is as good.
-        distance.is_some() || !self.links.is_open(cx.now, peer)
+        match distance {
+            Some(_) => !self.takes_shortcut(cx, view, (peer, site), &send.frame),
+            None => !self.links.is_open(cx.now, peer),
+        }
+    }
+
+    /// Whether `frame` is as well off on this process's own link. Opens those that it would use.
+    fn takes_shortcut(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        to: (PeerId, SiteId),
+        frame: &Frame,
+    ) -> bool {
+        let Some(peers) = self.shortcuts.links_for(cx.now, to, frame) else { return false };
+        let mut are_open = true;
+        for peer in peers {
+            let is_worth_it = self.shortcuts.count(cx.now, peer);
+            if !self.links.is_open(cx.now, peer) {
+                are_open = false;
+                let is_due = is_worth_it && self.undialable(view, peer).is_none();
+                if let Some(to) = view.endpoint(peer).filter(|_| is_due) {
+                    cx.send(to, Lane::Control, &PathMessage::Ping { stamp: cx.now.0, trunk: None });
+                }
+            }
+        }
+        if are_open {
+            cx.mark("trunk-passed-by");
+        }
+        are_open
     }
 
     /// The ends on one side of the trunk to `site`, without those that NAT makes useless. A way

@@ -29,6 +29,7 @@ pub struct Mesh {
     pub peers: Vec<Paths>,
     pub paused: BTreeSet<usize>,
     pub blocks_udp: bool,
+    pub is_lossless: bool,
     /// Whether a peer that is asked to dial another back finds that it can't.
     pub dials_fail: bool,
     pub killed: BTreeSet<usize>,
@@ -112,6 +113,7 @@ impl Mesh {
             peers,
             paused: BTreeSet::new(),
             blocks_udp: false,
+            is_lossless: false,
             dials_fail: false,
             killed: BTreeSet::new(),
             overloaded: BTreeSet::new(),
@@ -224,9 +226,10 @@ impl Mesh {
         let outer = Delivery { from: endpoint(from), access, unsent: 0, frame: frame.clone() };
         let envelope = frame.open().unwrap();
         let lacks_quic = self.blocks_udp && from % CLIENT % 3 != to % CLIENT % 3;
+        let quality = crate::transport::Quality { lacks_quic, is_lossless: self.is_lossless };
         self.at(to, |paths, cx| {
             if from != CLIENT {
-                paths.heard(cx, outer.from, envelope.sender, lacks_quic);
+                paths.heard(cx, outer.from, envelope.sender, quality);
             }
             match envelope.protocol {
                 Protocol::Path => paths.on_message(cx, outer, envelope.message().unwrap()),

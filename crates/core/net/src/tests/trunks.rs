@@ -297,3 +297,26 @@ fn a_peer_whose_links_broke_finds_out_that_it_can_no_longer_be_dialled() {
     let reach = mesh.peers[0].reach();
     assert!(reach.is_behind_nat && reach.relays.len() == 2, "{reach:?}");
 }
+
+#[test]
+fn steady_small_frames_pass_the_trunk_by_only_while_it_is_lossless() {
+    let Trunk { mut mesh, to, .. } = warm();
+    let is_direct = |mesh: &mut Mesh, ask| {
+        mesh.send(CLIENT, endpoint(to), ask, Bytes::new());
+        let is_direct = mesh.run(100).direct.contains(&(CLIENT, to));
+        let from = only_delivery(mesh, to).from;
+        mesh.send(to, from, Ask::Ping, Bytes::new());
+        mesh.run(100);
+        only_delivery(mesh, CLIENT);
+        is_direct
+    };
+    let witness = || Ask::Witness("kind/name".parse().unwrap());
+    assert!((0..8).all(|_| !is_direct(&mut mesh, witness())));
+    mesh.is_lossless = true;
+    let ways: Vec<_> = (0..7).map(|_| is_direct(&mut mesh, witness())).collect();
+    assert_eq!(ways, [false, false, false, false, false, true, true]);
+    assert!(!is_direct(&mut mesh, Ask::Get(Hash::of(b""))));
+    mesh.is_lossless = false;
+    mesh.run(10_000);
+    assert!(!is_direct(&mut mesh, witness()));
+}

@@ -255,11 +255,11 @@ impl Parts {
     fn handle(&mut self, cx: &mut Cx, input: Input) {
         match input {
             Input::Frame { from, access, frame, pressure } => {
-                let Pressure { arrived, unsent, lacks_quic } = pressure;
+                let Pressure { arrived, unsent, quality } = pressure;
                 self.publish_load(cx, arrived);
                 self.counters.frames += 1;
                 if let (Access::Peer, Ok(envelope)) = (access, frame.open()) {
-                    self.paths.heard(cx, from, envelope.sender, lacks_quic);
+                    self.paths.heard(cx, from, envelope.sender, quality);
                 }
                 let until = cx.now + self.tuning.holding.patience;
                 self.on_arrival(cx, Arrival { from, link: from, access, frame, until, unsent });

@@ -203,7 +203,7 @@ impl Fabric {
         (from, access): (Endpoint, Access),
         frame: Frame,
     ) -> Outputs {
-        let pressure = Pressure { arrived: self.time, unsent: 0, lacks_quic: false };
+        let pressure = Pressure { arrived: self.time, unsent: 0, quality: Default::default() };
         self.give(node, Input::Frame { from, access, frame, pressure })
     }
 
