@@ -2,6 +2,7 @@
 
 On the main job a request costs the peers about 400 µs, while three busy peers serve a 64 KiB read in 50.
 The aim was to design that difference away. It mostly stayed, and this page says where it lies.
+It describes the system before trunks and the cache, which [doubled the cost](cost-of-forwarding.md).
 
 The **busy** machine is a 32-core Xeon VM with a load average of 40 to 150. The **quiet** one is an idle
 32-core EPYC VM. Times drift by a tenth from run to run on both, so variants ran at the same moment, as
