@@ -61,9 +61,8 @@ impl Tuning {
             window_bytes: rng.pick(&[256 << 10, 4 << 20]),
             repair_bytes_per_s: rng.pick(&[8 << 20, 64 << 20]),
             busy_repair_bytes_per_s: rng.pick(&[2 << 20, 16 << 20]),
-            // From a copy, so that the seeds of old regressions keep their meaning.
-            site_repair_bytes_per_s: rng.clone().pick(&[None, Some(64 << 20)]),
-            unit: rng.clone().pick(&[UNIT_BYTES, 1024, UNIT_BYTES]),
+            site_repair_bytes_per_s: rng.pick(&[None, Some(64 << 20)]),
+            unit: rng.pick(&[UNIT_BYTES, 1024, UNIT_BYTES]),
         }
     }
 }

@@ -60,8 +60,7 @@ impl Tuning {
             backoff: rng.between(ms(2), ms(10)),
             follow: selvedge_view::Tuning::draw(rng),
             least_trunk_peers: rng.pick(&[1, 1, 2, 5]),
-            // From a copy, so that the seeds of old regressions keep their meaning.
-            unit: rng.clone().pick(&[UNIT_BYTES, 256]),
+            unit: rng.pick(&[UNIT_BYTES, 256]),
             ..Tuning::default()
         }
     }

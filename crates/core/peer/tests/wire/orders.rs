@@ -8,8 +8,8 @@ use selvedge_types::operation::{Done, Operation, Order};
 
 #[test]
 fn a_peer_that_missed_an_order_does_not_call_its_reversal_done() {
-    for client_gets_views in [true, false] {
-        let (mut fabric, behind) = (Fabric::new(1), 3);
+    for (seed, client_gets_views) in (0..32).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let (mut fabric, behind) = (Fabric::new(seed), 3);
         fabric.wait(5);
         fabric.loses = Box::new(move |letter| {
             let is_view = letter.frame.open().unwrap().protocol == Protocol::Follow;
@@ -23,9 +23,10 @@ fn a_peer_that_missed_an_order_does_not_call_its_reversal_done() {
             while fabric.outcome(op).is_none() {
                 fabric.wait(1);
             }
-            assert_eq!(fabric.outcome(op), Some(&Ok(Done::Ordered)));
+            assert_eq!(fabric.outcome(op), Some(&Ok(Done::Ordered)), "seed {seed}");
             let views = fabric.peers.iter().flatten().filter_map(|peer| peer.view());
-            assert_eq!(views.max_by_key(|view| view.version()).unwrap().declared()[0].1, count);
+            let newest = views.max_by_key(|view| view.version()).unwrap();
+            assert_eq!(newest.declared()[0].1, count, "seed {seed}");
         }
     }
 }
