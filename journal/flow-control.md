@@ -42,12 +42,31 @@ A repeated `put` sent 1% of the file or less. A rebalance of 143 MiB over three 
 - **A part that timed out made room for another,** so a line that delivered nothing was sent a window every half second. A timeout now shrinks the window.
 - **Small chunks passed every window,** and a slow third holder's queue had no end.
 
+## Bounding the queues
+
+Windows moved an overload's queue to the caller, where too little limited it. Figures are simulated, with seed 1.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| A read that had visited a cache was never refused | A read is refused after 2 s in a moving queue of over 128, and later ones then at once | `overload.toml`: served p99 12.9 s | 3.4 s |
+| First parts are small, so more reads began than ended | None begins behind a long queue of later parts | `overload-line.toml`: served p99 23 s | 8.5 s |
+| A read that a disk had refused waited for the retry budget | It counts as refused by all its holders | `overload-disks.toml`: median refusal 10 s | 1.0 s, but the served p99 rose from 2.6 to 4.7 s |
+| Time spent at a cache counted as a queue's age | Only time in the queue counts | `pause-busy.toml`: 9 failed | None |
+
+A limit of 1 s refused 330 reads in `pause-busy.toml`'s cold start. Judging a new read by its holders' queues failed, since it needs only one short queue to get in.
+
+An upload that stood still began again from nothing, and a late word from the spreading holder was ignored. Resending parts under the same request broke the rule that
+no write arrives twice, so a new request takes over the old one's parts. Three live `put`s at 1 Mbit/s sent 1.25, 3.1 and 6.6 times the file before, and 1.22, 1.31 and 1.79 times after.
+
+The writer also avoids a spreading holder at its own site while that site's line is the limit. Doing so whenever the line's window had shrunk cost `overload-links.toml` a fifth of its writes.
+
 ## Open
 
 - Live, the thin profile misses its target. One run on a busy machine had a p99 under 1 s for every kind of request from second 5 until the lost site returned.
   For the next seven seconds 554 reads failed, probably that site's, with a backlog, a cold cache and repair on one line. The simulator does not show this.
   On a machine with about ten times more work than cores, both the thin and the ordinary profile collapsed, and many refusals blamed the line.
-- An upload of 24 MiB at a gateway behind 10 Mbit/s takes 49 s where the line needs 20.
-- Windows belong to a process. Six sites that preload through one site's line of 20 Mbit/s still build a queue of over 10 s there, and writes fail.
-- In `overload-line.toml` the slowest reads that are served take 23 s.
-- The router's bar, gap, trials, hedge ration and retry allowance are still separate mechanisms. Only the check for a clogged link was replaced.
+- Windows belong to a process. Six sites that preload through one site's line of 20 Mbit/s still build a queue of over 10 s there, and a write fails in four seeds of five.
+  Small writes wait for a window only once it has shrunk, and the trunks hold seconds of them by then.
+- Live, on a line of 20 Mbit/s with no delay, a Cubic download keeps 98% of its speed if it begins after a repair, which then crawls at 0.3 Mbit/s. If it began before, it keeps
+  only 47 to 60%, probably because repair takes its queue for distance. Over 40 ms it keeps 43 to 48% beside a `get`.
+- A read keeps its place once any one of its holders' queues has stood still for a second, though the others move. So on a line of 1 Mbit/s, 1,000 reads at once all wait, and none is refused.

@@ -77,7 +77,7 @@ struct Upload {
 /// Chunks that are arriving in parts, and those that this peer is spreading for their writers.
 #[derive(Default)]
 pub struct Uploads {
-    /// Each belongs to one request, so a refusal of any part means that it never completes.
+    /// Each belongs to one request at a time, so a refusal of any part means that it never completes.
     arriving: Table<(OpId, Hash), Upload>,
     bytes: usize,
     sweep_at: Time,
@@ -91,7 +91,7 @@ impl Uploads {
         &mut self,
         cx: &mut Cx,
         (caller, hash): (Caller, Hash),
-        WritePart { offset, total, .. }: WritePart,
+        WritePart { offset, total, resumes, .. }: WritePart,
         body: &Bytes,
     ) -> Result<Option<Bytes>, Refusal> {
         if cx.now >= self.sweep_at {
@@ -105,7 +105,9 @@ impl Uploads {
         let too_large = || Refusal::Invalid("the parts add up to more than a chunk".into());
         let parts = Assembly::new(total).ok_or_else(too_large)?;
         let fresh = Upload { parts, cost: 0, touched: cx.now };
-        let upload = self.arriving.entry((caller.op, hash)).or_insert(fresh);
+        let earlier = resumes.filter(|_| !self.arriving.contains_key(&(caller.op, hash)));
+        let earlier = earlier.and_then(|op| self.arriving.remove(&(op, hash)));
+        let upload = self.arriving.entry((caller.op, hash)).or_insert(earlier.unwrap_or(fresh));
         upload.parts.add(cx.probe, offset, body);
         (upload.cost, upload.touched) = (upload.cost + body.len() + OVERHEAD, cx.now);
         self.bytes += body.len() + OVERHEAD;

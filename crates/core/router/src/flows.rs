@@ -16,6 +16,8 @@ pub(crate) struct Flows {
     pub usual_bytes: u32,
     /// How many operations wait for room in a window.
     pub waiting: usize,
+    /// Until when more reads are refused, since some have waited too long.
+    pub overflows_until: Time,
     /// The size of all the chunks that are being written.
     pub unstored_bytes: u64,
     /// How many of those each holder is to spread.
@@ -41,6 +43,7 @@ impl Flows {
             laggards: Laggards::default(),
             usual_bytes: 2 * unit,
             waiting: 0,
+            overflows_until: Time(0),
             unstored_bytes: 0,
             spreads: Table::default(),
             quiet_since: Time(0),

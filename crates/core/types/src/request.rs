@@ -149,6 +149,8 @@ pub struct WritePart {
     pub total: u32,
     /// Whether the receiver is to store the chunk on all its holders instead: `Spread`.
     pub spread: bool,
+    /// An earlier request for the same chunk, whose parts this one takes over.
+    pub resumes: Option<OpId>,
 }
 
 /// The kinds of request.

@@ -120,6 +120,9 @@ impl Vouching {
                 Ask::Put { hash, pin, fence, .. } if has_body => {
                     let body = match portion {
                         Portion::Write(part) => {
+                            let earlier = part.resumes.filter(|_| !self.uploads.contains_key(&op));
+                            let parts = earlier.and_then(|earlier| self.uploads.remove(&earlier));
+                            self.uploads.extend(parts.map(|parts| (op, parts)));
                             self.join(op, (part.offset, part.total), &frame.body)
                         }
                         _ => Some(frame.body.clone()),

@@ -1,7 +1,7 @@
 //! The holders that keep answering small writes late.
 //!
-//! A small chunk goes under no window, and its writer waits for only two of three holders. So
-//! nothing else would stop the queue to a slow third one from growing without end.
+//! A small chunk for a near holder goes under no window, and its writer waits for only two of three
+//! holders. So nothing else would stop the queue to a slow third one from growing without end.
 
 use selvedge_types::{Duration, PeerId, Table, Time};
 

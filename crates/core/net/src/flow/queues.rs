@@ -4,6 +4,7 @@
 //! Those shrink when all their destinations are slow at once.
 
 use super::Destination;
+use super::bottleneck::Bottleneck;
 use super::window::{Baseline, Class, Sample, Window};
 use alloc::collections::{BTreeMap, BTreeSet};
 use selvedge_types::{Duration, PeerId, Table, Time};
@@ -13,7 +14,7 @@ const LEAST_STALL: Duration = Duration::from_millis(500);
 const LONGEST_STALL: Duration = Duration::from_secs(5);
 /// Until a path is measured, it is given the time that 1 Mbit/s needs.
 const SLOWEST_BYTE: Duration = Duration::from_micros(8);
-/// Nobody says how long a small chunk waited for its disk, so this much of its time is excused.
+/// Unless a small chunk is announced, so much of its time is put down to its disk.
 const DISK_TIME: Duration = Duration::from_millis(300);
 /// A part that is this old won't be answered.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
@@ -92,7 +93,7 @@ impl Account {
 struct Path {
     account: Account,
     baseline: Baseline,
-    /// The transfers that wait in each stage, oldest first, with when each began.
+    /// The transfers that wait in each stage, oldest first, with since when.
     waiting: [BTreeMap<u64, Time>; 2],
     /// When a part last arrived, and when the latest that has arrived was sent.
     moved: (Time, Time),
@@ -113,6 +114,7 @@ pub struct Flow {
     unit: u64,
     /// For the local destinations, and for the far ones.
     lines: [Account; 2],
+    bottlenecks: [Bottleneck; 2],
     line_moved: Time,
     paths: Table<Destination, Path>,
     /// The destinations that have a queue.
@@ -133,6 +135,7 @@ impl Flow {
             class,
             unit,
             lines: [line.clone(), line],
+            bottlenecks: Default::default(),
             line_moved,
             paths,
             queued,
@@ -168,7 +171,7 @@ impl Flow {
         self.paths.get(&to).map(|path| &path.account).into_iter().chain([&self.lines[line_of(to)]])
     }
 
-    /// Whether transfer `id`, which `began` then, may send a part now. If not, it is queued, and
+    /// Whether transfer `id`, which has waited since then, may send a part now. If not, it is queued, and
     /// [`Flow::poll`] gives its id when it is its turn. Lower ids go first.
     pub fn admit(&mut self, now: Time, to: Destination, stage: Stage, turn: (u64, Time)) -> bool {
         self.review(now);
@@ -322,7 +325,8 @@ impl Flow {
 
     /// A part has arrived.
     pub fn on_arrived(&mut self, now: Time, id: PartId, arrival: Arrival) {
-        let Some(Flight { to, sent, totals, held, bytes: charged, .. }) = self.forget(id) else {
+        let Some(Flight { to, sent, totals, held, bytes: charged, is_sure, .. }) = self.forget(id)
+        else {
             return;
         };
         self.line_moved = now;
@@ -342,7 +346,7 @@ impl Flow {
         let base = path.baseline.update(now, taken);
         if !is_telling {
             return;
-        } else if matches!(arrival, Arrival::AmongSmall(_)) {
+        } else if matches!(arrival, Arrival::AmongSmall(_)) && !is_sure {
             taken = taken.saturating_sub(DISK_TIME).max(base);
         }
         path.delay = (path.delay + (taken - base)) / 2;
@@ -356,7 +360,9 @@ impl Flow {
         {
             path.fast_until = now + FAST_FOR;
         }
-        self.lines[line_of(to)].window.update(now, Sample { total: on_line, ..sample });
+        if self.bottlenecks[line_of(to)].is_shared(now, to, taken - base) {
+            self.lines[line_of(to)].window.update(now, Sample { total: on_line, ..sample });
+        }
     }
 
     /// Whether any part of `request` at `peer` has yet to arrive.
@@ -370,6 +376,12 @@ impl Flow {
         while let Some(id) = self.flights.range(parts.clone()).next().map(|(&id, _)| id) {
             self.forget(id);
         }
+    }
+
+    /// Where the first part of `request` at `peer` begins that has not arrived.
+    pub fn first_missing(&self, request: u64, peer: PeerId) -> Option<u32> {
+        let mut flights = self.flights.range((request, peer, 0)..=(request, peer, u32::MAX));
+        flights.next().map(|(&(_, _, offset), _)| offset)
     }
 
     /// Until when the parts of `request` at `peer` count as queued or moving, if any is under way.
@@ -431,6 +443,13 @@ impl Flow {
             .unwrap_or_default()
     }
 
+    /// The same of those that have begun, while they move.
+    pub fn bulk_wait(&self, now: Time, to: Destination) -> Duration {
+        let path = self.paths.get(&to).filter(|path| now - path.arrived < DELAY_COUNTS_FOR);
+        let oldest = path.and_then(|path| path.waiting[Stage::Bulk as usize].first_key_value());
+        oldest.map_or(Duration::ZERO, |(_, &since)| now - since)
+    }
+
     /// When the queue that a transfer to `to` waits in last moved.
     pub fn moved(&self, now: Time, to: Destination, stage: Stage) -> Time {
         let full = self.paths.get(&to).filter(|path| !path.account.has_room(now, stage));
@@ -440,6 +459,13 @@ impl Flow {
     /// Whether the window of `to`, or of its line, has lately had to shrink.
     pub fn is_congested(&self, now: Time, to: Destination) -> bool {
         self.accounts(to).any(|it| it.window.is_congested(now))
+    }
+
+    /// Whether half of the window of `to`, or of its line, is in use. Overdue parts count for the
+    /// line, since they may only be queued.
+    pub fn is_half_full(&self, to: Destination) -> bool {
+        self.accounts(to).any(|it| it.total() > it.window.size() / 2)
+            || self.flights.len() as u64 * self.unit > self.lines[line_of(to)].window.size() / 2
     }
 
     /// Whether anything is known of the speed of the line to `to`.
@@ -458,6 +484,12 @@ impl Flow {
         window.is_some_and(|it| {
             it.is_congested(now) && it.size() < self.lines[line_of(to)].window.size() / 4
         })
+    }
+
+    /// Whether the line to other sites is full, and far slower than the way to local peers.
+    pub fn is_line_slow(&self, now: Time) -> bool {
+        let [local, far] = self.lines.each_ref().map(|line| &line.window);
+        far.is_congested(now) && far.size() < local.size() / 2
     }
 
     /// Whether the line is known to take `bytes` without a queue.

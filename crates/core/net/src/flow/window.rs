@@ -14,7 +14,7 @@ const PARTS_PER_WINDOW: u64 = 4;
 const GROWTH: u64 = 4;
 
 /// The queue that is allowed, besides the round trips in which a link mends a loss.
-const QUEUE: Duration = Duration::from_millis(100);
+pub(super) const QUEUE: Duration = Duration::from_millis(100);
 const MENDING_TRIPS: u32 = 2;
 /// The queue that background work allows. It is below what other flows keep, so it yields to them.
 const BACKGROUND_QUEUE: Duration = Duration::from_millis(15);

@@ -32,6 +32,10 @@ struct Corpus([Vec<Frame>; PROTOCOLS]);
 
 impl Corpus {
     fn add(&mut self, letter: &Letter) {
+        // A relay hands a damaged frame on unread.
+        if letter.frame.open().is_err() {
+            return;
+        }
         for frame in disguises(letter) {
             self.0[frame.open().unwrap().protocol as usize].push(frame);
         }

@@ -178,7 +178,7 @@ impl Task {
         match self {
             Task::Get(get) => {
                 run.download_more(get.hash);
-                get.drive(run)
+                get.drive(run).or_else(|| overload::limit_queue(self, run).err().map(Err))
             }
             Task::Put(put) => put.drive(run),
             Task::Call(call) => call.drive(run),
@@ -241,7 +241,10 @@ impl Task {
                     return Some(Ok(Done::Chunk(chunk)));
                 }
             }
-            (Task::Put(_), Say::Received { .. }) => run.on_received(peer, op),
+            (Task::Put(put), Say::Received { .. }) => {
+                run.on_received(peer, op);
+                put.on_moved(run, peer);
+            }
             (Task::Put(_), Say::Coming { .. }) => run.on_spreading(peer, op),
             (Task::Put(put), Say::Spread) => put.on_spread(run, peer),
             (Task::Call(_) | Task::Query(_), Say::Reply { generation, result }) => {

@@ -8,13 +8,15 @@ use alloc::string::String;
 use selvedge_types::net::LONGEST_GAP;
 use selvedge_types::operation::Failure;
 use selvedge_types::request::Refusal;
-use selvedge_types::{Backoff, Duration, Hash, Time};
+use selvedge_types::{Backoff, Duration, Time};
 
 /// The first wait of an operation that is kept back. It doubles three times.
 const FIRST_WAIT: Duration = Duration::from_millis(40);
 
-/// A queue for a window is standing when its oldest body is this old.
+/// A queue of writes is standing when its oldest is this old.
 const LONGEST_BACKLOG: Duration = Duration::from_secs(1);
+/// A read that has waited this long for a window is in a standing queue, and no burst.
+const LONGEST_QUEUEING: Duration = Duration::from_secs(2);
 
 /// One operation's place among those that compete for overloaded peers.
 #[derive(Clone, Debug, Default)]
@@ -30,6 +32,9 @@ pub(crate) struct Claim {
     pub is_consigned: bool,
     /// Whether it has had a place in a window or its queue.
     pub is_in_line: bool,
+    /// Whether it may wait for a window however many do: its queue has stood still, which is an
+    /// outage and no overload, or it is a file's part that waits for a peer of its own site.
+    pub keeps_place: bool,
 }
 
 impl Claim {
@@ -54,14 +59,12 @@ pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
         return Ok(false);
     }
     if run.is_full() && !run.contacts.claim.is_in_line && is_backlogged(task, run) {
-        let cause = match run.health.knows_of_overload(run.cx.now) {
-            true => task.blame(run.view, &Refusal::Busy { retry_after_ms: 0 }),
-            false => "the line to or from the chunk's holders is full".into(),
-        };
-        return Err(shed(run, cause));
+        return Err(shed_backlog(task, run));
     }
     let suspect = run.contacts.claim.met_busy || run.health.knows_of_overload(run.cx.now);
-    if !suspect || !is_shut_out(task, run) {
+    // Without a retry it could not even learn that the other holders are busy too.
+    let is_stranded = run.contacts.claim.met_busy && run.is_out_of_retries();
+    if !suspect || !is_stranded && !is_shut_out(task, run) {
         return Ok(true);
     }
     let refusal = Refusal::Busy { retry_after_ms: 0 };
@@ -93,25 +96,36 @@ fn shed(run: &mut Run, cause: String) -> Failure {
     Failure::Refused { cause, retry_after: run.cx.rng.between(FIRST_WAIT * 6, FIRST_WAIT * 24) }
 }
 
-/// Whether the operation's body would join a standing queue, whichever holders it used.
-fn is_backlogged(task: &Task, run: &Run) -> bool {
-    let config = |hash: &Hash| run.view.slot(hash.slot(run.view.slot_count()));
-    let is_long = |peer| run.backlog(peer) > LONGEST_BACKLOG;
-    match task {
-        Task::Get(get) => {
-            let up = config(&get.hash).up;
-            let has_failed = |home| run.contacts.heard(home) == Some(Heard::Failure);
-            get.home().is_none_or(has_failed) && !up.is_empty() && up.into_iter().all(is_long)
-        }
-        Task::Put(put) => {
-            let config = config(&put.hash);
-            run.contacts.is_untried()
-                && !run.is_small(&put.bytes)
-                && config.is_quorum(|_| true)
-                && (!config.is_quorum(|peer| !is_long(peer)))
-        }
-        _ => false,
+/// Refuses a read that has just been left waiting for a window, if too many wait for too long.
+/// Once one has, those that come later are refused at once, until the queue is short again.
+pub(super) fn limit_queue(task: &Task, run: &mut Run) -> Result<(), Failure> {
+    let is_over_limit = run.flows.waiting > run.tuning.max_kept_back;
+    let Some(waited) = run.time_in_moving_queue().filter(|_| is_over_limit) else { return Ok(()) };
+    let now = run.cx.now;
+    if waited > LONGEST_QUEUEING || waited.is_zero() && now < run.flows.overflows_until {
+        run.flows.overflows_until = now + LONGEST_QUEUEING;
+        return Err(shed_backlog(task, run));
     }
+    Ok(())
+}
+
+fn shed_backlog(task: &Task, run: &mut Run) -> Failure {
+    let cause = match run.health.knows_of_overload(run.cx.now) {
+        true => task.blame(run.view, &Refusal::Busy { retry_after_ms: 0 }),
+        false => "the line to or from the chunk's holders is full".into(),
+    };
+    shed(run, cause)
+}
+
+/// Whether a write would join a standing queue, whichever holders it used. It can't be refused
+/// later, once it may have run.
+fn is_backlogged(task: &Task, run: &Run) -> bool {
+    let Task::Put(put) = task else { return false };
+    let config = run.view.slot(put.hash.slot(run.view.slot_count()));
+    run.contacts.is_untried()
+        && !run.is_small(&put.bytes)
+        && config.is_quorum(|_| true)
+        && !config.is_quorum(|peer| run.backlog(peer) <= LONGEST_BACKLOG)
 }
 
 /// Whether the operation can't succeed without a peer that would refuse it.

@@ -79,11 +79,24 @@ impl Put {
         }
     }
 
+    /// `peer` has got further. If it was only late with the one copy, the others need none.
+    pub fn on_moved(&mut self, run: &Run, peer: PeerId) {
+        if matches!(self.plan, Plan::Direct { .. }) && !self.is_stored && run.is_spreading(peer) {
+            self.plan = Plan::Through(peer);
+        }
+    }
+
+    /// `peer` has spread the chunk. If that is late, asking the holders is still cheaper than copies.
     pub fn on_spread(&mut self, run: &mut Run, peer: PeerId) {
-        if self.plan == Plan::Through(peer) {
+        let is_late = matches!(self.plan, Plan::Direct { .. }) && !self.is_stored;
+        if self.plan == Plan::Through(peer) || is_late {
             self.plan = Plan::Spread;
             self.is_stored |= run.cx.bug("router-trusts-spread");
-            self.needy.drain(..).for_each(|peer| run.contacts.forget(peer));
+            for peer in self.needy.drain(..) {
+                if !matches!(run.contacts.heard(peer), Some(Heard::Vouched { .. })) {
+                    run.contacts.forget(peer);
+                }
+            }
         }
     }
 
@@ -95,7 +108,7 @@ impl Put {
         if self.is_stored {
             let is_direct = matches!(self.plan, Plan::Direct { .. });
             run.settled = Some(Ok(Done::Stored(self.hash)));
-            let is_sending = is_direct && !run.is_small(&self.bytes) && self.send(run, &config);
+            let is_sending = is_direct && self.send(run, &config);
             return run.settled.take_if(|_| !is_sending);
         }
         let is_full = |&peer: &PeerId| {
@@ -161,7 +174,7 @@ impl Put {
                 let fit = self.needy.iter().copied().filter(|&peer| Some(peer) != me);
                 let fit = fit.filter(|peer| config.up.contains(peer));
                 // Spreading takes twice the chunk's bytes of that holder's own line.
-                let load = |peer| (run.is_slow_to_write_to(peer), run.flows.spreads_at(peer));
+                let load = |peer| (run.is_slow_to_spread(peer), run.flows.spreads_at(peer));
                 match fit.min_by_key(|&peer| load(peer)) {
                     Some(via) if is_settled || load(via) == (false, 0) => Plan::Through(via),
                     _ => Plan::Asking,

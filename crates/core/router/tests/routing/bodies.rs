@@ -124,3 +124,69 @@ fn a_moment_in_a_moving_queue_does_not_renew_the_budget() {
     }
     assert!(caller.now - began < Duration::from_secs(13), "{:?}", caller.now - began);
 }
+
+/// Begins a write of one copy, of which the holder acknowledges the first three parts. Gives the
+/// part that is missing after those.
+fn upload_a_little(caller: &mut Caller) -> Sent {
+    caller.submit(Operation::Put { bytes: chunk(), fence: None });
+    let lack = Say::Refused(Refusal::NeedBody);
+    caller.sent::<3>().iter().for_each(|sent| caller.answer(sent, lack.clone()));
+    let parts = caller.drain();
+    caller.wait(100);
+    for sent in &parts[..3] {
+        caller.answer(sent, Say::Received { offset: sent.request.portion.offset() });
+    }
+    caller.drain();
+    parts[3].clone()
+}
+
+fn reroute(caller: &mut Caller, peer: PeerId) {
+    let to = caller.view.endpoint(peer).unwrap();
+    caller.act(|router, cx| router.on_rerouted(cx, to));
+}
+
+/// The first part that `old`'s holder is sent under a later request. The others keep answering.
+fn next_upload(caller: &mut Caller, old: &Sent) -> Sent {
+    let is_new = |it: &Sent| it.request.op != old.request.op && !it.body.is_empty();
+    let mut found = (0..90).filter_map(|_| {
+        caller.wait(100);
+        let (own, others): (Vec<_>, _) = caller.drain().into_iter().partition(|it| it.to == old.to);
+        for sent in others.iter().filter(|it| !it.body.is_empty()) {
+            caller.answer(sent, Say::Received { offset: sent.request.portion.offset() });
+        }
+        own.into_iter().find(is_new)
+    });
+    found.next().unwrap()
+}
+
+#[test]
+fn an_upload_that_lost_its_path_goes_on_from_its_first_missing_part() {
+    let mut caller = Caller::warm(3, 3, 1);
+    let missing = upload_a_little(&mut caller);
+    reroute(&mut caller, missing.to);
+    let Portion::Write(part) = next_upload(&mut caller, &missing).request.portion else { panic!() };
+    assert_eq!(part.offset, missing.request.portion.offset());
+    assert_eq!(part.resumes, Some(missing.request.op));
+}
+
+#[test]
+fn an_upload_that_was_refused_begins_again() {
+    let mut caller = Caller::warm(3, 3, 1);
+    let missing = upload_a_little(&mut caller);
+    caller.answer(&missing, Say::Refused(Refusal::Busy { retry_after_ms: 200 }));
+    let Portion::Write(part) = next_upload(&mut caller, &missing).request.portion else { panic!() };
+    assert_eq!((part.offset, part.resumes), (0, None));
+}
+
+#[test]
+fn a_late_word_that_the_chunk_is_spread_ends_the_other_copies() {
+    let mut caller = Caller::warm(3, 3, 1);
+    let missing = upload_a_little(&mut caller);
+    reroute(&mut caller, missing.to);
+    next_upload(&mut caller, &missing);
+    caller.drain();
+    caller.answer(&missing, Say::Spread);
+    caller.wait(2000);
+    let asked = caller.drain();
+    assert!(!asked.is_empty() && asked[..2].iter().all(|it| it.body.is_empty()));
+}

@@ -1,6 +1,7 @@
 //! An operation's body: when it may go, in which parts, and whether it is still moving.
 
-use super::{Heard, Run, attempt_of};
+use super::{Contacts, Heard, LAST_ATTEMPT, Run, attempt_of};
+use selvedge_net::WIDE_AREA;
 use selvedge_net::flow::{Assembly, Destination, Flow, Place, Stage, cut};
 use selvedge_types::net::Lane;
 use selvedge_types::request::{Ask, Portion, ReadPart, Request, WritePart};
@@ -10,6 +11,8 @@ use selvedge_types::{Bytes, Duration, Hash, OpId, PeerId, Time, ViewVersion};
 const STORING: Duration = Duration::from_secs(5);
 /// An operation that waits for room looks this often whether the queue is moving.
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
+/// While a caller has all the waiting reads that it may, no more begin behind a queue this old.
+const LONGEST_BULK_WAIT: Duration = Duration::from_secs(1);
 
 /// How far one request has got with a body that moves in parts.
 #[derive(Clone, Copy, Debug)]
@@ -18,6 +21,15 @@ pub(super) struct Progress {
     pub next: u32,
     /// Whether a read is of a cache, or a write is to be spread.
     pub is_indirect: bool,
+    /// The request whose upload this one goes on with, and from where.
+    pub resumes: Option<(OpId, u32)>,
+}
+
+impl Progress {
+    fn next_part(&self, total: u32) -> Portion {
+        let resumes = self.resumes.map(|(op, _)| op);
+        Portion::Write(WritePart { offset: self.next, total, spread: self.is_indirect, resumes })
+    }
 }
 
 /// The parts of a chunk that a read has so far. Any holder can supply the rest.
@@ -37,6 +49,10 @@ impl Run<'_, '_> {
         }
     }
 
+    fn is_far(&self, peer: PeerId) -> bool {
+        self.view.member(peer).and_then(|it| self.health.round_trip(it.site)) >= Some(WIDE_AREA)
+    }
+
     fn flow(&mut self) -> &mut Flow {
         if self.stores { &mut self.flows.up } else { &mut self.flows.down }
     }
@@ -54,8 +70,13 @@ impl Run<'_, '_> {
         self.flows.down.is_congested(self.cx.now, self.destination(peer))
     }
 
-    pub fn is_slow_to_write_to(&self, peer: PeerId) -> bool {
-        self.flows.up.is_slow(self.cx.now, self.destination(peer))
+    /// Whether `peer` is behind a line that is short of room, be it the writer's own.
+    pub fn is_slow_to_spread(&self, peer: PeerId) -> bool {
+        let (up, now) = (&self.flows.up, self.cx.now);
+        match self.destination(peer) {
+            Destination::Local(_) => up.is_line_slow(now),
+            to => up.is_slow(now, to),
+        }
     }
 
     /// How long a chunk from `peer` may be expected to wait on its way.
@@ -63,12 +84,19 @@ impl Run<'_, '_> {
         self.flows.down.delay(self.cx.now, self.destination(peer))
     }
 
-    /// How long the oldest body that waits for `peer`'s window has waited, unless that window is
+    /// How long the oldest write that waits for `peer`'s window has waited, unless that window is
     /// only still growing.
     pub fn backlog(&self, peer: PeerId) -> Duration {
-        let flow = if self.stores { &self.flows.up } else { &self.flows.down };
-        let (now, to) = (self.cx.now, self.destination(peer));
+        let (flow, now, to) = (&self.flows.up, self.cx.now, self.destination(peer));
         if flow.is_congested(now, to) { flow.wait(now, to) } else { Duration::ZERO }
+    }
+
+    /// For how long the operation has had nothing but a place in a queue that moves, if it is so.
+    pub fn time_in_moving_queue(&self) -> Option<Duration> {
+        let Contacts { claim, list, queued_since, .. } = &*self.contacts;
+        let is_idle = list.iter().all(|it| it.heard != Heard::Nothing);
+        let is_waiting = self.is_queued && is_idle && !self.contacts.is_under_way();
+        queued_since.filter(|_| is_waiting && !claim.keeps_place).map(|since| self.cx.now - since)
     }
 
     /// Whether as many operations wait for lines as may.
@@ -78,26 +106,42 @@ impl Run<'_, '_> {
 
     /// Whether there is room for a part. If not, the operation gets a pass when there is.
     fn has_room(&mut self, peer: PeerId, stage: Stage) -> bool {
-        let (now, to, turn) = (self.cx.now, self.destination(peer), (self.id, self.contacts.began));
+        let (now, to) = (self.cx.now, self.destination(peer));
+        let turn = (self.id, *self.contacts.queued_since.get_or_insert(now));
         self.contacts.claim.is_in_line = true;
         if self.flow().admit(now, to, stage, turn) {
+            self.contacts.queued_since.take_if(|_| stage == Stage::Opening);
             return true;
         }
         self.cx.mark("router-awaits-window");
         self.is_queued = true;
         self.wake = self.wake.min(now + LOOK_AGAIN);
+        let moved = self.flow().moved(now, to, stage);
+        self.contacts.claim.keeps_place |= now - moved.max(turn.1) >= LOOK_AGAIN
+            || self.homes.reads_files() && self.spares_line(peer);
         // Its turn comes nearer while the queue moves, unless it only keeps going to the back.
         if self.contacts.of(peer).is_none_or(|contact| contact.tries <= 1) {
-            let queue_moved = self.flow().moved(now, to, stage);
-            self.contacts.wait_in_queue(now, queue_moved);
+            self.contacts.wait_in_queue(now, moved);
         }
         false
     }
 
-    /// Whether a read may be sent to `peer` now. Small chunks wait only for a line that they have filled.
+    /// Whether a read may be sent to `peer` now. Small chunks from nearby wait only for a line that
+    /// they have filled.
     pub fn may_read(&mut self, peer: PeerId) -> bool {
-        let down = &self.flows.down;
+        let (down, now) = (&self.flows.down, self.cx.now);
+        // First parts are small, so more reads could begin than ever end.
+        if self.is_full()
+            && down.bulk_wait(now, self.destination(peer)) > LONGEST_BULK_WAIT
+            && !self.contacts.is_under_way()
+            && !(self.homes.reads_files() && self.spares_line(peer))
+        {
+            self.contacts.queued_since.get_or_insert(now);
+            (self.is_queued, self.wake) = (true, self.wake.min(now + LOOK_AGAIN / 4));
+            return false;
+        }
         down.is_small(self.flows.usual_bytes)
+            && !self.is_far(peer)
             && !down.is_congested(self.cx.now, self.destination(peer))
             || self.has_room(peer, Stage::Opening)
     }
@@ -117,7 +161,9 @@ impl Run<'_, '_> {
         let bytes = if gap.is_some() { most } else { most.min(self.flows.usual_bytes) };
         self.flows.down.ask(now, (op.0, peer, offset), (to, Stage::Opening), (bytes, overdue));
         let down = &self.flows.down;
-        let yields = down.is_small(self.flows.usual_bytes) && down.is_congested(now, to);
+        // Among calls, small chunks that queue would hold those up, and would seem lost.
+        let may_queue = down.is_congested(now, to) || self.is_far(peer) && down.is_half_full(to);
+        let yields = down.is_small(self.flows.usual_bytes) && may_queue;
         ReadPart { offset, most, announce: !down.is_fast(now, to), yields }
     }
 
@@ -189,8 +235,16 @@ impl Run<'_, '_> {
         (body, spread): (&Bytes, bool),
     ) -> bool {
         if self.is_small(body) {
-            let request = self.next_op().0;
-            self.flows.laggards.on_sent(self.cx.now, peer, request);
+            let (now, request, to) = (self.cx.now, self.next_op().0, self.destination(peer));
+            // It waits only for a window that has had to shrink.
+            if self.is_far(peer) {
+                if self.flows.up.is_congested(now, to) && !self.has_room(peer, Stage::Opening) {
+                    return false;
+                }
+                let bytes = self.cx.probe.size_of(body);
+                self.flows.up.launch(now, (request, peer, 0), (to, Stage::Opening), bytes);
+            }
+            self.flows.laggards.on_sent(now, peer, request);
             self.ask(peer, epoch, ask, body.clone());
             return true;
         }
@@ -201,17 +255,46 @@ impl Run<'_, '_> {
         if !self.has_room(peer, stage) {
             return false;
         }
-        let flow = &mut self.flows.up;
-        let is_whole = !spread && flow.is_fast(now, to) && total <= flow.part(to, Stage::Opening);
-        let bytes = if is_whole { total } else { self.part_size(to, total) };
-        let part = WritePart { offset: 0, total, spread };
-        let portion = if is_whole { Portion::Whole } else { Portion::Write(part) };
-        let id = (self.next_op().0, peer, 0);
-        let overdue = self.flows.up.launch(now, id, (to, stage), bytes);
-        let overdue = if spread { overdue.max(now + STORING) } else { overdue };
-        self.ask_for(peer, (epoch, ask, portion), cut(self.cx.probe, body, 0..bytes), overdue);
-        self.set_progress(peer, Progress { next: bytes, is_indirect: spread });
+        let fresh = Progress { next: 0, is_indirect: spread, resumes: None };
+        let start = self.resumption(peer, total).unwrap_or(fresh);
+        let (offset, flow) = (start.next, &mut self.flows.up);
+        let is_whole = offset == 0
+            && !spread
+            && flow.is_fast(now, to)
+            && total <= flow.part(to, Stage::Opening);
+        let next = if is_whole { total } else { offset + self.part_size(to, total - offset) };
+        let portion = if is_whole { Portion::Whole } else { start.next_part(total) };
+        if offset > 0 {
+            self.cx.mark("router-resumes-upload");
+        }
+        let id = (self.next_op().0, peer, offset);
+        let overdue = self.flows.up.launch(now, id, (to, stage), next - offset);
+        let overdue = if start.is_indirect { overdue.max(now + STORING) } else { overdue };
+        self.ask_for(peer, (epoch, ask, portion), cut(self.cx.probe, body, offset..next), overdue);
+        self.set_progress(peer, Progress { next, ..start });
         true
+    }
+
+    /// How a new request goes on with an upload that has stood still, or lost its path. One that
+    /// was refused, or got no further, begins again.
+    fn resumption(&self, peer: PeerId, total: u32) -> Option<Progress> {
+        let (contact, member) = self.contacts.of(peer).zip(self.view.member(peer))?;
+        let (op, earlier) = (self.op(contact.attempt), contact.progress?);
+        let next = self.flows.up.first_missing(op.0, peer).unwrap_or(earlier.next);
+        let is_kept = self.contacts.may_have_run >> contact.attempt & 1 == 1
+            && member.admitted <= contact.view
+            && self.contacts.attempts < LAST_ATTEMPT;
+        let began = earlier.resumes.map_or(0, |(_, offset)| offset);
+        (is_kept && began < next && next < total).then_some(Progress {
+            next,
+            resumes: Some((op, next)),
+            ..earlier
+        })
+    }
+
+    /// Whether `peer` is at work on a chunk that it was sent to spread.
+    pub fn is_spreading(&self, peer: PeerId) -> bool {
+        self.progress(peer).is_some_and(|it| it.1.is_indirect)
     }
 
     /// Sends as much more of `body` as there is room for. Returns whether any is left.
@@ -232,7 +315,7 @@ impl Run<'_, '_> {
             let next = offset + self.part_size(to, total - offset);
             self.flows.up.launch(now, (op.0, peer, offset), (to, Stage::Bulk), next - offset);
             self.set_progress(peer, Progress { next, ..progress });
-            let portion = Portion::Write(WritePart { offset, total, spread: progress.is_indirect });
+            let portion = progress.next_part(total);
             let request = Request { op, epoch, priority: u16::MAX, ask: ask(), portion };
             self.send(peer, now, Lane::Bulk, &request, cut(self.cx.probe, body, offset..next));
             self.excuse(peer, op, LOOK_AGAIN / 2);
@@ -289,8 +372,7 @@ impl Run<'_, '_> {
         let now = self.cx.now;
         let until = self.flow().overdue(now, op.0, peer).unwrap_or(now + time);
         // Any holder can finish a read, but a write that turns to another begins again.
-        let is_spread = self.progress(peer).is_some_and(|it| it.1.is_indirect);
-        let is_dear = self.stores && (is_spread || self.contacts.has_moved());
+        let is_dear = self.stores && (self.is_spreading(peer) || self.contacts.has_moved());
         let until = if is_dear { until.max(self.contacts.moved + STORING) } else { until };
         self.postpone(peer, op, until);
     }

@@ -70,7 +70,8 @@ pub(crate) struct Contacts {
     /// The last obstacle, to name if time runs out.
     pub obstacle: Option<Obstacle>,
     pub claim: Claim,
-    began: Time,
+    /// When its body began to wait for a window. Time that it spent at a cache is no backlog.
+    queued_since: Option<Time>,
     /// When its body last moved, or else when it began, plus its time in moving queues since.
     pub moved: Time,
     /// Up to when its present wait in a queue has been added to `moved`.
@@ -87,7 +88,7 @@ fn attempt_of(op: OpId) -> u8 {
 
 impl Contacts {
     pub fn new(id: u64, now: Time) -> Contacts {
-        Contacts { claim: Claim::new(id), began: now, moved: now, ..Contacts::default() }
+        Contacts { claim: Claim::new(id), moved: now, ..Contacts::default() }
     }
 
     /// A part of its body has arrived. That is no progress once it keeps beginning again.

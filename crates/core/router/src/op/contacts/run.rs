@@ -172,6 +172,14 @@ impl Run<'_, '_> {
         false
     }
 
+    /// Whether the operation has no request on its way, and is too old to send one without the
+    /// retry budget, which is spent.
+    pub fn is_out_of_retries(&self) -> bool {
+        self.cx.now > self.contacts.moved + FRESH
+            && !self.retry_budget.has_some(self.cx.now)
+            && self.contacts.list.iter().all(|contact| contact.heard != Heard::Nothing)
+    }
+
     fn needs_retry_budget(&self, peer: PeerId) -> bool {
         self.cx.now > self.contacts.moved + FRESH
             || matches!(self.contacts.heard(peer), Some(Heard::Nothing | Heard::Failure))
@@ -268,7 +276,8 @@ impl Run<'_, '_> {
             let (part, is_indirect) =
                 (self.first_part(peer, op, overdue), matches!(ask, Ask::GetCached { .. }));
             let next = part.offset.saturating_add(part.most);
-            (portion, progress) = (Portion::Read(part), Some(Progress { next, is_indirect }));
+            (portion, progress) =
+                (Portion::Read(part), Some(Progress { next, is_indirect, resumes: None }));
         }
 
         let tries = self.contacts.of(peer).map_or(1, |contact| contact.tries.saturating_add(1));
