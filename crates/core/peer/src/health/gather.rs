@@ -163,7 +163,8 @@ impl Gather {
         let mut summary = self.fabric(now).filter(|it| it.last_loss <= view.version())?.clone();
         let age = now.saturating_sub(summary.made);
         match summary.oldest.filter(|(made, _)| now.saturating_sub(*made) >= NEWS_LIFE) {
-            Some(_) if age > NEWS_LIFE / 2 => return None,
+            // One that has gone down since may hide others that are nearly as old.
+            Some((_, peer)) if age > NEWS_LIFE / 2 || !view.is_up(peer) => return None,
             Some((_, peer)) => {
                 summary.findings.push(Finding { cause: Cause::Unreported, peer, slots: 0 })
             }
