@@ -1,5 +1,6 @@
 //! Sweeps pass on the real core, keep old failures fixed, and find what is wrong in a user's role.
 
+use rayon::prelude::*;
 use selvedge_role::{Context, Registry, Result, role};
 use selvedge_sim::{Scenario, Settings, Simulator, User, Verdict, Workload};
 use serde::{Deserialize, Serialize};
@@ -22,14 +23,15 @@ fn every_regression_passes() {
     let paths: Vec<_> =
         std::fs::read_dir(folder).unwrap().map(|file| file.unwrap().path()).collect();
     assert!(!paths.is_empty());
-    for path in paths {
-        let scenario = Scenario::parse(&std::fs::read_to_string(&path).unwrap()).unwrap();
+    paths.par_iter().for_each(|path| {
+        let scenario = Scenario::parse(&std::fs::read_to_string(path).unwrap()).unwrap();
         // Any change to the core shifts a seed's schedule, so its neighbours are run too.
-        for seed in (Settings::of(&scenario).unwrap().seed()..).take(8) {
+        let first = Settings::of(&scenario).unwrap().seed();
+        (first..first + 8).into_par_iter().for_each(|seed| {
             let violations = stock().run(&scenario, seed).unwrap().report.violations;
             assert!(violations.is_empty(), "{}, seed {seed}: {violations:?}", path.display());
-        }
-    }
+        });
+    });
 }
 
 #[derive(Default, Serialize, Deserialize)]
