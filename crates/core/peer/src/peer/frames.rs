@@ -1,6 +1,7 @@
 //! Checks each frame that arrives, and gives it to its machine or holds it back.
 
 use super::Parts;
+use super::limits::{LARGEST_PROBE, check_limits};
 use crate::ReplicationMessage;
 use crate::echoes::Echoes;
 use crate::health::HealthMessage;
@@ -17,7 +18,7 @@ use selvedge_types::operation::Order;
 use selvedge_types::request::{
     Answer, Ask, CallId, LARGEST_GATHERED_ARGUMENT, Portion, Refusal, Request, Say, is_gathered,
 };
-use selvedge_types::{Bytes, Cx, ViewVersion};
+use selvedge_types::{Cx, ViewVersion};
 
 impl Parts {
     pub(super) fn on_arrival(&mut self, cx: &mut Cx, arrival: Arrival) {
@@ -79,6 +80,12 @@ impl Parts {
         match envelope.protocol {
             Protocol::Request => {
                 let request: Request = envelope.message()?;
+                if arrival.access != Access::Peer
+                    && let Err(refusal) = check_limits(&arrival.frame, &request.ask)
+                {
+                    Caller::new(from, request.op).refuse(cx, ViewVersion(0), refusal);
+                    return Ok(Taken::Yes);
+                }
                 self.crowd.on_request(from);
                 if is_gathered(request.op) && arrival.access == Access::Peer {
                     self.crowd.on_gathered(from);
@@ -283,19 +290,24 @@ enum Taken {
 
 /// Whether a client may have this frame passed on. Its receiver checks the access again.
 fn may_forward(cx: &mut Cx, arrival: &Arrival, forward: &Forward) -> Result<bool, WireError> {
-    let inner = forward.inner(Bytes::new());
+    let inner = forward.inner(arrival.frame.body.clone());
     let envelope = inner.open()?;
     if envelope.protocol != Protocol::Request {
-        return Ok(
-            envelope.protocol == Protocol::Path && envelope.message() == Ok(PathMessage::Probe)
-        );
+        return Ok(envelope.protocol == Protocol::Path
+            && envelope.message() == Ok(PathMessage::Probe)
+            && inner.size() <= LARGEST_PROBE);
     }
     let Request { op, ask, .. } = envelope.message()?;
-    let is_allowed = arrival.access >= access_needed(&ask);
-    if !is_allowed {
-        Caller::new(arrival.from, op).refuse(cx, ViewVersion(0), Refusal::Forbidden);
+    let verdict = match arrival.access >= access_needed(&ask) {
+        true => check_limits(&inner, &ask),
+        false => Err(Refusal::Forbidden),
+    };
+    if let Err(refusal) = verdict {
+        Caller::new(arrival.from, op).refuse(cx, ViewVersion(0), refusal);
+        return Ok(false);
     }
-    Ok(is_allowed)
+    // A client's requests must not hold up the heartbeats between two peers.
+    Ok(forward.lane != Lane::Control)
 }
 
 fn access_needed(ask: &Ask) -> Access {

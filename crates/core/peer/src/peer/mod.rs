@@ -2,6 +2,7 @@
 
 mod currency;
 mod frames;
+mod limits;
 mod notices;
 
 use crate::Tuning;

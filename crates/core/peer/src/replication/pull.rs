@@ -133,11 +133,25 @@ impl Pulls {
     /// Pulls all that `source` has, and at least up to `goal`, unless a pull of this role already
     /// runs. One from a peer that is down or silent gives way.
     pub fn start(&mut self, cx: &mut Cx, shelf: &Shelf, role: &RoleId, source: PeerId, goal: Pos) {
+        if shelf.me != Some(source) {
+            self.lags.note(cx.now, role, source, goal);
+        }
+        self.start_on_hint(cx, shelf, role, source, goal);
+    }
+
+    /// Like `start`, on a reader's word. That may be false, so the copy does not count as behind.
+    pub fn start_on_hint(
+        &mut self,
+        cx: &mut Cx,
+        shelf: &Shelf,
+        role: &RoleId,
+        source: PeerId,
+        goal: Pos,
+    ) {
         // A garbled frame can name this peer as its sender, and it would ask itself for ever.
         if shelf.me == Some(source) {
             return;
         }
-        self.lags.note(cx.now, role, source, goal);
         let is_heard =
             |pull: &Pull| pull.stream.flights.is_empty() || cx.now - pull.heard_at < pull.patience;
         match self.running.get_mut(role) {

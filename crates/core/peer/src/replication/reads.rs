@@ -50,7 +50,7 @@ pub fn on_inquiry(
         && !shelf.is_backlogged()
     {
         cx.mark("replica-pulls-for-reader");
-        pulls.start(cx, shelf, role, peer, goal);
+        pulls.start_on_hint(cx, shelf, role, peer, goal);
     }
     let result = query.filter(|_| is_firm).and_then(|query| run(cx, shelf, registry, query));
     let lsn = match shelf.replicas.get(role) {

@@ -20,7 +20,7 @@ fn healthy_fabric() -> Fabric {
     fabric
 }
 
-fn verdicts(fabric: &Fabric) -> impl Iterator<Item = Verdict> {
+pub fn verdicts(fabric: &Fabric) -> impl Iterator<Item = Verdict> {
     fabric.peers.iter().flatten().map(|peer| peer.health(fabric.now()))
 }
 

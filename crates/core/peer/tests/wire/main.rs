@@ -5,6 +5,7 @@ mod fabric;
 mod full_slots;
 mod healing;
 mod health;
+mod limits;
 mod mutate;
 mod orders;
 mod roles;

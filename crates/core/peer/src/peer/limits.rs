@@ -1,0 +1,37 @@
+//! The sizes that a client's frames may have. Routers keep to them, but a client need not use one.
+
+use alloc::format;
+use selvedge_types::net::Frame;
+use selvedge_types::operation::Invocation;
+use selvedge_types::request::{Ask, CallId, Refusal, check_key};
+use selvedge_types::{MAX_CHUNK_BYTES, MAX_MESSAGE_BYTES};
+
+/// A probe says nothing but who sent it.
+pub const LARGEST_PROBE: usize = 256;
+/// An argument, and room for all else that a request says.
+const LARGEST_HEAD: usize = MAX_MESSAGE_BYTES + (4 << 10);
+
+/// Refuses a request that is past a limit, before it is queued or passed on.
+pub fn check_limits(frame: &Frame, ask: &Ask) -> Result<(), Refusal> {
+    within("a chunk", frame.body.len(), MAX_CHUNK_BYTES)?;
+    within("a request", frame.head.len(), LARGEST_HEAD)?;
+    let (invocation, id) = match ask {
+        Ask::Call { invocation, id, .. } => (invocation, Some(id)),
+        Ask::Gather { invocation, id } => (invocation, id.as_ref()),
+        Ask::Query { invocation, .. } | Ask::QueryReplica { invocation, .. } => (invocation, None),
+        _ => return Ok(()),
+    };
+    within("a method's name", invocation.method.len(), Invocation::MAX_METHOD_BYTES)?;
+    within("an argument", invocation.args.len(), MAX_MESSAGE_BYTES)?;
+    match id {
+        Some(CallId::Key(key)) => check_key(key).map_err(Refusal::Invalid),
+        _ => Ok(()),
+    }
+}
+
+fn within(what: &str, size: usize, limit: usize) -> Result<(), Refusal> {
+    match size <= limit {
+        true => Ok(()),
+        false => Err(Refusal::Invalid(format!("{what} has at most {limit} bytes, not {size}"))),
+    }
+}

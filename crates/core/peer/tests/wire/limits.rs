@@ -1,0 +1,117 @@
+//! Clients that pass the limits which a router would have kept.
+
+use crate::STRANGER;
+use crate::fabric::{Fabric, PEERS, endpoint, list};
+use selvedge_net::{Forward, Leg, PathMessage};
+use selvedge_types::net::{Access, Frame, Lane, MAX_FRAME_BYTES, Outgoing, Sender};
+use selvedge_types::operation::Invocation;
+use selvedge_types::request::{Ahead, Answer, Ask, CallId, MAX_KEY_BYTES, Refusal, Request, Say};
+use selvedge_types::*;
+
+fn request(ask: Ask, body_bytes: usize) -> Frame {
+    let request = Request { priority: u16::MAX, ..Request::new(OpId(1), ask) };
+    Frame::new(Sender::default(), &request, vec![0; body_bytes].into())
+}
+
+fn forwarded(inner: Frame, lane: Lane) -> Frame {
+    let forward = Forward::new(STRANGER, endpoint(1), lane, inner.head);
+    let message = PathMessage::Forward(Forward { leg: Leg::ToDetour, ..forward });
+    Frame::new(Sender::default(), &message, inner.body)
+}
+
+fn probe(body_bytes: usize) -> Frame {
+    Frame::new(Sender::default(), &PathMessage::Probe, vec![0; body_bytes].into())
+}
+
+fn running() -> Fabric {
+    let mut fabric = Fabric::new(1);
+    fabric.wait(2);
+    fabric
+}
+
+/// What a peer sends at once for a client's frame.
+fn sent_for(fabric: &mut Fabric, access: Access, frame: Frame) -> Vec<Outgoing> {
+    fabric.receive(0, (STRANGER, access), frame).sends
+}
+
+fn is_refusal(sends: &[Outgoing]) -> bool {
+    let [Outgoing { to: STRANGER, frame, .. }] = sends else { return false };
+    let answer = frame.open().unwrap().message();
+    matches!(answer, Ok(Answer { say: Say::Refused(Refusal::Invalid(_)), .. }))
+}
+
+#[test]
+fn a_request_past_a_limit_is_neither_kept_nor_passed_on() {
+    let read = list("read", "{}");
+    let named = Invocation { method: "m".repeat(1 << 20).into(), ..read.clone() };
+    let argued = Invocation { args: vec![b' '; MAX_MESSAGE_BYTES + 1].into(), ..read.clone() };
+    let key = Some(CallId::Key("k".repeat(1 << 20).into()));
+    let put = Ask::Put { hash: Hash::of(b""), pin: PinId::PERMANENT, fence: None, has_body: true };
+    let requests = [
+        request(Ask::Gather { invocation: named, id: None }, 0),
+        request(Ask::Gather { invocation: read, id: key }, 0),
+        request(Ask::Query { invocation: argued, round_trips: Default::default() }, 0),
+        request(put, MAX_CHUNK_BYTES + 1),
+        // Its envelope would grow past what a link takes, which counts as a broken link.
+        request(Ask::Ping, MAX_FRAME_BYTES - 40),
+    ];
+    let mut fabric = running();
+    for (number, frame) in requests.into_iter().enumerate() {
+        for frame in [forwarded(frame.clone(), Lane::Data), frame] {
+            assert!(is_refusal(&sent_for(&mut fabric, Access::Write, frame)), "request {number}");
+        }
+    }
+}
+
+#[test]
+fn a_request_at_every_limit_is_passed_on() {
+    let invocation = Invocation {
+        method: "m".repeat(Invocation::MAX_METHOD_BYTES).into(),
+        args: vec![b' '; MAX_MESSAGE_BYTES].into(),
+        ..list("", "")
+    };
+    let id = CallId::Key("k".repeat(MAX_KEY_BYTES).into());
+    let call =
+        request(Ask::Call { invocation, id, round_trips: Default::default() }, MAX_CHUNK_BYTES);
+    let sends = sent_for(&mut running(), Access::Write, forwarded(call, Lane::Bulk));
+    assert_eq!(Vec::from_iter(sends.iter().map(|it| it.to)), [endpoint(1)]);
+}
+
+#[test]
+fn only_a_clients_bare_probe_shares_the_lane_of_heartbeats() {
+    let mut fabric = running();
+    let mut lanes = |inner| {
+        let sends = sent_for(&mut fabric, Access::Read, forwarded(inner, Lane::Control));
+        Vec::from_iter(sends.iter().filter(|it| it.to == endpoint(1)).map(|it| it.lane))
+    };
+    assert_eq!(lanes(probe(0)), [Lane::Control]);
+    assert_eq!(lanes(probe(1 << 20)), []);
+    let padded = [&probe(0).head[..], &[0; 1 << 20]].concat().into();
+    assert_eq!(lanes(Frame { head: padded, body: Bytes::new() }), []);
+    assert_eq!(lanes(request(Ask::Ping, 0)), []);
+}
+
+#[test]
+fn a_reader_that_names_impossible_records_leaves_no_trace() {
+    let mut fabric = running();
+    fabric.loses = Box::new(|letter| letter.from == 1);
+    for (node, number) in (0..PEERS).flat_map(|node| (0..8).map(move |number| (node, number))) {
+        let last = Pos { generation: Generation(u64::MAX), index: u64::MAX };
+        for peer in (0..4).map(PeerId) {
+            let role = RoleId::new("list", number).unwrap();
+            let ask = Ask::Progress { role, ahead: Some(Ahead { peer, last }) };
+            fabric.receive(node, (STRANGER, Access::Read), request(ask, 0));
+        }
+    }
+    fabric.wait(5);
+    fabric.peers.iter().flatten().for_each(|peer| drop(peer.status(fabric.now())));
+    fabric.loses = Box::new(|_| false);
+    fabric.wait(40);
+    for peer in fabric.peers.iter().flatten() {
+        let status = peer.status(fabric.now());
+        assert!(status.role_replicas <= 2, "{status:?}");
+    }
+    for verdict in crate::health::verdicts(&fabric) {
+        assert!(verdict.troubles.is_empty(), "{verdict:?}");
+    }
+}
