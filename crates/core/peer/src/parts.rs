@@ -100,6 +100,8 @@ impl Uploads {
             self.bytes = self.arriving.values().map(|upload| upload.cost).sum();
         }
         if self.bytes > UPLOAD_BYTES {
+            // It can't complete now, and its room lets others do so.
+            self.forget(caller.op, hash);
             return Err(Refusal::Busy { retry_after_ms: 200 });
         }
         let too_large = || Refusal::Invalid("the parts add up to more than a chunk".into());
@@ -114,9 +116,13 @@ impl Uploads {
         caller.answer(cx, ViewVersion(0), Say::Received { offset });
         let whole = upload.parts.whole(cx.probe);
         if whole.is_some() {
-            self.bytes -= self.arriving.remove(&(caller.op, hash)).map_or(0, |it| it.cost);
+            self.forget(caller.op, hash);
         }
         Ok(whole)
+    }
+
+    fn forget(&mut self, op: OpId, hash: Hash) {
+        self.bytes -= self.arriving.remove(&(op, hash)).map_or(0, |it| it.cost);
     }
 
     /// Stores `chunk` on all its holders. The `writer` is asked before it is sent a copy.

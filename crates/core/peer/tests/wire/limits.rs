@@ -5,7 +5,9 @@ use crate::fabric::{Fabric, PEERS, endpoint, list};
 use selvedge_net::{Forward, Leg, PathMessage};
 use selvedge_types::net::{Access, Frame, Lane, MAX_FRAME_BYTES, Outgoing, Sender};
 use selvedge_types::operation::Invocation;
-use selvedge_types::request::{Ahead, Answer, Ask, CallId, MAX_KEY_BYTES, Refusal, Request, Say};
+use selvedge_types::request::{
+    Ahead, Answer, Ask, CallId, MAX_KEY_BYTES, Portion, Refusal, Request, Say, WritePart,
+};
 use selvedge_types::*;
 
 fn request(ask: Ask, body_bytes: usize) -> Frame {
@@ -114,4 +116,29 @@ fn a_reader_that_names_impossible_records_leaves_no_trace() {
     for verdict in crate::health::verdicts(&fabric) {
         assert!(verdict.troubles.is_empty(), "{verdict:?}");
     }
+}
+
+#[test]
+fn uploads_that_were_refused_for_lack_of_room_make_room() {
+    const PART: usize = MAX_CHUNK_BYTES / 4;
+    let (mut fabric, body) = (running(), Bytes::from(vec![0; PART]));
+    let mut is_received = |op: u64, part: usize| {
+        let hash = Hash::of(&op.to_le_bytes());
+        let ask = Ask::Put { hash, pin: PinId::PERMANENT, fence: None, has_body: true };
+        let (offset, total) = ((part * PART) as u32, MAX_CHUNK_BYTES as u32);
+        let portion = Portion::Write(WritePart { offset, total, spread: false, resumes: None });
+        let request = Request { priority: u16::MAX, portion, ..Request::new(OpId(op), ask) };
+        let frame = Frame::new(Sender::default(), &request, body.clone());
+        sent_for(&mut fabric, Access::Write, frame).iter().any(|send| {
+            let answer = send.frame.open().unwrap().message();
+            matches!(answer, Ok(Answer { say: Say::Received { .. }, .. }))
+        })
+    };
+    // Together they need more than there is, and none is whole when it runs out.
+    let mut going: Vec<u64> = (1..=100).collect();
+    for part in 0..4 {
+        going.retain(|&op| is_received(op, part));
+    }
+    assert!((50..100).contains(&going.len()), "{} arrived whole", going.len());
+    assert!(is_received(101, 0));
 }
