@@ -219,6 +219,19 @@ impl Desk {
         self.entries_for_views().all(|entry| entry.is_return)
     }
 
+    /// Whether a process asks to replace a listed one.
+    pub fn has_restarts(&self) -> bool {
+        matches!(self.entries.keys().next(), Some(Key::Readmit(_)))
+    }
+
+    /// How many members ask to be listed at another address.
+    pub fn movers(&self, view: &View) -> usize {
+        let has_moved = |&(name, address): &(&str, _)| {
+            view.find(name).and_then(|it| view.member(it)).is_some_and(|it| it.address != address)
+        };
+        self.for_views().filter_map(|dated| dated.ask.claim(view)).filter(has_moved).count()
+    }
+
     /// Whether roles or an operator wait for any of the asks.
     pub fn is_urgent(&self) -> bool {
         self.for_views().any(|dated| dated.ask.is_urgent())

@@ -62,8 +62,10 @@ impl Lead {
     pub(super) fn awaits_room(&self, now: Time, office: &Office) -> bool {
         let alive = self.votes().map_or(0, Votes::count);
         let room = room_for_joiners(office.view, alive);
+        // A restarted member matters more, and a long wait would let its roll call lapse.
+        let may_linger = room == 0 && !office.desk.has_restarts();
         let limit =
-            if room == 0 { office.tuning.stuck_after } else { office.tuning.relay_patience };
+            if may_linger { office.tuning.stuck_after } else { office.tuning.relay_patience };
         alive < office.view.up_count()
             && room < self.joiners
             && now - self.called_at < limit

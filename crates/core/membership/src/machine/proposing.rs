@@ -14,6 +14,8 @@ use selvedge_view::View;
 const SPREADS: usize = 4;
 /// A peer that was more views behind than that is taken to be so for this long.
 const LAGGARD_LIFE: Duration = Duration::from_secs(10);
+/// More members than this at new addresses mean a restart of many, which is slow by nature.
+const FEW_MOVERS: usize = 8;
 
 impl Membership {
     /// Runs the proposer, if this peer is it.
@@ -58,8 +60,9 @@ impl Membership {
             && view
                 .member(id)
                 .is_some_and(|it| it.is_up() && it.address != self.presence.identity.address);
+        // Between two ballots of its own, helpers would only outbid it again.
         if would_displace
-            && self.lead.fanout.is_none()
+            && self.lead.waiting_since.is_none()
             && cx.now - self.escalated_at >= self.tuning.stuck_after
         {
             self.escalated_at = cx.now;
@@ -75,7 +78,9 @@ impl Membership {
                     self.warn_of_wait(cx, view);
                 }
                 self.escalated_at = cx.now;
-                if !is_slow || cx.now - since >= LONGEST_GRACE {
+                // No detour leads to a new address, so only a helper gets round a cut link to one.
+                let has_few_movers = (1..=FEW_MOVERS).contains(&self.desk.movers(view));
+                if !is_slow || has_few_movers || cx.now - since >= LONGEST_GRACE {
                     self.courier.call_helpers(cx, (view, &self.addresses), id, &self.desk);
                 }
                 self.courier.forgive();

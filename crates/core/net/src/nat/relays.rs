@@ -2,10 +2,12 @@
 //! through them adds.
 
 use super::Directory;
+use crate::PathMessage;
 use crate::ends::Ends;
 use crate::trunks::{Trunks, rendezvous};
 use alloc::vec::Vec;
 use arrayvec::ArrayVec;
+use selvedge_types::net::Lane;
 use selvedge_types::{Backoff, Cx, Duration, PeerId, SiteId, Time};
 use selvedge_view::View;
 
@@ -18,6 +20,8 @@ const SURVEYED: usize = 8;
 const WORTH_A_CHANGE: Duration = Duration::from_millis(10);
 /// A second relay in the first one's site fails with it, which counts as this much distance.
 const SAME_SITE: Duration = Duration::from_millis(150);
+/// About this many peers behind NAT dial each member that is down, in each round.
+const VISITORS: usize = 4;
 
 #[derive(Clone, Default)]
 pub struct Relays {
@@ -88,9 +92,24 @@ impl Relays {
         for &peer in self.chosen.iter().chain(&self.candidates) {
             ends.ping(cx, view, peer, None);
         }
+        visit_fallen(cx, view, me, directory);
         let is_settled = self.chosen.is_full() && self.chosen == old;
         self.misses = if self.chosen == old { self.misses.saturating_add(1) } else { 0 };
         let search = Backoff::new(SEARCH, 5).wait(self.misses).min(KEEPALIVE);
         self.due = cx.now + if is_settled { KEEPALIVE } else { search };
+    }
+}
+
+/// Dials a member that is down. It may run, and be cut from all but peers that it can't dial.
+fn visit_fallen(cx: &mut Cx, view: &View, me: PeerId, directory: &Directory) {
+    let down = &view.succession()[view.up_count()..];
+    let visitors = directory.hidden_count().max(1) as u64;
+    if down.is_empty() || cx.rng.below(visitors) >= (VISITORS * down.len()) as u64 {
+        return;
+    }
+    let peer = cx.rng.pick(down);
+    if let Some(to) = view.endpoint(peer).filter(|_| peer != me && directory.hidden(peer).is_none())
+    {
+        cx.send(to, Lane::Control, &PathMessage::Probe);
     }
 }
