@@ -37,7 +37,7 @@ pub use views::{Unshared, Views};
 /// The newest rules for applying changes and placing slots that this build knows.
 ///
 /// Rules 2 added the edits about disks, [`Edit::Excuse`], [`Edit::Renew`], [`Edit::Readdress`],
-/// pins, takedowns and sizes.
+/// pins, takedowns and sizes, and refills that take missing holders back.
 pub const RULES: u16 = 2;
 
 /// The number of slots unless a fabric is founded with another.

@@ -54,8 +54,7 @@ impl Roster {
             None => (0..view.id_limit() as u32).for_each(|id| self.observe(now, view, PeerId(id))),
         }
         self.seen = view.version();
-        let healthy = view.up_count() * 3 >= view.roster_len() * 2;
-        self.healthy_since = healthy.then(|| self.healthy_since.unwrap_or(now));
+        self.healthy_since = view.may_put_out().then(|| self.healthy_since.unwrap_or(now));
     }
 
     fn observe(&mut self, now: Time, view: &View, peer: PeerId) {

@@ -39,6 +39,20 @@ pub(super) fn is_repair(view: &View, holders: &[PeerId]) -> bool {
     holders.len() < 3 || holders.iter().any(|&peer| is_gone(view, peer) || has_bad_disk(view, peer))
 }
 
+/// Whether a missing holder has the disk that it had when it was replaced.
+fn kept_data(view: &View, row: &Row, peer: PeerId) -> bool {
+    row.rare().zip(view.member(peer)).is_some_and(|(rare, member)| member.wiped < rare.refilled)
+}
+
+/// The missing holders that are back with their data, and not among `holders`.
+fn returned(view: &View, row: &Row, holders: &[PeerId]) -> impl Iterator<Item = PeerId> {
+    row.missing().iter().copied().filter(move |&peer| {
+        !holders.contains(&peer)
+            && view.member(peer).is_some_and(Member::can_write)
+            && kept_data(view, row, peer)
+    })
+}
+
 /// The holders after the slot's next move, if one can start.
 pub(super) fn step(
     view: &View,
@@ -50,10 +64,7 @@ pub(super) fn step(
     let mut next = holders.clone();
     if let Some(rare) = row.rare().filter(|rare| !rare.missing.is_empty()) {
         // Those with the old data stay in front, so that only a stand-in makes way.
-        let kept_data = |peer: &PeerId| view.member(*peer).is_some_and(|m| m.wiped < rare.refilled);
-        let is_back =
-            |p: &PeerId| !holders.contains(p) && view.member(*p).is_some_and(Member::can_write);
-        if let Some(back) = rare.missing.iter().copied().find(|p| is_back(p) && kept_data(p)) {
+        if let Some(back) = returned(view, row, holders).next() {
             let down = next.iter().position(|&peer| !view.is_up(peer));
             if next.is_full() || down.is_some() {
                 next.remove(down.unwrap_or(2));
@@ -64,7 +75,7 @@ pub(super) fn step(
         let is_returning =
             |peer| view.member(peer).is_some_and(|m| m.is_up() && !m.has_bad_disk() && !m.draining);
         // A refill may have made a missing peer a holder again.
-        if rare.missing.iter().any(|peer| holders.contains(peer) && kept_data(peer))
+        if rare.missing.iter().any(|peer| holders.contains(peer) && kept_data(view, row, *peer))
             && holders.iter().all(|&peer| view.is_up(peer))
         {
             return Some(next);
@@ -112,17 +123,22 @@ pub(super) fn step(
 }
 
 /// New holders for a slot that has too few up for a move, once all those that are down are out.
+///
+/// Nobody goes out while over a third of the roster is down. Missing holders that have returned are
+/// taken back even then, since nobody else may have what they bring.
 pub(super) fn refill(view: &View, row: &Row, goal: &Holders) -> Option<Holders> {
     let down =
         || row.holders().into_iter().filter_map(|peer| view.member(peer)).filter(|m| !m.is_up());
-    if !down().all(|member| member.out)
-        || row.missing().len() + down().filter(|m| !m.lost).count() > 3
+    let are_out = down().all(|member| member.out);
+    let takes_back = !are_out && !view.may_put_out() && view.rules() >= 2;
+    let back: Holders = returned(view, row, &row.holders()).filter(|_| takes_back).collect();
+    if (!are_out && back.is_empty()) || row.missing().len() + down().filter(|m| !m.lost).count() > 3
     {
         return None;
     }
     let mut holders: Holders =
         row.holders().iter().copied().filter(|&peer| view.is_up(peer)).collect();
-    for &peer in goal {
+    for &peer in back.iter().chain(goal) {
         if view.is_up(peer) && !holders.contains(&peer) && !holders.is_full() {
             holders.push(peer);
         }

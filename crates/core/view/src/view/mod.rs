@@ -161,6 +161,11 @@ impl View {
         self.body.up_count
     }
 
+    /// Whether at most a third of the roster is down, so that peers that stay away may go out.
+    pub(crate) fn may_put_out(&self) -> bool {
+        self.up_count() * 3 >= self.roster_len() * 2
+    }
+
     /// Whether `peer` is up.
     #[inline]
     pub fn is_up(&self, peer: PeerId) -> bool {

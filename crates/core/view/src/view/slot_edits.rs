@@ -126,9 +126,12 @@ impl Draft<'_> {
         require(usable, "the new holders must be up")?;
         let mut missing: Holders = row.missing().iter().copied().collect();
         let was_complete = missing.is_empty();
+        let is_back = |peer| missing.contains(peer) && !row.holders().contains(peer);
+        let takes_back = self.body.header.rules >= 2 && holders.iter().any(is_back);
         for &peer in row.holders().iter().filter(|peer| !holders.contains(peer)) {
             let member = self.member(peer)?;
-            require(member.out && !member.is_up(), "only holders that are out are replaced")?;
+            let may_go = !member.is_up() && (member.out || takes_back);
+            require(may_go, "only holders that are out are replaced")?;
             if !member.lost && !missing.contains(&peer) {
                 missing.try_push(peer).map_err(|_| "the slot misses too many holders")?;
             }
