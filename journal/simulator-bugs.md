@@ -34,6 +34,7 @@ quorum stands in for the outgoing holder, and in an incomplete one nothing does.
 
 | Failure | Cause | Fix |
 |---|---|---|
+| Two holders are replaced, the survivor dies, and they return. Their chunks stay unreadable. | Taking them back needed the survivor to be out, and nobody goes out while over a third of the roster is down. | A refill takes them back even then (`holders-return-to-a-depleted-fabric.toml`). |
 | One of three peers is lost and another restarts. The slot waits in spite of the operator's order. | The view that the order set free made the order look out of date, and a repeated order counted as done. | The order stands while its peer is down (affdd23), and can be repeated (6b73f53). |
 | The same, and the lost peer stays up in the view. | The order was spent on a view that admitted nobody. | It holds for later views too (f2cbd6b). |
 | A joiner is never admitted. | Over slow links, the wait for the votes that make room for it ended before any came. | The proposer waits longer while there is no room (d6d4f06). |
@@ -205,6 +206,8 @@ A router test passed if answers of two epochs were counted. With all four narrow
 
 ## False alarms
 
+- A trunk repeated a request to confirm an absence, and then its old answer, which was judged by the second arrival. It is now judged by the first.
+- A frozen peer woke in a minority and lent its old proof, so a role activated, as promise 4 allows. The check now allows it for 3 s, in a view from before the cut (`frozen-peer-lends-an-old-proof.toml`).
 - A fenced write's answer waited on a failing journal until its pin was dropped and the chunk freed. A last read of pinned chunks was refused by its own full client.
 - A peer that had left was expected to be named for its dead disk. A disk that died every 2 s was taken for dead throughout, since the check looks every 2 s.
 - A run could end milliseconds after repair made room for a joiner, which then seemed not to converge. Runs now wait

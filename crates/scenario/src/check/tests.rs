@@ -339,6 +339,25 @@ fn a_minority_activates_nothing() {
 }
 
 #[test]
+fn a_frozen_minority_activates_only_on_waking_and_in_a_view_from_before_the_cut() {
+    let run = |decided, activated| {
+        let mut run = Run::new();
+        [0, 3, 4].into_iter().for_each(|peer| run.adopt(decided, peer, 2));
+        run.cut_off(2000, 20_000, &[1, 2]);
+        [1, 2].into_iter().for_each(|peer| run.adopt(2100, peer, 2));
+        run.act(2500, Action::Pause(2));
+        run.act(2500, Action::Sleep { peer: 2, is_frozen: true });
+        run.act(6000, Action::Resume(2));
+        run.activate(activated, 1, 2);
+        run
+    };
+    run(1900, 6100).passes();
+    for (decided, activated) in [(2050, 6100), (1900, 2200), (1900, 9100)] {
+        run(decided, activated).breaks(Promise::Minority, "peer-1 activated");
+    }
+}
+
+#[test]
 fn a_gap_counts_only_while_a_quorum_lives() {
     let mut run = Run::new();
     run.act(2000, Action::Kill(0));

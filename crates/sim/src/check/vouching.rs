@@ -24,7 +24,7 @@ enum Question {
     Witness(RoleId),
     Progress(RoleId),
     Letter(Letter),
-    /// When it arrived.
+    /// When it first arrived.
     Confirm(Nanos),
 }
 
@@ -41,6 +41,8 @@ struct Replica {
 pub struct Vouching {
     watches_roles: bool,
     open: Table<(Endpoint, OpId), Question>,
+    /// When each request to confirm first arrived. A trunk may repeat both it and its answer.
+    confirms: Table<(Endpoint, OpId), Nanos>,
     replicas: Table<RoleId, Replica>,
     letters: Letters,
     /// The requests to write that have arrived, and one that has done so twice.
@@ -109,9 +111,10 @@ impl Vouching {
             && let Ok(Request { op, ask, portion, .. }) = envelope.message()
         {
             // An operation's requests from the 128th on share one id.
+            let shares_id = op.0 & 127 == 127;
             if self.watches_roles
                 && ask.writes()
-                && op.0 & 127 != 127
+                && !shares_id
                 && self.writes.insert((op, portion.offset()), ()).is_some()
             {
                 self.repeated = Some(op);
@@ -132,7 +135,10 @@ impl Vouching {
                 }
                 // A request that a trunk has sent twice was asked when it first came.
                 Ask::Confirm(_) if self.open.contains_key(&(asker(from), op)) => return,
-                Ask::Confirm(_) => Question::Confirm(at),
+                Ask::Confirm(_) if shares_id => Question::Confirm(at),
+                Ask::Confirm(_) => {
+                    Question::Confirm(*self.confirms.entry((asker(from), op)).or_insert(at))
+                }
                 Ask::Progress { role, .. } => Question::Progress(role),
                 Ask::QueryReplica { invocation, .. } => Question::Progress(invocation.role),
                 Ask::Witness(role) => Question::Witness(role),
