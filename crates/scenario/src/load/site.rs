@@ -160,7 +160,9 @@ impl SiteLoad {
     }
 
     fn fail(&mut self, failure: &Failure) -> End {
-        let (causes, cause) = (&mut self.record.causes, failure.to_string());
+        let (causes, mut cause) = (&mut self.record.causes, failure.to_string());
+        // The peers that are named at its end would make each request a cause of its own.
+        cause.truncate(cause.find(" (").unwrap_or(cause.len()));
         let has_room = causes.len() < MOST_CAUSES || causes.contains_key(&cause);
         *causes.entry(if has_room { cause } else { "other causes".into() }).or_default() += 1;
         if matches!(failure, Failure::Unknown(_)) { End::Unknown } else { End::Refused }
