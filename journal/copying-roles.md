@@ -43,6 +43,9 @@ Long lines were tried only in the window's unit test, where 500 Mbit/s at 150 ms
 - The window first allowed a queue as long as the round trip. At 1 Mbit/s and 300 ms the queue reached 900 ms, so the allowance is now 100 to 200 ms.
 - We first planned to plant a bug that forgets to keep the tail. With no snapshot, the usual tail nearly always covers a round trip, so we planted one that restarts the copy at each write.
 
+We assumed that a fetch arrives at most once, which trunks made untrue. A repeated first fetch opened the stream again on a longer log, and the puller joined slices of both answers
+into a wrong state. One sweep seed in 5,000 showed it, as two copies that differed at one place. The source now ignores a repeat. It may have forgotten the stream by then, so each slice also names the opening that it came from.
+
 ## What is left
 
 At 1 Mbit/s a copy ends only in a fabric of few slots. With 64 slots, nine 1 MB roles took 82 s and 1.08 times their bytes.

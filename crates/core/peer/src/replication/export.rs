@@ -21,6 +21,7 @@ enum Next {
 
 struct Export {
     stream: u64,
+    edition: u64,
     /// The number of the next fetch.
     expected: u64,
     next: Next,
@@ -51,7 +52,8 @@ impl Export {
             (None, None) => (log.last(), Next::Page(None), Lane::Bulk),
         };
         let (unsent, start, expires) = (Bytes::new(), start.index, cx.now);
-        Export { stream, expected: 0, next, unsent, start, lane, is_open: true, expires }
+        let edition = cx.rng.u64();
+        Export { stream, edition, expected: 0, next, unsent, start, lane, is_open: true, expires }
     }
 
     /// The stream's next `bytes`, or fewer if it ends.
@@ -129,13 +131,19 @@ impl Exports {
         fetch: Fetch,
     ) {
         let (stream, number) = (fetch.stream, fetch.number);
-        let (lane, bytes, rest) = self.answer(cx, shelf, from, &role, fetch).unwrap_or_else(|| {
-            // This must not pass the stream's last slices, or they would be taken for lost.
-            let export = self.streams.get(&role).and_then(|all| all.get(&from));
-            let lane = export.filter(|it| it.stream == stream).map_or(Lane::Bulk, |it| it.lane);
-            (lane, Bytes::new(), Rest::Lost)
-        });
-        let step = Step::Slice(Slice { stream, number, bytes, rest });
+        let export = self.streams.get(&role).and_then(|all| all.get(&from));
+        let export = export.filter(|it| it.stream == stream);
+        // A trunk that changes its ends may deliver a frame twice.
+        if export.is_some_and(|it| number < it.expected) {
+            return;
+        }
+        // It must not pass the stream's last slices, or they would be taken for lost.
+        let lost = (
+            export.map_or(Lane::Bulk, |it| it.lane),
+            Slice { stream, number, edition: 0, bytes: Bytes::new(), rest: Rest::Lost },
+        );
+        let (lane, slice) = self.answer(cx, shelf, from, &role, fetch).unwrap_or(lost);
+        let step = Step::Slice(slice);
         shelf.send(cx, from, lane, &ReplicationMessage { role, epoch: ViewVersion(0), step });
     }
 
@@ -146,7 +154,7 @@ impl Exports {
         from: PeerId,
         role: &RoleId,
         fetch: Fetch,
-    ) -> Option<(Lane, Bytes, Rest)> {
+    ) -> Option<(Lane, Slice)> {
         let (tuning, empty) = (shelf.tuning, Log::default());
         let log = shelf.replicas.get(role).map_or(&empty, |replica| &replica.log);
         let bytes = u64::from(fetch.bytes).min(tuning.page_bytes) as usize;
@@ -163,12 +171,14 @@ impl Exports {
             return None;
         }
         export.expected += 1;
-        let slice = export.read(cx, log, bytes);
+        let bytes = export.read(cx, log, bytes);
         export.is_open = export.has_more(log);
         let silences = if export.is_open { SILENCES_TO_GIVE_UP } else { 1 };
         export.expires = cx.now + tuning.pull_timeout * silences;
         let lane = if is_first { Lane::Data } else { export.lane };
         let rest = if export.is_open { Rest::More } else { Rest::Nothing };
+        let (stream, edition) = (export.stream, export.edition);
+        let slice = Slice { stream, number: fetch.number, edition, bytes, rest };
         if is_first && !export.is_open {
             all.remove(&from);
             if all.is_empty() {
@@ -178,7 +188,7 @@ impl Exports {
         } else {
             shelf.replicas.pin(role, from, fetch.kept.max(export.start));
         }
-        Some((lane, slice, rest))
+        Some((lane, slice))
     }
 
     pub fn tick(&mut self, cx: &mut Cx, shelf: &mut Shelf) {

@@ -227,7 +227,7 @@ impl Pulls {
         (pull.heard_at, pull.probe_at) = (cx.now, cx.now + shelf.tuning.resend);
         self.deadline = self.deadline.min(pull.probe_at);
         let is_next = slice.number == pull.stream.answered && slice.rest != Rest::Lost;
-        let Some(Ok(parts)) = is_next.then(|| pull.stream.assembler.push(&slice.bytes)) else {
+        let Some(Some(parts)) = is_next.then(|| pull.stream.assembler.push(&slice)) else {
             cx.mark("replica-loses-slice");
             return self.end_stream(cx, shelf, role, true);
         };

@@ -36,6 +36,9 @@ pub struct Opening {
 pub struct Slice {
     pub stream: u64,
     pub number: u64,
+    /// Drawn by the source each time that it opens the stream. A first fetch may arrive twice, and
+    /// the log may change in between, so slices of two editions don't fit together.
+    pub edition: u64,
     pub bytes: Bytes,
     pub rest: Rest,
 }
@@ -69,21 +72,57 @@ impl Part {
 
 /// Puts slices together again.
 #[derive(Default)]
-pub struct Assembler(Vec<u8>);
+pub struct Assembler {
+    edition: Option<u64>,
+    unparsed: Vec<u8>,
+}
 
 impl Assembler {
-    /// The parts that `slice` completes.
-    pub fn push(&mut self, slice: &[u8]) -> Result<Vec<Part>, postcard::Error> {
-        self.0.extend_from_slice(slice);
-        let (mut parts, mut rest) = (Vec::new(), &self.0[..]);
+    /// The parts that `slice` completes, or `None` if it does not fit the slices before it.
+    pub fn push(&mut self, slice: &Slice) -> Option<Vec<Part>> {
+        if *self.edition.get_or_insert(slice.edition) != slice.edition {
+            return None;
+        }
+        self.unparsed.extend_from_slice(&slice.bytes);
+        let (mut parts, mut rest) = (Vec::new(), &self.unparsed[..]);
         while let Some((length, after)) = rest.split_first_chunk()
             && let Ok(length) = usize::try_from(u64::from_le_bytes(*length))
             && let Some((part, after)) = after.split_at_checked(length)
         {
-            parts.push(postcard::from_bytes(part)?);
+            parts.push(postcard::from_bytes(part).ok()?);
             rest = after;
         }
-        self.0.drain(..self.0.len() - rest.len());
-        Ok(parts)
+        self.unparsed.drain(..self.unparsed.len() - rest.len());
+        Some(parts)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use selvedge_types::Generation;
+
+    /// The two slices of a record whose value is all `edition`.
+    fn slices(edition: u8) -> [Slice; 2] {
+        let write = (Bytes::from_static(b"key"), Some(alloc::vec![edition; 100].into()));
+        let record = Record::new(Pos { generation: Generation(1), index: 1 }, &[write]);
+        let whole = Part::Records { after: Pos::default(), records: alloc::vec![record] }.encode();
+        [(0, whole.slice(..60)), (1, whole.slice(60..))].map(|(number, bytes)| Slice {
+            stream: 1,
+            number,
+            edition: edition.into(),
+            bytes,
+            rest: Rest::More,
+        })
+    }
+
+    #[test]
+    fn slices_of_two_editions_are_not_joined() {
+        let join = |first, second| {
+            let mut assembler = Assembler::default();
+            assert!(assembler.push(&slices(first)[0]).unwrap().is_empty());
+            assembler.push(&slices(second)[1]).map(|parts| parts.len())
+        };
+        assert_eq!((join(1, 1), join(1, 2)), (Some(1), None));
     }
 }
