@@ -9,7 +9,7 @@ use super::visit::Visit;
 use selvedge_types::net::Lane;
 use selvedge_types::operation::{Done, Outcome};
 use selvedge_types::request::{Ask, Refusal, Request, Say};
-use selvedge_types::{Bytes, Duration, Hash, OpId, PeerId, ViewVersion};
+use selvedge_types::{Bytes, Duration, Hash, OpId, PeerId, SlotConfig, ViewVersion};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Purpose {
@@ -124,7 +124,29 @@ impl Get {
                 }
             }
         }
+        self.ask_missing(run, &config);
         None
+    }
+
+    /// Once every member has been tried, asks the missing holders that are up. It may be long
+    /// before a view can take them back, and their bytes are checked like any others.
+    fn ask_missing(&self, run: &mut Run, config: &SlotConfig) {
+        if config.missing.is_empty()
+            || config
+                .members()
+                .any(|peer| run.contacts.heard(peer).is_none() || run.is_awaited(peer))
+        {
+            return;
+        }
+        for &peer in config.missing.iter().filter(|&&peer| !config.has_member(peer)) {
+            if run.view.is_up(peer) && run.contacts.has_room_for(peer) {
+                run.blocked(Refusal::Incomplete);
+                if run.may_ask(peer, config.epoch) && !run.would_refuse(peer) && run.may_read(peer)
+                {
+                    run.ask(peer, config.epoch, Ask::Get(self.hash), Bytes::new());
+                }
+            }
+        }
     }
 
     /// Whether `body`, which came with `say`, is the chunk.

@@ -3,6 +3,7 @@ use selvedge_types::net::LinkEvent;
 use selvedge_types::operation::{Done, Failure, Operation};
 use selvedge_types::request::{Ask, Refusal, Say};
 use selvedge_types::*;
+use selvedge_view::Edit;
 use std::collections::BTreeSet;
 
 const BODY: Bytes = Bytes::from_static(b"a chunk");
@@ -189,4 +190,28 @@ fn limits_are_enforced_before_anything_is_sent() {
     (0..=selvedge_router::Tuning::default().max_operations).for_each(|_| caller.submit(get()));
     assert!(matches!(caller.outcome(), Some(Err(Failure::Refused { .. }))));
     assert_eq!(caller.outcome(), None);
+}
+
+#[test]
+fn a_missing_holder_that_is_up_is_read_once_the_members_have_failed() {
+    let mut caller = Caller::warm(9, 3, 1);
+    let old = caller.view.slot(SlotId(0)).holders;
+    let stand_in = (0..9).map(PeerId).find(|peer| !old.contains(peer)).unwrap();
+    for &peer in &old[..2] {
+        caller.mark_down(peer);
+        caller.edit(vec![Edit::Out(peer)]);
+    }
+    let holders = [old[2], stand_in].into_iter().collect();
+    caller.edit(vec![Edit::Refill { slot: SlotId(0), holders }]);
+    caller.edit(vec![Edit::Up { peer: old[0], incarnation: Incarnation(1) }]);
+    caller.submit(get());
+    for _ in 0..2 {
+        let [member] = caller.sent();
+        assert!([old[2], stand_in].contains(&member.to));
+        caller.answer(&member, Say::Refused(Refusal::Incomplete));
+    }
+    let [missing] = caller.sent();
+    assert_eq!(missing.to, old[0]);
+    caller.answer_with(&missing, Say::Chunk, BODY);
+    assert_eq!(caller.outcome(), Some(Ok(Done::Chunk(BODY))));
 }

@@ -87,6 +87,11 @@ fn attempt_of(op: OpId) -> u8 {
 }
 
 impl Contacts {
+    /// Whether `peer` can be asked without forgetting another.
+    pub fn has_room_for(&self, peer: PeerId) -> bool {
+        !self.list.is_full() || self.of(peer).is_some()
+    }
+
     pub fn new(id: u64, now: Time) -> Contacts {
         Contacts { claim: Claim::new(id), moved: now, ..Contacts::default() }
     }
