@@ -98,6 +98,8 @@ struct Runner<'a> {
     violations: Vec<Violation>,
     /// Something has happened after which no figure means anything.
     is_wrecked: bool,
+    /// The first violation ends such a run, since the bug may keep the fabric busy for ever after.
+    has_planted_bug: bool,
     /// More events than this, besides those that time alone brings, are a storm.
     event_budget: u64,
     load_wan_bytes: Option<u64>,
@@ -152,6 +154,7 @@ pub fn run(
         evidence: Evidence::default(),
         violations: Vec::new(),
         is_wrecked: false,
+        has_planted_bug: bug.is_some(),
         load_wan_bytes: None,
         sightings: Vec::new(),
         rng,
@@ -188,7 +191,8 @@ impl Runner<'_> {
                 let detail = format!("a storm of {} events has not died down", world.events);
                 return self.wreck(detail);
             }
-            if self.is_wrecked || self.trace.error.is_some() {
+            let is_caught = self.has_planted_bug && !self.violations.is_empty();
+            if self.is_wrecked || is_caught || self.trace.error.is_some() {
                 return Err(Halted);
             }
             if world.now >= end {
