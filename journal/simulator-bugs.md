@@ -35,7 +35,7 @@ quorum stands in for the outgoing holder, and in an incomplete one nothing does.
 | Failure | Cause | Fix |
 |---|---|---|
 | Two holders are replaced, the survivor dies, and they return. Their chunks stay unreadable. | Taking them back needed the survivor to be out, and nobody goes out while over a third of the roster is down. | A refill takes them back even then (`holders-return-to-a-depleted-fabric.toml`). |
-| A slot misses three holders, which all return, and one of its two stand-ins is cut off. Its chunks stay unreadable. | No refill can list a fourth missing holder, and reads asked only members. | Reads also ask missing holders that are up. The slot still waits for the stand-in or an operator. |
+| A slot misses three holders, which all return, and one of its two stand-ins is cut off. Its chunks stay unreadable. | No refill can list a fourth missing holder, and reads asked only members. | Reads also ask missing holders that are up. The slot still waits for the stand-in or an operator (`three-missing-holders-return.toml`). |
 | One of three peers is lost and another restarts. The slot waits in spite of the operator's order. | The view that the order set free made the order look out of date, and a repeated order counted as done. | The order stands while its peer is down (affdd23), and can be repeated (6b73f53). |
 | The same, and the lost peer stays up in the view. | The order was spent on a view that admitted nobody. | It holds for later views too (f2cbd6b). |
 | A joiner is never admitted. | Over slow links, the wait for the votes that make room for it ended before any came. | The proposer waits longer while there is no room (d6d4f06). |
