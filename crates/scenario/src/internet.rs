@@ -97,7 +97,7 @@ impl Internet {
             let down = entries().find_map(|entry| entry.line).or(network.line).unwrap_or(line);
             let up = entries().find_map(|entry| entry.uplink).unwrap_or(down);
             let client = entries().find_map(|entry| entry.client_line).or(network.client_line);
-            let is_behind_nat = entries().find_map(|entry| entry.nat).unwrap_or(false);
+            let is_behind_nat = network.is_behind_nat(site);
             Gateway {
                 line: duplex(up, down),
                 client_line: client.map(|rate| duplex(rate, rate)),

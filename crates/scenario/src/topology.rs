@@ -64,6 +64,8 @@ pub struct Topology {
     /// The first founder of each site, then the number of founders.
     firsts: Vec<usize>,
     round_trips: Vec<Duration>,
+    /// For each site, whether others can't dial it.
+    behind_nat: Vec<bool>,
 }
 
 impl Topology {
@@ -89,12 +91,19 @@ impl Topology {
                 round_trips[b * sites + a] = round_trip;
             }
         }
-        Topology { firsts: firsts.collect(), round_trips }
+        let has_nat = |site| scenario.network.as_ref().is_some_and(|net| net.is_behind_nat(site));
+        let behind_nat = (0..sites).map(has_nat).collect();
+        Topology { firsts: firsts.collect(), round_trips, behind_nat }
     }
 
     /// How many sites there are.
     pub fn sites(&self) -> usize {
         self.firsts.len() - 1
+    }
+
+    /// Whether other sites can't dial `site`.
+    pub fn is_behind_nat(&self, site: usize) -> bool {
+        self.behind_nat[site]
     }
 
     /// How many founders there are.

@@ -25,6 +25,8 @@ pub(crate) struct Machine {
     pub doubted: bool,
     /// Its disk has lost something that it had synced.
     pub damaged: bool,
+    /// It has had a new address.
+    pub moved: bool,
     /// Peers on one side are parted by no whole cut.
     pub side: usize,
 }
@@ -36,6 +38,8 @@ pub(crate) struct Conditions {
     founders: usize,
     /// The side that each site's clients are on.
     client_sides: Vec<usize>,
+    /// For each site, whether others can't dial it.
+    behind_nat: Vec<bool>,
 }
 
 impl Conditions {
@@ -47,6 +51,7 @@ impl Conditions {
             peers,
             cuts: Vec::new(),
             client_sides: vec![0; topology.sites()],
+            behind_nat: (0..topology.sites()).map(|site| topology.is_behind_nat(site)).collect(),
         }
     }
 
@@ -94,7 +99,9 @@ impl Conditions {
                 self.peers[peer].damaged = true;
             }
             Action::Readdress(ref peers) => {
-                peers.iter().for_each(|&peer| self.peers[peer].doubted = true)
+                for &peer in peers {
+                    (self.peers[peer].doubted, self.peers[peer].moved) = (true, true);
+                }
             }
             Action::Repaired(peer) => self.peers[peer].damaged = false,
             Action::CopyDisks
@@ -149,11 +156,20 @@ impl Conditions {
         // One peer that no partial cut touches can carry frames for all the others. They may never
         // hear of a joiner, and one that has restarted carries nothing until a view admits it.
         let is_whole = self.cuts.iter().all(|cut| cut.from.is_none());
+        // A peer at a new address can't dial a bridge behind NAT, which doesn't know where to dial.
+        let can_meet = |bridge: usize| {
+            let site = self.peers[bridge].site;
+            let is_astray = |(peer, it): (usize, &Machine)| {
+                it.moved && it.site != site && self.is_partly_cut(Place::Peer(peer))
+            };
+            !self.behind_nat[site] || !self.peers.iter().enumerate().any(is_astray)
+        };
         let is_bridge = |peer: usize| {
             let places = [Place::Peer(peer), Place::Clients(self.peers[peer].site)];
             connected[peer]
                 && !self.peers[peer].doubted
                 && !places.into_iter().any(|place| self.is_partly_cut(place))
+                && can_meet(peer)
         };
         if is_whole || (0..self.founders).any(is_bridge) {
             connected

@@ -56,6 +56,14 @@ pub enum Profile {
     Thin,
 }
 
+impl Network {
+    /// Whether other sites can't dial `site`. Its last entry that says so decides.
+    pub fn is_behind_nat(&self, site: usize) -> bool {
+        let mut entries = self.sites.iter().rev().filter(|entry| entry.sites.contains(&site));
+        entries.find_map(|entry| entry.nat).unwrap_or(false)
+    }
+}
+
 impl Profile {
     /// Its loss and its lines.
     pub fn values(self) -> (Share, Rate) {
