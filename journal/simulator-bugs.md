@@ -205,10 +205,28 @@ that it was not acknowledged. Declaring the survivor lost should end the wait, b
 Four checks had become too lenient. A freeze anywhere restarted the minority's 3 s for everyone. Any pause excused a peer's verdict, and one bad disk excused all other troubles.
 A router test passed if answers of two epochs were counted. With all four narrowed, 6,000 seeds showed no failure that they had hidden.
 
+## Stalls in a sweep of 80,000 seeds
+
+| Failure | Cause | Fix |
+|---|---|---|
+| A restarted peer is never admitted. | Each ballot waited 2 s for room for a joiner. Meanwhile its roll call lapsed, or a rival outbid it. | The wait is short while a restart is asked for (`joiner-starves-roll-call`, `joiner-keeps-proposers-duelling`). |
+| `declare-lost` does nothing. | A proposer at a new address called helpers between its ballots, and they outbid it each time. | It calls them only while it has no bid (`helpers-outbid-their-caller`). |
+| A view takes a minute. | It needed a voter at a new address, behind a cut link, and no detour leads to such an address. | A patient proposer calls helpers early if a few members have moved (`moved-voter-behind-a-cut`). |
+| A peer stays on an old view. | It was down, and cut from all but a peer behind NAT, which had no reason to dial it. | Those dial members that are down (`down-peer-reaches-only-nat`). |
+
+**Open:**
+
+- Seed 1079632: repair moves 2 KiB a round trip for minutes. A freeze stops the clock while parts are under way, so a round trip of 280 ms seems far shorter, and
+  `Baseline` takes all later ones for queued. Having a later round trip confirm each fall was not enough, since a path's first samples can be the frozen ones.
+- Seed 1093903 does not finish its preload. Its two peers have 2% loss, only TCP, and downloads that fill queues of 200 ms. They keep losing their proof of a majority.
+- Seed 1081914 left a holder waiting for a peer that was gone for good, after all its own reads had failed for 2 s. Seed 1056985 left roles of an incomplete slot
+  without an owner for 30 s. Unrelated changes have since made both pass, and neither cause was found.
+
 ## False alarms
 
 - A trunk repeated a request to confirm an absence, and then its old answer, which was judged by the second arrival. It is now judged by the first.
 - A frozen peer woke in a minority and lent its old proof, so a role activated, as promise 4 allows. The check now allows it for 3 s, in a view from before the cut (`frozen-peer-lends-an-old-proof.toml`).
+- A peer changed its address while cut from all but peers behind NAT, so neither side could dial the other. Such a founder no longer counts as a bridge for it.
 - A fenced write's answer waited on a failing journal until its pin was dropped and the chunk freed. A last read of pinned chunks was refused by its own full client.
 - A peer that had left was expected to be named for its dead disk. A disk that died every 2 s was taken for dead throughout, since the check looks every 2 s.
 - A run could end milliseconds after repair made room for a joiner, which then seemed not to converge. Runs now wait
