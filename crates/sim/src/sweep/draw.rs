@@ -34,6 +34,10 @@ pub fn draw(seed: u64) -> Scenario {
     if filling_rng.one_in(50) {
         return sizes::filling(filling_rng, seed);
     }
+    let coincidence_rng = &mut Rng::new(seed.rotate_left(8) ^ 0x636f_696e);
+    if coincidence_rng.one_in(40) {
+        return super::coincidences::draw(coincidence_rng, seed);
+    }
     let fabric = fabric(rng);
     let mut settings = settings(rng, seed);
     let mut scenario = Scenario {

@@ -18,7 +18,7 @@ pub fn draw(rng: &mut Rng, seed: u64) -> Scenario {
     let (kind, lasts) = if rng.one_in(2) {
         // The names are back at once, and the bodies take a quarter of a minute or more.
         settings.host = HostSettings { card_mbit_s: 1, ..HostSettings::default() };
-        (load.preload_chunks, load.chunk_sizes) = (500, [(Size(8000), 1.0)].into());
+        (load.preload_chunks, load.chunk_sizes) = (1000, [(Size(8000), 1.0)].into());
         (Wipe, 100)
     } else {
         // The load has no write to show it.
