@@ -62,6 +62,13 @@ impl Flows {
         now - core::mem::replace(&mut self.quiet_since, now) > OUTAGE && self.waiting > 0
     }
 
+    /// An outage has ended. Its backlog, the operations before `first_fresh`, is no overload.
+    pub fn resume(&mut self, first_fresh: u64) {
+        self.down.resume(first_fresh);
+        self.up.resume(first_fresh);
+        self.overflows_until = Time(0);
+    }
+
     /// Accounts for an answer with a body of `size`, whether or not its operation has ended.
     pub fn on_answer(&mut self, now: Time, peer: PeerId, answer: &Answer, size: u32) {
         let part = |offset| (answer.op.0, peer, offset);

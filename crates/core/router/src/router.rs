@@ -224,8 +224,7 @@ impl Router {
             self.health.set_threshold(cx.now, peer, sender.bar);
             if self.flows.ends_outage(cx.now) {
                 cx.mark("router-resumes");
-                self.flows.down.resume(self.next_id);
-                self.flows.up.resume(self.next_id);
+                self.flows.resume(self.next_id);
             }
             if sender.is_overloaded() || cx.sender.is_overloaded() {
                 self.flows.disregard(peer, &answer);

@@ -224,6 +224,11 @@ impl Flow {
         }
     }
 
+    /// Whether transfer `id` began before the last outage ended.
+    pub fn is_left_over(&self, id: u64) -> bool {
+        id < self.first_fresh
+    }
+
     /// Takes transfer `id` out of every queue.
     pub fn leave(&mut self, id: u64) {
         for to in &self.queued {
