@@ -6,6 +6,8 @@ use selvedge_types::{Duration, PeerId, Table, Time};
 
 /// No answer of any kind for this long, while chunks wait, is an outage and no queue.
 const OUTAGE: Duration = Duration::from_secs(3);
+/// A line may have been back for this long before a link is, since TCP repeats a dial no sooner.
+const REDIAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Flows {
@@ -24,6 +26,10 @@ pub(crate) struct Flows {
     spreads: Table<PeerId, u32>,
     /// When an answer last came, or an operation began with none waiting.
     quiet_since: Time,
+    /// Until when the queues may be long only because of an outage.
+    pub backlog_until: Time,
+    /// The first operation of the last second but one, and of the last, with when that began.
+    recent: (u64, u64, Time),
 }
 
 /// What one operation adds to those counts.
@@ -47,11 +53,17 @@ impl Flows {
             unstored_bytes: 0,
             spreads: Table::default(),
             quiet_since: Time(0),
+            backlog_until: Time(0),
+            recent: (0, 0, Time(0)),
         }
     }
 
     /// Notes a new operation. An idle caller has had no answers because it asked nothing.
-    pub fn on_begin(&mut self, now: Time) {
+    pub fn on_begin(&mut self, now: Time, id: u64) {
+        let (_, newer, since) = self.recent;
+        if now - since >= REDIAL {
+            self.recent = (newer, id, now);
+        }
         if self.waiting == 0 {
             self.quiet_since = now;
         }
@@ -62,11 +74,12 @@ impl Flows {
         now - core::mem::replace(&mut self.quiet_since, now) > OUTAGE && self.waiting > 0
     }
 
-    /// An outage has ended. Its backlog, the operations before `first_fresh`, is no overload.
-    pub fn resume(&mut self, first_fresh: u64) {
+    /// An outage has ended. Its backlog is no overload, and goes after the recent operations.
+    pub fn resume(&mut self, backlog_until: Time) {
+        let (first_fresh, ..) = self.recent;
         self.down.resume(first_fresh);
         self.up.resume(first_fresh);
-        self.overflows_until = Time(0);
+        (self.overflows_until, self.backlog_until) = (Time(0), backlog_until);
     }
 
     /// Accounts for an answer with a body of `size`, whether or not its operation has ended.

@@ -161,12 +161,12 @@ impl Router {
         }
         let id = self.next_id;
         self.next_id += 1;
+        self.flows.on_begin(cx.now, id);
         self.start(cx, (id, op), task(id), bytes);
     }
 
     fn start(&mut self, cx: &mut Cx, (id, op): (u64, OpId), task: Task, bytes: usize) {
         self.bytes += bytes;
-        self.flows.on_begin(cx.now);
         let mut contacts = Contacts::new(id, cx.now);
         if is_gathered(OpId(id << ATTEMPT_BITS)) {
             // It answers many readers for the price of one.
@@ -224,7 +224,7 @@ impl Router {
             self.health.set_threshold(cx.now, peer, sender.bar);
             if self.flows.ends_outage(cx.now) {
                 cx.mark("router-resumes");
-                self.flows.resume(self.next_id);
+                self.flows.resume(cx.now + self.tuning.budget);
             }
             if sender.is_overloaded() || cx.sender.is_overloaded() {
                 self.flows.disregard(peer, &answer);

@@ -103,8 +103,10 @@ pub(super) fn limit_queue(task: &Task, run: &mut Run) -> Result<(), Failure> {
     let Some(waited) = run.time_in_moving_queue().filter(|_| is_over_limit) else { return Ok(()) };
     let now = run.cx.now;
     if waited > LONGEST_QUEUEING || waited.is_zero() && now < run.flows.overflows_until {
-        if !run.flows.down.is_left_over(run.id) {
+        if now >= run.flows.backlog_until {
             run.flows.overflows_until = now + LONGEST_QUEUEING;
+        } else if !run.flows.down.is_left_over(run.id) {
+            return Ok(());
         }
         return Err(shed_backlog(task, run));
     }
