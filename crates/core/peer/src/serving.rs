@@ -3,7 +3,7 @@
 use crate::admission::{Place, ReadQueue};
 use crate::heat::Heat;
 use crate::holding::{Caller, Contact};
-use crate::shelf::Shelf;
+use crate::shelf::{Gated, Shelf};
 use alloc::format;
 use selvedge_chunks::Presence;
 use selvedge_net::flow::Recent;
@@ -169,16 +169,12 @@ impl Serving {
             (Err(fenced @ Refusal::Fenced(_)), _) => caller.refuse(cx, epoch, fenced),
             (Ok(()), None) if ok => caller.answer(cx, epoch, Say::Stored),
             (Ok(()), Some(fence)) if ok => {
+                let answer = Answer { op: caller.op, epoch, say: Say::Stored };
+                let mut gated = Gated::new(cx, shelf.replicas.journal().last(), caller.to, &answer);
                 if cx.probe.marks {
-                    cx.emit(Event::FencedPut { slot, epoch, hash, fence });
+                    gated.event = Some(Event::FencedPut { slot, epoch, hash, fence }.into());
                 }
-                let lsn = shelf.replicas.journal().last();
-                shelf.send_after(
-                    cx,
-                    lsn,
-                    caller.to,
-                    &Answer { op: caller.op, epoch, say: Say::Stored },
-                );
+                shelf.gate(cx, gated);
             }
             // The bytes may be on the disk all the same, so this is no refusal.
             _ => caller.answer(cx, epoch, Say::Deposed),

@@ -5,6 +5,7 @@ mod checkpoint;
 mod digest;
 mod disk;
 mod entry;
+mod gated;
 mod gauge;
 mod log;
 mod memory;
@@ -20,6 +21,7 @@ use alloc::collections::VecDeque;
 use alloc::{sync::Arc, vec::Vec};
 use checkpoint::Checkpoint;
 use entry::Entry;
+pub use gated::Gated;
 use gauge::Gauge;
 pub use log::{Log, Outline};
 pub use partial::{Added, Cursor, Page, Partial};
@@ -29,9 +31,9 @@ pub use replicas::{Replica, Replicas};
 use selvedge_chunks::{Chunks, Presence, Stats};
 use selvedge_store::{Journal, JournalNotice, Lsn};
 use selvedge_types::disk::{Area, DiskDone};
-use selvedge_types::net::{Endpoint, Frame, Lane, Message, Outgoing};
+use selvedge_types::net::{Endpoint, Lane, Message};
 use selvedge_types::{
-    Bytes, Cx, Event, Hash, Incarnation, PeerId, RoleId, SlotId, Standing, Time, ViewVersion,
+    Cx, Event, Hash, Incarnation, PeerId, RoleId, SlotId, Standing, Time, ViewVersion,
 };
 use selvedge_view::{Holdings, Taken, View};
 pub use slots::{Slot, Slots};
@@ -72,7 +74,7 @@ pub struct Shelf {
     roles_opened: Option<Standing>,
     chunks_opened: Option<Standing>,
     /// Frames that vouch for journal entries. They leave in order, once those are durable.
-    gated: VecDeque<(Lsn, Outgoing)>,
+    gated: VecDeque<Gated>,
     /// The entry that records a loss of chunks, until it is durable.
     blank_at: Option<Lsn>,
     /// Whether files were deleted under this process before it was admitted.
@@ -137,8 +139,8 @@ impl Shelf {
         if self.blank_at.take_if(|lsn| *lsn <= durable).is_some() {
             self.chunks.accept_damage(cx);
         }
-        while let Some((_, outgoing)) = self.gated.pop_front_if(|(lsn, _)| *lsn <= durable) {
-            cx.out.sends.push(outgoing);
+        while let Some(gated) = self.gated.pop_front_if(|gated| gated.lsn <= durable) {
+            gated.release(cx);
         }
     }
 
@@ -251,12 +253,14 @@ impl Shelf {
 
     /// Sends `message` once the journal is durable up to `lsn`.
     pub fn send_after<M: Message>(&mut self, cx: &mut Cx, lsn: Lsn, to: Endpoint, message: &M) {
-        let frame = Frame::new(cx.sender, message, Bytes::new());
-        let outgoing = Outgoing { to, lane: Lane::Data, frame };
-        if lsn <= self.replicas.journal.durable() || cx.bug("ack-before-journal-sync") {
-            cx.out.sends.push(outgoing);
+        self.gate(cx, Gated::new(cx, lsn, to, message));
+    }
+
+    pub fn gate(&mut self, cx: &mut Cx, gated: Gated) {
+        if gated.lsn <= self.replicas.journal.durable() || cx.bug("ack-before-journal-sync") {
+            gated.release(cx);
         } else if !self.is_behind() {
-            self.gated.push_back((lsn, outgoing));
+            self.gated.push_back(gated);
         }
     }
 
