@@ -213,6 +213,7 @@ A router test passed if answers of two epochs were counted. With all four narrow
 | `declare-lost` does nothing. | A proposer at a new address called helpers between its ballots, and they outbid it each time. | It calls them only while it has no bid (`helpers-outbid-their-caller`). |
 | A view takes a minute. | It needed a voter at a new address, behind a cut link, and no detour leads to such an address. | A patient proposer calls helpers early if a few members have moved (`moved-voter-behind-a-cut`). |
 | A peer stays on an old view. | It was down, and cut from all but a peer behind NAT, which had no reason to dial it. | Those dial members that are down (`down-peer-reaches-only-nat`). |
+| A peer keeps the bytes of a chunk that is taken down. | Its name had rotted in the cache's index, so the takedown did not find them. | Index entries have a checksum, and a segment with a bad one is rewritten (`cached-name-rots`). |
 
 **Open:**
 
