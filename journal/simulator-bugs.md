@@ -249,4 +249,4 @@ A router test passed if answers of two epochs were counted. With all four narrow
 - The recovery check took a restarted process for up while the view listed its predecessor. That once let a twin start too early, and it could have hidden a process
   that is never admitted. It now demands the admission, and no seed has failed for that.
 - Two holders crashed before they had synced a new generation's fence, and later took the old owner's chunk. Neither had answered the new owner, but the check
-  counted a vouch when it was queued. It now counts, and judges, each when it leaves (`fence-is-lost-before-any-vouch.toml`).
+  counted a vouch when it was queued. It now counts each when it leaves, and as late if its holder has vouched for a later generation (`fence-is-lost-before-any-vouch.toml`).

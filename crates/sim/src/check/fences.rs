@@ -9,6 +9,8 @@ use selvedge_types::{Bytes, Fence, Generation, Hash, RoleId, SlotId, SmolStr, Ta
 struct Vouches {
     /// The highest generation for which a quorum has vouched.
     accepted: Generation,
+    /// The highest for which each holder has vouched in each epoch. Its own lower ones are late.
+    highest: Table<(NodeId, ViewVersion), Generation>,
     /// Who has vouched for each write in each epoch, and whether that was after a later generation
     /// was accepted.
     writes: Table<(ViewVersion, Generation, Hash), Vec<(NodeId, bool)>>,
@@ -29,8 +31,10 @@ impl Fences {
     ) -> Result<(), String> {
         let Fence { role, generation } = fence;
         let vouches = self.0.entry((slot, role.clone())).or_default();
+        let highest = vouches.highest.entry((node, epoch)).or_default();
+        *highest = (*highest).max(*generation);
         let voices = vouches.writes.entry((epoch, *generation, hash)).or_default();
-        voices.push((node, *generation < vouches.accepted));
+        voices.push((node, *generation < vouches.accepted.max(*highest)));
         let those = |only_late: bool| -> Vec<NodeId> {
             voices.iter().filter(|(_, late)| *late || !only_late).map(|(node, _)| *node).collect()
         };
