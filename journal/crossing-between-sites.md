@@ -38,3 +38,22 @@ Trunks alone did not stop the collapse on thin lines, which came from asking aga
 ## A wrong guess
 
 We took the storm's tail on the clean profile, 374 to 416 ms, for a fault of the transport. It was the machine: 50 returning peers saturated its eight cores for a second.
+
+## Over `wan/`'s relay, with the cache and flow control
+
+Storm p99 in ms for seeds 1 to 3, with the failed requests of about 86,700 in brackets. The build uses so much more CPU at a site's return that the machine decides the figure.
+None of these has [the last fix for a healed cut](flow-control.md#when-a-cut-heals), which is aimed at the failures of the runs that did not collapse.
+
+| Build and machine | `ordinary` | `--cold` | `clean` | `thin` |
+|---|---|---|---|---|
+| `19a02d8`, alone on 32 cores | 1,470 (3), 1,410 (4), 1,269 (0) | | | |
+| Shortly before `6dbe8f6`, on 32 cores beside two other loads | 142 (0), 144 (0), 142 (42) | | | |
+| `f71a584`, alone on 8 cores | 263 (23), 314 (24), 1,585 (203) | 296 (54), 291 (17), 2,072 (222) | 673 (213), 229 (11), 343 (48) | 631 (63), 485 (64), 480 (62) |
+| `6dbe8f6`, two at once on 32 cores | | 10,000 (782), 183 (0), 213 (0) | | |
+| `6dbe8f6`, three at once on 32 cores | Over 10,000 (589 to 5,943) | | Over 10,000 (2,509 to 9,669) | Over 10,000 (2,024 to 9,924) |
+
+In the last row the load generator itself lagged by up to 7 s. We take that for a lack of CPU, but did not record it.
+`selvedge run scenarios/ordinary-internet.toml` gave 1,107, 156 and 176 ms beside one other run on 32 cores, and 14,002 (3,853), 281 and 337 alone on eight.
+
+Garage 2.2 had one node at each site, three copies, no fsync, the same chunk sizes and skew, and the same loss of power. These are single runs on eight cores.
+On `ordinary` it failed 13,807 of 62,814 requests, and its calm median read took 767 ms. On `clean` its calm p99 was 339 ms for reads and 865 for writes, and 3,334 requests failed.

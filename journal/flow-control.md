@@ -70,3 +70,16 @@ The writer also avoids a spreading holder at its own site while that site's line
 - Live, on a line of 20 Mbit/s with no delay, a Cubic download keeps 98% of its speed if it begins after a repair, which then crawls at 0.3 Mbit/s. If it began before, it keeps
   only 47 to 60%, probably because repair takes its queue for distance. Over 40 ms it keeps 43 to 48% beside a `get`.
 - A read keeps its place once any one of its holders' queues has stood still for a second, though the others move. So on a line of 1 Mbit/s, 1,000 reads at once all wait, and none is refused.
+
+## When a cut heals
+
+A caller that has been cut off holds ten seconds of late reads. Each row is a simulated cut of one site for 13 s, with 160 peers on lines of 100 Mbit/s.
+
+| Design | Failed, outside the cut |
+|---|---|
+| One queue, oldest first | 463 |
+| Reads from before the first answer go last | 2 |
+| The same, after queues got a limit of 2 s | 14. The late reads tripped the limit for the fresh |
+| Late reads don't trip it | 7, 0 and 6 in three seeds. Some began after the heal, but before a link was back |
+| The last second or two count as fresh | 0, 0 and 77. Those had waited long enough to trip it themselves |
+| **And no fresh read is refused while the backlog drains** | 0 in six seeds |
