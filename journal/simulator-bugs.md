@@ -250,3 +250,14 @@ A router test passed if answers of two epochs were counted. With all four narrow
   that is never admitted. It now demands the admission, and no seed has failed for that.
 - Two holders crashed before they had synced a new generation's fence, and later took the old owner's chunk. Neither had answered the new owner, but the check
   counted a vouch when it was queued. It now counts each when it leaves, and as late if its holder has vouched for a later generation (`fence-is-lost-before-any-vouch.toml`).
+
+## The last sweep
+
+Seeds 2,000,000 to 2,100,000 ran at `f71a584`, and 14 failed. 2061083 and 2000916 are dealt with above. These have not been examined:
+
+| Check | Seeds |
+|---|---|
+| A peer never catches up, or is never admitted | 2044743, 2059580, 2064193, 2025249 |
+| A role with a live quorum has no owner for over 30 s | 2059059, 2070969, 2084375, 2082025, 2097226 |
+| Health hides a missing copy, or reports one that is mended | 2001629, 2079015 |
+| The read-back was refused | 2075444 |
