@@ -173,3 +173,13 @@ Before the ordinary network was added, every run below passed every check. They 
 The same load and judges have also run through [real power loss](earlier-cluster-runs.md#other-faults).
 
 The counts include the read-back, and a courier's append counts also as the put that it makes.
+
+## The last runs
+
+| Build | Seed | Machine | Fabrics that kept every promise |
+|---|---|---|---|
+| `f71a584` | 2 | Four idle ones of eight cores | 20 of 20 |
+| `9e39aa9` | 3 | One of 32 cores, beside the whole test suite | 19 of 20 |
+
+In the one that failed, a peer that was told to leave had not left after 60 s (`replace`, seed 310, five peers). No answer was wrong and no write was lost.
+The machine's load average was about 95, but that is not shown to be the cause, and the run was not repeated.
