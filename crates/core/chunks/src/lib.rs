@@ -164,7 +164,7 @@ impl Chunks {
         self.holder.store.want(cx, vec![(name, Pins::TakenDown)], Ticket::Peer(ticket))
     }
 
-    /// Heeds a takedown that a view lists. If its record fails, levelling brings it again.
+    /// Heeds a takedown that a view lists. Its record may fail, without a notice.
     pub fn erase(&mut self, cx: &mut Cx, name: Hash) {
         self.holder.store.erase(&name);
         let slot = name.slot(self.holder.slots);

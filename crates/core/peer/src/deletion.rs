@@ -1,25 +1,32 @@
 //! Carries out the takedowns that views list, and lets the store free what has no pin.
+//!
+//! Views list only the latest takedowns. A holder that may have missed an earlier one serves no chunk
+//! of a slot until it has compared that slot with its other holders.
 
 use crate::home::Home;
 use crate::shelf::Shelf;
-use selvedge_types::{Cx, SlotId};
+use alloc::collections::BTreeSet;
+use selvedge_chunks::Presence;
+use selvedge_types::request::Refusal;
+use selvedge_types::{Cx, Duration, Hash, SlotId, Standing, Time};
 use selvedge_view::View;
 
+/// How often the store is asked again for the records that it has yet to write.
+const RETRY: Duration = Duration::from_secs(1);
+
 /// How many takedowns each part of the disk has been told of.
+#[derive(Default)]
 pub struct Deletion {
     cache: u64,
     store: u64,
-    /// Those in the view that the start found, which earlier processes have seen.
-    inherited: u64,
+    /// Those of the store's that are not on its disk yet.
+    unrecorded: BTreeSet<Hash>,
+    retry_at: Time,
 }
 
 impl Deletion {
-    pub fn new(view: &View) -> Deletion {
-        Deletion { cache: 0, store: 0, inherited: view.takedowns() }
-    }
-
     /// A cache can't ask anyone about takedowns that are no longer listed, so it starts again.
-    pub fn on_view(&mut self, cx: &mut Cx, view: &View, home: &mut Home) {
+    pub fn tell_cache(&mut self, cx: &mut Cx, view: &View, home: &mut Home) {
         let known = core::mem::replace(&mut self.cache, view.takedowns());
         if cx.bug("cache-ignores-takedown") || known == self.cache {
             return;
@@ -30,15 +37,63 @@ impl Deletion {
         view.takedowns_after(known).for_each(|hash| home.erase(cx, &hash));
     }
 
+    /// Call it once the peer's slots follow the view. Says whether they must all be compared.
+    pub fn tell_store(&mut self, cx: &mut Cx, shelf: &mut Shelf) -> bool {
+        let Shelf { view, chunks, slots, replicas, .. } = shelf;
+        let known = core::mem::replace(&mut self.store, view.takedowns());
+        if known == self.store {
+            return false;
+        }
+        for hash in view.takedowns_after(known) {
+            chunks.erase(cx, hash);
+            self.unrecorded.insert(hash);
+        }
+        self.retry_at = cx.now + RETRY;
+        let has_missed = known.max(replicas.takedowns()) < view.forgotten_takedowns();
+        if has_missed {
+            cx.mark("holder-missed-takedowns");
+            chunks.store_mut().erase_all_dead(cx);
+            slots.suspect_all();
+        }
+        has_missed
+    }
+
+    /// Refuses to serve a body that may have been taken down, though the view does not list it.
+    #[inline]
+    pub fn check_read(&self, cx: &mut Cx, shelf: &Shelf, hash: &Hash) -> Result<(), Refusal> {
+        if shelf.view.forgotten_takedowns() == 0 || !shelf.holds(hash) {
+            return Ok(());
+        } else if self.unrecorded.contains(hash) {
+            return Err(Refusal::TakenDown);
+        }
+        let slot = hash.slot(shelf.view.slot_count());
+        let held = shelf.slots.get(slot);
+        let is_new = held.is_some_and(|it| it.standing == Standing::Blank && !it.has_gathered());
+        let may_be_stale = shelf.me.is_none() || is_new || shelf.slots.is_suspect(slot);
+        if may_be_stale && !cx.bug("holder-serves-missed-takedowns") {
+            cx.mark("read-awaits-takedowns");
+            return Err(Refusal::CatchingUp);
+        }
+        Ok(())
+    }
+
     pub fn flush(&mut self, cx: &mut Cx, shelf: &mut Shelf) {
-        let Shelf { view, chunks, slots, me, .. } = shelf;
-        if me.is_some() && self.store < view.takedowns() {
-            let known = core::mem::replace(&mut self.store, view.takedowns());
-            // Levelling tells it of the others in its own slots.
-            if known.max(self.inherited) < view.forgotten_takedowns() {
-                chunks.store_mut().erase_all_dead(cx);
+        let Shelf { view, chunks, slots, replicas, me, .. } = shelf;
+        if me.is_some() && chunks.is_idle() && chunks.failure().is_none() {
+            if !self.unrecorded.is_empty() && cx.now >= self.retry_at {
+                self.retry_at = cx.now + RETRY;
+                self.unrecorded.retain(|hash| {
+                    chunks.lookup(hash) != Presence::TakenDown
+                        && slots.keeps(hash.slot(view.slot_count()))
+                });
+                self.unrecorded.iter().for_each(|hash| chunks.erase(cx, *hash));
             }
-            view.takedowns_after(known).for_each(|hash| chunks.erase(cx, hash));
+            let is_recorded = self.unrecorded.is_empty() && !slots.has_suspects();
+            if replicas.takedowns() < self.store
+                && (is_recorded || cx.bug("holder-forgets-missed-takedowns"))
+            {
+                replicas.record_takedowns(self.store, chunks.extent());
+            }
         }
         // Safety does not rest on this wait. It spares a holder that has missed a chunk's new pin
         // from freeing the body and fetching it again.

@@ -102,13 +102,15 @@ pub struct Holding {
 
 impl Holding {
     pub fn open(cx: &mut Cx, view: Arc<View>, registry: Registry, tuning: &Tuning) -> Holding {
+        let (mut deletion, mut home) = (Deletion::default(), Home::open(cx));
+        deletion.tell_cache(cx, &view, &mut home);
         Holding {
-            deletion: Deletion::new(&view),
+            deletion,
             shelf: Shelf::open(cx, view, tuning),
             levelling: Levelling::new(),
             owners: Owners::new(registry),
             health: Health::new(cx.now),
-            home: Home::open(cx),
+            home,
             asks: Asks::default(),
             contact: Contact::default(),
             pulls: Pulls::new(),
@@ -147,7 +149,7 @@ impl Holding {
     }
 
     pub fn on_view(&mut self, cx: &mut Cx, view: Arc<View>, skipped: bool) {
-        self.deletion.on_view(cx, &view, &mut self.home);
+        self.deletion.tell_cache(cx, &view, &mut self.home);
         let previous = core::mem::replace(&mut self.shelf.view, view);
         let Some(me) = self.shelf.me else {
             return self.shelf.chunks.on_view(cx, self.shelf.view.clone(), None);
@@ -163,6 +165,9 @@ impl Holding {
 
     fn enter(&mut self, cx: &mut Cx, slots: &[SlotId], skipped: bool) {
         self.shelf.chunks.on_view(cx, self.shelf.view.clone(), self.shelf.me);
+        if self.shelf.me.is_some() && self.deletion.tell_store(cx, &mut self.shelf) {
+            self.levelling.compare_all(cx, &self.shelf);
+        }
         self.levelling.on_view(cx, &mut self.shelf, &mut self.asks, (slots, skipped));
         self.levelling.take_trusted();
         let (owners, mut around) = self.owners();
@@ -170,13 +175,18 @@ impl Holding {
     }
 
     pub fn on_request(&mut self, cx: &mut Cx, caller: Caller, ask: Ask, body: Bytes) {
-        let Holding { shelf, serving, home, asks, contact, .. } = self;
+        let Holding { shelf, serving, home, asks, contact, deletion, .. } = self;
         if let Some(Err(refusal)) =
             ask.chunk().map(|(hash, pin)| shelf.view.check_not_deleted(hash, pin))
         {
             return caller.refuse(cx, ViewVersion(0), refusal);
         }
         let (hash, result) = match ask {
+            Ask::Get(hash) | Ask::Confirm(hash)
+                if let Err(refusal) = deletion.check_read(cx, shelf, &hash) =>
+            {
+                (hash, Err(refusal))
+            }
             Ask::Get(hash) => (hash, serving.get(cx, shelf, *contact, (caller, hash), Say::Absent)),
             // The peer holds this back until its view is confirmed.
             Ask::Confirm(hash) => {

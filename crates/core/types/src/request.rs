@@ -93,6 +93,9 @@ pub struct Request {
     pub epoch: ViewVersion,
     /// An overloaded peer refuses the request if this is below its bar.
     pub priority: u16,
+    /// For a read of a chunk: how many takedowns the caller's view no longer lists. A peer that has heard
+    /// of fewer may not serve it.
+    pub takedowns: u64,
     /// What is asked.
     pub ask: Ask,
     /// How much of a chunk it is about.
@@ -102,7 +105,7 @@ pub struct Request {
 impl Request {
     /// A request of the lowest priority that needs no epoch.
     pub fn new(op: OpId, ask: Ask) -> Request {
-        Request { op, epoch: ViewVersion(0), priority: 0, ask, portion: Portion::Whole }
+        Request { op, epoch: ViewVersion(0), priority: 0, takedowns: 0, ask, portion: Portion::Whole }
     }
 }
 

@@ -5,8 +5,8 @@ use anyhow::Result;
 use selvedge_links::{Arrival, Links, Next, drive, listen};
 use selvedge_types::net::{Endpoint, Frame, Lane, Outgoing, Protocol, Sender};
 use selvedge_types::operation::Runaway;
-use selvedge_types::request::{Answer, Ask, Portion, Request, Say};
-use selvedge_types::{Bytes, OpId, ViewVersion};
+use selvedge_types::request::{Answer, Ask, Request, Say};
+use selvedge_types::{Bytes, OpId};
 use selvedge_view::View;
 
 /// So many other peers are told too. They pass it on to holders that can't be dialled from here.
@@ -19,13 +19,7 @@ pub fn send(settings: &Settings, view: &View, runaway: Runaway) -> Result<()> {
     let others = view.succession().iter().filter(|peer| !holders.contains(peer)).take(BYSTANDERS);
     let address = |&peer: &_| view.endpoint(peer).filter(|_| Some(peer) != me);
     let mut awaited: Vec<Endpoint> = holders.iter().filter_map(address).collect();
-    let request = Request {
-        op: OpId(1),
-        epoch: ViewVersion(0),
-        priority: u16::MAX,
-        portion: Portion::Whole,
-        ask: Ask::SetAside(runaway),
-    };
+    let request = Request { priority: u16::MAX, ..Request::new(OpId(1), Ask::SetAside(runaway)) };
     let frame = Frame::new(Sender::default(), &request, Bytes::new());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {

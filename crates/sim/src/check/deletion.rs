@@ -8,7 +8,7 @@ use selvedge_view::View;
 use std::collections::BTreeSet;
 
 /// How many chunks the publishers' pool has.
-pub const CHUNKS: u64 = 24;
+pub const CHUNKS: u64 = 60;
 
 /// One of the pool's chunks.
 pub fn body(chunk: u64) -> Bytes {

@@ -15,7 +15,10 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 /// How many of a run's sites publish.
 const BUSY_SITES: u32 = 3;
 
-/// The first so many chunks of the pool may be taken down.
+/// Releases draw on the first so many chunks of the pool. Each of the rest is one site's to take down.
+const SHARED: u64 = 24;
+
+/// The first so many of those may be taken down too.
 const DOOMED: u64 = 4;
 
 /// How long after recovery every peer must heed every takedown.
@@ -63,25 +66,8 @@ impl Workload for Publishers {
     type Record = ();
 
     async fn run(&self, user: User) -> Verdict {
-        let (mut releases, keeps) = (VecDeque::new(), 1 + user.random(3) as usize);
-        while !user.is_over() && user.site() < BUSY_SITES {
-            releases.extend(self.publish(&user).await?);
-            if releases.len() > keeps {
-                self.retire(&user, releases.pop_front().expect("there is one")).await?;
-            }
-            for chunk in releases.iter().flat_map(|it| &it.chunks).filter(|_| user.random(3) == 0) {
-                let read = user.execute(Operation::Get(Hash::of(&body(*chunk)))).await;
-                let is_gone = matches!(read, Err(Failure::Gone(_))) && *chunk >= DOOMED;
-                if is_gone || read == Ok(Done::Absent) {
-                    return Err(format!(
-                        "pool chunk {chunk} has a live pin, and reads as {read:?}"
-                    ));
-                }
-            }
-            if user.random(6) == 0 {
-                self.take_down(&user, user.random(DOOMED)).await;
-            }
-            user.sleep(Duration::from_millis(user.random(600))).await;
+        if user.site() < BUSY_SITES {
+            futures_util::future::try_join(self.release(&user), self.withdraw(&user)).await?;
         }
         Ok(())
     }
@@ -129,6 +115,57 @@ impl Publishers {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// Publishes releases, and keeps the last few.
+    async fn release(&self, user: &User) -> Verdict {
+        let (mut releases, keeps) = (VecDeque::new(), 1 + user.random(3) as usize);
+        while !user.is_over() {
+            releases.extend(self.publish(user).await?);
+            if releases.len() > keeps {
+                self.retire(user, releases.pop_front().expect("there is one")).await?;
+            }
+            for chunk in releases.iter().flat_map(|it| &it.chunks).filter(|_| user.random(3) == 0) {
+                let read = user.execute(Operation::Get(Hash::of(&body(*chunk)))).await;
+                let is_gone = matches!(read, Err(Failure::Gone(_))) && *chunk >= DOOMED;
+                if is_gone || read == Ok(Done::Absent) {
+                    return Err(format!(
+                        "pool chunk {chunk} has a live pin, and reads as {read:?}"
+                    ));
+                }
+            }
+            if user.random(6) == 0 {
+                self.take_down(user, user.random(DOOMED)).await;
+            }
+            user.sleep(Duration::from_millis(user.random(600))).await;
+        }
+        Ok(())
+    }
+
+    /// Takes chunks down one by one, so that peers miss some whenever they are away. The client that asked is
+    /// bound at once, so no peer that returns may give it one.
+    async fn withdraw(&self, user: &User) -> Verdict {
+        let own = (SHARED + u64::from(user.site())..CHUNKS).step_by(BUSY_SITES as usize);
+        let writes = own.clone().map(|chunk| self.store(user, PinId::PERMANENT, chunk, false));
+        futures_util::future::join_all(writes).await;
+        let (mut left, mut withdrawn) = (own, Vec::new());
+        while !user.is_over() {
+            if user.random(12) == 0
+                && let Some(chunk) = left.next()
+                && self.take_down(user, chunk).await
+            {
+                withdrawn.push(chunk);
+            }
+            let reads = withdrawn.iter().rev().take(4).map(async |&chunk| {
+                match user.execute(Operation::Get(Hash::of(&body(chunk)))).await {
+                    Ok(Done::Chunk(_)) => Err(format!("pool chunk {chunk} was read after its takedown")),
+                    _ => Ok(()),
+                }
+            });
+            futures_util::future::try_join_all(reads).await?;
+            user.sleep(Duration::from_millis(user.random(200))).await;
+        }
+        Ok(())
+    }
+
     async fn publish(&self, user: &User) -> Result<Option<Release>, String> {
         let (name, is_roles) = (format!("r{:x}", user.random(u64::MAX)), user.random(3) == 0);
         let made = match is_roles {
@@ -137,7 +174,7 @@ impl Publishers {
         };
         let Ok(pin) = made else { return Ok(None) };
         self.ledger().made.insert(pin);
-        let chunks: Vec<_> = (0..=user.random(6)).map(|_| user.random(CHUNKS)).collect();
+        let chunks: Vec<_> = (0..=user.random(6)).map(|_| user.random(SHARED)).collect();
         let writes = chunks.iter().map(|&chunk| self.store(user, pin, chunk, is_roles));
         let outcomes = futures_util::future::join_all(writes).await;
         let mut release = Release { pin, is_roles, chunks: Vec::new() };
@@ -183,18 +220,18 @@ impl Publishers {
         if is_dropped {
             self.ledger().dropped.insert(pin);
             // A role's drop may have yet to reach this client and the holders.
-            if self.store(user, pin, user.random(CHUNKS), false).await.is_ok() && !is_roles {
+            if self.store(user, pin, user.random(SHARED), false).await.is_ok() && !is_roles {
                 return Err(format!("a write under pin {pin} was acknowledged after its drop"));
             }
         }
         Ok(())
     }
 
-    async fn take_down(&self, user: &User, chunk: u64) {
+    async fn take_down(&self, user: &User, chunk: u64) -> bool {
         self.ledger().condemned.insert(chunk);
         let order = Order::TakeDown(Hash::of(&body(chunk)));
-        if user.execute(Operation::Order(order)).await.is_ok() {
-            self.ledger().taken_down.insert(chunk);
-        }
+        let is_done = user.execute(Operation::Order(order)).await.is_ok();
+        self.ledger().taken_down.extend(is_done.then_some(chunk));
+        is_done
     }
 }

@@ -184,6 +184,13 @@ impl Levelling {
         }
     }
 
+    /// The peer may lack takedowns, which the rounds under way may have asked too early to find.
+    pub fn compare_all(&mut self, cx: &Cx, shelf: &Shelf) {
+        self.rounds.clear();
+        self.unbegun.extend(shelf.slots.iter().map(|(slot, _)| slot));
+        self.begin_at = cx.now;
+    }
+
     /// The peer was away, so it should look for what it missed without delay.
     pub fn audit_now(&mut self, cx: &Cx) {
         self.audit_at = cx.now;
@@ -355,6 +362,9 @@ impl Levelling {
         {
             held.pooled = held.config.epoch;
             self.settle(cx, shelf, slot);
+        }
+        if heard_all && shelf.slots.get(slot).is_some_and(Slot::has_gathered) {
+            shelf.slots.clear_suspect(slot);
         }
         if heard_all && is_fresh {
             shelf.slots.mark_caught_up(slot);

@@ -6,8 +6,8 @@ use alloc::collections::VecDeque;
 use selvedge_role::Input;
 use selvedge_types::net::Lane;
 use selvedge_types::operation::Runaway;
-use selvedge_types::request::{Ask, Portion, Request};
-use selvedge_types::{Cx, Duration, OpId, RoleId, Time, ViewVersion};
+use selvedge_types::request::{Ask, Request};
+use selvedge_types::{Cx, Duration, OpId, RoleId, Time};
 
 const MOST: usize = 256;
 const LIFE: Duration = Duration::from_secs(600);
@@ -41,13 +41,7 @@ impl Owners {
         reports.drain(..reports.len().saturating_sub(MOST - 1));
         reports.push_back((cx.now, runaway.clone()));
         let (shelf, ask) = (&*around.shelf, Ask::SetAside(runaway.clone()));
-        let request = Request {
-            op: OpId(0),
-            epoch: ViewVersion(0),
-            priority: u16::MAX,
-            portion: Portion::Whole,
-            ask,
-        };
+        let request = Request { priority: u16::MAX, ..Request::new(OpId(0), ask) };
         for holder in shelf.view.slot(shelf.slot_of(&role)).members() {
             shelf.send(cx, holder, Lane::Control, &request);
         }

@@ -169,7 +169,7 @@ impl Parts {
         request: Request,
         may_wait: bool,
     ) -> Taken {
-        let Request { op, epoch, priority, ask, portion } = request;
+        let Request { op, epoch, priority, takedowns, ask, portion } = request;
         let part = if let Portion::Read(part) = portion { Some((part, cx.now)) } else { None };
         let (caller, needed) = (Caller { to: arrival.from, op, part }, access_needed(&ask));
         if arrival.access >= needed
@@ -238,7 +238,10 @@ impl Parts {
             (ask, Some(holding)) => {
                 let held = matches!(&ask, Ask::Get(hash) if holding.shelf.holds(hash));
                 let writes = matches!(ask, Ask::Put { .. } | Ask::Call { .. } | Ask::TakeDown(_));
-                let refusal = if epoch > holding.shelf.view.version() && !held {
+                let view = &holding.shelf.view;
+                let lacks_takedowns =
+                    takedowns > view.takedowns() && !cx.bug("old-view-serves-takedowns");
+                let refusal = if epoch > view.version() && !held || lacks_takedowns {
                     Refusal::CatchingUp
                 } else if writes && !holding.contact.majority {
                     Refusal::NoMajority

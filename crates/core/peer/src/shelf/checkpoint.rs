@@ -155,5 +155,8 @@ fn write_slots(replicas: &mut Replicas) -> Vec<RoleId> {
     for entry in [marks].iter().chain(&fences) {
         replicas.write(entry);
     }
+    if replicas.takedowns > 0 {
+        replicas.record_takedowns(replicas.takedowns, replicas.levelled_chunks);
+    }
     roles
 }

@@ -34,6 +34,9 @@ pub enum Entry<'a> {
     Segments(Vec<u32>),
     /// Part of a checkpoint's copy of a role, which may change between one part and the next.
     Copy { role: RoleId, page: Page },
+    /// The segments record those of the first `count` takedowns that are in the peer's slots, if `chunks`
+    /// is intact. A later `Marks` ends it.
+    Takedowns { count: u64, chunks: Extent },
 }
 
 impl Entry<'_> {

@@ -92,6 +92,9 @@ impl Recovery {
             Entry::Closed { by, trusted } => {
                 (self.closed, self.segments) = (Some((by, trusted.into_iter().collect())), segments)
             }
+            Entry::Takedowns { count, chunks } => {
+                (replicas.takedowns, replicas.levelled_chunks) = (count, chunks)
+            }
             Entry::Segments(segments) => self.segments = segments,
         }
         Ok(())

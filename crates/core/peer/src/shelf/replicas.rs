@@ -56,6 +56,8 @@ pub struct Replicas {
     pub(super) wiped: ViewVersion,
     /// What was durable of the open segment when a slot's levelling was last recorded.
     pub(super) levelled_chunks: Extent,
+    /// How many of the fabric's first takedowns the segments are known to heed.
+    pub(super) takedowns: u64,
     /// The size of every role's state together.
     pub(super) state_bytes: u64,
     /// The same for their recent records.
@@ -80,6 +82,7 @@ impl Replicas {
             blank: false,
             wiped: ViewVersion(0),
             levelled_chunks: Extent::default(),
+            takedowns: 0,
             state_bytes: 0,
             tail_bytes: 0,
             names: BTreeSet::new(),
@@ -293,6 +296,15 @@ impl Replicas {
         Entry::Levelled { slot, epoch, chunks }
     }
 
+    pub fn takedowns(&self) -> u64 {
+        self.takedowns
+    }
+
+    pub fn record_takedowns(&mut self, count: u64, chunks: Extent) {
+        (self.takedowns, self.levelled_chunks) = (count, chunks);
+        self.write(&Entry::Takedowns { count, chunks });
+    }
+
     /// Records that no slot has levelled. With `blank`, the disk lost data, and a restart must not
     /// turn that into mere doubt.
     pub fn forget_levelled(&mut self, blank: bool) {
@@ -309,7 +321,7 @@ impl Replicas {
         levelled: Vec<(SlotId, ViewVersion)>,
         chunks: Extent,
     ) {
-        (self.blank, self.levelled_chunks) = (blank, chunks);
+        (self.blank, self.levelled_chunks, self.takedowns) = (blank, chunks, 0);
         self.slots.values_mut().for_each(|contents| contents.levelled = ViewVersion(0));
         for (slot, epoch) in levelled {
             self.slots.entry(slot).or_default().levelled = epoch;

@@ -72,6 +72,8 @@ pub struct Slots {
     returned: Option<ViewVersion>,
     /// The slots that it has not caught up with since it began to wait.
     behind: BTreeSet<SlotId>,
+    /// The slots whose chunks may have been taken down without its knowledge.
+    suspect: BTreeSet<SlotId>,
 }
 
 impl Slots {
@@ -110,7 +112,31 @@ impl Slots {
             let calm = config.next.is_none() && config.up.len() == config.holders.len();
             !held.has_gathered() && (held.standing != Standing::Trusted || !calm)
                 || self.is_behind(slot)
+                || self.is_suspect(slot)
         })
+    }
+
+    /// Whether the peer is a member of the slot, or has yet to hand it over.
+    pub fn keeps(&self, slot: SlotId) -> bool {
+        self.index(slot).is_some() || self.leftover.contains(&slot)
+    }
+
+    /// The peer has missed takedowns that no view lists any more.
+    pub fn suspect_all(&mut self) {
+        self.suspect = self.ids.iter().chain(&self.leftover).copied().collect();
+    }
+
+    pub fn is_suspect(&self, slot: SlotId) -> bool {
+        self.suspect.contains(&slot)
+    }
+
+    pub fn has_suspects(&self) -> bool {
+        !self.suspect.is_empty()
+    }
+
+    /// The peer has the takedowns of the slot's other members.
+    pub fn clear_suspect(&mut self, slot: SlotId) {
+        self.suspect.remove(&slot);
     }
 
     pub fn mark_caught_up(&mut self, slot: SlotId) {
@@ -184,6 +210,7 @@ impl Slots {
             changes.left.extend((!keep).then_some(id));
             keep
         });
+        changes.left.iter().for_each(|&id| self.clear_suspect(id));
         changes
     }
 }

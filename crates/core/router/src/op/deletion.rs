@@ -1,7 +1,8 @@
 //! Making or dropping a pin, and taking a chunk down.
 //!
 //! Each is an order, and ends only when the caller's own view has it, so that the caller's later
-//! requests heed it. Views forget a takedown in time, so its holders must then record it too.
+//! requests heed it. Views forget a takedown in time, so its holders must then record it too. If views
+//! have forgotten it by then, it is ordered once more: a cache may have been filled in between.
 
 use super::{Run, order};
 use alloc::format;
@@ -14,10 +15,12 @@ pub(crate) struct Deletion {
     pub order: Order,
     /// A view that has the order.
     pub decided: Option<ViewVersion>,
+    /// Whether a quorum of holders has the takedown on disk.
+    pub is_recorded: bool,
 }
 
 impl Deletion {
-    pub fn drive(&self, run: &mut Run) -> Option<Outcome> {
+    pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
         let Some(decided) = self.decided else { return order::drive(&self.order, run) };
         if run.view.version() < decided {
             run.blocked(Refusal::CatchingUp);
@@ -29,7 +32,12 @@ impl Deletion {
                 let gone = || Failure::Gone(format!("the pin {name:?} was dropped at once"));
                 Some(pin.map(Done::Pinned).ok_or_else(gone))
             }
-            Order::TakeDown(hash) => record(*hash, run),
+            Order::TakeDown(hash) if !self.is_recorded => {
+                self.is_recorded = record(*hash, run);
+                self.decided.take_if(|_| self.is_recorded)?;
+                forget_members(*hash, run);
+                order::drive(&self.order, run)
+            }
             _ => Some(Ok(Done::Ordered)),
         }
     }
@@ -41,18 +49,22 @@ impl Deletion {
             self.decided = Some(version);
             run.contacts.forget(peer);
             if let Order::TakeDown(hash) = self.order {
-                let config = run.view.slot(hash.slot(run.view.slot_count()));
-                config.members().for_each(|member| run.contacts.forget(member));
+                forget_members(hash, run);
             }
         }
     }
 }
 
-/// Asks the chunk's holders until a quorum has the takedown on disk.
-fn record(hash: Hash, run: &mut Run) -> Option<Outcome> {
+fn forget_members(hash: Hash, run: &mut Run) {
+    let config = run.view.slot(hash.slot(run.view.slot_count()));
+    config.members().for_each(|member| run.contacts.forget(member));
+}
+
+/// Asks the chunk's holders, and says whether a quorum has the takedown on disk.
+fn record(hash: Hash, run: &mut Run) -> bool {
     let config = run.view.slot(hash.slot(run.view.slot_count()));
     if config.is_quorum(|peer| run.vouched(peer, config.epoch).is_some()) {
-        return Some(Ok(Done::Ordered));
+        return true;
     }
     run.has_quorum(&config);
     for &peer in &config.up {
@@ -62,5 +74,5 @@ fn record(hash: Hash, run: &mut Run) -> Option<Outcome> {
             run.is_awaited(peer);
         }
     }
-    None
+    false
 }

@@ -106,7 +106,7 @@ impl Task {
             }
             Operation::Query(invocation) => Task::query(invocation),
             Operation::Order(order) if order.is_deletion() => {
-                Task::Deletion(deletion::Deletion { order, decided: None })
+                Task::Deletion(deletion::Deletion { order, decided: None, is_recorded: false })
             }
             Operation::Order(order) => Task::Order(order),
             Operation::Inspect { peer, topic } => Task::Inspect(peer, topic),
@@ -267,7 +267,9 @@ impl Task {
                 return Some(Ok(Done::Ordered));
             }
             (Task::Deletion(deletion), Say::Ordered) => deletion.on_ordered(run, peer, epoch),
-            (Task::Deletion(_), Say::Stored) if listed => run.note(peer, vouched(Generation(0))),
+            (Task::Deletion(deletion), Say::Stored) if listed && !deletion.is_recorded => {
+                run.note(peer, vouched(Generation(0)))
+            }
             (Task::Inspect(..), Say::Report) => return Some(Ok(Done::Report(body))),
             (Task::Get(get), Say::StillAbsent) if listed && get.lacked == Some(epoch) => {
                 return Some(Ok(Done::Absent));

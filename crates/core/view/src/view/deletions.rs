@@ -10,7 +10,7 @@ use alloc::{collections::BTreeMap, format, string::String, sync::Arc, vec::Vec};
 use once_cell::race::OnceBox;
 use selvedge_types::operation::Order;
 use selvedge_types::pin::{Dropped, MAX_PINS, check_pin_name};
-use selvedge_types::request::Refusal;
+use selvedge_types::request::{Ask, Refusal};
 use selvedge_types::{Fence, Generation, Hash, PinId, RoleId, SmolStr};
 use serde::{Deserialize, Serialize};
 
@@ -120,6 +120,13 @@ impl View {
     /// How many of the first takedowns are no longer listed.
     pub fn forgotten_takedowns(&self) -> u64 {
         self.body.deletions.forgotten
+    }
+
+    /// How many takedowns a peer must have heard of before it may answer `ask`.
+    #[inline]
+    pub fn must_heed(&self, ask: &Ask) -> u64 {
+        let reads = matches!(ask, Ask::Get(_) | Ask::Confirm(_) | Ask::GetCached { .. });
+        if reads { self.forgotten_takedowns() } else { 0 }
     }
 
     /// The listed takedowns that came after the first `count`.

@@ -214,7 +214,8 @@ impl Run<'_, '_> {
             };
             let announce = !self.flows.down.is_fast(now, to);
             let portion = Portion::Read(ReadPart { offset, most, announce, yields: true });
-            let request = Request { op, epoch: ViewVersion(0), priority: u16::MAX, ask, portion };
+            let takedowns = self.view.must_heed(&ask);
+            let request = Request { priority: u16::MAX, takedowns, portion, ..Request::new(op, ask) };
             self.send(peer, now, Lane::Data, &request, Bytes::new());
             self.excuse(peer, op, LOOK_AGAIN / 2);
         }
@@ -316,7 +317,7 @@ impl Run<'_, '_> {
             self.flows.up.launch(now, (op.0, peer, offset), (to, Stage::Bulk), next - offset);
             self.set_progress(peer, Progress { next, ..progress });
             let portion = progress.next_part(total);
-            let request = Request { op, epoch, priority: u16::MAX, ask: ask(), portion };
+            let request = Request { epoch, priority: u16::MAX, portion, ..Request::new(op, ask()) };
             self.send(peer, now, Lane::Bulk, &request, cut(self.cx.probe, body, offset..next));
             self.excuse(peer, op, LOOK_AGAIN / 2);
         }

@@ -314,7 +314,8 @@ impl Run<'_, '_> {
             Portion::Write(_) => Lane::Bulk,
             _ => Lane::for_size(self.cx.probe.size_of(&body) as usize),
         };
-        let request = Request { op, epoch, priority: self.contacts.claim.priority, ask, portion };
+        let (priority, takedowns) = (self.contacts.claim.priority, self.view.must_heed(&ask));
+        let request = Request { op, epoch, priority, takedowns, ask, portion };
         self.send(peer, sent, lane, &request, body);
     }
 
