@@ -91,6 +91,7 @@ pub fn planted() -> Vec<&'static str> {
         "replica-reads-before-sync",
         "replica-reads-under-later-seal",
         "size-forgets-old-files",
+        "size-full-early",
         "health-counts-names",
         "health-ignores-disk",
         "health-trusts-silence",

@@ -79,7 +79,7 @@ impl Tuning {
             moves_per_view: rng.pick(&[64, 1 << 16]),
             move_patience: rng.between(ms(100), ms(10_000)),
             move_timeout: rng.between(ms(20_000), ms(120_000)),
-            listed_takedowns: history as u64 - 1,
+            listed_takedowns: (history as u64 / 16).min(3),
         }
     }
 }

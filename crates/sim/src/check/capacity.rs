@@ -11,9 +11,8 @@ pub fn within_size(disk: &Disk) -> Checked {
     Err((Promise::Capacity, detail))
 }
 
-/// Whether the peer says that it is full, and really holds most of its size. It then keeps the slots
+/// Whether the peer says that it is full, and really has reached its size. It then keeps the slots
 /// that fit nowhere else, and fetches nothing.
 pub fn is_spent(member: &Member, disk: &Disk) -> bool {
-    member.disk.condition == Condition::Full
-        && disk.allowed.is_some_and(|size| disk.files.bytes() > size / 2)
+    member.disk.condition == Condition::Full && disk.has_reached_size()
 }

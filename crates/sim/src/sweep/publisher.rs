@@ -144,7 +144,9 @@ impl Publishers {
     /// bound at once, so no peer that returns may give it one.
     async fn withdraw(&self, user: &User) -> Verdict {
         let own = (SHARED + u64::from(user.site())..CHUNKS).step_by(BUSY_SITES as usize);
-        let writes = own.clone().map(|chunk| self.store(user, PinId::PERMANENT, chunk, false));
+        let Ok(pin) = user.create_pin(&format!("site{}", user.site())).await else { return Ok(()) };
+        self.ledger().made.insert(pin);
+        let writes = own.clone().map(|chunk| self.store(user, pin, chunk, false));
         futures_util::future::join_all(writes).await;
         let (mut left, mut withdrawn) = (own, Vec::new());
         while !user.is_over() {

@@ -149,7 +149,19 @@ impl Disk {
 
     /// Whether its peer may be short of space with no fault but a small disk or size.
     pub fn is_tight(&self) -> bool {
-        self.size.is_some() || self.allowed.is_some_and(|size| self.files.bytes() > size / 4)
+        self.size.is_some() || self.has_reached_size()
+    }
+
+    /// Whether its peer's size has no more left than the reserve that `docs/formats.md` states. It is
+    /// worked out from the files alone, so that a peer's own sums are checked.
+    pub fn has_reached_size(&self) -> bool {
+        const MIB: u64 = 1 << 20;
+        let Some(size) = self.allowed else { return false };
+        let (data, roles) = (self.files.blocks(""), self.files.blocks("roles"));
+        let data = data - self.files.blocks(selvedge_cache::PREFIX);
+        let reserve = (size / 16).clamp(MIB, 128 * MIB) + roles * 5 / 4;
+        let (two_chunks, folder) = (2 * (size / 16).min(4 * MIB), (size / 64).min(MIB));
+        data + reserve + two_chunks + folder >= size
     }
 
     fn total(&self) -> u64 {

@@ -168,6 +168,12 @@ impl Files {
         self.0.values().map(File::len).sum()
     }
 
+    /// The bytes of the blocks that the files with this prefix take.
+    pub fn blocks(&self, prefix: &str) -> u64 {
+        let files = self.0.iter().filter(|(name, _)| name.starts_with(prefix));
+        files.map(|(_, file)| file.len().next_multiple_of(4096)).sum()
+    }
+
     /// Unsynced bytes are lost, torn or kept. With `reordered`, a later sector may survive an
     /// earlier one.
     pub fn lose_power(&mut self, rng: &mut Rng, reordered: bool) {

@@ -95,7 +95,8 @@ impl Gauge {
         let budget = &self.budget;
         let margins = if self.is_short { 2 } else { 1 };
         self.health.reserve = budget.reserve() + margins * budget.margin();
-        self.is_short = budget.free < self.health.reserve;
+        let is_early = cx.bug("size-full-early") && budget.free < budget.total / 3;
+        self.is_short = budget.free < self.health.reserve || is_early;
         let is_exhausted = budget.is_exhausted() && budget.rewritten.is_none();
         self.exhausted_since = is_exhausted.then(|| self.exhausted_since.unwrap_or(cx.now));
     }
