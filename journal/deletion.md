@@ -52,8 +52,24 @@ the disk port only appends, and the recovery of a torn file rests on that.
 
 The index went from 47.5 to 53.3 resident bytes a chunk at a million chunks. It first read 66.8, because a start grew its lists of names by doubling.
 
+## Takedowns that no view lists
+
+A holder that had missed more than 1,024 takedowns served those chunks until it had levelled, and a cache kept what it got then.
+
+| Option | |
+|---|---|
+| Every view lists them all | A terabyte taken down adds 10 MB or more to every view, for good |
+| Every peer keeps a log of them all | A new store and a new protocol, though levelling carries them already |
+| After every start, serve nothing until level | One large takedown would make every later restart cost reads |
+| **The journal notes how many the segments heed** | An old disk has an old count. Only a holder whose count is below the view's list waits |
+
+Three more gaps came out of the argument. A peer that has yet to get the new view does not know that it is behind, so a read carries the caller's count.
+A holder whose record failed refuses from memory, and tries again. And views may forget a takedown before its holders have it, so the caller orders it again after they do.
+
+The sweep then found the price, in 2 of 600 seeds: two holders lose power in the middle of takedowns, and the third never returns. Neither can tell that from an old disk,
+so they refuse reads until the third is declared lost, as they do for roles. Serving once any two had compared would keep those reads, and let one old disk undo a takedown.
+
 ## Known limits
 
-- A holder that missed more than 1,024 takedowns serves those chunks until it has levelled, and a cache may keep what it got then.
 - Once a fabric has had over 1,024 takedowns, a peer's cache is empty after each restart, since its files don't say which it has heeded.
 - Pins were not tried among 4,000 peers, where each view costs the most.

@@ -48,7 +48,7 @@ impl Deletion {
             chunks.erase(cx, hash);
             self.unrecorded.insert(hash);
         }
-        self.retry_at = cx.now + RETRY;
+        self.retry_at = cx.now;
         let has_missed = known.max(replicas.takedowns()) < view.forgotten_takedowns();
         if has_missed {
             cx.mark("holder-missed-takedowns");

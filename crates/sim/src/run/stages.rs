@@ -7,7 +7,8 @@ use crate::trace::seconds;
 use crate::users::{Stage, Traffic, User};
 use crate::world::{MILLISECOND, Nanos, NodeId, SECOND, nanos};
 use selvedge_scenario::{Director, Errands, SiteLoad};
-use selvedge_types::Time;
+use selvedge_types::request::Refusal;
+use selvedge_types::{Hash, Time};
 use std::sync::PoisonError;
 
 /// How often the end of a stage is looked for.
@@ -199,7 +200,18 @@ impl Runner<'_> {
         if self.outlook().is_whole(self.checkers.chain.newest()) {
             self.spawn(sites[0], Stage::Check);
         }
-        self.finish_stage()
+        self.finish_stage()?;
+        // Holders that can't rule out a missed takedown refuse, in a slot that may wait for an operator.
+        let (view, outlook) = (self.checkers.chain.newest(), self.outlook());
+        let may_wait = |(hash, cause): &(Hash, String)| {
+            view.forgotten_takedowns() > 0
+                && cause.ends_with(&Refusal::CatchingUp.to_string())
+                && !outlook.must_work(view, &view.slot(hash.slot(view.slot_count())))
+        };
+        for findings in &mut self.evidence.findings {
+            findings.unread_chunks.retain(|unread| !may_wait(unread));
+        }
+        Ok(())
     }
 
     /// Waits for every move to end and every acknowledged chunk to be on all its holders.
