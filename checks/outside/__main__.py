@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
-from .episodes import ANYWHERE, EPISODES, WITH_DISKS
+from .episodes import ANYWHERE, EPISODES, WITH_COURIERS, WITH_DISKS
 from .history import History
 from .judge import CHECKS, judge
 from .processes import SetupError
@@ -42,7 +42,8 @@ def _parser() -> argparse.ArgumentParser:
 
 def _plan(args: argparse.Namespace) -> Plan:
     namespaces = not args.no_namespaces
-    faults = list(args.faults or (EPISODES if namespaces else ANYWHERE))
+    possible = EPISODES if namespaces else ANYWHERE | WITH_COURIERS
+    faults = args.faults or [it for it in possible if args.couriers or it not in WITH_COURIERS]
     tools = ["setpriv", *(("unshare", "nsenter", "ip", "tc", "nft") if namespaces else ())]
     if WITH_DISKS.keys() & faults:
         tools += ["mkfs.ext4", "mount", "umount", "strace"]
@@ -50,7 +51,9 @@ def _plan(args: argparse.Namespace) -> Plan:
         raise SetupError("--peers must be from 3 to 64")
     if not (args.rate > 0 and 0 <= args.seconds <= 86400 and 0 <= args.calm <= 86400):
         raise SetupError("--rate must be over 0, and --seconds and --calm from 0 to a day")
-    if not namespaces and (impossible := [name for name in faults if name not in ANYWHERE]):
+    if not args.couriers and (unfit := WITH_COURIERS.keys() & faults):
+        raise SetupError(f"these episodes need --couriers: {', '.join(unfit)}")
+    if impossible := [name for name in faults if name not in possible]:
         raise SetupError(f"these episodes need namespaces: {', '.join(impossible)}")
     if args.wan and not namespaces:
         raise SetupError("--wan needs namespaces")

@@ -44,7 +44,7 @@ class Client:
 
     def put(self, peer: int, data: bytes, owed: str = "") -> Request:
         """Stores a chunk."""
-        name = blake3(data) if len(data) <= _LARGEST_HASHED else ""
+        name = _name(data)
         request = Request("put", peer, 0, target=name, value=_digest(data), owed=owed)
         self._record(request, "POST", "/v1/chunks", data)
         request.target = name or request.answer.get("hash", "")
@@ -98,10 +98,11 @@ class Client:
         return request
 
     def pinned_put(self, peer: int, pin: str, data: bytes, owed: str = "") -> Request:
-        """Stores a small chunk under a pin."""
-        request = Request("pinned-put", peer, 0, target=blake3(data), pin=pin, owed=owed)
+        """Stores a chunk under a pin."""
+        request = Request("pinned-put", peer, 0, target=_name(data), pin=pin, owed=owed)
         request.value = _digest(data)
         self._record(request, "POST", f"/v1/chunks?pin={pin}", data, self._history.acts)
+        request.target = request.target or request.answer.get("hash", "")
         return request
 
     def step(self, peer: int, role: str, method: str, key: str) -> Request:
@@ -184,6 +185,11 @@ class Client:
         except (OSError, HTTPException) as error:
             link.close()
             return self._silence if isinstance(error, TimeoutError) else BROKEN, {}, b""
+
+
+def _name(data: bytes) -> str:
+    """Python is too slow to hash a large chunk, whose name the fabric must give."""
+    return blake3(data) if len(data) <= _LARGEST_HASHED else ""
 
 
 def _digest(data: bytes) -> str:

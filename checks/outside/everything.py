@@ -9,17 +9,20 @@ from contextlib import ExitStack
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from .episodes import EPISODES, overlap
+from .episodes import EPISODES, WITH_COURIERS, overlap
 from .processes import TIED
 
 # These move hundreds of megabytes, which would take minutes through the relays.
 _LOCAL = ["overload", "heavy", "hot-role", "small-size"]
+# These need a fabric that holds little else.
+_EMPTY = ["full-fabric", "memory", "stalled-readers"]
 # About how long the long episodes take. This only evens the fabrics' shares out.
 _SECONDS = dict.fromkeys(["unsettled", "rotation"], 130)
 _SECONDS |= dict.fromkeys(["rot", "releases", "new-disks", "slow-body", "ghost"], 85)
 _SECONDS |= dict.fromkeys(["moving-house", "false-start", "crumbling", "replace", "dither"], 60)
 _SECONDS |= dict.fromkeys(["drain", "moved-rollback", "mid-move", "exile", "absence", "bury"], 50)
 _SECONDS |= dict.fromkeys(["holes", "rejecting-holes", "outcast", "dead-machine", "cut-move"], 45)
+_SECONDS |= dict.fromkeys(["nat", "moved-out"], 60)
 _USUAL_S = 27
 _PEERS = [3] * 2 + [5] * 10 + [7] * 3 + [10]
 # With 25 peers, the sites are large enough for trunks.
@@ -35,15 +38,16 @@ class _Share:
     wan: bool = True
 
 
-def _shares(rng: random.Random) -> list[_Share]:
+def _shares(rng: random.Random, *, couriers: bool) -> list[_Share]:
     shares = [_Share(peers) for peers in rng.sample(_PEERS, len(_PEERS))]
-    names = [name for name in EPISODES if name not in [*_LOCAL, *overlap.EPISODES]]
+    apart = [*_LOCAL, *_EMPTY, *overlap.EPISODES, *([] if couriers else WITH_COURIERS)]
+    names = [name for name in EPISODES if name not in apart]
     rng.shuffle(names)
     for name in sorted(names, key=lambda name: -_SECONDS.get(name, _USUAL_S)):
         idlest = min(shares, key=lambda it: sum(_SECONDS.get(n, _USUAL_S) for n in it.faults))
         idlest.faults.append(name)
     shares += [_Share(peers, list(overlap.EPISODES)) for peers in _TURMOIL_PEERS]
-    return [*shares, _Share(5, _LOCAL, wan=False)]
+    return [*shares, _Share(5, _LOCAL, wan=False), _Share(5, _EMPTY, wan=False)]
 
 
 def main() -> int:
@@ -68,7 +72,8 @@ def main() -> int:
         parser.error(f"--part needs 0 <= I < N <= {len(_PEERS)}")
     with ExitStack() as cleanup:
         runs = []
-        for n, share in list(enumerate(_shares(random.Random(args.seed))))[part::parts]:
+        shares = _shares(random.Random(args.seed), couriers=args.couriers)
+        for n, share in list(enumerate(shares))[part::parts]:
             words = ["-m", "checks.outside", f"--binary={args.program}", f"--peers={share.peers}"]
             words += [f"--seed={100 * args.seed + n}", "--rate=60", "--calm=5"]
             words += ["--wan"] * share.wan + ["--couriers"] * args.couriers

@@ -67,6 +67,8 @@ class Fabric:
         self.sites = len(hosts) if count < 9 else 3 if count == 9 else 5
         self.binary, self._folder, self._history = binary, folder, history
         self._running: dict[int, subprocess.Popen[bytes]] = {}
+        # One more option for each start of these peers.
+        self.options: dict[int, str] = {}
         self._joiners = 0
         founders = [
             f"--host=p{n},site{n % self.sites},{host.address}:{host.port}"
@@ -115,7 +117,7 @@ class Fabric:
         wall = time.strftime("%H:%M:%S", time.gmtime())
         self._history.log.append(f"{time.monotonic():.3f} {wall} {text}")
 
-    def start(self, *peers: int, under: Sequence[str] = (), options: Sequence[str] = ()) -> None:
+    def start(self, *peers: int, under: Sequence[str] = ()) -> None:
         """Starts peers that are not running."""
         self.note(f"start {peers}")
         # Couriers panic on purpose, and a backtrace would hold up the event loop.
@@ -131,10 +133,10 @@ class Fabric:
                 f"--advertise={host.address}:{host.port}",
                 f"--http={host.front}:{host.http}",
                 "--allow-plain-http",
-                *options,
+                *filter(None, [self.options.get(peer)]),
                 *(f"--seed={seed.address}:{seed.port}" for seed in self.hosts[:5]),
             ]
-            with (self._folder / f"{self.name(peer)}.log").open("ab") as log:
+            with self._log(peer).open("ab") as log:
                 self._running[peer] = subprocess.Popen(
                     [*host.enter, *TIED, *under, self.binary, "peer", *words],
                     stdin=subprocess.DEVNULL,
@@ -327,6 +329,10 @@ class Fabric:
                     for at in range(max(0, size - (1 << 20)), size, 97):
                         os.pwrite(disk.fileno(), b"?", at)
 
+    def starts(self, peer: int) -> int:
+        """Counts a peer's starts, also those that it made by itself."""
+        return self._log(peer).read_text().count(": started ")
+
     def exited(self) -> list[int]:
         """Returns the peers that should be running and are not."""
         return [peer for peer, process in self._running.items() if process.poll() is not None]
@@ -372,6 +378,9 @@ class Fabric:
         self.peers = [*self.peers, spare]
         self.start(spare)
         return spare
+
+    def _log(self, peer: int) -> Path:
+        return self._folder / f"{self.name(peer)}.log"
 
     def _data(self, peer: int) -> Path:
         return self._identities[peer].data

@@ -133,6 +133,8 @@ class History:
     crashes: list[str] = field(default_factory=list)
     # What the fabric had to turn down, and did not.
     let_through: list[str] = field(default_factory=list)
+    # The budgets that were passed, or that refused too soon or without naming the cause.
+    overruns: list[str] = field(default_factory=list)
     # The chunks that could not be read though a pin kept them.
     deletions: list[str] = field(default_factory=list)
     # What was dropped or taken down, and stayed.

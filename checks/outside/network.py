@@ -115,6 +115,21 @@ class Router:
         for enter, device in ends:
             command(*enter, "tc", "qdisc", "del", "dev", device, "root")
 
+    @contextmanager
+    def behind_nat(self, *hosts: int) -> Iterator[None]:
+        """Lets these hosts' peers dial out, and nobody dial them. HTTP still comes in."""
+        table = """table ip nat_box {
+            chain dials {
+                type filter hook input priority 0
+                iifname "eth0" th dport 7000 ct state new drop
+            }
+        }\n"""
+        for n in hosts:
+            command(*self.hosts[n].enter, "nft", "-f", "-", stdin=table)
+        yield
+        for n in hosts:
+            command(*self.hosts[n].enter, "nft", "delete", "table", "ip", "nat_box")
+
     def cut(self, pairs: Iterable[Pair], *, reset: bool = False, percent: int = 100) -> None:
         """Atomically replaces the last cut by one that stops each (sender, receiver) pair.
 

@@ -8,7 +8,7 @@ import random
 import time
 from collections.abc import Iterator
 
-from . import combinations, cuts, deletion, lookalikes, overlap, roster, simple, storage
+from . import budgets, combinations, cuts, deletion, lookalikes, overlap, roster, simple, storage
 from .stage import Episode
 
 ANYWHERE: dict[str, Episode] = (
@@ -16,11 +16,13 @@ ANYWHERE: dict[str, Episode] = (
     | combinations.EPISODES
     | roster.EPISODES
     | deletion.EPISODES
+    | budgets.EPISODES
     | lookalikes.ANYWHERE
 )
 WITH_CUTS: dict[str, Episode] = cuts.EPISODES | lookalikes.WITH_CUTS
 WITH_DISKS: dict[str, Episode] = storage.EPISODES | overlap.EPISODES
-EPISODES = ANYWHERE | WITH_CUTS | WITH_DISKS
+WITH_COURIERS: dict[str, Episode] = budgets.WITH_COURIERS
+EPISODES = ANYWHERE | WITH_CUTS | WITH_DISKS | WITH_COURIERS
 
 
 def schedule(names: list[str], rng: random.Random, seconds: float) -> Iterator[str]:

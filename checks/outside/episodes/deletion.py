@@ -3,10 +3,8 @@
 They keep to chunks of their own, since the other judges take every 404 after a write for a loss.
 """
 
-import json
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from typing import Any
 
 from ..client import Client
 from .stage import Episode, Stage
@@ -15,23 +13,10 @@ from .stage import Episode, Stage
 Release = dict[str, bytes]
 
 
-def _insist(on: Stage, method: str, path: str, body: bytes = b"", away: int = -1) -> Any:
-    """Repeats a request, through any peer but the one that is away, until it succeeds."""
-    answers: list[bytes] = []
-
-    def succeeded() -> bool:
-        status, answer = on.probes.client.ask(on.rng.choice(on.others(away)), method, path, body)
-        answers.append(answer)
-        return status in (200, 201)
-
-    on.until(f"{method} {path} succeeded", succeeded)
-    return json.loads(answers[-1])
-
-
 def _publish(on: Stage, bodies: list[bytes], away: int = -1) -> tuple[int, Release]:
-    pin = _insist(on, "PUT", f"/v1/pins/r{on.rng.getrandbits(64):x}", away=away)["id"]
+    pin = on.ask("PUT", f"/v1/pins/r{on.rng.getrandbits(64):x}", away=away)["id"]
     path = f"/v1/chunks?pin={pin}"
-    return pin, {_insist(on, "POST", path, it, away)["hash"]: it for it in bodies}
+    return pin, {on.ask("POST", path, it, away)["hash"]: it for it in bodies}
 
 
 def _fresh(on: Stage, count: int) -> list[bytes]:
@@ -72,14 +57,14 @@ def _releases(on: Stage) -> None:
             with ThreadPoolExecutor() as pool, closing(Client(on.fabric, on.history)) as rival:
                 pool.submit(rival.ask, on.others(away)[0], "DELETE", f"/v1/pins/{pin}")
                 newer, kept = _publish(on, bodies, away)
-            _insist(on, "DELETE", f"/v1/pins/{pin}", away=away)
+            on.ask("DELETE", f"/v1/pins/{pin}", away=away)
             _expect_kept(on, kept, "with a peer away", away)
         on.rage(on.some(len(on.peers)))
         on.probes.recover()
         _await_freed(on, pin, {name: it for name, it in release.items() if name not in kept})
         _expect_kept(on, kept, "once the release before was freed")
         pin, release = newer, kept
-    _insist(on, "DELETE", f"/v1/pins/{pin}")
+    on.ask("DELETE", f"/v1/pins/{pin}")
 
 
 def _second_pin(on: Stage) -> None:
@@ -93,24 +78,24 @@ def _second_pin(on: Stage) -> None:
     on.return_wiped(wiped)
     on.probes.recover()
     on.fabric.kill(lost)
-    _insist(on, "DELETE", f"/v1/pins/{first}", away=lost)
+    on.ask("DELETE", f"/v1/pins/{first}", away=lost)
     on.sleep(4, 5)
     _expect_kept(on, release, "after a wipe and a loss", lost)
     on.fabric.start(lost)
-    _insist(on, "DELETE", f"/v1/pins/{second}")
+    on.ask("DELETE", f"/v1/pins/{second}")
 
 
 def _undead(on: Stage) -> None:
     """A holder returns with a disk from before a drop and a takedown."""
     pin, release = _publish(on, _fresh(on, 12))
     [body] = _fresh(on, 1)
-    name = _insist(on, "POST", "/v1/chunks", body)["hash"]
+    name = on.ask("POST", "/v1/chunks", body)["hash"]
     holder = on.probes.holders(on.peers[0], f"chunks/{name}")[0]
     for peer in on.peers * 3:
         on.probes.client.ask(peer, "GET", f"/v1/chunks/{name}", cached=True)
     on.copy_disk(holder)
-    _insist(on, "DELETE", f"/v1/pins/{pin}")
-    _insist(on, "PUT", f"/v1/takedowns/chunks/{name}")
+    on.ask("DELETE", f"/v1/pins/{pin}")
+    on.ask("PUT", f"/v1/takedowns/chunks/{name}")
     for is_rolled_back in (False, True):
         if is_rolled_back:
             on.return_rolled_back(holder)

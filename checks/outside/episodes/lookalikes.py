@@ -3,7 +3,7 @@
 import time
 
 from .. import native
-from .stage import Episode, Stage, between
+from .stage import PAST_GIVING_UP_S, Episode, Stage, between
 
 # Neighbours give a verdict on mere silence after 4.35 s at the least.
 _BEFORE_SILENT_VERDICT_S = 4
@@ -122,6 +122,24 @@ def _all_move(on: Stage) -> None:
     on.fabric.start(*on.peers)
 
 
+def _nat(on: Stage) -> None:
+    """Some peers can only dial out. They serve like any other, and through crashes and pauses."""
+    assert on.router
+    hidden = on.minority()
+    on.fabric.stop(*hidden)
+    with on.router.behind_nat(*hidden):
+        on.fabric.start(*hidden)
+        on.until(
+            f"peers {hidden} knew that they are behind NAT",
+            lambda: all(on.probes.client.look(it, "status").get("behind_nat") for it in hidden),
+        )
+        on.probes.recover()
+        with on.unnoticed("some peers are behind NAT", on.peers):
+            on.sleep(*PAST_GIVING_UP_S)
+        on.rage(on.peers, cuts=False)
+        on.probes.recover()
+
+
 def _slow_body(on: Stage) -> None:
     """A chunk that keeps moving is not given up, though it takes longer than the deadline."""
     assert on.router
@@ -141,5 +159,6 @@ WITH_CUTS: dict[str, Episode] = {
     "third-copy": _third_copy,
     "new-address": _new_address,
     "all-move": _all_move,
+    "nat": _nat,
     "slow-body": _slow_body,
 }

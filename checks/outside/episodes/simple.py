@@ -92,26 +92,6 @@ def _absence(on: Stage) -> None:
     on.probes.recover(at_least_s=UNTIL_MOVES_S)
 
 
-def _small_size(on: Stage) -> None:
-    """One peer is given far less room than its share of what is then written."""
-    [victim], size = on.some(1), 64 << 20
-    on.fabric.kill(victim)
-    on.fabric.wipe(victim)
-    on.fabric.start(victim, options=["--size=64MiB"])
-    most = 0
-    with on.unnoticed("one peer is too small", on.others(victim)):
-        for _ in range(40 * len(on.peers)):
-            on.probes.client.put(on.rng.choice(on.others(victim)), on.rng.randbytes(1 << 20))
-            most = max(most, on.fabric.bytes_used(victim))
-            on.sleep(0.05, 0.1)
-    on.fabric.note(f"peer {victim} used {most} of {size} bytes")
-    if most > size:
-        on.history.let_through.append(f"peer {victim} used {most} bytes, with a size of {size}")
-    on.fabric.stop(victim)
-    on.fabric.start(victim)
-    on.probes.recover(at_least_s=UNTIL_MOVES_S)
-
-
 def _storm(on: Stage) -> None:
     on.rage(on.peers)
 
@@ -127,6 +107,5 @@ EPISODES: dict[str, Episode] = {
     "rollback": _rollback,
     "kill-all": _kill_all,
     "absence": _absence,
-    "small-size": _small_size,
     "storm": _storm,
 }

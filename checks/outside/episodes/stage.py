@@ -1,11 +1,13 @@
 """What episodes act on, and the steps that several of them share."""
 
 import itertools
+import json
 import random
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
+from typing import Any
 
 from ..fabric import Fabric
 from ..history import Cut, History, Spell
@@ -108,6 +110,19 @@ class Stage:
             return False
 
         self.until(f"`{order}` of peer {about} was taken", taken)
+
+    def ask(self, method: str, path: str, body: bytes = b"", away: int = -1) -> Any:
+        """Repeats a request, through any peer but the one that is away, until it succeeds."""
+        answers: list[bytes] = []
+
+        def succeeded() -> bool:
+            peer = self.rng.choice(self.others(away))
+            status, answer = self.probes.client.ask(peer, method, path, body)
+            answers.append(answer)
+            return status in (200, 201)
+
+        self.until(f"{method} {path} succeeded", succeeded)
+        return json.loads(answers[-1])
 
     def see_off(self, leaver: int, *, dead: bool = False) -> None:
         """Waits for a removed peer to end, and for the others to recover."""

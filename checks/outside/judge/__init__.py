@@ -35,6 +35,7 @@ CHECKS = {
     "deadline": service.deadline,
     "delays": service.delays,
     "guards": service.guards,
+    "budgets": service.budgets,
     "crashes": service.crashes,
 }
 

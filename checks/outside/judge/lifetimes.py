@@ -51,7 +51,7 @@ def fates(history: History) -> dict[str, int]:
     for name, puts in _by_target(history, "pinned-put").items():
         if name in done:
             due[name] = 410
-        elif taken[name] < math.inf:
+        elif not name or taken[name] < math.inf:
             continue
         elif any(put.ok and dropped[put.pin] == math.inf for put in puts):
             due[name] = 200

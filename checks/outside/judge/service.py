@@ -78,6 +78,11 @@ def guards(history: History) -> Iterator[str]:
     return iter(history.let_through)
 
 
+def budgets(history: History) -> Iterator[str]:
+    """Sizes, memory and a method's time are kept to, and a refusal names the one that ran out."""
+    return iter(history.overruns)
+
+
 def crashes(history: History) -> Iterator[str]:
     """No peer ends by itself, and an orderly stop ends with code 0."""
     return iter(history.crashes)

@@ -373,6 +373,9 @@ class Service(Case):
             record.spells.append(Spell("one peer is away", [0], 1, 5))
             self.expect(record, *["unnoticed"] * broken)
 
+    def test_a_budget_that_was_passed(self) -> None:
+        self.expect(History(overruns=["peer 0 used 2 bytes, with a size of 1"]), "budgets")
+
     def test_a_crash(self) -> None:
         self.expect(History(crashes=["peer 0 exited with 101"]), "crashes")
 

@@ -1,4 +1,5 @@
-//! The stock program with one more role, whose every kind of effect the outside checker can see.
+//! The stock program with two more roles: a courier, whose every kind of effect the outside checker
+//! can see, and one whose methods run away.
 //!
 //! A courier answers as a `list` does. It also passes each value on in five ways: as a message, by
 //! a timer, in a call, as a fenced chunk, and to an outside resource.
@@ -6,7 +7,7 @@
 use selvedge::{Context, Duration, Flow, Hash, Json, List, Map, OutsideEffect, Page, Program};
 use selvedge::{Result, ensure, reject, role};
 use serde::{Deserialize, Serialize};
-use std::{fs::File, io::Write};
+use std::{fs::File, hint::black_box, io::Write};
 
 #[derive(Default, Serialize, Deserialize)]
 struct Courier {
@@ -55,6 +56,35 @@ impl Courier {
     }
 }
 
+/// Two methods that must be set aside, and one that must go on.
+#[derive(Default, Serialize, Deserialize)]
+struct Runaway {
+    count: u64,
+}
+
+#[role(kind = "runaway")]
+impl Runaway {
+    pub fn count(&mut self) -> u64 {
+        self.count += 1;
+        self.count
+    }
+
+    pub fn spin(&mut self) {
+        loop {
+            black_box(self.count);
+        }
+    }
+
+    pub fn overflow(&mut self) -> u64 {
+        descend(u64::MAX)
+    }
+}
+
+fn descend(depth: u64) -> u64 {
+    let frame = black_box([depth; 32]);
+    if depth == 0 { 0 } else { black_box(descend(depth - 1)) ^ frame[1] }
+}
+
 /// Writes down every effect that arrives, stale or not. The checker applies the fence afterwards,
 /// so a paused peer holds no lock. One appending write is atomic, and gives the order of arrival.
 fn note(effect: &OutsideEffect) -> std::io::Result<()> {
@@ -69,5 +99,5 @@ fn note(effect: &OutsideEffect) -> std::io::Result<()> {
 fn main() -> std::process::ExitCode {
     let ledger =
         |effect: &OutsideEffect| note(effect).map(|()| "null".into()).map_err(|e| e.to_string());
-    Program::new().role::<Courier>().resource("ledger", ledger).main()
+    Program::new().role::<Courier>().role::<Runaway>().resource("ledger", ledger).main()
 }
