@@ -124,7 +124,7 @@ impl Addresses {
             // The seeds join those who have all moved, and would otherwise never meet.
             let visits_seed = cx.rng.below(known.len() as u64) < SEED_VISITS;
             let seed = seeds.get(self.rounds % seeds.len().max(1)).filter(|_| visits_seed);
-            // A member of its own group may have to relay its vote.
+            // A member of its own group may have to delegate its vote.
             let group = view.group_of(me).map_or(&known[..], |(at, _)| &view.groups()[at]);
             let peers = [&known[..], view.succession(), group].map(|peers| cx.rng.pick(peers));
             let peers = peers.into_iter().filter_map(|peer| self.of(view, peer));

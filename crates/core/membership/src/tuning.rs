@@ -7,11 +7,11 @@ use selvedge_types::{Duration, Rng};
 pub struct Tuning {
     /// How long a peer may take to acknowledge a petition before the next in rank is tried.
     pub patience: Duration,
-    /// How long a relay may take before another is tried as well.
-    pub relay_patience: Duration,
-    /// How many relays of each group get a call at first.
-    pub relays: usize,
-    /// How long a relay holds votes while it expects more.
+    /// How long a delegate may take before another is tried as well.
+    pub delegate_patience: Duration,
+    /// How many delegates of each group get a call at first.
+    pub delegates: usize,
+    /// How long a delegate holds votes while it expects more.
     pub gather_votes: Duration,
     /// Up to this many members, the proposer talks to each itself.
     pub direct_roster: usize,
@@ -23,8 +23,8 @@ pub struct Tuning {
     pub spacing_per_member: Duration,
     /// How often a peer repeats what it has asked for.
     pub repeat: Duration,
-    /// How long a verdict stands unless it is repeated.
-    pub verdict_life: Duration,
+    /// How long a conviction stands unless it is repeated.
+    pub conviction_life: Duration,
     /// A proposer without a quorum for this long asks the next in rank to try too.
     pub stuck_after: Duration,
     /// How long a listed process may be silent before one at another address takes its place.
@@ -38,7 +38,7 @@ pub struct Tuning {
     /// For the journal.
     pub journal: selvedge_store::Tuning,
     /// For failure detection and proofs of majority contact.
-    pub watch: selvedge_watch::Tuning,
+    pub detector: selvedge_detector::Tuning,
     /// For housekeeping and fetching views.
     pub view: selvedge_view::Tuning,
 }
@@ -48,22 +48,22 @@ impl Default for Tuning {
         let ms = Duration::from_millis;
         Tuning {
             patience: ms(450),
-            relay_patience: ms(300),
-            relays: 2,
+            delegate_patience: ms(300),
+            delegates: 2,
             gather_votes: ms(4),
             direct_roster: 32,
             batch_lull: ms(25),
             batch_limit: ms(800),
             spacing_per_member: Duration::from_micros(200),
             repeat: ms(1000),
-            verdict_life: ms(2000),
+            conviction_life: ms(2000),
             stuck_after: ms(2000),
             roll_call: ms(5000),
             stop_patience: ms(1500),
             compact_bytes: 256 << 10,
             backlog_bytes: 4 << 20,
             journal: Default::default(),
-            watch: Default::default(),
+            detector: Default::default(),
             view: Default::default(),
         }
     }
@@ -75,18 +75,18 @@ impl Tuning {
         let mut ms = |choices: &[u64]| Duration::from_millis(rng.pick(choices));
         Tuning {
             patience: ms(&[150, 450, 700]),
-            relay_patience: ms(&[80, 300, 500]),
+            delegate_patience: ms(&[80, 300, 500]),
             gather_votes: ms(&[0, 4, 30]),
             batch_lull: ms(&[0, 25, 100]),
             batch_limit: ms(&[100, 800]),
             repeat: ms(&[400, 1000]),
             stuck_after: ms(&[1000, 2000]),
-            relays: rng.pick(&[1, 2]),
+            delegates: rng.pick(&[1, 2]),
             direct_roster: rng.pick(&[0, 4, 32]),
             compact_bytes: rng.pick(&[0, 4 << 10, 256 << 10]),
             backlog_bytes: rng.pick(&[1 << 10, 4 << 20]),
             journal: selvedge_store::Tuning::draw(rng),
-            watch: selvedge_watch::Tuning::draw(rng),
+            detector: selvedge_detector::Tuning::draw(rng),
             view: selvedge_view::Tuning::draw(rng),
             ..Tuning::default()
         }

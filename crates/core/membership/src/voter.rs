@@ -61,7 +61,7 @@ impl Voter {
         }
         let votes = self.acceptor.vote(&call, me, standing);
         let answer = match hop {
-            Hop::Relayed => MembershipMessage::Vote { topic, votes },
+            Hop::Delegated => MembershipMessage::Vote { topic, votes },
             _ => MembershipMessage::Tally { topic, votes },
         };
         if self.answers.len() == ANSWERS_HELD {

@@ -24,12 +24,12 @@ pub struct Topic {
 pub enum Hop {
     /// From the proposer to one member.
     Direct,
-    /// From the proposer to a relay, for the members of its group that are up.
+    /// From the proposer to a delegate, for the members of its group that are up.
     ToUp,
-    /// From the proposer to a relay, for all of its group.
+    /// From the proposer to a delegate, for all of its group.
     ToAll,
-    /// From a relay to a member.
-    Relayed,
+    /// From a delegate to a member.
+    Delegated,
 }
 
 /// What peers say to each other about views.
@@ -47,13 +47,13 @@ pub enum MembershipMessage {
     Taken { id: u64, missing: Vec<PeerId> },
     /// A call to vote. The frame's body is the value, if there is one.
     Call { topic: Topic, hop: Hop },
-    /// A member's answer, for its relay.
+    /// A member's answer, for its delegate.
     Vote { topic: Topic, votes: Votes },
     /// Answers, for the proposer.
     Tally { topic: Topic, votes: Votes },
     /// The frame's body is the change that makes this version.
     Decided { version: ViewVersion, hop: Hop },
-    /// A relay has passed a decision on, or an overloaded member has only now come to it.
+    /// A delegate has passed a decision on, or an overloaded member has only now come to it.
     Spread { version: ViewVersion },
     /// Says nothing but the version in its envelope, to a peer that is behind.
     Nudge,

@@ -33,7 +33,7 @@ pub fn describe(frame: &Frame) -> Result<String, WireError> {
         Protocol::Health => text::<crate::health::HealthMessage>(envelope),
         Protocol::Follow => text::<selvedge_view::FollowMessage>(envelope),
         Protocol::Membership => text::<selvedge_membership::MembershipMessage>(envelope),
-        Protocol::Watch => text::<selvedge_watch::WatchMessage>(envelope),
+        Protocol::Detector => text::<selvedge_detector::DetectorMessage>(envelope),
         Protocol::Replication => text::<ReplicationMessage>(envelope),
         Protocol::Levelling => text::<LevellingMessage>(envelope),
         Protocol::Mending => text::<selvedge_chunks::MendingMessage>(envelope),

@@ -110,7 +110,7 @@ pub fn planted() -> Vec<&'static str> {
         OWN,
         selvedge_view::PLANTED,
         selvedge_membership::PLANTED,
-        selvedge_watch::PLANTED,
+        selvedge_detector::PLANTED,
         selvedge_store::PLANTED,
         selvedge_chunks::PLANTED,
         selvedge_role::PLANTED,

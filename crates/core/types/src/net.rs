@@ -127,7 +127,7 @@ pub enum Protocol {
     /// Joining and agreeing on views.
     Membership,
     /// Heartbeats and proofs of majority contact.
-    Watch,
+    Detector,
     /// Seals and role logs.
     Replication,
     /// Holders catching up with each other.

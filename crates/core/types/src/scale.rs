@@ -36,7 +36,7 @@ impl Scale {
             caching: 8 / factor,
             // There are about as many groups as the square root of the roster.
             sparing_groups: 12 / factor.isqrt(),
-            // Halving takes four neighbours, since two accusers make a verdict.
+            // Halving takes four neighbours, since two reporters make a conviction.
             alternate_beats: (32 / factor).max(4),
             thrifty_searches: 32 / factor,
             patient: 128 / factor,

@@ -47,7 +47,7 @@ impl From<String> for Text {
 
 pub fn detail_of_frame(frame: &Frame) -> Detail {
     match frame.open() {
-        Ok(envelope) if envelope.protocol == Protocol::Watch => Detail::Everything,
+        Ok(envelope) if envelope.protocol == Protocol::Detector => Detail::Everything,
         _ => Detail::Messages,
     }
 }

@@ -108,7 +108,7 @@ impl Courier {
     }
 
     pub fn is_suspect(&self, (view, addresses): Roster, desk: &Desk, peer: PeerId) -> bool {
-        desk.has_verdict_on(peer)
+        desk.has_convicted(peer)
             || addresses.of(view, peer).is_none_or(|address| self.silent.contains(&address))
     }
 
@@ -153,7 +153,7 @@ impl Courier {
         }
     }
 
-    /// Hands on what is due. Overload may add `allowance` to an exchange.
+    /// Hands on what is due. Overload may add `timeout_slack` to an exchange.
     pub fn run(
         &mut self,
         cx: &mut Cx,
@@ -161,7 +161,7 @@ impl Courier {
         me: Option<PeerId>,
         desk: &mut Desk,
         tuning: &Tuning,
-        allowance: Duration,
+        timeout_slack: Duration,
     ) {
         if desk.is_empty() {
             if self.repeat_at != Time::NEVER {
@@ -190,7 +190,7 @@ impl Courier {
             self.repeat_at = cx.now + tuning.repeat;
         }
         if core::mem::take(&mut self.is_stale) || desk.has_fresh() {
-            self.deliver(cx, (view, addresses), me, desk, tuning, allowance);
+            self.deliver(cx, (view, addresses), me, desk, tuning, timeout_slack);
         }
     }
 
@@ -201,7 +201,7 @@ impl Courier {
         me: Option<PeerId>,
         desk: &mut Desk,
         tuning: &Tuning,
-        allowance: Duration,
+        timeout_slack: Duration,
     ) {
         let ranks = view.succession();
         let will_do =
@@ -212,7 +212,7 @@ impl Courier {
             self.silences += 1;
             return self.silent.clear();
         };
-        // A verdict must not wait behind a petition that is in no hurry.
+        // A conviction must not wait behind a petition that is in no hurry.
         let is_urgent = desk.is_urgent();
         if is_urgent && self.errand.as_ref().is_some_and(|errand| !errand.is_urgent) {
             self.errand = None;
@@ -252,7 +252,7 @@ impl Courier {
         self.petitions += 1;
         let (id, asks) = (self.petitions, desk.take_fresh(ASKS_PER_PETITION));
         MembershipMessage::Petition { id, help: false, asks }.send(cx, to);
-        let deadline = cx.now + self.patience(is_urgent, ranks.len(), tuning) + allowance;
+        let deadline = cx.now + self.patience(is_urgent, ranks.len(), tuning) + timeout_slack;
         self.errand = Some(Errand { id, to, greeted, deadline, is_urgent, is_refused: false });
     }
 

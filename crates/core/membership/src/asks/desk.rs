@@ -17,7 +17,7 @@ const CAPACITY: usize = 1 << 18;
 pub(super) const PLANNER_SLOWDOWN: u32 = 4;
 
 /// A later ask replaces an earlier one with the same key. Edits are made in this order, so a
-/// successor is admitted before a verdict on its predecessor, and joiners see who is really up.
+/// successor is admitted before a conviction of its predecessor, and joiners see who is really up.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Key {
     Readmit(SmolStr),
@@ -124,7 +124,7 @@ impl Desk {
         let key = Key::of(&dated.ask);
         let mut expires = match (origin, &dated.ask) {
             (Origin::Own, _) => Time::NEVER,
-            (_, Ask::Down { .. }) => now + tuning.verdict_life,
+            (_, Ask::Down { .. }) => now + tuning.conviction_life,
             (_, ask) if ask.is_for_planner() => now + tuning.repeat * 3 * PLANNER_SLOWDOWN,
             _ => now + (tuning.repeat * 3 + tuning.patience * 2),
         };
@@ -261,7 +261,7 @@ impl Desk {
             || self.declared_losses().next().is_some()
     }
 
-    pub fn has_verdict_on(&self, peer: PeerId) -> bool {
+    pub fn has_convicted(&self, peer: PeerId) -> bool {
         self.entries.contains_key(&Key::Down(peer))
     }
 

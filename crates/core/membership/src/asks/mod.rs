@@ -31,7 +31,7 @@ pub enum Ask {
         standing: Standing,
         rules: u16,
     },
-    /// A verdict of the peer's observers.
+    /// A conviction of the peer's observers.
     Down { peer: PeerId, incarnation: Incarnation, cause: Cause },
     /// The peer is marked down, and is running.
     Up { peer: PeerId, incarnation: Incarnation },

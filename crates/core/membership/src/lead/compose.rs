@@ -39,8 +39,8 @@ pub(super) fn compose(
     desk.sweep(cx.now);
     desk.arrivals = None;
     // If that many were down no quorum could say so, so the observers are the ones cut off.
-    let verdicts = desk.for_views().filter(|dated| matches!(dated.ask, Ask::Down { .. }));
-    let is_plausible = verdicts.count() * 2 < view.roster_len();
+    let convictions = desk.for_views().filter(|dated| matches!(dated.ask, Ask::Down { .. }));
+    let is_plausible = convictions.count() * 2 < view.roster_len();
     let stalls = desk.heeded_stalls(cx.now, view, tuning);
     let (mut edits, mut must_conclude) = (Vec::new(), false);
     // No two members are up at one address. One that has left it may not be listed anew yet.

@@ -27,7 +27,7 @@ pub(crate) struct Lead {
     pub fanout: Option<Fanout>,
     called_at: Time,
     /// Whether the value on offer marks peers down.
-    has_verdicts: bool,
+    has_convictions: bool,
     /// Whether any call has gone without a quorum for a while.
     has_retried: bool,
     /// Whether an operator's order lets a plain majority decide.
@@ -53,11 +53,11 @@ pub(crate) struct Lead {
 }
 
 impl Lead {
-    pub fn on_tally(&mut self, now: Time, relay: Option<PeerId>, topic: Topic, votes: &Votes) {
-        if let Some((fanout, relay)) = self.fanout.as_mut().zip(relay)
+    pub fn on_tally(&mut self, now: Time, delegate: Option<PeerId>, topic: Topic, votes: &Votes) {
+        if let Some((fanout, delegate)) = self.fanout.as_mut().zip(delegate)
             && matches!(fanout.news, News::Call { topic: out, .. } if out == topic)
         {
-            fanout.on_answer(now, relay);
+            fanout.on_answer(now, delegate);
         }
         if let Some(proposer) = &mut self.proposer {
             proposer.count(topic.ballot, topic.phase, votes);
@@ -183,9 +183,9 @@ impl Lead {
     }
 
     fn on_prepared(&mut self, cx: &mut Cx, office: &mut Office, found: Option<Bytes>) {
-        // A quorum that was long in coming suggests that this peer was the one cut off, and a
-        // peer that has just voted is not down. Verdicts that still hold will be repeated.
-        let was_cut_off = cx.now - self.called_at > office.tuning.verdict_life;
+        // A quorum that was long in coming suggests that this peer was the one cut off, and a peer
+        // that has just voted is not down. Convictions that still hold will be repeated.
+        let was_cut_off = cx.now - self.called_at > office.tuning.conviction_life;
         let votes = self.proposer.as_ref().map(Proposer::votes);
         let room = room_for_joiners(office.view, votes.map_or(0, Votes::count));
         office.desk.drop_if(|dated| match dated.ask {
@@ -193,7 +193,7 @@ impl Lead {
             _ => false,
         });
         // A lost peer that stayed up would hold up the next view too, and with so few processes
-        // listed its observers may never reach a verdict.
+        // listed its observers may never reach a conviction.
         for name in office.desk.declared_losses().filter(|_| self.is_waived) {
             let silent = office.view.find(name).filter(|&peer| votes.is_some_and(|v| !v.has(peer)));
             self.planned.extend(silent.and_then(|peer| {
@@ -205,7 +205,7 @@ impl Lead {
             cx.mark("member-value-inherited");
         }
         let found = found.filter(|_| !cx.bug("member-ignores-accepted"));
-        self.has_verdicts = false;
+        self.has_convictions = false;
         match found.or_else(|| self.compose(cx, office, room)) {
             Some(change) => self.offer(cx, office, change),
             None => self.stand_down(),
@@ -225,10 +225,10 @@ impl Lead {
 
     fn retry(&mut self, cx: &mut Cx, office: &mut Office) {
         self.has_retried |= self.fanout.as_ref().is_none_or(|fanout| !fanout.is_unfolding());
-        let patience = Backoff::new(office.tuning.verdict_life / 2, 5).wait(self.withdrawals);
+        let patience = Backoff::new(office.tuning.conviction_life / 2, 5).wait(self.withdrawals);
         let is_offering = self.proposer.as_ref().is_some_and(|p| p.call().phase == Phase::Accept);
-        if is_offering && self.has_verdicts && cx.now - self.called_at > patience {
-            // Verdicts that find no quorum were probably reached on the wrong side of a cut, and
+        if is_offering && self.has_convictions && cx.now - self.called_at > patience {
+            // Convictions that find no quorum were probably reached on the wrong side of a cut, and
             // must not be the first thing that the fabric decides when it heals.
             cx.mark("member-verdicts-withdrawn");
             self.withdrawals += 1;
@@ -263,7 +263,7 @@ impl Lead {
             self.planned.clear();
             return None;
         };
-        self.has_verdicts =
+        self.has_convictions =
             !self.is_waived && change.edits.iter().any(|edit| matches!(edit, Edit::Down { .. }));
         Some(change.encode())
     }

@@ -37,7 +37,7 @@ pub(crate) struct Office<'a> {
     /// How long this peer's own disk took over its last write.
     pub disk_time: Duration,
     /// What overload may add to an exchange.
-    pub allowance: Duration,
+    pub timeout_slack: Duration,
     /// When this peer adopted the view, unless it came from its disk.
     pub adopted_at: Option<Time>,
     /// Whether some peer has lately been several views behind.
@@ -73,7 +73,8 @@ impl Office<'_> {
     }
 
     /// The earliest time for the next view. A quorum can decide views faster than an overloaded
-    /// machine adopts them, so while one is behind, only verdicts and declared losses make haste.
+    /// machine adopts them, so while one is behind, only convictions and declared losses make
+    /// haste.
     pub(super) fn rest_end(&self) -> Time {
         let rests = self.has_laggard
             && self.view.roster_len() > self.desk.scale.patient
@@ -98,7 +99,7 @@ impl Office<'_> {
             addresses: self.addresses,
             is_suspect: &is_suspect,
             leisure,
-            allowance: self.allowance,
+            timeout_slack: self.timeout_slack,
         })
     }
 }

@@ -44,12 +44,13 @@ impl Lead {
 
     /// How long one phase of a rival's ballot may take.
     pub(super) fn grace(&self, office: &Office) -> Duration {
-        let Tuning { patience, relay_patience, .. } = *office.tuning;
+        let Tuning { patience, delegate_patience, .. } = *office.tuning;
         // A vote may wait for one write and then need its own, and the other disks may be as slow.
         let voting = (office.disk_time * 4).min(LONGEST_DISK_GRACE);
-        let usual = Backoff::new(patience + relay_patience, MOST_DOUBLINGS).wait(self.losses / 2)
+        let usual = Backoff::new(patience + delegate_patience, MOST_DOUBLINGS)
+            .wait(self.losses / 2)
             + voting
-            + office.allowance;
+            + office.timeout_slack;
         // Thousands of overloaded voters may need any time, so it grows with the contest.
         if office.contested_for > usual && office.desk.is_patient(office.view) {
             office.contested_for.min(LONGEST_GRACE)
@@ -65,7 +66,7 @@ impl Lead {
         // A restarted member matters more, and a long wait would let its roll call lapse.
         let may_linger = room == 0 && !office.desk.has_restarts();
         let limit =
-            if may_linger { office.tuning.stuck_after } else { office.tuning.relay_patience };
+            if may_linger { office.tuning.stuck_after } else { office.tuning.delegate_patience };
         alive < office.view.up_count()
             && room < self.joiners
             && now - self.called_at < limit

@@ -4,7 +4,7 @@ use super::Membership;
 use crate::Notice;
 use crate::folder::Recovered;
 use crate::lead::Lead;
-use crate::tree::Relay;
+use crate::tree::Delegate;
 use crate::voter::Voter;
 use alloc::{format, sync::Arc};
 use selvedge_types::net::Sender;
@@ -71,7 +71,8 @@ impl Membership {
         cx.sender = Sender { peer: me, view: view.version(), ..cx.sender };
         cx.emit(Event::ViewAdopted { version: view.version(), digest: view.digest() });
         (self.view, self.adopted_at, self.work_at) = (Some(view.clone()), Some(cx.now), Time(0));
-        (self.voter, self.relay, self.lead) = (Voter::default(), Relay::default(), Lead::default());
+        (self.voter, self.delegate, self.lead) =
+            (Voter::default(), Delegate::default(), Lead::default());
         self.help_until = Time(0);
         self.courier.on_view();
         self.roll_calls.tidy(cx.now, &self.tuning);
@@ -85,7 +86,7 @@ impl Membership {
             planner.on_view(cx.now, &view);
         }
         self.ask_for_needs(cx);
-        self.watch.on_view(cx, view.clone(), me);
+        self.detector.on_view(cx, view.clone(), me);
         if self.presence.is_released(&view) {
             self.on_released(cx, &view);
         }

@@ -18,7 +18,7 @@ const NUDGE_EVERY: Duration = Duration::from_millis(5);
 const MISSING_NAMED: usize = 16;
 
 impl Membership {
-    /// Takes a frame of the Follow, Membership or Watch protocol.
+    /// Takes a frame of the Follow, Membership or Detector protocol.
     pub fn on_frame(
         &mut self,
         cx: &mut Cx,
@@ -36,7 +36,9 @@ impl Membership {
         }
         match (envelope.protocol, from) {
             (Protocol::Follow, _) => self.follower.on_frame(cx, from, envelope, body)?,
-            (Protocol::Watch, Endpoint::Peer(_)) => self.watch.on_frame(cx, from, envelope)?,
+            (Protocol::Detector, Endpoint::Peer(_)) => {
+                self.detector.on_frame(cx, from, envelope)?
+            }
             (Protocol::Membership, Endpoint::Peer(from)) => {
                 self.work_at = Time(0);
                 self.on_message(cx, from, envelope.sender, envelope.message()?, body);
@@ -90,15 +92,15 @@ impl Membership {
                 self.on_call(cx, Summons { from, topic, hop, value: body });
             }
             Message::Vote { topic, votes } => {
-                self.relay.on_vote(cx.now, topic, &votes, self.tuning.gather_votes);
+                self.delegate.on_vote(cx.now, topic, &votes, self.tuning.gather_votes);
             }
             Message::Tally { topic, votes } => {
-                // A relay that is not admitted yet has no id in its envelope.
-                let relay =
+                // A delegate that is not admitted yet has no id in its envelope.
+                let delegate =
                     sender.peer.or_else(|| self.view.as_ref()?.peer_at(Endpoint::Peer(from)));
-                relay.into_iter().for_each(|relay| self.proven.insert(relay));
+                delegate.into_iter().for_each(|delegate| self.proven.insert(delegate));
                 if topic.version == self.next_version() {
-                    self.lead.on_tally(cx.now, relay, topic, &votes);
+                    self.lead.on_tally(cx.now, delegate, topic, &votes);
                 }
             }
             Message::Decided { version, hop } => self.on_decided(cx, from, version, hop, body),
@@ -170,7 +172,7 @@ impl Membership {
         let Some(view) = &self.view else { return };
         let Some((id, member)) = self.presence.voter(view) else { return };
         if matches!(summons.hop, Hop::ToUp | Hop::ToAll) {
-            return self.relay.take(cx, view, &self.addresses, id, &summons);
+            return self.delegate.take(cx, view, &self.addresses, id, &summons);
         }
         if self.presence.is_closing() {
             return;
@@ -199,8 +201,8 @@ impl Membership {
         if matches!(hop, Hop::ToUp | Hop::ToAll) {
             pass_on(cx, view, id, version, &change);
         }
-        // If this peer is overloaded, its relay may find that the answer is views late.
-        if hop != Hop::Relayed || self.watch.allowance() > self.tuning.patience {
+        // If this peer is overloaded, its delegate may find that the answer is views late.
+        if hop != Hop::Delegated || self.detector.timeout_slack() > self.tuning.patience {
             Message::Spread { version }.send(cx, from);
         }
     }

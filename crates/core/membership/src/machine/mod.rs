@@ -15,16 +15,16 @@ use crate::folder::{Bookmark, Folder};
 use crate::lead::Lead;
 use crate::paxos::PeerSet;
 use crate::presence::Presence;
-use crate::tree::{Fanout, Relay};
+use crate::tree::{Delegate, Fanout};
 use crate::voter::{Summons, Voter};
 use crate::{Identity, Notice, Tuning};
 use alloc::{collections::VecDeque, string::String, sync::Arc, vec::Vec};
 use greeting::Greetings;
+use selvedge_detector::Detector;
 use selvedge_types::disk::{DiskDone, DiskError};
 use selvedge_types::net::{Ack, Endpoint, LinkEvent, Sender, SocketAddr};
 use selvedge_types::{Cx, Duration, Event, Incarnation, PeerId, Time, ViewVersion};
 use selvedge_view::{Follower, Planner, View, Views, Wish};
-use selvedge_watch::Watch;
 
 /// One peer's part in keeping the chain of views.
 pub struct Membership {
@@ -33,7 +33,7 @@ pub struct Membership {
     presence: Presence,
     folder: Folder,
     follower: Follower,
-    watch: Watch,
+    detector: Detector,
     view: Option<Arc<View>>,
     /// `None` for the view on disk, which may be long out of date.
     adopted_at: Option<Time>,
@@ -46,7 +46,7 @@ pub struct Membership {
     voter: Voter,
     /// A call about a version that this peer has yet to reach.
     early_call: Option<Summons>,
-    relay: Relay,
+    delegate: Delegate,
     desk: Desk,
     courier: Courier,
     roll_calls: RollCalls,
@@ -55,7 +55,7 @@ pub struct Membership {
     planner: Option<Planner>,
     /// Decisions of this peer that some groups have not acknowledged.
     spreads: Vec<Fanout>,
-    /// The relays that have answered this peer since its last decision but one.
+    /// The delegates that have answered this peer since its last decision but one.
     proven: PeerSet,
     /// Until then, this peer proposes because an earlier rank asked it to.
     help_until: Time,
@@ -91,7 +91,7 @@ impl Membership {
         let mut membership = Membership {
             folder: Folder::open(cx, identity, presence.incarnation, &tuning),
             follower: Follower::new(views.clone(), Some(identity.fabric), tuning.view),
-            watch: Watch::new(tuning.watch.clone()),
+            detector: Detector::new(tuning.detector.clone()),
             tuning,
             views,
             presence,
@@ -102,7 +102,7 @@ impl Membership {
             address_taken: None,
             voter: Voter::default(),
             early_call: None,
-            relay: Relay::default(),
+            delegate: Delegate::default(),
             desk: Desk::new(cx.probe.scale),
             courier: Courier::new(cx.rng.below(1 << 31) as usize),
             roll_calls: RollCalls::default(),
@@ -160,49 +160,49 @@ impl Membership {
 
     /// Whether there is fresh proof that more than half of the roster is in reach.
     pub fn has_majority(&self, now: Time) -> bool {
-        self.me().is_some() && self.watch.has_majority(now)
+        self.me().is_some() && self.detector.has_majority(now)
     }
 
     /// The latest moment before which no view newer than this peer's was decided.
     pub fn current_at(&self) -> Option<Time> {
-        self.me().and(self.watch.current_at())
+        self.me().and(self.detector.current_at())
     }
 
     /// Asks that [`Membership::current_at`] reach `moment`, which has passed.
     pub fn confirm(&mut self, cx: &mut Cx, moment: Time) {
         if !self.is_halted {
-            self.watch.confirm(cx, moment);
+            self.detector.confirm(cx, moment);
         }
     }
 
     /// Voids the proof of majority contact if the machine has slept. Call it before each input.
     pub fn check_clocks(&mut self, cx: &mut Cx) {
         if !self.is_halted {
-            self.watch.check_clocks(cx);
+            self.detector.check_clocks(cx);
         }
     }
 
     /// What this machine's overload may add to an exchange with another peer.
-    pub fn allowance(&self) -> Duration {
-        self.watch.allowance()
+    pub fn timeout_slack(&self) -> Duration {
+        self.detector.timeout_slack()
     }
 
     /// When the challenge of the newest complete proof was issued.
     pub fn proven_since(&self) -> Option<Time> {
-        self.me().and(self.watch.proven_since())
+        self.me().and(self.detector.proven_since())
     }
 
     /// Begins a proof now.
     pub fn want_proof(&mut self, cx: &mut Cx) {
         if !self.is_halted {
-            self.watch.want_proof(cx);
+            self.detector.want_proof(cx);
         }
     }
 
     /// Hints that `peer` may have failed.
-    pub fn suspect(&mut self, cx: &mut Cx, peer: PeerId) {
+    pub fn check_on(&mut self, cx: &mut Cx, peer: PeerId) {
         if !self.is_halted {
-            self.watch.suspect(cx, peer);
+            self.detector.check_on(cx, peer);
         }
     }
 
@@ -258,7 +258,7 @@ impl Membership {
     /// Takes news of a link.
     pub fn on_link(&mut self, cx: &mut Cx, to: Endpoint, event: LinkEvent) {
         let (Endpoint::Peer(address), false) = (to, self.is_halted) else { return };
-        self.watch.on_link(cx, to, event);
+        self.detector.on_link(cx, to, event);
         self.courier.on_unreachable(cx.now, address, event);
         for fanout in self.lead.fanout.iter_mut().chain(&mut self.spreads) {
             fanout.on_unreachable(cx, &self.addresses, address);
@@ -276,7 +276,7 @@ impl Membership {
     /// Takes the adapter's report on a probe link.
     pub fn on_ack(&mut self, cx: &mut Cx, to: SocketAddr, ack: Ack) {
         if !self.is_halted {
-            self.watch.on_ack(cx, to, ack);
+            self.detector.on_ack(cx, to, ack);
             self.drain(cx);
         }
     }
@@ -303,7 +303,7 @@ impl Membership {
     pub fn tick(&mut self, cx: &mut Cx) {
         if !self.is_halted {
             self.follower.tick(cx);
-            self.watch.tick(cx);
+            self.detector.tick(cx);
             self.drain(cx);
             self.flush(cx);
         }
@@ -317,7 +317,7 @@ impl Membership {
         if let Some((from, sender)) = self.ahead.take() {
             self.follower.heard(cx, from, sender);
         }
-        self.watch.flush(cx);
+        self.detector.flush(cx);
         self.drain(cx);
         while self.work_at <= cx.now && !self.is_halted {
             self.work(cx);
@@ -330,7 +330,7 @@ impl Membership {
         if self.is_halted {
             return Time::NEVER;
         }
-        let parts = self.watch.deadline().min(self.follower.deadline());
+        let parts = self.detector.deadline().min(self.follower.deadline());
         parts.min(self.folder.journal.deadline()).min(self.work_at)
     }
 

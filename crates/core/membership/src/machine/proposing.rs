@@ -41,7 +41,7 @@ impl Membership {
             is_first_in_rank: self.planner.is_some() || view.succession().first() == Some(&id),
             contested_for: self.voter.contested_for,
             disk_time: self.folder.journal.commit_time(),
-            allowance: self.watch.allowance(),
+            timeout_slack: self.detector.timeout_slack(),
             adopted_at: self.adopted_at,
             has_laggard: self.laggard_at.is_some_and(|at| cx.now - at < LAGGARD_LIFE),
             desk: &mut self.desk,
@@ -71,8 +71,8 @@ impl Membership {
         if let Some(since) = self.lead.unanswered_since().filter(|_| is_first) {
             // A large roster that is slow to vote is not helped by more proposers.
             let is_slow = self.desk.is_patient(view);
-            let wait =
-                self.tuning.stuck_after * if is_slow { 5 } else { 1 } + self.watch.allowance();
+            let wait = self.tuning.stuck_after * if is_slow { 5 } else { 1 }
+                + self.detector.timeout_slack();
             if cx.now - since.max(self.escalated_at) >= wait {
                 if self.escalated_at <= self.adopted_at.unwrap_or_default() {
                     self.warn_of_wait(cx, view);
@@ -138,7 +138,7 @@ impl Membership {
         let changed = view.changed_members().unwrap_or_default();
         for member in changed.iter().filter_map(|&peer| view.member(peer)) {
             if !member.is_listed() {
-                Message::Decided { version, hop: Hop::Relayed }.send_with(
+                Message::Decided { version, hop: Hop::Delegated }.send_with(
                     cx,
                     member.address,
                     &change,
@@ -149,7 +149,7 @@ impl Membership {
         let on = Terrain::brisk(
             &self.tuning,
             &self.addresses,
-            self.watch.allowance(),
+            self.detector.timeout_slack(),
             &self.proven,
             &is_suspect,
         );
@@ -162,9 +162,9 @@ impl Membership {
     /// since a quorum can decide views faster than an overloaded machine adopts them.
     pub(super) fn on_spread(&mut self, cx: &mut Cx, from: Option<PeerId>, version: ViewVersion) {
         let spread = self.spreads.iter_mut().find(|it| it.news == News::Decided(version));
-        if let Some((spread, relay)) = spread.zip(from) {
-            spread.on_answer(cx.now, relay);
-            self.proven.insert(relay);
+        if let Some((spread, delegate)) = spread.zip(from) {
+            spread.on_answer(cx.now, delegate);
+            self.proven.insert(delegate);
         }
         let Some(view) = &self.view else { return };
         let is_fresh = cx.now - self.adopted_at.unwrap_or_default() < self.tuning.patience;
@@ -186,12 +186,12 @@ impl Membership {
         }
     }
 
-    /// Tries other relays for the groups that have not acknowledged a decision.
+    /// Tries other delegates for the groups that have not acknowledged a decision.
     pub(super) fn press_decisions(&mut self, cx: &mut Cx) -> Time {
         let on = Terrain::brisk(
             &self.tuning,
             &self.addresses,
-            self.watch.allowance(),
+            self.detector.timeout_slack(),
             &self.proven,
             &|_| false,
         );

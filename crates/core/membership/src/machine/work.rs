@@ -16,17 +16,17 @@ impl Membership {
     #[inline]
     pub(super) fn drain(&mut self, cx: &mut Cx) {
         self.follow(cx);
-        while let Some(notice) = self.watch.poll().filter(|_| !self.is_halted) {
+        while let Some(notice) = self.detector.poll().filter(|_| !self.is_halted) {
             match notice {
-                selvedge_watch::Notice::Proof => self.notices.push_back(Notice::Proof),
-                selvedge_watch::Notice::Undecided => {
+                selvedge_detector::Notice::Proof => self.notices.push_back(Notice::Proof),
+                selvedge_detector::Notice::Undecided => {
                     cx.mark("member-vote-undecided");
                     self.ask(cx, Ask::Conclude(self.presence.incarnation), Origin::Passing);
                 }
-                selvedge_watch::Notice::Unanswered(peer) => {
+                selvedge_detector::Notice::Unanswered(peer) => {
                     self.notices.push_back(Notice::Unanswered(peer));
                 }
-                selvedge_watch::Notice::Down { peers, cause } => {
+                selvedge_detector::Notice::Down { peers, cause } => {
                     for (peer, incarnation) in peers {
                         self.ask(cx, Ask::Down { peer, incarnation, cause }, Origin::Passing);
                     }
@@ -50,7 +50,7 @@ impl Membership {
     /// Does whatever is due, and works out when something next will be.
     pub(super) fn work(&mut self, cx: &mut Cx) {
         if self.timer <= cx.now {
-            self.watch.on_timer(cx.now, cx.now - self.timer);
+            self.detector.on_timer(cx.now, cx.now - self.timer);
         }
         let next = self.next_version();
         let mut due = self.greet(cx);
@@ -62,13 +62,13 @@ impl Membership {
                 self.on_call(cx, summons);
             }
             if self.voter.release(cx, self.folder.journal.durable()) {
-                self.watch.on_vote(next);
+                self.detector.on_vote(next);
             }
-            self.relay.flush(cx);
+            self.delegate.flush(cx);
             self.desk.sweep(cx.now);
             self.explain_wait(cx, &view);
             due = due.min(self.seek_return(cx, &view)).min(self.bid_farewell(cx, &view));
-            let (id, allowance) = (self.presence.id, self.watch.allowance());
+            let (id, timeout_slack) = (self.presence.id, self.detector.timeout_slack());
             if let Some(id) = id {
                 let Identity { address, ref seeds, .. } = self.presence.identity;
                 due = due.min(self.addresses.tick(cx, &view, (id, address), seeds));
@@ -79,10 +79,10 @@ impl Membership {
                 id,
                 &mut self.desk,
                 &self.tuning,
-                allowance,
+                timeout_slack,
             );
             due = due.min(self.press_decisions(cx)).min(self.propose(cx, &view));
-            due = due.min(self.relay.deadline()).min(self.desk.sweep_at);
+            due = due.min(self.delegate.deadline()).min(self.desk.sweep_at);
             due = due.min(self.courier.deadline());
         }
         due = due.min(self.wind_down(cx));
@@ -114,7 +114,7 @@ impl Membership {
         };
         if self.return_at <= cx.now {
             self.return_at = cx.now + self.tuning.patience / 4;
-            if self.watch.may_return(cx.now) {
+            if self.detector.may_return(cx.now) {
                 let incarnation = self.presence.incarnation;
                 self.ask(cx, Ask::Up { peer, incarnation }, Origin::Own);
             } else {

@@ -1,4 +1,4 @@
-//! Answers to one call, in a form that relays can merge.
+//! Answers to one call, in a form that delegates can merge.
 
 use super::{Ballot, Proposal};
 use alloc::vec::Vec;

@@ -1,4 +1,4 @@
-//! The proposer's end of the tree: it picks relays, and others when they fail it.
+//! The proposer's end of the tree: it picks delegates, and others when they fail it.
 
 use super::is_audience;
 use crate::Tuning;
@@ -40,10 +40,10 @@ pub(crate) struct Terrain<'a> {
     pub tuning: &'a Tuning,
     pub addresses: &'a Addresses,
     /// What overload may add to an exchange.
-    pub allowance: Duration,
-    /// Relays that have answered lately.
+    pub timeout_slack: Duration,
+    /// Delegates that have answered lately.
     pub proven: &'a PeerSet,
-    /// Whether there is a verdict on a peer, or it has failed to answer.
+    /// Whether there is a conviction of a peer, or it has failed to answer.
     pub is_suspect: &'a dyn Fn(PeerId) -> bool,
     /// The time over which the groups may first be called, one after another. Members that share
     /// a disk then don't all sync their votes at once, and the last need not vote at all.
@@ -55,24 +55,24 @@ impl<'a> Terrain<'a> {
     pub fn brisk(
         tuning: &'a Tuning,
         addresses: &'a Addresses,
-        allowance: Duration,
+        timeout_slack: Duration,
         proven: &'a PeerSet,
         is_suspect: &'a dyn Fn(PeerId) -> bool,
     ) -> Terrain<'a> {
-        Terrain { tuning, addresses, allowance, proven, is_suspect, leisure: Duration::ZERO }
+        Terrain { tuning, addresses, timeout_slack, proven, is_suspect, leisure: Duration::ZERO }
     }
 }
 
 /// A group, or in a small fabric one member.
 struct Branch {
-    /// In the order in which they are tried as relays.
+    /// In the order in which they are tried as delegates.
     members: Vec<PeerId>,
     tried: usize,
     /// How many more may be tried in this round because a port refused.
     spare: usize,
-    relay: Option<SocketAddr>,
+    delegate: Option<SocketAddr>,
     has_answered: bool,
-    /// The place in `members` of a relay that has answered since the last round.
+    /// The place in `members` of a delegate that has answered since the last round.
     answering: Option<usize>,
     is_done: bool,
 }
@@ -109,7 +109,7 @@ impl Fanout {
                 members,
                 tried: 0,
                 spare: 0,
-                relay: None,
+                delegate: None,
                 has_answered: false,
                 answering: None,
             }
@@ -136,7 +136,7 @@ impl Fanout {
         fanout
     }
 
-    /// Tries further relays for each branch that has a member who is not `accounted` for.
+    /// Tries further delegates for each branch that has a member who is not `accounted` for.
     pub fn retry(&mut self, cx: &mut Cx, on: &Terrain, accounted: impl Fn(PeerId) -> bool) {
         let count = self.branches.len();
         let turn = if self.is_unfolding() {
@@ -156,12 +156,12 @@ impl Fanout {
             if branch.is_done {
                 continue;
             }
-            // Each new relay opens a link to all of its group. Where that is costly, one that
+            // Each new delegate opens a link to all of its group. Where that is costly, one that
             // answers is kept, but for now and then in case its own links are at fault.
-            if let Some(relay) =
+            if let Some(delegate) =
                 branch.answering.filter(|_| is_large && !self.rounds.is_multiple_of(8))
             {
-                (branch.tried, branch.spare) = (relay, 0);
+                (branch.tried, branch.spare) = (delegate, 0);
                 branch.answering = None;
                 self.send(cx, on.addresses, at);
                 continue;
@@ -170,7 +170,7 @@ impl Fanout {
             let is_unproven = is_decision && !on.proven.contains(branch.members[0]);
             let width = match self.rounds {
                 1 if self.body.len() > HEDGED_BYTES || (is_decision && !is_unproven) => 1,
-                1 => on.tuning.relays + usize::from(is_decision),
+                1 => on.tuning.delegates + usize::from(is_decision),
                 _ => 2,
             };
             let width = width.min(branch.members.len());
@@ -187,9 +187,9 @@ impl Fanout {
         } else {
             (1 + self.rounds / 4).min(3)
         };
-        let pause = on.tuning.relay_patience * slowdown;
+        let pause = on.tuning.delegate_patience * slowdown;
         let pause = self.pace.filter(|_| self.rounds <= QUICK_ROUNDS).unwrap_or(pause).min(pause);
-        let pause = pause + self.carriage() + on.allowance;
+        let pause = pause + self.carriage() + on.timeout_slack;
         self.retry_at = if is_last { Time::NEVER } else { cx.now + pause };
     }
 
@@ -205,19 +205,19 @@ impl Fanout {
             _ => Hop::ToUp,
         };
         let branch = &mut self.branches[at];
-        let relay = branch.members[branch.tried % branch.members.len()];
+        let delegate = branch.members[branch.tried % branch.members.len()];
         branch.tried += 1;
-        branch.relay = addresses.of(&self.view, relay);
+        branch.delegate = addresses.of(&self.view, delegate);
         let message = match self.news {
             News::Call { topic, .. } => MembershipMessage::Call { topic, hop },
             News::Decided(version) => MembershipMessage::Decided { version, hop },
         };
-        addresses.all_of(&self.view, relay).for_each(|to| message.send_with(cx, to, &self.body));
+        addresses.all_of(&self.view, delegate).for_each(|to| message.send_with(cx, to, &self.body));
     }
 
-    /// Tries the next relay at once, if the last one picked for a group can't be reached.
+    /// Tries the next delegate at once, if the last one picked for a group can't be reached.
     pub fn on_unreachable(&mut self, cx: &mut Cx, addresses: &Addresses, address: SocketAddr) {
-        let lost = |branch: &Branch| branch.relay == Some(address) && !branch.is_done;
+        let lost = |branch: &Branch| branch.delegate == Some(address) && !branch.is_done;
         if let Some(at) = self.branches.iter().position(lost)
             && self.branches[at].spare > 0
         {
@@ -227,16 +227,16 @@ impl Fanout {
         }
     }
 
-    /// Notes that `relay` has sent votes, or has passed the decision on.
-    pub fn on_answer(&mut self, now: Time, relay: PeerId) {
+    /// Notes that `delegate` has sent votes, or has passed the decision on.
+    pub fn on_answer(&mut self, now: Time, delegate: PeerId) {
         let at = if self.is_direct {
-            self.branches.iter().position(|branch| branch.members.contains(&relay))
+            self.branches.iter().position(|branch| branch.members.contains(&delegate))
         } else {
-            self.view.group_of(relay).map(|(group, _)| group)
+            self.view.group_of(delegate).map(|(group, _)| group)
         };
         let Some(branch) = at.and_then(|at| self.branches.get_mut(at)) else { return };
         branch.is_done |= matches!(self.news, News::Decided(_));
-        branch.answering = branch.members.iter().position(|&member| member == relay);
+        branch.answering = branch.members.iter().position(|&member| member == delegate);
         self.answers += usize::from(!core::mem::replace(&mut branch.has_answered, true));
         if self.answers * 2 >= self.branches.len() && self.rounds == 1 && !self.is_direct {
             let pace = *self.pace.get_or_insert((now - self.began) * 2 + QUICK_MARGIN);

@@ -1,13 +1,13 @@
 //! The two-level tree that carries calls and decisions down, and votes up.
 //!
-//! Any member of a group can be its relay, and relays hold nothing that matters: losing one only
-//! makes the proposer ask another.
+//! Any member of a group can be its delegate, and delegates hold nothing that matters: losing one
+//! only makes the proposer ask another.
 
+mod delegate;
 mod fanout;
-mod relay;
 
+pub(crate) use delegate::{Delegate, pass_on};
 pub(crate) use fanout::{Fanout, News, Terrain};
-pub(crate) use relay::{Relay, pass_on};
 
 use selvedge_types::PeerId;
 use selvedge_view::View;

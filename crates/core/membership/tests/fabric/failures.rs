@@ -14,7 +14,7 @@ fn a_killed_peer_is_down_everywhere_at_once_even_if_it_proposed() {
             world.kill(victim);
             // Stands in for the link event that a real port gives without waiting for a beat.
             for host in (0..peers).filter(|&host| host != victim) {
-                world.with(host, |machine, cx| machine.suspect(cx, PeerId(victim as u32)));
+                world.with(host, |machine, cx| machine.check_on(cx, PeerId(victim as u32)));
             }
             let took = world.converge(ms(limit));
             println!("{peers} peers, {sites} sites, proposer + {offset}: {took:?}");

@@ -9,11 +9,11 @@ const PEERS: usize = 1000;
 #[test]
 #[ignore = "a measurement"]
 fn time_to_every_running_peer() {
-    for (name, direct_roster, relays) in
+    for (name, direct_roster, delegates) in
         [("direct", PEERS, 1), ("1 relay", 0, 1), ("2 relays", 0, 2)]
     {
         let mut world = World::founded(1, PEERS, 30);
-        (world.tuning.direct_roster, world.tuning.relays) = (direct_roster, relays);
+        (world.tuning.direct_roster, world.tuning.delegates) = (direct_roster, delegates);
         (0..PEERS).for_each(|host| world.start(host));
         let took = world.converge(ms(5000));
         println!("{name}: founded in {took:?}, {} views, {} frames", world.newest(), world.frames);

@@ -320,7 +320,7 @@ impl World {
         for sent in sends {
             self.captured.iter_mut().for_each(|frames| frames.push(sent.frame.clone()));
             let Endpoint::Peer(to) = sent.to else { unreachable!("there are no clients") };
-            self.frames += usize::from(sent.frame.open().unwrap().protocol != Protocol::Watch);
+            self.frames += usize::from(sent.frame.open().unwrap().protocol != Protocol::Detector);
             self.transmit(at, usize::from(to.port().wrapping_sub(1)), Input::Frame(at, sent.frame));
         }
         if exits {

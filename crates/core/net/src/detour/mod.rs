@@ -217,13 +217,13 @@ impl Detours {
         send(cx, (self.own, to), via.map(|via| (via, Leg::ToDetour)), message);
     }
 
-    /// Takes each search a step further. Overload adds `allowance` to every wait.
+    /// Takes each search a step further. Overload adds `timeout_slack` to every wait.
     pub fn tick(
         &mut self,
         cx: &mut Cx,
         view: &View,
         me: (Option<PeerId>, Option<SiteId>),
-        allowance: Duration,
+        timeout_slack: Duration,
     ) {
         let in_use = self.paths.values().filter_map(|path| path.via).next_back();
         let known = [in_use.map(Endpoint::Peer), self.last_heard].map(|at| view.peer_at(at?));
@@ -256,7 +256,7 @@ impl Detours {
                 let turn = Turn {
                     step: search.steps,
                     is_sure,
-                    is_strained: is_sparing || allowance > STEP,
+                    is_strained: is_sparing || timeout_slack > STEP,
                     is_sparse,
                 };
                 let tried = search.choice.forwarders(view, me, path.peer, known, turn, cx.rng);
@@ -272,7 +272,7 @@ impl Detours {
                 STEPS => LAST_WAIT,
                 _ => STEP,
             };
-            search.next = cx.now + wait + allowance;
+            search.next = cx.now + wait + timeout_slack;
             true
         });
     }

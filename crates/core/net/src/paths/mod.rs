@@ -193,8 +193,8 @@ impl Paths {
         }
     }
 
-    /// Does what is due. Overload adds `allowance` to the waits of a search for a detour.
-    pub fn tick(&mut self, cx: &mut Cx, allowance: Duration) {
+    /// Does what is due. Overload adds `timeout_slack` to the waits of a search for a detour.
+    pub fn tick(&mut self, cx: &mut Cx, timeout_slack: Duration) {
         let Some(view) = self.view.clone() else { return };
         while let Some(end) = self.ends.poll_silent(cx, &view) {
             cx.mark("trunk-end-silent");
@@ -205,7 +205,7 @@ impl Paths {
         }
         self.warm_next(cx, &view);
         self.tick_nat(cx, &view);
-        self.detours.tick(cx, &view, (self.me, self.trunks.home), allowance);
+        self.detours.tick(cx, &view, (self.me, self.trunks.home), timeout_slack);
     }
 
     /// When [`Paths::tick`] is due.

@@ -88,7 +88,7 @@ impl Paths {
         let distance = self.trunks.distance(site);
         // Failure detection and views keep their own links, and must not rest on third peers.
         if send.lane == Lane::Control
-            || matches!(protocol, Protocol::Watch | Protocol::Membership | Protocol::Follow)
+            || matches!(protocol, Protocol::Detector | Protocol::Membership | Protocol::Follow)
             || Some(site) == self.trunks.home
             || distance.is_some_and(|distance| distance < WIDE_AREA)
             || !view.is_up(peer)

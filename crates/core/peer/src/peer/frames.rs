@@ -51,7 +51,7 @@ impl Parts {
             if arrival.link == from
                 || matches!(
                     envelope.protocol,
-                    Protocol::Watch | Protocol::Membership | Protocol::Follow
+                    Protocol::Detector | Protocol::Membership | Protocol::Follow
                 )
             {
                 self.membership.heard(cx, from, sender);
@@ -102,7 +102,7 @@ impl Parts {
                 }
             },
             Protocol::Path => self.on_path_message(cx, arrival, envelope.message()?)?,
-            Protocol::Follow | Protocol::Membership | Protocol::Watch => {
+            Protocol::Follow | Protocol::Membership | Protocol::Detector => {
                 if arrival.access != Access::Peer {
                     self.paths.brief(cx, from, sender.view == ViewVersion(0));
                 }

@@ -405,7 +405,7 @@ impl Parts {
             self.router.tick(cx);
         }
         if cx.now >= self.paths.deadline() {
-            self.paths.tick(cx, self.membership.allowance());
+            self.paths.tick(cx, self.membership.timeout_slack());
         }
         if let Some(holding) = &mut self.holding {
             holding.tick(cx);

@@ -1,0 +1,141 @@
+//! What every part of the detector needs in order to act: its place in the view, and a way to send.
+
+use crate::local_health::LocalHealth;
+use crate::startup_grace::StartupGrace;
+use crate::{DetectorMessage, Stamp, Tuning};
+use alloc::{collections::VecDeque, sync::Arc};
+use selvedge_types::net::{Endpoint, Lane};
+use selvedge_types::{Cx, Duration, PeerId, Scale, Time, ViewVersion};
+use selvedge_view::View;
+
+/// This process's place in its view.
+#[derive(Clone)]
+pub(crate) struct DetectorCx {
+    pub view: Arc<View>,
+    pub me: PeerId,
+    pub tuning: Tuning,
+    pub scale: Scale,
+    pub local_health: LocalHealth,
+    pub startup_grace: Option<StartupGrace>,
+    /// The newest view that it has, or that any peer it has heard from or heard of in a count had.
+    pub newest: ViewVersion,
+    /// The newest version that this process has voted for.
+    pub voted: ViewVersion,
+    /// Messages to itself, so that a peer can be its own delegate or aggregator with no special
+    /// case.
+    pub loopback: VecDeque<DetectorMessage>,
+    /// Hides the clock in stamps, so that an answer to an earlier process proves nothing.
+    salt: u64,
+}
+
+impl DetectorCx {
+    pub fn new(cx: &mut Cx, view: Arc<View>, me: PeerId, tuning: Tuning) -> DetectorCx {
+        let (local_health, newest, voted, loopback) = Default::default();
+        let scale = cx.probe.scale;
+        let startup_grace = StartupGrace::on_admission(cx.now, &view, me)
+            .filter(|_| view.groups().len() > scale.sparing_groups);
+        DetectorCx {
+            view,
+            me,
+            tuning,
+            scale,
+            local_health,
+            startup_grace,
+            newest,
+            voted,
+            loopback,
+            salt: cx.rng.u64(),
+        }
+    }
+
+    /// What overload may add to an exchange.
+    pub fn timeout_slack(&self) -> Duration {
+        self.local_health.timeout_slack().max(
+            self.startup_grace
+                .map_or(Duration::ZERO, |startup_grace| startup_grace.timeout_slack()),
+        )
+    }
+
+    /// Whether every new delegate costs so many links that they must be taken on sparingly.
+    pub fn is_large(&self) -> bool {
+        self.view.groups().len() > self.scale.sparing_groups
+    }
+
+    /// How long a delegate may take before another is asked too.
+    pub fn hedge(&self) -> Duration {
+        self.tuning.hedge + self.timeout_slack()
+    }
+
+    /// The least time between a delegate's polls, or its rounds.
+    pub fn spacing(&self) -> Duration {
+        self.tuning.spacing + self.local_health.lag()
+    }
+
+    /// Makes every stamp so far unreadable, so that answers to earlier questions prove nothing.
+    pub fn void_stamps(&mut self, cx: &mut Cx) {
+        self.salt = cx.rng.u64();
+    }
+
+    pub fn stamp(&self, time: Time) -> Stamp {
+        Stamp(time.0.wrapping_add(self.salt))
+    }
+
+    /// When this process made `stamp`, if it did.
+    pub fn read(&self, stamp: Stamp, now: Time) -> Option<Time> {
+        let time = Time(stamp.0.wrapping_sub(self.salt));
+        (time <= now && (now - time).as_secs() < 60).then_some(time)
+    }
+
+    pub fn send(&mut self, cx: &mut Cx, to: PeerId, message: DetectorMessage) {
+        if let Some(endpoint) = self.view.endpoint(to) {
+            self.reply(cx, endpoint, message);
+        }
+    }
+
+    /// Sends to an address, since the asker may be in a view that this peer has yet to see.
+    pub fn reply(&mut self, cx: &mut Cx, to: Endpoint, message: DetectorMessage) {
+        if self.view.endpoint(self.me) == Some(to) {
+            self.loopback.push_back(message);
+        } else {
+            cx.send(to, Lane::Control, &message);
+        }
+    }
+
+    pub fn ping(&mut self, cx: &mut Cx, peers: impl IntoIterator<Item = PeerId>) {
+        let stamp = self.stamp(cx.now);
+        for peer in peers {
+            self.send(cx, peer, DetectorMessage::Ping(stamp));
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.view.is_up(self.me)
+    }
+}
+
+/// The members of `peer`'s group, up or down.
+pub(crate) fn group(view: &View, peer: PeerId) -> &[PeerId] {
+    view.group_of(peer).map_or(&[], |(index, _)| &view.groups()[index])
+}
+
+/// The members of `group` in the order in which they serve as its delegate. Peers with nearby ids
+/// may share a machine, so the order takes long strides, of a length that visits every member.
+pub(crate) fn delegates<'a>(
+    view: &'a View,
+    group: &'a [PeerId],
+) -> impl Iterator<Item = PeerId> + 'a {
+    let size = group.len();
+    let stride = golden_stride(size as u64) as usize;
+    let order = move || (0..size).map(move |turn| group[turn * stride % size]);
+    let with = move |up| order().filter(move |&peer| view.is_up(peer) == up);
+    with(true).chain(with(false))
+}
+
+/// A stride that visits every place in a ring of `size`, and spreads any few steps evenly over it.
+pub(crate) fn golden_stride(size: u64) -> u64 {
+    (size * 382 / 1000..=size).find(|&stride| gcd(stride, size) == 1).unwrap_or(1)
+}
+
+fn gcd(a: u64, b: u64) -> u64 {
+    if b == 0 { a } else { gcd(b, a % b) }
+}

@@ -1,0 +1,41 @@
+//! How starved of CPU this process is.
+//!
+//! On an overloaded machine every answer is late, and hedging only adds links and messages, which
+//! make the next answer later. A peer can tell this from a failure, because its own timers are
+//! late too. So it adds some of that lateness to its timeouts.
+
+use selvedge_types::{Duration, Time};
+
+/// Lateness up to this much is usual.
+const USUAL: Duration = Duration::from_millis(10);
+/// The most lag that is allowed for, so that failures are still found in time.
+const MOST: Duration = Duration::from_millis(400);
+/// Lag wears off over about this long.
+const RECOVERY: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Default)]
+pub(crate) struct LocalHealth {
+    lag: Duration,
+    /// When the last timer fired, and how late.
+    last: (Time, Duration),
+}
+
+impl LocalHealth {
+    /// One late timer is a pause, which is over. It takes two in a row to show an overload.
+    pub fn on_timer(&mut self, now: Time, late: Duration) {
+        let (then, was_late) = core::mem::replace(&mut self.last, (now, late));
+        let left = RECOVERY.saturating_sub(now - then).as_millis() as u32;
+        let worn = self.lag * left / RECOVERY.as_millis() as u32;
+        self.lag = late.min(was_late).saturating_sub(USUAL).min(MOST).max(worn);
+    }
+
+    /// What that adds to an exchange, which takes up to eight hops with its handshakes.
+    pub fn timeout_slack(&self) -> Duration {
+        self.lag * 8
+    }
+
+    /// How long a message may wait for the CPU at each hop.
+    pub fn lag(&self) -> Duration {
+        self.lag
+    }
+}

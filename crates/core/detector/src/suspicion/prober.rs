@@ -1,0 +1,339 @@
+//! Tells a dead machine from a paused process, whose kernel still acknowledges what it is sent.
+//!
+//! The links stand ready and carry only probes. New connections would fill a paused process's
+//! backlog, and data would close its window, and both would then look like silence.
+
+use super::investigation::Investigation;
+use super::targets::{self, Duty};
+use crate::context::DetectorCx;
+use crate::quorum_check::Renewer;
+use crate::{DetectorMessage, ProbeResult, Stamp};
+use alloc::collections::BTreeMap;
+use selvedge_types::net::{Ack, KernelProbe, SocketAddr};
+use selvedge_types::{Cx, Duration, Incarnation, PeerId, Time, ViewVersion};
+use selvedge_view::{Cause, State, View};
+
+/// The time between probes while a target's silence is in question.
+const STEP: Duration = Duration::from_millis(25);
+/// A helper probes for this much longer than one and a half round trips, in at least so many steps.
+const HEARING: Duration = Duration::from_millis(125);
+const LEAST_MISSES: u32 = 4;
+/// How often a helper uses its link, which also keeps a NAT from forgetting it.
+const STANDBY: Duration = Duration::from_secs(4);
+/// The longest wait before a target that can't be reached is dialled again.
+const LONGEST_REDIAL: Duration = Duration::from_secs(30);
+/// Silence means something only after the machine has acknowledged for this long.
+const STEADY: Duration = Duration::from_secs(1);
+/// And not this soon after a false alarm, or after the target has said that it is swamped.
+const WARY: Duration = Duration::from_secs(10);
+const SWAMPED_EVERY: Duration = Duration::from_secs(2);
+/// A process that outlives such a conviction is spared another for this long.
+const SPARED: Duration = Duration::from_secs(300);
+
+/// Whether this machine is so busy that it may drop packets, and should take on no more work.
+fn is_swamped(cx: &Cx, dcx: &DetectorCx) -> bool {
+    cx.sender.is_overloaded() || dcx.local_health.lag() > STEP * 2
+}
+
+/// A monitor's question to this helper.
+#[derive(Clone, Copy)]
+struct ProbeRequest {
+    monitor: PeerId,
+    stamp: Stamp,
+    began: Time,
+    probes: u32,
+}
+
+impl ProbeRequest {
+    fn answer(self, cx: &mut Cx, dcx: &mut DetectorCx, target: PeerId, probe_result: ProbeResult) {
+        dcx.send(
+            cx,
+            self.monitor,
+            DetectorMessage::Testified { target, stamp: self.stamp, probe_result },
+        );
+    }
+}
+
+#[derive(Clone)]
+struct Target {
+    address: SocketAddr,
+    since: ViewVersion,
+    duty: Duty,
+    /// From when its silence counts as evidence. Never while it has no link.
+    steady_from: Time,
+    exempt_until: Time,
+    round_trip: Duration,
+    next_probe: Time,
+    redial_after: Duration,
+    investigation: Option<Investigation>,
+    hearing: Option<ProbeRequest>,
+}
+
+impl Target {
+    fn is_steady(&self, now: Time) -> bool {
+        self.steady_from.max(self.exempt_until) <= now
+    }
+
+    fn is_in_question(&self) -> bool {
+        self.investigation.is_some() || self.hearing.is_some()
+    }
+
+    fn end_investigation(&mut self, cx: &mut Cx) {
+        if self.investigation.take().is_some_and(|investigation| investigation.has_called()) {
+            cx.mark("probe-false-alarm");
+            self.exempt_until = cx.now + WARY;
+        }
+    }
+
+    fn testify(
+        &mut self,
+        cx: &mut Cx,
+        dcx: &mut DetectorCx,
+        target: PeerId,
+        probe_result: ProbeResult,
+    ) {
+        if let Some(hearing) = self.hearing.take() {
+            hearing.answer(cx, dcx, target, probe_result);
+        }
+    }
+
+    fn hear(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, target: PeerId, ack: Ack) {
+        let Some(hearing) = &mut self.hearing else { return };
+        hearing.probes += 1;
+        let length = HEARING + self.round_trip * 3 / 2 + dcx.timeout_slack();
+        match ack {
+            // This is about the time before the question.
+            Ack::Seen { .. } if hearing.probes == 1 => {}
+            Ack::Seen { .. } | Ack::Unlinked => {
+                self.testify(cx, dcx, target, ProbeResult::Objection)
+            }
+            Ack::Missing if hearing.probes > LEAST_MISSES && cx.now - hearing.began >= length => {
+                self.testify(cx, dcx, target, ProbeResult::Silent)
+            }
+            Ack::Missing => {}
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Prober {
+    targets: BTreeMap<PeerId, Target>,
+    next_round: Time,
+    /// Set while any target is in question.
+    next_step: Option<Time>,
+    /// The processes that had a conviction by probe, and when.
+    convicted: BTreeMap<Incarnation, Time>,
+    next_swamped: Time,
+    /// The peers that it has pinged for their monitors, having no probe link to them.
+    pinged: BTreeMap<PeerId, ProbeRequest>,
+}
+
+impl Prober {
+    pub fn deadline(&self) -> Time {
+        let next = self.next_step.map_or(self.next_round, |step| step.min(self.next_round));
+        if self.targets.is_empty() { Time::NEVER } else { next }
+    }
+
+    pub fn on_view(&mut self, cx: &mut Cx, dcx: &DetectorCx) {
+        let view = &*dcx.view;
+        match view.changed_members() {
+            Some(changed) => self.note_convictions(cx.now, view, changed.iter().copied()),
+            None => self.note_convictions(cx.now, view, view.members().map(|(peer, _)| peer)),
+        }
+        if self.targets.is_empty() {
+            self.next_round = cx.now + cx.rng.between(STEP, dcx.tuning.probe.max(STEP));
+        }
+        let duties = targets::targets(view, dcx.me);
+        self.targets.retain(|peer, target| {
+            let is_same = view.member(*peer).is_some_and(|member| member.since == target.since);
+            let stays = is_same && duties.contains_key(peer);
+            cx.out.kernel_probes.extend((!stays).then_some(KernelProbe::Close(target.address)));
+            stays
+        });
+        for (peer, duty) in duties {
+            let Some(member) = view.member(peer) else { continue };
+            let target = self.targets.entry(peer).or_insert(Target {
+                address: member.address,
+                since: member.since,
+                duty,
+                steady_from: Time::NEVER,
+                exempt_until: cx.now,
+                round_trip: Duration::ZERO,
+                next_probe: cx.now,
+                redial_after: Duration::ZERO,
+                investigation: None,
+                hearing: None,
+            });
+            if core::mem::replace(&mut target.duty, duty) != duty {
+                target.next_probe = cx.now;
+            }
+        }
+    }
+
+    fn note_convictions(&mut self, now: Time, view: &View, peers: impl Iterator<Item = PeerId>) {
+        self.convicted.retain(|_, at| now - *at < SPARED);
+        let members = peers.filter_map(|peer| view.member(peer));
+        let convicted = members.filter(|it| it.state == State::Down(Cause::Unacknowledged));
+        self.convicted.extend(convicted.filter_map(|member| Some((member.incarnation?, now))));
+    }
+
+    /// Whether the peer's present process has lately outlived a conviction by probe.
+    pub fn is_spared(&self, now: Time, view: &View, peer: PeerId) -> bool {
+        let conviction = view.member(peer).and_then(|it| self.convicted.get(&it.incarnation?));
+        conviction.is_some_and(|&at| now - at < SPARED)
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx, dcx: &mut DetectorCx) {
+        if cx.now < self.deadline() {
+            return;
+        }
+        let is_round_due = self.next_round <= cx.now;
+        let is_step = self.next_step.take_if(|step| *step <= cx.now).is_some();
+        for target in self.targets.values() {
+            let is_due = if target.is_in_question() {
+                is_step
+            } else {
+                is_round_due && target.next_probe <= cx.now
+            };
+            cx.out.kernel_probes.extend(is_due.then_some(KernelProbe::Send(target.address)));
+        }
+        if is_round_due {
+            // An overloaded machine could not suspect soon anyway, and has no time to spare.
+            self.next_round = cx.now + dcx.tuning.probe + dcx.timeout_slack();
+            self.warn_monitor(cx, dcx);
+        }
+    }
+
+    /// A swamped machine drops packets, but can still send.
+    fn warn_monitor(&mut self, cx: &mut Cx, dcx: &mut DetectorCx) {
+        if is_swamped(cx, dcx) && self.next_swamped <= cx.now {
+            self.next_swamped = cx.now + SWAMPED_EVERY;
+            if let Some(monitor) = targets::monitor(&dcx.view, dcx.me) {
+                dcx.send(cx, monitor, DetectorMessage::Swamped);
+            }
+        }
+    }
+
+    pub fn on_swamped(&mut self, cx: &mut Cx, peer: PeerId) {
+        if let Some(target) = self.targets.get_mut(&peer) {
+            (target.investigation, target.exempt_until) = (None, cx.now + WARY);
+        }
+    }
+
+    pub fn on_ack(
+        &mut self,
+        cx: &mut Cx,
+        dcx: &mut DetectorCx,
+        renewer: &mut Renewer,
+        at: SocketAddr,
+        ack: Ack,
+    ) {
+        let Some(peer) =
+            self.targets.iter().find(|(_, it)| it.address == at).map(|(&peer, _)| peer)
+        else {
+            return;
+        };
+        let is_spared = ack == Ack::Missing && self.is_spared(cx.now, &dcx.view, peer);
+        let Some(target) = self.targets.get_mut(&peer) else { return };
+        target.hear(cx, dcx, peer, ack);
+        let mut rest = if target.duty == Duty::Monitor { Duration::ZERO } else { STANDBY };
+        match ack {
+            Ack::Seen { round_trip } => {
+                target.end_investigation(cx);
+                (target.round_trip, target.redial_after) = (round_trip, Duration::ZERO);
+                target.steady_from = target.steady_from.min(cx.now + STEADY);
+            }
+            Ack::Unlinked => {
+                (target.investigation, target.steady_from, rest) =
+                    (None, Time::NEVER, target.redial_after);
+                target.redial_after = (rest * 2).clamp(STEP * 4, LONGEST_REDIAL);
+            }
+            Ack::Missing => {
+                if target.duty == Duty::Monitor
+                    && target.is_steady(cx.now)
+                    && !is_spared
+                    && !is_swamped(cx, dcx)
+                {
+                    target
+                        .investigation
+                        .get_or_insert_with(|| Investigation::new(peer, target.since, cx.now));
+                }
+                let round_trip = target.round_trip;
+                if !target
+                    .investigation
+                    .as_mut()
+                    .is_some_and(|it| it.on_miss(cx, dcx, renewer, round_trip))
+                {
+                    target.end_investigation(cx);
+                    // A helper's link stays good for the question that may follow.
+                    if target.duty == Duty::Monitor {
+                        target.steady_from = Time::NEVER;
+                    }
+                }
+            }
+        }
+        target.next_probe = cx.now + rest;
+        if target.is_in_question() {
+            self.next_step.get_or_insert(cx.now + STEP);
+        }
+    }
+
+    /// A monitor asks what this peer finds.
+    pub fn on_testify(
+        &mut self,
+        cx: &mut Cx,
+        dcx: &mut DetectorCx,
+        monitor: PeerId,
+        target: PeerId,
+        stamp: Stamp,
+    ) {
+        let is_spared = self.is_spared(cx.now, &dcx.view, target);
+        let hearing = ProbeRequest { monitor, stamp, began: cx.now, probes: 0 };
+        let probe_result = match self.targets.get_mut(&target) {
+            _ if is_spared => ProbeResult::Objection,
+            _ if is_swamped(cx, dcx) => ProbeResult::Unsure,
+            Some(target) if target.is_steady(cx.now) && !target.is_in_question() => {
+                target.hearing = Some(hearing);
+                return cx.out.kernel_probes.push(KernelProbe::Send(target.address));
+            }
+            _ => {
+                self.pinged.retain(|_, hearing| cx.now - hearing.began < WARY);
+                if dcx.view.is_up(target) {
+                    self.pinged.insert(target, hearing);
+                    dcx.ping(cx, [target]);
+                }
+                ProbeResult::Unsure
+            }
+        };
+        hearing.answer(cx, dcx, target, probe_result);
+    }
+
+    /// `target` has answered the ping that was sent at `asked`.
+    pub fn on_pong(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, target: PeerId, asked: Time) {
+        if self.pinged.get(&target).is_some_and(|hearing| hearing.began <= asked)
+            && let Some(hearing) = self.pinged.remove(&target)
+        {
+            hearing.answer(cx, dcx, target, ProbeResult::Objection);
+        }
+    }
+
+    pub fn on_testified(
+        &mut self,
+        cx: &mut Cx,
+        dcx: &DetectorCx,
+        by: PeerId,
+        target: PeerId,
+        stamp: Stamp,
+        probe_result: ProbeResult,
+    ) {
+        if let Some(target) = self.targets.get_mut(&target)
+            && target
+                .investigation
+                .as_mut()
+                .is_some_and(|it| !it.hear(dcx, by, stamp, probe_result))
+            && !cx.bug("probe-needs-no-witness")
+        {
+            target.end_investigation(cx);
+        }
+    }
+}

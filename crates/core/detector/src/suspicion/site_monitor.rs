@@ -1,0 +1,224 @@
+//! Watches a whole site from outside it.
+//!
+//! Peers pause one by one, and a site dies all at once. So while any member answers, the site is
+//! there, and when a whole sample is silent there is no need to outwait a pause.
+
+use super::aggregators;
+use crate::DetectorMessage;
+use crate::context::DetectorCx;
+use crate::quorum_check::Renewer;
+use alloc::{collections::VecDeque, vec::Vec};
+use selvedge_types::{Cx, Duration, PeerId, SiteId, Time, ViewVersion};
+
+/// Added to the expected round trip, for a link whose delay has never varied.
+const SLACK: Duration = Duration::from_millis(15);
+/// Assumed until a round trip has been measured. It allows for opening the link.
+const FIRST_TIMEOUT: Duration = Duration::from_millis(600);
+const MAX_UNANSWERED: usize = 32;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// Pings one member at a time.
+    Calm,
+    /// A ping was missed, so the whole sample was pinged.
+    Challenged {
+        at: Time,
+    },
+    /// None answered. The site monitor asks the rest of the fabric, to see that the fault is not
+    /// its own.
+    Proving {
+        at: Time,
+    },
+    /// The proof is late.
+    Unproven {
+        at: Time,
+    },
+    /// The proof came late, perhaps because a cut healed, so the sample gets another challenge.
+    Confirming,
+    Suspecting {
+        as_of: ViewVersion,
+        repeats: u32,
+    },
+}
+
+#[derive(Clone)]
+pub(crate) struct SiteMonitor {
+    pub site: SiteId,
+    /// Each member, and whether it owes an answer.
+    sampled: Vec<(PeerId, bool)>,
+    turn: usize,
+    next_round: Time,
+    /// When the pings newer than any answered one were sent.
+    unanswered: VecDeque<Time>,
+    /// When the newest answered ping was sent.
+    answered: Time,
+    /// The smoothed round trip and its mean deviation.
+    round_trip: Option<(Duration, Duration)>,
+    /// When an answer last ended a challenge.
+    rested: Time,
+    phase: Phase,
+    phase_ends: Time,
+    /// False from a suspicion until the site is heard again. If the site's peers return though this
+    /// site monitor still can't reach them, suspecting them again would make them flap.
+    pub armed: bool,
+}
+
+impl SiteMonitor {
+    pub fn new(site: SiteId, now: Time, armed: bool) -> SiteMonitor {
+        SiteMonitor {
+            site,
+            sampled: Vec::new(),
+            turn: 0,
+            next_round: now,
+            unanswered: VecDeque::new(),
+            answered: now,
+            round_trip: None,
+            rested: now,
+            phase: Phase::Calm,
+            phase_ends: Time::NEVER,
+            armed,
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.next_round.min(self.phase_ends)
+    }
+
+    pub fn set_sample(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, sampled: &[PeerId]) {
+        if self.sampled.iter().map(|(peer, _)| peer).eq(sampled) {
+            return;
+        }
+        self.sampled = sampled.iter().map(|&peer| (peer, false)).collect();
+        if !matches!(self.phase, Phase::Suspecting { .. }) {
+            // The links to the new members have yet to be opened.
+            self.round_trip = None;
+            self.challenge(cx, dcx, Phase::Challenged { at: cx.now }, self.timeout());
+        }
+    }
+
+    fn timeout(&self) -> Duration {
+        self.round_trip.map_or(FIRST_TIMEOUT, |(mean, deviation)| mean + deviation * 4 + SLACK)
+    }
+
+    /// A member of the site answered the ping sent at `asked`.
+    pub fn on_pong(&mut self, peer: PeerId, asked: Time, now: Time) {
+        if let Some((_, owes)) = self.sampled.iter_mut().find(|(member, _)| *member == peer) {
+            *owes = false;
+        }
+        if asked >= self.answered && self.sampled.iter().any(|(member, _)| *member == peer) {
+            self.answered = asked + Duration::from_nanos(1);
+            let sample = (now - asked).min(FIRST_TIMEOUT * 2);
+            self.round_trip =
+                Some(self.round_trip.map_or((sample, sample / 4), |(mean, spread)| {
+                    ((mean * 7 + sample) / 8, (spread * 3 + mean.abs_diff(sample)) / 4)
+                }));
+        }
+        let calm = self.phase == Phase::Calm;
+        self.unanswered.retain(|&sent| sent > asked && (calm || now - sent < FIRST_TIMEOUT));
+        self.armed = true;
+        self.phase = Phase::Calm;
+        // On a path that has slowed, every answer would otherwise bring on the next challenge.
+        self.rested = if calm { self.rested } else { now };
+        let ends = |&sent: &Time| sent.max(self.rested) + self.timeout();
+        self.phase_ends = self.unanswered.front().map_or(Time::NEVER, ends);
+    }
+
+    pub fn on_proof(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, since: Time) {
+        if let Phase::Unproven { at } = self.phase
+            && since >= at
+        {
+            cx.mark("watch-site-confirming");
+            // After a long cut, links take a while to open again.
+            let long = cx.now - at > FIRST_TIMEOUT * 2;
+            let wait = self.timeout() + if long { dcx.tuning.longest_pause } else { SLACK };
+            self.challenge(cx, dcx, Phase::Confirming, wait);
+        }
+    }
+
+    /// Leaves `span`, in which this peer could not have heard anyone, out of the site's silence.
+    pub fn discount(&mut self, span: Duration) {
+        self.phase_ends = self.phase_ends + span;
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, renewer: &mut Renewer) {
+        if self.phase_ends <= cx.now {
+            self.advance(cx, dcx, renewer);
+        }
+        if self.next_round <= cx.now {
+            self.monitor(cx, dcx);
+        }
+    }
+
+    /// Pings the next member that is not known to be paused.
+    fn monitor(&mut self, cx: &mut Cx, dcx: &mut DetectorCx) {
+        let idle = !self.armed || matches!(self.phase, Phase::Unproven { .. });
+        self.next_round = cx.now + dcx.tuning.site_ping * if idle { 5 } else { 1 };
+        let size = self.sampled.len();
+        let mut seats = (1..=size).map(|step| (self.turn + step) % size);
+        let next = seats.clone().find(|&seat| !self.sampled[seat].1).or(seats.next());
+        let Some(seat) = next else { return };
+        self.turn = seat;
+        self.sampled[seat].1 = true;
+        dcx.ping(cx, [self.sampled[seat].0]);
+        self.sent(cx.now);
+        if self.phase == Phase::Calm {
+            self.phase_ends = self.phase_ends.min(cx.now + self.timeout());
+        }
+    }
+
+    fn sent(&mut self, now: Time) {
+        if self.unanswered.len() == MAX_UNANSWERED {
+            self.unanswered.pop_front();
+        }
+        self.unanswered.push_back(now);
+    }
+
+    fn challenge(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, phase: Phase, wait: Duration) {
+        (self.phase, self.phase_ends) = (phase, cx.now + wait);
+        self.sampled.iter_mut().for_each(|(_, owes)| *owes = true);
+        dcx.ping(cx, self.sampled.iter().map(|(peer, _)| *peer));
+        self.sent(cx.now);
+    }
+
+    fn advance(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, renewer: &mut Renewer) {
+        let as_of = dcx.view.version();
+        match self.phase {
+            Phase::Suspecting { as_of, repeats } => self.suspect(cx, dcx, as_of, repeats),
+            _ if !self.armed => self.phase_ends = Time::NEVER,
+            Phase::Calm => {
+                self.challenge(cx, dcx, Phase::Challenged { at: cx.now }, self.timeout());
+            }
+            Phase::Challenged { at } => {
+                cx.mark("watch-site-challenge-missed");
+                renewer.want(dcx, cx.now);
+                // A jittery path earns more patience.
+                let jitter = self.round_trip.map_or(Duration::ZERO, |(_, spread)| spread * 8);
+                self.phase = Phase::Proving { at };
+                self.phase_ends = cx.now + dcx.tuning.site_patience + jitter + dcx.timeout_slack();
+            }
+            Phase::Proving { at } | Phase::Unproven { at } if renewer.proven_since() < Some(at) => {
+                (self.phase, self.phase_ends) = (Phase::Unproven { at }, Time::NEVER);
+            }
+            Phase::Confirming if !renewer.has_majority(cx.now) => {
+                (self.phase, self.phase_ends) = (Phase::Unproven { at: cx.now }, Time::NEVER);
+            }
+            Phase::Proving { .. } | Phase::Unproven { .. } | Phase::Confirming => {
+                self.armed = false;
+                self.suspect(cx, dcx, as_of, 0);
+            }
+        }
+    }
+
+    fn suspect(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, as_of: ViewVersion, repeats: u32) {
+        // By then each member's own neighbours have had their say.
+        if dcx.tuning.repeat * repeats > dcx.tuning.longest_pause {
+            (self.phase, self.phase_ends) = (Phase::Calm, Time::NEVER);
+            return;
+        }
+        self.phase = Phase::Suspecting { as_of, repeats: repeats + 1 };
+        self.phase_ends = cx.now + dcx.tuning.repeat;
+        for aggregator in aggregators(&dcx.view, repeats, cx.rng) {
+            dcx.send(cx, aggregator, DetectorMessage::SuspectSite { site: self.site, as_of });
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! This peer as the delegate of its group.
+
+use super::is_audience;
+use crate::addresses::Addresses;
+use crate::paxos::Votes;
+use crate::voter::Summons;
+use crate::wire::{Hop, MembershipMessage, Topic};
+use alloc::vec::Vec;
+use selvedge_types::net::SocketAddr;
+use selvedge_types::{Bytes, Cx, Duration, PeerId, Time, ViewVersion};
+use selvedge_view::View;
+
+/// Calls of rival ballots that are relayed at once. The oldest gives way, and not the lowest,
+/// whose proposer must hear that it was outbid.
+const DUTIES: usize = 4;
+
+const BYTES_PER_GATHER: usize = 4 << 10;
+
+/// One call that was passed on, and the votes that have come back.
+struct Duty {
+    topic: Topic,
+    proposer: SocketAddr,
+    votes: Votes,
+    expected: usize,
+    /// When the votes that the proposer lacks must leave.
+    due: Time,
+}
+
+/// Gathers a group's votes on the next version.
+#[derive(Default)]
+pub(crate) struct Delegate {
+    duties: Vec<Duty>,
+}
+
+impl Delegate {
+    /// Passes a call to the members of `me`'s group whose votes are not here yet, `me` included.
+    pub fn take(
+        &mut self,
+        cx: &mut Cx,
+        view: &View,
+        addresses: &Addresses,
+        me: PeerId,
+        summons: &Summons,
+    ) {
+        let Summons { from: proposer, topic, hop, .. } = *summons;
+        let earlier = self.duties.iter().position(|duty| duty.topic == topic);
+        let votes = earlier.map(|at| self.duties.remove(at).votes).unwrap_or_default();
+        let call = MembershipMessage::Call { topic, hop: Hop::Delegated };
+        let mut expected = votes.count();
+        for &peer in group(view, me) {
+            if !votes.has(peer) && (hop == Hop::ToAll || view.is_up(peer)) {
+                addresses.all_of(view, peer).for_each(|to| call.send_with(cx, to, &summons.value));
+                expected += 1;
+            }
+        }
+        // A repeated call may mean that the last tally was lost. Even an empty tally keeps the
+        // proposer from trying other delegates when it is the voters that are slow.
+        let due = if hop == Hop::ToUp && votes == Votes::default() { Time::NEVER } else { cx.now };
+        self.duties.insert(0, Duty { topic, proposer, votes, expected, due });
+        self.duties.truncate(DUTIES);
+    }
+
+    pub fn on_vote(&mut self, now: Time, topic: Topic, votes: &Votes, gather: Duration) {
+        if let Some(duty) = self.duties.iter_mut().find(|duty| duty.topic == topic) {
+            duty.votes.merge(votes);
+            let is_complete = duty.votes.count() >= duty.expected;
+            // Each tally carries the accepted value again, so a large one earns a longer wait.
+            let bytes = duty.votes.accepted.as_ref().map_or(0, |found| found.value.len());
+            let gather = gather * (1 + bytes / BYTES_PER_GATHER).min(100) as u32;
+            duty.due = duty.due.min(if is_complete { now } else { now + gather });
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.duties.iter().map(|duty| duty.due).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Sends the tallies that are due.
+    pub fn flush(&mut self, cx: &mut Cx) {
+        let now = cx.now;
+        for duty in self.duties.iter_mut().filter(|duty| duty.due <= now) {
+            duty.due = Time::NEVER;
+            MembershipMessage::Tally { topic: duty.topic, votes: duty.votes.clone() }
+                .send(cx, duty.proposer);
+        }
+    }
+}
+
+/// Passes a decision to `me`'s group. A delegate that is behind can't tell who is up, and tells
+/// all.
+pub(crate) fn pass_on(cx: &mut Cx, view: &View, me: PeerId, version: ViewVersion, change: &Bytes) {
+    let decided = MembershipMessage::Decided { version, hop: Hop::Delegated };
+    for &peer in group(view, me) {
+        if let Some(member) = view.member(peer)
+            && peer != me
+            && (view.version() < version || is_audience(view, peer))
+        {
+            decided.send_with(cx, member.address, change);
+        }
+    }
+}
+
+fn group(view: &View, peer: PeerId) -> &[PeerId] {
+    view.group_of(peer).and_then(|(at, _)| view.groups().get(at)).map_or(&[], |group| group)
+}
