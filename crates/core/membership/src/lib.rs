@@ -1,32 +1,32 @@
 //! How Selvedge's peers join and agree on views.
 //!
 //! Each version is one [`paxos`] decision, in which every member of the roster is an acceptor.
-//! Whatever a peer wants of the next view is an [`Ask`], which travels to the first peer in the
-//! view's succession that answers. That peer proposes, and its calls, the votes and the decision
-//! travel along a two-level tree. [`Membership`] holds all this together, and drives the
+//! Whatever a peer wants of the next view is a [`ChangeRequest`], which travels to the first peer
+//! in the view's succession that answers. That peer proposes, and its calls, the votes and the
+//! decision travel along a two-level tree. [`Membership`] holds all this together, and drives the
 //! failure detector.
 #![no_std]
 
 extern crate alloc;
 
 mod addresses;
-mod asks;
-mod folder;
 mod lead;
 mod machine;
 pub mod paxos;
 mod presence;
+mod requests;
 mod tree;
 mod tuning;
+mod view_log;
 mod voter;
 mod wire;
 
 pub use addresses::Sighting;
-pub use asks::{Ask, Dated};
-pub use folder::{Bookmark, founding_files};
 pub use machine::Membership;
-pub use selvedge_view::Wish;
+pub use requests::{ChangeRequest, DatedRequest};
+pub use selvedge_view::MemberRequest;
 pub use tuning::Tuning;
+pub use view_log::{Bookmark, founding_files};
 pub use wire::{Hop, MembershipMessage, Topic};
 
 use alloc::{sync::Arc, vec::Vec};

@@ -1,11 +1,11 @@
 //! This process's own place in the fabric, from asking to be admitted to stopping.
 
-use crate::asks::Ask;
-use crate::folder::{Folder, Token};
+use crate::requests::ChangeRequest;
+use crate::view_log::{Token, ViewLog};
 use crate::{Identity, Notice};
 use alloc::{boxed::Box, collections::VecDeque, format, string::String};
 use selvedge_types::{Cx, Hash, Incarnation, PeerId, Time};
-use selvedge_view::{Member, RULES, View, Wish};
+use selvedge_view::{Member, MemberRequest, RULES, View};
 
 /// How far an orderly stop has come.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -118,25 +118,35 @@ impl Presence {
     }
 
     /// What this process wants of the view after `view`, whatever it has asked before.
-    pub fn needs(&self, cx: &Cx, view: &View, folder: &Folder) -> Option<Ask> {
+    pub fn needs(&self, cx: &Cx, view: &View, view_log: &ViewLog) -> Option<ChangeRequest> {
         let (incarnation, member) = (self.incarnation, self.member(view));
         match (self.me().zip(member), self.ending) {
-            (None, Ending::No) if folder.has_start() && !self.was_admitted => Some(Ask::Admit {
-                applicant: Box::new(self.identity.applicant()),
-                incarnation,
-                predecessor: member.and_then(|member| member.incarnation),
-                standing: folder.standing(cx, member),
-                rules: RULES,
-            }),
+            (None, Ending::No) if view_log.has_start() && !self.was_admitted => {
+                Some(ChangeRequest::Admit {
+                    applicant: Box::new(self.identity.applicant()),
+                    incarnation,
+                    predecessor: member.and_then(|member| member.incarnation),
+                    standing: view_log.standing(cx, member),
+                    rules: RULES,
+                })
+            }
             (Some((peer, member)), Ending::No) if member.address != self.identity.address => {
-                Some(Ask::Wish { peer, incarnation, wish: Wish::Address(self.identity.address) })
+                Some(ChangeRequest::Member {
+                    peer,
+                    incarnation,
+                    member_request: MemberRequest::Address(self.identity.address),
+                })
             }
             (Some((peer, member)), Ending::No) if member.stalled != self.is_stalled => {
-                Some(Ask::Wish { peer, incarnation, wish: Wish::Stalled(self.is_stalled) })
+                Some(ChangeRequest::Member {
+                    peer,
+                    incarnation,
+                    member_request: MemberRequest::Stalled(self.is_stalled),
+                })
             }
             (Some((peer, _)), Ending::Asked(_)) => {
-                let wish = Wish::Stop { token: Hash::of(&self.token) };
-                Some(Ask::Wish { peer, incarnation, wish })
+                let member_request = MemberRequest::Stop { token: Hash::of(&self.token) };
+                Some(ChangeRequest::Member { peer, incarnation, member_request })
             }
             _ => None,
         }

@@ -5,7 +5,7 @@ use selvedge_types::{Duration, Rng};
 /// How membership paces itself.
 #[derive(Clone, Debug)]
 pub struct Tuning {
-    /// How long a peer may take to acknowledge a petition before the next in rank is tried.
+    /// How long a peer may take to acknowledge a submission before the next in rank is tried.
     pub patience: Duration,
     /// How long a delegate may take before another is tried as well.
     pub delegate_patience: Duration,
@@ -28,7 +28,7 @@ pub struct Tuning {
     /// A proposer without a quorum for this long asks the next in rank to try too.
     pub stuck_after: Duration,
     /// How long a listed process may be silent before one at another address takes its place.
-    pub roll_call: Duration,
+    pub duplicate_check: Duration,
     /// How long an orderly stop waits for a view that shows it.
     pub stop_patience: Duration,
     /// The journal is rewritten once it is this much larger than two snapshots.
@@ -58,7 +58,7 @@ impl Default for Tuning {
             repeat: ms(1000),
             conviction_life: ms(2000),
             stuck_after: ms(2000),
-            roll_call: ms(5000),
+            duplicate_check: ms(5000),
             stop_patience: ms(1500),
             compact_bytes: 256 << 10,
             backlog_bytes: 4 << 20,

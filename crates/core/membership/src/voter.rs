@@ -1,7 +1,7 @@
 //! This peer as an acceptor: it hears calls, and answers once its disk agrees.
 
-use crate::folder::Folder;
 use crate::paxos::{Acceptor, Call, Phase};
+use crate::view_log::ViewLog;
 use crate::wire::{Hop, MembershipMessage, Topic};
 use alloc::collections::VecDeque;
 use selvedge_store::Lsn;
@@ -13,7 +13,7 @@ const ANSWERS_HELD: usize = 16;
 
 /// A call as it arrived.
 #[derive(Clone)]
-pub(crate) struct Summons {
+pub(crate) struct PaxosCall {
     pub from: SocketAddr,
     pub topic: Topic,
     pub hop: Hop,
@@ -42,17 +42,17 @@ impl Voter {
     pub fn hear(
         &mut self,
         cx: &mut Cx,
-        folder: &mut Folder,
-        summons: Summons,
+        view_log: &mut ViewLog,
+        paxos_call: PaxosCall,
         (me, standing): (PeerId, Standing),
     ) {
-        let Summons { from, topic, hop, value } = summons;
+        let PaxosCall { from, topic, hop, value } = paxos_call;
         let call = Call { ballot: topic.ballot, phase: topic.phase, value };
         let mut next = self.acceptor.clone();
         if next.hear(&call) {
             let before = self.called_at.replace(cx.now);
             self.contested_for += cx.now - before.unwrap_or(cx.now);
-            let Some(lsn) = folder.record_vote(topic.version, &next) else {
+            let Some(lsn) = view_log.record_vote(topic.version, &next) else {
                 return cx.mark("member-vote-withheld");
             };
             assert!(lsn > self.saved_at, "each change of a vote has its own record");

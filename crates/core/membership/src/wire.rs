@@ -1,8 +1,8 @@
 //! The messages of joining and agreeing.
 
 use crate::Sighting;
-use crate::asks::Dated;
 use crate::paxos::{Ballot, Phase, Votes};
+use crate::requests::DatedRequest;
 use alloc::{string::String, vec::Vec};
 use selvedge_types::net::{Endpoint, Lane, Message, Protocol, SocketAddr};
 use selvedge_types::{Bytes, Cx, FabricId, Incarnation, PeerId, ViewVersion};
@@ -41,8 +41,8 @@ pub enum MembershipMessage {
     /// It is. A newcomer should fetch its first view from `source`, to spare the seed.
     Welcome { fabric: FabricId, source: SocketAddr },
     /// What the next view should do. With `help`, the receiver is to propose it itself.
-    Petition { id: u64, help: bool, asks: Vec<Dated> },
-    /// The receiver of a petition will propose it or pass it on. If the view has long had no
+    Submit { id: u64, help: bool, requests: Vec<DatedRequest> },
+    /// The receiver of a submission will propose it or pass it on. If the view has long had no
     /// quorum, `missing` names some of the members whose votes it waits for.
     Taken { id: u64, missing: Vec<PeerId> },
     /// A call to vote. The frame's body is the value, if there is one.
@@ -58,15 +58,15 @@ pub enum MembershipMessage {
     /// Says nothing but the version in its envelope, to a peer that is behind.
     Nudge,
     /// Asks which process is at this address.
-    RollCall,
+    DuplicateCheck,
     /// This one is.
     Present(Incarnation),
     /// The process will never be admitted, for this reason.
     Rejected { incarnation: Incarnation, cause: String },
     /// From a peer that its view has just removed: is that view on the receiver's disk?
-    Farewell,
+    ConfirmRemoval,
     /// It is.
-    Kept,
+    RemovalAck,
     /// The sender has left the proposing to the receiver, which need not wait for this ballot.
     Ceded { version: ViewVersion, ballot: Ballot },
     /// Where members are that the view lists elsewhere. Unless it is a reply, it asks for one.

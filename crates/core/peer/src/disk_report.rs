@@ -3,7 +3,7 @@
 use crate::shelf::Shelf;
 use selvedge_types::disk::{DiskHealth, DiskState};
 use selvedge_types::{Duration, PeerId, Time};
-use selvedge_view::{Condition, Disk, Member, Space, Wish};
+use selvedge_view::{Condition, Disk, Member, MemberRequest, Space};
 
 /// Trouble is reported once it has lasted this long, or has come back this long after it began.
 const TROUBLE_AFTER: Duration = Duration::from_secs(1);
@@ -25,7 +25,7 @@ pub struct DiskReport {
 }
 
 impl DiskReport {
-    pub fn look(&mut self, now: Time, shelf: &Shelf) -> Option<Wish> {
+    pub fn look(&mut self, now: Time, shelf: &Shelf) -> Option<MemberRequest> {
         self.due = None;
         let (me, member) = shelf.me.and_then(|me| Some((me, shelf.view.member(me)?)))?;
         let last = *self.last.get_or_insert((member.disk, member.disk));
@@ -36,7 +36,7 @@ impl DiskReport {
             disk.space = space(shelf, (me, member), disk.space);
         }
         self.last = Some((disk, member.disk));
-        (self.last != Some(last)).then_some(Wish::Disk(disk))
+        (self.last != Some(last)).then_some(MemberRequest::Disk(disk))
     }
 
     fn condition(&mut self, now: Time, health: &DiskHealth, told: Condition) -> Condition {

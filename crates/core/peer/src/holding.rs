@@ -19,7 +19,7 @@ use selvedge_types::net::{Endpoint, Lane};
 use selvedge_types::operation::{Done, Failure, Operation, Outcome, RoleError, Runaway};
 use selvedge_types::request::{Answer, Ask, ReadPart, Refusal, Say, WritePart};
 use selvedge_types::{Bytes, Cx, OpId, PeerId, SlotId, Time, ViewVersion};
-use selvedge_view::{View, Wish};
+use selvedge_view::{MemberRequest, View};
 
 /// Operations from this number up are the peer's own.
 pub const FIRST_OWN_OP: u64 = 1 << 63;
@@ -59,7 +59,7 @@ pub struct Contact {
 #[derive(Default)]
 pub struct Asks {
     pub proof: bool,
-    pub wishes: Vec<Wish>,
+    pub member_requests: Vec<MemberRequest>,
     /// Fellow holders whose silence blocks a role or a slot.
     pub unanswered: Vec<PeerId>,
     /// Slots in which a fellow holder may lack something that it needs soon.
@@ -386,7 +386,9 @@ impl Holding {
                 }
             }
             Notice::Learned { ticket, ok } => levelling.on_learned(cx, shelf, ticket, ok),
-            Notice::Orphaned(slot, epoch) => self.asks.wishes.push(Wish::Renew { slot, epoch }),
+            Notice::Orphaned(slot, epoch) => {
+                self.asks.member_requests.push(MemberRequest::Renew { slot, epoch })
+            }
             Notice::Filled(slot) => levelling.settle(cx, shelf, slot),
         }
     }
@@ -405,11 +407,11 @@ impl Holding {
         self.deletion.flush(cx, &mut self.shelf);
         self.shelf.flush(cx);
         self.home.flush(cx, self.shelf.tuning.cache_bytes, self.shelf.disk_health());
-        self.asks.wishes.extend(self.disk_report.look(cx.now, &self.shelf));
+        self.asks.member_requests.extend(self.disk_report.look(cx.now, &self.shelf));
         let (since, limit) = (self.shelf.stalled_since(), self.shelf.tuning.stall_limit);
         if let Some(stalled) = self.stall.look(cx.now, since, limit) {
             cx.mark("disk-stalls");
-            self.asks.wishes.push(Wish::Stalled(stalled));
+            self.asks.member_requests.push(MemberRequest::Stalled(stalled));
         }
     }
 

@@ -86,7 +86,7 @@ impl Change {
 /// What a member asks of the proposer, until [`crate::View::reflects`] it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub enum Wish {
+pub enum MemberRequest {
     /// I have everything that the move begun in version `placed` needs of me.
     MoveReady { slot: SlotId, placed: ViewVersion },
     /// My disk has stalled, or works again.

@@ -22,11 +22,11 @@ const LARGE_BYTES: usize = 32 << 10;
 pub struct FollowMessage {
     /// `None` only from a process that has yet to learn its fabric.
     fabric: Option<FabricId>,
-    say: Say,
+    kind: FollowKind,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-enum Say {
+enum FollowKind {
     /// Asks for what is newer than this version: now, or as soon as there is any.
     Ask(ViewVersion, Size),
     /// The body is the change that makes this version.
@@ -138,7 +138,7 @@ impl Follower {
     /// Asks `peer` once for anything newer, which it sends now or as soon as it has any.
     pub fn ask(&mut self, cx: &mut Cx, peer: Endpoint) {
         let size = if self.view.is_some() { Size::Small } else { Size::Snapshot };
-        self.send(cx, peer, Say::Ask(self.version(), size));
+        self.send(cx, peer, FollowKind::Ask(self.version(), size));
     }
 
     /// Takes a decided change, as [`crate::Change::encode`] gives it. One that is not the next is ignored.
@@ -175,26 +175,28 @@ impl Follower {
         envelope: Envelope,
         body: Bytes,
     ) -> Result<(), WireError> {
-        let FollowMessage { fabric, say } = envelope.message()?;
+        let FollowMessage { fabric, kind } = envelope.message()?;
         let from_peer = matches!(from, Endpoint::Peer(_));
         if let Some(fabric) = fabric.filter(|&theirs| self.fabric.is_some_and(|f| f != theirs)) {
-            match say {
-                Say::Ask(..) => self.send(cx, from, Say::Stranger),
+            match kind {
+                FollowKind::Ask(..) => self.send(cx, from, FollowKind::Stranger),
                 _ if from_peer => self.notices.push_back(Followed::Foreign { from, fabric }),
                 _ => {}
             }
             return Ok(());
         }
-        match say {
-            Say::Ask(have, size) => self.serve(cx, from, have, size),
-            Say::Change(version) if from_peer && version.0 == self.version().0 + 1 => {
+        match kind {
+            FollowKind::Ask(have, size) => self.serve(cx, from, have, size),
+            FollowKind::Change(version) if from_peer && version.0 == self.version().0 + 1 => {
                 self.adopt(cx, body);
             }
-            Say::Large if from_peer => self.enlarge(cx, from, envelope.sender.view, Size::Large),
-            Say::Forgotten if from_peer => {
+            FollowKind::Large if from_peer => {
+                self.enlarge(cx, from, envelope.sender.view, Size::Large)
+            }
+            FollowKind::Forgotten if from_peer => {
                 self.enlarge(cx, from, envelope.sender.view, Size::Snapshot);
             }
-            Say::Snapshot(version) if from_peer && version > self.version() => {
+            FollowKind::Snapshot(version) if from_peer && version > self.version() => {
                 self.take_snapshot(cx, from, body);
             }
             _ => {}
@@ -249,7 +251,7 @@ impl Follower {
     fn send_fetch(&mut self, cx: &mut Cx, mut fetch: Fetch) {
         let Tuning { fetch_retry, snapshot_retry, .. } = self.tuning;
         let wait = if fetch.size == Size::Small { fetch_retry } else { snapshot_retry };
-        self.send(cx, fetch.source, Say::Ask(self.version(), fetch.size));
+        self.send(cx, fetch.source, FollowKind::Ask(self.version(), fetch.size));
         fetch.retry = cx.now + Backoff::new(wait, 2).wait(fetch.attempts);
         fetch.attempts += 1;
         self.fetch = Some(fetch);
@@ -267,21 +269,21 @@ impl Follower {
                 cx,
                 to,
                 Lane::Bulk,
-                Say::Snapshot(view.version()),
+                FollowKind::Snapshot(view.version()),
                 view.snapshot(),
             );
         }
         let Some(first) = (self.history.len() as u64).checked_sub(view.version().0 - have.0) else {
-            return self.send(cx, to, Say::Forgotten);
+            return self.send(cx, to, FollowKind::Forgotten);
         };
         let newer = self.history.range(first as usize..);
         let is_large = newer.clone().map(Bytes::len).sum::<usize>() > LARGE_BYTES;
         if is_large && size == Size::Small {
-            return self.send(cx, to, Say::Large);
+            return self.send(cx, to, FollowKind::Large);
         }
         let lane = if is_large { Lane::Bulk } else { Lane::Control };
         for (version, change) in (have.0 + 1..).zip(newer) {
-            self.send_with(cx, to, lane, Say::Change(ViewVersion(version)), change.clone());
+            self.send_with(cx, to, lane, FollowKind::Change(ViewVersion(version)), change.clone());
         }
     }
 
@@ -311,15 +313,15 @@ impl Follower {
         self.notices.push_back(Followed::View { view, change });
     }
 
-    fn send(&self, cx: &mut Cx, to: Endpoint, say: Say) {
-        self.send_with(cx, to, Lane::Control, say, Bytes::new());
+    fn send(&self, cx: &mut Cx, to: Endpoint, kind: FollowKind) {
+        self.send_with(cx, to, Lane::Control, kind, Bytes::new());
     }
 
-    fn send_with(&self, cx: &mut Cx, to: Endpoint, lane: Lane, say: Say, body: Bytes) {
+    fn send_with(&self, cx: &mut Cx, to: Endpoint, lane: Lane, kind: FollowKind, body: Bytes) {
         // The parent updates `cx.sender` only once it has polled the view.
         let sender = cx.sender;
         cx.sender.view = self.version();
-        cx.send_with(to, lane, &FollowMessage { fabric: self.fabric, say }, body);
+        cx.send_with(to, lane, &FollowMessage { fabric: self.fabric, kind }, body);
         cx.sender = sender;
     }
 }

@@ -24,7 +24,7 @@ mod views;
 
 pub use describe::Description;
 pub use disk::{Condition, Disk, Space};
-pub use edit::{ApplyError, Change, Edit, Wish};
+pub use edit::{ApplyError, Change, Edit, MemberRequest};
 pub use follower::{FollowMessage, Followed, Follower};
 pub use member::{Applicant, Cause, Member, State};
 pub use planner::Planner;

@@ -1,13 +1,13 @@
-//! Turns the asks on a proposer's desk into a change.
+//! Turns a proposer's pending requests into a change.
 
-use super::Office;
-use crate::asks::Ask;
+use super::ProposerCx;
+use crate::requests::ChangeRequest;
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::Cx;
-use selvedge_view::{Change, Edit, View, Wish};
+use selvedge_view::{Change, Edit, MemberRequest, View};
 
-/// The most asks that one view takes, which keeps a change well within a frame.
-const ASKS_PER_VIEW: usize = 1 << 14;
+/// The most requests that one view takes, which keeps a change well within a frame.
+const REQUESTS_PER_VIEW: usize = 1 << 14;
 
 /// How many may join while `alive` members stay a majority without them. A view counts a member
 /// as up for seconds after it vanishes, so only those who have just voted are taken as alive.
@@ -19,29 +19,30 @@ pub(super) fn room_for_joiners(view: &View, alive: usize) -> usize {
 }
 
 /// How many are asking to join.
-pub(super) fn joiners(office: &Office) -> usize {
-    office.desk.for_views().filter(|dated| is_joiner(office.view, &dated.ask)).count()
+pub(super) fn joiners(pcx: &ProposerCx) -> usize {
+    pcx.pending.for_views().filter(|dated| is_joiner(pcx.view, &dated.request)).count()
 }
 
-fn is_joiner(view: &View, ask: &Ask) -> bool {
-    matches!(ask, Ask::Admit { applicant, predecessor: None, .. }
+fn is_joiner(view: &View, request: &ChangeRequest) -> bool {
+    matches!(request, ChangeRequest::Admit { applicant, predecessor: None, .. }
         if view.find(&applicant.name).is_none())
 }
 
-/// The change that meets as many asks as the view allows, with at most `room` joiners.
+/// The change that meets as many requests as the view allows, with at most `room` joiners.
 pub(super) fn compose(
     cx: &mut Cx,
-    office: &mut Office,
+    pcx: &mut ProposerCx,
     planned: &[Edit],
     mut room: usize,
 ) -> Option<Change> {
-    let Office { view, tuning, me, desk, roll_calls, addresses, .. } = office;
-    desk.sweep(cx.now);
-    desk.arrivals = None;
+    let ProposerCx { view, tuning, me, pending, duplicate_checks, addresses, .. } = pcx;
+    pending.sweep(cx.now);
+    pending.arrivals = None;
     // If that many were down no quorum could say so, so the observers are the ones cut off.
-    let convictions = desk.for_views().filter(|dated| matches!(dated.ask, Ask::Down { .. }));
+    let convictions =
+        pending.for_views().filter(|dated| matches!(dated.request, ChangeRequest::Down { .. }));
     let is_plausible = convictions.count() * 2 < view.roster_len();
-    let stalls = desk.heeded_stalls(cx.now, view, tuning);
+    let stalls = pending.heeded_stalls(cx.now, view, tuning);
     let (mut edits, mut must_conclude) = (Vec::new(), false);
     // No two members are up at one address. One that has left it may not be listed anew yet.
     let mut claims = BTreeMap::new();
@@ -49,22 +50,28 @@ pub(super) fn compose(
         view.rival_at(address, name).is_none_or(|(rival, _)| addresses.new_of(rival).is_some())
             && *claims.entry(address).or_insert(name) == name
     };
-    for dated in desk.for_views().filter(|dated| dated.view <= view.version()) {
-        must_conclude |= matches!(dated.ask, Ask::Conclude(_));
-        let is_ready = match &dated.ask {
-            ask if !ask.claim(view).is_none_or(&mut is_free) => false,
-            Ask::Down { peer, .. } => is_plausible && Some(*peer) != *me,
-            Ask::Admit { applicant, predecessor: Some(listed), .. } => view
+    for dated in pending.for_views().filter(|dated| dated.view <= view.version()) {
+        must_conclude |= matches!(dated.request, ChangeRequest::Conclude(_));
+        let is_ready = match &dated.request {
+            request if !request.claim(view).is_none_or(&mut is_free) => false,
+            ChangeRequest::Down { peer, .. } => is_plausible && Some(*peer) != *me,
+            ChangeRequest::Admit { applicant, predecessor: Some(listed), .. } => view
                 .find(&applicant.name)
                 .and_then(|peer| view.member(peer))
                 .filter(|member| member.is_up() && member.address != applicant.address)
-                .is_none_or(|member| roll_calls.is_gone(cx, (member.address, *listed), tuning)),
-            Ask::Wish { peer, wish: Wish::Stalled(true), .. } => stalls.contains(peer),
-            ask if is_joiner(view, ask) => room.checked_sub(1).map(|left| room = left).is_some(),
+                .is_none_or(|member| {
+                    duplicate_checks.is_gone(cx, (member.address, *listed), tuning)
+                }),
+            ChangeRequest::Member {
+                peer, member_request: MemberRequest::Stalled(true), ..
+            } => stalls.contains(peer),
+            request if is_joiner(view, request) => {
+                room.checked_sub(1).map(|left| room = left).is_some()
+            }
             _ => true,
         };
-        if is_ready && edits.len() < ASKS_PER_VIEW {
-            edits.extend(dated.ask.edit(view));
+        if is_ready && edits.len() < REQUESTS_PER_VIEW {
+            edits.extend(dated.request.edit(view));
         }
     }
     edits.extend_from_slice(planned);

@@ -1,14 +1,14 @@
 //! This peer as the proposer of the next version: its bids, and giving way to others'.
 
 mod compose;
-mod office;
+mod context;
 mod waits;
 
-pub(crate) use office::Office;
+pub(crate) use context::ProposerCx;
 pub(crate) use waits::LONGEST_GRACE;
 
-use crate::asks::Ask;
 use crate::paxos::{Ballot, Call, Phase, Progress, Proposer, Quorum, Votes};
+use crate::requests::ChangeRequest;
 use crate::tree::{Fanout, News};
 use crate::wire::Topic;
 use alloc::vec::Vec;
@@ -43,7 +43,7 @@ pub(crate) struct Lead {
     /// The highest ballot that a rival is known to have given up.
     ceded: Option<Ballot>,
     /// Since when this peer has had the task of proposing.
-    in_office_since: Option<Time>,
+    proposing_since: Option<Time>,
     /// The planner's edits for this version.
     pub planned: Vec<Edit>,
     /// Since when this peer has wanted a quorum and not had one.
@@ -75,12 +75,12 @@ impl Lead {
     }
 
     /// Notes that this peer is no longer the one to propose. Returns its ballot, if it just was.
-    pub fn leave_office(&mut self) -> Option<Ballot> {
+    pub fn stop_proposing(&mut self) -> Option<Ballot> {
         self.stand_down();
-        self.in_office_since.take().and(self.proposer.as_ref()).map(|it| it.call().ballot)
+        self.proposing_since.take().and(self.proposer.as_ref()).map(|it| it.call().ballot)
     }
 
-    /// Notes that the owner of `ballot` has left office.
+    /// Notes that the owner of `ballot` has stopped proposing.
     pub fn on_ceded(&mut self, ballot: Ballot) {
         self.ceded = self.ceded.max(Some(ballot));
         if ballot.round >= self.highest_round {
@@ -94,37 +94,36 @@ impl Lead {
     }
 
     /// Moves the bid on, and returns the change once it is chosen.
-    pub fn run(&mut self, cx: &mut Cx, office: &mut Office) -> Option<Bytes> {
-        self.in_office_since.get_or_insert(cx.now);
-        if self.unanswered_since().is_some_and(|at| cx.now - at >= office.tuning.stuck_after) {
+    pub fn run(&mut self, cx: &mut Cx, pcx: &mut ProposerCx) -> Option<Bytes> {
+        self.proposing_since.get_or_insert(cx.now);
+        if self.unanswered_since().is_some_and(|at| cx.now - at >= pcx.tuning.stuck_after) {
             self.too_few = self.votes().cloned();
         }
-        let quorum = self.quorum(cx, office);
+        let quorum = self.quorum(cx, pcx);
         let progress = self.proposer.as_ref().map(|proposer| proposer.progress(quorum));
-        let is_due = self.deadline(office) <= cx.now;
+        let is_due = self.deadline(pcx) <= cx.now;
         match progress {
             Some(Progress::Chosen(change)) => return Some(change),
-            _ if self.fanout.is_none() && is_due => self.bid(cx, office, quorum),
+            _ if self.fanout.is_none() && is_due => self.bid(cx, pcx, quorum),
             _ if self.fanout.is_none() => {}
             Some(Progress::Prepared(found))
                 if found.is_some()
-                    || !(self.awaits_room(cx.now, office)
-                        || self.awaits_starters(cx.now, office)) =>
+                    || !(self.awaits_room(cx.now, pcx) || self.awaits_starters(cx.now, pcx)) =>
             {
-                self.on_prepared(cx, office, found)
+                self.on_prepared(cx, pcx, found)
             }
-            Some(Progress::Outbid(ballot)) => self.give_way(cx, office, ballot),
-            _ if is_due => self.retry(cx, office),
+            Some(Progress::Outbid(ballot)) => self.give_way(cx, pcx, ballot),
+            _ if is_due => self.retry(cx, pcx),
             _ => {}
         }
         None
     }
 
-    fn quorum(&mut self, cx: &mut Cx, office: &Office) -> Quorum {
-        let roster = office.view.roster_len();
+    fn quorum(&mut self, cx: &mut Cx, pcx: &ProposerCx) -> Quorum {
+        let roster = pcx.view.roster_len();
         let is_stuck =
-            self.waiting_since.is_some_and(|since| cx.now - since >= office.tuning.stuck_after);
-        self.is_waived = is_stuck && office.desk.declared_losses().next().is_some();
+            self.waiting_since.is_some_and(|since| cx.now - since >= pcx.tuning.stuck_after);
+        self.is_waived = is_stuck && pcx.pending.declared_losses().next().is_some();
         if self.is_waived {
             cx.mark("member-doubt-waived");
             Quorum::without_doubt(roster)
@@ -133,27 +132,27 @@ impl Lead {
         } else if cx.bug("member-minority-decides") {
             Quorum::of(roster / 2)
         } else {
-            let lost = || office.view.members().filter(|(_, m)| m.lost && !m.is_up()).count();
+            let lost = || pcx.view.members().filter(|(_, m)| m.lost && !m.is_up()).count();
             Quorum::of(roster).with_lost(*self.lost.get_or_insert_with(lost))
         }
     }
 
-    fn bid(&mut self, cx: &mut Cx, office: &mut Office, quorum: Quorum) {
+    fn bid(&mut self, cx: &mut Cx, pcx: &mut ProposerCx, quorum: Quorum) {
         // Joiners need the first phase, whose votes show who is alive. Nothing urgent waits for it.
-        let is_urgent = office.desk.arrivals.is_some_and(|arrivals| arrivals.is_urgent);
-        let mut change = if is_urgent { self.compose(cx, office, 0) } else { None };
-        self.joiners = if change.is_some() { 0 } else { joiners(office) };
-        change = change.or_else(|| self.compose(cx, office, self.joiners));
+        let is_urgent = pcx.pending.arrivals.is_some_and(|arrivals| arrivals.is_urgent);
+        let mut change = if is_urgent { self.compose(cx, pcx, 0) } else { None };
+        self.joiners = if change.is_some() { 0 } else { joiners(pcx) };
+        change = change.or_else(|| self.compose(cx, pcx, self.joiners));
         let Some(change) = change else { return self.stand_down() };
-        let has_loss = office.desk.declared_losses().next().is_some();
+        let has_loss = pcx.pending.declared_losses().next().is_some();
         let may_skip = self.joiners == 0 && !has_loss && !cx.rare("member-prepares");
         self.waiting_since.get_or_insert(cx.now);
-        let round = self.next_round(office);
+        let round = self.next_round(pcx);
         let proposer = match &mut self.proposer {
             Some(proposer) => {
                 // Promises that came late are worthless if a higher ballot has been promised since.
                 let is_outbid =
-                    proposer.votes().outbid.max(office.promised) > Some(proposer.call().ballot);
+                    proposer.votes().outbid.max(pcx.promised) > Some(proposer.call().ballot);
                 let is_prepared = matches!(proposer.progress(quorum), Progress::Prepared(_));
                 if !may_skip || is_outbid || !is_prepared {
                     proposer.restart(round);
@@ -161,43 +160,45 @@ impl Lead {
                 proposer
             }
             None => {
-                let owns_zero = office.me.is_some() && office.view.proposer() == office.me;
-                let is_quick = owns_zero && office.promised.is_none() && may_skip;
+                let owns_zero = pcx.me.is_some() && pcx.view.proposer() == pcx.me;
+                let is_quick = owns_zero && pcx.promised.is_none() && may_skip;
                 let round = if is_quick { 0 } else { round };
-                self.proposer.insert(Proposer::new(Ballot { round, owner: office.incarnation }))
+                self.proposer.insert(Proposer::new(Ballot { round, owner: pcx.incarnation }))
             }
         };
         match proposer.progress(quorum) {
-            Progress::Prepared(found) => self.offer(cx, office, found.unwrap_or(change)),
+            Progress::Prepared(found) => self.offer(cx, pcx, found.unwrap_or(change)),
             _ => {
                 cx.mark("member-stepped-in");
-                self.call(cx, office);
+                self.call(cx, pcx);
             }
         }
     }
 
-    fn next_round(&mut self, office: &Office) -> u32 {
-        let heard = office.promised.map_or(0, |ballot| ballot.round);
+    fn next_round(&mut self, pcx: &ProposerCx) -> u32 {
+        let heard = pcx.promised.map_or(0, |ballot| ballot.round);
         self.highest_round = self.highest_round.max(heard.min(HIGHEST_ROUND_HEARD)) + 1;
         self.highest_round
     }
 
-    fn on_prepared(&mut self, cx: &mut Cx, office: &mut Office, found: Option<Bytes>) {
+    fn on_prepared(&mut self, cx: &mut Cx, pcx: &mut ProposerCx, found: Option<Bytes>) {
         // A quorum that was long in coming suggests that this peer was the one cut off, and a peer
         // that has just voted is not down. Convictions that still hold will be repeated.
-        let was_cut_off = cx.now - self.called_at > office.tuning.conviction_life;
+        let was_cut_off = cx.now - self.called_at > pcx.tuning.conviction_life;
         let votes = self.proposer.as_ref().map(Proposer::votes);
-        let room = room_for_joiners(office.view, votes.map_or(0, Votes::count));
-        office.desk.drop_if(|dated| match dated.ask {
-            Ask::Down { peer, .. } => was_cut_off || votes.is_some_and(|v| v.has_listed(peer)),
+        let room = room_for_joiners(pcx.view, votes.map_or(0, Votes::count));
+        pcx.pending.drop_if(|dated| match dated.request {
+            ChangeRequest::Down { peer, .. } => {
+                was_cut_off || votes.is_some_and(|v| v.has_listed(peer))
+            }
             _ => false,
         });
         // A lost peer that stayed up would hold up the next view too, and with so few processes
         // listed its observers may never reach a conviction.
-        for name in office.desk.declared_losses().filter(|_| self.is_waived) {
-            let silent = office.view.find(name).filter(|&peer| votes.is_some_and(|v| !v.has(peer)));
+        for name in pcx.pending.declared_losses().filter(|_| self.is_waived) {
+            let silent = pcx.view.find(name).filter(|&peer| votes.is_some_and(|v| !v.has(peer)));
             self.planned.extend(silent.and_then(|peer| {
-                let incarnation = office.view.member(peer)?.incarnation?;
+                let incarnation = pcx.view.member(peer)?.incarnation?;
                 Some(Edit::Down { peer, incarnation, cause: Cause::Silent })
             }));
         }
@@ -206,60 +207,60 @@ impl Lead {
         }
         let found = found.filter(|_| !cx.bug("member-ignores-accepted"));
         self.has_convictions = false;
-        match found.or_else(|| self.compose(cx, office, room)) {
-            Some(change) => self.offer(cx, office, change),
+        match found.or_else(|| self.compose(cx, pcx, room)) {
+            Some(change) => self.offer(cx, pcx, change),
             None => self.stand_down(),
         }
     }
 
-    fn give_way(&mut self, cx: &mut Cx, office: &mut Office, ballot: Ballot) {
+    fn give_way(&mut self, cx: &mut Cx, pcx: &mut ProposerCx, ballot: Ballot) {
         cx.mark("member-outbid");
         // This peer's own acceptor may not hear the rival. The first one may be long dead, though.
-        let wait = if self.losses == 0 { Duration::ZERO } else { self.grace(office) };
+        let wait = if self.losses == 0 { Duration::ZERO } else { self.grace(pcx) };
         self.not_before = cx.now + cx.rng.between(wait / 2, wait);
         self.highest_round = self.highest_round.max(ballot.round.min(HIGHEST_ROUND_HEARD));
         self.losses += 1;
         self.fanout = None;
-        office.desk.reconsider(cx.now);
+        pcx.pending.reconsider(cx.now);
     }
 
-    fn retry(&mut self, cx: &mut Cx, office: &mut Office) {
+    fn retry(&mut self, cx: &mut Cx, pcx: &mut ProposerCx) {
         self.has_retried |= self.fanout.as_ref().is_none_or(|fanout| !fanout.is_unfolding());
-        let patience = Backoff::new(office.tuning.conviction_life / 2, 5).wait(self.withdrawals);
+        let patience = Backoff::new(pcx.tuning.conviction_life / 2, 5).wait(self.withdrawals);
         let is_offering = self.proposer.as_ref().is_some_and(|p| p.call().phase == Phase::Accept);
         if is_offering && self.has_convictions && cx.now - self.called_at > patience {
             // Convictions that find no quorum were probably reached on the wrong side of a cut, and
             // must not be the first thing that the fabric decides when it heals.
             cx.mark("member-verdicts-withdrawn");
             self.withdrawals += 1;
-            let round = self.next_round(office);
+            let round = self.next_round(pcx);
             self.proposer.as_mut().expect("a bid is offering").restart(round);
-            self.call(cx, office);
+            self.call(cx, pcx);
         } else if let (Some(fanout), Some(proposer)) = (&mut self.fanout, &self.proposer) {
-            office.on_terrain(|terrain| fanout.retry(cx, terrain, |p| proposer.votes().has(p)));
+            pcx.with_fanout_cx(|fcx| fanout.retry(cx, fcx, |p| proposer.votes().has(p)));
         }
     }
 
-    fn offer(&mut self, cx: &mut Cx, office: &Office, change: Bytes) {
+    fn offer(&mut self, cx: &mut Cx, pcx: &ProposerCx, change: Bytes) {
         self.proposer.as_mut().expect("only a bid that is prepared makes an offer").offer(change);
-        self.call(cx, office);
+        self.call(cx, pcx);
     }
 
-    fn call(&mut self, cx: &mut Cx, office: &Office) {
+    fn call(&mut self, cx: &mut Cx, pcx: &ProposerCx) {
         let proposer = self.proposer.as_ref().expect("only a bid makes a call");
         let Call { ballot, phase, value } = proposer.call().clone();
-        let version = ViewVersion(office.view.version().0 + 1);
+        let version = ViewVersion(pcx.view.version().0 + 1);
         // Dialling members that are down is wasted while those that are up will clearly do.
-        let has_margin = office.view.up_count() * 4 >= office.view.roster_len() * 3;
-        let to_all = self.has_retried || !has_margin || office.me.is_none();
+        let has_margin = pcx.view.up_count() * 4 >= pcx.view.roster_len() * 3;
+        let to_all = self.has_retried || !has_margin || pcx.me.is_none();
         let news = News::Call { topic: Topic { version, ballot, phase }, to_all };
         self.called_at = cx.now;
         self.fanout =
-            Some(office.on_terrain(|on| Fanout::start(cx, office.view.clone(), news, value, on)));
+            Some(pcx.with_fanout_cx(|on| Fanout::start(cx, pcx.view.clone(), news, value, on)));
     }
 
-    fn compose(&mut self, cx: &mut Cx, office: &mut Office, room: usize) -> Option<Bytes> {
-        let Some(change) = compose(cx, office, &self.planned, room) else {
+    fn compose(&mut self, cx: &mut Cx, pcx: &mut ProposerCx, room: usize) -> Option<Bytes> {
+        let Some(change) = compose(cx, pcx, &self.planned, room) else {
             self.planned.clear();
             return None;
         };

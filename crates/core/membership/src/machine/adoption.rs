@@ -2,9 +2,9 @@
 
 use super::Membership;
 use crate::Notice;
-use crate::folder::Recovered;
 use crate::lead::Lead;
 use crate::tree::Delegate;
+use crate::view_log::Recovered;
 use crate::voter::Voter;
 use alloc::{format, sync::Arc};
 use selvedge_types::net::Sender;
@@ -36,7 +36,7 @@ impl Membership {
                 Followed::View { view, change } => {
                     let skipped = change.is_none();
                     if !self.presence.is_closing() {
-                        self.folder.record_view(cx, &view, change);
+                        self.view_log.record_view(cx, &view, change);
                     }
                     self.adopt(cx, view, skipped);
                 }
@@ -66,7 +66,7 @@ impl Membership {
             return self.halt(cx, cause);
         }
         self.addresses.on_view(self.view.as_deref(), &view);
-        self.desk.on_view(cx.now, self.view.as_deref().filter(|_| !skipped), &view);
+        self.pending.on_view(cx.now, self.view.as_deref().filter(|_| !skipped), &view);
         let me = self.me();
         cx.sender = Sender { peer: me, view: view.version(), ..cx.sender };
         cx.emit(Event::ViewAdopted { version: view.version(), digest: view.digest() });
@@ -74,13 +74,13 @@ impl Membership {
         (self.voter, self.delegate, self.lead) =
             (Voter::default(), Delegate::default(), Lead::default());
         self.help_until = Time(0);
-        self.courier.on_view();
-        self.roll_calls.tidy(cx.now, &self.tuning);
+        self.proposer_client.on_view();
+        self.duplicate_checks.tidy(cx.now, &self.tuning);
         if me.is_none() || view.proposer() != me {
             self.planner = None;
         } else {
             let planner = self.planner.get_or_insert_with(|| {
-                self.desk.refresh_all();
+                self.pending.refresh_all();
                 Planner::new(self.tuning.view)
             });
             planner.on_view(cx.now, &view);

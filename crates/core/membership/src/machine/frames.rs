@@ -2,10 +2,10 @@
 
 use super::Membership;
 use crate::Sighting;
-use crate::asks::{Ask, Dated, Origin};
 use crate::presence::Ending;
+use crate::requests::{ChangeRequest, DatedRequest, Origin};
 use crate::tree::pass_on;
-use crate::voter::Summons;
+use crate::voter::PaxosCall;
 use crate::wire::{Hop, MembershipMessage as Message};
 use alloc::{format, vec::Vec};
 use selvedge_types::net::{Endpoint, Envelope, Protocol, Sender, SocketAddr, WireError};
@@ -14,7 +14,7 @@ use selvedge_types::{Bytes, Cx, Duration, Incarnation, Standing, Time, ViewVersi
 /// A peer tells those who can't know that they are behind at most this often.
 const NUDGE_EVERY: Duration = Duration::from_millis(5);
 
-/// How many of the members that a view waits for are named to those who petition.
+/// How many of the members that a view waits for are named to those who submit requests.
 const MISSING_NAMED: usize = 16;
 
 impl Membership {
@@ -27,10 +27,10 @@ impl Membership {
         body: Bytes,
     ) -> Result<(), WireError> {
         // Nothing is said or written before the folder is known to be this peer's.
-        if self.is_halted || !self.folder.is_open() {
+        if self.is_halted || !self.view_log.is_open() {
             if matches!(from, Endpoint::Peer(_)) && envelope.sender.view.0 > 0 {
                 // The fabric goes on, so this folder's view is not the last one.
-                self.folder.journal.may_skip_unreadable(true);
+                self.view_log.journal.may_skip_unreadable(true);
             }
             return Ok(());
         }
@@ -52,7 +52,8 @@ impl Membership {
     pub(super) fn on_other_version(&mut self, cx: &mut Cx, from: Endpoint, sender: Sender) {
         let Endpoint::Peer(address) = from else { return };
         if sender.view > self.version() {
-            if self.folder.is_open() && self.ahead.is_none_or(|(_, best)| best.view < sender.view) {
+            if self.view_log.is_open() && self.ahead.is_none_or(|(_, best)| best.view < sender.view)
+            {
                 self.ahead = Some((from, sender));
             }
             return;
@@ -81,15 +82,15 @@ impl Membership {
             Message::Welcome { fabric, source } => {
                 self.on_welcome(cx, (from, sender), fabric, source)
             }
-            Message::Petition { id, help, asks } => self.on_petition(cx, from, id, help, asks),
+            Message::Submit { id, help, requests } => self.on_submit(cx, from, id, help, requests),
             Message::Taken { id, missing } => {
-                self.courier.on_answer(from);
-                self.courier.on_taken(id, missing);
+                self.proposer_client.on_answer(from);
+                self.proposer_client.on_taken(id, missing);
             }
             Message::Call { topic, hop } => {
-                // If a rival has an earlier rank, it should have this peer's asks.
-                self.courier.on_answer(from);
-                self.on_call(cx, Summons { from, topic, hop, value: body });
+                // If a rival has an earlier rank, it should have this peer's requests.
+                self.proposer_client.on_answer(from);
+                self.on_call(cx, PaxosCall { from, topic, hop, value: body });
             }
             Message::Vote { topic, votes } => {
                 self.delegate.on_vote(cx.now, topic, &votes, self.tuning.gather_votes);
@@ -115,9 +116,9 @@ impl Membership {
                 }
                 self.on_addresses(cx, &sightings);
             }
-            Message::Farewell => self.on_farewell(cx, from, sender),
-            Message::Kept => self.end_farewell(cx),
-            Message::RollCall => Message::Present(self.presence.incarnation).send(cx, from),
+            Message::ConfirmRemoval => self.on_confirm_removal(cx, from, sender),
+            Message::RemovalAck => self.end_removal(cx),
+            Message::DuplicateCheck => Message::Present(self.presence.incarnation).send(cx, from),
             Message::Present(incarnation) => self.on_present(cx, from, incarnation),
             Message::Rejected { incarnation, cause } => {
                 if incarnation == self.presence.incarnation && !self.presence.was_admitted {
@@ -127,26 +128,26 @@ impl Membership {
         }
     }
 
-    fn on_petition(
+    fn on_submit(
         &mut self,
         cx: &mut Cx,
         from: SocketAddr,
         id: u64,
         help: bool,
-        asks: Vec<Dated>,
+        requests: Vec<DatedRequest>,
     ) {
         let is_leaving = !matches!(self.presence.ending, Ending::No | Ending::Asked(_));
         // This process has the address of a member that is gone, and must find that rank silent.
-        // Otherwise it would pass others' asks on to itself without end.
+        // Otherwise it would pass others' requests on to itself without end.
         let is_echo = from == self.presence.identity.address;
         let (Some(view), false) = (&self.view, is_leaving || is_echo) else { return };
-        for dated in asks {
+        for dated in requests {
             // The proposer needs a new address at once, to call for that member's vote.
-            let own = dated.ask.claim(view).filter(|&(_, address)| address == from);
+            let own = dated.request.claim(view).filter(|&(_, address)| address == from);
             if let Some(peer) = own.and_then(|(name, _)| view.find(name)) {
                 self.addresses.merge(cx.now, view, &[Sighting { peer, address: from, age_ms: 0 }]);
             }
-            self.desk.add(cx.now, view, dated, Origin::Passing, &self.tuning);
+            self.pending.add(cx.now, view, dated, Origin::Passing, &self.tuning);
         }
         if help {
             cx.mark("member-helping");
@@ -156,34 +157,34 @@ impl Membership {
         Message::Taken { id, missing }.send(cx, from);
     }
 
-    pub(super) fn on_call(&mut self, cx: &mut Cx, summons: Summons) {
-        let version = summons.topic.version;
+    pub(super) fn on_call(&mut self, cx: &mut Cx, paxos_call: PaxosCall) {
+        let version = paxos_call.topic.version;
         if version < self.next_version() {
-            return Message::Nudge.send(cx, summons.from);
+            return Message::Nudge.send(cx, paxos_call.from);
         }
         if version > self.next_version() {
             cx.mark("member-call-early");
-            if self.early_call.as_ref().is_none_or(|held| held.topic <= summons.topic) {
-                self.early_call = Some(summons);
+            if self.early_call.as_ref().is_none_or(|held| held.topic <= paxos_call.topic) {
+                self.early_call = Some(paxos_call);
             }
             return;
         }
         // A peer with no view has no id, and so no vote.
         let Some(view) = &self.view else { return };
         let Some((id, member)) = self.presence.voter(view) else { return };
-        if matches!(summons.hop, Hop::ToUp | Hop::ToAll) {
-            return self.delegate.take(cx, view, &self.addresses, id, &summons);
+        if matches!(paxos_call.hop, Hop::ToUp | Hop::ToAll) {
+            return self.delegate.take(cx, view, &self.addresses, id, &paxos_call);
         }
         if self.presence.is_closing() {
             return;
         }
         let standing = match self.presence.is_listed {
             true => Standing::Trusted,
-            false => self.folder.unlisted_standing(cx, member),
+            false => self.view_log.unlisted_standing(cx, member),
         };
         let remembers = self.presence.is_listed || self.is_resumed();
         assert!(remembers || standing < Standing::Trusted, "a restart is in doubt");
-        self.voter.hear(cx, &mut self.folder, summons, (id, standing));
+        self.voter.hear(cx, &mut self.view_log, paxos_call, (id, standing));
     }
 
     fn on_decided(
@@ -209,20 +210,20 @@ impl Membership {
 
     /// Turns away whoever wants to replace a process that has just shown that it runs.
     fn on_present(&mut self, cx: &mut Cx, address: SocketAddr, found: Incarnation) {
-        let is_duplicate = |dated: &Dated| {
-            matches!(&dated.ask, Ask::Admit { applicant, predecessor, .. }
+        let is_duplicate = |dated: &DatedRequest| {
+            matches!(&dated.request, ChangeRequest::Admit { applicant, predecessor, .. }
                 if *predecessor == Some(found) && applicant.address != address)
         };
-        for dated in self.desk.for_views().filter(|dated| is_duplicate(dated)) {
-            if let Ask::Admit { applicant, incarnation, .. } = &dated.ask {
+        for dated in self.pending.for_views().filter(|dated| is_duplicate(dated)) {
+            if let ChangeRequest::Admit { applicant, incarnation, .. } = &dated.request {
                 cx.mark("member-duplicate-rejected");
                 let cause = format!("peer {:?} is already running, at {address}", applicant.name);
                 Message::Rejected { incarnation: *incarnation, cause }.send(cx, applicant.address);
             }
         }
-        self.desk.drop_if(is_duplicate);
-        if self.roll_calls.on_found(address, Some(found)) {
-            self.desk.reconsider(cx.now);
+        self.pending.drop_if(is_duplicate);
+        if self.duplicate_checks.on_found(address, Some(found)) {
+            self.pending.reconsider(cx.now);
         }
     }
 }

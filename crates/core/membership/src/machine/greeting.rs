@@ -62,10 +62,10 @@ impl Membership {
         *next
     }
 
-    /// From when the view's addresses are in doubt. The first in rank petitions nobody, and would
+    /// From when the view's addresses are in doubt. The first in rank submits to nobody, and would
     /// never find out by that.
     fn lost_at(&mut self, now: Time) -> Time {
-        let Some(view) = self.view.as_ref().filter(|_| !self.courier.is_lost()) else {
+        let Some(view) = self.view.as_ref().filter(|_| !self.proposer_client.is_lost()) else {
             return Time(0);
         };
         let wait = ADRIFT + ADRIFT_PER_MEMBER * view.roster_len() as u32;
@@ -98,7 +98,7 @@ impl Membership {
             self.ahead = None;
             return;
         }
-        self.courier.on_answer(from);
+        self.proposer_client.on_answer(from);
         if self.view.is_none() && self.greetings.referrals < REFERRALS {
             self.greetings.referrals += 1;
             if source != self.presence.identity.address {

@@ -1,22 +1,22 @@
 //! The machine that a peer holds, and its public face.
 
 mod adoption;
-mod farewell;
 mod frames;
 mod greeting;
 mod moving;
 mod proposing;
+mod removal;
 mod stopping;
 mod work;
 
 use crate::addresses::Addresses;
-use crate::asks::{Ask, Courier, Desk, Origin, RollCalls};
-use crate::folder::{Bookmark, Folder};
 use crate::lead::Lead;
 use crate::paxos::PeerSet;
 use crate::presence::Presence;
+use crate::requests::{ChangeRequest, DuplicateChecks, Origin, PendingRequests, ProposerClient};
 use crate::tree::{Delegate, Fanout};
-use crate::voter::{Summons, Voter};
+use crate::view_log::{Bookmark, ViewLog};
+use crate::voter::{PaxosCall, Voter};
 use crate::{Identity, Notice, Tuning};
 use alloc::{collections::VecDeque, string::String, sync::Arc, vec::Vec};
 use greeting::Greetings;
@@ -24,14 +24,14 @@ use selvedge_detector::Detector;
 use selvedge_types::disk::{DiskDone, DiskError};
 use selvedge_types::net::{Ack, Endpoint, LinkEvent, Sender, SocketAddr};
 use selvedge_types::{Cx, Duration, Event, Incarnation, PeerId, Time, ViewVersion};
-use selvedge_view::{Follower, Planner, View, Views, Wish};
+use selvedge_view::{Follower, MemberRequest, Planner, View, Views};
 
 /// One peer's part in keeping the chain of views.
 pub struct Membership {
     tuning: Tuning,
     views: Arc<dyn Views>,
     presence: Presence,
-    folder: Folder,
+    view_log: ViewLog,
     follower: Follower,
     detector: Detector,
     view: Option<Arc<View>>,
@@ -45,11 +45,11 @@ pub struct Membership {
     address_taken: Option<(Time, Time)>,
     voter: Voter,
     /// A call about a version that this peer has yet to reach.
-    early_call: Option<Summons>,
+    early_call: Option<PaxosCall>,
     delegate: Delegate,
-    desk: Desk,
-    courier: Courier,
-    roll_calls: RollCalls,
+    pending: PendingRequests,
+    proposer_client: ProposerClient,
+    duplicate_checks: DuplicateChecks,
     lead: Lead,
     /// Kept while the view names this process as its proposer.
     planner: Option<Planner>,
@@ -72,7 +72,7 @@ pub struct Membership {
     /// When this peer, if it is marked down, next considers asking to come up.
     return_at: Time,
     /// When this peer, which has been removed, next asks whether it may go. Otherwise never.
-    farewell_at: Time,
+    confirm_removal_at: Time,
     /// When `work` is next due. Zero after any input that may have given it some.
     work_at: Time,
     /// The same without such inputs, if the process is to wait for it.
@@ -89,7 +89,7 @@ impl Membership {
         let identity = &presence.identity;
         let checked = identity.applicant().check();
         let mut membership = Membership {
-            folder: Folder::open(cx, identity, presence.incarnation, &tuning),
+            view_log: ViewLog::open(cx, identity, presence.incarnation, &tuning),
             follower: Follower::new(views.clone(), Some(identity.fabric), tuning.view),
             detector: Detector::new(tuning.detector.clone()),
             tuning,
@@ -103,9 +103,9 @@ impl Membership {
             voter: Voter::default(),
             early_call: None,
             delegate: Delegate::default(),
-            desk: Desk::new(cx.probe.scale),
-            courier: Courier::new(cx.rng.below(1 << 31) as usize),
-            roll_calls: RollCalls::default(),
+            pending: PendingRequests::new(cx.probe.scale),
+            proposer_client: ProposerClient::new(cx.rng.below(1 << 31) as usize),
+            duplicate_checks: DuplicateChecks::default(),
             lead: Lead::default(),
             planner: None,
             spreads: Vec::new(),
@@ -118,7 +118,7 @@ impl Membership {
             reported_at: Time(0),
             complain_at: cx.now + work::COMPLAIN_EVERY,
             return_at: Time(0),
-            farewell_at: Time::NEVER,
+            confirm_removal_at: Time::NEVER,
             work_at: Time::NEVER,
             timer: Time::NEVER,
             has_start: false,
@@ -134,18 +134,18 @@ impl Membership {
     /// Takes the last process's last [`Membership::bookmark`], right after the boot. It must have
     /// been kept apart from the data folder, and no other start may get it.
     pub fn resume(&mut self, bookmark: Bookmark) {
-        assert!(!self.folder.is_open(), "a bookmark is judged as the folder opens");
-        self.folder.bookmark = Some(bookmark);
+        assert!(!self.view_log.is_open(), "a bookmark is judged as the folder opens");
+        self.view_log.bookmark = Some(bookmark);
     }
 
     /// Whether the folder has turned out to be as the process with that bookmark left it.
     pub fn is_resumed(&self) -> bool {
-        self.folder.is_open() && self.folder.bookmark.is_some()
+        self.view_log.is_open() && self.view_log.bookmark.is_some()
     }
 
     /// How far this process has written, once it has been admitted.
     pub fn bookmark(&self) -> Option<Bookmark> {
-        self.presence.was_admitted.then(|| self.folder.own_bookmark())
+        self.presence.was_admitted.then(|| self.view_log.own_bookmark())
     }
 
     /// The newest view.
@@ -209,12 +209,12 @@ impl Membership {
     /// The last process that left a stop token. A peer that is trusted without one, and is not
     /// resumed, has never been admitted before.
     pub fn stopped_by(&self) -> Option<Incarnation> {
-        self.folder.stopped_by()
+        self.view_log.stopped_by()
     }
 
     /// Why the last write of its journal failed, if it did.
     pub fn disk_failure(&self) -> Option<&DiskError> {
-        self.folder.journal.failure()
+        self.view_log.journal.failure()
     }
 
     /// The members whose votes are missing, if this peer wants a view that has long had no quorum.
@@ -222,28 +222,41 @@ impl Membership {
         self.missing_voters(now).collect()
     }
 
-    /// Asks for `wish` until a view reflects it or it is moot.
+    /// Asks for `member_request` until a view reflects it or it is moot.
     ///
-    /// The token in [`Wish::Stop`] is ignored, as the machine draws its own. Orders may be given
-    /// before admission, and [`selvedge_types::operation::Order::Remove`] is how a peer leaves.
-    pub fn wish(&mut self, cx: &mut Cx, wish: Wish) {
+    /// The token in [`MemberRequest::Stop`] is ignored, as the machine draws its own. Orders may be
+    /// given before admission, and [`selvedge_types::operation::Order::Remove`] is how a peer
+    /// leaves.
+    pub fn request_edit(&mut self, cx: &mut Cx, member_request: MemberRequest) {
         self.work_at = Time(0);
-        match wish {
-            Wish::Stop { .. } => return self.stop(cx),
-            Wish::Stalled(stalled) => {
+        match member_request {
+            MemberRequest::Stop { .. } => return self.stop(cx),
+            MemberRequest::Stalled(stalled) => {
                 self.presence.is_stalled = stalled;
-                self.drop_own(|ask| matches!(ask, Ask::Wish { wish: Wish::Stalled(_), .. }));
+                self.drop_own(|request| {
+                    matches!(
+                        request,
+                        ChangeRequest::Member { member_request: MemberRequest::Stalled(_), .. }
+                    )
+                });
                 return self.ask_for_needs(cx);
             }
             // The view may have the new word already, and then that would not replace the old.
-            Wish::Disk(_) => {
-                self.drop_own(|ask| matches!(ask, Ask::Wish { wish: Wish::Disk(_), .. }))
-            }
+            MemberRequest::Disk(_) => self.drop_own(|request| {
+                matches!(
+                    request,
+                    ChangeRequest::Member { member_request: MemberRequest::Disk(_), .. }
+                )
+            }),
             _ => {}
         }
         if let Some(peer) = self.presence.id {
             let incarnation = self.presence.incarnation;
-            self.ask(cx, Ask::Wish { peer, incarnation, wish }, Origin::Own);
+            self.request(
+                cx,
+                ChangeRequest::Member { peer, incarnation, member_request },
+                Origin::Own,
+            );
         }
     }
 
@@ -259,15 +272,15 @@ impl Membership {
     pub fn on_link(&mut self, cx: &mut Cx, to: Endpoint, event: LinkEvent) {
         let (Endpoint::Peer(address), false) = (to, self.is_halted) else { return };
         self.detector.on_link(cx, to, event);
-        self.courier.on_unreachable(cx.now, address, event);
+        self.proposer_client.on_unreachable(cx.now, address, event);
         for fanout in self.lead.fanout.iter_mut().chain(&mut self.spreads) {
             fanout.on_unreachable(cx, &self.addresses, address);
         }
         if event == LinkEvent::Refused {
             self.addresses.on_refused(address);
         }
-        if event == LinkEvent::Refused && self.roll_calls.on_found(address, None) {
-            self.desk.reconsider(cx.now);
+        if event == LinkEvent::Refused && self.duplicate_checks.on_found(address, None) {
+            self.pending.reconsider(cx.now);
         }
         self.work_at = Time(0);
         self.drain(cx);
@@ -286,13 +299,13 @@ impl Membership {
         if self.is_halted {
             return;
         }
-        self.folder.journal.on_disk(cx, done);
-        match self.folder.poll(cx, &*self.views) {
+        self.view_log.journal.on_disk(cx, done);
+        match self.view_log.poll(cx, &*self.views) {
             Ok(Some(recovered)) => self.on_recovered(cx, recovered),
             Ok(None) => {}
             Err(cause) => return self.halt(cx, cause),
         }
-        if self.has_start != self.folder.has_start() {
+        if self.has_start != self.view_log.has_start() {
             self.has_start = true;
             self.ask_for_needs(cx);
         }
@@ -322,7 +335,7 @@ impl Membership {
         while self.work_at <= cx.now && !self.is_halted {
             self.work(cx);
         }
-        self.folder.journal.flush(cx);
+        self.view_log.journal.flush(cx);
     }
 
     /// When [`Membership::tick`] is due.
@@ -331,7 +344,7 @@ impl Membership {
             return Time::NEVER;
         }
         let parts = self.detector.deadline().min(self.follower.deadline());
-        parts.min(self.folder.journal.deadline()).min(self.work_at)
+        parts.min(self.view_log.journal.deadline()).min(self.work_at)
     }
 
     /// The next notice.
@@ -352,7 +365,7 @@ impl Membership {
         let since = self.lead.waiting_since.filter(|&since| now - since >= self.tuning.stuck_after);
         let votes = self.lead.too_few.as_ref().or(self.lead.votes());
         let own = since.and(self.view.as_ref()).zip(votes);
-        let told = self.courier.missing.iter().copied().filter(move |_| own.is_none());
+        let told = self.proposer_client.missing.iter().copied().filter(move |_| own.is_none());
         let missing = own.into_iter().flat_map(|(view, votes)| {
             view.members().map(|(peer, _)| peer).filter(|&peer| !votes.has(peer))
         });
@@ -366,8 +379,8 @@ impl Membership {
         cx.emit(Event::Fatal(cause));
     }
 
-    fn drop_own(&mut self, is_kind: impl Fn(&Ask) -> bool) {
+    fn drop_own(&mut self, is_kind: impl Fn(&ChangeRequest) -> bool) {
         let own = self.presence.incarnation;
-        self.desk.drop_if(|dated| dated.ask.incarnation() == own && is_kind(&dated.ask));
+        self.pending.drop_if(|dated| dated.request.incarnation() == own && is_kind(&dated.request));
     }
 }

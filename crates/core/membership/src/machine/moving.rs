@@ -2,11 +2,11 @@
 
 use super::Membership;
 use crate::Sighting;
-use crate::asks::Ask;
+use crate::requests::ChangeRequest;
 use alloc::{format, string::String, vec::Vec};
 use selvedge_types::net::SocketAddr;
 use selvedge_types::{Cx, Duration, PeerId, Time};
-use selvedge_view::Wish;
+use selvedge_view::MemberRequest;
 
 /// A member that has left an address is marked down well within this time.
 const TAKEN_FOR: Duration = Duration::from_secs(15);
@@ -16,8 +16,13 @@ impl Membership {
     pub fn set_address(&mut self, cx: &mut Cx, address: SocketAddr) {
         let old = core::mem::replace(&mut self.presence.identity.address, address);
         cx.info(format!("this peer's address has changed from {old} to {address}"));
-        self.drop_own(|ask| matches!(ask, Ask::Wish { wish: Wish::Address(_), .. }));
-        self.courier.forgive();
+        self.drop_own(|request| {
+            matches!(
+                request,
+                ChangeRequest::Member { member_request: MemberRequest::Address(_), .. }
+            )
+        });
+        self.proposer_client.forgive();
         self.ask_for_needs(cx);
         self.work_at = Time(0);
     }
@@ -25,7 +30,7 @@ impl Membership {
     /// The seeds' names stand for these addresses now.
     pub fn set_seeds(&mut self, cx: &mut Cx, seeds: Vec<SocketAddr>) {
         self.presence.identity.seeds = seeds;
-        if self.folder.is_open() {
+        if self.view_log.is_open() {
             self.begin_greeting(cx);
             self.work_at = Time(0);
         }
@@ -48,7 +53,7 @@ impl Membership {
 
     pub(super) fn on_addresses(&mut self, cx: &mut Cx, sightings: &[Sighting]) {
         if self.view.as_ref().is_some_and(|view| self.addresses.merge(cx.now, view, sightings)) {
-            self.desk.reconsider(cx.now);
+            self.pending.reconsider(cx.now);
         }
     }
 }

@@ -1,10 +1,10 @@
 //! What a peer does while it is the one to propose.
 
 use super::Membership;
-use crate::asks::Ask;
-use crate::lead::{LONGEST_GRACE, Office};
+use crate::lead::{LONGEST_GRACE, ProposerCx};
 use crate::presence::Ending;
-use crate::tree::{Fanout, News, Terrain};
+use crate::requests::ChangeRequest;
+use crate::tree::{Fanout, FanoutCx, News};
 use crate::wire::{Hop, MembershipMessage as Message};
 use alloc::{format, sync::Arc, vec::Vec};
 use selvedge_types::{Bytes, Cx, Duration, PeerId, Time, ViewVersion};
@@ -21,16 +21,16 @@ impl Membership {
     /// Runs the proposer, if this peer is it.
     pub(super) fn propose(&mut self, cx: &mut Cx, view: &Arc<View>) -> Time {
         let id = self.presence.voter(view).map(|(id, _)| id);
-        let is_first = self.planner.is_some() || self.courier.leads();
+        let is_first = self.planner.is_some() || self.proposer_client.leads();
         let Some(id) = id.filter(|_| is_first || cx.now < self.help_until) else {
-            let heir = self.courier.leader().and_then(|peer| self.addresses.of(view, peer));
-            if let Some((ballot, heir)) = self.lead.leave_office().zip(heir) {
+            let heir = self.proposer_client.leader().and_then(|peer| self.addresses.of(view, peer));
+            if let Some((ballot, heir)) = self.lead.stop_proposing().zip(heir) {
                 Message::Ceded { version: self.next_version(), ballot }.send(cx, heir);
             }
             return Time::NEVER;
         };
         let mut due = if is_first { self.plan(cx, view) } else { self.help_until };
-        let mut office = Office {
+        let mut pcx = ProposerCx {
             view,
             tuning: &self.tuning,
             incarnation: self.presence.incarnation,
@@ -40,21 +40,21 @@ impl Membership {
             is_helper: !is_first,
             is_first_in_rank: self.planner.is_some() || view.succession().first() == Some(&id),
             contested_for: self.voter.contested_for,
-            disk_time: self.folder.journal.commit_time(),
+            disk_time: self.view_log.journal.commit_time(),
             timeout_slack: self.detector.timeout_slack(),
             adopted_at: self.adopted_at,
             has_laggard: self.laggard_at.is_some_and(|at| cx.now - at < LAGGARD_LIFE),
-            desk: &mut self.desk,
-            courier: &self.courier,
-            roll_calls: &mut self.roll_calls,
+            pending: &mut self.pending,
+            proposer_client: &self.proposer_client,
+            duplicate_checks: &mut self.duplicate_checks,
             proven: &self.proven,
             addresses: &self.addresses,
         };
-        if let Some(change) = self.lead.run(cx, &mut office) {
+        if let Some(change) = self.lead.run(cx, &mut pcx) {
             self.decide(cx, view, change);
             return Time::NEVER;
         }
-        due = due.min(self.lead.deadline(&office));
+        due = due.min(self.lead.deadline(&pcx));
         // The process that this one would replace may be where only members reach it, as behind NAT.
         let would_displace = self.presence.me().is_none()
             && view
@@ -66,11 +66,11 @@ impl Membership {
             && cx.now - self.escalated_at >= self.tuning.stuck_after
         {
             self.escalated_at = cx.now;
-            self.courier.call_helpers(cx, (view, &self.addresses), id, &self.desk);
+            self.proposer_client.call_helpers(cx, (view, &self.addresses), id, &self.pending);
         }
         if let Some(since) = self.lead.unanswered_since().filter(|_| is_first) {
             // A large roster that is slow to vote is not helped by more proposers.
-            let is_slow = self.desk.is_patient(view);
+            let is_slow = self.pending.is_patient(view);
             let wait = self.tuning.stuck_after * if is_slow { 5 } else { 1 }
                 + self.detector.timeout_slack();
             if cx.now - since.max(self.escalated_at) >= wait {
@@ -79,11 +79,16 @@ impl Membership {
                 }
                 self.escalated_at = cx.now;
                 // No detour leads to a new address, so only a helper gets round a cut link to one.
-                let has_few_movers = (1..=FEW_MOVERS).contains(&self.desk.movers(view));
+                let has_few_movers = (1..=FEW_MOVERS).contains(&self.pending.movers(view));
                 if !is_slow || has_few_movers || cx.now - since >= LONGEST_GRACE {
-                    self.courier.call_helpers(cx, (view, &self.addresses), id, &self.desk);
+                    self.proposer_client.call_helpers(
+                        cx,
+                        (view, &self.addresses),
+                        id,
+                        &self.pending,
+                    );
                 }
-                self.courier.forgive();
+                self.proposer_client.forgive();
                 return cx.now;
             }
             due = due.min(since.max(self.escalated_at) + wait);
@@ -99,14 +104,15 @@ impl Membership {
         cx.warn(format!("view {version} waits for votes; {count} are missing, such as {names:?}"));
     }
 
-    /// Gives the planner the new wishes, and takes its edits when they are due.
+    /// Gives the planner members' new requests, and takes its edits when they are due.
     fn plan(&mut self, cx: &mut Cx, view: &View) -> Time {
-        let fresh = self.desk.take_fresh(usize::MAX);
+        let fresh = self.pending.take_fresh(usize::MAX);
         let Some(planner) = &mut self.planner else { return Time::NEVER };
-        for dated in fresh.into_iter().filter(|dated| dated.ask.is_for_planner()) {
-            if let (true, Ask::Wish { peer, wish, .. }) = (dated.view <= view.version(), dated.ask)
+        for dated in fresh.into_iter().filter(|dated| dated.request.is_for_planner()) {
+            if let (true, ChangeRequest::Member { peer, member_request, .. }) =
+                (dated.view <= view.version(), dated.request)
             {
-                planner.wish(cx.now, view, peer, wish);
+                planner.request_edit(cx.now, view, peer, member_request);
             }
         }
         let is_bidding = self.lead.fanout.is_some() || !self.lead.planned.is_empty();
@@ -125,7 +131,9 @@ impl Membership {
         let silent: Vec<_> = base
             .members()
             .map(|(peer, _)| peer)
-            .filter(|&peer| self.courier.is_suspect((base, &self.addresses), &self.desk, peer))
+            .filter(|&peer| {
+                self.proposer_client.is_suspect((base, &self.addresses), &self.pending, peer)
+            })
             .collect();
         self.presence.is_deciding = true;
         self.learn(cx, change.clone());
@@ -146,7 +154,7 @@ impl Membership {
             }
         }
         let is_suspect = |peer| silent.binary_search(&peer).is_ok();
-        let on = Terrain::brisk(
+        let on = FanoutCx::brisk(
             &self.tuning,
             &self.addresses,
             self.detector.timeout_slack(),
@@ -188,7 +196,7 @@ impl Membership {
 
     /// Tries other delegates for the groups that have not acknowledged a decision.
     pub(super) fn press_decisions(&mut self, cx: &mut Cx) -> Time {
-        let on = Terrain::brisk(
+        let on = FanoutCx::brisk(
             &self.tuning,
             &self.addresses,
             self.detector.timeout_slack(),

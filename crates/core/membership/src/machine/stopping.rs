@@ -2,18 +2,20 @@
 
 use super::Membership;
 use crate::Notice;
-use crate::asks::Ask;
 use crate::presence::Ending;
+use crate::requests::ChangeRequest;
 use selvedge_types::{Cx, Time};
 
 impl Membership {
     /// Begins an orderly stop. [`Notice::MayStop`] follows.
     pub fn stop(&mut self, cx: &mut Cx) {
-        self.end_farewell(cx);
+        self.end_removal(cx);
         if self.presence.ending == Ending::No {
             let wait = self.me().map(|_| self.tuning.stop_patience).unwrap_or_default();
             self.presence.ending = Ending::Asked(cx.now + wait);
-            self.drop_own(|ask| matches!(ask, Ask::Admit { .. } | Ask::Up { .. }));
+            self.drop_own(|request| {
+                matches!(request, ChangeRequest::Admit { .. } | ChangeRequest::Up { .. })
+            });
             self.ask_for_needs(cx);
             self.work_at = Time(0);
         }
@@ -23,8 +25,8 @@ impl Membership {
     /// leaves the token that spares the next start from doubt. [`Notice::Closed`] follows.
     pub fn close(&mut self, cx: &mut Cx) {
         if !self.presence.is_closing() {
-            if self.folder.is_open() && !self.is_halted {
-                self.folder.close(self.me().map(|_| self.presence.token));
+            if self.view_log.is_open() && !self.is_halted {
+                self.view_log.close(self.me().map(|_| self.presence.token));
             }
             self.presence.ending = Ending::Closing(cx.now + self.tuning.stop_patience);
             self.work_at = Time(0);
@@ -35,7 +37,7 @@ impl Membership {
     pub(super) fn wind_down(&mut self, cx: &mut Cx) -> Time {
         let (ending, notice) = match self.presence.ending {
             Ending::Asked(until) if until <= cx.now => (Ending::Free, Notice::MayStop),
-            Ending::Closing(until) if until <= cx.now || self.folder.is_settled() => {
+            Ending::Closing(until) if until <= cx.now || self.view_log.is_settled() => {
                 (Ending::Closed, Notice::Closed)
             }
             Ending::Asked(until) | Ending::Closing(until) => return until,

@@ -1,8 +1,8 @@
 //! The work that follows any input.
 
 use super::Membership;
-use crate::asks::{Ask, Dated, Origin, may_come_up};
 use crate::presence::Ending;
+use crate::requests::{ChangeRequest, DatedRequest, Origin, may_come_up};
 use crate::{Identity, Notice};
 use alloc::format;
 use selvedge_types::{Cx, Duration, Time};
@@ -21,30 +21,45 @@ impl Membership {
                 selvedge_detector::Notice::Proof => self.notices.push_back(Notice::Proof),
                 selvedge_detector::Notice::Undecided => {
                     cx.mark("member-vote-undecided");
-                    self.ask(cx, Ask::Conclude(self.presence.incarnation), Origin::Passing);
+                    self.request(
+                        cx,
+                        ChangeRequest::Conclude(self.presence.incarnation),
+                        Origin::Passing,
+                    );
                 }
                 selvedge_detector::Notice::Unanswered(peer) => {
                     self.notices.push_back(Notice::Unanswered(peer));
                 }
                 selvedge_detector::Notice::Down { peers, cause } => {
                     for (peer, incarnation) in peers {
-                        self.ask(cx, Ask::Down { peer, incarnation, cause }, Origin::Passing);
+                        self.request(
+                            cx,
+                            ChangeRequest::Down { peer, incarnation, cause },
+                            Origin::Passing,
+                        );
                     }
                 }
             }
         }
     }
 
-    pub(super) fn ask(&mut self, cx: &mut Cx, ask: Ask, origin: Origin) {
+    pub(super) fn request(&mut self, cx: &mut Cx, request: ChangeRequest, origin: Origin) {
         if let Some(view) = &self.view {
-            self.desk.add(cx.now, view, Dated { view: view.version(), ask }, origin, &self.tuning);
+            self.pending.add(
+                cx.now,
+                view,
+                DatedRequest { view: view.version(), request },
+                origin,
+                &self.tuning,
+            );
             self.work_at = Time(0);
         }
     }
 
     pub(super) fn ask_for_needs(&mut self, cx: &mut Cx) {
-        let need = self.view.as_ref().and_then(|view| self.presence.needs(cx, view, &self.folder));
-        need.into_iter().for_each(|ask| self.ask(cx, ask, Origin::Own));
+        let need =
+            self.view.as_ref().and_then(|view| self.presence.needs(cx, view, &self.view_log));
+        need.into_iter().for_each(|request| self.request(cx, request, Origin::Own));
     }
 
     /// Does whatever is due, and works out when something next will be.
@@ -56,34 +71,34 @@ impl Membership {
         let mut due = self.greet(cx);
         if let Some(view) = self.view.clone() {
             if !self.presence.is_closing() {
-                self.folder.mend(&view, &self.voter.acceptor);
+                self.view_log.mend(&view, &self.voter.acceptor);
             }
-            if let Some(summons) = self.early_call.take_if(|call| call.topic.version <= next) {
-                self.on_call(cx, summons);
+            if let Some(paxos_call) = self.early_call.take_if(|call| call.topic.version <= next) {
+                self.on_call(cx, paxos_call);
             }
-            if self.voter.release(cx, self.folder.journal.durable()) {
+            if self.voter.release(cx, self.view_log.journal.durable()) {
                 self.detector.on_vote(next);
             }
             self.delegate.flush(cx);
-            self.desk.sweep(cx.now);
+            self.pending.sweep(cx.now);
             self.explain_wait(cx, &view);
-            due = due.min(self.seek_return(cx, &view)).min(self.bid_farewell(cx, &view));
+            due = due.min(self.seek_return(cx, &view)).min(self.confirm_removal(cx, &view));
             let (id, timeout_slack) = (self.presence.id, self.detector.timeout_slack());
             if let Some(id) = id {
                 let Identity { address, ref seeds, .. } = self.presence.identity;
                 due = due.min(self.addresses.tick(cx, &view, (id, address), seeds));
             }
-            self.courier.run(
+            self.proposer_client.run(
                 cx,
                 (&view, &self.addresses),
                 id,
-                &mut self.desk,
+                &mut self.pending,
                 &self.tuning,
                 timeout_slack,
             );
             due = due.min(self.press_decisions(cx)).min(self.propose(cx, &view));
-            due = due.min(self.delegate.deadline()).min(self.desk.sweep_at);
-            due = due.min(self.courier.deadline());
+            due = due.min(self.delegate.deadline()).min(self.pending.sweep_at);
+            due = due.min(self.proposer_client.deadline());
         }
         due = due.min(self.wind_down(cx));
         // A new view is more work. Anything else that is due at once can wait for a tick.
@@ -97,7 +112,8 @@ impl Membership {
             return;
         }
         self.complain_at = cx.now + COMPLAIN_EVERY;
-        let edit = self.presence.needs(cx, view, &self.folder).and_then(|ask| ask.edit(view));
+        let edit =
+            self.presence.needs(cx, view, &self.view_log).and_then(|request| request.edit(view));
         let cause = match edit.map(|edit| view.check(&edit)) {
             None => "its start is not on its disk",
             Some(Err(cause)) => cause,
@@ -116,9 +132,9 @@ impl Membership {
             self.return_at = cx.now + self.tuning.patience / 4;
             if self.detector.may_return(cx.now) {
                 let incarnation = self.presence.incarnation;
-                self.ask(cx, Ask::Up { peer, incarnation }, Origin::Own);
+                self.request(cx, ChangeRequest::Up { peer, incarnation }, Origin::Own);
             } else {
-                self.drop_own(|ask| matches!(ask, Ask::Up { .. }));
+                self.drop_own(|request| matches!(request, ChangeRequest::Up { .. }));
             }
         }
         self.return_at

@@ -3,7 +3,7 @@
 use super::is_audience;
 use crate::addresses::Addresses;
 use crate::paxos::Votes;
-use crate::voter::Summons;
+use crate::voter::PaxosCall;
 use crate::wire::{Hop, MembershipMessage, Topic};
 use alloc::vec::Vec;
 use selvedge_types::net::SocketAddr;
@@ -40,16 +40,18 @@ impl Delegate {
         view: &View,
         addresses: &Addresses,
         me: PeerId,
-        summons: &Summons,
+        paxos_call: &PaxosCall,
     ) {
-        let Summons { from: proposer, topic, hop, .. } = *summons;
+        let PaxosCall { from: proposer, topic, hop, .. } = *paxos_call;
         let earlier = self.duties.iter().position(|duty| duty.topic == topic);
         let votes = earlier.map(|at| self.duties.remove(at).votes).unwrap_or_default();
         let call = MembershipMessage::Call { topic, hop: Hop::Delegated };
         let mut expected = votes.count();
         for &peer in group(view, me) {
             if !votes.has(peer) && (hop == Hop::ToAll || view.is_up(peer)) {
-                addresses.all_of(view, peer).for_each(|to| call.send_with(cx, to, &summons.value));
+                addresses
+                    .all_of(view, peer)
+                    .for_each(|to| call.send_with(cx, to, &paxos_call.value));
                 expected += 1;
             }
         }

@@ -36,7 +36,7 @@ pub(crate) enum News {
 }
 
 /// What the proposer knows of the peers that it might pick.
-pub(crate) struct Terrain<'a> {
+pub(crate) struct FanoutCx<'a> {
     pub tuning: &'a Tuning,
     pub addresses: &'a Addresses,
     /// What overload may add to an exchange.
@@ -50,7 +50,7 @@ pub(crate) struct Terrain<'a> {
     pub leisure: Duration,
 }
 
-impl<'a> Terrain<'a> {
+impl<'a> FanoutCx<'a> {
     /// For news that goes to every group at once.
     pub fn brisk(
         tuning: &'a Tuning,
@@ -58,8 +58,8 @@ impl<'a> Terrain<'a> {
         timeout_slack: Duration,
         proven: &'a PeerSet,
         is_suspect: &'a dyn Fn(PeerId) -> bool,
-    ) -> Terrain<'a> {
-        Terrain { tuning, addresses, timeout_slack, proven, is_suspect, leisure: Duration::ZERO }
+    ) -> FanoutCx<'a> {
+        FanoutCx { tuning, addresses, timeout_slack, proven, is_suspect, leisure: Duration::ZERO }
     }
 }
 
@@ -96,7 +96,7 @@ pub(crate) struct Fanout {
 
 impl Fanout {
     /// Sends `news` down the groups of `view`.
-    pub fn start(cx: &mut Cx, view: Arc<View>, news: News, body: Bytes, on: &Terrain) -> Fanout {
+    pub fn start(cx: &mut Cx, view: Arc<View>, news: News, body: Bytes, on: &FanoutCx) -> Fanout {
         let is_direct = view.roster_len() <= on.tuning.direct_roster.min(cx.probe.scale.patient);
         let branch = |group: &[PeerId]| {
             let mut members = group.to_vec();
@@ -137,7 +137,7 @@ impl Fanout {
     }
 
     /// Tries further delegates for each branch that has a member who is not `accounted` for.
-    pub fn retry(&mut self, cx: &mut Cx, on: &Terrain, accounted: impl Fn(PeerId) -> bool) {
+    pub fn retry(&mut self, cx: &mut Cx, on: &FanoutCx, accounted: impl Fn(PeerId) -> bool) {
         let count = self.branches.len();
         let turn = if self.is_unfolding() {
             let first = count - self.uncalled;

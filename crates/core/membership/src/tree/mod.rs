@@ -7,7 +7,7 @@ mod delegate;
 mod fanout;
 
 pub(crate) use delegate::{Delegate, pass_on};
-pub(crate) use fanout::{Fanout, News, Terrain};
+pub(crate) use fanout::{Fanout, FanoutCx, News};
 
 use selvedge_types::PeerId;
 use selvedge_view::View;

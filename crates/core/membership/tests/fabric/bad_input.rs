@@ -1,7 +1,7 @@
 //! Frames that are garbled, and a build that computes other views.
 
 use crate::world::{World, address, ms};
-use selvedge_membership::Wish;
+use selvedge_membership::MemberRequest;
 use selvedge_types::net::{Endpoint, Frame, Protocol};
 use selvedge_types::operation::Order;
 use selvedge_types::{Bytes, Hash};
@@ -31,7 +31,7 @@ fn a_peer_that_computes_another_digest_stops_and_says_so() {
     world.start(4);
     world.converge(ms(2000));
     let order = Order::DeclareRoles { kind: "k".into(), count: 1 };
-    world.with(1, |machine, cx| machine.wish(cx, Wish::Order(order)));
+    world.with(1, |machine, cx| machine.request_edit(cx, MemberRequest::Order(order)));
     world.until(ms(500), |world| world.hosts[4].fatal.is_some());
     assert!(world.hosts[4].fatal.as_ref().unwrap().contains("this build computes"));
     world.converge(ms(2000));

@@ -1,7 +1,7 @@
 //! Random faults on random fabrics. The world checks for forks throughout.
 
 use crate::world::{World, ms};
-use selvedge_membership::{Membership, Tuning, Wish};
+use selvedge_membership::{MemberRequest, Membership, Tuning};
 use selvedge_store::testing::Disk;
 use selvedge_types::Rng;
 use selvedge_types::operation::Order;
@@ -29,7 +29,7 @@ fn strike(world: &mut World, old_disk: &mut Disk, step: u32) {
         11 if peers > 1 => world.restart_from(peers - 1, old_disk.clone()),
         _ => {
             let order = Order::DeclareRoles { kind: format!("k{step}").into(), count: 1 };
-            world.with(host, |machine, cx| machine.wish(cx, Wish::Order(order)));
+            world.with(host, |machine, cx| machine.request_edit(cx, MemberRequest::Order(order)));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Peers and proposers that die, pause or are cut off.
 
 use crate::world::{World, ms};
-use selvedge_membership::Wish;
+use selvedge_membership::MemberRequest;
 use selvedge_types::PeerId;
 use selvedge_types::operation::Order;
 
@@ -85,7 +85,9 @@ fn a_proposer_that_reaches_only_a_minority_gets_help() {
     let ranks: Vec<_> = world.view(0).succession().iter().map(|peer| peer.0 as usize).collect();
     world.cuts.extend(ranks[4..].iter().map(|&far| (ranks[0], far)));
     let order = Order::DeclareRoles { kind: "k".into(), count: 1 };
-    world.with(ranks[1], |machine, cx| machine.wish(cx, Wish::Order(order.clone())));
+    world.with(ranks[1], |machine, cx| {
+        machine.request_edit(cx, MemberRequest::Order(order.clone()))
+    });
     world.until(ms(10_000), |world| world.view(ranks[1]).has_order(&order) == Ok(true));
 }
 
@@ -95,7 +97,9 @@ fn a_proposer_does_not_wait_for_a_rival_that_has_given_up() {
     let ranks: Vec<_> = world.view(0).succession().iter().map(|peer| peer.0 as usize).collect();
     let declare = |n: usize| Order::DeclareRoles { kind: format!("k{n}").into(), count: 1 };
     let order = |world: &mut World, n: usize, rank: usize| {
-        world.with(ranks[rank], |machine, cx| machine.wish(cx, Wish::Order(declare(n))));
+        world.with(ranks[rank], |machine, cx| {
+            machine.request_edit(cx, MemberRequest::Order(declare(n)))
+        });
     };
     let has = |world: &World, n: usize| world.view(ranks[4]).has_order(&declare(n)) == Ok(true);
     // After a write this slow, the first rank gives any rival over 12 s.
@@ -143,7 +147,9 @@ fn wait_for_operator(direct_roster: usize) {
     assert_eq!(world.newest(), before);
     let waits = |host: usize| world.hosts[host].machine.as_ref().unwrap().waiting_for(world.now);
     assert_eq!([waits(1), waits(2)], [[PeerId(0)]; 2]);
-    world.with(2, |machine, cx| machine.wish(cx, Wish::Order(Order::DeclareLost("p0".into()))));
+    world.with(2, |machine, cx| {
+        machine.request_edit(cx, MemberRequest::Order(Order::DeclareLost("p0".into())))
+    });
     world.converge(ms(4000));
 
     // The two that are left need no second order.

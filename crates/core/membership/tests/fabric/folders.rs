@@ -1,7 +1,7 @@
 //! What a start makes of its data folder.
 
 use crate::world::{World, ms};
-use selvedge_membership::{Membership, Wish};
+use selvedge_membership::{MemberRequest, Membership};
 use selvedge_store::testing::Disk;
 use selvedge_types::operation::Order;
 use selvedge_types::{FabricId, Standing};
@@ -70,7 +70,7 @@ fn make_views(world: &mut World, count: u32) {
     for _ in 0..count {
         let newest = world.newest();
         let order = Order::DeclareRoles { kind: "k".into(), count: newest as u32 };
-        world.with(1, |machine, cx| machine.wish(cx, Wish::Order(order)));
+        world.with(1, |machine, cx| machine.request_edit(cx, MemberRequest::Order(order)));
         world.until(ms(1000), |world| world.view(1).version().0 > newest);
     }
 }
@@ -116,7 +116,9 @@ fn a_value_accepted_before_a_power_cut_is_decided_after_it() {
     let (proposer, before) = (world.proposer(0), world.newest());
     world.cuts.extend((0..3).map(|voter| (voter, proposer)).filter(|(from, to)| from != to));
     let order = Order::DeclareRoles { kind: "k".into(), count: 1 };
-    world.with(proposer, |machine, cx| machine.wish(cx, Wish::Order(order.clone())));
+    world.with(proposer, |machine, cx| {
+        machine.request_edit(cx, MemberRequest::Order(order.clone()))
+    });
     world.run(ms(100));
     assert_eq!(world.newest(), before);
     (0..3).for_each(|host| world.cut_power(host));

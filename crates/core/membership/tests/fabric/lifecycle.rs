@@ -1,7 +1,7 @@
 //! Founding, joining, stopping and leaving.
 
 use crate::world::{Host, World, ms};
-use selvedge_membership::{Membership, Wish};
+use selvedge_membership::{MemberRequest, Membership};
 use selvedge_types::{PeerId, Standing};
 
 const SHAPES: [(usize, usize); 6] = [(1, 1), (2, 1), (3, 3), (7, 1), (40, 1), (90, 6)];
@@ -83,11 +83,11 @@ fn a_stop_without_a_quorum_ends_and_is_doubted() {
 }
 
 #[test]
-fn a_stalled_disk_is_shown_and_withdrawn_even_when_the_wishes_cross() {
+fn a_stalled_disk_is_shown_and_withdrawn_even_when_the_requests_cross() {
     let mut world = World::running(7, 5, 5);
     let is_stalled = |world: &World| world.view(0).member(PeerId(3)).unwrap().stalled;
-    world.with(3, |machine, cx| machine.wish(cx, Wish::Stalled(true)));
-    world.with(3, |machine, cx| machine.wish(cx, Wish::Stalled(false)));
+    world.with(3, |machine, cx| machine.request_edit(cx, MemberRequest::Stalled(true)));
+    world.with(3, |machine, cx| machine.request_edit(cx, MemberRequest::Stalled(false)));
     world.until(ms(1000), is_stalled);
     world.until(ms(1000), |world| !is_stalled(world));
 }
@@ -96,15 +96,15 @@ fn a_stalled_disk_is_shown_and_withdrawn_even_when_the_wishes_cross() {
 fn a_peer_leaves_for_good() {
     let mut world = World::running(8, 5, 1);
     let order = selvedge_types::operation::Order::Remove("p4".into());
-    world.with(4, |machine, cx| machine.wish(cx, Wish::Order(order)));
+    world.with(4, |machine, cx| machine.request_edit(cx, MemberRequest::Order(order)));
     for _ in 0..100 {
         // There is no data, so every move is ready at once.
         let view = world.view(0);
         for slot in view.unusual_slots() {
             let config = view.slot(slot);
             for peer in config.next.into_iter().flatten() {
-                let wish = Wish::MoveReady { slot, placed: config.placed };
-                world.with(peer.0 as usize, |machine, cx| machine.wish(cx, wish));
+                let member_request = MemberRequest::MoveReady { slot, placed: config.placed };
+                world.with(peer.0 as usize, |machine, cx| machine.request_edit(cx, member_request));
             }
         }
         world.run(ms(100));

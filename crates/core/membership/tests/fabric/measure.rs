@@ -1,7 +1,7 @@
 //! How long a view takes from the proposer's decision to ask, in virtual time.
 
 use crate::world::{World, ms};
-use selvedge_membership::{Membership, Wish};
+use selvedge_membership::{MemberRequest, Membership};
 use selvedge_types::operation::Order;
 
 const PEERS: usize = 1000;
@@ -26,7 +26,9 @@ fn time_to_every_running_peer() {
                 world.rng.shuffle(&mut hosts);
                 hosts[..paused].iter().for_each(|&host| world.pause(host, ms(3000)));
                 let order = Order::DeclareRoles { kind: "k".into(), count: version as u32 };
-                world.with(proposer, |machine, cx| machine.wish(cx, Wish::Order(order)));
+                world.with(proposer, |machine, cx| {
+                    machine.request_edit(cx, MemberRequest::Order(order))
+                });
                 times.push(world.until(ms(4000), |world| {
                     hosts[paused..].iter().all(|&host| {
                         let view = world.hosts[host].machine.as_ref().and_then(Membership::view);

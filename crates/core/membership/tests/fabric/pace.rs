@@ -1,7 +1,7 @@
 //! Which asks a large roster spends a view on, and when.
 
 use crate::world::{World, ms};
-use selvedge_membership::Wish;
+use selvedge_membership::MemberRequest;
 use selvedge_types::operation::Order;
 use selvedge_types::{Duration, PeerId};
 use std::ops::Range;
@@ -21,7 +21,7 @@ fn with_a_tenth_down() -> World {
 
 fn report(world: &mut World, hosts: Range<usize>, stalled: bool) {
     for host in hosts {
-        world.with(host, |machine, cx| machine.wish(cx, Wish::Stalled(stalled)));
+        world.with(host, |machine, cx| machine.request_edit(cx, MemberRequest::Stalled(stalled)));
     }
 }
 
@@ -37,7 +37,7 @@ fn return_takes(has_order: bool) -> Duration {
     world.run(ms(500));
     if has_order {
         let order = Order::DeclareRoles { kind: "k".into(), count: 1 };
-        world.with(proposer, |machine, cx| machine.wish(cx, Wish::Order(order)));
+        world.with(proposer, |machine, cx| machine.request_edit(cx, MemberRequest::Order(order)));
     }
     ms(500) + world.until(ms(2000), |world| world.view(proposer).is_up(PeerId(180)))
 }

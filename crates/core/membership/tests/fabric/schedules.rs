@@ -2,14 +2,14 @@
 
 use crate::world::{World, address, ms};
 use selvedge_membership::paxos::{Acceptor, Ballot, Phase, Progress, Proposer, Quorum};
-use selvedge_membership::{Hop, MembershipMessage, Topic, Wish};
+use selvedge_membership::{Hop, MemberRequest, MembershipMessage, Topic};
 use selvedge_store::testing::Disk;
 use selvedge_types::net::{Endpoint, Frame, Sender};
 use selvedge_types::operation::Order;
 use selvedge_types::{Incarnation, PeerId, Standing, ViewVersion};
 
 fn order(world: &mut World, host: usize, order: Order) {
-    world.with(host, |machine, cx| machine.wish(cx, Wish::Order(order)));
+    world.with(host, |machine, cx| machine.request_edit(cx, MemberRequest::Order(order)));
 }
 
 #[test]
@@ -42,25 +42,26 @@ fn schedule_1_a_member_that_is_down_still_votes() {
 fn schedule_2_forks(quorum: Quorum) -> bool {
     let [a, b, c, d, e] = [0, 1, 2, 3, 4];
     let mut acceptors = vec![(Acceptor::default(), Standing::Trusted); 5];
-    let ask = |acceptors: &mut [(Acceptor, Standing)], proposer: &mut Proposer, who: &[usize]| {
-        let call = proposer.call().clone();
-        for &at in who {
-            let (acceptor, standing) = &mut acceptors[at];
-            acceptor.hear(&call);
-            let vote = acceptor.vote(&call, PeerId(at as u32), *standing);
-            proposer.count(call.ballot, call.phase, &vote);
-        }
-    };
+    let request =
+        |acceptors: &mut [(Acceptor, Standing)], proposer: &mut Proposer, who: &[usize]| {
+            let call = proposer.call().clone();
+            for &at in who {
+                let (acceptor, standing) = &mut acceptors[at];
+                acceptor.hear(&call);
+                let vote = acceptor.vote(&call, PeerId(at as u32), *standing);
+                proposer.count(call.ballot, call.phase, &vote);
+            }
+        };
     let mut first = Proposer::new(Ballot { round: 0, owner: Incarnation(0) });
     let mut second = Proposer::new(Ballot { round: 1, owner: Incarnation(4) });
-    ask(&mut acceptors, &mut second, &[e, b]);
+    request(&mut acceptors, &mut second, &[e, b]);
     acceptors[b] = (Acceptor::default(), Standing::Doubted);
-    ask(&mut acceptors, &mut second, &[d]);
+    request(&mut acceptors, &mut second, &[d]);
     assert_eq!(second.progress(quorum), Progress::Prepared(None));
     first.offer("first".into());
-    ask(&mut acceptors, &mut first, &[a, b, c]);
+    request(&mut acceptors, &mut first, &[a, b, c]);
     second.offer("second".into());
-    ask(&mut acceptors, &mut second, &[e, d, b]);
+    request(&mut acceptors, &mut second, &[e, d, b]);
     [first, second].iter().all(|proposer| matches!(proposer.progress(quorum), Progress::Chosen(_)))
 }
 

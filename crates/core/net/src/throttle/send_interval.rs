@@ -21,7 +21,7 @@ impl SendInterval {
         self.expires = now + Self::LIFE;
     }
 
-    /// Takes the peer's wish.
+    /// Takes the peer's request.
     pub fn set(&mut self, asked: Duration) {
         self.asked = asked.min(LONGEST_GAP);
     }

@@ -30,7 +30,7 @@ use report::Report;
 pub use report::{LevellingMessage, disclaim};
 use selvedge_store::Lsn;
 use selvedge_types::{Cx, Duration, PeerId, RoleId, SlotId, Standing, Time, ViewVersion};
-use selvedge_view::Wish;
+use selvedge_view::MemberRequest;
 use survivor::Survivors;
 use written::Written;
 
@@ -126,7 +126,9 @@ impl Levelling {
         (entered, skipped): (&[SlotId], bool),
     ) {
         self.flow.on_view(&shelf.view);
-        self.survivors.on_view(cx, shelf, (entered, skipped), |wish| asks.wishes.push(wish));
+        self.survivors.on_view(cx, shelf, (entered, skipped), |member_request| {
+            asks.member_requests.push(member_request)
+        });
         entered.iter().for_each(|&slot| self.on_epoch(cx, shelf, slot));
         self.caught_up.take_if(|(since, _)| shelf.slots.caught_up() != Some(*since));
     }
@@ -459,13 +461,13 @@ impl Levelling {
         let durable = shelf.replicas.journal().durable();
         while let Some((_, slot, placed)) = self.ready.pop_front_if(|(lsn, ..)| *lsn <= durable) {
             cx.mark("move-ready");
-            asks.wishes.push(Wish::MoveReady { slot, placed });
+            asks.member_requests.push(MemberRequest::MoveReady { slot, placed });
         }
         if let Some(since) = shelf.slots.caught_up() {
             let fresh = (since, Some(shelf.replicas.journal().last()));
             let (_, lsn) = self.caught_up.get_or_insert(fresh);
             if lsn.take_if(|lsn| *lsn <= durable).is_some() {
-                asks.wishes.push(Wish::CaughtUp { since });
+                asks.member_requests.push(MemberRequest::CaughtUp { since });
             }
         }
     }

@@ -7,7 +7,7 @@
 use crate::shelf::Shelf;
 use alloc::collections::BTreeMap;
 use selvedge_types::{Cx, Holders, SlotConfig, SlotId, Standing};
-use selvedge_view::Wish;
+use selvedge_view::MemberRequest;
 
 struct Survivor {
     /// The missing holders that have acknowledged nothing since the refill.
@@ -28,7 +28,7 @@ impl Survivors {
         cx: &mut Cx,
         shelf: &Shelf,
         (entered, skipped): (&[SlotId], bool),
-        mut wish: impl FnMut(Wish),
+        mut request_edit: impl FnMut(MemberRequest),
     ) {
         if skipped {
             self.0.clear();
@@ -58,7 +58,11 @@ impl Survivors {
             survivor.unpooled = last.filter(|it| !has_pooled(it, config)).map(|_| config.clone());
             if survivor.unpooled.is_none() && config.next.is_none() {
                 cx.mark("survivor-excuses");
-                wish(Wish::Excuse { slot, placed: config.placed, peers: survivor.covered.clone() });
+                request_edit(MemberRequest::Excuse {
+                    slot,
+                    placed: config.placed,
+                    peers: survivor.covered.clone(),
+                });
             }
         }
     }

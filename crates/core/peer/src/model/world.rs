@@ -15,7 +15,7 @@ use selvedge_types::net::{Endpoint, Frame, Protocol, Sender, SocketAddr};
 use selvedge_types::operation::{Order, OutsideEffect};
 use selvedge_types::request::{Ask, Request, Say};
 use selvedge_types::*;
-use selvedge_view::{Applicant, Cause, Edit, Founding, Grace, RULES, View, Wish};
+use selvedge_view::{Applicant, Cause, Edit, Founding, Grace, MemberRequest, RULES, View};
 
 const SLOT: SlotId = SlotId(0);
 
@@ -364,7 +364,8 @@ impl World {
 
     /// Gives a node an input, flushes it, and routes its outputs.
     fn run(&mut self, node: usize, input: impl FnOnce(&mut Node, &mut Cx)) {
-        let (it, mut out, mut wishes) = (&mut self.nodes[node], Outputs::default(), Vec::new());
+        let (it, mut out, mut member_requests) =
+            (&mut self.nodes[node], Outputs::default(), Vec::new());
         let sender = Sender {
             peer: self.ids.get(node).copied(),
             view: it.view.version(),
@@ -384,7 +385,7 @@ impl World {
                 while holding.pump(cx) {
                     holding.flush(cx);
                 }
-                wishes = core::mem::take(&mut holding.asks.wishes);
+                member_requests = core::mem::take(&mut holding.asks.member_requests);
             }
             Machine::Client(router) => {
                 while let Some((op, outcome)) = router.poll() {
@@ -400,8 +401,8 @@ impl World {
         self.items
             .extend(out.disk.into_iter().map(|request| (Channel::Disk(node), Item::Disk(request))));
         self.outside.extend(out.outside.into_iter().map(|(_, effect)| effect));
-        for wish in wishes {
-            let Wish::MoveReady { slot, placed } = wish else { continue };
+        for member_request in member_requests {
+            let MemberRequest::MoveReady { slot, placed } = member_request else { continue };
             self.ready.insert(node);
             let ready = |peer: &PeerId| self.ready.iter().any(|&node| self.ids[node] == *peer);
             if self.view.slot(SLOT).next.is_some_and(|next| next.iter().all(ready)) {

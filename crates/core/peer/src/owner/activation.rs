@@ -15,7 +15,7 @@ use selvedge_types::{
     Bytes, Cx, Duration, Event, Generation, PeerId, RoleId, SlotConfig, SlotId, Table, Time,
     ViewVersion,
 };
-use selvedge_view::Wish;
+use selvedge_view::MemberRequest;
 
 const ROUND_TRIP_MEMORY: Duration = Duration::from_secs(60);
 /// How often a member that is sent no records is told where the log ends.
@@ -422,7 +422,7 @@ impl Activation {
         {
             cx.mark("owner-yields-to-sound-copy");
             self.has_yielded = true;
-            around.asks.wishes.push(Wish::Yield { slot: self.slot });
+            around.asks.member_requests.push(MemberRequest::Yield { slot: self.slot });
         }
     }
 
@@ -446,7 +446,7 @@ impl Activation {
             .is_some()
         {
             cx.mark("owner-yields");
-            around.asks.wishes.push(Wish::Yield { slot: self.slot });
+            around.asks.member_requests.push(MemberRequest::Yield { slot: self.slot });
         }
     }
 

@@ -9,7 +9,7 @@ use crate::holding::Caller;
 use crate::levelling;
 use crate::parking::Arrival;
 use alloc::format;
-use selvedge_membership::Wish;
+use selvedge_membership::MemberRequest;
 use selvedge_net::{Delivery, Forward, PathMessage};
 use selvedge_role::Control;
 use selvedge_router::Consignment;
@@ -219,7 +219,7 @@ impl Parts {
             }
             (Ask::Order(order), Some(holding)) => {
                 if self.orders.take(cx, &holding.shelf.view, caller, &order) {
-                    self.membership.wish(cx, Wish::Order(order));
+                    self.membership.request_edit(cx, MemberRequest::Order(order));
                 }
                 return Taken::Yes;
             }

@@ -16,7 +16,7 @@ use crate::quota::Quota;
 use crate::shelf::{Admitted, Remembered};
 use crate::status::Counters;
 use alloc::{format, string::String, sync::Arc, vec::Vec};
-use selvedge_membership::{Identity, Membership, Wish};
+use selvedge_membership::{Identity, MemberRequest, Membership};
 use selvedge_net::Paths;
 use selvedge_role::Registry;
 use selvedge_router::Router;
@@ -354,7 +354,7 @@ impl Parts {
         if let Some((view, me)) = self.membership.view().zip(self.membership.me())
             && let Some(order) = self.orders.order_to_leave(cx, view, me)
         {
-            self.membership.wish(cx, Wish::Order(order));
+            self.membership.request_edit(cx, MemberRequest::Order(order));
         }
     }
 

@@ -82,9 +82,9 @@ impl Parts {
             busy = true;
             self.membership.want_proof(cx);
         }
-        for wish in holding.asks.wishes.drain(..) {
+        for member_request in holding.asks.member_requests.drain(..) {
             busy = true;
-            self.membership.wish(cx, wish);
+            self.membership.request_edit(cx, member_request);
         }
         for peer in holding.asks.unanswered.drain(..) {
             self.paths.on_unanswered(cx, peer);

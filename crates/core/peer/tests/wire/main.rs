@@ -236,7 +236,7 @@ fn a_client_gains_nothing_beyond_its_access() {
 }
 
 #[test]
-fn a_newcomer_at_a_members_address_does_not_petition_itself_for_ever() {
+fn a_newcomer_at_a_members_address_does_not_submit_to_itself_for_ever() {
     for gone in 0..4 {
         let mut fabric = Fabric::new(1);
         (0..100).for_each(|_| fabric.step(&mut |_, _| {}));

@@ -7,13 +7,13 @@ mod room;
 mod roster;
 mod steps;
 
-use crate::{Edit, Tuning, View, Wish};
+use crate::{Edit, MemberRequest, Tuning, View};
 use alloc::vec::Vec;
 use moves::Moves;
 use roster::Roster;
 use selvedge_types::{Cx, Duration, PeerId, Time};
 
-/// The most edits that may wait for the next plan. Wishes past it are repeated by their peers.
+/// The most edits that may wait for the next plan. Requests past it are repeated by their peers.
 const MAX_URGENT: usize = 1 << 14;
 
 /// A view that was slow to be decided shows an overload, and adopting it adds to that. So the next
@@ -86,22 +86,28 @@ impl Planner {
         self.allowed = self.allowed.max(since + LAGGARD_REST);
     }
 
-    /// Notes a wish of the incarnation of `from` that `view` lists.
-    pub fn wish(&mut self, now: Time, view: &View, from: PeerId, wish: Wish) {
-        if view.reflects(from, &wish) {
+    /// Notes a request of the incarnation of `from` that `view` lists.
+    pub fn request_edit(
+        &mut self,
+        now: Time,
+        view: &View,
+        from: PeerId,
+        member_request: MemberRequest,
+    ) {
+        if view.reflects(from, &member_request) {
             return;
         }
-        if let Wish::MoveReady { slot, .. } = wish {
+        if let MemberRequest::MoveReady { slot, .. } = member_request {
             if self.moves.on_ready(now, view, slot, from) {
                 // Others started in the same view will be ready soon, and can share the next.
                 self.due = self.due.min(now + self.tuning.round_min / 4);
             }
-        } else if let Wish::CaughtUp { .. } = wish {
+        } else if let MemberRequest::CaughtUp { .. } = member_request {
             if self.roster.on_caught_up(from) {
                 self.due = self.due.min(now);
             }
         } else if self.urgent.len() < MAX_URGENT {
-            self.urgent.extend(view.edit_for(from, &wish));
+            self.urgent.extend(view.edit_for(from, &member_request));
         }
     }
 

@@ -5,12 +5,12 @@ mod deletions;
 mod draft;
 mod founding;
 mod layout;
+mod member_requests;
 mod owner;
 mod roster_edits;
 mod row;
 mod slot_edits;
 mod snapshot;
-mod wishes;
 
 pub use deletions::Pin;
 pub use founding::{Founding, FoundingError, Grace};

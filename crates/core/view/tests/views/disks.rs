@@ -148,7 +148,12 @@ fn a_peer_settles_only_once_it_has_caught_up() {
     let earlier = fabric.view.member(PeerId(1)).unwrap().since;
     fabric.start([1]);
     fabric.slow.push(PeerId(1));
-    fabric.planner.wish(fabric.now, &fabric.view, PeerId(1), Wish::CaughtUp { since: earlier });
+    fabric.planner.request_edit(
+        fabric.now,
+        &fabric.view,
+        PeerId(1),
+        MemberRequest::CaughtUp { since: earlier },
+    );
     fabric.run(3600);
     assert!(!fabric.owners().contains(&Some(PeerId(1))));
     fabric.slow.clear();

@@ -104,15 +104,20 @@ impl Fabric {
                 let SlotConfig { next, placed, .. } = self.view.slot(slot);
                 let able = |peer: &PeerId| self.view.is_up(*peer) && !self.slow.contains(peer);
                 for peer in next.into_iter().flatten().filter(able) {
-                    self.planner.wish(self.now, &self.view, peer, Wish::MoveReady { slot, placed });
+                    self.planner.request_edit(
+                        self.now,
+                        &self.view,
+                        peer,
+                        MemberRequest::MoveReady { slot, placed },
+                    );
                 }
             }
             for (peer, member) in self.view.members().filter(|(it, _)| !self.slow.contains(it)) {
-                self.planner.wish(
+                self.planner.request_edit(
                     self.now,
                     &self.view,
                     peer,
-                    Wish::CaughtUp { since: member.since },
+                    MemberRequest::CaughtUp { since: member.since },
                 );
             }
             self.now = self.now.max(self.planner.deadline().min(end));

@@ -1,7 +1,7 @@
 //! Whether a view has what a peer or an operator asked for.
 
 use super::{Body, View};
-use crate::{Edit, Member, Wish};
+use crate::{Edit, Member, MemberRequest};
 use alloc::{format, string::String};
 use selvedge_types::operation::Order;
 use selvedge_types::{PeerId, SmolStr};
@@ -12,30 +12,30 @@ impl View {
         self.body.has_order(order)
     }
 
-    /// Whether `peer` may stop asking, because its wish is met or can no longer be.
-    pub fn reflects(&self, peer: PeerId, wish: &Wish) -> bool {
+    /// Whether `peer` may stop asking, because its request is met or can no longer be.
+    pub fn reflects(&self, peer: PeerId, member_request: &MemberRequest) -> bool {
         let Some(member) = self.member(peer).filter(|member| member.is_listed()) else {
             return true;
         };
-        match *wish {
-            Wish::MoveReady { slot, placed } => self.row(slot).is_none_or(|row| {
+        match *member_request {
+            MemberRequest::MoveReady { slot, placed } => self.row(slot).is_none_or(|row| {
                 row.placed() != placed || row.next().is_none_or(|next| !next.contains(&peer))
             }),
-            Wish::Stalled(stalled) => member.stalled == stalled,
-            Wish::Yield { slot } => self
+            MemberRequest::Stalled(stalled) => member.stalled == stalled,
+            MemberRequest::Yield { slot } => self
                 .row(slot)
                 .is_none_or(|row| !row.holders().contains(&peer) || row.yielded().contains(&peer)),
-            Wish::Stop { .. } => member.stop_token.is_some(),
-            Wish::Order(ref order) => self.has_order(order) != Ok(false),
-            Wish::Disk(disk) => member.disk == disk,
-            Wish::Address(address) => member.address == address,
-            Wish::CaughtUp { since } => !member.is_returning() || member.since != since,
+            MemberRequest::Stop { .. } => member.stop_token.is_some(),
+            MemberRequest::Order(ref order) => self.has_order(order) != Ok(false),
+            MemberRequest::Disk(disk) => member.disk == disk,
+            MemberRequest::Address(address) => member.address == address,
+            MemberRequest::CaughtUp { since } => !member.is_returning() || member.since != since,
             // A move ends with a new epoch anyway.
-            Wish::Renew { slot, epoch } => {
+            MemberRequest::Renew { slot, epoch } => {
                 self.row(slot).is_none_or(|row| row.next().is_some())
                     || self.slot(slot).epoch != epoch
             }
-            Wish::Excuse { slot, placed, ref peers } => self.row(slot).is_none_or(|row| {
+            MemberRequest::Excuse { slot, placed, ref peers } => self.row(slot).is_none_or(|row| {
                 row.placed() != placed
                     || !row.holders().contains(&peer)
                     || !peers.iter().any(|peer| row.missing().contains(peer))
@@ -43,22 +43,23 @@ impl View {
         }
     }
 
-    /// The edit that meets the wish of `peer`'s listed incarnation, unless it is met already or
+    /// The edit that meets the request of `peer`'s listed incarnation, unless it is met already or
     /// is for the planner to act on.
-    pub fn edit_for(&self, peer: PeerId, wish: &Wish) -> Option<Edit> {
-        let incarnation = self.member(peer)?.incarnation.filter(|_| !self.reflects(peer, wish))?;
-        match *wish {
-            Wish::MoveReady { .. } | Wish::CaughtUp { .. } => None,
-            Wish::Disk(disk) => Some(Edit::Disk { peer, incarnation, disk }),
-            Wish::Excuse { slot, placed, ref peers } => {
+    pub fn edit_for(&self, peer: PeerId, member_request: &MemberRequest) -> Option<Edit> {
+        let incarnation =
+            self.member(peer)?.incarnation.filter(|_| !self.reflects(peer, member_request))?;
+        match *member_request {
+            MemberRequest::MoveReady { .. } | MemberRequest::CaughtUp { .. } => None,
+            MemberRequest::Disk(disk) => Some(Edit::Disk { peer, incarnation, disk }),
+            MemberRequest::Excuse { slot, placed, ref peers } => {
                 Some(Edit::Excuse { slot, placed, peers: peers.clone() })
             }
-            Wish::Stalled(stalled) => Some(Edit::Stalled { peer, incarnation, stalled }),
-            Wish::Address(address) => Some(Edit::Readdress { peer, incarnation, address }),
-            Wish::Renew { slot, .. } => Some(Edit::Renew(slot)),
-            Wish::Yield { slot } => Some(Edit::Yield { slot, peer }),
-            Wish::Stop { token } => Some(Edit::Stop { peer, incarnation, token }),
-            Wish::Order(ref order) => Some(Edit::Order(order.clone())),
+            MemberRequest::Stalled(stalled) => Some(Edit::Stalled { peer, incarnation, stalled }),
+            MemberRequest::Address(address) => Some(Edit::Readdress { peer, incarnation, address }),
+            MemberRequest::Renew { slot, .. } => Some(Edit::Renew(slot)),
+            MemberRequest::Yield { slot } => Some(Edit::Yield { slot, peer }),
+            MemberRequest::Stop { token } => Some(Edit::Stop { peer, incarnation, token }),
+            MemberRequest::Order(ref order) => Some(Edit::Order(order.clone())),
         }
     }
 }

@@ -36,7 +36,7 @@ pub(crate) struct Recovered {
 }
 
 /// The journal, and what it says about the processes that used this folder before.
-pub(crate) struct Folder {
+pub(crate) struct ViewLog {
     pub journal: Journal,
     fabric: FabricId,
     name: SmolStr,
@@ -64,9 +64,9 @@ pub(crate) struct Folder {
     backlog_bytes: u64,
 }
 
-impl Folder {
-    pub fn open(cx: &mut Cx, me: &Identity, incarnation: Incarnation, tuning: &Tuning) -> Folder {
-        Folder {
+impl ViewLog {
+    pub fn open(cx: &mut Cx, me: &Identity, incarnation: Incarnation, tuning: &Tuning) -> ViewLog {
+        ViewLog {
             journal: Journal::open(cx, Area::Views, PREFIX, tuning.journal.clone()),
             fabric: me.fabric,
             name: me.name.clone(),

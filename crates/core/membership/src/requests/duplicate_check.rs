@@ -9,7 +9,7 @@ use selvedge_types::net::SocketAddr;
 use selvedge_types::{Cx, Incarnation, Time};
 
 /// A question to one listed process.
-struct RollCall {
+struct DuplicateCheck {
     began: Time,
     asked: Time,
     is_refused: bool,
@@ -17,9 +17,9 @@ struct RollCall {
 
 /// The listed processes that someone at another address wants to replace.
 #[derive(Default)]
-pub(crate) struct RollCalls(BTreeMap<(SocketAddr, Incarnation), RollCall>);
+pub(crate) struct DuplicateChecks(BTreeMap<(SocketAddr, Incarnation), DuplicateCheck>);
 
-impl RollCalls {
+impl DuplicateChecks {
     /// Whether the process has failed to answer. It is asked again each time this is called.
     pub fn is_gone(
         &mut self,
@@ -27,16 +27,16 @@ impl RollCalls {
         listed: (SocketAddr, Incarnation),
         tuning: &Tuning,
     ) -> bool {
-        let fresh = || RollCall { began: cx.now, asked: cx.now, is_refused: false };
+        let fresh = || DuplicateCheck { began: cx.now, asked: cx.now, is_refused: false };
         let call = self.0.entry(listed).or_insert_with(fresh);
         // Time in which nobody asked, as when this peer was paused, is no evidence.
         if cx.now - call.asked > tuning.repeat * 2 + tuning.batch_limit {
             *call = fresh();
         }
         call.asked = cx.now;
-        let is_gone = call.is_refused || cx.now - call.began >= tuning.roll_call;
+        let is_gone = call.is_refused || cx.now - call.began >= tuning.duplicate_check;
         if !is_gone {
-            MembershipMessage::RollCall.send(cx, listed.0);
+            MembershipMessage::DuplicateCheck.send(cx, listed.0);
         }
         is_gone
     }
@@ -53,6 +53,6 @@ impl RollCalls {
 
     /// Forgets the questions that nobody has repeated for a long time.
     pub fn tidy(&mut self, now: Time, tuning: &Tuning) {
-        self.0.retain(|_, call| now - call.asked < tuning.roll_call);
+        self.0.retain(|_, call| now - call.asked < tuning.duplicate_check);
     }
 }

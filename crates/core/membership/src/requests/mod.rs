@@ -3,26 +3,26 @@
 //! There is no election. A peer with something to ask gives it to the first in the view's
 //! succession who answers, and proposes it itself if nobody before it does.
 
-mod courier;
-mod desk;
-mod roll_call;
+mod duplicate_check;
+mod pending;
+mod proposer_client;
 mod stalls;
 
-pub(crate) use courier::Courier;
-pub(crate) use desk::{Arrivals, Desk, Origin};
-pub(crate) use roll_call::RollCalls;
+pub(crate) use duplicate_check::DuplicateChecks;
+pub(crate) use pending::{Arrivals, Origin, PendingRequests};
+pub(crate) use proposer_client::ProposerClient;
 
 use alloc::boxed::Box;
 use selvedge_types::net::SocketAddr;
 use selvedge_types::{Incarnation, PeerId, Standing, ViewVersion};
-use selvedge_view::{Applicant, Cause, Edit, Member, State, View, Wish};
+use selvedge_view::{Applicant, Cause, Edit, Member, MemberRequest, State, View};
 use serde::{Deserialize, Serialize};
 
 /// One thing for a view to do. It is not an [`Edit`], because any peer may ask for these, while
 /// most edits are the planner's alone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub enum Ask {
+pub enum ChangeRequest {
     /// List this process in place of `predecessor`.
     Admit {
         applicant: Box<Applicant>,
@@ -35,49 +35,51 @@ pub enum Ask {
     Down { peer: PeerId, incarnation: Incarnation, cause: Cause },
     /// The peer is marked down, and is running.
     Up { peer: PeerId, incarnation: Incarnation },
-    /// A wish of this process.
-    Wish { peer: PeerId, incarnation: Incarnation, wish: Wish },
+    /// A request of this process.
+    Member { peer: PeerId, incarnation: Incarnation, member_request: MemberRequest },
     /// Decide this version, even with no edit. A ballot that was given up has left votes for it, and
     /// until then nobody can confirm that the present view is the newest.
     Conclude(Incarnation),
 }
 
-/// An ask, with the view that it was made in.
+/// A request, with the view that it was made in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub struct Dated {
+pub struct DatedRequest {
     pub view: ViewVersion,
-    pub ask: Ask,
+    pub request: ChangeRequest,
 }
 
-impl Dated {
-    /// Whether the ask is neither met nor moot. An older view than its own can't tell.
+impl DatedRequest {
+    /// Whether the request is neither met nor moot. An older view than its own can't tell.
     pub(crate) fn is_open(&self, view: &View) -> bool {
         let listed = |peer, incarnation| {
             view.member(peer).filter(|member| member.incarnation == Some(incarnation))
         };
         // Evidence from before a peer last went down or came back says nothing about it now.
         let is_current = |member: &Member| member.since <= self.view;
-        match self.ask {
+        match self.request {
             _ if view.version() < self.view => true,
-            Ask::Conclude(_) => view.version() == self.view,
-            Ask::Admit { ref applicant, predecessor, .. } => {
+            ChangeRequest::Conclude(_) => view.version() == self.view,
+            ChangeRequest::Admit { ref applicant, predecessor, .. } => {
                 match view.find(&applicant.name).and_then(|peer| view.member(peer)) {
                     Some(member) => member.is_listed() && member.incarnation == predecessor,
                     None => true,
                 }
             }
-            Ask::Down { peer, incarnation, .. } => {
+            ChangeRequest::Down { peer, incarnation, .. } => {
                 listed(peer, incarnation).is_some_and(|m| m.is_up() && is_current(m))
             }
-            Ask::Up { peer, incarnation } => {
+            ChangeRequest::Up { peer, incarnation } => {
                 listed(peer, incarnation).is_some_and(|m| may_come_up(m) && is_current(m))
             }
-            Ask::Wish { peer, ref wish, .. } if matches!(wish, Wish::Order(_)) => {
-                !view.reflects(peer, wish)
+            ChangeRequest::Member { peer, ref member_request, .. }
+                if matches!(member_request, MemberRequest::Order(_)) =>
+            {
+                !view.reflects(peer, member_request)
             }
-            Ask::Wish { peer, incarnation, ref wish } => {
-                listed(peer, incarnation).is_some() && !view.reflects(peer, wish)
+            ChangeRequest::Member { peer, incarnation, ref member_request } => {
+                listed(peer, incarnation).is_some() && !view.reflects(peer, member_request)
             }
         }
     }
@@ -88,33 +90,37 @@ pub(crate) fn may_come_up(member: &Member) -> bool {
     matches!(member.state, State::Down(cause) if cause != Cause::Stopped)
 }
 
-impl Ask {
+impl ChangeRequest {
     /// The process that it is about.
     pub(crate) fn incarnation(&self) -> Incarnation {
-        let (Ask::Admit { incarnation, .. }
-        | Ask::Down { incarnation, .. }
-        | Ask::Up { incarnation, .. }
-        | Ask::Conclude(incarnation)
-        | Ask::Wish { incarnation, .. }) = *self;
+        let (ChangeRequest::Admit { incarnation, .. }
+        | ChangeRequest::Down { incarnation, .. }
+        | ChangeRequest::Up { incarnation, .. }
+        | ChangeRequest::Conclude(incarnation)
+        | ChangeRequest::Member { incarnation, .. }) = *self;
         incarnation
     }
 
     /// Whether roles or an operator wait for it, so that it must not wait for a batch.
     pub(crate) fn is_urgent(&self) -> bool {
         match self {
-            Ask::Down { .. } => true,
-            Ask::Admit { .. } | Ask::Up { .. } | Ask::Conclude(_) => false,
+            ChangeRequest::Down { .. } => true,
+            ChangeRequest::Admit { .. } | ChangeRequest::Up { .. } | ChangeRequest::Conclude(_) => {
+                false
+            }
             // Stalls and yields have waited for seconds already, and overload makes thousands.
             // Programs may make and drop pins all day, so those share views too.
-            Ask::Wish { wish, .. } => matches!(wish, Wish::Order(order) if !order.is_deletion()),
+            ChangeRequest::Member { member_request, .. } => {
+                matches!(member_request, MemberRequest::Order(order) if !order.is_deletion())
+            }
         }
     }
 
     /// Whether it would bring back a member that `view` has down, whose roles are elsewhere by now.
     pub(crate) fn is_return(&self, view: &View) -> bool {
         let peer = match self {
-            Ask::Admit { applicant, .. } => view.find(&applicant.name),
-            Ask::Up { peer, .. } => Some(*peer),
+            ChangeRequest::Admit { applicant, .. } => view.find(&applicant.name),
+            ChangeRequest::Up { peer, .. } => Some(*peer),
             _ => None,
         };
         peer.is_some_and(|peer| !view.is_up(peer))
@@ -122,37 +128,53 @@ impl Ask {
 
     /// Whether it is an operator's.
     pub(crate) fn is_order(&self) -> bool {
-        matches!(self, Ask::Wish { wish: Wish::Order(_), .. })
+        matches!(self, ChangeRequest::Member { member_request: MemberRequest::Order(_), .. })
     }
 
     /// Whether only the planner can act on it, in its own time.
     pub(crate) fn is_for_planner(&self) -> bool {
-        matches!(self, Ask::Wish { wish: Wish::MoveReady { .. } | Wish::CaughtUp { .. }, .. })
+        matches!(
+            self,
+            ChangeRequest::Member {
+                member_request: MemberRequest::MoveReady { .. } | MemberRequest::CaughtUp { .. },
+                ..
+            }
+        )
     }
 
     /// The name that it would list as up or at a new address, and where.
     pub(crate) fn claim<'a>(&'a self, view: &'a View) -> Option<(&'a str, SocketAddr)> {
         match *self {
-            Ask::Admit { ref applicant, .. } => Some((&applicant.name, applicant.address)),
-            Ask::Up { peer, .. } => view.member(peer).map(|it| (it.name.as_str(), it.address)),
-            Ask::Wish { peer, wish: Wish::Address(address), .. } => {
-                Some((&view.member(peer)?.name, address))
+            ChangeRequest::Admit { ref applicant, .. } => {
+                Some((&applicant.name, applicant.address))
             }
+            ChangeRequest::Up { peer, .. } => {
+                view.member(peer).map(|it| (it.name.as_str(), it.address))
+            }
+            ChangeRequest::Member {
+                peer, member_request: MemberRequest::Address(address), ..
+            } => Some((&view.member(peer)?.name, address)),
             _ => None,
         }
     }
 
-    /// The edit that meets the ask.
+    /// The edit that meets the request.
     pub(crate) fn edit(&self, view: &View) -> Option<Edit> {
         Some(match self.clone() {
-            Ask::Admit { applicant, incarnation, predecessor, standing, rules } => {
+            ChangeRequest::Admit { applicant, incarnation, predecessor, standing, rules } => {
                 Edit::Admit { applicant, incarnation, predecessor, standing, rules }
             }
-            Ask::Down { peer, incarnation, cause } => Edit::Down { peer, incarnation, cause },
-            Ask::Up { peer, incarnation } => Edit::Up { peer, incarnation },
-            Ask::Wish { wish: Wish::Order(order), .. } => Edit::Order(order),
-            Ask::Wish { peer, wish, .. } => view.edit_for(peer, &wish)?,
-            Ask::Conclude(_) => return None,
+            ChangeRequest::Down { peer, incarnation, cause } => {
+                Edit::Down { peer, incarnation, cause }
+            }
+            ChangeRequest::Up { peer, incarnation } => Edit::Up { peer, incarnation },
+            ChangeRequest::Member { member_request: MemberRequest::Order(order), .. } => {
+                Edit::Order(order)
+            }
+            ChangeRequest::Member { peer, member_request, .. } => {
+                view.edit_for(peer, &member_request)?
+            }
+            ChangeRequest::Conclude(_) => return None,
         })
     }
 }

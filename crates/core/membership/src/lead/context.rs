@@ -1,24 +1,24 @@
-//! What a proposer works with, and how it batches asks.
+//! What a proposer works with, and how it batches requests.
 
 use super::LONGEST_GRACE;
 use crate::Tuning;
 use crate::addresses::Addresses;
-use crate::asks::{Arrivals, Courier, Desk, RollCalls};
 use crate::paxos::{Ballot, PeerSet};
-use crate::tree::Terrain;
+use crate::requests::{Arrivals, DuplicateChecks, PendingRequests, ProposerClient};
+use crate::tree::FanoutCx;
 use alloc::sync::Arc;
 use selvedge_types::{Duration, Incarnation, PeerId, Time};
 use selvedge_view::View;
 
 /// For each member of a large roster, how long a later rank lets the first be slow before it bids.
-/// A rival holds few of the asks, and its ballot costs every member a write.
+/// A rival holds few of the requests, and its ballot costs every member a write.
 const RESERVE_PER_MEMBER: Duration = Duration::from_micros(2500);
 
 /// The time between views while a peer of a large roster is several behind.
 const LAGGARD_REST: Duration = Duration::from_secs(3);
 
 /// What the rest of the peer lends to the proposer.
-pub(crate) struct Office<'a> {
+pub(crate) struct ProposerCx<'a> {
     pub view: &'a Arc<View>,
     pub tuning: &'a Tuning,
     pub incarnation: Incarnation,
@@ -42,14 +42,14 @@ pub(crate) struct Office<'a> {
     pub adopted_at: Option<Time>,
     /// Whether some peer has lately been several views behind.
     pub has_laggard: bool,
-    pub desk: &'a mut Desk,
-    pub courier: &'a Courier,
-    pub roll_calls: &'a mut RollCalls,
+    pub pending: &'a mut PendingRequests,
+    pub proposer_client: &'a ProposerClient,
+    pub duplicate_checks: &'a mut DuplicateChecks,
     pub proven: &'a PeerSet,
     pub addresses: &'a Addresses,
 }
 
-impl Office<'_> {
+impl ProposerCx<'_> {
     fn members(&self) -> u32 {
         u32::try_from(self.view.roster_len()).unwrap_or(u32::MAX)
     }
@@ -67,9 +67,9 @@ impl Office<'_> {
     /// members down, many slots need them for a quorum.
     fn is_at_leisure(&self) -> bool {
         let roster = self.view.roster_len();
-        roster > self.desk.scale.patient
+        roster > self.pending.scale.patient
             && roster - self.view.up_count() <= roster / 10
-            && self.desk.has_only_returns()
+            && self.pending.has_only_returns()
     }
 
     /// The earliest time for the next view. A quorum can decide views faster than an overloaded
@@ -77,23 +77,23 @@ impl Office<'_> {
     /// haste.
     pub(super) fn rest_end(&self) -> Time {
         let rests = self.has_laggard
-            && self.view.roster_len() > self.desk.scale.patient
-            && !self.desk.has_losses();
+            && self.view.roster_len() > self.pending.scale.patient
+            && !self.pending.has_losses();
         self.adopted_at.filter(|_| rests).map_or(Time(0), |at| at + LAGGARD_REST)
     }
 
-    /// When a batch of asks that are not urgent ends.
+    /// When a batch of requests that are not urgent ends.
     pub(super) fn batch_end(&self, arrivals: Arrivals) -> Time {
         let Tuning { batch_lull, batch_limit, .. } = *self.tuning;
         let spaced = self.adopted_at.map_or(Time(0), |at| at + self.spacing());
         (arrivals.last + batch_lull).max(spaced).min(arrivals.first + batch_limit)
     }
 
-    pub(super) fn on_terrain<T>(&self, act: impl FnOnce(&Terrain) -> T) -> T {
+    pub(super) fn with_fanout_cx<T>(&self, act: impl FnOnce(&FanoutCx) -> T) -> T {
         let is_suspect =
-            |peer| self.courier.is_suspect((self.view, self.addresses), self.desk, peer);
+            |peer| self.proposer_client.is_suspect((self.view, self.addresses), self.pending, peer);
         let leisure = if self.is_at_leisure() { self.spacing() * 2 } else { Duration::ZERO };
-        act(&Terrain {
+        act(&FanoutCx {
             tuning: self.tuning,
             proven: self.proven,
             addresses: self.addresses,

@@ -1,7 +1,7 @@
-//! Finds the first peer in the succession that answers, and hands it the asks on the desk.
+//! Finds the first peer in the succession that answers, and hands it the pending requests.
 
-use super::Desk;
-use super::desk::PLANNER_SLOWDOWN;
+use super::PendingRequests;
+use super::pending::PLANNER_SLOWDOWN;
 use crate::Tuning;
 use crate::addresses::Addresses;
 use crate::wire::MembershipMessage;
@@ -11,7 +11,7 @@ use selvedge_types::net::{LinkEvent, SocketAddr};
 use selvedge_types::{Backoff, Cx, Duration, PeerId, Time};
 use selvedge_view::View;
 
-const ASKS_PER_PETITION: usize = 4096;
+const REQUESTS_PER_SUBMISSION: usize = 4096;
 
 /// Every rank that is tried costs a handshake, and in a large roster silence mostly means overload.
 /// So patience doubles with each silence, up to this much for each member, and this often at most.
@@ -33,8 +33,8 @@ const HELPERS: usize = 2;
 /// The members, and where those are that have moved.
 type Roster<'a> = (&'a View, &'a Addresses);
 
-/// A petition that has not been acknowledged.
-struct Errand {
+/// A submission that has not been acknowledged.
+struct Unacknowledged {
     id: u64,
     to: SocketAddr,
     /// Later ranks that were greeted at the same time, and have not answered.
@@ -45,38 +45,38 @@ struct Errand {
     is_refused: bool,
 }
 
-/// Delivers asks, and knows whether this peer must propose them itself.
-pub(crate) struct Courier {
-    /// Addresses that have failed to answer since there were last no asks.
+/// Delivers requests, and knows whether this peer must propose them itself.
+pub(crate) struct ProposerClient {
+    /// Addresses that have failed to answer since there were last no requests.
     silent: BTreeSet<SocketAddr>,
     silences: u32,
-    /// How many of the silent could not even be dialled, since a petition was last taken.
+    /// How many of the silent could not even be dialled, since a submission was last taken.
     dark: usize,
-    errand: Option<Errand>,
-    petitions: u64,
+    unacknowledged: Option<Unacknowledged>,
+    submissions: u64,
     /// Picks the gatherer of a peer that has no id yet.
     draw: usize,
     /// Who had the first rank among those not suspected, when that was last worked out.
     leader: Option<PeerId>,
     /// Whether that must be worked out again.
     is_stale: bool,
-    /// Set when that is this peer, and kept until an earlier rank has taken its asks.
+    /// Set when that is this peer, and kept until an earlier rank has taken its requests.
     leads: bool,
     repeat_at: Time,
     repeats: u32,
-    /// Whose votes the view waits for, according to whoever last took this peer's asks.
+    /// Whose votes the view waits for, according to whoever last took this peer's requests.
     pub missing: Vec<PeerId>,
 }
 
-impl Courier {
-    pub fn new(draw: usize) -> Courier {
-        Courier {
+impl ProposerClient {
+    pub fn new(draw: usize) -> ProposerClient {
+        ProposerClient {
             draw,
             silent: BTreeSet::new(),
             silences: 0,
             dark: 0,
-            errand: None,
-            petitions: 0,
+            unacknowledged: None,
+            submissions: 0,
             leader: None,
             is_stale: false,
             leads: false,
@@ -87,10 +87,13 @@ impl Courier {
     }
 
     pub fn deadline(&self) -> Time {
-        self.errand.as_ref().map_or(Time::NEVER, |errand| errand.deadline).min(self.repeat_at)
+        self.unacknowledged
+            .as_ref()
+            .map_or(Time::NEVER, |unacknowledged| unacknowledged.deadline)
+            .min(self.repeat_at)
     }
 
-    /// Whether this peer is to propose the asks on its desk.
+    /// Whether this peer is to propose its pending requests.
     pub fn leads(&self) -> bool {
         self.leads
     }
@@ -107,8 +110,13 @@ impl Courier {
             || (self.leads && !self.silent.is_empty())
     }
 
-    pub fn is_suspect(&self, (view, addresses): Roster, desk: &Desk, peer: PeerId) -> bool {
-        desk.has_convicted(peer)
+    pub fn is_suspect(
+        &self,
+        (view, addresses): Roster,
+        pending: &PendingRequests,
+        peer: PeerId,
+    ) -> bool {
+        pending.has_convicted(peer)
             || addresses.of(view, peer).is_none_or(|address| self.silent.contains(&address))
     }
 
@@ -128,28 +136,33 @@ impl Courier {
     /// Notes that the peer at `address` has a view and is running.
     pub fn on_answer(&mut self, address: SocketAddr) {
         self.is_stale |= self.silent.remove(&address);
-        if let Some(errand) = &mut self.errand {
-            errand.greeted.retain(|&greeted| greeted != address);
+        if let Some(unacknowledged) = &mut self.unacknowledged {
+            unacknowledged.greeted.retain(|&greeted| greeted != address);
         }
     }
 
     pub fn on_taken(&mut self, id: u64, missing: Vec<PeerId>) {
         // Even a late answer shows that ranks are slow and not dead, so no more are tried at once.
         (self.silences, self.dark) = (self.silences.min(MOST_DOUBLINGS), 0);
-        if self.errand.take_if(|errand| errand.id == id).is_some() {
+        if self.unacknowledged.take_if(|unacknowledged| unacknowledged.id == id).is_some() {
             (self.silences, self.leads, self.missing) = (0, false, missing);
         }
     }
 
     pub fn on_unreachable(&mut self, now: Time, address: SocketAddr, event: LinkEvent) {
         let was_tried = self.silent.contains(&address)
-            || self.errand.as_ref().is_some_and(|errand| errand.greeted.contains(&address));
+            || self
+                .unacknowledged
+                .as_ref()
+                .is_some_and(|unacknowledged| unacknowledged.greeted.contains(&address));
         self.dark = self.dark.saturating_add(usize::from(was_tried && event == LinkEvent::Broken));
-        if let Some(errand) = self.errand.as_mut().filter(|errand| errand.to == address)
-            && (event == LinkEvent::Refused || errand.is_urgent)
+        if let Some(unacknowledged) =
+            self.unacknowledged.as_mut().filter(|unacknowledged| unacknowledged.to == address)
+            && (event == LinkEvent::Refused || unacknowledged.is_urgent)
         {
-            errand.greeted.clear();
-            (errand.deadline, errand.is_refused) = (now, event == LinkEvent::Refused);
+            unacknowledged.greeted.clear();
+            (unacknowledged.deadline, unacknowledged.is_refused) =
+                (now, event == LinkEvent::Refused);
         }
     }
 
@@ -159,38 +172,44 @@ impl Courier {
         cx: &mut Cx,
         (view, addresses): Roster,
         me: Option<PeerId>,
-        desk: &mut Desk,
+        pending: &mut PendingRequests,
         tuning: &Tuning,
         timeout_slack: Duration,
     ) {
-        if desk.is_empty() {
+        if pending.is_empty() {
             if self.repeat_at != Time::NEVER {
-                *self = Courier { petitions: self.petitions, ..Courier::new(self.draw) };
+                *self = ProposerClient {
+                    submissions: self.submissions,
+                    ..ProposerClient::new(self.draw)
+                };
             }
             return;
         }
-        if let Some(errand) = self.errand.take_if(|errand| errand.deadline <= cx.now) {
+        if let Some(unacknowledged) =
+            self.unacknowledged.take_if(|unacknowledged| unacknowledged.deadline <= cx.now)
+        {
             cx.mark("member-petition-unanswered");
-            self.silent.extend(errand.greeted.into_iter().chain([errand.to]));
-            self.silences += u32::from(!errand.is_refused);
-            desk.refresh_all();
+            self.silent.extend(unacknowledged.greeted.into_iter().chain([unacknowledged.to]));
+            self.silences += u32::from(!unacknowledged.is_refused);
+            pending.refresh_all();
         }
         if self.repeat_at <= cx.now {
             self.repeats = self.repeats.wrapping_add(1);
             let with_planners = self.repeats.is_multiple_of(PLANNER_SLOWDOWN);
-            desk.refresh_own(with_planners);
-            // Only the named proposer plans, so these asks bring no view that would clear its name.
-            if with_planners && desk.for_views().next().is_none() {
+            pending.refresh_own(with_planners);
+            // Only the named proposer plans, so these requests bring no view that would clear its
+            // name.
+            if with_planners && pending.for_views().next().is_none() {
                 self.forgive();
             }
-            desk.reconsider(cx.now);
+            pending.reconsider(cx.now);
             (self.repeat_at, self.is_stale) = (Time::NEVER, true);
         }
         if self.repeat_at == Time::NEVER {
             self.repeat_at = cx.now + tuning.repeat;
         }
-        if core::mem::take(&mut self.is_stale) || desk.has_fresh() {
-            self.deliver(cx, (view, addresses), me, desk, tuning, timeout_slack);
+        if core::mem::take(&mut self.is_stale) || pending.has_fresh() {
+            self.deliver(cx, (view, addresses), me, pending, tuning, timeout_slack);
         }
     }
 
@@ -199,43 +218,45 @@ impl Courier {
         cx: &mut Cx,
         (view, addresses): Roster,
         me: Option<PeerId>,
-        desk: &mut Desk,
+        pending: &mut PendingRequests,
         tuning: &Tuning,
         timeout_slack: Duration,
     ) {
         let ranks = view.succession();
         let will_do =
-            |peer: PeerId| Some(peer) == me || !self.is_suspect((view, addresses), desk, peer);
+            |peer: PeerId| Some(peer) == me || !self.is_suspect((view, addresses), pending, peer);
         let Some(first) = ranks.iter().position(|&peer| will_do(peer)) else {
             // A newcomer has tried everyone, and starts again at the next repeat.
-            desk.take_fresh(usize::MAX);
+            pending.take_fresh(usize::MAX);
             self.silences += 1;
             return self.silent.clear();
         };
-        // A conviction must not wait behind a petition that is in no hurry.
-        let is_urgent = desk.is_urgent();
-        if is_urgent && self.errand.as_ref().is_some_and(|errand| !errand.is_urgent) {
-            self.errand = None;
-            desk.refresh_all();
+        // A conviction must not wait behind a submission that is in no hurry.
+        let is_urgent = pending.is_urgent();
+        if is_urgent
+            && self.unacknowledged.as_ref().is_some_and(|unacknowledged| !unacknowledged.is_urgent)
+        {
+            self.unacknowledged = None;
+            pending.refresh_all();
         }
         if self.leader.replace(ranks[first]).is_some_and(|before| before != ranks[first]) {
-            desk.refresh_all();
-            self.errand = None;
+            pending.refresh_all();
+            self.unacknowledged = None;
         }
         if self.leader == me && !core::mem::replace(&mut self.leads, true) {
-            desk.reconsider(cx.now);
+            pending.reconsider(cx.now);
         }
-        if self.leader == me || self.errand.is_some() || !desk.has_fresh() {
+        if self.leader == me || self.unacknowledged.is_some() || !pending.has_fresh() {
             return;
         }
-        // Asks that many peers make at once go by way of one of the first few ranks, which
-        // gathers them, and by way of the next if that one is silent. The proposer could not
-        // open a link to each, or send each a view.
+        // Requests that many peers make at once go by way of one of the first few ranks, which
+        // gathers them, and by way of the next if that one is silent. The proposer could not open a
+        // link to each, or send each a view.
         let earlier = |upto: usize| ranks[..upto].iter().take_while(|&&peer| Some(peer) != me);
         let gatherers = ranks.len().isqrt();
         let is_gathered = ranks.len() > tuning.direct_roster
             && earlier(gatherers).count() == gatherers
-            && desk.is_leisurely();
+            && pending.is_leisurely();
         // A view mostly forgives the silent, so without the count a cut link would be tried for ever.
         let draw = me.map_or(self.draw, |me| me.0 as usize).wrapping_add(self.silences as usize);
         let start = if is_gathered { draw % gatherers } else { 0 };
@@ -243,17 +264,18 @@ impl Courier {
 
         let mut tried = turn
             .take_while(|&&peer| Some(peer) != me)
-            .filter(|&&peer| !self.is_suspect((view, addresses), desk, peer))
+            .filter(|&&peer| !self.is_suspect((view, addresses), pending, peer))
             .filter_map(|&peer| addresses.of(view, peer))
             .take(self.width(ranks.len()));
         let Some(to) = tried.next() else { return };
         let greeted: Vec<_> = tried.collect();
         greeted.iter().for_each(|&address| MembershipMessage::Hello.send(cx, address));
-        self.petitions += 1;
-        let (id, asks) = (self.petitions, desk.take_fresh(ASKS_PER_PETITION));
-        MembershipMessage::Petition { id, help: false, asks }.send(cx, to);
+        self.submissions += 1;
+        let (id, requests) = (self.submissions, pending.take_fresh(REQUESTS_PER_SUBMISSION));
+        MembershipMessage::Submit { id, help: false, requests }.send(cx, to);
         let deadline = cx.now + self.patience(is_urgent, ranks.len(), tuning) + timeout_slack;
-        self.errand = Some(Errand { id, to, greeted, deadline, is_urgent, is_refused: false });
+        self.unacknowledged =
+            Some(Unacknowledged { id, to, greeted, deadline, is_urgent, is_refused: false });
     }
 
     /// How long a rank may take to answer.
@@ -270,17 +292,23 @@ impl Courier {
     }
 
     /// Asks some of the next ranks after `me` to propose, since they may reach more of the roster.
-    pub fn call_helpers(&self, cx: &mut Cx, (view, addresses): Roster, me: PeerId, desk: &Desk) {
+    pub fn call_helpers(
+        &self,
+        cx: &mut Cx,
+        (view, addresses): Roster,
+        me: PeerId,
+        pending: &PendingRequests,
+    ) {
         let after = view.succession().iter().skip_while(|&&peer| peer != me).skip(1);
         let mut able: Vec<_> = after
-            .filter(|&&peer| !self.is_suspect((view, addresses), desk, peer))
+            .filter(|&&peer| !self.is_suspect((view, addresses), pending, peer))
             .take(4 * HELPERS)
             .collect();
         cx.rng.shuffle(&mut able);
-        let asks = desk.for_views().take(ASKS_PER_PETITION).cloned().collect();
-        let petition = MembershipMessage::Petition { id: 0, help: true, asks };
+        let requests = pending.for_views().take(REQUESTS_PER_SUBMISSION).cloned().collect();
+        let submission = MembershipMessage::Submit { id: 0, help: true, requests };
         for to in able.into_iter().take(HELPERS).filter_map(|&peer| addresses.of(view, peer)) {
-            petition.send(cx, to);
+            submission.send(cx, to);
         }
     }
 }
@@ -288,7 +316,7 @@ impl Courier {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::asks::{Ask, Dated, Origin};
+    use crate::requests::{ChangeRequest, DatedRequest, Origin};
     use alloc::{boxed::Box, collections::VecDeque, format, vec};
     use selvedge_types::net::Endpoint;
     use selvedge_types::{FabricId, Incarnation, Outputs, Probe, Rng, Standing};
@@ -299,8 +327,8 @@ mod tests {
         Applicant { name, site: "s".into(), address, weight: 1, kinds: vec![] }
     }
 
-    fn admit(id: u16, start: u64) -> Ask {
-        Ask::Admit {
+    fn admit(id: u16, start: u64) -> ChangeRequest {
+        ChangeRequest::Admit {
             applicant: Box::new(applicant(id)),
             incarnation: Incarnation(start),
             predecessor: (start > 1).then(|| Incarnation(start - 1)),
@@ -318,21 +346,21 @@ mod tests {
         let (mut rng, probe, mut out) = (Rng::new(1), Probe::default(), Outputs::default());
         let (sender, rng, out) = (Default::default(), &mut rng, &mut out);
         let cx = &mut Cx { now: Time(0), wall_ms: 0, sender, rng, probe: &probe, out };
-        let (mut courier, mut desk, tuning) =
-            (Courier::new(0), Desk::new(Default::default()), Tuning::default());
+        let (mut proposer_client, mut pending, tuning) =
+            (ProposerClient::new(0), PendingRequests::new(Default::default()), Tuning::default());
         let me = view.succession()[139];
-        let dated = Dated { view: view.version(), ask: admit(me.0 as u16, 2) };
-        desk.add(cx.now, &view, dated, Origin::Own, &tuning);
+        let dated = DatedRequest { view: view.version(), request: admit(me.0 as u16, 2) };
+        pending.add(cx.now, &view, dated, Origin::Own, &tuning);
         let (mut dials, mut tried) = (VecDeque::new(), BTreeSet::new());
         while cx.now < Time(0) + Duration::from_secs(15) {
             while let Some((_, to)) = dials.pop_front_if(|(ends, _)| *ends <= cx.now) {
-                courier.on_unreachable(cx.now, to, LinkEvent::Broken);
+                proposer_client.on_unreachable(cx.now, to, LinkEvent::Broken);
             }
-            courier.run(
+            proposer_client.run(
                 cx,
                 (&view, &Addresses::default()),
                 Some(me),
-                &mut desk,
+                &mut pending,
                 &tuning,
                 Duration::ZERO,
             );

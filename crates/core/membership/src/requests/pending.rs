@@ -1,22 +1,22 @@
-//! The asks that this peer holds: its own, and those that it is to pass on or propose.
+//! The requests that this peer holds: its own, and those that it is to pass on or propose.
 
 use super::stalls::{Stall, Stalls};
-use super::{Ask, Dated};
+use super::{ChangeRequest, DatedRequest};
 use crate::Tuning;
 use crate::wire::encode;
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use selvedge_types::operation::Order;
 use selvedge_types::{Bytes, Duration, PeerId, Scale, SlotId, SmolStr, Time, ViewVersion};
-use selvedge_view::{View, Wish};
+use selvedge_view::{MemberRequest, View};
 
-/// Others' asks are dropped past this many. Those who made them repeat them.
+/// Others' requests are dropped past this many. Those who made them repeat them.
 const CAPACITY: usize = 1 << 18;
 
-/// Wishes for the planner are many and patient, so they are repeated this much less often.
+/// Requests for the planner are many and patient, so they are repeated this much less often.
 pub(super) const PLANNER_SLOWDOWN: u32 = 4;
 
-/// A later ask replaces an earlier one with the same key. Edits are made in this order, so a
+/// A later request replaces an earlier one with the same key. Edits are made in this order, so a
 /// successor is admitted before a conviction of its predecessor, and joiners see who is really up.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Key {
@@ -38,32 +38,32 @@ enum Key {
 }
 
 impl Key {
-    fn of(ask: &Ask) -> Key {
-        match *ask {
-            Ask::Admit { ref applicant, predecessor, .. } => match predecessor {
+    fn of(request: &ChangeRequest) -> Key {
+        match *request {
+            ChangeRequest::Admit { ref applicant, predecessor, .. } => match predecessor {
                 Some(_) => Key::Readmit(applicant.name.clone()),
                 None => Key::FirstAdmit(applicant.name.clone()),
             },
-            Ask::Conclude(_) => Key::Conclude,
-            Ask::Down { peer, .. } => Key::Down(peer),
-            Ask::Up { peer, .. } => Key::Up(peer),
-            Ask::Wish { peer, ref wish, .. } => match *wish {
-                Wish::MoveReady { slot, .. } => Key::MoveReady(peer, slot),
-                Wish::Stalled(_) => Key::Stalled(peer),
-                Wish::Yield { slot } => Key::Yield(peer, slot),
-                Wish::Address(_) => Key::Address(peer),
-                Wish::Disk(_) => Key::Disk(peer),
-                Wish::CaughtUp { .. } => Key::CaughtUp(peer),
-                Wish::Excuse { slot, .. } => Key::Excuse(peer, slot),
-                Wish::Renew { slot, .. } => Key::Renew(peer, slot),
-                Wish::Stop { .. } => Key::Stop(peer),
-                Wish::Order(ref order) => Key::Order(encode(&[], order)),
+            ChangeRequest::Conclude(_) => Key::Conclude,
+            ChangeRequest::Down { peer, .. } => Key::Down(peer),
+            ChangeRequest::Up { peer, .. } => Key::Up(peer),
+            ChangeRequest::Member { peer, ref member_request, .. } => match *member_request {
+                MemberRequest::MoveReady { slot, .. } => Key::MoveReady(peer, slot),
+                MemberRequest::Stalled(_) => Key::Stalled(peer),
+                MemberRequest::Yield { slot } => Key::Yield(peer, slot),
+                MemberRequest::Address(_) => Key::Address(peer),
+                MemberRequest::Disk(_) => Key::Disk(peer),
+                MemberRequest::CaughtUp { .. } => Key::CaughtUp(peer),
+                MemberRequest::Excuse { slot, .. } => Key::Excuse(peer, slot),
+                MemberRequest::Renew { slot, .. } => Key::Renew(peer, slot),
+                MemberRequest::Stop { .. } => Key::Stop(peer),
+                MemberRequest::Order(ref order) => Key::Order(encode(&[], order)),
             },
         }
     }
 }
 
-/// Who answers for an ask.
+/// Who answers for a request.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Origin {
     /// This process, which repeats it until it is met or moot.
@@ -73,17 +73,17 @@ pub(crate) enum Origin {
 }
 
 struct Entry {
-    dated: Dated,
+    dated: DatedRequest,
     /// Never, for the peer's own.
     expires: Time,
     /// When it first came, and when it was last repeated.
     since: Time,
     heard: Time,
-    /// [`Ask::is_return`] in the newest view.
+    /// [`ChangeRequest::is_return`] in the newest view.
     is_return: bool,
 }
 
-/// New asks that a proposer has yet to look at.
+/// New requests that a proposer has yet to look at.
 #[derive(Clone, Copy)]
 pub(crate) struct Arrivals {
     pub first: Time,
@@ -91,8 +91,8 @@ pub(crate) struct Arrivals {
     pub is_urgent: bool,
 }
 
-/// Open asks, without repeats.
-pub(crate) struct Desk {
+/// Open requests, without repeats.
+pub(crate) struct PendingRequests {
     entries: BTreeMap<Key, Entry>,
     /// Those that have come or been repeated since they were last handed on.
     fresh: BTreeSet<Key>,
@@ -104,33 +104,48 @@ pub(crate) struct Desk {
     stalls: Stalls,
 }
 
-impl Desk {
-    pub fn new(scale: Scale) -> Desk {
+impl PendingRequests {
+    pub fn new(scale: Scale) -> PendingRequests {
         let (entries, fresh, orders_from, stalls) = Default::default();
-        Desk { entries, fresh, arrivals: None, sweep_at: Time::NEVER, scale, orders_from, stalls }
+        PendingRequests {
+            entries,
+            fresh,
+            arrivals: None,
+            sweep_at: Time::NEVER,
+            scale,
+            orders_from,
+            stalls,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }
 
-    pub fn add(&mut self, now: Time, view: &View, dated: Dated, origin: Origin, tuning: &Tuning) {
+    pub fn add(
+        &mut self,
+        now: Time,
+        view: &View,
+        dated: DatedRequest,
+        origin: Origin,
+        tuning: &Tuning,
+    ) {
         if !dated.is_open(view) || (origin == Origin::Passing && self.entries.len() >= CAPACITY) {
             return;
         }
-        if dated.ask.is_order() && dated.view < self.orders_from {
+        if dated.request.is_order() && dated.view < self.orders_from {
             return;
         }
-        let key = Key::of(&dated.ask);
-        let mut expires = match (origin, &dated.ask) {
+        let key = Key::of(&dated.request);
+        let mut expires = match (origin, &dated.request) {
             (Origin::Own, _) => Time::NEVER,
-            (_, Ask::Down { .. }) => now + tuning.conviction_life,
-            (_, ask) if ask.is_for_planner() => now + tuning.repeat * 3 * PLANNER_SLOWDOWN,
+            (_, ChangeRequest::Down { .. }) => now + tuning.conviction_life,
+            (_, request) if request.is_for_planner() => now + tuning.repeat * 3 * PLANNER_SLOWDOWN,
             _ => now + (tuning.repeat * 3 + tuning.patience * 2),
         };
         let held = self.entries.get(&key);
         let is_own = held.is_some_and(|held| held.expires == Time::NEVER);
-        let is_new = held.is_none_or(|held| held.dated.ask != dated.ask);
+        let is_new = held.is_none_or(|held| held.dated.request != dated.request);
         let since = held.filter(|_| !is_new).map_or(now, |held| held.since);
         if held.is_some_and(|held| held.dated.view > dated.view)
             || (is_own && origin == Origin::Passing)
@@ -142,16 +157,16 @@ impl Desk {
         } else {
             self.fresh.insert(key.clone());
         }
-        // Repeats count too, because what held an ask back before may have passed.
-        if !dated.ask.is_for_planner() {
-            self.note_arrival(now, is_new, dated.ask.is_urgent());
+        // Repeats count too, because what held a request back before may have passed.
+        if !dated.request.is_for_planner() {
+            self.note_arrival(now, is_new, dated.request.is_urgent());
         }
         self.sweep_at = self.sweep_at.min(expires);
-        let is_return = dated.ask.is_return(view);
+        let is_return = dated.request.is_return(view);
         self.entries.insert(key, Entry { dated, expires, since, heard: now, is_return });
     }
 
-    /// Has the proposer look at the asks again.
+    /// Has the proposer look at the requests again.
     pub fn note_arrival(&mut self, now: Time, is_new: bool, is_urgent: bool) {
         let arrivals = self.arrivals.get_or_insert(Arrivals { first: now, last: now, is_urgent });
         arrivals.is_urgent |= is_urgent;
@@ -161,7 +176,7 @@ impl Desk {
     }
 
     /// Drops the asks for which `is_over` holds.
-    pub fn drop_if(&mut self, is_over: impl Fn(&Dated) -> bool) {
+    pub fn drop_if(&mut self, is_over: impl Fn(&DatedRequest) -> bool) {
         self.retain(|entry| !is_over(&entry.dated));
     }
 
@@ -177,7 +192,7 @@ impl Desk {
     /// `before` is the view before it, unless some were skipped.
     pub fn on_view(&mut self, now: Time, before: Option<&View>, view: &View) {
         let version = view.version();
-        let is_old_order = |dated: &Dated| dated.ask.is_order() && dated.view < version;
+        let is_old_order = |dated: &DatedRequest| dated.request.is_order() && dated.view < version;
         self.drop_if(|dated| !dated.is_open(view) || before.is_none() && is_old_order(dated));
         // No view has met the orders that are left, so they are as good as new.
         let old = self.entries.values_mut().filter(|it| is_old_order(&it.dated));
@@ -185,18 +200,18 @@ impl Desk {
         if before.is_none_or(|before| has_reversible_order(before, view)) {
             self.orders_from = version;
         }
-        self.entries.values_mut().for_each(|it| it.is_return = it.dated.ask.is_return(view));
+        self.entries.values_mut().for_each(|it| it.is_return = it.dated.request.is_return(view));
         self.reconsider(now);
     }
 
-    /// Puts every ask before the proposer again.
+    /// Puts every request before the proposer again.
     pub fn reconsider(&mut self, now: Time) {
         if self.for_views().next().is_some() {
             self.note_arrival(now, false, self.is_urgent());
         }
     }
 
-    /// Forgets the asks that nobody has repeated.
+    /// Forgets the requests that nobody has repeated.
     pub fn sweep(&mut self, now: Time) {
         if self.sweep_at <= now {
             self.retain(|entry| entry.expires > now);
@@ -205,8 +220,8 @@ impl Desk {
         }
     }
 
-    /// The asks that a proposer turns into edits, in order.
-    pub fn for_views(&self) -> impl Iterator<Item = &Dated> {
+    /// The requests that a proposer turns into edits, in order.
+    pub fn for_views(&self) -> impl Iterator<Item = &DatedRequest> {
         self.entries_for_views().map(|entry| &entry.dated)
     }
 
@@ -229,12 +244,12 @@ impl Desk {
         let has_moved = |&(name, address): &(&str, _)| {
             view.find(name).and_then(|it| view.member(it)).is_some_and(|it| it.address != address)
         };
-        self.for_views().filter_map(|dated| dated.ask.claim(view)).filter(has_moved).count()
+        self.for_views().filter_map(|dated| dated.request.claim(view)).filter(has_moved).count()
     }
 
-    /// Whether roles or an operator wait for any of the asks.
+    /// Whether roles or an operator wait for any of the requests.
     pub fn is_urgent(&self) -> bool {
-        self.for_views().any(|dated| dated.ask.is_urgent())
+        self.for_views().any(|dated| dated.request.is_urgent())
     }
 
     /// Whether the roster is large and no peer is lost, so that slowness is best waited out.
@@ -244,8 +259,10 @@ impl Desk {
 
     /// The peers that are to give up their roles for a stalled disk.
     pub fn heeded_stalls(&mut self, now: Time, view: &View, tuning: &Tuning) -> BTreeSet<PeerId> {
-        let stall = |entry: &Entry| match entry.dated.ask {
-            Ask::Wish { peer, wish: Wish::Stalled(true), .. } => {
+        let stall = |entry: &Entry| match entry.dated.request {
+            ChangeRequest::Member {
+                peer, member_request: MemberRequest::Stalled(true), ..
+            } => {
                 let heard = if entry.expires == Time::NEVER { now } else { entry.heard };
                 Some(Stall { peer, since: entry.since, heard })
             }
@@ -257,7 +274,7 @@ impl Desk {
 
     /// Whether a peer is to be marked down or declared lost.
     pub fn has_losses(&self) -> bool {
-        self.for_views().any(|dated| matches!(dated.ask, Ask::Down { .. }))
+        self.for_views().any(|dated| matches!(dated.request, ChangeRequest::Down { .. }))
             || self.declared_losses().next().is_some()
     }
 
@@ -268,8 +285,11 @@ impl Desk {
     /// The peers that an operator has given up on, where no view says so yet.
     pub fn declared_losses(&self) -> impl Iterator<Item = &SmolStr> {
         let orders = self.entries.range(Key::Order(Bytes::new())..Key::FirstAdmit("".into()));
-        orders.filter_map(|(_, entry)| match &entry.dated.ask {
-            Ask::Wish { wish: Wish::Order(Order::DeclareLost(name)), .. } => Some(name),
+        orders.filter_map(|(_, entry)| match &entry.dated.request {
+            ChangeRequest::Member {
+                member_request: MemberRequest::Order(Order::DeclareLost(name)),
+                ..
+            } => Some(name),
             _ => None,
         })
     }
@@ -281,24 +301,24 @@ impl Desk {
     /// Whether everything that is to be handed on is this peer's own, and can go by way of a gatherer.
     pub fn is_leisurely(&self) -> bool {
         let mut fresh = self.fresh.iter().filter_map(|key| self.entries.get(key));
-        fresh.all(|entry| entry.expires == Time::NEVER && !entry.dated.ask.is_urgent())
+        fresh.all(|entry| entry.expires == Time::NEVER && !entry.dated.request.is_urgent())
     }
 
-    /// Takes up to `limit` of the asks that are to be handed on.
-    pub fn take_fresh(&mut self, limit: usize) -> Vec<Dated> {
+    /// Takes up to `limit` of the requests that are to be handed on.
+    pub fn take_fresh(&mut self, limit: usize) -> Vec<DatedRequest> {
         let keys = core::iter::from_fn(|| self.fresh.pop_first()).take(limit);
         keys.filter_map(|key| Some(self.entries.get(&key)?.dated.clone())).collect()
     }
 
-    /// Has every ask handed on again.
+    /// Has every request handed on again.
     pub fn refresh_all(&mut self) {
         self.fresh = self.entries.keys().cloned().collect();
     }
 
-    /// Has the peer's own asks handed on again.
+    /// Has the peer's own requests handed on again.
     pub fn refresh_own(&mut self, with_planners: bool) {
         for (key, entry) in self.entries.iter().filter(|(_, entry)| entry.expires == Time::NEVER) {
-            if with_planners || !entry.dated.ask.is_for_planner() {
+            if with_planners || !entry.dated.request.is_for_planner() {
                 self.fresh.insert(key.clone());
             }
         }

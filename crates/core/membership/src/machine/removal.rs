@@ -10,7 +10,7 @@ use selvedge_types::{Cx, Duration, Time};
 use selvedge_view::View;
 
 /// After this long it goes anyway, and an operator may have to declare it lost.
-const LONGEST_FAREWELL: Duration = Duration::from_secs(60);
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(60);
 const ASKED_AT_ONCE: usize = 3;
 
 impl Membership {
@@ -39,36 +39,38 @@ impl Membership {
         let member = self.presence.member(view);
         // A later view was voted on by members that had this one on disk.
         let is_news = member.is_some_and(|it| !it.is_listed() && it.since == view.version());
-        (self.presence.ending, self.farewell_at) = match self.presence.ending {
-            Ending::No if is_news => (Ending::Asked(cx.now + LONGEST_FAREWELL), cx.now),
+        (self.presence.ending, self.confirm_removal_at) = match self.presence.ending {
+            Ending::No if is_news => (Ending::Asked(cx.now + REMOVAL_TIMEOUT), cx.now),
             Ending::No | Ending::Asked(_) => (Ending::Asked(cx.now), Time::NEVER),
             ending => (ending, Time::NEVER),
         };
     }
 
     /// Returns when to ask again.
-    pub(super) fn bid_farewell(&mut self, cx: &mut Cx, view: &View) -> Time {
+    pub(super) fn confirm_removal(&mut self, cx: &mut Cx, view: &View) -> Time {
         if !matches!(self.presence.ending, Ending::Asked(_)) {
-            self.farewell_at = Time::NEVER;
-        } else if self.farewell_at <= cx.now {
-            self.farewell_at = cx.now + self.tuning.patience;
+            self.confirm_removal_at = Time::NEVER;
+        } else if self.confirm_removal_at <= cx.now {
+            self.confirm_removal_at = cx.now + self.tuning.patience;
             for _ in 0..ASKED_AT_ONCE {
                 let member = view.member(cx.rng.pick(view.succession()));
-                member.inspect(|member| Message::Farewell.send(cx, member.address));
+                member.inspect(|member| Message::ConfirmRemoval.send(cx, member.address));
             }
         }
-        self.farewell_at
+        self.confirm_removal_at
     }
 
-    pub(super) fn on_farewell(&self, cx: &mut Cx, from: SocketAddr, sender: Sender) {
-        if self.version() >= sender.view && self.folder.is_settled() {
-            Message::Kept.send(cx, from);
+    pub(super) fn on_confirm_removal(&self, cx: &mut Cx, from: SocketAddr, sender: Sender) {
+        if self.version() >= sender.view && self.view_log.is_settled() {
+            Message::RemovalAck.send(cx, from);
         }
     }
 
-    pub(super) fn end_farewell(&mut self, cx: &Cx) {
-        if self.farewell_at != Time::NEVER && matches!(self.presence.ending, Ending::Asked(_)) {
-            (self.presence.ending, self.farewell_at) = (Ending::Asked(cx.now), Time::NEVER);
+    pub(super) fn end_removal(&mut self, cx: &Cx) {
+        if self.confirm_removal_at != Time::NEVER
+            && matches!(self.presence.ending, Ending::Asked(_))
+        {
+            (self.presence.ending, self.confirm_removal_at) = (Ending::Asked(cx.now), Time::NEVER);
             self.work_at = Time(0);
         }
     }

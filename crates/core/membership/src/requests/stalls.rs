@@ -1,6 +1,6 @@
 //! Which stalled disks are worth moving roles for.
 //!
-//! A peer does not withdraw the ask when its write ends, so in a large roster only a repeat
+//! A peer does not withdraw the request when its write ends, so in a large roster only a repeat
 //! shows that a stall lasts. Stalls in several sites probably have one cause, such as a shared
 //! disk, and must last longer. Among hundreds, no role has a better home.
 
