@@ -7,7 +7,7 @@ use alloc::{sync::Arc, vec::Vec};
 use selvedge_net::flow::{Destination, Place};
 use selvedge_store::{Pace, Segments};
 use selvedge_types::net::Endpoint;
-use selvedge_types::{Duration, PeerId, SlotConfig, SlotId, Standing, Time, ViewVersion};
+use selvedge_types::{Duration, PeerId, SlotConfig, SlotId, Time, TrustLevel, ViewVersion};
 use selvedge_view::{Condition, View};
 
 /// What a body costs against the bandwidth limit besides its bytes.
@@ -31,7 +31,7 @@ pub(crate) struct Holder {
     pub store: Segments<Ticket>,
     /// While the view lists this very process.
     pub seat: Option<(Arc<View>, PeerId)>,
-    /// The slots of which this process is known to have every body that the peer vouched for.
+    /// The slots of which this process is known to have every body that the peer acknowledged.
     pub intact: BTreeSet<SlotId>,
     /// Repair goes slowly until then.
     busy_until: Time,
@@ -90,7 +90,8 @@ impl Holder {
         // In an incomplete slot the missing holders are asked too. Nobody there has levelled, so
         // only a disk that has never been in doubt can be sure.
         let is_sure = |&peer: &PeerId| {
-            let is_trusted = view.member(peer).is_some_and(|it| it.standing == Standing::Trusted);
+            let is_trusted =
+                view.member(peer).is_some_and(|it| it.trust_level == TrustLevel::Trusted);
             peer == source || is_trusted && can_answer(peer)
         };
         let hears_all =

@@ -46,7 +46,8 @@ pub const PLANTED: &[&str] = &[
 pub enum Notice {
     /// The store serves. With `damaged`, names that were durable may be gone.
     Opened { damaged: bool },
-    /// The end of a put or vouch. After a failed put the bytes may still turn up at a restart.
+    /// The end of a put or acknowledgement. After a failed put the bytes may still turn up at a
+    /// restart.
     Stored { ticket: u64, ok: bool },
     /// The end of a read. The bytes are unchecked.
     Read { ticket: u64, bytes: Option<Bytes> },
@@ -58,7 +59,7 @@ pub enum Notice {
     Orphaned(SlotId, ViewVersion),
 }
 
-/// A holder's chunk work. The peer checks view, epoch, standing and fences before calling it.
+/// A holder's chunk work. The peer checks view, epoch, trust level and fences before calling it.
 #[derive(Clone)]
 pub struct Chunks {
     holder: Holder,
@@ -154,8 +155,8 @@ impl Chunks {
     }
 
     /// Says `Stored` with whether the chunk is durable here under `pin`, and matches its name.
-    pub fn vouch(&mut self, cx: &mut Cx, name: Hash, pin: PinId, ticket: u64) {
-        self.holder.store.vouch(cx, name, pin, Ticket::Peer(ticket));
+    pub fn ack(&mut self, cx: &mut Cx, name: Hash, pin: PinId, ticket: u64) {
+        self.holder.store.ack(cx, name, pin, Ticket::Peer(ticket));
         self.drain(cx);
     }
 

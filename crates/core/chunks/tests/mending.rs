@@ -7,8 +7,8 @@ use selvedge_store::testing::Bench;
 use selvedge_types::net::{Endpoint, Frame, Outgoing, Sender};
 use selvedge_types::operation::Order;
 use selvedge_types::{
-    Bytes, Duration, FabricId, Hash, Incarnation, PeerId, PinId, Pins, Rng, SlotId, Standing, Time,
-    ViewVersion,
+    Bytes, Duration, FabricId, Hash, Incarnation, PeerId, PinId, Pins, Rng, SlotId, Time,
+    TrustLevel, ViewVersion,
 };
 use selvedge_view::{Applicant, Cause, Edit, Founding, Grace, RULES, View};
 use std::{ops::Range, sync::Arc};
@@ -56,7 +56,7 @@ impl Net {
             applicant: applicant(number).into(),
             incarnation: Incarnation(1),
             predecessor: None,
-            standing: Standing::Trusted,
+            trust_level: TrustLevel::Trusted,
             rules: RULES,
         };
         let view = View::found(founding).unwrap().prepare((0..3).map(admit).collect()).1.into();

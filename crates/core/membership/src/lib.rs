@@ -31,7 +31,7 @@ pub use wire::{Hop, MembershipMessage, Topic};
 
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_types::net::SocketAddr;
-use selvedge_types::{FabricId, PeerId, SmolStr, Standing};
+use selvedge_types::{FabricId, PeerId, SmolStr, TrustLevel};
 use selvedge_view::{Applicant, View};
 
 /// The bugs that can be planted in this crate.
@@ -77,7 +77,7 @@ pub enum Notice {
     /// Each adopted version, in order. `skipped` is set after a start or a snapshot.
     View { view: Arc<View>, skipped: bool },
     /// Given once, just before the first view that lists this process.
-    Admitted(Standing),
+    Admitted(TrustLevel),
     /// There is a newer proof of majority contact, or a newer confirmation of the view.
     Proof,
     /// A peer will soon be suspected, unless some way to it is found.

@@ -99,7 +99,7 @@ impl Presence {
             return Err(format!("the fabric follows rules {rules}, and this build knows {RULES}"));
         }
         if self.is_listed && !core::mem::replace(&mut self.was_admitted, true) {
-            notices.push_back(Notice::Admitted(member.standing));
+            notices.push_back(Notice::Admitted(member.trust_level));
         }
         Ok(())
     }
@@ -126,7 +126,7 @@ impl Presence {
                     applicant: Box::new(self.identity.applicant()),
                     incarnation,
                     predecessor: member.and_then(|member| member.incarnation),
-                    standing: view_log.standing(cx, member),
+                    trust_level: view_log.trust_level(cx, member),
                     rules: RULES,
                 })
             }

@@ -6,7 +6,7 @@ use crate::wire::{Hop, MembershipMessage, Topic};
 use alloc::collections::VecDeque;
 use selvedge_store::Lsn;
 use selvedge_types::net::SocketAddr;
-use selvedge_types::{Bytes, Cx, Duration, PeerId, Standing, Time};
+use selvedge_types::{Bytes, Cx, Duration, PeerId, Time, TrustLevel};
 
 /// Older answers are dropped beyond this. Proposers ask again.
 const ANSWERS_HELD: usize = 16;
@@ -44,7 +44,7 @@ impl Voter {
         cx: &mut Cx,
         view_log: &mut ViewLog,
         paxos_call: PaxosCall,
-        (me, standing): (PeerId, Standing),
+        (me, trust_level): (PeerId, TrustLevel),
     ) {
         let PaxosCall { from, topic, hop, value } = paxos_call;
         let call = Call { ballot: topic.ballot, phase: topic.phase, value };
@@ -59,7 +59,7 @@ impl Voter {
             assert!(next.promised() >= self.acceptor.promised(), "a promise is never taken back");
             (self.acceptor, self.saved_at) = (next, lsn);
         }
-        let votes = self.acceptor.vote(&call, me, standing);
+        let votes = self.acceptor.vote(&call, me, trust_level);
         let answer = match hop {
             Hop::Delegated => MembershipMessage::Vote { topic, votes },
             _ => MembershipMessage::Tally { topic, votes },

@@ -5,7 +5,7 @@
 //! while its first process goes on voting.
 
 use selvedge_membership::paxos::{Acceptor, Ballot, Call, Phase, Progress, Proposer, Quorum};
-use selvedge_types::{Bytes, Incarnation, PeerId, Standing};
+use selvedge_types::{Bytes, Incarnation, PeerId, TrustLevel};
 use stateright::{Checker, Model, Property};
 use std::collections::BTreeSet;
 
@@ -22,7 +22,7 @@ struct Decision {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Process {
     member: PeerId,
-    standing: Standing,
+    trust_level: TrustLevel,
     acceptor: Acceptor,
 }
 
@@ -58,7 +58,7 @@ impl Model for Decision {
     fn init_states(&self) -> Vec<World> {
         let process = |id| Process {
             member: PeerId(id as u32),
-            standing: Standing::Trusted,
+            trust_level: TrustLevel::Trusted,
             acceptor: Acceptor::default(),
         };
         let proposer = |(&round, id)| Proposer::new(Ballot { round, owner: Incarnation(id) });
@@ -103,7 +103,7 @@ impl Model for Decision {
                     (&mut next.proposers[proposer], &mut next.processes[process]);
                 let call = Call { phase, ..proposer.call().clone() };
                 process.acceptor.hear(&call);
-                let vote = process.acceptor.vote(&call, process.member, process.standing);
+                let vote = process.acceptor.vote(&call, process.member, process.trust_level);
                 // A refusal only makes a proposer give up, which it may do at any time anyway.
                 if vote_arrives && vote.outbid.is_none() {
                     proposer.count(call.ballot, phase, &vote);
@@ -131,9 +131,10 @@ impl Model for Decision {
             Step::DeliverStray(process) => {
                 next.processes[process].acceptor.hear(world.stray.as_ref()?);
             }
-            Step::Restart(process) => next.processes[process].standing = Standing::Doubted,
+            Step::Restart(process) => next.processes[process].trust_level = TrustLevel::Doubted,
             Step::CopyDisk => {
-                let copy = Process { standing: Standing::Doubted, ..next.processes[0].clone() };
+                let copy =
+                    Process { trust_level: TrustLevel::Doubted, ..next.processes[0].clone() };
                 next.processes.push(copy);
             }
         }

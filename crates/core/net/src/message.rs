@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use selvedge_types::net::{
     Access, Endpoint, Envelope, Frame, Lane, Message, Outgoing, Protocol, Sender, SocketAddr,
 };
-use selvedge_types::request::{Ask, Request};
+use selvedge_types::request::{Request, RequestKind};
 use selvedge_types::{Bytes, Duration, PeerId, SiteId};
 use serde::{Deserialize, Serialize};
 
@@ -151,8 +151,8 @@ impl Forward {
     /// Whether the frame may arrive twice. A write may not: its caller takes one refusal to mean
     /// that it has not run.
     pub(crate) fn is_repeatable(&self) -> bool {
-        let ask = ask_in(&self.inner(Bytes::new()));
-        !ask.is_some_and(|ask| ask.writes())
+        let kind = kind_in(&self.inner(Bytes::new()));
+        !kind.is_some_and(|kind| kind.writes())
     }
 
     pub(crate) fn by(self, sender: Sender, (link, leg): (Endpoint, Leg), body: Bytes) -> Outgoing {
@@ -162,7 +162,7 @@ impl Forward {
 }
 
 /// What `frame` asks for, if it is a request.
-fn ask_in(frame: &Frame) -> Option<Ask> {
+fn kind_in(frame: &Frame) -> Option<RequestKind> {
     let envelope = frame.open().ok().filter(|it| it.protocol == Protocol::Request)?;
-    Some(envelope.message::<Request>().ok()?.ask)
+    Some(envelope.message::<Request>().ok()?.kind)
 }

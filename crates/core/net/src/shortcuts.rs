@@ -5,7 +5,7 @@
 
 use arrayvec::ArrayVec;
 use selvedge_types::net::{Frame, Protocol};
-use selvedge_types::request::{Ask, Request};
+use selvedge_types::request::{Request, RequestKind};
 use selvedge_types::{Duration, PeerId, SiteId, Table, Time};
 
 /// A frame of this size fits one packet, so no window holds it back.
@@ -64,14 +64,14 @@ impl Shortcuts {
                 self.trunked_until.get(&peer).is_none_or(|&until| now >= until).then_some(peers)
             }
             // A chunk would come back on the link that its request came by.
-            Protocol::Request if is_small => match envelope.message::<Request>().ok()?.ask {
-                Ask::Call { round_trips, .. } | Ask::Query { round_trips, .. } => {
+            Protocol::Request if is_small => match envelope.message::<Request>().ok()?.kind {
+                RequestKind::Call { round_trips, .. } | RequestKind::Query { round_trips, .. } => {
                     let replicas = round_trips.iter().map(|&(replica, _)| replica);
                     let is_client = envelope.sender.peer.is_none();
                     peers.extend(replicas.filter(|&it| is_client && it != peer));
                     Some(peers)
                 }
-                Ask::Witness(_) => Some(peers),
+                RequestKind::Witness(_) => Some(peers),
                 _ => None,
             },
             _ => None,

@@ -4,7 +4,7 @@
 //! peer that only refused would do nothing else. It therefore publishes a bar on every frame, and
 //! callers keep back the requests whose priority is below it.
 
-use selvedge_types::request::Ask;
+use selvedge_types::request::RequestKind;
 use selvedge_types::{Duration, Time};
 
 /// The bar is adjusted this often, by the shortest wait since the last time. A burst that is gone
@@ -88,31 +88,31 @@ impl Admission {
         (ALL - self.share) as u16
     }
 
-    pub fn admits(&self, ask: &Ask, priority: u16, unsent: usize) -> bool {
-        match ask {
-            Ask::Get(_) | Ask::GetCached { .. } | Ask::Confirm(_)
+    pub fn admits(&self, kind: &RequestKind, priority: u16, unsent: usize) -> bool {
+        match kind {
+            RequestKind::Get(_) | RequestKind::GetCached { .. } | RequestKind::Confirm(_)
                 if unsent > self.tuning.link_bytes =>
             {
                 false
             }
-            Ask::Get(_)
-            | Ask::GetCached { .. }
-            | Ask::Confirm(_)
-            | Ask::Put { .. }
-            | Ask::Call { .. }
-            | Ask::Gather { .. }
-            | Ask::QueryReplica { .. }
-            | Ask::Query { .. } => priority >= self.bar(),
+            RequestKind::Get(_)
+            | RequestKind::GetCached { .. }
+            | RequestKind::Confirm(_)
+            | RequestKind::Put { .. }
+            | RequestKind::Call { .. }
+            | RequestKind::Gather { .. }
+            | RequestKind::QueryReplica { .. }
+            | RequestKind::Query { .. } => priority >= self.bar(),
             // These cost no more than a refusal, or are how an operator deals with the overload.
-            Ask::Witness(_)
-            | Ask::AwaitCached(_)
-            | Ask::Progress { .. }
-            | Ask::Rotten(_)
-            | Ask::SetAside(_)
-            | Ask::Ping
-            | Ask::Order(_)
-            | Ask::TakeDown(_)
-            | Ask::Inspect(_) => true,
+            RequestKind::Witness(_)
+            | RequestKind::AwaitCached(_)
+            | RequestKind::Progress { .. }
+            | RequestKind::Rotten(_)
+            | RequestKind::SetAside(_)
+            | RequestKind::Ping
+            | RequestKind::Order(_)
+            | RequestKind::TakeDown(_)
+            | RequestKind::Inspect(_) => true,
         }
     }
 

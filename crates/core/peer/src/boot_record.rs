@@ -1,8 +1,8 @@
 //! The record that tells a crash from a rollback.
 //!
 //! A disk can't be rolled back unseen while the machine's memory lives. So a process notes there
-//! how far its files are durable, before anything that rests on them leaves it. The next start
-//! that finds the files so gets back the standing that its vote and its slots had, and never more.
+//! how far its files are durable, before anything that rests on them leaves it. The next start that
+//! finds the files so gets back the trust level that its vote and its slots had, and never more.
 //!
 //! The head changes with every sync, and is small. The lists after it seldom change.
 

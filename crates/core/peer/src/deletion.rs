@@ -8,7 +8,7 @@ use crate::shelf::Shelf;
 use alloc::collections::BTreeSet;
 use selvedge_chunks::Presence;
 use selvedge_types::request::Refusal;
-use selvedge_types::{Cx, Duration, Hash, SlotId, Standing, Time};
+use selvedge_types::{Cx, Duration, Hash, SlotId, Time, TrustLevel};
 use selvedge_view::View;
 
 /// How often the store is asked again for the records that it has yet to write.
@@ -68,7 +68,8 @@ impl Deletion {
         }
         let slot = hash.slot(shelf.view.slot_count());
         let held = shelf.slots.get(slot);
-        let is_new = held.is_some_and(|it| it.standing == Standing::Blank && !it.has_gathered());
+        let is_new =
+            held.is_some_and(|it| it.trust_level == TrustLevel::Blank && !it.has_gathered());
         let may_be_stale = shelf.me.is_none() || is_new || shelf.slots.is_suspect(slot);
         if may_be_stale && !cx.bug("holder-serves-missed-takedowns") {
             cx.mark("read-awaits-takedowns");

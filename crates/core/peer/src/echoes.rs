@@ -5,7 +5,7 @@
 
 use arrayvec::ArrayVec;
 use selvedge_types::net::{Endpoint, Lane};
-use selvedge_types::request::{Ask, Request};
+use selvedge_types::request::{Request, RequestKind};
 use selvedge_types::{Cx, Duration, OpId, PeerId, Time};
 use selvedge_view::View;
 
@@ -54,7 +54,7 @@ impl Echoes {
                 self.0.push(Echo { to, until, sent: None, shortest: None, delay: Duration::ZERO });
             }
         }
-        let ping = Request::new(OpId(ECHO | now.0), Ask::Ping);
+        let ping = Request::new(OpId(ECHO | now.0), RequestKind::Ping);
         for echo in self.0.iter_mut().filter(|echo| echo.sent.is_none()) {
             echo.sent = Some(now);
             cx.send(echo.to, Lane::Control, &ping);

@@ -17,7 +17,7 @@ use selvedge_chunks::Notice;
 use selvedge_role::Registry;
 use selvedge_types::net::{Endpoint, Lane};
 use selvedge_types::operation::{Done, Failure, Operation, Outcome, RoleError, Runaway};
-use selvedge_types::request::{Answer, Ask, ReadPart, Refusal, Say, WritePart};
+use selvedge_types::request::{Answer, ReadPart, Refusal, RequestKind, Response, WritePart};
 use selvedge_types::{Bytes, Cx, OpId, PeerId, SlotId, Time, ViewVersion};
 use selvedge_view::{MemberRequest, View};
 
@@ -38,12 +38,12 @@ impl Caller {
         Caller { to, op, part: None }
     }
 
-    pub fn answer(self, cx: &mut Cx, epoch: ViewVersion, say: Say) {
-        cx.send(self.to, Lane::Data, &Answer { op: self.op, epoch, say });
+    pub fn answer(self, cx: &mut Cx, epoch: ViewVersion, response: Response) {
+        cx.send(self.to, Lane::Data, &Answer { op: self.op, epoch, response });
     }
 
     pub fn refuse(self, cx: &mut Cx, epoch: ViewVersion, why: Refusal) {
-        self.answer(cx, epoch, Say::Refused(why));
+        self.answer(cx, epoch, Response::Refused(why));
     }
 }
 
@@ -174,54 +174,60 @@ impl Holding {
         owners.on_view(cx, &mut around, skipped);
     }
 
-    pub fn on_request(&mut self, cx: &mut Cx, caller: Caller, ask: Ask, body: Bytes) {
+    pub fn on_request(&mut self, cx: &mut Cx, caller: Caller, kind: RequestKind, body: Bytes) {
         let Holding { shelf, serving, home, asks, contact, deletion, .. } = self;
         if let Some(Err(refusal)) =
-            ask.chunk().map(|(hash, pin)| shelf.view.check_not_deleted(hash, pin))
+            kind.chunk().map(|(hash, pin)| shelf.view.check_not_deleted(hash, pin))
         {
             return caller.refuse(cx, ViewVersion(0), refusal);
         }
-        let (hash, result) = match ask {
-            Ask::Get(hash) | Ask::Confirm(hash)
+        let (hash, result) = match kind {
+            RequestKind::Get(hash) | RequestKind::Confirm(hash)
                 if let Err(refusal) = deletion.check_read(cx, shelf, &hash) =>
             {
                 (hash, Err(refusal))
             }
-            Ask::Get(hash) => (hash, serving.get(cx, shelf, *contact, (caller, hash), Say::Absent)),
-            // The peer holds this back until its view is confirmed.
-            Ask::Confirm(hash) => {
-                (hash, serving.get(cx, shelf, *contact, (caller, hash), Say::StillAbsent))
+            RequestKind::Get(hash) => {
+                (hash, serving.get(cx, shelf, *contact, (caller, hash), Response::Absent))
             }
-            Ask::GetCached { hash, homes, may_fetch } => {
+            // The peer holds this back until its view is confirmed.
+            RequestKind::Confirm(hash) => {
+                (hash, serving.get(cx, shelf, *contact, (caller, hash), Response::StillAbsent))
+            }
+            RequestKind::GetCached { hash, homes, may_fetch } => {
                 return home.get(cx, asks, Reader { caller, homes, may_fetch }, hash);
             }
-            Ask::AwaitCached(hash) => return home.on_awaited(cx, caller, hash),
-            Ask::TakeDown(hash) => (hash, serving.take_down(cx, shelf, caller, hash)),
-            Ask::Put { hash, pin, fence, has_body } => {
+            RequestKind::AwaitCached(hash) => return home.on_awaited(cx, caller, hash),
+            RequestKind::TakeDown(hash) => (hash, serving.take_down(cx, shelf, caller, hash)),
+            RequestKind::Put { hash, pin, fence, has_body } => {
                 (hash, serving.put(cx, shelf, (caller, hash, fence), pin, has_body.then_some(body)))
             }
-            Ask::Rotten(hash) => {
+            RequestKind::Rotten(hash) => {
                 home.on_rotten(&hash);
                 return shelf.chunks.recheck(cx, hash);
             }
-            Ask::Witness(role) => {
-                let say = replication::witness(cx, shelf, &role);
-                return caller.answer(cx, shelf.epoch(shelf.slot_of(&role)), say);
+            RequestKind::Witness(role) => {
+                let response = replication::witness(cx, shelf, &role);
+                return caller.answer(cx, shelf.epoch(shelf.slot_of(&role)), response);
             }
-            Ask::Progress { role, ahead } => {
+            RequestKind::Progress { role, ahead } => {
                 return self.on_inquiry(cx, Inquiry { caller, role: &role, query: None, ahead });
             }
-            Ask::QueryReplica { invocation, ahead } => {
+            RequestKind::QueryReplica { invocation, ahead } => {
                 let (role, query) = (&invocation.role, Some(&invocation));
                 return self.on_inquiry(cx, Inquiry { caller, role, query, ahead });
             }
-            Ask::Call { invocation, id, round_trips } => {
+            RequestKind::Call { invocation, id, round_trips } => {
                 return self.on_work(cx, caller, Work { invocation, id: Some(id), round_trips });
             }
-            Ask::Query { invocation, round_trips } => {
+            RequestKind::Query { invocation, round_trips } => {
                 return self.on_work(cx, caller, Work { invocation, id: None, round_trips });
             }
-            Ask::Order(_) | Ask::SetAside(_) | Ask::Gather { .. } | Ask::Ping | Ask::Inspect(_) => {
+            RequestKind::Order(_)
+            | RequestKind::SetAside(_)
+            | RequestKind::Gather { .. }
+            | RequestKind::Ping
+            | RequestKind::Inspect(_) => {
                 return;
             }
         };
@@ -237,16 +243,23 @@ impl Holding {
         replication::on_inquiry(cx, shelf, pulls, (owners.registry(), *contact), inquiry);
     }
 
-    /// Takes a part of the chunk that `ask` stores.
-    pub fn on_part(&mut self, cx: &mut Cx, caller: Caller, ask: Ask, part: WritePart, body: Bytes) {
-        let Ask::Put { hash, pin, ref fence, .. } = ask else { return };
+    /// Takes a part of the chunk that `kind` stores.
+    pub fn on_part(
+        &mut self,
+        cx: &mut Cx,
+        caller: Caller,
+        kind: RequestKind,
+        part: WritePart,
+        body: Bytes,
+    ) {
+        let RequestKind::Put { hash, pin, ref fence, .. } = kind else { return };
         match self.uploads.on_part(cx, (caller, hash), part, &body) {
             Ok(None) => {}
             Ok(Some(chunk)) if part.spread && fence.is_none() => {
                 let writer = self.shelf.view.peer_at(caller.to);
                 self.uploads.spread(&mut self.asks, caller, writer, chunk, pin);
             }
-            Ok(Some(chunk)) => self.on_request(cx, caller, ask, chunk),
+            Ok(Some(chunk)) => self.on_request(cx, caller, kind, chunk),
             Err(refusal) => caller.refuse(cx, self.shelf.view.version(), refusal),
         }
     }

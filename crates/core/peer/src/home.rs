@@ -9,7 +9,7 @@ use selvedge_cache::{Cache, Lookup, Read, Usage};
 use selvedge_net::flow::Recent;
 use selvedge_types::disk::{DiskDone, DiskHealth, DiskState};
 use selvedge_types::operation::{Done, Operation, Outcome};
-use selvedge_types::request::{Hints, Refusal, Say, Source};
+use selvedge_types::request::{Hints, Refusal, Response, Source};
 use selvedge_types::{Bytes, Cx, Duration, Hash, OpId, Table, Time, ViewVersion};
 use serde::Serialize;
 
@@ -65,8 +65,8 @@ struct Fetch {
 }
 
 impl Fetch {
-    fn news(&self, now: Time) -> Say {
-        Say::Coming { idle_ms: (now - self.moved).as_millis().try_into().unwrap_or(u16::MAX) }
+    fn news(&self, now: Time) -> Response {
+        Response::Coming { idle_ms: (now - self.moved).as_millis().try_into().unwrap_or(u16::MAX) }
     }
 }
 
@@ -113,7 +113,7 @@ impl Home {
             Lookup::Found(bytes) => self.serve(cx, reader, hash, bytes, Source::Kept),
             Lookup::Reading(bytes) => {
                 if bytes > PROMPT_BYTES as usize {
-                    caller.answer(cx, ViewVersion(0), Say::Left);
+                    caller.answer(cx, ViewVersion(0), Response::Left);
                 }
                 self.tickets.insert(self.issued, (reader, hash, self.reads.join(cx.now)));
             }
@@ -154,7 +154,7 @@ impl Home {
         } else if let Some(fetch) = self.fetches.get(&hash) {
             caller.answer(cx, ViewVersion(0), fetch.news(cx.now));
         } else {
-            caller.answer(cx, ViewVersion(0), Say::Left);
+            caller.answer(cx, ViewVersion(0), Response::Left);
         }
     }
 
@@ -201,11 +201,11 @@ impl Home {
         let readers = self.take_readers(&hash);
         let Ok(Done::Chunk(bytes)) = outcome else {
             // Only holders can say that a chunk is absent, and only to the reader itself.
-            let say = match cx.bug("cache-says-absent") {
-                true => Say::StillAbsent,
-                false => Say::Refused(Refusal::NotCached),
+            let response = match cx.bug("cache-says-absent") {
+                true => Response::StillAbsent,
+                false => Response::Refused(Refusal::NotCached),
             };
-            readers.iter().for_each(|it| it.caller.answer(cx, ViewVersion(0), say.clone()));
+            readers.iter().for_each(|it| it.caller.answer(cx, ViewVersion(0), response.clone()));
             return None;
         };
         self.last_fetched = cx.now;

@@ -3,7 +3,7 @@
 use crate::holding::Caller;
 use alloc::{collections::VecDeque, format};
 use selvedge_types::operation::{Failure, Order};
-use selvedge_types::request::{Refusal, Say};
+use selvedge_types::request::{Refusal, Response};
 use selvedge_types::{Cx, PeerId};
 use selvedge_view::View;
 
@@ -87,13 +87,13 @@ pub fn rests_on_view(view: &View, order: &Order) -> bool {
 }
 
 fn answer(cx: &mut Cx, view: &View, caller: Caller, order: &Order) -> bool {
-    let say = match view.has_order(order) {
+    let response = match view.has_order(order) {
         Ok(false) => return false,
-        Ok(true) => Say::Ordered,
-        Err(cause) => {
-            Say::Refused(view.fenced_by(order).map_or(Refusal::Invalid(cause), Refusal::Fenced))
-        }
+        Ok(true) => Response::Ordered,
+        Err(cause) => Response::Refused(
+            view.fenced_by(order).map_or(Refusal::Invalid(cause), Refusal::Fenced),
+        ),
     };
-    caller.answer(cx, view.version(), say);
+    caller.answer(cx, view.version(), response);
     true
 }

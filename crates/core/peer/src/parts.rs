@@ -3,7 +3,7 @@
 use crate::holding::{Asks, Caller};
 use selvedge_net::flow::{Assembly, Recent, cut};
 use selvedge_types::net::Lane;
-use selvedge_types::request::{Answer, Hints, ReadPart, Refusal, Say, WritePart};
+use selvedge_types::request::{Answer, Hints, ReadPart, Refusal, Response, WritePart};
 use selvedge_types::{Bytes, Cx, Duration, Hash, OpId, PeerId, PinId, Table, Time, ViewVersion};
 
 /// The most that is kept of uploads.
@@ -51,10 +51,11 @@ impl Caller {
         let lane = if is_part || yields { Lane::Bulk } else { Lane::for_size(bytes as usize) };
         if announce && lane == Lane::Bulk || bytes > PROMPT_BYTES {
             let held_ms = (cx.now - asked).as_millis().try_into().unwrap_or(u16::MAX);
-            self.answer(cx, ViewVersion(0), Say::Sending { offset, bytes, total, held_ms });
+            self.answer(cx, ViewVersion(0), Response::Sending { offset, bytes, total, held_ms });
         }
-        let say = if is_part { Say::Part { offset, total, hints } } else { hints.say() };
-        cx.send_with(self.to, lane, &Answer { op: self.op, epoch: ViewVersion(0), say }, body);
+        let response =
+            if is_part { Response::Part { offset, total, hints } } else { hints.response() };
+        cx.send_with(self.to, lane, &Answer { op: self.op, epoch: ViewVersion(0), response }, body);
         is_part
     }
 }
@@ -113,7 +114,7 @@ impl Uploads {
         upload.parts.add(cx.probe, offset, body);
         (upload.cost, upload.touched) = (upload.cost + body.len() + OVERHEAD, cx.now);
         self.bytes += body.len() + OVERHEAD;
-        caller.answer(cx, ViewVersion(0), Say::Received { offset });
+        caller.answer(cx, ViewVersion(0), Response::Received { offset });
         let whole = upload.parts.whole(cx.probe);
         if whole.is_some() {
             self.forget(caller.op, hash);
@@ -145,13 +146,13 @@ impl Uploads {
             && cx.now - *told >= NEWS_INTERVAL
         {
             *told = cx.now;
-            caller.answer(cx, ViewVersion(0), Say::Coming { idle_ms: 0 });
+            caller.answer(cx, ViewVersion(0), Response::Coming { idle_ms: 0 });
         }
     }
 
     /// Returns whether `op` was spreading a chunk. Its writer asks the holders how that went.
     pub fn on_outcome(&mut self, cx: &mut Cx, op: OpId) -> bool {
         let caller = self.spreading.remove(&op);
-        caller.map(|(caller, _)| caller.answer(cx, ViewVersion(0), Say::Spread)).is_some()
+        caller.map(|(caller, _)| caller.answer(cx, ViewVersion(0), Response::Spread)).is_some()
     }
 }

@@ -7,7 +7,7 @@ use crate::shelf::{Gated, Shelf};
 use alloc::format;
 use selvedge_chunks::Presence;
 use selvedge_net::flow::Recent;
-use selvedge_types::request::{Answer, Hints, Refusal, Say};
+use selvedge_types::request::{Answer, Hints, Refusal, Response};
 use selvedge_types::{
     Bytes, Cx, Event, Fence, Hash, MAX_CHUNK_BYTES, PinId, SlotId, Table, ViewVersion,
 };
@@ -48,14 +48,15 @@ impl Serving {
         Ok(self.issued)
     }
 
-    /// Bytes that match their hash are right whoever serves them. Only absence needs standing.
+    /// Bytes that match their hash are right whoever serves them. Only absence needs a trusted
+    /// copy.
     pub fn get(
         &mut self,
         cx: &mut Cx,
         shelf: &mut Shelf,
         contact: Contact,
         (caller, hash): (Caller, Hash),
-        denial: Say,
+        denial: Response,
     ) -> Result<(), Refusal> {
         match shelf.chunks.lookup(&hash) {
             Presence::TakenDown => Err(Refusal::TakenDown),
@@ -73,7 +74,7 @@ impl Serving {
             Presence::Absent => {
                 let slot = slot_of(shelf, &hash);
                 shelf.slots.get(slot).ok_or(Refusal::Misdirected)?;
-                let config = &shelf.vouching(slot).ok_or(Refusal::CatchingUp)?.config;
+                let config = &shelf.trusted_slot(slot).ok_or(Refusal::CatchingUp)?.config;
                 if !config.missing.is_empty() {
                     return Err(Refusal::Incomplete);
                 }
@@ -100,7 +101,7 @@ impl Serving {
         }
     }
 
-    /// `body` is `None` when the caller only asks the holder to vouch for the chunk again.
+    /// `body` is `None` when the caller only asks the holder to acknowledge the chunk again.
     pub fn put(
         &mut self,
         cx: &mut Cx,
@@ -110,7 +111,7 @@ impl Serving {
         body: Option<Bytes>,
     ) -> Result<(), Refusal> {
         let slot = slot_of(shelf, &hash);
-        may_vouch(cx, shelf, slot, fence.as_ref())?;
+        may_ack(cx, shelf, slot, fence.as_ref())?;
         match &body {
             // The peer has held this back until its view was confirmed.
             _ if !shelf.view.knows_pin(pin) => {
@@ -135,13 +136,13 @@ impl Serving {
                 .put(cx, hash, pin, body, ticket)
                 .inspect_err(|_| drop(self.tickets.remove(&ticket))),
             None => {
-                shelf.chunks.vouch(cx, hash, pin, ticket);
+                shelf.chunks.ack(cx, hash, pin, ticket);
                 Ok(())
             }
         }
     }
 
-    /// Records a takedown, and vouches for it as for a chunk.
+    /// Records a takedown, and acknowledges it as for a chunk.
     pub fn take_down(
         &mut self,
         cx: &mut Cx,
@@ -149,13 +150,13 @@ impl Serving {
         caller: Caller,
         hash: Hash,
     ) -> Result<(), Refusal> {
-        may_vouch(cx, shelf, slot_of(shelf, &hash), None)?;
+        may_ack(cx, shelf, slot_of(shelf, &hash), None)?;
         let ticket = self.ticket(Ticket { caller, hash, pin: None, fence: None, place: None })?;
         shelf.chunks.take_down(cx, hash, ticket).inspect_err(|_| drop(self.tickets.remove(&ticket)))
     }
 
-    /// Vouches for a chunk in today's epoch, since from now on levelling finds it. Returns its name
-    /// and its pin.
+    /// Acknowledges a chunk in today's epoch, since from now on levelling finds it. Returns its
+    /// name and its pin.
     pub fn on_stored(
         &mut self,
         cx: &mut Cx,
@@ -165,11 +166,11 @@ impl Serving {
     ) -> Option<(Hash, PinId)> {
         let Ticket { caller, hash, pin, fence, .. } = self.tickets.remove(&ticket)?;
         let (slot, epoch) = (slot_of(shelf, &hash), epoch_of(shelf, &hash));
-        match (may_vouch(cx, shelf, slot, fence.as_ref()), fence) {
+        match (may_ack(cx, shelf, slot, fence.as_ref()), fence) {
             (Err(fenced @ Refusal::Fenced(_)), _) => caller.refuse(cx, epoch, fenced),
-            (Ok(()), None) if ok => caller.answer(cx, epoch, Say::Stored),
+            (Ok(()), None) if ok => caller.answer(cx, epoch, Response::Stored),
             (Ok(()), Some(fence)) if ok => {
-                let answer = Answer { op: caller.op, epoch, say: Say::Stored };
+                let answer = Answer { op: caller.op, epoch, response: Response::Stored };
                 let mut gated = Gated::new(cx, shelf.replicas.journal().last(), caller.to, &answer);
                 if cx.probe.marks {
                     gated.event = Some(Event::FencedPut { slot, epoch, hash, fence }.into());
@@ -177,7 +178,7 @@ impl Serving {
                 shelf.gate(cx, gated);
             }
             // The bytes may be on the disk all the same, so this is no refusal.
-            _ => caller.answer(cx, epoch, Say::Deposed),
+            _ => caller.answer(cx, epoch, Response::Deposed),
         }
         if shelf.slots.get(slot).is_none() {
             shelf.chunks.drop_late_writes(cx, slot);
@@ -186,16 +187,11 @@ impl Serving {
     }
 }
 
-fn may_vouch(
-    cx: &mut Cx,
-    shelf: &Shelf,
-    slot: SlotId,
-    fence: Option<&Fence>,
-) -> Result<(), Refusal> {
+fn may_ack(cx: &mut Cx, shelf: &Shelf, slot: SlotId, fence: Option<&Fence>) -> Result<(), Refusal> {
     let up = |held: &&crate::shelf::Slot| shelf.me.is_some_and(|me| held.config.up.contains(&me));
     let held = shelf.slots.get(slot).filter(up).ok_or(Refusal::Misdirected)?;
     let Some(fence) = fence else { return Ok(()) };
-    shelf.vouching(slot).ok_or(Refusal::CatchingUp)?;
+    shelf.trusted_slot(slot).ok_or(Refusal::CatchingUp)?;
     if !held.config.missing.is_empty() {
         return Err(Refusal::Incomplete);
     }

@@ -10,9 +10,9 @@ use selvedge_types::disk::DiskState;
 use selvedge_types::net::Lane;
 use selvedge_types::net::SocketAddr;
 use selvedge_types::operation::Topic;
-use selvedge_types::request::{Answer, Ask, Refusal, Say};
+use selvedge_types::request::{Answer, Refusal, RequestKind, Response};
 use selvedge_types::{
-    Cx, Duration, Generation, Hash, Now, PeerId, PinId, RoleId, SlotId, SmolStr, Standing, Time,
+    Cx, Duration, Generation, Hash, Now, PeerId, PinId, RoleId, SlotId, SmolStr, Time, TrustLevel,
     ViewVersion,
 };
 use selvedge_view::View;
@@ -57,12 +57,12 @@ pub struct Counters {
 }
 
 impl Counters {
-    pub(crate) fn count(&mut self, ask: &Ask) {
-        match ask {
-            Ask::Get(_) | Ask::GetCached { .. } => self.chunk_gets += 1,
-            Ask::Put { .. } => self.chunk_puts += 1,
-            Ask::Call { .. } => self.role_calls += 1,
-            Ask::Query { .. } | Ask::QueryReplica { .. } => self.role_queries += 1,
+    pub(crate) fn count(&mut self, kind: &RequestKind) {
+        match kind {
+            RequestKind::Get(_) | RequestKind::GetCached { .. } => self.chunk_gets += 1,
+            RequestKind::Put { .. } => self.chunk_puts += 1,
+            RequestKind::Call { .. } => self.role_calls += 1,
+            RequestKind::Query { .. } | RequestKind::QueryReplica { .. } => self.role_queries += 1,
             _ => {}
         }
     }
@@ -71,7 +71,7 @@ impl Counters {
 /// How many of the peer's slots are in each condition.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct SlotCounts {
-    /// The peer vouches for them.
+    /// The peer's copies of them are trusted.
     pub trusted: usize,
     /// It restarted, and has not caught up yet.
     pub doubted: usize,
@@ -87,7 +87,7 @@ pub struct SlotCounts {
     pub incomplete: usize,
 }
 
-/// A slot that the peer can't vouch for or can't fill, or that is incomplete.
+/// A slot that the peer can't answer for or can't fill, or that is incomplete.
 #[derive(Clone, Debug, Serialize)]
 pub struct WaitingSlot {
     /// The slot.
@@ -185,7 +185,8 @@ pub struct RoleStatus {
     /// The role's slot.
     pub slot: SlotId,
     /// How far this peer's copy of the slot can be believed, if it has one.
-    pub standing: Option<Standing>,
+    #[serde(rename = "standing")]
+    pub trust_level: Option<TrustLevel>,
     /// The peers whose data the slot waits for.
     pub waits_for: Vec<SmolStr>,
     /// The generation in which this peer acts as the owner, if it does.
@@ -268,7 +269,7 @@ impl Parts {
                 serde_json::to_vec(&roles.collect::<Vec<_>>())
             }
         };
-        let answer = Answer { op: caller.op, epoch: ViewVersion(0), say: Say::Report };
+        let answer = Answer { op: caller.op, epoch: ViewVersion(0), response: Response::Report };
         cx.send_with(caller.to, Lane::Data, &answer, json.unwrap_or_default().into());
     }
 
@@ -310,17 +311,17 @@ impl Parts {
         status.role_memory_budget = shelf.tuning.memory_bytes;
         let (counts, mut waiting) = (&mut status.slots, Vec::new());
         for (id, slot) in shelf.slots.iter() {
-            match slot.standing {
-                Standing::Trusted => counts.trusted += 1,
-                Standing::Doubted => counts.doubted += 1,
-                Standing::Blank => counts.blank += 1,
+            match slot.trust_level {
+                TrustLevel::Trusted => counts.trusted += 1,
+                TrustLevel::Doubted => counts.doubted += 1,
+                TrustLevel::Blank => counts.blank += 1,
             }
             counts.filling += usize::from(!shelf.chunks.is_filled(id));
             counts.moving += usize::from(slot.config.next.is_some());
             counts.incomplete += usize::from(!slot.config.missing.is_empty());
             let lacks_holders =
                 !slot.config.missing.is_empty() || !shelf.chunks.waits_for(id).is_empty();
-            if slot.standing != Standing::Trusted || lacks_holders {
+            if slot.trust_level != TrustLevel::Trusted || lacks_holders {
                 waiting.push(id);
             }
         }
@@ -351,7 +352,7 @@ impl Parts {
         let slot = shelf.slot_of(role);
         RoleStatus {
             slot,
-            standing: shelf.slots.get(slot).map(|held| held.standing),
+            trust_level: shelf.slots.get(slot).map(|held| held.trust_level),
             waits_for: waits_for(holding, slot),
             acting: acting.map(|(generation, _)| generation),
             committed: acting.map(|(_, index)| index),
@@ -388,7 +389,7 @@ fn why_not_ready(holding: &Holding, status: &Status) -> Option<String> {
 fn waits_for(holding: &Holding, slot: SlotId) -> Vec<SmolStr> {
     let shelf = &holding.shelf;
     let mut peers = shelf.view.slot(slot).missing.to_vec();
-    if shelf.vouching(slot).is_none() {
+    if shelf.trusted_slot(slot).is_none() {
         peers.extend(holding.levelling.waiting_for(shelf, slot));
     } else {
         peers.extend(shelf.chunks.waits_for(slot));

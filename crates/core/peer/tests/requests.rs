@@ -3,12 +3,12 @@
 use selvedge_net::{Forward, Leg, PathMessage};
 use selvedge_peer::{Config, Identity, Input, Peer, Pressure, Tuning};
 use selvedge_types::net::{Access, Endpoint, Frame, Lane, Message, Sender};
-use selvedge_types::request::{Answer, Ask, Refusal, Request, Say};
+use selvedge_types::request::{Answer, Refusal, Request, RequestKind, Response};
 use selvedge_types::*;
 use std::sync::Arc;
 
 /// What a new peer says to a client that may only read.
-fn answer_to(message: &impl Message, unsent: usize) -> Say {
+fn answer_to(message: &impl Message, unsent: usize) -> Response {
     let identity = Identity {
         fabric: FabricId(1),
         name: "peer".into(),
@@ -36,16 +36,16 @@ fn answer_to(message: &impl Message, unsent: usize) -> Say {
     let pressure = Pressure { arrived: now.time, unsent, quality: Default::default() };
     peer.handle(now, Input::Frame { from, access, frame, pressure }, &mut out);
     let [sent] = &out.sends[..] else { panic!("{:?}", out.sends) };
-    sent.frame.open().unwrap().message::<Answer>().unwrap().say
+    sent.frame.open().unwrap().message::<Answer>().unwrap().response
 }
 
-fn request(ask: Ask) -> Request {
-    Request { priority: u16::MAX, ..Request::new(OpId(1), ask) }
+fn request(kind: RequestKind) -> Request {
+    Request { priority: u16::MAX, ..Request::new(OpId(1), kind) }
 }
 
 #[test]
 fn a_forwarder_does_not_lend_its_access_to_a_caller() {
-    let request = request(Ask::Put {
+    let request = request(RequestKind::Put {
         hash: Hash::of(b""),
         pin: Default::default(),
         fence: None,
@@ -54,12 +54,12 @@ fn a_forwarder_does_not_lend_its_access_to_a_caller() {
     let head = Frame::new(Sender::default(), &request, Bytes::new()).head;
     let to = Endpoint::Peer(([127, 0, 0, 1], 7001).into());
     let forward = Forward { leg: Leg::ToTrunk, ..Forward::new(to, to, Lane::Data, head) };
-    assert_eq!(answer_to(&PathMessage::Forward(forward), 0), Say::Refused(Refusal::Forbidden));
+    assert_eq!(answer_to(&PathMessage::Forward(forward), 0), Response::Refused(Refusal::Forbidden));
 }
 
 #[test]
 fn no_chunk_is_read_for_a_full_link() {
-    let get = request(Ask::Get(Hash::of(b"")));
-    assert!(matches!(answer_to(&get, 100 << 20), Say::Refused(Refusal::Busy { .. })));
-    assert_eq!(answer_to(&get, 0), Say::Refused(Refusal::CatchingUp));
+    let get = request(RequestKind::Get(Hash::of(b"")));
+    assert!(matches!(answer_to(&get, 100 << 20), Response::Refused(Refusal::Busy { .. })));
+    assert_eq!(answer_to(&get, 0), Response::Refused(Refusal::CatchingUp));
 }

@@ -7,7 +7,7 @@
 mod caller;
 
 use selvedge_types::operation::{Invocation, Operation};
-use selvedge_types::request::{Ask, Say};
+use selvedge_types::request::{RequestKind, Response};
 use selvedge_types::{Bytes, Duration, Generation, Hash, RoleId};
 use std::time::Instant;
 
@@ -42,14 +42,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 }
                 for (number, sent) in requests {
                     let (generation, result) = (Generation(1), Ok(Bytes::new()));
-                    let say = match sent.request.ask {
-                        Ask::Put { .. } => Say::Stored,
-                        Ask::Call { .. } => Say::Reply { generation, result },
-                        Ask::Query { .. } => Say::Reading { generation, result },
-                        Ask::Witness(_) => Say::Sealed(generation),
-                        _ => Say::Chunk,
+                    let response = match sent.request.kind {
+                        RequestKind::Put { .. } => Response::Stored,
+                        RequestKind::Call { .. } => Response::Reply { generation, result },
+                        RequestKind::Query { .. } => Response::Reading { generation, result },
+                        RequestKind::Witness(_) => Response::Sealed(generation),
+                        _ => Response::Chunk,
                     };
-                    caller.answer_with(&sent, say, bodies[number % 50_000].clone());
+                    caller.answer_with(&sent, response, bodies[number % 50_000].clone());
                 }
                 assert_eq!(std::iter::from_fn(|| caller.outcome()).flatten().count(), 100);
                 spent += start.elapsed();

@@ -1,7 +1,7 @@
 //! The windows and queues of a router's chunks, in both directions.
 
 use selvedge_net::flow::{Arrival, Class, Flow, Laggards};
-use selvedge_types::request::{Answer, Say};
+use selvedge_types::request::{Answer, Response};
 use selvedge_types::{Duration, PeerId, Table, Time};
 
 /// No answer of any kind for this long, while chunks wait, is an outage and no queue.
@@ -85,29 +85,29 @@ impl Flows {
     /// Accounts for an answer with a body of `size`, whether or not its operation has ended.
     pub fn on_answer(&mut self, now: Time, peer: PeerId, answer: &Answer, size: u32) {
         let part = |offset| (answer.op.0, peer, offset);
-        if matches!(answer.say, Say::Stored | Say::Refused(_)) {
+        if matches!(answer.response, Response::Stored | Response::Refused(_)) {
             self.laggards.on_answer(now, peer, answer.op.0);
         }
-        match answer.say {
-            Say::Sending { offset, bytes, held_ms, .. } => {
+        match answer.response {
+            Response::Sending { offset, bytes, held_ms, .. } => {
                 let held = Duration::from_millis(held_ms.into());
                 self.down.on_announced(now, part(offset), bytes, held);
             }
-            Say::Coming { .. } => self.down.disregard(part(0)),
-            Say::Left => {}
-            Say::Chunk | Say::Hot { .. } | Say::Cached { .. } => {
+            Response::Coming { .. } => self.down.disregard(part(0)),
+            Response::Left => {}
+            Response::Chunk | Response::Hot { .. } | Response::Cached { .. } => {
                 self.note_size(size);
                 let is_usual = self.down.is_small(size) && self.down.is_small(self.usual_bytes);
                 let arrival =
                     if is_usual { Arrival::AmongSmall(size) } else { Arrival::Whole(size) };
                 self.down.on_arrived(now, part(0), arrival);
             }
-            Say::Part { offset, total, .. } => {
+            Response::Part { offset, total, .. } => {
                 (offset == 0).then(|| self.note_size(total));
                 self.down.on_arrived(now, part(offset), Arrival::Part);
             }
-            Say::Received { offset } => self.up.on_arrived(now, part(offset), Arrival::Part),
-            Say::Stored => self.up.on_arrived(now, part(0), Arrival::Part),
+            Response::Received { offset } => self.up.on_arrived(now, part(offset), Arrival::Part),
+            Response::Stored => self.up.on_arrived(now, part(0), Arrival::Part),
             _ => [&mut self.down, &mut self.up]
                 .into_iter()
                 .for_each(|it| it.cancel(answer.op.0, peer)),
@@ -116,8 +116,8 @@ impl Flows {
 
     /// An answer comes while either end is overloaded, so its delay is not the line's.
     pub fn disregard(&mut self, peer: PeerId, answer: &Answer) {
-        let offset = match answer.say {
-            Say::Part { offset, .. } | Say::Received { offset } => offset,
+        let offset = match answer.response {
+            Response::Part { offset, .. } | Response::Received { offset } => offset,
             _ => 0,
         };
         self.down.disregard((answer.op.0, peer, offset));

@@ -13,7 +13,7 @@ use selvedge_net::Paths;
 use selvedge_net::throttle::RetryBudget;
 use selvedge_types::net::{Endpoint, LinkEvent, Sender};
 use selvedge_types::operation::{Failure, Operation, Outcome};
-use selvedge_types::request::{Answer, CallId, GATHERED, Say, is_gathered};
+use selvedge_types::request::{Answer, CallId, GATHERED, Response, is_gathered};
 use selvedge_types::{
     Bytes, Cx, Duration, OpId, PeerId, PinId, Rng, SmolStr, Table, Time, ViewVersion,
 };
@@ -242,17 +242,19 @@ impl Router {
     fn measure(&mut self, now: Time, peer: PeerId, answer: &Answer, size: u32) {
         let Some(view) = &self.view else { return };
         let id = answer.op.0 >> ATTEMPT_BITS;
-        let sent = match answer.say {
-            Say::Pong => Some(Time(answer.op.0 & !PING)).filter(|&sent| sent <= now),
+        let sent = match answer.response {
+            Response::Pong => Some(Time(answer.op.0 & !PING)).filter(|&sent| sent <= now),
             // The time that a large body takes is its window's concern.
             _ if !self.flows.down.is_small(size) => None,
-            Say::Chunk
-            | Say::Hot { .. }
-            | Say::Cached { .. }
-            | Say::Coming { .. }
-            | Say::Sending { offset: 0, .. }
-            | Say::Absent
-            | Say::Sealed(_) => self.ops.get(&id).and_then(|op| op.contacts.sent(peer, answer.op)),
+            Response::Chunk
+            | Response::Hot { .. }
+            | Response::Cached { .. }
+            | Response::Coming { .. }
+            | Response::Sending { offset: 0, .. }
+            | Response::Absent
+            | Response::Sealed(_) => {
+                self.ops.get(&id).and_then(|op| op.contacts.sent(peer, answer.op))
+            }
             _ => None,
         };
         if let Some(member) = view.member(peer) {
@@ -261,7 +263,7 @@ impl Router {
                 peer,
                 member,
                 sent.map(|sent| now - sent),
-                answer.say == Say::Pong,
+                answer.response == Response::Pong,
             );
         }
     }
@@ -273,7 +275,12 @@ impl Router {
             && is_gathered(answer.op)
             && !self.ops.contains_key(&id)
         {
-            return self.gatherer.on_said(cx, Known { view, health: &self.health }, id, answer.say);
+            return self.gatherer.on_said(
+                cx,
+                Known { view, health: &self.health },
+                id,
+                answer.response,
+            );
         }
         self.step(cx, id, |task, run| task.hear(run, (peer, sender.peer.is_some()), answer, body));
         self.serve_queues(cx);

@@ -63,7 +63,7 @@ impl Model {
                     self.kept.retain(|(other, _)| chunk(*other).0.slot(SLOTS) != name.slot(SLOTS));
                 }
                 6..10 => drop(rig.store.want(&mut rig.bench.cx(), vec![(name, pin.into())], 0)),
-                10..14 => rig.store.vouch(&mut rig.bench.cx(), name, pin, ticket),
+                10..14 => rig.store.ack(&mut rig.bench.cx(), name, pin, ticket),
                 14..34 => drop(rig.store.put(&mut rig.bench.cx(), name, pin, body, ticket)),
                 34..36 => drop(rig.store.fill(&mut rig.bench.cx(), name, body, 0)),
                 36..38 => rig.store.set_quiet(rig.bench.rng.one_in(2)),

@@ -34,7 +34,7 @@ fn churn(rig: &mut Rig, held: &mut BTreeSet<u64>, wanted: &mut BTreeSet<u64>) {
                 wanted.retain(stays);
             }
             5..8 => drop(rig.store.want(&mut rig.bench.cx(), permanent(&[name]), WANT + number)),
-            8..10 => rig.store.vouch(&mut rig.bench.cx(), name, PinId::PERMANENT, number),
+            8..10 => rig.store.ack(&mut rig.bench.cx(), name, PinId::PERMANENT, number),
             10..13 => rig.store.read(&mut rig.bench.cx(), name, number),
             13..26 => drop(rig.put(number)),
             26..32 => {
@@ -74,7 +74,7 @@ fn acknowledged_chunks_survive_crashes_failures_drops_and_compaction() {
             for &number in held.union(&wanted) {
                 assert_ne!(rig.lookup(number), Presence::Absent, "seed {seed}");
             }
-            // Whatever counts as held now may be vouched for, so it must outlive a power cut.
+            // Whatever counts as held now may be acknowledged, so it must outlive a power cut.
             held.extend((0..60).filter(|&number| rig.lookup(number) == Presence::Held));
         }
         (rig.bench.disk.full, rig.bench.disk.failing_reads) = (false, 0);
@@ -285,13 +285,13 @@ fn the_same_chunk_is_stored_once_and_passed_by_reference() {
 }
 
 #[test]
-fn a_rotten_chunk_is_not_vouched_for() {
+fn a_rotten_chunk_is_not_acknowledged() {
     let mut rig = Rig::new(1, Tuning::default());
     assert!(rig.keep(1) && rig.keep(2));
     rig.rot(1);
     rig.rot(2);
     assert!(rig.keep(1) && rig.reads_back(1));
-    rig.store.vouch(&mut rig.bench.cx(), chunk(2).0, PinId::PERMANENT, 2);
+    rig.store.ack(&mut rig.bench.cx(), chunk(2).0, PinId::PERMANENT, 2);
     rig.settle();
     assert!(rig.notices.contains(&SegmentNotice::Stored { ticket: 2, ok: false }));
     assert_eq!(rig.lookup(2), Presence::Wanted);

@@ -23,7 +23,8 @@ pub enum Event {
     Activated { role: RoleId, generation: Generation },
     /// The peer no longer acts as the role's owner.
     Deactivated { role: RoleId, generation: Generation },
-    /// This holder of `slot` sent its vouch for a chunk written under `fence`. Only with marks on.
+    /// This holder of `slot` sent its acknowledgement of a chunk written under `fence`. Only with
+    /// marks on.
     FencedPut { slot: SlotId, epoch: ViewVersion, hash: Hash, fence: Fence },
     /// The read whose first request was `op` took its result from replicas. Only with marks on.
     Polled { op: OpId, role: RoleId, epoch: ViewVersion, record: Pos },

@@ -41,7 +41,7 @@ pub use probe::Probe;
 pub use rate_limit::RateLimit;
 pub use rng::Rng;
 pub use scale::Scale;
-pub use slot::{Holders, SlotConfig, Standing};
+pub use slot::{Holders, SlotConfig, TrustLevel};
 pub use smol_str::SmolStr;
 pub use time::{Duration, Now, Time};
 

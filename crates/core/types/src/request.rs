@@ -24,7 +24,7 @@ pub enum CallId {
     Key(SmolStr),
     /// A role's message, counted from 1 for each receiver.
     /// The sender has `backlog` effects waiting.
-    Letter { from: Fence, seq: u64, backlog: u64 },
+    Message { from: Fence, seq: u64, backlog: u64 },
 }
 
 /// The longest idempotency key.
@@ -97,15 +97,22 @@ pub struct Request {
     /// of fewer may not serve it.
     pub takedowns: u64,
     /// What is asked.
-    pub ask: Ask,
+    pub kind: RequestKind,
     /// How much of a chunk it is about.
     pub portion: Portion,
 }
 
 impl Request {
     /// A request of the lowest priority that needs no epoch.
-    pub fn new(op: OpId, ask: Ask) -> Request {
-        Request { op, epoch: ViewVersion(0), priority: 0, takedowns: 0, ask, portion: Portion::Whole }
+    pub fn new(op: OpId, kind: RequestKind) -> Request {
+        Request {
+            op,
+            epoch: ViewVersion(0),
+            priority: 0,
+            takedowns: 0,
+            kind,
+            portion: Portion::Whole,
+        }
     }
 }
 
@@ -159,7 +166,7 @@ pub struct WritePart {
 /// The kinds of request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub enum Ask {
+pub enum RequestKind {
     /// For a holder: `Chunk`, `Absent`, or a refusal.
     Get(Hash),
     /// For one of the `homes` over which the caller spreads the chunk's reads. It fetches the chunk
@@ -168,7 +175,7 @@ pub enum Ask {
     /// For a home that has said `Coming`: the same again, `Left`, or a refusal.
     AwaitCached(Hash),
     /// For a holder, with the bytes as the frame's body: `Stored`. Without `has_body`, it asks a
-    /// holder that should have them already to vouch for them again, in its present epoch.
+    /// holder that should have them already to acknowledge them again, in its present epoch.
     Put { hash: Hash, pin: PinId, fence: Option<Fence>, has_body: bool },
     /// Tells a peer that the bytes it sent did not match the hash. Not answered.
     Rotten(Hash),
@@ -199,27 +206,27 @@ pub enum Ask {
     Gather { invocation: Invocation, id: Option<CallId> },
 }
 
-impl Ask {
+impl RequestKind {
     /// Whether it may change something. Such a request must not arrive twice, since its caller
     /// takes one refusal to mean that it has not run.
     pub fn writes(&self) -> bool {
         matches!(
             self,
-            Ask::Put { .. }
-                | Ask::Call { .. }
-                | Ask::Order(_)
-                | Ask::TakeDown(_)
-                | Ask::Gather { id: Some(_), .. }
+            RequestKind::Put { .. }
+                | RequestKind::Call { .. }
+                | RequestKind::Order(_)
+                | RequestKind::TakeDown(_)
+                | RequestKind::Gather { id: Some(_), .. }
         )
     }
 
     /// The chunk that it reads or writes, and the pin of a write.
     pub fn chunk(&self) -> Option<(&Hash, PinId)> {
         match self {
-            Ask::Get(hash) | Ask::Confirm(hash) | Ask::GetCached { hash, .. } => {
-                Some((hash, PinId::PERMANENT))
-            }
-            Ask::Put { hash, pin, .. } => Some((hash, *pin)),
+            RequestKind::Get(hash)
+            | RequestKind::Confirm(hash)
+            | RequestKind::GetCached { hash, .. } => Some((hash, PinId::PERMANENT)),
+            RequestKind::Put { hash, pin, .. } => Some((hash, *pin)),
             _ => None,
         }
     }
@@ -233,13 +240,13 @@ pub struct Answer {
     /// The slot's epoch at the peer that answers.
     pub epoch: ViewVersion,
     /// What it says.
-    pub say: Say,
+    pub response: Response,
 }
 
 /// The kinds of answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub enum Say {
+pub enum Response {
     /// The frame's body is the chunk. The caller checks it.
     Chunk,
     /// A trusted holder lacks the chunk. A quorum of these shows that their epoch has none.
@@ -271,7 +278,8 @@ pub enum Say {
     Part { offset: u32, total: u32, hints: Hints },
     /// This part has arrived. It may not be on a disk.
     Received { offset: u32 },
-    /// The peer has done what it could to store the chunk on its holders. That vouches for nothing.
+    /// The peer has done what it could to store the chunk on its holders. That acknowledges
+    /// nothing.
     Spread,
     /// As `Chunk`, from a holder that wants the chunk's reads spread over so many homes.
     Hot { homes: u8 },
@@ -298,11 +306,11 @@ pub struct Hints {
 
 impl Hints {
     /// The answer that brings a whole chunk with these.
-    pub fn say(self) -> Say {
+    pub fn response(self) -> Response {
         match self {
-            Hints { homes, source: Some(source) } => Say::Cached { source, homes },
-            Hints { homes: 0, .. } => Say::Chunk,
-            Hints { homes, .. } => Say::Hot { homes },
+            Hints { homes, source: Some(source) } => Response::Cached { source, homes },
+            Hints { homes: 0, .. } => Response::Chunk,
+            Hints { homes, .. } => Response::Hot { homes },
         }
     }
 }
@@ -350,7 +358,7 @@ pub enum Refusal {
     Invalid(String),
     /// It would be refused again until an operator acts, so the caller need not wait.
     #[error("{0}")]
-    Barred(String),
+    NeedsOperator(String),
     /// The role does not exist, and is not created for a method that its kind lacks.
     #[error("{0}")]
     NoSuchMethod(String),

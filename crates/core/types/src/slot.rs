@@ -9,12 +9,12 @@ pub type Holders = ArrayVec<PeerId, 3>;
 
 /// How far a holder's copy of a slot can be believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Standing {
+pub enum TrustLevel {
     /// Known to be empty, damaged or old, so its answers count as silence.
     Blank,
     /// Restarted, and so perhaps rolled back.
     Doubted,
-    /// Has everything that it ever vouched for.
+    /// Has everything that it ever acknowledged.
     Trusted,
 }
 
@@ -66,15 +66,15 @@ impl SlotConfig {
 
     /// Whether the answers of holders, `None` for silence, must between them contain every write
     /// that was ever acknowledged: the silent, with any one doubted holder, are no majority.
-    pub fn is_enough(&self, answer: impl Fn(PeerId) -> Option<Standing>) -> bool {
+    pub fn is_enough(&self, answer: impl Fn(PeerId) -> Option<TrustLevel>) -> bool {
         self.assert_sound();
-        let count = |standing| {
-            let standings = self.holders.iter().map(|&peer| answer(peer));
-            standings.filter(|answer| answer.unwrap_or(Standing::Blank) == standing).count()
+        let count = |trust_level| {
+            let trust_levels = self.holders.iter().map(|&peer| answer(peer));
+            trust_levels.filter(|answer| answer.unwrap_or(TrustLevel::Blank) == trust_level).count()
         };
         // A sole holder has nothing to be compared with, so its disk is the truth.
-        let doubted = count(Standing::Doubted).min(1).min(self.holders.len().saturating_sub(1));
-        (count(Standing::Blank) + doubted) * 2 <= self.holders.len()
+        let doubted = count(TrustLevel::Doubted).min(1).min(self.holders.len().saturating_sub(1));
+        (count(TrustLevel::Blank) + doubted) * 2 <= self.holders.len()
     }
 
     /// Quorums meet only if nobody counts twice, and a move brings one holder at a time.

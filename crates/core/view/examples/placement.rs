@@ -3,7 +3,7 @@
 //! `cargo run --release -p selvedge-view --example placement`
 
 use selvedge_types::net::SocketAddr;
-use selvedge_types::{FabricId, Holders, Incarnation, PeerId, SiteId, SlotId, Standing};
+use selvedge_types::{FabricId, Holders, Incarnation, PeerId, SiteId, SlotId, TrustLevel};
 use selvedge_view::*;
 use std::{hint::black_box, time::Instant};
 
@@ -77,10 +77,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         kinds: vec!["list".into()],
     };
     let members: Vec<_> = roster(4000).into_iter().map(applicant).collect();
-    let (incarnation, standing) = (Incarnation(u64::MAX), Standing::Trusted);
+    let (incarnation, trust_level) = (Incarnation(u64::MAX), TrustLevel::Trusted);
     let admit = |applicant: &Applicant| {
         let applicant = Box::new(applicant.clone());
-        Edit::Admit { applicant, incarnation, predecessor: None, standing, rules: RULES }
+        Edit::Admit { applicant, incarnation, predecessor: None, trust_level, rules: RULES }
     };
     let admissions = members.iter().map(admit).collect();
     let (declared, grace) = (vec![("list".into(), 1_000_000)], Grace::default());

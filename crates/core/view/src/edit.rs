@@ -4,7 +4,7 @@ use crate::{Applicant, Cause, Disk};
 use alloc::{boxed::Box, vec::Vec};
 use selvedge_types::net::SocketAddr;
 use selvedge_types::operation::Order;
-use selvedge_types::{Bytes, Hash, Holders, Incarnation, PeerId, SlotId, Standing, ViewVersion};
+use selvedge_types::{Bytes, Hash, Holders, Incarnation, PeerId, SlotId, TrustLevel, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// One step of a change. Each is checked against the view as the edits before it left it.
@@ -17,7 +17,7 @@ pub enum Edit {
         incarnation: Incarnation,
         predecessor: Option<Incarnation>,
         /// How far its disk can be believed. The view only records it.
-        standing: Standing,
+        trust_level: TrustLevel,
         /// The [`crate::RULES`] of its build.
         rules: u16,
     },

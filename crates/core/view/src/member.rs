@@ -3,7 +3,7 @@
 use crate::{Candidate, Condition, Disk};
 use alloc::{format, string::String, sync::Arc, vec::Vec};
 use selvedge_types::net::SocketAddr;
-use selvedge_types::{Hash, Incarnation, PeerId, RoleId, SiteId, SmolStr, Standing, ViewVersion};
+use selvedge_types::{Hash, Incarnation, PeerId, RoleId, SiteId, SmolStr, TrustLevel, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// How a peer describes itself when it founds, joins or comes back.
@@ -91,7 +91,7 @@ pub struct Member {
     /// The version that admitted this incarnation, or 0.
     pub admitted: ViewVersion,
     /// How far its disk could be believed at that admission.
-    pub standing: Standing,
+    pub trust_level: TrustLevel,
     /// The last version that admitted it with a blank disk, or 0.
     pub wiped: ViewVersion,
     /// Whether it takes part.
@@ -131,7 +131,7 @@ impl Member {
             rules: 0,
             incarnation: None,
             admitted: ViewVersion(0),
-            standing: Standing::Trusted,
+            trust_level: TrustLevel::Trusted,
             wiped: ViewVersion(0),
             state: State::Down(Cause::NeverStarted),
             since,

@@ -37,14 +37,14 @@ pub async fn fabric(gateway: &Gateway) -> Answer {
 /// Asks a sample of the peers about themselves, as the `status` command does.
 pub async fn sites(gateway: &Gateway) -> Answer {
     let view = gateway.view().await?;
-    let ask = async |&peer: &_| {
+    let kind = async |&peer: &_| {
         let asked = gateway.peer.execute(Operation::Inspect { peer, topic: Topic::Status });
         let Ok(Ok(Done::Report(json))) = tokio::time::timeout(PATIENCE, asked).await else {
             return None;
         };
         Some((peer, serde_json::from_slice::<Value>(&json).ok()?))
     };
-    let asking: Vec<_> = survey::candidates(&view).iter().take(survey::SAMPLE).map(ask).collect();
+    let asking: Vec<_> = survey::candidates(&view).iter().take(survey::SAMPLE).map(kind).collect();
     let answers: Vec<_> = join_all(asking).await.into_iter().flatten().collect();
     let sites = survey::by_site(&view, answers.iter().map(|(peer, status)| (*peer, status)));
     let peers = answers.iter().filter_map(|(peer, status)| {

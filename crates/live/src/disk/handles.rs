@@ -33,7 +33,7 @@ impl Handles {
     /// The file, if it is open already. This never waits for the disk.
     pub fn find(&self, name: &SmolStr) -> Option<Arc<File>> {
         let file = self.lock().get(name).cloned();
-        // A deleted file can still be read, and nothing must be vouched for from it.
+        // A deleted file can still be read, and nothing must be acknowledged from it.
         file.filter(|file| fstat(file).is_ok_and(|it| it.st_nlink > 0))
     }
 

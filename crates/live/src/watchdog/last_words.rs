@@ -5,7 +5,7 @@ use anyhow::Result;
 use selvedge_links::{Arrival, Links, Next, drive, listen};
 use selvedge_types::net::{Endpoint, Frame, Lane, Outgoing, Protocol, Sender};
 use selvedge_types::operation::Runaway;
-use selvedge_types::request::{Answer, Ask, Request, Say};
+use selvedge_types::request::{Answer, Request, RequestKind, Response};
 use selvedge_types::{Bytes, OpId};
 use selvedge_view::View;
 
@@ -19,7 +19,8 @@ pub fn send(settings: &Settings, view: &View, runaway: Runaway) -> Result<()> {
     let others = view.succession().iter().filter(|peer| !holders.contains(peer)).take(BYSTANDERS);
     let address = |&peer: &_| view.endpoint(peer).filter(|_| Some(peer) != me);
     let mut awaited: Vec<Endpoint> = holders.iter().filter_map(address).collect();
-    let request = Request { priority: u16::MAX, ..Request::new(OpId(1), Ask::SetAside(runaway)) };
+    let request =
+        Request { priority: u16::MAX, ..Request::new(OpId(1), RequestKind::SetAside(runaway)) };
     let frame = Frame::new(Sender::default(), &request, Bytes::new());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
@@ -50,5 +51,6 @@ pub fn send(settings: &Settings, view: &View, runaway: Runaway) -> Result<()> {
 fn confirmation(arrival: Arrival) -> Option<Endpoint> {
     let Arrival::Frame { from, frame, .. } = arrival else { return None };
     let envelope = frame.open().ok().filter(|envelope| envelope.protocol == Protocol::Answer)?;
-    matches!(envelope.message(), Ok(Answer { op: OpId(1), say: Say::Pong, .. })).then_some(from)
+    matches!(envelope.message(), Ok(Answer { op: OpId(1), response: Response::Pong, .. }))
+        .then_some(from)
 }

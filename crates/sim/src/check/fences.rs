@@ -4,25 +4,27 @@ use crate::world::NodeId;
 use selvedge_types::operation::OutsideEffect;
 use selvedge_types::{Bytes, Fence, Generation, Hash, RoleId, SlotId, SmolStr, Table, ViewVersion};
 
-/// What the holders of one slot have vouched for under one role's fences.
+/// What the holders of one slot have acknowledged under one role's fences.
 #[derive(Default)]
-struct Vouches {
-    /// The highest generation for which a quorum has vouched.
+struct Acks {
+    /// The highest generation for which a quorum has acknowledged.
     accepted: Generation,
-    /// The highest for which each holder has vouched in each epoch. Its own lower ones are late.
+    /// The highest for which each holder has acknowledged in each epoch. Its own lower ones are
+    /// late.
     highest: Table<(NodeId, ViewVersion), Generation>,
-    /// Who has vouched for each write in each epoch, and whether that was after a later generation
+    /// Who has acknowledged each write in each epoch, and whether that was after a later generation
     /// was accepted.
     writes: Table<(ViewVersion, Generation, Hash), Vec<(NodeId, bool)>>,
 }
 
 /// The fenced resource is a slot's quorum, all of which answers in one epoch.
 #[derive(Default)]
-pub struct Fences(Table<(SlotId, RoleId), Vouches>);
+pub struct Fences(Table<(SlotId, RoleId), Acks>);
 
 impl Fences {
-    /// A quorum may complete late if it began early. One made wholly of late vouches may not.
-    pub fn vouched(
+    /// A quorum may complete late if it began early. One made wholly of late acknowledgements may
+    /// not.
+    pub fn acked(
         &mut self,
         node: NodeId,
         (slot, epoch): (SlotId, ViewVersion),
@@ -30,11 +32,11 @@ impl Fences {
         is_quorum: impl Fn(&[NodeId]) -> bool,
     ) -> Result<(), String> {
         let Fence { role, generation } = fence;
-        let vouches = self.0.entry((slot, role.clone())).or_default();
-        let highest = vouches.highest.entry((node, epoch)).or_default();
+        let acks = self.0.entry((slot, role.clone())).or_default();
+        let highest = acks.highest.entry((node, epoch)).or_default();
         *highest = (*highest).max(*generation);
-        let voices = vouches.writes.entry((epoch, *generation, hash)).or_default();
-        voices.push((node, *generation < vouches.accepted.max(*highest)));
+        let voices = acks.writes.entry((epoch, *generation, hash)).or_default();
+        voices.push((node, *generation < acks.accepted.max(*highest)));
         let those = |only_late: bool| -> Vec<NodeId> {
             voices.iter().filter(|(_, late)| *late || !only_late).map(|(node, _)| *node).collect()
         };
@@ -42,11 +44,11 @@ impl Fences {
             return Err(format!(
                 "a quorum of slot {slot} vouched for chunk {hash:?} from generation {generation} \
                  of {role}, after one had vouched for generation {}",
-                vouches.accepted
+                acks.accepted
             ));
         }
         if is_quorum(&those(false)) {
-            vouches.accepted = vouches.accepted.max(*generation);
+            acks.accepted = acks.accepted.max(*generation);
         }
         Ok(())
     }
@@ -117,18 +119,18 @@ mod tests {
     }
 
     #[test]
-    fn only_a_quorum_of_late_vouches_breaks_the_fence() {
+    fn only_a_quorum_of_late_acks_breaks_the_fence() {
         let mut fences = Fences::default();
-        let mut vouch = |node, epoch, generation, chunk: &[u8]| {
+        let mut ack = |node, epoch, generation, chunk: &[u8]| {
             let fence = Fence { role: "a/b".parse().unwrap(), generation: Generation(generation) };
             let place = (SlotId(0), ViewVersion(epoch));
-            fences.vouched(node, place, (Hash::of(chunk), &fence), |nodes| nodes.len() >= 2)
+            fences.acked(node, place, (Hash::of(chunk), &fence), |nodes| nodes.len() >= 2)
         };
-        assert!(vouch(1, 1, 1, b"early").is_ok());
-        assert!(vouch(1, 1, 3, b"split").is_ok() && vouch(2, 2, 3, b"split").is_ok());
-        assert!(vouch(1, 2, 2, b"new").is_ok() && vouch(2, 2, 2, b"new").is_ok());
-        assert!(vouch(3, 1, 1, b"early").is_ok() && vouch(3, 1, 1, b"late").is_ok());
-        assert!(vouch(1, 2, 1, b"late").is_ok(), "answers of two epochs are no quorum");
-        assert!(vouch(1, 1, 1, b"late").is_err());
+        assert!(ack(1, 1, 1, b"early").is_ok());
+        assert!(ack(1, 1, 3, b"split").is_ok() && ack(2, 2, 3, b"split").is_ok());
+        assert!(ack(1, 2, 2, b"new").is_ok() && ack(2, 2, 2, b"new").is_ok());
+        assert!(ack(3, 1, 1, b"early").is_ok() && ack(3, 1, 1, b"late").is_ok());
+        assert!(ack(1, 2, 1, b"late").is_ok(), "answers of two epochs are no quorum");
+        assert!(ack(1, 1, 1, b"late").is_err());
     }
 }

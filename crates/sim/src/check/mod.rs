@@ -3,6 +3,7 @@
 //! They use what peers send, store and announce, and never the protocols' own bookkeeping. What
 //! can be checked from clients' histories is checked by the scenario crate, in both worlds.
 
+mod acks;
 mod balance;
 mod capacity;
 mod chain;
@@ -19,9 +20,9 @@ mod receipts;
 mod recovery;
 pub mod settling;
 mod verdicts;
-mod vouching;
 mod work;
 
+pub use acks::Acks;
 pub use balance::Balance;
 pub(crate) use balance::unplaced;
 pub use capacity::within_size;
@@ -29,7 +30,6 @@ pub use chain::Chain;
 pub use fences::Resources;
 pub use receipts::Receipt;
 pub use recovery::{Outlook, unrecovered};
-pub use vouching::Vouching;
 pub use work::check_work;
 
 use crate::world::{NodeId, WATCHED_REPLICAS, World};
@@ -60,7 +60,7 @@ impl Checkers {
                 let known = world.shared.generations.entry(role.clone()).or_default();
                 *known = (*known).max(*generation);
                 let process = world.node(node).process.as_ref();
-                let base = process.and_then(|it| it.vouching.base_of(role, *generation));
+                let base = process.and_then(|it| it.acks.base_of(role, *generation));
                 self.owners.activated(node, role, (*generation, base), &self.chain)
             }
             Event::Deactivated { role, generation } => {
@@ -69,8 +69,8 @@ impl Checkers {
             }
             &Event::FencedPut { slot, epoch, hash, ref fence } => {
                 let is_quorum = |nodes: &[NodeId]| self.chain.is_quorum(slot, epoch, nodes);
-                let vouched = self.fences.vouched(node, (slot, epoch), (hash, fence), is_quorum);
-                vouched.map_err(|detail| (Promise::Fencing, detail))
+                let acked = self.fences.acked(node, (slot, epoch), (hash, fence), is_quorum);
+                acked.map_err(|detail| (Promise::Fencing, detail))
             }
             &Event::Polled { op, ref role, epoch, record }
                 if world.shared.net.peers <= WATCHED_REPLICAS =>

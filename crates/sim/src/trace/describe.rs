@@ -7,7 +7,7 @@ use selvedge_peer::Input;
 use selvedge_types::disk::{DiskOp, DiskReply, DiskRequest};
 use selvedge_types::net::{Endpoint, Frame, Outgoing, Protocol};
 use selvedge_types::operation::{Done, Operation, Outcome};
-use selvedge_types::request::{Answer, Ask, Request};
+use selvedge_types::request::{Answer, Request, RequestKind};
 use selvedge_types::{Event, Hash, OpId, SmolStr};
 
 const LONGEST_LINE: usize = 900;
@@ -121,11 +121,11 @@ pub fn handler(names: &Names, input: &Input) -> String {
             let request = (envelope.protocol == Protocol::Request).then(|| envelope.message());
             match request {
                 Some(Ok(Request {
-                    ask:
-                        Ask::Call { invocation, .. }
-                        | Ask::Query { invocation, .. }
-                        | Ask::QueryReplica { invocation, .. }
-                        | Ask::Gather { invocation, .. },
+                    kind:
+                        RequestKind::Call { invocation, .. }
+                        | RequestKind::Query { invocation, .. }
+                        | RequestKind::QueryReplica { invocation, .. }
+                        | RequestKind::Gather { invocation, .. },
                     ..
                 })) => format!("{} {:?} from {from}", invocation.role, invocation.method),
                 _ => format!("{:?} from {from}", envelope.protocol),

@@ -137,11 +137,11 @@ impl Users {
             Operation::Put { bytes, .. } => {
                 let since = process.machine.view().map(|view| view.version()).unwrap_or_default();
                 let hash = Hash::of(bytes);
-                process.vouching.receipts.begin(hash);
+                process.acks.receipts.begin(hash);
                 Some(Asked::Put { hash, body: bytes.clone(), since })
             }
             &Operation::GetHeld(hash) => {
-                process.vouching.held_reads.begin(hash);
+                process.acks.held_reads.begin(hash);
                 Some(Asked::Held(hash))
             }
             // A call with a key may rightly get the reply of a run long ago.
@@ -158,13 +158,13 @@ impl Users {
     fn finish(&mut self, client: &mut Node, local: &mut Local, op: OpId, outcome: Outcome) {
         match (self.asked.remove(&op), &outcome) {
             (Some(Asked::Put { hash, body, since }), _) => {
-                let receipts = client.process.as_mut().map(|it| it.vouching.receipts.end(hash));
+                let receipts = client.process.as_mut().map(|it| it.acks.receipts.end(hash));
                 if let Some(receipts) = receipts.filter(|_| outcome.is_ok()) {
                     local.see(client.id, Seen::Stored { hash, body, since, receipts });
                 }
             }
             (Some(Asked::Held(hash)), _) => {
-                let was_sent = client.process.as_mut().map(|it| it.vouching.held_reads.end(hash));
+                let was_sent = client.process.as_mut().map(|it| it.acks.held_reads.end(hash));
                 if was_sent == Some(false) && matches!(outcome, Ok(Done::Chunk(_))) {
                     let detail = format!("a cache satisfied a check that {hash:?} is stored");
                     local.see(client.id, Seen::Broken(Promise::Durability, detail));

@@ -341,7 +341,7 @@ impl Node {
             for input in process.inbox.drain(..count) {
                 if let Input::Frame { from, frame, .. } = &input {
                     cost += wire_size(frame) * COST_PER_KB / 1000;
-                    process.vouching.asked(local.now, *from, frame);
+                    process.acks.asked(local.now, *from, frame);
                 }
                 local.recorder.input(&shared.names, &input);
                 process.machine.handle(now, input, &mut local.out);
@@ -424,13 +424,13 @@ impl Node {
         }
         for send in out.sends.drain(..) {
             let view = process.machine.view().map(|view| &**view);
-            if let Err((promise, detail)) = process.vouching.answered(&send, &self.disk, view) {
+            if let Err((promise, detail)) = process.acks.answered(&send, &self.disk, view) {
                 local.see(id, Seen::Broken(promise, detail));
             }
-            for (op, epoch, progress) in process.vouching.progress.drain(..) {
+            for (op, epoch, progress) in process.acks.progress.drain(..) {
                 local.see(id, Seen::Progress { op, epoch, progress });
             }
-            for (asked, view) in process.vouching.denials.drain(..) {
+            for (asked, view) in process.acks.denials.drain(..) {
                 local.see(id, Seen::Denied { asked, view });
             }
             if let Some(to) = shared.net.node(send.to) {

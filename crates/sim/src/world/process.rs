@@ -4,7 +4,7 @@ use super::clock::{NEVER, Nanos};
 use super::intake::Losses;
 use super::links::Links;
 use super::probes::ProbeLinks;
-use crate::check::Vouching;
+use crate::check::Acks;
 use selvedge_peer::{Input, Peer};
 use selvedge_router::{Client, ClientInput};
 use selvedge_types::{Now, Outputs, Time};
@@ -68,7 +68,7 @@ pub struct Process {
     pub timer_at: Nanos,
     /// Ticks in a row that did nothing and left the deadline in the past.
     pub spins: u32,
-    pub vouching: Vouching,
+    pub acks: Acks,
 }
 
 impl Process {
@@ -86,7 +86,7 @@ impl Process {
             deadline: NEVER,
             timer_at: NEVER,
             spins: 0,
-            vouching: Vouching::new(watch_replica),
+            acks: Acks::new(watch_replica),
         }
     }
 }

@@ -6,7 +6,9 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use folder::Folder;
 use selvedge_chunks::Notice;
-use selvedge_types::{Bytes, Duration, FabricId, Hash, Incarnation, PeerId, Rng, SlotId, Standing};
+use selvedge_types::{
+    Bytes, Duration, FabricId, Hash, Incarnation, PeerId, Rng, SlotId, TrustLevel,
+};
 use selvedge_view::{Applicant, Edit, Founding, Grace, RULES, View};
 use std::{fs, path::PathBuf, sync::Arc, time::Instant};
 
@@ -116,7 +118,7 @@ fn view_of_two(slots: u32) -> Result<Arc<View>> {
         applicant: applicant(number).into(),
         incarnation: Incarnation(1),
         predecessor: None,
-        standing: Standing::Trusted,
+        trust_level: TrustLevel::Trusted,
         rules: RULES,
     };
     let (members, grace) = ((0..2).map(applicant).collect(), Grace::default());

@@ -4,7 +4,7 @@ use crate::machines::Machines;
 use selvedge_detector::{Detector, Notice, Tuning};
 use selvedge_types::net::{Endpoint, Frame, LinkEvent, Sender, SocketAddr};
 use selvedge_types::{
-    Cx, Duration, FabricId, Incarnation, Outputs, PeerId, Probe, Rng, Standing, Table, Time,
+    Cx, Duration, FabricId, Incarnation, Outputs, PeerId, Probe, Rng, Table, Time, TrustLevel,
 };
 use selvedge_view::{Applicant, Cause, Edit, Founding, Grace, RULES, View};
 use std::{collections::BTreeMap, sync::Arc};
@@ -124,7 +124,7 @@ pub fn admission(peer: usize, site: usize) -> Edit {
         applicant: Box::new(applicant(peer, site)),
         incarnation: Incarnation(1),
         predecessor: None,
-        standing: Standing::Trusted,
+        trust_level: TrustLevel::Trusted,
         rules: RULES,
     }
 }

@@ -9,7 +9,7 @@ use crate::voter::PaxosCall;
 use crate::wire::{Hop, MembershipMessage as Message};
 use alloc::{format, vec::Vec};
 use selvedge_types::net::{Endpoint, Envelope, Protocol, Sender, SocketAddr, WireError};
-use selvedge_types::{Bytes, Cx, Duration, Incarnation, Standing, Time, ViewVersion};
+use selvedge_types::{Bytes, Cx, Duration, Incarnation, Time, TrustLevel, ViewVersion};
 
 /// A peer tells those who can't know that they are behind at most this often.
 const NUDGE_EVERY: Duration = Duration::from_millis(5);
@@ -178,13 +178,13 @@ impl Membership {
         if self.presence.is_closing() {
             return;
         }
-        let standing = match self.presence.is_listed {
-            true => Standing::Trusted,
-            false => self.view_log.unlisted_standing(cx, member),
+        let trust_level = match self.presence.is_listed {
+            true => TrustLevel::Trusted,
+            false => self.view_log.unlisted_trust_level(cx, member),
         };
         let remembers = self.presence.is_listed || self.is_resumed();
-        assert!(remembers || standing < Standing::Trusted, "a restart is in doubt");
-        self.voter.hear(cx, &mut self.view_log, paxos_call, (id, standing));
+        assert!(remembers || trust_level < TrustLevel::Trusted, "a restart is in doubt");
+        self.voter.hear(cx, &mut self.view_log, paxos_call, (id, trust_level));
     }
 
     fn on_decided(

@@ -21,8 +21,8 @@ impl Membership {
         }
     }
 
-    /// Ends an orderly stop, once everything else that this peer vouched for is on disk. It
-    /// leaves the token that spares the next start from doubt. [`Notice::Closed`] follows.
+    /// Ends an orderly stop, once everything else that this peer acknowledged is on disk. It leaves
+    /// the token that spares the next start from doubt. [`Notice::Closed`] follows.
     pub fn close(&mut self, cx: &mut Cx) {
         if !self.presence.is_closing() {
             if self.view_log.is_open() && !self.is_halted {

@@ -1,7 +1,7 @@
 //! One member's part in one decision.
 
 use super::{Ballot, Call, Phase, Proposal, Votes};
-use selvedge_types::{Bytes, PeerId, Standing};
+use selvedge_types::{Bytes, PeerId, TrustLevel};
 use serde::{Deserialize, Serialize};
 
 /// What a member has promised and accepted. It must be on disk before a vote leaves.
@@ -37,14 +37,14 @@ impl Acceptor {
     }
 
     /// The answer of `voter` to a call that it has just heard.
-    pub fn vote(&self, call: &Call, voter: PeerId, standing: Standing) -> Votes {
+    pub fn vote(&self, call: &Call, voter: PeerId, trust_level: TrustLevel) -> Votes {
         assert!(self.promised >= Some(call.ballot), "a call is heard before it is answered");
         let mut votes = Votes::default();
         if self.promised != Some(call.ballot) {
             votes.outbid = self.promised;
             return votes;
         }
-        votes.add(voter, standing);
+        votes.add(voter, trust_level);
         if call.phase == Phase::Prepare {
             votes.accepted = self.accepted.clone();
         } else {

@@ -54,14 +54,17 @@ impl Quorum {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use selvedge_types::{PeerId, Standing};
+    use selvedge_types::{PeerId, TrustLevel};
 
     fn is_met(roster: usize, trusted: usize, doubted: usize, blank: usize) -> bool {
-        let kinds =
-            [(Standing::Trusted, trusted), (Standing::Doubted, doubted), (Standing::Blank, blank)];
-        let standings = kinds.into_iter().flat_map(|(kind, n)| core::iter::repeat_n(kind, n));
+        let kinds = [
+            (TrustLevel::Trusted, trusted),
+            (TrustLevel::Doubted, doubted),
+            (TrustLevel::Blank, blank),
+        ];
+        let trust_levels = kinds.into_iter().flat_map(|(kind, n)| core::iter::repeat_n(kind, n));
         let mut votes = Votes::default();
-        standings.zip(0..).for_each(|(standing, id)| votes.add(PeerId(id), standing));
+        trust_levels.zip(0..).for_each(|(trust_level, id)| votes.add(PeerId(id), trust_level));
         Quorum::of(roster).is_met(&votes)
     }
 

@@ -2,7 +2,7 @@
 
 use super::{Ballot, Proposal};
 use alloc::vec::Vec;
-use selvedge_types::{PeerId, Standing};
+use selvedge_types::{PeerId, TrustLevel};
 use serde::{Deserialize, Serialize};
 
 /// A bitmap of members that leaves out its empty words.
@@ -57,12 +57,12 @@ pub struct Votes {
 
 impl Votes {
     /// Records a vote in favour.
-    pub fn add(&mut self, voter: PeerId, standing: Standing) {
+    pub fn add(&mut self, voter: PeerId, trust_level: TrustLevel) {
         self.voters.insert(voter);
-        match standing {
-            Standing::Trusted => self.trusted.insert(voter),
-            Standing::Blank => self.blank.insert(voter),
-            Standing::Doubted => {}
+        match trust_level {
+            TrustLevel::Trusted => self.trusted.insert(voter),
+            TrustLevel::Blank => self.blank.insert(voter),
+            TrustLevel::Doubted => {}
         }
     }
 

@@ -14,7 +14,7 @@ pub(crate) use proposer_client::ProposerClient;
 
 use alloc::boxed::Box;
 use selvedge_types::net::SocketAddr;
-use selvedge_types::{Incarnation, PeerId, Standing, ViewVersion};
+use selvedge_types::{Incarnation, PeerId, TrustLevel, ViewVersion};
 use selvedge_view::{Applicant, Cause, Edit, Member, MemberRequest, State, View};
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +28,7 @@ pub enum ChangeRequest {
         applicant: Box<Applicant>,
         incarnation: Incarnation,
         predecessor: Option<Incarnation>,
-        standing: Standing,
+        trust_level: TrustLevel,
         rules: u16,
     },
     /// A conviction of the peer's observers.
@@ -161,8 +161,8 @@ impl ChangeRequest {
     /// The edit that meets the request.
     pub(crate) fn edit(&self, view: &View) -> Option<Edit> {
         Some(match self.clone() {
-            ChangeRequest::Admit { applicant, incarnation, predecessor, standing, rules } => {
-                Edit::Admit { applicant, incarnation, predecessor, standing, rules }
+            ChangeRequest::Admit { applicant, incarnation, predecessor, trust_level, rules } => {
+                Edit::Admit { applicant, incarnation, predecessor, trust_level, rules }
             }
             ChangeRequest::Down { peer, incarnation, cause } => {
                 Edit::Down { peer, incarnation, cause }

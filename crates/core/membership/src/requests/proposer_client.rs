@@ -319,7 +319,7 @@ mod tests {
     use crate::requests::{ChangeRequest, DatedRequest, Origin};
     use alloc::{boxed::Box, collections::VecDeque, format, vec};
     use selvedge_types::net::Endpoint;
-    use selvedge_types::{FabricId, Incarnation, Outputs, Probe, Rng, Standing};
+    use selvedge_types::{FabricId, Incarnation, Outputs, Probe, Rng, TrustLevel};
     use selvedge_view::{Applicant, Founding, Grace, RULES};
 
     fn applicant(id: u16) -> Applicant {
@@ -332,7 +332,7 @@ mod tests {
             applicant: Box::new(applicant(id)),
             incarnation: Incarnation(start),
             predecessor: (start > 1).then(|| Incarnation(start - 1)),
-            standing: Standing::Doubted,
+            trust_level: TrustLevel::Doubted,
             rules: RULES,
         }
     }

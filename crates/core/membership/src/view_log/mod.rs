@@ -11,7 +11,7 @@ use alloc::{format, string::String, sync::Arc, vec::Vec};
 use record::{PREFIX, Record};
 use selvedge_store::{Journal, JournalEnd, JournalNotice, Lsn};
 use selvedge_types::disk::Area;
-use selvedge_types::{Bytes, Cx, FabricId, Hash, Incarnation, SmolStr, Standing, ViewVersion};
+use selvedge_types::{Bytes, Cx, FabricId, Hash, Incarnation, SmolStr, TrustLevel, ViewVersion};
 use selvedge_view::{Member, View, Views};
 use serde::{Deserialize, Serialize};
 
@@ -210,21 +210,21 @@ impl ViewLog {
     }
 
     /// How far this folder can be believed as the successor of what the view lists.
-    pub fn standing(&self, cx: &Cx, member: Option<&Member>) -> Standing {
+    pub fn trust_level(&self, cx: &Cx, member: Option<&Member>) -> TrustLevel {
         let Some((member, listed)) = member.and_then(|member| Some((member, member.incarnation?)))
         else {
-            return Standing::Trusted;
+            return TrustLevel::Trusted;
         };
         let left = self.closed.map(|(by, token)| (by, Some(Hash::of(&token))));
         if !self.starts.contains(&listed) {
-            Standing::Blank
+            TrustLevel::Blank
         } else if left == Some((listed, member.stop_token))
             || self.resumes(listed)
             || cx.bug("member-trusts-restart")
         {
-            Standing::Trusted
+            TrustLevel::Trusted
         } else {
-            Standing::Doubted
+            TrustLevel::Doubted
         }
     }
 
@@ -246,12 +246,12 @@ impl ViewLog {
     /// How far its votes can be believed before a view lists this process. A stop token does not
     /// help, since a copy of the folder may have voted with the same token before. A bookmark can't
     /// be copied with the folder, and only one start gets it.
-    pub fn unlisted_standing(&self, cx: &Cx, member: &Member) -> Standing {
+    pub fn unlisted_trust_level(&self, cx: &Cx, member: &Member) -> TrustLevel {
         if member.incarnation.is_some_and(|listed| self.resumes(listed)) {
-            return Standing::Trusted;
+            return TrustLevel::Trusted;
         }
-        let ceiling = if self.is_blank { Standing::Blank } else { Standing::Doubted };
-        self.standing(cx, Some(member)).min(ceiling)
+        let ceiling = if self.is_blank { TrustLevel::Blank } else { TrustLevel::Doubted };
+        self.trust_level(cx, Some(member)).min(ceiling)
     }
 
     /// Records `view`, by its encoded change if it follows the one before.
@@ -324,7 +324,7 @@ impl ViewLog {
         self.has_gap = false;
     }
 
-    /// Ends the journal, with the token if this process has anything to vouch for.
+    /// Ends the journal, with the token if this process has anything to stand by.
     pub fn close(&mut self, token: Option<Token>) {
         if let Some(token) = token {
             self.journal.append(Record::Closed(self.incarnation, token).encode());

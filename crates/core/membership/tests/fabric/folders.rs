@@ -4,7 +4,7 @@ use crate::world::{World, ms};
 use selvedge_membership::{MemberRequest, Membership};
 use selvedge_store::testing::Disk;
 use selvedge_types::operation::Order;
-use selvedge_types::{FabricId, Standing};
+use selvedge_types::{FabricId, TrustLevel};
 
 fn contents(disk: &Disk) -> Vec<(String, Vec<u8>)> {
     disk.files().map(|(name, bytes)| (name.to_string(), bytes.to_vec())).collect()
@@ -49,21 +49,21 @@ fn an_empty_folder_never_founds_a_fabric() {
 fn a_restart_is_doubted_and_an_empty_old_or_damaged_folder_is_blank() {
     let mut world = World::running(3, 5, 2);
     let old = world.hosts[4].bench.disk.clone();
-    let standing_with = |world: &mut World, disk| {
+    let trust_level_with = |world: &mut World, disk| {
         world.restart_from(4, disk);
         world.converge(ms(2000));
         world.run(ms(500));
-        world.hosts[4].standing.unwrap()
+        world.hosts[4].trust_level.unwrap()
     };
-    assert_eq!(standing_with(&mut world, old.clone()), Standing::Doubted);
-    assert_eq!(standing_with(&mut world, old), Standing::Blank);
-    assert_eq!(standing_with(&mut world, Disk::new(0)), Standing::Blank);
+    assert_eq!(trust_level_with(&mut world, old.clone()), TrustLevel::Doubted);
+    assert_eq!(trust_level_with(&mut world, old), TrustLevel::Blank);
+    assert_eq!(trust_level_with(&mut world, Disk::new(0)), TrustLevel::Blank);
     let mut damaged = world.hosts[4].bench.disk.clone();
     let (name, _) = contents(&damaged).into_iter().max_by_key(|(_, bytes)| bytes.len()).unwrap();
     damaged.flip(&name, 60);
-    assert_eq!(standing_with(&mut world, damaged), Standing::Blank);
+    assert_eq!(trust_level_with(&mut world, damaged), TrustLevel::Blank);
     let mended = world.hosts[4].bench.disk.clone();
-    assert_eq!(standing_with(&mut world, mended), Standing::Doubted);
+    assert_eq!(trust_level_with(&mut world, mended), TrustLevel::Doubted);
 }
 
 fn make_views(world: &mut World, count: u32) {

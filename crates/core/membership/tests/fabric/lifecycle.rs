@@ -2,7 +2,7 @@
 
 use crate::world::{Host, World, ms};
 use selvedge_membership::{MemberRequest, Membership};
-use selvedge_types::{PeerId, Standing};
+use selvedge_types::{PeerId, TrustLevel};
 
 const SHAPES: [(usize, usize); 6] = [(1, 1), (2, 1), (3, 3), (7, 1), (40, 1), (90, 6)];
 
@@ -11,7 +11,7 @@ fn founders_are_admitted_in_few_views_and_then_fall_silent() {
     for (peers, sites) in SHAPES {
         let mut world = World::running(1, peers, sites);
         assert!(world.newest() <= 4, "{peers} founders took {} views", world.newest());
-        assert!(world.hosts.iter().all(|host| host.standing == Some(Standing::Trusted)));
+        assert!(world.hosts.iter().all(|host| host.trust_level == Some(TrustLevel::Trusted)));
         let frames = world.frames;
         world.run(ms(20_000));
         assert_eq!(world.frames, frames);
@@ -52,10 +52,10 @@ fn an_orderly_stop_spares_the_next_start_from_doubt_once() {
     let copy = world.hosts[proposer].bench.disk.clone();
     world.start(proposer);
     world.converge(ms(2000));
-    assert_eq!(world.hosts[proposer].standing, Some(Standing::Trusted));
+    assert_eq!(world.hosts[proposer].trust_level, Some(TrustLevel::Trusted));
     world.restart_from(proposer, copy);
     world.converge(ms(2000));
-    assert_eq!(world.hosts[proposer].standing, Some(Standing::Blank));
+    assert_eq!(world.hosts[proposer].trust_level, Some(TrustLevel::Blank));
 }
 
 #[test]
@@ -66,7 +66,10 @@ fn all_peers_can_stop_at_once_and_start_again() {
         world.until(ms(2000), |world| world.hosts.iter().all(|host| host.machine.is_none()));
         (0..peers).for_each(|host| world.start(host));
         world.converge(ms(4000));
-        assert!(world.hosts.iter().all(|host| host.standing == Some(Standing::Trusted)), "{peers}");
+        assert!(
+            world.hosts.iter().all(|host| host.trust_level == Some(TrustLevel::Trusted)),
+            "{peers}"
+        );
     }
 }
 
@@ -79,7 +82,7 @@ fn a_stop_without_a_quorum_ends_and_is_doubted() {
     world.cuts.clear();
     world.start(2);
     world.converge(ms(2000));
-    assert_eq!(world.hosts[2].standing, Some(Standing::Doubted));
+    assert_eq!(world.hosts[2].trust_level, Some(TrustLevel::Doubted));
 }
 
 #[test]

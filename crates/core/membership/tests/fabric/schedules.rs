@@ -6,7 +6,7 @@ use selvedge_membership::{Hop, MemberRequest, MembershipMessage, Topic};
 use selvedge_store::testing::Disk;
 use selvedge_types::net::{Endpoint, Frame, Sender};
 use selvedge_types::operation::Order;
-use selvedge_types::{Incarnation, PeerId, Standing, ViewVersion};
+use selvedge_types::{Incarnation, PeerId, TrustLevel, ViewVersion};
 
 fn order(world: &mut World, host: usize, order: Order) {
     world.with(host, |machine, cx| machine.request_edit(cx, MemberRequest::Order(order)));
@@ -41,21 +41,21 @@ fn schedule_1_a_member_that_is_down_still_votes() {
 /// Whether both proposers of schedule 2 see their own value chosen.
 fn schedule_2_forks(quorum: Quorum) -> bool {
     let [a, b, c, d, e] = [0, 1, 2, 3, 4];
-    let mut acceptors = vec![(Acceptor::default(), Standing::Trusted); 5];
+    let mut acceptors = vec![(Acceptor::default(), TrustLevel::Trusted); 5];
     let request =
-        |acceptors: &mut [(Acceptor, Standing)], proposer: &mut Proposer, who: &[usize]| {
+        |acceptors: &mut [(Acceptor, TrustLevel)], proposer: &mut Proposer, who: &[usize]| {
             let call = proposer.call().clone();
             for &at in who {
-                let (acceptor, standing) = &mut acceptors[at];
+                let (acceptor, trust_level) = &mut acceptors[at];
                 acceptor.hear(&call);
-                let vote = acceptor.vote(&call, PeerId(at as u32), *standing);
+                let vote = acceptor.vote(&call, PeerId(at as u32), *trust_level);
                 proposer.count(call.ballot, call.phase, &vote);
             }
         };
     let mut first = Proposer::new(Ballot { round: 0, owner: Incarnation(0) });
     let mut second = Proposer::new(Ballot { round: 1, owner: Incarnation(4) });
     request(&mut acceptors, &mut second, &[e, b]);
-    acceptors[b] = (Acceptor::default(), Standing::Doubted);
+    acceptors[b] = (Acceptor::default(), TrustLevel::Doubted);
     request(&mut acceptors, &mut second, &[d]);
     assert_eq!(second.progress(quorum), Progress::Prepared(None));
     first.offer("first".into());
@@ -124,7 +124,7 @@ fn trap_7_a_replaced_process_that_still_runs_exits() {
     world.pause(old, ms(10_000));
     world.hosts[new].identity.name = world.hosts[old].identity.name.clone();
     world.restart_from(new, world.hosts[old].bench.disk.clone());
-    world.until(ms(9000), |world| world.hosts[new].standing.is_some());
+    world.until(ms(9000), |world| world.hosts[new].trust_level.is_some());
     world.until(ms(7000), |world| world.hosts[old].fatal.is_some());
     assert!(world.hosts[old].fatal.as_ref().unwrap().contains("took the place"));
     world.converge(ms(1000));

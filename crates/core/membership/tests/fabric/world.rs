@@ -5,7 +5,7 @@ use selvedge_store::testing::{Bench, Disk};
 use selvedge_types::disk::DiskDone;
 use selvedge_types::net::{Endpoint, Frame, LinkEvent, Protocol, SocketAddr};
 use selvedge_types::{
-    Bytes, Cx, Duration, Event, FabricId, Hash, PeerId, Rng, Standing, Time, ViewVersion,
+    Bytes, Cx, Duration, Event, FabricId, Hash, PeerId, Rng, Time, TrustLevel, ViewVersion,
 };
 use selvedge_view::{Founding, Grace, Unshared, View, Views};
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,7 +29,7 @@ pub struct Host {
     pub identity: Identity,
     pub bench: Bench,
     pub machine: Option<Membership>,
-    pub standing: Option<Standing>,
+    pub trust_level: Option<TrustLevel>,
     pub fatal: Option<String>,
     pub disk_delay: Duration,
     /// Whether the host answers a connection with a refusal while no process runs.
@@ -122,7 +122,7 @@ impl World {
             identity,
             bench: Bench::new(self.rng.u64()),
             machine: None,
-            standing: None,
+            trust_level: None,
             fatal: None,
             disk_delay: ms(1),
             refuses: true,
@@ -138,7 +138,7 @@ impl World {
     pub fn start(&mut self, at: usize) {
         let host = &mut self.hosts[at];
         assert!(host.machine.is_none());
-        (host.starts, host.standing, host.fatal) = (host.starts + 1, None, None);
+        (host.starts, host.trust_level, host.fatal) = (host.starts + 1, None, None);
         (host.paused_until, host.tick_at, host.is_disk_busy) = (Time(0), Time::NEVER, false);
         (host.bench.now, host.bench.sender) = (self.now, Default::default());
         let (identity, tuning) = (host.identity.clone(), self.tuning.clone());
@@ -290,7 +290,9 @@ impl World {
         let mut exits = false;
         while let Some(notice) = machine.poll() {
             match notice {
-                Notice::Admitted(standing) => assert!(host.standing.replace(standing).is_none()),
+                Notice::Admitted(trust_level) => {
+                    assert!(host.trust_level.replace(trust_level).is_none())
+                }
                 Notice::MayStop => machine.close(&mut cx),
                 Notice::Closed => exits = true,
                 Notice::View { .. } | Notice::Proof | Notice::Unanswered(_) => {}

@@ -4,7 +4,7 @@ use crate::{Delivery, Notice, Paths};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{boxed::Box, format, sync::Arc, vec, vec::Vec};
 use selvedge_types::net::{Access, Endpoint, Frame, Lane, LinkEvent, Protocol, Sender, SocketAddr};
-use selvedge_types::request::{Ask, Request};
+use selvedge_types::request::{Request, RequestKind};
 use selvedge_types::*;
 use selvedge_view::{Applicant, Cause, Edit, Founding, Grace, RULES, View};
 
@@ -96,7 +96,7 @@ impl Mesh {
             applicant: Box::new(applicant(peer)),
             incarnation: Incarnation(1),
             predecessor: None,
-            standing: Standing::Trusted,
+            trust_level: TrustLevel::Trusted,
             rules: RULES,
         };
         let mut rng = Rng::new(seed);
@@ -189,7 +189,7 @@ impl Mesh {
                 self.at(from, |paths, cx| paths.on_link(cx, endpoint(to), LinkEvent::Broken));
             }
             for (from, to) in self.talking.clone() {
-                self.send(from, endpoint(to), Ask::Ping, Bytes::new());
+                self.send(from, endpoint(to), RequestKind::Ping, Bytes::new());
             }
             for node in self.nodes() {
                 if !self.paused.contains(&node) && !self.killed.contains(&node) {
@@ -200,8 +200,8 @@ impl Mesh {
         traffic
     }
 
-    pub fn send(&mut self, from: usize, to: Endpoint, ask: Ask, body: Bytes) {
-        let request = Request::new(OpId(1), ask);
+    pub fn send(&mut self, from: usize, to: Endpoint, kind: RequestKind, body: Bytes) {
+        let request = Request::new(OpId(1), kind);
         self.at(from, |_, cx| cx.send_with(to, Lane::for_size(body.len()), &request, body));
     }
 

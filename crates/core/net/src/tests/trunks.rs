@@ -4,7 +4,7 @@ use super::mesh::{CLIENT, Mesh, endpoint};
 use crate::{Delivery, Notice, trunks};
 use alloc::{collections::BTreeSet, vec, vec::Vec};
 use selvedge_types::net::{Access, Endpoint, Lane, LinkEvent};
-use selvedge_types::request::Ask;
+use selvedge_types::request::RequestKind;
 use selvedge_types::{Bytes, Hash, SiteId, Time};
 
 const BODY: Bytes = Bytes::from_static(b"a body");
@@ -30,7 +30,9 @@ fn warm() -> Trunk {
     let (from, to) = (other(0, near), other(1, far));
     // The second time, the local end can say how long the trunk is.
     for _ in 0..2 {
-        [from, CLIENT].into_iter().for_each(|at| mesh.send(at, endpoint(far[0]), Ask::Ping, BODY));
+        [from, CLIENT]
+            .into_iter()
+            .for_each(|at| mesh.send(at, endpoint(far[0]), RequestKind::Ping, BODY));
         mesh.run(500);
     }
     mesh.delivered.clear();
@@ -47,8 +49,8 @@ fn only_delivery(mesh: &mut Mesh, at: usize) -> Delivery {
     delivery
 }
 
-fn put() -> Ask {
-    Ask::Put { hash: Hash::of(b""), pin: Default::default(), fence: None, has_body: true }
+fn put() -> RequestKind {
+    RequestKind::Put { hash: Hash::of(b""), pin: Default::default(), fence: None, has_body: true }
 }
 
 #[test]
@@ -59,7 +61,7 @@ fn a_frame_crosses_by_the_same_two_ends_each_way_and_its_body_is_not_copied() {
     assert_eq!(mesh.run(25).bodies, chain(&[from, near[0], far[0], to]));
     let delivery = only_delivery(&mut mesh, to);
     assert_eq!((delivery.from, delivery.frame.body.as_ptr()), (endpoint(from), body.as_ptr()));
-    mesh.send(to, delivery.from, Ask::Ping, BODY);
+    mesh.send(to, delivery.from, RequestKind::Ping, BODY);
     assert_eq!(mesh.run(25).bodies, chain(&[to, far[0], near[0], from]));
     mesh.run(2000);
     assert!(mesh.peers.iter().all(|peer| peer.deadline() == Time::NEVER));
@@ -91,18 +93,18 @@ fn heartbeats_and_frames_for_near_sites_keep_their_own_links() {
 #[test]
 fn a_client_keeps_its_own_access_and_any_peer_can_answer_it() {
     let Trunk { mut mesh, near, far, to, .. } = warm();
-    mesh.send(CLIENT, endpoint(to), Ask::Ping, BODY);
+    mesh.send(CLIENT, endpoint(to), RequestKind::Ping, BODY);
     assert_eq!(mesh.run(25).bodies, chain(&[CLIENT, near[0], far[0], to]));
     let Delivery { from: client, access, .. } = only_delivery(&mut mesh, to);
     assert_eq!(access, Access::Read);
     // The second is in a third site, as a replica that hands a reply over is.
     for peer in [to, 2] {
-        mesh.send(peer, client, Ask::Ping, BODY);
+        mesh.send(peer, client, RequestKind::Ping, BODY);
         assert!(mesh.run(30).bodies.contains(&(near[0], CLIENT)));
         assert_eq!(only_delivery(&mut mesh, CLIENT).from, endpoint(peer));
     }
     mesh.paused.insert(near[0]);
-    mesh.send(to, client, Ask::Ping, BODY);
+    mesh.send(to, client, RequestKind::Ping, BODY);
     assert!(mesh.run(150).bodies.contains(&(near[1], CLIENT)));
 }
 
@@ -110,7 +112,7 @@ fn a_client_keeps_its_own_access_and_any_peer_can_answer_it() {
 fn a_client_spares_its_site_for_a_while_after_most_of_it_comes_back() {
     let Trunk { mut mesh, near, far, to, .. } = warm();
     let path = |mesh: &mut Mesh| {
-        mesh.send(CLIENT, endpoint(to), Ask::Ping, BODY);
+        mesh.send(CLIENT, endpoint(to), RequestKind::Ping, BODY);
         mesh.run(100).bodies
     };
     let return_to_site = |mesh: &mut Mesh, peers: usize| {
@@ -137,7 +139,7 @@ fn what_a_paused_or_killed_end_swallows_is_soon_sent_another_way() {
             let doubt = !is_killed && far.iter().all(|end| stuck.contains(end));
             let limit = 25 + 150 * stuck.len() as u64 + 2100 * u64::from(doubt);
             *(if is_killed { &mut mesh.killed } else { &mut mesh.paused }) = stuck;
-            mesh.send(from, endpoint(to), Ask::Ping, BODY);
+            mesh.send(from, endpoint(to), RequestKind::Ping, BODY);
             mesh.run(limit);
             assert_eq!(
                 mesh.delivered.len(),
@@ -147,7 +149,7 @@ fn what_a_paused_or_killed_end_swallows_is_soon_sent_another_way() {
                 mesh.killed
             );
             only_delivery(&mut mesh, to);
-            mesh.send(from, endpoint(to), Ask::Ping, BODY);
+            mesh.send(from, endpoint(to), RequestKind::Ping, BODY);
             mesh.run(25);
             only_delivery(&mut mesh, to);
         }
@@ -172,7 +174,7 @@ fn a_swallowed_write_is_reported_to_its_caller_and_never_sent_twice() {
 fn an_overloaded_end_is_spared_until_it_has_recovered() {
     let Trunk { mut mesh, near, far, from, to } = warm();
     let send = |mesh: &mut Mesh| {
-        mesh.send(from, endpoint(to), Ask::Ping, BODY);
+        mesh.send(from, endpoint(to), RequestKind::Ping, BODY);
         mesh.run(1100).bodies
     };
     mesh.overloaded.insert(far[0]);
@@ -196,12 +198,12 @@ fn an_end_that_is_cut_from_the_receiver_goes_round() {
 fn an_overloaded_receiver_is_sent_to_directly() {
     let Trunk { mut mesh, to, .. } = warm();
     mesh.overloaded.insert(to);
-    mesh.send(CLIENT, endpoint(to), Ask::Ping, BODY);
+    mesh.send(CLIENT, endpoint(to), RequestKind::Ping, BODY);
     mesh.run(25);
     let (_, Delivery { from: client, .. }) = mesh.delivered.pop().unwrap();
-    mesh.send(to, client, Ask::Ping, BODY);
+    mesh.send(to, client, RequestKind::Ping, BODY);
     mesh.run(25);
-    mesh.send(CLIENT, endpoint(to), Ask::Ping, BODY);
+    mesh.send(CLIENT, endpoint(to), RequestKind::Ping, BODY);
     assert_eq!(mesh.run(25).bodies, chain(&[CLIENT, to]));
 }
 
@@ -209,7 +211,7 @@ fn an_overloaded_receiver_is_sent_to_directly() {
 fn a_line_that_delays_both_ends_has_nothing_sent_again() {
     let Trunk { mut mesh, near, far, from, to } = warm();
     mesh.paused.extend(far);
-    mesh.send(from, endpoint(to), Ask::Ping, BODY);
+    mesh.send(from, endpoint(to), RequestKind::Ping, BODY);
     let mut bodies = mesh.run(900).bodies;
     mesh.paused.clear();
     bodies.extend(mesh.run(2000).bodies);
@@ -224,7 +226,9 @@ fn a_trunk_that_gets_no_quic_takes_small_frames_and_no_bodies() {
     mesh.talking = pairs.into();
     mesh.run(2000);
     let mut send_bodies = || {
-        pairs.into_iter().for_each(|(from, to)| mesh.send(from, endpoint(to), Ask::Ping, BODY));
+        pairs
+            .into_iter()
+            .for_each(|(from, to)| mesh.send(from, endpoint(to), RequestKind::Ping, BODY));
         mesh.run(100)
     };
     send_bodies();
@@ -258,11 +262,11 @@ fn a_client_whose_link_is_cut_goes_round_until_it_heals() {
     mesh.at(CLIENT, |paths, cx| paths.on_unanswered(cx, selvedge_types::PeerId(1)));
     mesh.run(400);
     assert_eq!(mesh.notices, [(CLIENT, Notice::Found(endpoint(1)))]);
-    mesh.send(CLIENT, endpoint(1), Ask::Ping, BODY);
+    mesh.send(CLIENT, endpoint(1), RequestKind::Ping, BODY);
     mesh.run(60);
     let client = only_delivery(&mut mesh, 1).from;
     assert!(matches!(client, Endpoint::Relayed { .. }));
-    mesh.send(1, client, Ask::Ping, BODY);
+    mesh.send(1, client, RequestKind::Ping, BODY);
     mesh.run(60);
     only_delivery(&mut mesh, CLIENT);
     mesh.heal_all();
@@ -301,21 +305,21 @@ fn a_peer_whose_links_broke_finds_out_that_it_can_no_longer_be_dialled() {
 #[test]
 fn steady_small_frames_pass_the_trunk_by_only_while_it_is_lossless() {
     let Trunk { mut mesh, to, .. } = warm();
-    let is_direct = |mesh: &mut Mesh, ask| {
-        mesh.send(CLIENT, endpoint(to), ask, Bytes::new());
+    let is_direct = |mesh: &mut Mesh, kind| {
+        mesh.send(CLIENT, endpoint(to), kind, Bytes::new());
         let is_direct = mesh.run(100).direct.contains(&(CLIENT, to));
         let from = only_delivery(mesh, to).from;
-        mesh.send(to, from, Ask::Ping, Bytes::new());
+        mesh.send(to, from, RequestKind::Ping, Bytes::new());
         mesh.run(100);
         only_delivery(mesh, CLIENT);
         is_direct
     };
-    let witness = || Ask::Witness("kind/name".parse().unwrap());
+    let witness = || RequestKind::Witness("kind/name".parse().unwrap());
     assert!((0..8).all(|_| !is_direct(&mut mesh, witness())));
     mesh.is_lossless = true;
     let ways: Vec<_> = (0..7).map(|_| is_direct(&mut mesh, witness())).collect();
     assert_eq!(ways, [false, false, false, false, false, true, true]);
-    assert!(!is_direct(&mut mesh, Ask::Get(Hash::of(b""))));
+    assert!(!is_direct(&mut mesh, RequestKind::Get(Hash::of(b""))));
     mesh.is_lossless = false;
     mesh.run(10_000);
     assert!(!is_direct(&mut mesh, witness()));

@@ -8,7 +8,7 @@ use crate::shelf::{Shelf, Slot};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use selvedge_store::Lsn;
-use selvedge_types::{Cx, Duration, SlotId, Standing};
+use selvedge_types::{Cx, Duration, SlotId, TrustLevel};
 
 /// How long a role's copy may be known to be behind before that is reported.
 const LAG: Duration = Duration::from_secs(3);
@@ -25,7 +25,7 @@ impl Backlog {
     /// The slots have entered a new epoch, perhaps after the peer was down.
     pub fn on_epoch(&mut self, shelf: &Shelf, slots: &[SlotId], was_away: bool) {
         let is_behind = |held: &Slot| {
-            is_holder(shelf, held) && (was_away || held.standing != Standing::Trusted)
+            is_holder(shelf, held) && (was_away || held.trust_level != TrustLevel::Trusted)
         };
         let slots = slots.iter().filter(|&&slot| shelf.slots.get(slot).is_some_and(is_behind));
         self.behind.extend(slots.map(|&slot| (slot, None)));
@@ -34,7 +34,7 @@ impl Backlog {
     /// The peer has taken what every member that is up has of the slot.
     pub fn on_compared(&mut self, shelf: &Shelf, slot: SlotId) {
         if let Some(end @ None) = self.behind.get_mut(&slot)
-            && shelf.vouching(slot).is_some()
+            && shelf.trusted_slot(slot).is_some()
         {
             *end = Some(shelf.replicas.journal().last());
         }
@@ -51,7 +51,8 @@ impl Backlog {
 
     /// Counts those slots, and the others that have lacked a body since the last look.
     pub fn look(&mut self, cx: &Cx, shelf: &Shelf) -> (usize, usize) {
-        let untrusted = shelf.slots.iter().filter(|(_, held)| held.standing != Standing::Trusted);
+        let untrusted =
+            shelf.slots.iter().filter(|(_, held)| held.trust_level != TrustLevel::Trusted);
         self.behind.extend(untrusted.map(|(slot, _)| (slot, None)));
         self.behind.retain(|&slot, &mut end| is_behind(shelf, slot, end));
         let unfilled = shelf.chunks.unfilled().filter(|slot| !self.behind.contains_key(slot));

@@ -40,7 +40,7 @@ impl Levelling {
         let others = held.config.up.iter().filter(|&&peer| peer != me);
         let sources: ArrayVec<_, 3> = others.map(|&peer| (peer, Progress::Listed)).collect();
         let has_roles = shelf.replicas.contents(slot).is_some_and(|it| !it.roles.is_empty());
-        let is_urgent = is_moving(shelf, slot) || has_roles && shelf.vouching(slot).is_none();
+        let is_urgent = is_moving(shelf, slot) || has_roles && shelf.trusted_slot(slot).is_none();
         let retry_at = cx.now + 2 * shelf.tuning.resend;
         self.retry_at = self.retry_at.min(retry_at);
         let round = Round {
@@ -59,7 +59,7 @@ impl Levelling {
     /// Something waits for this peer to be trusted with the slot, if it is not yet.
     pub fn hurry(&mut self, cx: &mut Cx, shelf: &Shelf, slot: SlotId) {
         let Some(round) = self.rounds.get_mut(&slot) else { return };
-        if !round.is_urgent && shelf.vouching(slot).is_none() {
+        if !round.is_urgent && shelf.trusted_slot(slot).is_none() {
             cx.mark("level-hurried");
             round.is_urgent = true;
             self.dispatch(cx, slot);
@@ -96,7 +96,7 @@ impl Levelling {
             Some(Question::about(shelf, slot, held, after))
         };
         while let Some((fellow, number, batch)) = self.flow.next(now, &mut question) {
-            shelf.send(cx, fellow, Lane::Data, &LevellingMessage::Ask(batch, number));
+            shelf.send(cx, fellow, Lane::Data, &LevellingMessage::RequestKind(batch, number));
         }
     }
 

@@ -1,14 +1,14 @@
 //! When a member has heard from enough others to have everything that a slot ever acknowledged.
 
 use crate::shelf::{Shelf, Slot};
-use selvedge_types::{Cx, PeerId, SlotConfig, SlotId, Standing, ViewVersion};
+use selvedge_types::{Cx, PeerId, SlotConfig, SlotId, TrustLevel, ViewVersion};
 use selvedge_view::View;
 use serde::{Deserialize, Serialize};
 
 /// What a member says about its own copy.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Claim {
-    pub standing: Standing,
+    pub trust_level: TrustLevel,
     /// The last epoch in which it was level. A doubted member gives the last that its disk
     /// records: a rollback can lose what came after that record, but not what came before.
     pub level: ViewVersion,
@@ -16,16 +16,19 @@ pub struct Claim {
 
 impl Claim {
     pub fn own(shelf: &Shelf, slot: SlotId, held: &Slot) -> Claim {
-        let level = match held.standing {
-            Standing::Blank => ViewVersion(0),
+        let level = match held.trust_level {
+            TrustLevel::Blank => ViewVersion(0),
             _ => held.level.max(shelf.replicas.levelled(slot)),
         };
-        Claim { standing: held.standing, level }
+        Claim { trust_level: held.trust_level, level }
     }
 
     /// What holds of a copy whose parts were taken under these two claims.
     pub fn least(self, other: Claim) -> Claim {
-        Claim { standing: self.standing.min(other.standing), level: self.level.min(other.level) }
+        Claim {
+            trust_level: self.trust_level.min(other.trust_level),
+            level: self.level.min(other.level),
+        }
     }
 }
 
@@ -59,8 +62,8 @@ pub fn is_enough(
     }
     let answer = |peer| {
         let claim = claims.iter().find(|(from, _)| *from == peer);
-        let excused = || is_excused(view, peer, level).then_some(Standing::Trusted);
-        claim.map(|(_, claim)| claim.standing).or_else(excused)
+        let excused = || is_excused(view, peer, level).then_some(TrustLevel::Trusted);
+        claim.map(|(_, claim)| claim.trust_level).or_else(excused)
     };
     if config.is_enough(answer) {
         return true;
@@ -70,7 +73,7 @@ pub fn is_enough(
         |&peer: &PeerId| view.member(peer).is_none_or(|member| member.since <= config.floor);
     let covered = exhausted && config.floor > ViewVersion(0) && config.holders.iter().all(known);
     // It also stands for as long as the peer that it named stays down, once all others have spoken.
-    let or_lost = |peer| answer(peer).or(lost(peer).then_some(Standing::Trusted));
+    let or_lost = |peer| answer(peer).or(lost(peer).then_some(TrustLevel::Trusted));
     let rest = config.holders.iter().all(|&peer| or_lost(peer).is_some());
     let ordered = covered || rest && config.is_enough(or_lost);
     if ordered {

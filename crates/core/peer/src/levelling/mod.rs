@@ -29,7 +29,7 @@ use introductions::Introductions;
 use report::Report;
 pub use report::{LevellingMessage, disclaim};
 use selvedge_store::Lsn;
-use selvedge_types::{Cx, Duration, PeerId, RoleId, SlotId, Standing, Time, ViewVersion};
+use selvedge_types::{Cx, Duration, PeerId, RoleId, SlotId, Time, TrustLevel, ViewVersion};
 use selvedge_view::MemberRequest;
 use survivor::Survivors;
 use written::Written;
@@ -138,7 +138,7 @@ impl Levelling {
         self.rounds.remove(&slot);
         let must = must_level(shelf, slot);
         let may_settle = !must || shelf.slots.get(slot).is_some_and(Slot::has_gathered);
-        if must && shelf.vouching(slot).is_none() {
+        if must && shelf.trusted_slot(slot).is_none() {
             self.begin(cx, shelf, slot);
         } else if must {
             self.unbegun.insert(slot);
@@ -216,7 +216,7 @@ impl Levelling {
         message: LevellingMessage,
     ) {
         match message {
-            LevellingMessage::Ask(questions, number) => {
+            LevellingMessage::RequestKind(questions, number) => {
                 for (slot, same) in report::answer(cx, shelf, from, &questions, number) {
                     if same {
                         self.written.forget(slot);
@@ -351,10 +351,10 @@ impl Levelling {
             && let Some(held) = shelf.slots.get_mut(slot)
         {
             assert!(held.config.up.contains(&me), "a holder that is down levels with nobody");
-            if held.standing != Standing::Trusted {
+            if held.trust_level != TrustLevel::Trusted {
                 self.survivors.forget(slot);
             }
-            (held.standing, held.level) = (Standing::Trusted, held.config.epoch);
+            (held.trust_level, held.level) = (TrustLevel::Trusted, held.config.epoch);
             self.trusted.push(slot);
             self.settle(cx, shelf, slot);
         } else if let Some(held) = shelf.slots.get_mut(slot)
@@ -383,7 +383,7 @@ impl Levelling {
     pub fn settle(&mut self, cx: &mut Cx, shelf: &mut Shelf, slot: SlotId) {
         let (Some(me), Some(held)) = (shelf.me, shelf.slots.get(slot)) else { return };
         let (config, is_filled) = (&held.config, shelf.chunks.is_filled(slot));
-        if is_filled && held.standing == Standing::Trusted {
+        if is_filled && held.trust_level == TrustLevel::Trusted {
             shelf.chunks.mark_intact(slot);
             let recorded = shelf.replicas.levelled(slot);
             let newly_down = |&peer: &PeerId| !enough::is_excused(&shelf.view, peer, recorded);
@@ -405,7 +405,7 @@ impl Levelling {
             && next.iter().all(|peer| config.up.contains(peer))
         {
             assert!(
-                held.standing == Standing::Trusted || !config.missing.is_empty(),
+                held.trust_level == TrustLevel::Trusted || !config.missing.is_empty(),
                 "only a trusted holder is ready for a complete slot's move"
             );
             self.ready.push_back((shelf.replicas.journal().last(), slot, config.placed));
@@ -443,16 +443,16 @@ impl Levelling {
         let (Some(held), Some(round)) = (shelf.slots.get(slot), self.rounds.get(&slot)) else {
             return Vec::new();
         };
-        let standing = |holder| match round.sources.iter().find(|(peer, _)| *peer == holder) {
-            Some((_, Progress::Taken(claim))) => claim.standing,
-            _ if shelf.me == Some(holder) => held.standing,
-            _ => Standing::Blank,
+        let trust_level = |holder| match round.sources.iter().find(|(peer, _)| *peer == holder) {
+            Some((_, Progress::Taken(claim))) => claim.trust_level,
+            _ if shelf.me == Some(holder) => held.trust_level,
+            _ => TrustLevel::Blank,
         };
         held.config
             .holders
             .iter()
             .copied()
-            .filter(|&peer| standing(peer) == Standing::Blank)
+            .filter(|&peer| trust_level(peer) == TrustLevel::Blank)
             .collect()
     }
 
@@ -474,7 +474,7 @@ impl Levelling {
 
     /// The members that have yet to answer, if requests wait for the slot meanwhile.
     fn blockers(&self, shelf: &Shelf, slot: SlotId) -> impl Iterator<Item = PeerId> + '_ {
-        let round = self.rounds.get(&slot).filter(|_| shelf.vouching(slot).is_none());
+        let round = self.rounds.get(&slot).filter(|_| shelf.trusted_slot(slot).is_none());
         let sources = round.into_iter().flat_map(|round| &round.sources);
         let is_late = |(peer, progress): &&(PeerId, Progress)| match progress {
             Progress::Listed => self.flow.is_silent(*peer),

@@ -6,7 +6,7 @@ use crate::shelf::{Pos, Shelf, Slot};
 use alloc::vec::Vec;
 use selvedge_chunks::Summary;
 use selvedge_types::net::{Lane, Message, Protocol};
-use selvedge_types::{Cx, Fence, Generation, PeerId, RoleId, SlotId, Standing, ViewVersion};
+use selvedge_types::{Cx, Fence, Generation, PeerId, RoleId, SlotId, TrustLevel, ViewVersion};
 use serde::{Deserialize, Serialize};
 
 /// A message is cut off once it lists this many slots, roles and fences.
@@ -18,7 +18,7 @@ const ROLE_BYTES: u64 = 256;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LevellingMessage {
     /// What do you have of these slots?
-    Ask(Vec<Question>, BatchNumber),
+    RequestKind(Vec<Question>, BatchNumber),
     /// Answers for those that are in the same epoch here. The last message of an answer has the
     /// batch's number.
     Tell(Vec<Report>, Option<BatchNumber>),
@@ -132,11 +132,11 @@ pub fn answer(
 /// Answers for a process that can't open its disk and was declared lost, as for an empty disk. It
 /// is up, so the others would otherwise wait for it whatever an operator says.
 pub fn disclaim(cx: &mut Cx, shelf: &Shelf, from: PeerId, message: LevellingMessage) {
-    let LevellingMessage::Ask(questions, number) = message else { return };
+    let LevellingMessage::RequestKind(questions, number) = message else { return };
     let view = &shelf.view;
     let is_current =
         |it: &Question| it.slot.0 < view.slot_count() && view.slot(it.slot).epoch == it.epoch;
-    let claim = Claim { standing: Standing::Blank, level: ViewVersion(0) };
+    let claim = Claim { trust_level: TrustLevel::Blank, level: ViewVersion(0) };
     let report = |Question { slot, epoch, after, .. }| {
         let (logs, fences) = (Vec::new(), Vec::new());
         Report { slot, epoch, claim, same_chunks: true, logs, fences, after, until: None }

@@ -6,7 +6,7 @@
 
 use crate::shelf::Shelf;
 use alloc::collections::BTreeMap;
-use selvedge_types::{Cx, Holders, SlotConfig, SlotId, Standing};
+use selvedge_types::{Cx, Holders, SlotConfig, SlotId, TrustLevel};
 use selvedge_view::MemberRequest;
 
 struct Survivor {
@@ -49,7 +49,7 @@ impl Survivors {
             }
             let Some(survivor) = self.0.get_mut(&slot) else { continue };
             survivor.covered.retain(|it| config.missing.contains(it) && !config.has_member(*it));
-            let is_whole = held.standing == Standing::Trusted && survivor.rotten == rotten();
+            let is_whole = held.trust_level == TrustLevel::Trusted && survivor.rotten == rotten();
             if survivor.covered.is_empty() || survivor.unpooled.is_some() && !is_whole {
                 self.0.remove(&slot);
                 continue;

@@ -5,7 +5,7 @@ use super::Step::{self, *};
 use super::world::World;
 use super::{A, B, C, X, Y};
 use alloc::vec;
-use selvedge_types::Standing;
+use selvedge_types::TrustLevel;
 
 /// `A` and `B` acknowledge a record and a chunk that `C` never hears of, and `B` is then cut off.
 const BEHIND_C: &[Step] = &[
@@ -40,7 +40,7 @@ fn a_crash_beside_an_absence_stops_nothing_and_a_loss_of_power_does() {
 fn a_restored_holder_that_crashes_before_it_has_levelled_stays_in_doubt() {
     let schedule = [RollBack(A), Crash(A)];
     let mut world = play(None, &schedule);
-    assert_eq!(world.standing(A), Some(Standing::Doubted));
+    assert_eq!(world.trust_level(A), Some(TrustLevel::Doubted));
     world.play(WITHOUT_B).play(&[Up(B), Heal, Heal, Heal]).history.check().unwrap();
     assert_eq!(world.history.values(2), Some(vec![1]));
     let mut world = play(Some("record-trusts-all"), &schedule);
@@ -49,7 +49,7 @@ fn a_restored_holder_that_crashes_before_it_has_levelled_stays_in_doubt() {
 
 #[test]
 fn a_holder_that_is_restored_after_a_crash_is_in_doubt() {
-    assert_eq!(play(None, &[CrashBack(A)]).standing(A), Some(Standing::Doubted));
+    assert_eq!(play(None, &[CrashBack(A)]).trust_level(A), Some(TrustLevel::Doubted));
     let mut world = play(Some("record-ignores-files"), &[CrashBack(A)]);
     assert!(world.play(WITHOUT_B).history.check().is_err());
 }
@@ -58,7 +58,7 @@ fn a_holder_that_is_restored_after_a_crash_is_in_doubt() {
 fn losing_only_a_chunk_is_enough_for_doubt() {
     let mut world = World::new(None);
     world.play(&[Put(X, 1), Copy(A), Put(X, 2), Cut(B), Cut(C), CrashBack(A)]);
-    assert_eq!(world.standing(A), Some(Standing::Doubted));
+    assert_eq!(world.trust_level(A), Some(TrustLevel::Doubted));
 }
 
 #[test]
@@ -67,7 +67,7 @@ fn trust_is_recorded_only_once_what_earned_it_is_on_the_disk() {
     let deaf = [Hold(Link(B, A)), Hold(Link(C, A))];
     world.play(&[Copy(A), Append(X, 1)]).play(&deaf).play(&[RollBack(A), Hold(Disk(A))]);
     world.play(&[Release(Link(B, A)), Release(Link(C, A)), Read(Y)]);
-    assert_eq!(world.standing(A), Some(Standing::Trusted));
+    assert_eq!(world.trust_level(A), Some(TrustLevel::Trusted));
     world.play(&deaf).play(&[Crash(A), Release(Disk(A))]);
-    assert_eq!(world.standing(A), Some(Standing::Doubted));
+    assert_eq!(world.trust_level(A), Some(TrustLevel::Doubted));
 }

@@ -14,7 +14,7 @@ mod ownerless;
 mod schedules;
 mod world;
 
-use selvedge_types::Standing;
+use selvedge_types::TrustLevel;
 
 /// The slot's first holders are `A`, `B` and `C`, in the order in which they would own the list.
 const A: usize = 0;
@@ -83,11 +83,11 @@ enum Step {
 }
 
 impl Step {
-    fn standing(self) -> Standing {
+    fn trust_level(self) -> TrustLevel {
         match self {
-            Step::Wipe(_) => Standing::Blank,
-            Step::Crash(_) | Step::CrashBack(_) => Standing::Trusted,
-            _ => Standing::Doubted,
+            Step::Wipe(_) => TrustLevel::Blank,
+            Step::Crash(_) | Step::CrashBack(_) => TrustLevel::Trusted,
+            _ => TrustLevel::Doubted,
         }
     }
 }

@@ -7,7 +7,7 @@ use super::world::World;
 use super::{A, B, C, D, X, Y};
 use alloc::vec;
 use selvedge_types::operation::{Done, Failure};
-use selvedge_types::{Generation, Standing};
+use selvedge_types::{Generation, TrustLevel};
 
 fn play(script: &[Step]) -> World {
     let mut world = World::new(None);
@@ -86,7 +86,7 @@ fn schedule_6_a_new_owner_and_an_empty_incoming_holder_are_no_quorum() {
         Read(Y),
     ]);
     assert!(world.history.succeeded(0) && !world.history.succeeded(1));
-    assert_eq!(world.standing(D), Some(Standing::Blank));
+    assert_eq!(world.trust_level(D), Some(TrustLevel::Blank));
     assert!(world.is_moving() && world.owner(&History::list()) == A);
     world.play(&[Heal, Up(B), Heal, Heal, Read(Y), Heal]).history.check().unwrap();
     assert_eq!(world.history.values(2), Some(vec![1]));
@@ -217,7 +217,7 @@ fn traps_11_and_12_a_wiped_holder_denies_nothing() {
         Release(Link(C, A)),
     ]);
     world.play(&[Release(Link(Y, C)), Release(Link(C, Y)), Get(Y, 1), Read(Y)]);
-    assert_eq!(world.standing(A), Some(Standing::Blank));
+    assert_eq!(world.trust_level(A), Some(TrustLevel::Blank));
     assert!(!world.history.succeeded(3));
     heal(&mut world);
     assert_eq!(world.history.values(3), Some(vec![2]));
@@ -226,7 +226,7 @@ fn traps_11_and_12_a_wiped_holder_denies_nothing() {
 #[test]
 fn a_wiped_holder_is_still_blank_after_another_restart() {
     let world = play(&[Put(X, 1), Cut(B), Cut(C), Wipe(A), Restart(A)]);
-    assert_eq!(world.standing(A), Some(Standing::Blank));
+    assert_eq!(world.trust_level(A), Some(TrustLevel::Blank));
 }
 
 #[test]
@@ -338,7 +338,7 @@ fn a_role_first_called_while_its_owner_is_in_doubt_starts_with_no_further_view()
     let apart = [(A, B), (A, C), (B, A), (B, C), (C, A), (C, B)].map(|(a, b)| Hold(Link(a, b)));
     let mut world = play(&apart);
     world.play(&[Restart(A), Restart(B), Restart(C), Act(X)]);
-    assert_eq!(world.standing(world.owner(&History::actor())), Some(Standing::Doubted));
+    assert_eq!(world.trust_level(world.owner(&History::actor())), Some(TrustLevel::Doubted));
     heal(&mut world);
     assert!(world.history.ends_well(1));
 }

@@ -13,7 +13,7 @@ use selvedge_store::testing::Disk;
 use selvedge_types::disk::{Area, DiskRequest};
 use selvedge_types::net::{Endpoint, Frame, Protocol, Sender, SocketAddr};
 use selvedge_types::operation::{Order, OutsideEffect};
-use selvedge_types::request::{Ask, Request, Say};
+use selvedge_types::request::{Request, RequestKind, Response};
 use selvedge_types::*;
 use selvedge_view::{Applicant, Cause, Edit, Founding, Grace, MemberRequest, RULES, View};
 
@@ -138,7 +138,7 @@ impl World {
             history: History::default(),
             outside: Vec::new(),
         };
-        (A..=D).for_each(|node| world.admit(node, Standing::Trusted));
+        (A..=D).for_each(|node| world.admit(node, TrustLevel::Trusted));
         let mut view = world.view.clone();
         for node in A..=C {
             world.ids[node] = view.owner(&History::list()).unwrap();
@@ -154,7 +154,7 @@ impl World {
                 parked: Vec::new(),
             });
             if node < X {
-                world.boot(node, Standing::Trusted, None);
+                world.boot(node, TrustLevel::Trusted, None);
             } else {
                 let router = Router::new(&mut world.rng, None, Default::default());
                 world.nodes[node].machine = Machine::Client(Box::new(router));
@@ -185,11 +185,11 @@ impl World {
         Edit::Down { peer: self.ids[node], incarnation, cause: Cause::Silent }
     }
 
-    fn admit(&mut self, node: usize, standing: Standing) {
+    fn admit(&mut self, node: usize, trust_level: TrustLevel) {
         let (applicant, predecessor) =
             (Box::new(applicant(self.ids[node])), self.incarnation(node));
         let incarnation = Incarnation(self.rng.u64());
-        self.decide(Edit::Admit { applicant, incarnation, predecessor, standing, rules: RULES });
+        self.decide(Edit::Admit { applicant, incarnation, predecessor, trust_level, rules: RULES });
     }
 
     fn kill(&mut self, node: usize) {
@@ -200,7 +200,7 @@ impl World {
         self.items.retain(|(channel, _)| *channel != Channel::Disk(node));
     }
 
-    fn boot(&mut self, node: usize, standing: Standing, remembered: Option<Remembered>) {
+    fn boot(&mut self, node: usize, trust_level: TrustLevel, remembered: Option<Remembered>) {
         self.items.retain(|(channel, _)| *channel != Channel::Views(node));
         self.nodes[node].view = self.view.clone();
         let registry = match self.old_builds.contains(&node) {
@@ -211,7 +211,7 @@ impl World {
         self.run(node, |it, cx| {
             let mut holding = Holding::open(cx, it.view.clone(), registry, &tuning);
             holding.contact = Contact { majority: true, proven_since: Some(Time::NEVER) };
-            let admitted = Some(Admitted { standing, stopped_by: None, remembered });
+            let admitted = Some(Admitted { trust_level, stopped_by: None, remembered });
             it.machine = Machine::Peer(Box::new(holding), admitted);
         });
     }
@@ -241,7 +241,7 @@ impl World {
             | Step::Wipe(node)
             | Step::Crash(node)
             | Step::CrashBack(node) => {
-                let remembered = (step.standing() == Standing::Trusted).then(|| {
+                let remembered = (step.trust_level() == TrustLevel::Trusted).then(|| {
                     let shelf = &self.holding(node).expect("only a running peer crashes").shelf;
                     Remembered { ends: shelf.ends(), contents: shelf.contents() }
                 });
@@ -253,8 +253,8 @@ impl World {
                     Step::Wipe(_) => self.nodes[node].disk = Disk::new(0),
                     _ => {}
                 }
-                self.admit(node, step.standing());
-                self.boot(node, step.standing(), remembered);
+                self.admit(node, step.trust_level());
+                self.boot(node, step.trust_level(), remembered);
             }
             Step::Replace(node) => {
                 let next = (A..=D).filter(|&other| other != node).map(|other| self.ids[other]);
@@ -416,8 +416,8 @@ impl World {
         Some(holding)
     }
 
-    pub fn standing(&self, node: usize) -> Option<Standing> {
-        Some(self.holding(node)?.shelf.slots.get(SLOT)?.standing)
+    pub fn trust_level(&self, node: usize) -> Option<TrustLevel> {
+        Some(self.holding(node)?.shelf.slots.get(SLOT)?.trust_level)
     }
 
     pub fn holds(&self, node: usize, chunk: u8) -> bool {
@@ -454,10 +454,10 @@ fn receive(node: &mut Node, cx: &mut Cx, from: Endpoint, frame: &Frame) -> bool 
     match (envelope.protocol, sender.peer) {
         (Protocol::Request, _) => match envelope.message().unwrap() {
             Request { epoch, .. } if epoch > version => return false,
-            Request { op, ask: Ask::Ping, .. } => {
-                Caller::new(from, op).answer(cx, version, Say::Pong)
+            Request { op, kind: RequestKind::Ping, .. } => {
+                Caller::new(from, op).answer(cx, version, Response::Pong)
             }
-            Request { op, ask, .. } => holding.on_request(cx, Caller::new(from, op), ask, body),
+            Request { op, kind, .. } => holding.on_request(cx, Caller::new(from, op), kind, body),
         },
         (Protocol::Replication, Some(peer)) => {
             match envelope.message::<ReplicationMessage>().unwrap() {

@@ -10,7 +10,7 @@ use crate::shelf::{Pos, Replica, Shelf};
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 use selvedge_types::net::{Frame, Lane, Outgoing};
-use selvedge_types::request::{CallId, Refusal, Say};
+use selvedge_types::request::{CallId, Refusal, Response};
 use selvedge_types::{
     Bytes, Cx, Duration, Event, Generation, PeerId, RoleId, SlotConfig, SlotId, Table, Time,
     ViewVersion,
@@ -106,7 +106,7 @@ impl Activation {
         }
         let old = core::mem::replace(self, Activation::new(self.role.clone(), self.slot));
         old.gate.abandon(cx, epoch);
-        old.unfinished.values().for_each(|caller| caller.answer(cx, epoch, Say::Deposed));
+        old.unfinished.values().for_each(|caller| caller.answer(cx, epoch, Response::Deposed));
         (self.queued, self.armed) = (old.queued, old.armed);
         (self.is_declared, self.unload_at) = (old.is_declared, old.unload_at);
     }
@@ -174,7 +174,7 @@ impl Activation {
         }
         self.yield_if_far_behind(cx, around);
         let (shelf, role) = (&mut *around.shelf, &self.role);
-        let Some(config) = shelf.vouching(self.slot).map(|slot| &slot.config) else { return };
+        let Some(config) = shelf.trusted_slot(self.slot).map(|slot| &slot.config) else { return };
         match self.phase {
             Phase::Waiting if config.missing.is_empty() => {
                 let next = shelf.replicas.seal_of(role).next_in(shelf.view.version());

@@ -6,7 +6,7 @@ use crate::shelf::{Pos, Shelf};
 use alloc::collections::VecDeque;
 use arrayvec::ArrayVec;
 use selvedge_types::net::Lane;
-use selvedge_types::request::{Refusal, Say};
+use selvedge_types::request::{Refusal, Response};
 use selvedge_types::{Cx, Duration, Generation, PeerId, RoleId, SlotConfig, Time, ViewVersion};
 
 #[derive(Default)]
@@ -25,7 +25,7 @@ pub struct Gate {
     /// When the newest record was made.
     pub recorded: Time,
     /// Answers, each with the index that must commit first.
-    answers: VecDeque<(u64, Caller, Say)>,
+    answers: VecDeque<(u64, Caller, Response)>,
     /// Replies for replicas to pass on, once this peer has their records on disk.
     handovers: VecDeque<(PeerId, Handover)>,
     /// A place, and when it was sent, to measure round trips by.
@@ -114,21 +114,21 @@ impl Gate {
     }
 
     /// Answers `caller` once `index` has committed.
-    pub fn answer(&mut self, cx: &mut Cx, index: u64, caller: Caller, say: Say) {
+    pub fn answer(&mut self, cx: &mut Cx, index: u64, caller: Caller, response: Response) {
         if index <= self.commit {
-            caller.answer(cx, self.epoch, say);
+            caller.answer(cx, self.epoch, response);
         } else {
             let is_in_order = self.answers.back().is_none_or(|(earlier, ..)| *earlier <= index);
             assert!(is_in_order, "an answer for record {index} would wait behind a later one");
-            self.answers.push_back((index, caller, say));
+            self.answers.push_back((index, caller, response));
         }
     }
 
     pub fn release(&mut self, cx: &mut Cx) {
-        while let Some((_, caller, say)) =
+        while let Some((_, caller, response)) =
             self.answers.pop_front_if(|(index, ..)| *index <= self.commit)
         {
-            caller.answer(cx, self.epoch, say);
+            caller.answer(cx, self.epoch, response);
         }
     }
 
@@ -151,10 +151,10 @@ impl Gate {
 
     /// Tells everyone who waits that their answer won't come from here.
     pub fn abandon(self, cx: &mut Cx, epoch: ViewVersion) {
-        for (_, caller, say) in self.answers {
-            match say {
-                Say::Reading { .. } => caller.refuse(cx, epoch, Refusal::Misdirected),
-                _ => caller.answer(cx, epoch, Say::Deposed),
+        for (_, caller, response) in self.answers {
+            match response {
+                Response::Reading { .. } => caller.refuse(cx, epoch, Refusal::Misdirected),
+                _ => caller.answer(cx, epoch, Response::Deposed),
             }
         }
     }

@@ -55,7 +55,7 @@ struct Shared {
     registry: Registry,
     /// Roles with records that have not been sent.
     unsent: Vec<RoleId>,
-    /// What this peer's own replica will have vouched for, once the journal is durable.
+    /// What this peer's own replica will have acknowledged, once the journal is durable.
     syncing: VecDeque<(Lsn, RoleId, Generation, Pos)>,
     /// Roles that wait only for a proof of majority contact.
     unproven: BTreeSet<RoleId>,
@@ -69,7 +69,8 @@ pub struct Owners {
     active: Table<RoleId, Box<Activation>>,
     /// How many of them act as the owner.
     acting: usize,
-    /// Roles that were first activated before their slot could vouch, so that no replica names them.
+    /// Roles that were first activated before their slot was trusted, so that no replica names
+    /// them.
     unborn: Table<SlotId, Vec<RoleId>>,
     /// An entry counts only while it equals its activation's `armed`.
     timers: BinaryHeap<Reverse<(Time, RoleId)>>,

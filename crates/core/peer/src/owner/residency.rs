@@ -62,7 +62,7 @@ impl Owners {
         }
     }
 
-    /// The peer now vouches for the slot.
+    /// The peer now trusts its copy of the slot.
     pub fn wake_slot(&mut self, cx: &mut Cx, around: &mut Around, slot: SlotId) {
         let created = around.shelf.replicas.contents(slot).into_iter().flat_map(|held| &held.roles);
         let active = created.filter(|role| self.active.contains_key(*role)).cloned();

@@ -6,7 +6,7 @@ use alloc::collections::VecDeque;
 use selvedge_role::Input;
 use selvedge_types::net::Lane;
 use selvedge_types::operation::Runaway;
-use selvedge_types::request::{Ask, Request};
+use selvedge_types::request::{Request, RequestKind};
 use selvedge_types::{Cx, Duration, OpId, RoleId, Time};
 
 const MOST: usize = 256;
@@ -40,8 +40,8 @@ impl Owners {
         reports.retain(|(_, known)| known.role != role);
         reports.drain(..reports.len().saturating_sub(MOST - 1));
         reports.push_back((cx.now, runaway.clone()));
-        let (shelf, ask) = (&*around.shelf, Ask::SetAside(runaway.clone()));
-        let request = Request { priority: u16::MAX, ..Request::new(OpId(0), ask) };
+        let (shelf, kind) = (&*around.shelf, RequestKind::SetAside(runaway.clone()));
+        let request = Request { priority: u16::MAX, ..Request::new(OpId(0), kind) };
         for holder in shelf.view.slot(shelf.slot_of(&role)).members() {
             shelf.send(cx, holder, Lane::Control, &request);
         }

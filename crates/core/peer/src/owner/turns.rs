@@ -8,7 +8,7 @@ use crate::shelf::{Pos, Record, Replica, Shelf};
 use alloc::{format, vec};
 use selvedge_role::{Control, Env, Input, Lifecycle, Registry, Reply, State, Write};
 use selvedge_types::operation::Invocation;
-use selvedge_types::request::{CallId, Refusal, RoundTrips, Say};
+use selvedge_types::request::{CallId, Refusal, Response, RoundTrips};
 use selvedge_types::{Cx, Duration, Generation, PeerId, Time};
 
 /// The wall clock may jump, so a durable timer is looked at again at least this often.
@@ -35,34 +35,38 @@ pub struct Work {
 pub fn query_unused(cx: &mut Cx, shelf: &Shelf, registry: &Registry, caller: Caller, work: &Work) {
     let Invocation { role, method, args } = &work.invocation;
     let (slot, generation) = (shelf.slot_of(role), Generation(0));
-    let say = match shelf.vouching(slot) {
-        None => Say::Refused(Refusal::CatchingUp),
-        Some(held) if !held.config.missing.is_empty() => Say::Refused(Refusal::Incomplete),
+    let response = match shelf.trusted_slot(slot) {
+        None => Response::Refused(Refusal::CatchingUp),
+        Some(held) if !held.config.missing.is_empty() => Response::Refused(Refusal::Incomplete),
         Some(_) => {
             let (wall_ms, seed, probe) = (cx.wall_ms, cx.rng.u64(), cx.probe);
             let env = Env { role, generation, wall_ms, seed, state_bytes: 0, probe };
-            Say::Reading { generation, result: registry.query(&State::new(), &env, method, args) }
+            Response::Reading {
+                generation,
+                result: registry.query(&State::new(), &env, method, args),
+            }
         }
     };
-    caller.answer(cx, shelf.epoch(slot), say);
+    caller.answer(cx, shelf.epoch(slot), response);
 }
 
 /// Says why a call must not create its role, if it must not.
 pub fn refuse_to_create(shelf: &Shelf, registry: &Registry, work: &Work) -> Option<Refusal> {
     let Invocation { role, method, .. } = &work.invocation;
     // A letter is counted by its receiver whatever it says.
-    let is_letter = matches!(work.id, Some(CallId::Letter { .. }));
+    let is_letter = matches!(work.id, Some(CallId::Message { .. }));
     if !is_letter && let Err(why) = registry.check_method(role, method) {
         return Some(Refusal::NoSuchMethod(format!("{why}")));
     }
     // Until the slot is trusted, the role may well exist.
-    let is_new = shelf.vouching(shelf.slot_of(role)).is_some() && Control::named(method).is_none();
+    let is_new =
+        shelf.trusted_slot(shelf.slot_of(role)).is_some() && Control::named(method).is_none();
     shelf.me.filter(|_| is_new && !shelf.has_memory_for(role)).map(|me| no_memory(shelf, me))
 }
 
 fn no_memory(shelf: &Shelf, holder: PeerId) -> Refusal {
     let name = shelf.view.member(holder).map_or("a holder", |member| &member.name);
-    Refusal::Barred(format!(
+    Refusal::NeedsOperator(format!(
         "the role can't grow, since roles have used up the memory budget of {name}; \
          shrink or delete some, add peers, or raise its --memory-mib"
     ))
@@ -103,7 +107,12 @@ impl Activation {
             let reply = (self.generation, shared.registry.query(state, &env, &method, &args));
             let pos = self.offer(cx, shelf, shared, caller, &round_trips, &reply);
             let (generation, result) = reply;
-            return self.gate.answer(cx, pos.index, caller, Say::Reading { generation, result });
+            return self.gate.answer(
+                cx,
+                pos.index,
+                caller,
+                Response::Reading { generation, result },
+            );
         };
         if self.is_declared && Control::named(&method) == Some(Control::Delete) {
             let why = format!("{} is declared; lower its kind's count first", self.role);
@@ -113,14 +122,14 @@ impl Activation {
             Some(Ok(reply)) => {
                 let pos = self.offer(cx, shelf, shared, caller, &round_trips, &reply);
                 let (generation, result) = reply;
-                self.gate.answer(cx, pos.index, caller, Say::Reply { generation, result });
+                self.gate.answer(cx, pos.index, caller, Response::Reply { generation, result });
             }
             Some(Err(refusal)) => caller.refuse(cx, self.gate.epoch, refusal),
             None => {
                 // Only the newest attempt waits here. An earlier one asks again if it still cares.
                 let earlier =
                     self.unfinished.insert(id, caller).filter(|earlier| *earlier != caller);
-                earlier.inspect(|earlier| earlier.answer(cx, self.gate.epoch, Say::Deposed));
+                earlier.inspect(|earlier| earlier.answer(cx, self.gate.epoch, Response::Deposed));
             }
         }
     }
@@ -218,7 +227,7 @@ impl Activation {
         }
         for (id, generation, result) in turn.resolved {
             if let Some(caller) = self.unfinished.remove(&id) {
-                self.gate.answer(cx, last.index, caller, Say::Reply { generation, result });
+                self.gate.answer(cx, last.index, caller, Response::Reply { generation, result });
             }
         }
         if (turn.has_effects || first)

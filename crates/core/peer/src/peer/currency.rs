@@ -6,22 +6,22 @@
 use super::Parts;
 use crate::orders;
 use crate::parking::Arrival;
-use selvedge_types::request::{Ask, Refusal};
+use selvedge_types::request::{Refusal, RequestKind};
 use selvedge_types::{Cx, Time};
 
 impl Parts {
-    /// Says why `ask` must wait, if it must, and then asks for the confirmation.
+    /// Says why `kind` must wait, if it must, and then asks for the confirmation.
     pub(super) fn awaits_confirmation(
         &mut self,
         cx: &mut Cx,
         arrival: &Arrival,
-        ask: &Ask,
+        kind: &RequestKind,
     ) -> Option<Refusal> {
         let shelf = &self.holding.as_ref()?.shelf;
-        let rests_on_view = match ask {
-            Ask::Confirm(hash) => !shelf.holds(hash) && !cx.bug("absent-on-old-proof"),
-            Ask::Put { pin, .. } => !shelf.view.knows_pin(*pin),
-            Ask::Order(order) => orders::rests_on_view(&shelf.view, order),
+        let rests_on_view = match kind {
+            RequestKind::Confirm(hash) => !shelf.holds(hash) && !cx.bug("absent-on-old-proof"),
+            RequestKind::Put { pin, .. } => !shelf.view.knows_pin(*pin),
+            RequestKind::Order(order) => orders::rests_on_view(&shelf.view, order),
             _ => false,
         };
         if !rests_on_view {

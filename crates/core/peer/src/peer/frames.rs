@@ -16,7 +16,8 @@ use selvedge_router::Consignment;
 use selvedge_types::net::{Access, Envelope, Lane, Protocol, WireError};
 use selvedge_types::operation::Order;
 use selvedge_types::request::{
-    Answer, Ask, CallId, LARGEST_GATHERED_ARGUMENT, Portion, Refusal, Request, Say, is_gathered,
+    Answer, CallId, LARGEST_GATHERED_ARGUMENT, Portion, Refusal, Request, RequestKind, Response,
+    is_gathered,
 };
 use selvedge_types::{Cx, ViewVersion};
 
@@ -81,7 +82,7 @@ impl Parts {
             Protocol::Request => {
                 let request: Request = envelope.message()?;
                 if arrival.access != Access::Peer
-                    && let Err(refusal) = check_limits(&arrival.frame, &request.ask)
+                    && let Err(refusal) = check_limits(&arrival.frame, &request.kind)
                 {
                     Caller::new(from, request.op).refuse(cx, ViewVersion(0), refusal);
                     return Ok(Taken::Yes);
@@ -169,75 +170,82 @@ impl Parts {
         request: Request,
         may_wait: bool,
     ) -> Taken {
-        let Request { op, epoch, priority, takedowns, ask, portion } = request;
+        let Request { op, epoch, priority, takedowns, kind, portion } = request;
         let part = if let Portion::Read(part) = portion { Some((part, cx.now)) } else { None };
-        let (caller, needed) = (Caller { to: arrival.from, op, part }, access_needed(&ask));
+        let (caller, needed) = (Caller { to: arrival.from, op, part }, access_needed(&kind));
         if arrival.access >= needed
-            && self.admission.admits(&ask, priority, arrival.unsent)
-            && let Some(refusal) = self.awaits_confirmation(cx, arrival, &ask)
+            && self.admission.admits(&kind, priority, arrival.unsent)
+            && let Some(refusal) = self.awaits_confirmation(cx, arrival, &kind)
         {
-            if matches!(ask, Ask::Order(_)) {
+            if matches!(kind, RequestKind::Order(_)) {
                 self.orders.confirm(caller);
             }
             return self.hold_back(cx, caller, refusal, may_wait);
         }
         let holding = self.holding.as_mut().filter(|holding| holding.shelf.is_open());
-        let refusal = match (ask, holding) {
+        let refusal = match (kind, holding) {
             _ if arrival.access < needed => Refusal::Forbidden,
-            (ask, _) if !self.admission.admits(&ask, priority, arrival.unsent) => {
+            (kind, _) if !self.admission.admits(&kind, priority, arrival.unsent) => {
                 cx.mark("admission-refuses");
                 self.counters.shed += 1;
                 caller.refuse(cx, ViewVersion(0), Refusal::Busy { retry_after_ms: 20 });
                 return Taken::Yes;
             }
-            (Ask::Ping, _) => {
+            (RequestKind::Ping, _) => {
                 // A ping that measures the two machines' queues must meet no third one's.
                 let lane = if Echoes::is_echo(op) { Lane::Control } else { Lane::Data };
-                cx.send(caller.to, lane, &Answer { op, epoch: ViewVersion(0), say: Say::Pong });
+                cx.send(
+                    caller.to,
+                    lane,
+                    &Answer { op, epoch: ViewVersion(0), response: Response::Pong },
+                );
                 return Taken::Yes;
             }
-            (Ask::SetAside(runaway), _) => {
+            (RequestKind::SetAside(runaway), _) => {
                 self.runaways.push(runaway);
                 // Holders pass it on to each other under no operation.
                 if op.0 != 0 {
-                    caller.answer(cx, ViewVersion(0), Say::Pong);
+                    caller.answer(cx, ViewVersion(0), Response::Pong);
                 }
                 return Taken::Yes;
             }
-            (Ask::Inspect(topic), _) => {
+            (RequestKind::Inspect(topic), _) => {
                 self.report(cx, caller, &topic);
                 return Taken::Yes;
             }
             (_, None) => Refusal::CatchingUp,
             // An old view may still be as an order wants, though the caller has changed it since.
             // A loss is declared when views are stuck, so that order waits for none.
-            (Ask::Order(order), Some(holding))
+            (RequestKind::Order(order), Some(holding))
                 if epoch > holding.shelf.view.version()
                     && !matches!(order, Order::DeclareLost(_)) =>
             {
                 Refusal::CatchingUp
             }
-            (Ask::Order(order), Some(holding)) => {
+            (RequestKind::Order(order), Some(holding)) => {
                 if self.orders.take(cx, &holding.shelf.view, caller, &order) {
                     self.membership.request_edit(cx, MemberRequest::Order(order));
                 }
                 return Taken::Yes;
             }
-            (Ask::Gather { invocation, .. }, _)
+            (RequestKind::Gather { invocation, .. }, _)
                 if invocation.args.len() > LARGEST_GATHERED_ARGUMENT =>
             {
                 Refusal::Misdirected
             }
-            (Ask::Gather { invocation, id }, Some(holding))
+            (RequestKind::Gather { invocation, id }, Some(holding))
                 if epoch <= holding.shelf.view.version() =>
             {
                 self.counters.gathered += 1;
                 self.router.gather(cx, Consignment { from: caller.to, op, invocation, id });
                 return Taken::Yes;
             }
-            (ask, Some(holding)) => {
-                let held = matches!(&ask, Ask::Get(hash) if holding.shelf.holds(hash));
-                let writes = matches!(ask, Ask::Put { .. } | Ask::Call { .. } | Ask::TakeDown(_));
+            (kind, Some(holding)) => {
+                let held = matches!(&kind, RequestKind::Get(hash) if holding.shelf.holds(hash));
+                let writes = matches!(
+                    kind,
+                    RequestKind::Put { .. } | RequestKind::Call { .. } | RequestKind::TakeDown(_)
+                );
                 let view = &holding.shelf.view;
                 let lacks_takedowns =
                     takedowns > view.takedowns() && !cx.bug("old-view-serves-takedowns");
@@ -247,12 +255,12 @@ impl Parts {
                     Refusal::NoMajority
                 } else {
                     if portion.offset() == 0 {
-                        self.counters.count(&ask);
+                        self.counters.count(&kind);
                     }
                     let body = arrival.frame.body.clone();
                     match portion {
-                        Portion::Write(part) => holding.on_part(cx, caller, ask, part, body),
-                        _ => holding.on_request(cx, caller, ask, body),
+                        Portion::Write(part) => holding.on_part(cx, caller, kind, part, body),
+                        _ => holding.on_request(cx, caller, kind, body),
                     }
                     return Taken::Yes;
                 };
@@ -300,9 +308,9 @@ fn may_forward(cx: &mut Cx, arrival: &Arrival, forward: &Forward) -> Result<bool
             && envelope.message() == Ok(PathMessage::Probe)
             && inner.size() <= LARGEST_PROBE);
     }
-    let Request { op, ask, .. } = envelope.message()?;
-    let verdict = match arrival.access >= access_needed(&ask) {
-        true => check_limits(&inner, &ask),
+    let Request { op, kind, .. } = envelope.message()?;
+    let verdict = match arrival.access >= access_needed(&kind) {
+        true => check_limits(&inner, &kind),
         false => Err(Refusal::Forbidden),
     };
     if let Err(refusal) = verdict {
@@ -313,32 +321,34 @@ fn may_forward(cx: &mut Cx, arrival: &Arrival, forward: &Forward) -> Result<bool
     Ok(forward.lane != Lane::Control)
 }
 
-fn access_needed(ask: &Ask) -> Access {
-    match ask {
-        Ask::Put { fence: Some(_), .. }
-        | Ask::Call { id: CallId::Letter { .. }, .. }
-        | Ask::Gather { id: Some(CallId::Letter { .. }), .. } => Access::Peer,
-        Ask::SetAside(_) => Access::Peer,
-        Ask::Call { invocation, .. } | Ask::Gather { invocation, id: Some(_) }
+fn access_needed(kind: &RequestKind) -> Access {
+    match kind {
+        RequestKind::Put { fence: Some(_), .. }
+        | RequestKind::Call { id: CallId::Message { .. }, .. }
+        | RequestKind::Gather { id: Some(CallId::Message { .. }), .. } => Access::Peer,
+        RequestKind::SetAside(_) => Access::Peer,
+        RequestKind::Call { invocation, .. } | RequestKind::Gather { invocation, id: Some(_) }
             if Control::named(&invocation.method).is_some() =>
         {
             Access::Admin
         }
-        Ask::Order(order) if order.fence().is_some() => Access::Peer,
-        Ask::Order(Order::CreatePin { .. }) => Access::Write,
-        Ask::Order(_) | Ask::TakeDown(_) => Access::Admin,
-        Ask::Put { .. } | Ask::Call { .. } | Ask::Gather { id: Some(_), .. } => Access::Write,
-        Ask::Get(_)
-        | Ask::GetCached { .. }
-        | Ask::AwaitCached(_)
-        | Ask::Confirm(_)
-        | Ask::Rotten(_)
-        | Ask::Query { .. }
-        | Ask::Gather { id: None, .. }
-        | Ask::QueryReplica { .. }
-        | Ask::Progress { .. }
-        | Ask::Witness(_)
-        | Ask::Inspect(_)
-        | Ask::Ping => Access::Read,
+        RequestKind::Order(order) if order.fence().is_some() => Access::Peer,
+        RequestKind::Order(Order::CreatePin { .. }) => Access::Write,
+        RequestKind::Order(_) | RequestKind::TakeDown(_) => Access::Admin,
+        RequestKind::Put { .. }
+        | RequestKind::Call { .. }
+        | RequestKind::Gather { id: Some(_), .. } => Access::Write,
+        RequestKind::Get(_)
+        | RequestKind::GetCached { .. }
+        | RequestKind::AwaitCached(_)
+        | RequestKind::Confirm(_)
+        | RequestKind::Rotten(_)
+        | RequestKind::Query { .. }
+        | RequestKind::Gather { id: None, .. }
+        | RequestKind::QueryReplica { .. }
+        | RequestKind::Progress { .. }
+        | RequestKind::Witness(_)
+        | RequestKind::Inspect(_)
+        | RequestKind::Ping => Access::Read,
     }
 }

@@ -3,7 +3,7 @@
 use alloc::format;
 use selvedge_types::net::Frame;
 use selvedge_types::operation::Invocation;
-use selvedge_types::request::{Ask, CallId, Refusal, check_key};
+use selvedge_types::request::{CallId, Refusal, RequestKind, check_key};
 use selvedge_types::{MAX_CHUNK_BYTES, MAX_MESSAGE_BYTES};
 
 /// A probe says nothing but who sent it.
@@ -12,13 +12,15 @@ pub const LARGEST_PROBE: usize = 256;
 const LARGEST_HEAD: usize = MAX_MESSAGE_BYTES + (4 << 10);
 
 /// Refuses a request that is past a limit, before it is queued or passed on.
-pub fn check_limits(frame: &Frame, ask: &Ask) -> Result<(), Refusal> {
+pub fn check_limits(frame: &Frame, kind: &RequestKind) -> Result<(), Refusal> {
     within("a chunk", frame.body.len(), MAX_CHUNK_BYTES)?;
     within("a request", frame.head.len(), LARGEST_HEAD)?;
-    let (invocation, id) = match ask {
-        Ask::Call { invocation, id, .. } => (invocation, Some(id)),
-        Ask::Gather { invocation, id } => (invocation, id.as_ref()),
-        Ask::Query { invocation, .. } | Ask::QueryReplica { invocation, .. } => (invocation, None),
+    let (invocation, id) = match kind {
+        RequestKind::Call { invocation, id, .. } => (invocation, Some(id)),
+        RequestKind::Gather { invocation, id } => (invocation, id.as_ref()),
+        RequestKind::Query { invocation, .. } | RequestKind::QueryReplica { invocation, .. } => {
+            (invocation, None)
+        }
         _ => return Ok(()),
     };
     within("a method's name", invocation.method.len(), Invocation::MAX_METHOD_BYTES)?;

@@ -136,17 +136,17 @@ impl Parts {
 
     fn on_membership(&mut self, cx: &mut Cx, notice: Notice) {
         match notice {
-            Notice::Admitted(standing) => {
+            Notice::Admitted(trust_level) => {
                 let remembered = self.remembered.take().filter(|_| self.membership.is_resumed());
                 let stopped_by = self.membership.stopped_by();
-                self.admitted = Some(Admitted { standing, stopped_by, remembered });
+                self.admitted = Some(Admitted { trust_level, stopped_by, remembered });
             }
             Notice::View { view, skipped } => {
                 self.counters.views += 1;
                 let holding = self.holding.get_or_insert_with(|| {
                     Holding::open(cx, view.clone(), self.registry.clone(), &self.tuning)
                 });
-                // A process that the view no longer lists must never vouch for anything again.
+                // A process that the view no longer lists must never acknowledge anything again.
                 if self.membership.me().is_none() {
                     holding.shelf.me = None;
                 }

@@ -9,7 +9,7 @@ use alloc::sync::Arc;
 use selvedge_role::{Env, Registry};
 use selvedge_store::Lsn;
 use selvedge_types::operation::{Invocation, RoleError};
-use selvedge_types::request::{Ahead, Answer, Progress, Refusal, Say};
+use selvedge_types::request::{Ahead, Answer, Progress, Refusal, Response};
 use selvedge_types::{Bytes, Cx, RoleId};
 
 /// What a reader asks of a replica.
@@ -31,8 +31,11 @@ pub fn on_inquiry(
 ) {
     let slot = shelf.slot_of(role);
     let epoch = shelf.epoch(slot);
-    let held =
-        if cx.bug("replica-reads-in-doubt") { shelf.slots.get(slot) } else { shelf.vouching(slot) };
+    let held = if cx.bug("replica-reads-in-doubt") {
+        shelf.slots.get(slot)
+    } else {
+        shelf.trusted_slot(slot)
+    };
     let Some(config) = held.map(|held| &held.config) else {
         let is_member = shelf.slots.get(slot).is_some();
         let why = if is_member { Refusal::CatchingUp } else { Refusal::Misdirected };
@@ -57,8 +60,8 @@ pub fn on_inquiry(
         Some(replica) if !cx.bug("replica-reads-before-sync") => replica.lsn,
         _ => Lsn::default(),
     };
-    let say = Say::Progress { progress: Progress { seal, last, is_firm }, result };
-    shelf.send_after(cx, lsn, caller.to, &Answer { op: caller.op, epoch, say });
+    let response = Response::Progress { progress: Progress { seal, last, is_firm }, result };
+    shelf.send_after(cx, lsn, caller.to, &Answer { op: caller.op, epoch, response });
 }
 
 /// The method's result, unless it failed in a way that the owner's build might not.

@@ -1,10 +1,10 @@
-//! The fence itself: what a replica accepts from an owner, and what it vouches for.
+//! The fence itself: what a replica accepts from an owner, and what it acknowledges.
 
 use super::{Handover, Pulls, ReplicationMessage, Step};
 use crate::shelf::{Pos, Record, Shelf};
 use alloc::vec::Vec;
 use selvedge_types::net::Lane;
-use selvedge_types::request::{Answer, Refusal, Say};
+use selvedge_types::request::{Answer, Refusal, Response};
 use selvedge_types::{Cx, Generation, PeerId, RoleId, ViewVersion};
 
 /// Who says that it owns a role.
@@ -25,7 +25,7 @@ pub fn on_append(
     log: Option<(Pos, Vec<Record>)>,
 ) {
     let open = shelf
-        .vouching(shelf.slot_of(role))
+        .trusted_slot(shelf.slot_of(role))
         .is_some_and(|slot| generation.view() >= slot.config.floor);
     if open && shelf.takes(log.as_ref().map_or(&[], |(_, records)| records)) {
         shelf.replicas.seal(role, generation);
@@ -58,7 +58,7 @@ pub fn report(cx: &mut Cx, shelf: &mut Shelf, to: PeerId, role: &RoleId) {
     let slot = shelf.slot_of(role);
     let (Some(to), Some(held)) = (shelf.view.endpoint(to), shelf.slots.get(slot)) else { return };
     let message = |step| ReplicationMessage { role: role.clone(), epoch: held.config.epoch, step };
-    match shelf.vouching(slot).and(shelf.replicas.get(role)) {
+    match shelf.trusted_slot(slot).and(shelf.replicas.get(role)) {
         Some(replica) => {
             let last = replica.log.last();
             assert!(replica.seal >= last.generation, "{role} has a record above its seal");
@@ -84,7 +84,7 @@ pub fn on_handover(
 ) {
     let Handover { pos, to, op, generation, result } = handover;
     let (Some(slot), Some(replica)) =
-        (shelf.vouching(shelf.slot_of(role)), shelf.replicas.get(role))
+        (shelf.trusted_slot(shelf.slot_of(role)), shelf.replicas.get(role))
     else {
         return;
     };
@@ -92,18 +92,18 @@ pub fn on_handover(
         && slot.config.is_quorum(|peer| peer == owner || Some(peer) == shelf.me);
     if quorum && replica.seal == pos.generation && replica.log.last() >= pos {
         cx.mark("replica-hands-over-reply");
-        let answer = Answer { op, epoch, say: Say::Reply { generation, result } };
+        let answer = Answer { op, epoch, response: Response::Reply { generation, result } };
         shelf.send_after(cx, replica.lsn, to, &answer);
     }
 }
 
 /// What this member says to a reader of `role`. A seal that is not yet on disk only errs high.
-pub fn witness(cx: &Cx, shelf: &Shelf, role: &RoleId) -> Say {
+pub fn witness(cx: &Cx, shelf: &Shelf, role: &RoleId) -> Response {
     let slot = shelf.slot_of(role);
-    match shelf.vouching(slot) {
-        Some(_) if cx.bug("witness-hides-seal") => Say::Sealed(Generation(0)),
-        Some(_) => Say::Sealed(shelf.replicas.seal_of(role)),
-        None if shelf.slots.get(slot).is_some() => Say::Refused(Refusal::CatchingUp),
-        None => Say::Refused(Refusal::Misdirected),
+    match shelf.trusted_slot(slot) {
+        Some(_) if cx.bug("witness-hides-seal") => Response::Sealed(Generation(0)),
+        Some(_) => Response::Sealed(shelf.replicas.seal_of(role)),
+        None if shelf.slots.get(slot).is_some() => Response::Refused(Refusal::CatchingUp),
+        None => Response::Refused(Refusal::Misdirected),
     }
 }

@@ -1,4 +1,4 @@
-//! A frame that waits for the journal entries that it vouches for.
+//! A frame that waits for the journal entries that it acknowledges.
 
 use alloc::boxed::Box;
 use selvedge_store::Lsn;
@@ -9,7 +9,7 @@ pub struct Gated {
     /// It leaves once the journal is durable up to here.
     pub lsn: Lsn,
     outgoing: Outgoing,
-    /// Emitted when the frame leaves, since until then a crash takes the vouch back.
+    /// Emitted when the frame leaves, since until then a crash takes the acknowledgement back.
     pub event: Option<Box<Event>>,
 }
 

@@ -33,7 +33,7 @@ use selvedge_store::{Journal, JournalNotice, Lsn};
 use selvedge_types::disk::{Area, DiskDone};
 use selvedge_types::net::{Endpoint, Lane, Message};
 use selvedge_types::{
-    Cx, Event, Hash, Incarnation, PeerId, RoleId, SlotId, Standing, Time, ViewVersion,
+    Cx, Event, Hash, Incarnation, PeerId, RoleId, SlotId, Time, TrustLevel, ViewVersion,
 };
 use selvedge_view::{Holdings, Taken, View};
 pub use slots::{Slot, Slots};
@@ -42,7 +42,7 @@ pub use trust::{Contents, Ends, Remembered};
 
 /// What membership made of the data folder.
 pub struct Admitted {
-    pub standing: Standing,
+    pub trust_level: TrustLevel,
     /// The last process that left a stop token.
     pub stopped_by: Option<Incarnation>,
     /// From the boot record of the last process that used the folder.
@@ -52,7 +52,9 @@ pub struct Admitted {
 impl Admitted {
     /// Whether no earlier process of this peer was ever admitted.
     pub fn is_first(&self) -> bool {
-        self.standing == Standing::Trusted && self.stopped_by.is_none() && self.remembered.is_none()
+        self.trust_level == TrustLevel::Trusted
+            && self.stopped_by.is_none()
+            && self.remembered.is_none()
     }
 }
 
@@ -71,9 +73,9 @@ pub struct Shelf {
     recovery: Recovery,
     checkpoint: Checkpoint,
     /// The most that each half of the disk allows, once it has been read.
-    roles_opened: Option<Standing>,
-    chunks_opened: Option<Standing>,
-    /// Frames that vouch for journal entries. They leave in order, once those are durable.
+    roles_opened: Option<TrustLevel>,
+    chunks_opened: Option<TrustLevel>,
+    /// Frames that acknowledge journal entries. They leave in order, once those are durable.
     gated: VecDeque<Gated>,
     /// The entry that records a loss of chunks, until it is durable.
     blank_at: Option<Lsn>,
@@ -111,8 +113,8 @@ impl Shelf {
     }
 
     pub fn on_chunks_opened(&mut self, damaged: bool) {
-        let intact = if self.chunks.was_torn() { Standing::Doubted } else { Standing::Trusted };
-        self.chunks_opened = Some(if damaged { Standing::Blank } else { intact });
+        let intact = if self.chunks.was_torn() { TrustLevel::Doubted } else { TrustLevel::Trusted };
+        self.chunks_opened = Some(if damaged { TrustLevel::Blank } else { intact });
     }
 
     pub fn on_journal_disk(&mut self, cx: &mut Cx, done: DiskDone) {
@@ -130,7 +132,7 @@ impl Shelf {
                 }
                 JournalNotice::Opened { damaged, .. } => {
                     self.roles_opened =
-                        Some(if damaged { Standing::Blank } else { Standing::Trusted });
+                        Some(if damaged { TrustLevel::Blank } else { TrustLevel::Trusted });
                 }
                 JournalNotice::Durable => {}
             }
@@ -146,58 +148,60 @@ impl Shelf {
 
     /// Takes up the peer's slots, once the disk is open.
     pub fn admit(&mut self, cx: &mut Cx, me: PeerId, admitted: Admitted) -> Vec<SlotId> {
-        let disk = self.roles_opened.min(self.chunks_opened).unwrap_or(Standing::Blank);
+        let disk = self.roles_opened.min(self.chunks_opened).unwrap_or(TrustLevel::Blank);
         let first = admitted.is_first();
-        let mut standing = if first { Standing::Trusted } else { admitted.standing.min(disk) };
+        let mut trust_level =
+            if first { TrustLevel::Trusted } else { admitted.trust_level.min(disk) };
         // A doubted disk is believed up to its records of levelling, but this one lost older names.
         let mut is_void = self.chunks.was_torn_within(self.replicas.levelled_chunks);
         // The list is out of date if a process has run since the one that wrote it.
-        let is_orderly = standing == Standing::Trusted && admitted.stopped_by.is_some();
+        let is_orderly = trust_level == TrustLevel::Trusted && admitted.stopped_by.is_some();
         let listed = if is_orderly { &self.recovery.segments[..] } else { &[] };
         // A crash may tear a segment's end, so the record says how far each must be whole.
-        let mut remembered = admitted.remembered.filter(|_| admitted.standing == Standing::Trusted);
+        let mut remembered =
+            admitted.remembered.filter(|_| admitted.trust_level == TrustLevel::Trusted);
         if core::mem::take(&mut self.lost_segments) || !self.chunks.store().found_all(listed) {
             cx.mark("slots-lack-segments");
             cx.warn("segment files are missing from the data folder; catching up".into());
-            (standing, is_void, remembered) = (standing.min(Standing::Doubted), true, None);
+            (trust_level, is_void, remembered) = (trust_level.min(TrustLevel::Doubted), true, None);
         }
-        if standing == Standing::Blank {
+        if trust_level == TrustLevel::Blank {
             cx.mark("slots-blank-disk");
             cx.warn("the data folder is empty, damaged or old; catching up from others".into());
             self.replicas.forget_levelled(true);
         } else if is_void {
             self.replicas.forget_levelled(false);
         }
-        if is_void || self.chunks_opened == Some(Standing::Blank) {
+        if is_void || self.chunks_opened == Some(TrustLevel::Blank) {
             self.blank_at = Some(self.replicas.journal.last());
         } else {
             // A torn end only overrules a stop token, and this admission has spent that.
             self.chunks.accept_damage(cx);
         }
         // The journal stays damaged until it has been written again.
-        if self.roles_opened == Some(Standing::Blank) {
+        if self.roles_opened == Some(TrustLevel::Blank) {
             self.checkpoint.begin(&mut self.replicas);
         }
         self.replicas.wiped = self.view.member(me).map_or(ViewVersion(0), |member| member.wiped);
         let bug = cx.bug("trust-restarted-disk");
         if bug {
-            standing = Standing::Trusted;
+            trust_level = TrustLevel::Trusted;
         }
         self.me = Some(me);
         self.slots.found(self.replicas.slots.keys().copied().chain(self.chunks.occupied()));
         let closed = core::mem::take(&mut self.recovery).left_trusted(admitted.stopped_by);
-        let remembered = remembered.filter(|_| standing != Standing::Blank);
+        let remembered = remembered.filter(|_| trust_level != TrustLevel::Blank);
         let inherited = remembered.map(|it| self.inherit(cx, it)).unwrap_or_default();
         let replicas = &self.replicas;
         let changes = self.slots.adopt(&self.view, me, true, |slot| {
-            if standing == Standing::Trusted && (first || bug || closed.contains(&slot))
+            if trust_level == TrustLevel::Trusted && (first || bug || closed.contains(&slot))
                 || inherited.binary_search(&slot).is_ok()
             {
-                Standing::Trusted
+                TrustLevel::Trusted
             } else if replicas.is_blank(slot) {
-                Standing::Blank
+                TrustLevel::Blank
             } else {
-                Standing::Doubted
+                TrustLevel::Doubted
             }
         });
         self.trust.on_view(&self.slots);
@@ -207,7 +211,7 @@ impl Shelf {
 
     /// Follows `self.view`, and returns the slots that entered a new epoch.
     pub fn follow(&mut self, cx: &mut Cx, me: PeerId, skipped: bool) -> Vec<SlotId> {
-        let changes = self.slots.adopt(&self.view, me, skipped, |_| Standing::Blank);
+        let changes = self.slots.adopt(&self.view, me, skipped, |_| TrustLevel::Blank);
         self.trust.on_view(&self.slots);
         self.drop_slots(cx, &changes.left);
         changes.entered
@@ -241,8 +245,8 @@ impl Shelf {
     }
 
     /// The slot, if the peer may seal, witness and accept fenced effects for it.
-    pub fn vouching(&self, slot: SlotId) -> Option<&Slot> {
-        self.slots.get(slot).filter(|slot| self.me.is_some_and(|me| slot.vouches(me)))
+    pub fn trusted_slot(&self, slot: SlotId) -> Option<&Slot> {
+        self.slots.get(slot).filter(|slot| self.me.is_some_and(|me| slot.acks(me)))
     }
 
     pub fn send<M: Message>(&self, cx: &mut Cx, to: PeerId, lane: Lane, message: &M) {
@@ -302,7 +306,7 @@ impl Shelf {
     /// Records which slots the next start may trust. Nothing may change them afterwards.
     pub fn close(&mut self) {
         let complete = |(id, slot): (SlotId, &Slot)| {
-            (slot.standing == Standing::Trusted && self.chunks.is_filled(id)).then_some(id)
+            (slot.trust_level == TrustLevel::Trusted && self.chunks.is_filled(id)).then_some(id)
         };
         let mut trusted: Vec<SlotId> = self.slots.iter().filter_map(complete).collect();
         trusted.sort_unstable();

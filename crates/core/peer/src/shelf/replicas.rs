@@ -1,6 +1,6 @@
 //! Every role replica and chunk fence that the peer holds, and the journal that keeps them.
 //!
-//! A change shows in memory at once. Whoever vouches for it first waits for its [`Lsn`].
+//! A change shows in memory at once. Whoever acknowledges it first waits for its [`Lsn`].
 
 use super::digest::Sum;
 use super::entry::Entry;

@@ -2,12 +2,12 @@
 
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
-use selvedge_types::{PeerId, SlotConfig, SlotId, Standing, ViewVersion};
+use selvedge_types::{PeerId, SlotConfig, SlotId, TrustLevel, ViewVersion};
 use selvedge_view::View;
 
 pub struct Slot {
     pub config: SlotConfig,
-    pub standing: Standing,
+    pub trust_level: TrustLevel,
     /// The peer has, or knows the name of, everything acknowledged before this epoch.
     pub level: ViewVersion,
     /// The last epoch in which the slot was incomplete and the peer took all that the members who
@@ -33,8 +33,8 @@ impl Slot {
     }
 
     /// Whether the peer may seal, witness and accept fenced effects.
-    pub fn vouches(&self, me: PeerId) -> bool {
-        self.standing == Standing::Trusted && self.config.up.contains(&me)
+    pub fn acks(&self, me: PeerId) -> bool {
+        self.trust_level == TrustLevel::Trusted && self.config.up.contains(&me)
     }
 
     fn enter(&mut self, config: SlotConfig, me: PeerId, skipped: bool) {
@@ -46,7 +46,7 @@ impl Slot {
                 config.epoch;
         }
         if !config.holders.contains(&me) && config.placed != self.config.placed {
-            (self.standing, self.level) = (Standing::Blank, ViewVersion(0));
+            (self.trust_level, self.level) = (TrustLevel::Blank, ViewVersion(0));
         }
         self.config = config;
     }
@@ -110,7 +110,7 @@ impl Slots {
         self.get(slot).is_some_and(|held| {
             let config = &held.config;
             let calm = config.next.is_none() && config.up.len() == config.holders.len();
-            !held.has_gathered() && (held.standing != Standing::Trusted || !calm)
+            !held.has_gathered() && (held.trust_level != TrustLevel::Trusted || !calm)
                 || self.is_behind(slot)
                 || self.is_suspect(slot)
         })
@@ -168,21 +168,21 @@ impl Slots {
         self.leftover.extend(old.map(|(gone, _)| gone));
     }
 
-    /// Follows `view`. `standing` judges a slot that the peer turns out to be a holder of.
+    /// Follows `view`. `trust_level` judges a slot that the peer turns out to be a holder of.
     pub fn adopt(
         &mut self,
         view: &View,
         me: PeerId,
         skipped: bool,
-        standing: impl Fn(SlotId) -> Standing,
+        trust_level: impl Fn(SlotId) -> TrustLevel,
     ) -> Changes {
         let mut changes = Changes::default();
         if !view.slots_of(me).eq(self.ids.iter().copied()) {
             self.replace(view.slots_of(me).collect(), |id| {
                 let holder = view.slot(id).holders.contains(&me);
-                let standing = if holder { standing(id) } else { Standing::Blank };
+                let trust_level = if holder { trust_level(id) } else { TrustLevel::Blank };
                 let (level, pooled, outlived) = Default::default();
-                Slot { config: SlotConfig::default(), standing, level, pooled, outlived }
+                Slot { config: SlotConfig::default(), trust_level, level, pooled, outlived }
             });
         }
         let returned = view.member(me).filter(|it| it.is_returning()).map(|it| it.since);

@@ -4,7 +4,7 @@
 use super::{Shelf, Slots};
 use alloc::vec::Vec;
 use selvedge_store::{Extent, Journal, JournalEnd, Lsn};
-use selvedge_types::{Cx, Duration, SlotId, Standing, Time};
+use selvedge_types::{Cx, Duration, SlotId, Time, TrustLevel};
 use serde::{Deserialize, Serialize};
 
 /// Listing the trusted slots visits them all, so it is done at most this often.
@@ -60,8 +60,9 @@ impl Trust {
 
     /// A view may have taken slots away, and that must show before their data goes.
     pub(super) fn on_view(&mut self, slots: &Slots) {
-        let is_trusted =
-            |slot: &SlotId| slots.get(*slot).is_some_and(|it| it.standing == Standing::Trusted);
+        let is_trusted = |slot: &SlotId| {
+            slots.get(*slot).is_some_and(|it| it.trust_level == TrustLevel::Trusted)
+        };
         let before = self.durable.len();
         self.durable.retain(is_trusted);
         self.next.iter_mut().for_each(|(_, next)| next.retain(is_trusted));
@@ -71,8 +72,9 @@ impl Trust {
 
     pub(super) fn flush(&mut self, cx: &Cx, slots: &Slots, journal: &Journal) {
         if self.deadline() <= cx.now {
-            let is_taken = |standing| standing == Standing::Trusted || cx.bug("record-trusts-all");
-            let trusted = slots.iter().filter(|(_, slot)| is_taken(slot.standing));
+            let is_taken =
+                |trust_level| trust_level == TrustLevel::Trusted || cx.bug("record-trusts-all");
+            let trusted = slots.iter().filter(|(_, slot)| is_taken(slot.trust_level));
             self.next = Some((journal.last(), trusted.map(|(id, _)| id).collect()));
             (self.may_have_grown, self.survey_at) = (false, cx.now + SURVEY_GAP);
         }

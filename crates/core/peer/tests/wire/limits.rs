@@ -6,12 +6,13 @@ use selvedge_net::{Forward, Leg, PathMessage};
 use selvedge_types::net::{Access, Frame, Lane, MAX_FRAME_BYTES, Outgoing, Sender};
 use selvedge_types::operation::Invocation;
 use selvedge_types::request::{
-    Ahead, Answer, Ask, CallId, MAX_KEY_BYTES, Portion, Refusal, Request, Say, WritePart,
+    Ahead, Answer, CallId, MAX_KEY_BYTES, Portion, Refusal, Request, RequestKind, Response,
+    WritePart,
 };
 use selvedge_types::*;
 
-fn request(ask: Ask, body_bytes: usize) -> Frame {
-    let request = Request { priority: u16::MAX, ..Request::new(OpId(1), ask) };
+fn request(kind: RequestKind, body_bytes: usize) -> Frame {
+    let request = Request { priority: u16::MAX, ..Request::new(OpId(1), kind) };
     Frame::new(Sender::default(), &request, vec![0; body_bytes].into())
 }
 
@@ -39,7 +40,7 @@ fn sent_for(fabric: &mut Fabric, access: Access, frame: Frame) -> Vec<Outgoing> 
 fn is_refusal(sends: &[Outgoing]) -> bool {
     let [Outgoing { to: STRANGER, frame, .. }] = sends else { return false };
     let answer = frame.open().unwrap().message();
-    matches!(answer, Ok(Answer { say: Say::Refused(Refusal::Invalid(_)), .. }))
+    matches!(answer, Ok(Answer { response: Response::Refused(Refusal::Invalid(_)), .. }))
 }
 
 #[test]
@@ -48,14 +49,19 @@ fn a_request_past_a_limit_is_neither_kept_nor_passed_on() {
     let named = Invocation { method: "m".repeat(1 << 20).into(), ..read.clone() };
     let argued = Invocation { args: vec![b' '; MAX_MESSAGE_BYTES + 1].into(), ..read.clone() };
     let key = Some(CallId::Key("k".repeat(1 << 20).into()));
-    let put = Ask::Put { hash: Hash::of(b""), pin: PinId::PERMANENT, fence: None, has_body: true };
+    let put = RequestKind::Put {
+        hash: Hash::of(b""),
+        pin: PinId::PERMANENT,
+        fence: None,
+        has_body: true,
+    };
     let requests = [
-        request(Ask::Gather { invocation: named, id: None }, 0),
-        request(Ask::Gather { invocation: read, id: key }, 0),
-        request(Ask::Query { invocation: argued, round_trips: Default::default() }, 0),
+        request(RequestKind::Gather { invocation: named, id: None }, 0),
+        request(RequestKind::Gather { invocation: read, id: key }, 0),
+        request(RequestKind::Query { invocation: argued, round_trips: Default::default() }, 0),
         request(put, MAX_CHUNK_BYTES + 1),
         // Its envelope would grow past what a link takes, which counts as a broken link.
-        request(Ask::Ping, MAX_FRAME_BYTES - 40),
+        request(RequestKind::Ping, MAX_FRAME_BYTES - 40),
     ];
     let mut fabric = running();
     for (number, frame) in requests.into_iter().enumerate() {
@@ -73,8 +79,10 @@ fn a_request_at_every_limit_is_passed_on() {
         ..list("", "")
     };
     let id = CallId::Key("k".repeat(MAX_KEY_BYTES).into());
-    let call =
-        request(Ask::Call { invocation, id, round_trips: Default::default() }, MAX_CHUNK_BYTES);
+    let call = request(
+        RequestKind::Call { invocation, id, round_trips: Default::default() },
+        MAX_CHUNK_BYTES,
+    );
     let sends = sent_for(&mut running(), Access::Write, forwarded(call, Lane::Bulk));
     assert_eq!(Vec::from_iter(sends.iter().map(|it| it.to)), [endpoint(1)]);
 }
@@ -90,7 +98,7 @@ fn only_a_clients_bare_probe_shares_the_lane_of_heartbeats() {
     assert_eq!(lanes(probe(1 << 20)), []);
     let padded = [&probe(0).head[..], &[0; 1 << 20]].concat().into();
     assert_eq!(lanes(Frame { head: padded, body: Bytes::new() }), []);
-    assert_eq!(lanes(request(Ask::Ping, 0)), []);
+    assert_eq!(lanes(request(RequestKind::Ping, 0)), []);
 }
 
 #[test]
@@ -101,8 +109,8 @@ fn a_reader_that_names_impossible_records_leaves_no_trace() {
         let last = Pos { generation: Generation(u64::MAX), index: u64::MAX };
         for peer in (0..4).map(PeerId) {
             let role = RoleId::new("list", number).unwrap();
-            let ask = Ask::Progress { role, ahead: Some(Ahead { peer, last }) };
-            fabric.receive(node, (STRANGER, Access::Read), request(ask, 0));
+            let kind = RequestKind::Progress { role, ahead: Some(Ahead { peer, last }) };
+            fabric.receive(node, (STRANGER, Access::Read), request(kind, 0));
         }
     }
     fabric.wait(5);
@@ -124,14 +132,14 @@ fn uploads_that_were_refused_for_lack_of_room_make_room() {
     let (mut fabric, body) = (running(), Bytes::from(vec![0; PART]));
     let mut is_received = |op: u64, part: usize| {
         let hash = Hash::of(&op.to_le_bytes());
-        let ask = Ask::Put { hash, pin: PinId::PERMANENT, fence: None, has_body: true };
+        let kind = RequestKind::Put { hash, pin: PinId::PERMANENT, fence: None, has_body: true };
         let (offset, total) = ((part * PART) as u32, MAX_CHUNK_BYTES as u32);
         let portion = Portion::Write(WritePart { offset, total, spread: false, resumes: None });
-        let request = Request { priority: u16::MAX, portion, ..Request::new(OpId(op), ask) };
+        let request = Request { priority: u16::MAX, portion, ..Request::new(OpId(op), kind) };
         let frame = Frame::new(Sender::default(), &request, body.clone());
         sent_for(&mut fabric, Access::Write, frame).iter().any(|send| {
             let answer = send.frame.open().unwrap().message();
-            matches!(answer, Ok(Answer { say: Say::Received { .. }, .. }))
+            matches!(answer, Ok(Answer { response: Response::Received { .. }, .. }))
         })
     };
     // Together they need more than there is, and none is whole when it runs out.

@@ -19,7 +19,7 @@ use selvedge_net::{Forward, Leg, PathMessage};
 use selvedge_peer::{Input, describe};
 use selvedge_types::net::{Access, Endpoint, Frame, Lane, Protocol, Sender};
 use selvedge_types::operation::{Done, Operation, Order};
-use selvedge_types::request::{Answer, Ask, CallId, Refusal, Request, Say};
+use selvedge_types::request::{Answer, CallId, Refusal, Request, RequestKind, Response};
 use selvedge_types::*;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -102,28 +102,36 @@ fn a_peer_lies(seed: u64) {
 fn temptations() -> impl Iterator<Item = Frame> {
     let from = Fence { role: "list/1".parse().unwrap(), generation: Generation(1 << 40) };
     let (hash, invocation) = (Hash::of(b"loot"), list("append", r#"{"value":2}"#));
-    let call =
-        |id| Ask::Call { invocation: invocation.clone(), id, round_trips: Default::default() };
-    let gather = |id| Ask::Gather { invocation: invocation.clone(), id: Some(id) };
-    let letter = CallId::Letter { from: from.clone(), seq: 1, backlog: Default::default() };
+    let call = |id| RequestKind::Call {
+        invocation: invocation.clone(),
+        id,
+        round_trips: Default::default(),
+    };
+    let gather = |id| RequestKind::Gather { invocation: invocation.clone(), id: Some(id) };
+    let letter = CallId::Message { from: from.clone(), seq: 1, backlog: Default::default() };
     let asks = [
-        Ask::Put { hash, pin: Default::default(), fence: None, has_body: true },
-        Ask::Put { hash, pin: Default::default(), fence: Some(from.clone()), has_body: true },
+        RequestKind::Put { hash, pin: Default::default(), fence: None, has_body: true },
+        RequestKind::Put {
+            hash,
+            pin: Default::default(),
+            fence: Some(from.clone()),
+            has_body: true,
+        },
         call(CallId::Key("key".into())),
         call(letter.clone()),
         gather(CallId::Key("key".into())),
         gather(letter),
-        Ask::Query { invocation: invocation.clone(), round_trips: Default::default() },
-        Ask::Order(Order::Remove("p3".into())),
-        Ask::Order(Order::DeclareLost("p3".into())),
-        Ask::Order(Order::DeclareRoles { kind: "list".into(), count: 3 }),
-        Ask::GetCached { hash, homes: 1, may_fetch: true },
-        Ask::AwaitCached(hash),
-        Ask::Rotten(Hash::of(&[1; 40])),
+        RequestKind::Query { invocation: invocation.clone(), round_trips: Default::default() },
+        RequestKind::Order(Order::Remove("p3".into())),
+        RequestKind::Order(Order::DeclareLost("p3".into())),
+        RequestKind::Order(Order::DeclareRoles { kind: "list".into(), count: 3 }),
+        RequestKind::GetCached { hash, homes: 1, may_fetch: true },
+        RequestKind::AwaitCached(hash),
+        RequestKind::Rotten(Hash::of(&[1; 40])),
     ];
     let sender = Sender { peer: Some(PeerId(0)), view: ViewVersion(2), ..Sender::default() };
-    asks.into_iter().flat_map(move |ask| {
-        let request = Request { priority: u16::MAX, ..Request::new(OpId(1), ask) };
+    asks.into_iter().flat_map(move |kind| {
+        let request = Request { priority: u16::MAX, ..Request::new(OpId(1), kind) };
         let frame = Frame::new(sender, &request, Bytes::from_static(b"loot"));
         let letter = Letter { from: CLIENT, to: 0, frame };
         disguises(&letter)
@@ -144,16 +152,17 @@ fn is_allowed(frame: &Frame, access: Access) -> bool {
         ) => return true,
         _ => None,
     };
-    match request.map(|request| request.ask) {
-        Some(Ask::Put { fence: Some(_), .. } | Ask::Call { id: CallId::Letter { .. }, .. }) => {
-            false
+    match request.map(|request| request.kind) {
+        Some(
+            RequestKind::Put { fence: Some(_), .. }
+            | RequestKind::Call { id: CallId::Message { .. }, .. },
+        ) => false,
+        Some(RequestKind::Gather { id: Some(id), .. }) => {
+            access != Access::Read && !matches!(id, CallId::Message { .. })
         }
-        Some(Ask::Gather { id: Some(id), .. }) => {
-            access != Access::Read && !matches!(id, CallId::Letter { .. })
-        }
-        Some(Ask::Order(_)) => access == Access::Admin,
-        Some(Ask::Put { .. } | Ask::Call { .. }) => access != Access::Read,
-        ask => ask.is_some(),
+        Some(RequestKind::Order(_)) => access == Access::Admin,
+        Some(RequestKind::Put { .. } | RequestKind::Call { .. }) => access != Access::Read,
+        kind => kind.is_some(),
     }
 }
 
@@ -161,8 +170,9 @@ fn is_allowed(frame: &Frame, access: Access) -> bool {
 fn assert_inert(frame: &Frame, out: &Outputs) {
     let is_harmless = |frame: &Frame| {
         let envelope = frame.open().unwrap();
-        let say = envelope.message().map(|answer: Answer| answer.say);
-        envelope.protocol == Protocol::Follow || say == Ok(Say::Refused(Refusal::Forbidden))
+        let response = envelope.message().map(|answer: Answer| answer.response);
+        envelope.protocol == Protocol::Follow
+            || response == Ok(Response::Refused(Refusal::Forbidden))
     };
     let is_inert = out.sends.iter().all(|send| send.to == STRANGER && is_harmless(&send.frame))
         && out.disk.is_empty()

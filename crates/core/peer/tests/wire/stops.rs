@@ -1,4 +1,4 @@
-//! An orderly stop vouches only for what that very process had loaded and closed.
+//! An orderly stop speaks only for what that very process had loaded and closed.
 
 use super::fabric::{Fabric, list};
 use selvedge_peer::Input;

@@ -235,7 +235,7 @@ fn locate(id: &CallId) -> Bytes {
             Some((name, _)) => Space::Keys.key(&[], &[&[u8::MAX], name.as_bytes()].concat()),
             None => Space::Keys.key(&[], key.as_bytes()),
         },
-        CallId::Letter { from, .. } => Space::Senders.key(&[], from.role.as_str().as_bytes()),
+        CallId::Message { from, .. } => Space::Senders.key(&[], from.role.as_str().as_bytes()),
     }
 }
 

@@ -120,7 +120,7 @@ impl Context<'_> {
 
     /// The same for a call or a letter, whose sender may try again.
     pub(crate) fn may_take(&self, method: &str) -> Result<(), Refusal> {
-        self.may_run(method).map_err(|why| Refusal::Barred(format!("{why}")))?;
+        self.may_run(method).map_err(|why| Refusal::NeedsOperator(format!("{why}")))?;
         if self.lifecycle.is_sweeping() { Err(BUSY) } else { Ok(()) }
     }
 

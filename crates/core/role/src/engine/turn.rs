@@ -42,7 +42,7 @@ impl<'a> Runner<'a> {
             (Input::Timer | Input::Revive, _) if self.cx.lifecycle.is_suspended() => {}
             (Input::Revive, Ok(())) => self.revive(),
             (Input::Timer, Ok(())) => self.fire(),
-            (Input::Call { id: CallId::Letter { from, seq, backlog }, method, args }, Ok(())) => {
+            (Input::Call { id: CallId::Message { from, seq, backlog }, method, args }, Ok(())) => {
                 self.cx.cause = Cause::Letter { backlog: *backlog };
                 self.turn.reply = Some(self.receive(from, *seq, method, args));
             }

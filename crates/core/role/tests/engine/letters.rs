@@ -15,7 +15,7 @@ fn fence(generation: u64) -> Fence {
 fn a_receiver_refuses_old_generations_and_drops_repeats() {
     let mut world = World::new(Registry::stock());
     let mut deliver = |generation, seq| {
-        let letter = CallId::Letter { from: fence(generation), seq, backlog: 1 };
+        let letter = CallId::Message { from: fence(generation), seq, backlog: 1 };
         world.send(&letter, List::at(0).append(Json::default())).unwrap().map(drop)
     };
     assert_eq!([deliver(5, 1), deliver(5, 1)], [Ok(()), Ok(())]);
@@ -111,7 +111,7 @@ fn a_full_role_puts_off_a_sender_that_is_far_less_behind() {
     let mut world = floods();
     world.call(Flood::at("a").pour("b".into(), 20, 0)).unwrap();
     let mut deliver = |backlog| {
-        let letter = CallId::Letter { from: fence(1), seq: 1, backlog };
+        let letter = CallId::Message { from: fence(1), seq: 1, backlog };
         world.send(&letter, Flood::at("a").pour("b".into(), 1, 0)).unwrap().map(drop)
     };
     assert!(matches!(deliver(16), Err(Refusal::Busy { .. })));

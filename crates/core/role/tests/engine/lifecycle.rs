@@ -131,7 +131,7 @@ fn a_suspended_role_runs_nothing_and_loses_nothing() {
     world.fail_over(&id("shed/a"));
     world.run(120_000);
     let call = world.fresh_id();
-    assert!(matches!(world.send(&call, shed.knock()), Some(Err(Refusal::Barred(_)))));
+    assert!(matches!(world.send(&call, shed.knock()), Some(Err(Refusal::NeedsOperator(_)))));
     assert_eq!(world.roles[&id("shed/a")].state, before);
     control(&mut world, Control::Resume);
     assert_eq!(world.call(shed.look()), Ok((2, 1, 1)));
@@ -146,7 +146,9 @@ fn a_method_stays_set_aside_until_the_role_is_resumed() {
     world.fail_over(&role);
     world.run(120_000);
     let call = world.fresh_id();
-    let Some(Err(Refusal::Barred(cause))) = world.send(&call, shed.knock()) else { panic!() };
+    let Some(Err(Refusal::NeedsOperator(cause))) = world.send(&call, shed.knock()) else {
+        panic!()
+    };
     assert!(cause.contains(r#""knock" of shed/a is set aside: why"#), "{cause}");
     assert_eq!(world.call(shed.look()).unwrap().1, 0);
     control(&mut world, Control::Resume);

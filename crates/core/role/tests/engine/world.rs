@@ -149,7 +149,7 @@ impl World {
             Effect::Letter { invocation: to, seq } => {
                 let from = Fence { role: role.clone(), generation: self.roles[role].generation };
                 let backlog = outbox(&self.roles[role].state, 0).count() as u64;
-                let id = &CallId::Letter { from, seq, backlog };
+                let id = &CallId::Message { from, seq, backlog };
                 let input = Input::Call { id, method: &to.method, args: &to.args };
                 match self.turn(&to.role, input).reply.unwrap() {
                     Ok((_, result)) => result,

@@ -10,7 +10,9 @@ use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 use selvedge_types::net::{Endpoint, LONGEST_GAP, Lane};
 use selvedge_types::operation::{Done, Invocation, Outcome};
-use selvedge_types::request::{Answer, Ask, CallId, Refusal, Request, RoundTrips, Say};
+use selvedge_types::request::{
+    Answer, CallId, Refusal, Request, RequestKind, Response, RoundTrips,
+};
 use selvedge_types::{Cx, Duration, OpId, PeerId, RoleId, Table, Time, ViewVersion};
 use selvedge_view::View;
 
@@ -26,7 +28,7 @@ const CALL_LIFE: Duration = Duration::from_secs(3);
 const BATCHES_PER_GAP: u32 = 4;
 /// After so long without an answer, batches slow down and callers are told to be patient.
 const STALL: Duration = Duration::from_millis(250);
-const BUSY: Say = Say::Refused(Refusal::Busy { retry_after_ms: 50 });
+const BUSY: Response = Response::Refused(Refusal::Busy { retry_after_ms: 50 });
 
 /// A caller's request to a gatherer.
 #[derive(Clone, Debug)]
@@ -46,8 +48,8 @@ struct Caller {
 }
 
 impl Caller {
-    fn answer(self, cx: &mut Cx, say: Say) {
-        cx.send(self.to, Lane::Data, &Answer { op: self.op, epoch: ViewVersion(0), say });
+    fn answer(self, cx: &mut Cx, response: Response) {
+        cx.send(self.to, Lane::Data, &Answer { op: self.op, epoch: ViewVersion(0), response });
     }
 }
 
@@ -128,7 +130,7 @@ impl Gatherer {
         if let Some(idle) = role.unanswered.map(|since| cx.now - since).filter(|&it| it > STALL) {
             caller.answer(
                 cx,
-                Say::Coming { idle_ms: idle.as_millis().try_into().unwrap_or(u16::MAX) },
+                Response::Coming { idle_ms: idle.as_millis().try_into().unwrap_or(u16::MAX) },
             );
         }
         let work = (invocation, id);
@@ -220,9 +222,9 @@ impl Gatherer {
         let window = (WINDOW / count(view) * admitted).div_ceil(u16::MAX.into()).max(1);
         while let Some((_, work)) = role.calls.pop_front_if(|_| role.sent.len() < window) {
             let ((key, op), (invocation, Some(id))) = (new_id(), work.clone()) else { continue };
-            let ask = Ask::Call { invocation, id, round_trips: RoundTrips::new() };
+            let kind = RequestKind::Call { invocation, id, round_trips: RoundTrips::new() };
             let request =
-                Request { epoch: view.version(), priority: u16::MAX, ..Request::new(op, ask) };
+                Request { epoch: view.version(), priority: u16::MAX, ..Request::new(op, kind) };
             cx.send(to, Lane::Data, &request);
             role.sent.insert(work.clone(), key);
             role.expiries.push_back((cx.now + CALL_LIFE, key));
@@ -232,31 +234,31 @@ impl Gatherer {
     }
 
     /// Passes back what was said to the call or query `id`.
-    pub fn on_said(&mut self, cx: &mut Cx, known: Known, id: u64, say: Say) {
+    pub fn on_said(&mut self, cx: &mut Cx, known: Known, id: u64, response: Response) {
         let Some((work, callers)) = self.passed.remove(&id) else { return };
         self.waiting -= callers.len();
         if let Some(role) = self.roles.get_mut(&work.0.role) {
             role.sent.remove(&work);
             role.unanswered = None;
         }
-        let say = match say {
-            Say::Reply { generation, result } => {
+        let response = match response {
+            Response::Reply { generation, result } => {
                 let is_hot = !known.gap(cx.now, &work.0.role).is_zero();
-                Say::Gathered { generation, result, is_hot }
+                Response::Gathered { generation, result, is_hot }
             }
-            refused @ Say::Refused(_) => refused,
-            _ => Say::Deposed,
+            refused @ Response::Refused(_) => refused,
+            _ => Response::Deposed,
         };
-        callers.into_iter().for_each(|caller| caller.answer(cx, say.clone()));
+        callers.into_iter().for_each(|caller| caller.answer(cx, response.clone()));
     }
 
     /// A reader whose query has failed here learns why by asking for itself.
     pub fn on_read(&mut self, cx: &mut Cx, known: Known, id: u64, outcome: Outcome) {
-        let say = match outcome {
-            Ok(Done::Reply { generation, result }) => Say::Reply { generation, result },
-            _ => Say::Refused(Refusal::Misdirected),
+        let response = match outcome {
+            Ok(Done::Reply { generation, result }) => Response::Reply { generation, result },
+            _ => Response::Refused(Refusal::Misdirected),
         };
-        self.on_said(cx, known, id, say);
+        self.on_said(cx, known, id, response);
     }
 
     pub fn deadline(&self) -> Time {

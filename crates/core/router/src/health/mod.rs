@@ -10,7 +10,7 @@ use alloc::vec::Vec;
 use selvedge_net::throttle::{AdmissionThreshold, CircuitBreaker, HedgeBudget, SendInterval};
 use selvedge_net::{BaseRtt, LINK_LIFE, Lateness, WIDE_AREA};
 use selvedge_types::net::Lane;
-use selvedge_types::request::{Ask, Request};
+use selvedge_types::request::{Request, RequestKind};
 use selvedge_types::{
     Cx, Duration, OpId, PeerId, RoleId, SiteId, SlotConfig, Table, Time, ViewVersion,
 };
@@ -192,7 +192,7 @@ impl Health {
         let record = self.peer(peer, member);
         record.next_ping =
             cx.now + record.breaker.trial_interval(cx.now, record.interval.get(cx.now));
-        let ping = Request::new(OpId(PING | cx.now.0), Ask::Ping);
+        let ping = Request::new(OpId(PING | cx.now.0), RequestKind::Ping);
         cx.send(selvedge_types::net::Endpoint::Peer(member.address), Lane::Data, &ping);
     }
 

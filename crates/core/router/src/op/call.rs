@@ -2,7 +2,7 @@
 
 use super::Run;
 use selvedge_types::operation::{Failure, Invocation, Outcome};
-use selvedge_types::request::{Ask, CallId, Refusal};
+use selvedge_types::request::{CallId, Refusal, RequestKind};
 use selvedge_types::{Bytes, PeerId, RoleId, SlotConfig};
 
 /// A new stamp is this far past what the role has forgotten, which may rise meanwhile.
@@ -30,8 +30,8 @@ impl Call {
                 *seq = run.cx.rng.u64();
             }
             let (invocation, id) = (self.invocation.clone(), self.id.clone());
-            let ask = Ask::Call { invocation, id, round_trips: run.round_trips(&config) };
-            run.ask(owner, run.view.version(), ask, Bytes::new());
+            let kind = RequestKind::Call { invocation, id, round_trips: run.round_trips(&config) };
+            run.ask(owner, run.view.version(), kind, Bytes::new());
         } else {
             run.is_awaited(owner);
         }

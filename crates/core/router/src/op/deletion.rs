@@ -7,7 +7,7 @@
 use super::{Run, order};
 use alloc::format;
 use selvedge_types::operation::{Done, Failure, Order, Outcome};
-use selvedge_types::request::{Ask, Refusal};
+use selvedge_types::request::{Refusal, RequestKind};
 use selvedge_types::{Bytes, Hash, PeerId, ViewVersion};
 
 #[derive(Clone, Debug)]
@@ -63,13 +63,13 @@ fn forget_members(hash: Hash, run: &mut Run) {
 /// Asks the chunk's holders, and says whether a quorum has the takedown on disk.
 fn record(hash: Hash, run: &mut Run) -> bool {
     let config = run.view.slot(hash.slot(run.view.slot_count()));
-    if config.is_quorum(|peer| run.vouched(peer, config.epoch).is_some()) {
+    if config.is_quorum(|peer| run.acked(peer, config.epoch).is_some()) {
         return true;
     }
     run.has_quorum(&config);
     for &peer in &config.up {
         if run.may_ask(peer, config.epoch) {
-            run.ask(peer, config.epoch, Ask::TakeDown(hash), Bytes::new());
+            run.ask(peer, config.epoch, RequestKind::TakeDown(hash), Bytes::new());
         } else {
             run.is_awaited(peer);
         }

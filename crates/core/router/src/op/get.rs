@@ -8,7 +8,7 @@ use super::Run;
 use super::visit::Visit;
 use selvedge_types::net::Lane;
 use selvedge_types::operation::{Done, Outcome};
-use selvedge_types::request::{Ask, Refusal, Request, Say};
+use selvedge_types::request::{Refusal, Request, RequestKind, Response};
 use selvedge_types::{Bytes, Duration, Hash, OpId, PeerId, SlotConfig, ViewVersion};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,7 +68,7 @@ impl Get {
         } else if self.visit.as_mut().is_some_and(|visit| visit.waits(run, self.hash, &config)) {
             return None;
         } else {
-            let lacks = |peer| run.vouched(peer, config.epoch).is_some();
+            let lacks = |peer| run.acked(peer, config.epoch).is_some();
             if run.cx.bug("router-absent-from-one") && config.members().any(lacks) {
                 return Some(Ok(Done::Absent));
             }
@@ -114,8 +114,9 @@ impl Get {
                     continue;
                 }
                 run.counters.hedges += u64::from(!first);
-                let ask = if self.lacked.is_some() { Ask::Confirm } else { Ask::Get };
-                run.ask(peer, config.epoch, ask(self.hash), Bytes::new());
+                let kind =
+                    if self.lacked.is_some() { RequestKind::Confirm } else { RequestKind::Get };
+                run.ask(peer, config.epoch, kind(self.hash), Bytes::new());
                 if self.lacked.is_none() && run.spares_line(peer) && !down && !silent {
                     self.visit = Some(Visit::to(run, peer, 1));
                 }
@@ -143,21 +144,22 @@ impl Get {
                 run.blocked(Refusal::Incomplete);
                 if run.may_ask(peer, config.epoch) && !run.would_refuse(peer) && run.may_read(peer)
                 {
-                    run.ask(peer, config.epoch, Ask::Get(self.hash), Bytes::new());
+                    run.ask(peer, config.epoch, RequestKind::Get(self.hash), Bytes::new());
                 }
             }
         }
     }
 
-    /// Whether `body`, which came with `say`, is the chunk.
+    /// Whether `body`, which came with `response`, is the chunk.
     pub fn accepts(
         &mut self,
         run: &mut Run,
         (peer, op): (PeerId, OpId),
-        say: &Say,
+        response: &Response,
         body: &[u8],
     ) -> bool {
-        let is_trusted = run.cx.bug("router-trusts-cache") && matches!(say, Say::Cached { .. });
+        let is_trusted =
+            run.cx.bug("router-trusts-cache") && matches!(response, Response::Cached { .. });
         if Hash::of(body) != self.hash && !is_trusted {
             self.visit_to(peer).for_each(Visit::end);
             self.on_rotten(run, peer, op);
@@ -167,13 +169,13 @@ impl Get {
     }
 
     /// Learns of the site's cache from the answer that brings a chunk of `size`, or its first part.
-    pub fn take_hints(&self, run: &mut Run, say: &Say, size: u32) {
+    pub fn take_hints(&self, run: &mut Run, response: &Response, size: u32) {
         run.homes.on_size(size);
         if self.purpose == Purpose::Read {
-            if let Say::Hot { homes } | Say::Cached { homes, .. } = *say {
+            if let Response::Hot { homes } | Response::Cached { homes, .. } = *response {
                 run.homes.on_heat(run.cx.now, self.hash, homes);
             }
-            if let Say::Cached { source, .. } = *say {
+            if let Response::Cached { source, .. } = *response {
                 run.homes.on_read(source, size as usize);
             }
         }
@@ -189,7 +191,7 @@ impl Get {
         run.cx.mark("router-rotten");
         run.counters.rotten += 1;
         if let Some(to) = run.view.endpoint(peer) {
-            run.cx.send(to, Lane::Data, &Request::new(op, Ask::Rotten(self.hash)));
+            run.cx.send(to, Lane::Data, &Request::new(op, RequestKind::Rotten(self.hash)));
         }
         run.retry_later(peer, op, Duration::from_millis(250));
     }

@@ -25,7 +25,7 @@ use contacts::Heard;
 use selvedge_types::operation::{
     Done, Failure, Invocation, Operation, Order, Outcome, RoleError, Topic,
 };
-use selvedge_types::request::{Answer, Ask, CallId, Refusal, Say, Source, check_key};
+use selvedge_types::request::{Answer, CallId, Refusal, RequestKind, Response, Source, check_key};
 use selvedge_types::{
     Bytes, Duration, Generation, MAX_CHUNK_BYTES, MAX_MESSAGE_BYTES, OpId, PeerId, PinId, Probe,
     RoleId, Time,
@@ -102,7 +102,7 @@ impl Task {
                 Task::Call(call::Call { invocation, id: key.map_or(session, CallId::Key) })
             }
             Operation::Deliver { invocation, from, seq, backlog } => {
-                Task::Call(call::Call { invocation, id: CallId::Letter { from, seq, backlog } })
+                Task::Call(call::Call { invocation, id: CallId::Message { from, seq, backlog } })
             }
             Operation::Query(invocation) => Task::query(invocation),
             Operation::Order(order) if order.is_deletion() => {
@@ -188,7 +188,7 @@ impl Task {
             Task::Inspect(peer, topic) => {
                 let version = run.view.version();
                 if !run.is_awaited(*peer) && run.may_ask(*peer, version) {
-                    run.ask(*peer, version, Ask::Inspect(topic.clone()), Bytes::new());
+                    run.ask(*peer, version, RequestKind::Inspect(topic.clone()), Bytes::new());
                 }
                 None
             }
@@ -203,100 +203,109 @@ impl Task {
         answer: Answer,
         body: Bytes,
     ) -> Option<Outcome> {
-        let Answer { op, epoch, say } = answer;
-        let vouched = |sealed| Heard::Vouched { epoch, sealed };
-        match (&mut *self, say) {
-            (Task::Get(get), say @ (Say::Chunk | Say::Hot { .. } | Say::Cached { .. })) => {
-                if get.accepts(run, (peer, op), &say, &body) {
-                    get.take_hints(run, &say, run.cx.probe.size_of(&body));
+        let Answer { op, epoch, response } = answer;
+        let acked = |sealed| Heard::Acked { epoch, sealed };
+        match (&mut *self, response) {
+            (
+                Task::Get(get),
+                response @ (Response::Chunk | Response::Hot { .. } | Response::Cached { .. }),
+            ) => {
+                if get.accepts(run, (peer, op), &response, &body) {
+                    get.take_hints(run, &response, run.cx.probe.size_of(&body));
                     return Some(Ok(Done::Chunk(body)));
                 }
             }
-            (Task::Get(get), Say::Coming { idle_ms }) => {
+            (Task::Get(get), Response::Coming { idle_ms }) => {
                 let idle = Duration::from_millis(idle_ms.into());
                 get.visit_to(peer).for_each(|visit| visit.on_coming(run, op, idle));
             }
-            (Task::Get(get), Say::Left) => get.visit_to(peer).for_each(|it| it.on_left(run, op)),
-            (Task::Get(_), Say::StillAbsent) if run.cx.bug("cache-says-absent") => {
+            (Task::Get(get), Response::Left) => {
+                get.visit_to(peer).for_each(|it| it.on_left(run, op))
+            }
+            (Task::Get(_), Response::StillAbsent) if run.cx.bug("cache-says-absent") => {
                 return Some(Ok(Done::Absent));
             }
-            (Task::Get(get), Say::Absent) if get.purpose == get::Purpose::Fill => {
+            (Task::Get(get), Response::Absent) if get.purpose == get::Purpose::Fill => {
                 return Some(Err(Failure::Unknown("a holder lacks the chunk".into())));
             }
-            (Task::Get(get), Say::Sending { bytes, total, .. }) => {
+            (Task::Get(get), Response::Sending { bytes, total, .. }) => {
                 get.visit_to(peer).for_each(Visit::on_sending);
                 run.excuse(peer, op, Duration::ZERO);
                 if bytes < total {
                     run.on_part(peer, total, None);
                 }
             }
-            (Task::Get(get), Say::Part { offset, total, hints }) => {
-                let say = hints.say();
+            (Task::Get(get), Response::Part { offset, total, hints }) => {
+                let response = hints.response();
                 get.visit_to(peer).for_each(Visit::on_sending);
                 if offset == 0 {
-                    get.take_hints(run, &say, total);
+                    get.take_hints(run, &response, total);
                 }
                 let whole = run.on_part(peer, total, Some((offset, &body)));
-                if let Some(chunk) = whole.filter(|it| get.accepts(run, (peer, op), &say, it)) {
+                if let Some(chunk) = whole.filter(|it| get.accepts(run, (peer, op), &response, it))
+                {
                     return Some(Ok(Done::Chunk(chunk)));
                 }
             }
-            (Task::Put(put), Say::Received { .. }) => {
+            (Task::Put(put), Response::Received { .. }) => {
                 run.on_received(peer, op);
                 put.on_moved(run, peer);
             }
-            (Task::Put(_), Say::Coming { .. }) => run.on_spreading(peer, op),
-            (Task::Put(put), Say::Spread) => put.on_spread(run, peer),
-            (Task::Call(_) | Task::Query(_), Say::Reply { generation, result }) => {
+            (Task::Put(_), Response::Coming { .. }) => run.on_spreading(peer, op),
+            (Task::Put(put), Response::Spread) => put.on_spread(run, peer),
+            (Task::Call(_) | Task::Query(_), Response::Reply { generation, result }) => {
                 return Some(Ok(Done::Reply { generation, result }));
             }
             (
                 task @ (Task::Call(_) | Task::Query(_)),
-                Say::Gathered { generation, result, is_hot },
+                Response::Gathered { generation, result, is_hot },
             ) => {
                 if let Some(role) = task.role() {
                     run.health.hot_roles.on_word(run.cx.now, role, is_hot);
                 }
                 return Some(Ok(Done::Reply { generation, result }));
             }
-            (task @ (Task::Call(_) | Task::Query(_)), Say::Coming { .. }) => {
+            (task @ (Task::Call(_) | Task::Query(_)), Response::Coming { .. }) => {
                 task.role().inspect(|role| run.health.hot_roles.on_word(run.cx.now, role, true));
             }
-            (Task::Order(_), Say::Ordered) => {
+            (Task::Order(_), Response::Ordered) => {
                 *run.ordered = epoch.max(*run.ordered);
                 return Some(Ok(Done::Ordered));
             }
-            (Task::Deletion(deletion), Say::Ordered) => deletion.on_ordered(run, peer, epoch),
-            (Task::Deletion(deletion), Say::Stored) if listed && !deletion.is_recorded => {
-                run.note(peer, vouched(Generation(0)))
+            (Task::Deletion(deletion), Response::Ordered) => deletion.on_ordered(run, peer, epoch),
+            (Task::Deletion(deletion), Response::Stored) if listed && !deletion.is_recorded => {
+                run.note(peer, acked(Generation(0)))
             }
-            (Task::Inspect(..), Say::Report) => return Some(Ok(Done::Report(body))),
-            (Task::Get(get), Say::StillAbsent) if listed && get.lacked == Some(epoch) => {
+            (Task::Inspect(..), Response::Report) => return Some(Ok(Done::Report(body))),
+            (Task::Get(get), Response::StillAbsent) if listed && get.lacked == Some(epoch) => {
                 return Some(Ok(Done::Absent));
             }
             // A late word from the third holder must not keep it from being asked to confirm.
-            (Task::Get(get), Say::Absent) if get.lacked == Some(epoch) => {}
-            (Task::Get(_), Say::Absent | Say::StillAbsent) | (Task::Put(_), Say::Stored)
+            (Task::Get(get), Response::Absent) if get.lacked == Some(epoch) => {}
+            (Task::Get(_), Response::Absent | Response::StillAbsent)
+            | (Task::Put(_), Response::Stored)
                 if listed =>
             {
-                run.note(peer, vouched(Generation(0)));
+                run.note(peer, acked(Generation(0)));
             }
-            (Task::Query(query), Say::Sealed(sealed)) if listed => match query.poll_in(epoch) {
-                // The poll's own request to that peer may still be on its way.
-                Some(poll) => poll.on_sealed(peer, sealed),
-                None => run.note(peer, vouched(sealed)),
-            },
-            (Task::Query(query), Say::Progress { progress, result }) if listed => {
+            (Task::Query(query), Response::Sealed(sealed)) if listed => {
+                match query.poll_in(epoch) {
+                    // The poll's own request to that peer may still be on its way.
+                    Some(poll) => poll.on_sealed(peer, sealed),
+                    None => run.note(peer, acked(sealed)),
+                }
+            }
+            (Task::Query(query), Response::Progress { progress, result }) if listed => {
                 if let Some(poll) = query.poll_in(epoch) {
                     poll.on_progress(peer, progress, result);
                 }
-                run.note(peer, vouched(progress.seal));
+                run.note(peer, acked(progress.seal));
             }
-            (Task::Query(query), Say::Reading { generation, result }) if listed => {
+            (Task::Query(query), Response::Reading { generation, result }) if listed => {
                 query.reading = Some(query::Reading { from: peer, epoch, generation, result });
-                run.note(peer, vouched(generation));
+                run.note(peer, acked(generation));
             }
-            (_, Say::Refused(refusal)) => return self.on_refusal(run, peer, op, refusal),
+            (_, Response::Refused(refusal)) => return self.on_refusal(run, peer, op, refusal),
             _ => run.retry_later(peer, op, Duration::ZERO),
         }
         self.drive(run)
@@ -344,7 +353,7 @@ impl Task {
                 return self.drive(run);
             }
             (Task::Put(put), Refusal::Disk) => put.on_disk_refusal(peer),
-            (_, Refusal::Barred(cause)) if certain => {
+            (_, Refusal::NeedsOperator(cause)) if certain => {
                 let (cause, retry_after) = (cause.clone(), Duration::from_secs(10));
                 return Some(Err(Failure::Refused { cause, retry_after }));
             }

@@ -3,7 +3,7 @@
 use super::Run;
 use selvedge_types::Bytes;
 use selvedge_types::operation::{Order, Outcome};
-use selvedge_types::request::Ask;
+use selvedge_types::request::RequestKind;
 
 /// So many operations in a row choose the same peers. Scattered over the roster, a run of orders
 /// would open a link for each, and another from each of those peers to the proposer.
@@ -23,7 +23,7 @@ pub(super) fn drive(order: &Order, run: &mut Run) -> Option<Outcome> {
     ranked.sort_by_key(|&(_, peer)| run.contacts.heard(peer).is_some());
     let version = run.view.version();
     if let Some((_, peer)) = ranked.into_iter().find(|&(_, peer)| run.may_ask(peer, version)) {
-        run.ask(peer, version.max(*run.ordered), Ask::Order(order.clone()), Bytes::new());
+        run.ask(peer, version.max(*run.ordered), RequestKind::Order(order.clone()), Bytes::new());
     }
     None
 }

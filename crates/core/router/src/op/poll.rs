@@ -11,7 +11,7 @@
 use super::{ATTEMPT_BITS, Heard, Run};
 use arrayvec::ArrayVec;
 use selvedge_types::operation::{Done, Invocation, RoleError};
-use selvedge_types::request::{Ahead, Ask, Progress};
+use selvedge_types::request::{Ahead, Progress, RequestKind};
 use selvedge_types::{
     Bytes, Event, Generation, OpId, PeerId, Pos, RoleId, SlotConfig, ViewVersion,
 };
@@ -54,7 +54,7 @@ impl Poll {
     pub fn new(run: &mut Run, config: &SlotConfig, owner: PeerId) -> Poll {
         let mut members = ArrayVec::new();
         for &peer in config.up.iter().filter(|&&peer| peer != owner) {
-            let seal = run.vouched(peer, config.epoch);
+            let seal = run.acked(peer, config.epoch);
             let (least, firm, is_running, is_unable) = Default::default();
             members.push(Member { peer, seal, least, firm, is_running, is_unable });
             run.contacts.forget(peer);
@@ -96,7 +96,7 @@ impl Poll {
     /// Takes the result, if it is proven committed and current.
     pub fn conclude(&mut self, run: &mut Run, role: &RoleId, config: &SlotConfig) -> Option<Done> {
         let record = self.candidate.as_ref()?.from.last;
-        let agrees = |peer| self.member(peer).is_some_and(|it| it.vouches_for(run, record));
+        let agrees = |peer| self.member(peer).is_some_and(|it| it.has_acked(run, record));
         let is_proven = match run.cx.bug("poll-ignores-move") {
             true => SlotConfig { next: None, ..config.clone() }.is_quorum(agrees),
             false => config.is_quorum(agrees),
@@ -124,22 +124,22 @@ impl Poll {
             let (peer, runs) = (member.peer, runner == Some(member.peer));
             let is_needed = runs
                 || member.least.is_none()
-                || goal.is_some_and(|goal| !member.vouches_for(run, goal.last));
+                || goal.is_some_and(|goal| !member.has_acked(run, goal.last));
             if !is_needed || self.requests >= MOST_REQUESTS {
                 continue;
             }
-            if run.vouched(peer, self.epoch).is_some() {
+            if run.acked(peer, self.epoch).is_some() {
                 run.discard(peer);
             }
             if !run.may_ask(peer, self.epoch) {
                 continue;
             }
             let ahead = goal.or(newest).filter(|ahead| ahead.peer != peer);
-            let ask = match runs {
-                true => Ask::QueryReplica { invocation: invocation.clone(), ahead },
-                false => Ask::Progress { role: invocation.role.clone(), ahead },
+            let kind = match runs {
+                true => RequestKind::QueryReplica { invocation: invocation.clone(), ahead },
+                false => RequestKind::Progress { role: invocation.role.clone(), ahead },
             };
-            run.ask(peer, self.epoch, ask, Bytes::new());
+            run.ask(peer, self.epoch, kind, Bytes::new());
             member.is_running = runs;
             self.requests += 1;
         }
@@ -162,7 +162,7 @@ impl Poll {
 
 impl Member {
     /// A log that ends later in the same generation contains the record, even if it has been cut.
-    fn vouches_for(&self, run: &Run, record: Pos) -> bool {
+    fn has_acked(&self, run: &Run, record: Pos) -> bool {
         let has_it = |firm: Pos| firm.generation == record.generation && firm >= record;
         self.firm.is_some_and(|firm| has_it(firm) || run.cx.bug("poll-takes-lone-record"))
             && self.least.is_some_and(|it| it <= record || run.cx.bug("poll-ignores-later-record"))

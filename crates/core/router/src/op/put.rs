@@ -1,12 +1,12 @@
-//! Storing a chunk: on every member that is up, until a quorum has vouched for it in one epoch.
+//! Storing a chunk: on every member that is up, until a quorum has acknowledged it in one epoch.
 //!
 //! Where bytes are dear, the writer first asks who lacks the chunk, and sends one copy to a holder
-//! that spreads it. The holders then vouch as for a chunk that they had already.
+//! that spreads it. The holders then acknowledge it like a chunk that they had already.
 
 use super::{Heard, Run};
 use arrayvec::ArrayVec;
 use selvedge_types::operation::{Done, Failure, Outcome};
-use selvedge_types::request::Ask;
+use selvedge_types::request::RequestKind;
 use selvedge_types::{Bytes, Duration, Fence, Hash, Holders, PeerId, PinId, SlotConfig};
 use selvedge_view::{Condition, Member};
 
@@ -93,7 +93,7 @@ impl Put {
             self.plan = Plan::Spread;
             self.is_stored |= run.cx.bug("router-trusts-spread");
             for peer in self.needy.drain(..) {
-                if !matches!(run.contacts.heard(peer), Some(Heard::Vouched { .. })) {
+                if !matches!(run.contacts.heard(peer), Some(Heard::Acked { .. })) {
                     run.contacts.forget(peer);
                 }
             }
@@ -102,7 +102,7 @@ impl Put {
 
     pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
         let config = run.view.slot(self.hash.slot(run.view.slot_count()));
-        let stored = |peer| run.vouched(peer, config.epoch).is_some();
+        let stored = |peer| run.acked(peer, config.epoch).is_some();
         self.is_stored |= config.is_quorum(stored)
             || (run.cx.bug("router-quorum-of-one") && config.members().any(stored));
         if self.is_stored {
@@ -208,28 +208,32 @@ impl Put {
         let mut is_sending = false;
         for &peer in &config.up {
             let (heard, is_needy) = (run.contacts.heard(peer), self.needy.contains(&peer));
-            let has_vouched = matches!(heard, Some(Heard::Vouched { .. }));
-            let has_body = !has_vouched
+            let has_acked = matches!(heard, Some(Heard::Acked { .. }));
+            let has_body = !has_acked
                 && match self.plan {
                     Plan::Direct { asks_first } => is_needy || asks_first != Some(peer),
                     Plan::Through(via) if via == peer => true,
                     _ => run.cx.sender.peer == Some(peer),
                 };
-            if is_needy && !has_body && !has_vouched || self.may_skip(run, config, peer) {
+            if is_needy && !has_body && !has_acked || self.may_skip(run, config, peer) {
                 continue;
             }
-            let ask =
-                || Ask::Put { hash: self.hash, pin: self.pin, fence: self.fence.clone(), has_body };
+            let kind = || RequestKind::Put {
+                hash: self.hash,
+                pin: self.pin,
+                fence: self.fence.clone(),
+                has_body,
+            };
             let spread = self.plan == Plan::Through(peer);
             if !(self.is_stored && heard.is_some()) && run.may_ask(peer, config.epoch) {
                 if has_body {
-                    is_sending |= !run.upload(peer, config.epoch, ask(), (&self.bytes, spread));
+                    is_sending |= !run.upload(peer, config.epoch, kind(), (&self.bytes, spread));
                 } else {
                     run.cx.mark("router-revouch");
-                    run.ask(peer, config.epoch, ask(), Bytes::new());
+                    run.ask(peer, config.epoch, kind(), Bytes::new());
                 }
             }
-            let has_more = has_body && run.upload_more(peer, config.epoch, ask, &self.bytes);
+            let has_more = has_body && run.upload_more(peer, config.epoch, kind, &self.bytes);
             is_sending |= run.is_awaited(peer) && (has_more || !has_body);
         }
         is_sending
@@ -237,7 +241,7 @@ impl Put {
 }
 
 fn is_hopeful(run: &mut Run, config: &SlotConfig, peer: PeerId) -> bool {
-    run.vouched(peer, config.epoch).is_some() || may_answer(run, peer)
+    run.acked(peer, config.epoch).is_some() || may_answer(run, peer)
 }
 
 /// Whether `peer` has yet to be asked, or its answer is not yet overdue.

@@ -5,7 +5,7 @@ use super::{Run, call::locate, poll::Poll};
 use alloc::boxed::Box;
 use arrayvec::ArrayVec;
 use selvedge_types::operation::{Done, Invocation, Outcome, RoleError};
-use selvedge_types::request::Ask;
+use selvedge_types::request::RequestKind;
 use selvedge_types::{Bytes, Generation, PeerId, SlotConfig, ViewVersion};
 
 #[derive(Clone, Debug)]
@@ -55,7 +55,7 @@ impl Query {
             return None;
         }
         let unread = self.reading.as_ref().is_none_or(|reading| reading.from != owner);
-        if unread && run.vouched(owner, config.epoch).is_some() {
+        if unread && run.acked(owner, config.epoch).is_some() {
             run.discard(owner);
         }
         let is_spare = config.is_quorum(|peer| peer != owner);
@@ -64,8 +64,8 @@ impl Query {
         if !is_forced && run.may_ask(owner, config.epoch) {
             self.was_stale = false;
             let round_trips = run.round_trips(&config);
-            let ask = Ask::Query { invocation: self.invocation.clone(), round_trips };
-            run.ask(owner, run.view.version(), ask, Bytes::new());
+            let kind = RequestKind::Query { invocation: self.invocation.clone(), round_trips };
+            run.ask(owner, run.view.version(), kind, Bytes::new());
         } else {
             run.is_awaited(owner);
         }
@@ -85,7 +85,7 @@ impl Query {
     fn confirmed(&mut self, run: &mut Run, config: &SlotConfig) -> Option<Reading> {
         let reading = self.reading.as_ref().filter(|reading| reading.epoch == config.epoch)?;
         let polled = |peer| self.poll.as_ref()?.sealed(peer);
-        let sealed = |peer| polled(peer).or_else(|| run.vouched(peer, config.epoch));
+        let sealed = |peer| polled(peer).or_else(|| run.acked(peer, config.epoch));
         let agrees =
             |peer| peer == reading.from || sealed(peer).is_some_and(|g| g <= reading.generation);
         if config.is_quorum(agrees) || run.cx.bug("router-skips-witnesses") {
@@ -104,7 +104,7 @@ impl Query {
         let mut counted = ArrayVec::<PeerId, 4>::from_iter([owner]);
         for peer in others() {
             run.recast(peer, false);
-            if run.vouched(peer, config.epoch).is_some() || run.is_awaited(peer) {
+            if run.acked(peer, config.epoch).is_some() || run.is_awaited(peer) {
                 counted.push(peer);
             }
         }
@@ -119,7 +119,7 @@ impl Query {
                 run.ask(
                     peer,
                     config.epoch,
-                    Ask::Witness(self.invocation.role.clone()),
+                    RequestKind::Witness(self.invocation.role.clone()),
                     Bytes::new(),
                 );
                 counted.extend((!silent).then_some(peer));

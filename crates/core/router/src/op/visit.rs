@@ -5,7 +5,7 @@ use super::Run;
 use super::contacts::Heard;
 use crate::homes::{FILE_PATIENCE, ranked, score};
 use selvedge_net::WIDE_AREA;
-use selvedge_types::request::{Ask, Refusal};
+use selvedge_types::request::{Refusal, RequestKind};
 use selvedge_types::{
     Backoff, Bytes, Duration, Hash, OpId, PeerId, SiteId, SlotConfig, Time, ViewVersion,
 };
@@ -98,8 +98,8 @@ impl Visit {
         run.counters.cached_reads += 1;
         // Downloads fill the caller's queues by themselves, and gain most from a shared fetch.
         let may_fetch = !run.is_full() || run.homes.reads_files();
-        let ask = Ask::GetCached { hash, homes: self.spread, may_fetch };
-        run.ask(self.home, ViewVersion(0), ask, Bytes::new());
+        let kind = RequestKind::GetCached { hash, homes: self.spread, may_fetch };
+        run.ask(self.home, ViewVersion(0), kind, Bytes::new());
     }
 
     /// Whether the home is at work on the chunk. A second request would cross the same slow line.
@@ -109,7 +109,7 @@ impl Visit {
                 self.retry_at = None;
                 run.contacts.forget(self.home);
                 match config.holders.contains(&self.home) {
-                    true => run.ask(self.home, config.epoch, Ask::Get(hash), Bytes::new()),
+                    true => run.ask(self.home, config.epoch, RequestKind::Get(hash), Bytes::new()),
                     false => self.begin(run, hash),
                 }
             }
@@ -120,14 +120,14 @@ impl Visit {
         // Many readers of one chunk fill a home's link, and the question passes that queue.
         if self.is_sending && !run.is_awaited(self.home) {
             self.is_sending = false;
-            run.remind(self.home, Ask::AwaitCached(hash), FILE_PATIENCE);
+            run.remind(self.home, RequestKind::AwaitCached(hash), FILE_PATIENCE);
             return true;
         }
         run.is_queued |= self.polls > 0 && self.next_poll.is_some();
         let Some(next_poll) = self.next_poll else { return false };
         if run.reached(next_poll) {
             (self.next_poll, self.polls) = (None, self.polls.saturating_add(1));
-            run.remind(self.home, Ask::AwaitCached(hash), POLL);
+            run.remind(self.home, RequestKind::AwaitCached(hash), POLL);
         }
         true
     }

@@ -2,7 +2,7 @@
 
 use crate::caller::{Caller, Sent};
 use selvedge_types::operation::{Done, Failure, Operation};
-use selvedge_types::request::{Ask, Hints, Portion, ReadPart, Refusal, Say};
+use selvedge_types::request::{Hints, Portion, ReadPart, Refusal, RequestKind, Response};
 use selvedge_types::*;
 use std::collections::VecDeque;
 
@@ -19,9 +19,9 @@ fn serve(caller: &mut Caller, sent: &Sent, chunk: &Bytes) -> usize {
     let Portion::Read(ReadPart { offset, most, .. }) = sent.request.portion else { panic!() };
     let part = chunk.slice(offset as usize..SIZE.min(offset + most) as usize);
     let bytes = part.len();
-    caller.answer(sent, Say::Sending { offset, bytes: bytes as u32, total: SIZE, held_ms: 0 });
+    caller.answer(sent, Response::Sending { offset, bytes: bytes as u32, total: SIZE, held_ms: 0 });
     caller.wait((bytes / BYTES_PER_MS) as u64);
-    caller.answer_with(sent, Say::Part { offset, total: SIZE, hints: Hints::default() }, part);
+    caller.answer_with(sent, Response::Part { offset, total: SIZE, hints: Hints::default() }, part);
     bytes
 }
 
@@ -59,7 +59,7 @@ fn a_chunk_that_is_stored_already_is_not_sent() {
     caller.submit(Operation::Put { bytes: chunk(), fence: None });
     for sent in caller.sent::<3>() {
         assert!(sent.body.is_empty());
-        caller.answer(&sent, Say::Stored);
+        caller.answer(&sent, Response::Stored);
     }
     caller.sent::<0>();
     assert!(matches!(caller.outcome(), Some(Ok(Done::Stored(_)))));
@@ -69,7 +69,7 @@ fn a_chunk_that_is_stored_already_is_not_sent() {
 fn one_copy_is_sent_and_only_the_holders_own_words_count() {
     let mut caller = Caller::warm(3, 3, 1);
     caller.submit(Operation::Put { bytes: chunk(), fence: None });
-    let lack = Say::Refused(Refusal::NeedBody);
+    let lack = Response::Refused(Refusal::NeedBody);
     caller.sent::<3>().iter().for_each(|sent| caller.answer(sent, lack.clone()));
     let (mut parts, mut bytes) = (VecDeque::from(caller.drain()), 0);
     let first = parts[0].clone();
@@ -77,20 +77,22 @@ fn one_copy_is_sent_and_only_the_holders_own_words_count() {
         assert_eq!(sent.to, first.to);
         bytes += sent.body.len();
         caller.wait((sent.body.len() / BYTES_PER_MS) as u64);
-        caller.answer(&sent, Say::Received { offset: sent.request.portion.offset() });
+        caller.answer(&sent, Response::Received { offset: sent.request.portion.offset() });
         parts.extend(caller.drain());
     }
     assert_eq!(bytes, SIZE as usize);
     for _ in 0..20 {
         caller.wait(1000);
-        caller.answer(&first, Say::Coming { idle_ms: 0 });
+        caller.answer(&first, Response::Coming { idle_ms: 0 });
     }
-    caller.answer(&first, Say::Spread);
+    caller.answer(&first, Response::Spread);
     let asked = caller.sent::<3>();
-    assert!(asked.iter().all(|it| matches!(it.request.ask, Ask::Put { has_body: false, .. })));
-    caller.answer(&asked[0], Say::Stored);
+    assert!(
+        asked.iter().all(|it| matches!(it.request.kind, RequestKind::Put { has_body: false, .. }))
+    );
+    caller.answer(&asked[0], Response::Stored);
     assert!(caller.outcome().is_none());
-    caller.answer(&asked[1], Say::Stored);
+    caller.answer(&asked[1], Response::Stored);
     assert!(matches!(caller.outcome(), Some(Ok(Done::Stored(_)))));
 }
 
@@ -106,15 +108,17 @@ fn a_moment_in_a_moving_queue_does_not_renew_the_budget() {
     let (mut parts, mut has_answered) = (VecDeque::new(), false);
     while caller.outcome().is_none() {
         for sent in caller.drain() {
-            match sent.request.ask {
-                Ask::Get(hash) | Ask::Confirm(hash) if hash == absent => unanswered.push(sent),
-                Ask::Get(_) => parts.push_back(sent),
+            match sent.request.kind {
+                RequestKind::Get(hash) | RequestKind::Confirm(hash) if hash == absent => {
+                    unanswered.push(sent)
+                }
+                RequestKind::Get(_) => parts.push_back(sent),
                 _ => {}
             }
         }
         // The holders say late that they lack it, and none confirms that.
         if caller.now - began > Duration::from_secs(8) && !has_answered {
-            unanswered.iter().for_each(|sent| caller.answer(sent, Say::Absent));
+            unanswered.iter().for_each(|sent| caller.answer(sent, Response::Absent));
             has_answered = true;
         }
         match parts.pop_front() {
@@ -129,12 +133,12 @@ fn a_moment_in_a_moving_queue_does_not_renew_the_budget() {
 /// part that is missing after those.
 fn upload_a_little(caller: &mut Caller) -> Sent {
     caller.submit(Operation::Put { bytes: chunk(), fence: None });
-    let lack = Say::Refused(Refusal::NeedBody);
+    let lack = Response::Refused(Refusal::NeedBody);
     caller.sent::<3>().iter().for_each(|sent| caller.answer(sent, lack.clone()));
     let parts = caller.drain();
     caller.wait(100);
     for sent in &parts[..3] {
-        caller.answer(sent, Say::Received { offset: sent.request.portion.offset() });
+        caller.answer(sent, Response::Received { offset: sent.request.portion.offset() });
     }
     caller.drain();
     parts[3].clone()
@@ -152,7 +156,7 @@ fn next_upload(caller: &mut Caller, old: &Sent) -> Sent {
         caller.wait(100);
         let (own, others): (Vec<_>, _) = caller.drain().into_iter().partition(|it| it.to == old.to);
         for sent in others.iter().filter(|it| !it.body.is_empty()) {
-            caller.answer(sent, Say::Received { offset: sent.request.portion.offset() });
+            caller.answer(sent, Response::Received { offset: sent.request.portion.offset() });
         }
         own.into_iter().find(is_new)
     });
@@ -173,7 +177,7 @@ fn an_upload_that_lost_its_path_goes_on_from_its_first_missing_part() {
 fn an_upload_that_was_refused_begins_again() {
     let mut caller = Caller::warm(3, 3, 1);
     let missing = upload_a_little(&mut caller);
-    caller.answer(&missing, Say::Refused(Refusal::Busy { retry_after_ms: 200 }));
+    caller.answer(&missing, Response::Refused(Refusal::Busy { retry_after_ms: 200 }));
     let Portion::Write(part) = next_upload(&mut caller, &missing).request.portion else { panic!() };
     assert_eq!((part.offset, part.resumes), (0, None));
 }
@@ -185,7 +189,7 @@ fn a_late_word_that_the_chunk_is_spread_ends_the_other_copies() {
     reroute(&mut caller, missing.to);
     next_upload(&mut caller, &missing);
     caller.drain();
-    caller.answer(&missing, Say::Spread);
+    caller.answer(&missing, Response::Spread);
     caller.wait(2000);
     let asked = caller.drain();
     assert!(!asked.is_empty() && asked[..2].iter().all(|it| it.body.is_empty()));

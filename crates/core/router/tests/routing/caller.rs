@@ -3,7 +3,7 @@
 use selvedge_router::{Router, Tuning};
 use selvedge_types::net::{Sender, SocketAddr};
 use selvedge_types::operation::{Operation, Outcome};
-use selvedge_types::request::{Answer, Ask, Request, Say};
+use selvedge_types::request::{Answer, Request, RequestKind, Response};
 use selvedge_types::*;
 use selvedge_view::{Applicant, Cause, Edit, Founding, Grace, RULES, View};
 use std::sync::Arc;
@@ -44,7 +44,7 @@ impl Caller {
             applicant: Box::new(applicant(number)),
             incarnation: Incarnation(1),
             predecessor: None,
-            standing: Standing::Trusted,
+            trust_level: TrustLevel::Trusted,
             rules: RULES,
         };
         let (members, grace) = ((0..peers).map(applicant).collect(), Grace::default());
@@ -66,8 +66,12 @@ impl Caller {
             sent.sort_by_key(|sent| round_trip(&caller.view, sent.to));
             for sent in sent {
                 caller.now = start + round_trip(&caller.view, sent.to);
-                let say = if sent.request.ask == Ask::Ping { Say::Pong } else { Say::Chunk };
-                caller.answer_with(&sent, say, vec![number].into());
+                let response = if sent.request.kind == RequestKind::Ping {
+                    Response::Pong
+                } else {
+                    Response::Chunk
+                };
+                caller.answer_with(&sent, response, vec![number].into());
             }
             assert!(caller.outcome().is_some());
         }
@@ -119,7 +123,7 @@ impl Caller {
 
     /// The requests since the last look, without pings.
     pub fn drain(&mut self) -> Vec<Sent> {
-        self.all_sent().into_iter().filter(|sent| sent.request.ask != Ask::Ping).collect()
+        self.all_sent().into_iter().filter(|sent| sent.request.kind != RequestKind::Ping).collect()
     }
 
     #[track_caller]
@@ -128,11 +132,11 @@ impl Caller {
     }
 
     /// Answers in the epoch that was asked about.
-    pub fn answer(&mut self, sent: &Sent, say: Say) {
-        self.answer_with(sent, say, Bytes::new());
+    pub fn answer(&mut self, sent: &Sent, response: Response) {
+        self.answer_with(sent, response, Bytes::new());
     }
 
-    pub fn answer_with(&mut self, sent: &Sent, say: Say, body: Bytes) {
+    pub fn answer_with(&mut self, sent: &Sent, response: Response, body: Bytes) {
         let from = self.view.endpoint(sent.to).unwrap();
         let sender = Sender {
             peer: Some(sent.to),
@@ -140,7 +144,7 @@ impl Caller {
             bar: self.bar,
             gap_ms: self.gap_ms,
         };
-        let answer = Answer { op: sent.request.op, epoch: sent.request.epoch, say };
+        let answer = Answer { op: sent.request.op, epoch: sent.request.epoch, response };
         self.act(|router, cx| router.on_answer(cx, from, sender, answer, body));
     }
 

@@ -1,7 +1,7 @@
 use crate::caller::Caller;
 use selvedge_types::net::LinkEvent;
 use selvedge_types::operation::{Done, Failure, Operation};
-use selvedge_types::request::{Ask, Refusal, Say};
+use selvedge_types::request::{Refusal, RequestKind, Response};
 use selvedge_types::*;
 use selvedge_view::Edit;
 use std::collections::BTreeSet;
@@ -24,7 +24,7 @@ fn a_read_goes_to_the_nearest_holder_and_is_hedged_to_the_next() {
     caller.wait(10);
     let [hedge] = caller.sent();
     assert_eq!(hedge.to, PeerId(1));
-    caller.answer_with(&hedge, Say::Chunk, BODY);
+    caller.answer_with(&hedge, Response::Chunk, BODY);
     assert_eq!(caller.outcome(), Some(Ok(Done::Chunk(BODY))));
     assert_eq!(caller.router.deadline(), Time::NEVER);
 
@@ -43,7 +43,7 @@ fn two_silent_peers_turn_reads_away_from_their_whole_site() {
                 if sent.to.0 % 3 == 0 {
                     asked.insert(sent.to);
                 } else {
-                    caller.answer_with(&sent, Say::Chunk, vec![number, 1].into());
+                    caller.answer_with(&sent, Response::Chunk, vec![number, 1].into());
                 }
             }
             caller.wait(10);
@@ -68,9 +68,9 @@ fn rotten_bytes_are_reported_and_never_returned() {
     let mut caller = Caller::warm(3, 3, 1);
     caller.submit(get());
     let [first] = caller.sent();
-    caller.answer_with(&first, Say::Chunk, Bytes::from_static(b"rot"));
+    caller.answer_with(&first, Response::Chunk, Bytes::from_static(b"rot"));
     let [report, second] = caller.sent();
-    assert_eq!((report.to, report.request.ask), (first.to, Ask::Rotten(Hash::of(&BODY))));
+    assert_eq!((report.to, report.request.kind), (first.to, RequestKind::Rotten(Hash::of(&BODY))));
     assert_eq!((second.to, caller.outcome()), (PeerId(1), None));
 }
 
@@ -79,23 +79,25 @@ fn absence_takes_a_quorum_of_one_epoch() {
     let mut caller = Caller::warm(3, 3, 1);
     caller.submit(get());
     let [first] = caller.sent();
-    caller.answer(&first, Say::Absent);
+    caller.answer(&first, Response::Absent);
     let [second] = caller.sent();
     caller.mark_down(PeerId(2));
-    caller.answer(&second, Say::Absent);
+    caller.answer(&second, Response::Absent);
     let mut absent_in_this_epoch = std::collections::BTreeSet::new();
     for _ in 0..3 {
         assert_eq!(caller.outcome(), None);
         let asked = caller.drain();
-        if let Some(sent) = asked.iter().find(|sent| matches!(sent.request.ask, Ask::Confirm(_))) {
+        if let Some(sent) =
+            asked.iter().find(|sent| matches!(sent.request.kind, RequestKind::Confirm(_)))
+        {
             assert_eq!(sent.request.epoch, caller.view.version());
             assert!(absent_in_this_epoch.len() >= 2, "it counted an answer from the last epoch");
-            caller.answer(sent, Say::StillAbsent);
+            caller.answer(sent, Response::StillAbsent);
             break;
         }
         let current = asked.iter().filter(|sent| sent.request.epoch == caller.view.version());
         absent_in_this_epoch.extend(current.map(|sent| sent.to));
-        asked.iter().for_each(|sent| caller.answer(sent, Say::Absent));
+        asked.iter().for_each(|sent| caller.answer(sent, Response::Absent));
     }
     assert_eq!(caller.outcome(), Some(Ok(Done::Absent)));
 }
@@ -108,39 +110,42 @@ fn holders_that_the_view_calls_down_are_still_read() {
     caller.wait(200);
     let [_, _, last] = caller.sent();
     assert_eq!(last.to, PeerId(0));
-    caller.answer_with(&last, Say::Chunk, BODY);
+    caller.answer_with(&last, Response::Chunk, BODY);
     assert_eq!(caller.outcome(), Some(Ok(Done::Chunk(BODY))));
 }
 
 #[test]
-fn a_copy_from_an_earlier_epoch_must_be_vouched_for_again() {
+fn a_copy_from_an_earlier_epoch_must_be_acknowledged_again() {
     let mut caller = Caller::new(3, 3, 1);
     caller.submit(put());
     let [a, mut b, c] = caller.sent();
-    caller.answer(&a, Say::Stored);
+    caller.answer(&a, Response::Stored);
     caller.mark_down(c.to);
     let [again] = caller.sent();
     assert_eq!((again.to, again.body.len()), (a.to, 0));
     b.request.epoch = caller.view.version();
-    caller.answer(&b, Say::Stored);
-    caller.answer(&again, Say::Refused(Refusal::NeedBody));
+    caller.answer(&b, Response::Stored);
+    caller.answer(&again, Response::Refused(Refusal::NeedBody));
     let [whole] = caller.sent();
     assert_eq!((caller.outcome(), &whole.body), (None, &BODY));
-    caller.answer(&whole, Say::Stored);
+    caller.answer(&whole, Response::Stored);
     assert_eq!(caller.outcome(), Some(Ok(Done::Stored(Hash::of(&BODY)))));
 }
 
 #[test]
 fn a_write_is_refused_only_if_every_request_was() {
-    for (first, certain) in
-        [(Say::Refused(Refusal::Disk), true), (Say::Stored, false), (Say::Deposed, false)]
-    {
+    for (first, certain) in [
+        (Response::Refused(Refusal::Disk), true),
+        (Response::Stored, false),
+        (Response::Deposed, false),
+    ] {
         let mut caller = Caller::new(3, 3, 1);
         caller.submit(put());
         let mut first = Some(first);
         while caller.router.in_flight() > 0 {
             for sent in caller.drain() {
-                caller.answer(&sent, first.take().unwrap_or(Say::Refused(Refusal::NoMajority)));
+                caller
+                    .answer(&sent, first.take().unwrap_or(Response::Refused(Refusal::NoMajority)));
             }
             caller.wait(1);
         }
@@ -160,7 +165,7 @@ fn a_failure_names_the_peers_that_it_failed_at() {
         while caller.router.in_flight() > 0 {
             for sent in caller.drain() {
                 let site = caller.view.member(sent.to).unwrap().site.0.into();
-                answer(site).into_iter().for_each(|it| caller.answer(&sent, Say::Refused(it)));
+                answer(site).into_iter().for_each(|it| caller.answer(&sent, Response::Refused(it)));
             }
             caller.wait(1);
         }
@@ -208,10 +213,10 @@ fn a_missing_holder_that_is_up_is_read_once_the_members_have_failed() {
     for _ in 0..2 {
         let [member] = caller.sent();
         assert!([old[2], stand_in].contains(&member.to));
-        caller.answer(&member, Say::Refused(Refusal::Incomplete));
+        caller.answer(&member, Response::Refused(Refusal::Incomplete));
     }
     let [missing] = caller.sent();
     assert_eq!(missing.to, old[0]);
-    caller.answer_with(&missing, Say::Chunk, BODY);
+    caller.answer_with(&missing, Response::Chunk, BODY);
     assert_eq!(caller.outcome(), Some(Ok(Done::Chunk(BODY))));
 }

@@ -161,8 +161,9 @@ fn an_idle_client_learns_of_a_kind_that_came_after_its_view() {
         weight: 1,
         kinds: vec!["new".into()],
     });
-    let (incarnation, standing) = (Incarnation(1), Standing::Trusted);
-    let admit = Edit::Admit { applicant, incarnation, predecessor: None, standing, rules: RULES };
+    let (incarnation, trust_level) = (Incarnation(1), TrustLevel::Trusted);
+    let admit =
+        Edit::Admit { applicant, incarnation, predecessor: None, trust_level, rules: RULES };
     let (change, next) = bench.client.view().unwrap().prepare(vec![admit]);
     assert!(next.runs_kind("new"));
     bench.peer(seed, |peer, cx| peer.adopt(cx, change.encode()));

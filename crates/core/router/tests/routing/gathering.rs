@@ -3,7 +3,7 @@ use crate::roles::call;
 use selvedge_router::Consignment;
 use selvedge_types::net::Endpoint;
 use selvedge_types::operation::{Done, Invocation};
-use selvedge_types::request::{Answer, Ask, CallId, Refusal, Say};
+use selvedge_types::request::{Answer, CallId, Refusal, RequestKind, Response};
 use selvedge_types::*;
 
 const GENERATION: Generation = Generation(4);
@@ -12,12 +12,12 @@ fn invocation(args: &'static str) -> Invocation {
     Invocation { role: RoleId::new("list", 0).unwrap(), method: "m".into(), args: args.into() }
 }
 
-fn reply() -> Say {
-    Say::Reply { generation: GENERATION, result: Ok(Bytes::new()) }
+fn reply() -> Response {
+    Response::Reply { generation: GENERATION, result: Ok(Bytes::new()) }
 }
 
-fn gathered(is_hot: bool) -> Say {
-    Say::Gathered { generation: GENERATION, result: Ok(Bytes::new()), is_hot }
+fn gathered(is_hot: bool) -> Response {
+    Response::Gathered { generation: GENERATION, result: Ok(Bytes::new()), is_hot }
 }
 
 /// Gives the router a client's request, as a peer does.
@@ -27,15 +27,15 @@ fn consign(gatherer: &mut Caller, op: u64, args: &'static str, id: Option<&str>)
     gatherer.act(|router, cx| router.gather(cx, request));
 }
 
-fn said(gatherer: &mut Caller) -> Vec<(u64, Say)> {
-    gatherer.answers().into_iter().map(|Answer { op, say, .. }| (op.0, say)).collect()
+fn said(gatherer: &mut Caller) -> Vec<(u64, Response)> {
+    gatherer.answers().into_iter().map(|Answer { op, response, .. }| (op.0, response)).collect()
 }
 
 fn answer_read(gatherer: &mut Caller, sent: &[Sent]) {
     for sent in sent {
-        let reading = Say::Reading { generation: GENERATION, result: Ok(Bytes::new()) };
-        let is_query = matches!(sent.request.ask, Ask::Query { .. });
-        gatherer.answer(sent, if is_query { reading } else { Say::Sealed(GENERATION) });
+        let reading = Response::Reading { generation: GENERATION, result: Ok(Bytes::new()) };
+        let is_query = matches!(sent.request.kind, RequestKind::Query { .. });
+        gatherer.answer(sent, if is_query { reading } else { Response::Sealed(GENERATION) });
     }
 }
 
@@ -47,7 +47,7 @@ fn turned_to_gatherer() -> (Caller, Sent) {
         caller.submit(call());
         caller.wait(40);
         let [sent] = caller.sent();
-        if matches!(sent.request.ask, Ask::Gather { .. }) {
+        if matches!(sent.request.kind, RequestKind::Gather { .. }) {
             caller.gap_ms = 0;
             return (caller, sent);
         }
@@ -83,13 +83,15 @@ fn a_call_is_passed_on_once_and_the_owners_word_is_passed_back() {
     consign(&mut gatherer, 2, "a", Some("two"));
     gatherer.wait(0);
     let [one, two] = gatherer.sent();
-    assert!(matches!(&one.request.ask, Ask::Call { id: CallId::Key(key), .. } if key == "one"));
+    assert!(
+        matches!(&one.request.kind, RequestKind::Call { id: CallId::Key(key), .. } if key == "one")
+    );
     consign(&mut gatherer, 3, "a", Some("one"));
     gatherer.wait(100);
     gatherer.sent::<0>();
     gatherer.gap_ms = 40;
     gatherer.answer(&one, reply());
-    let refused = Say::Refused(Refusal::Disk);
+    let refused = Response::Refused(Refusal::Disk);
     gatherer.answer(&two, refused.clone());
     assert_eq!(said(&mut gatherer), [(1, gathered(true)), (3, gathered(true)), (2, refused)]);
     gatherer.wait(1000);
@@ -104,7 +106,11 @@ fn calls_beyond_the_window_wait_and_are_refused_in_the_end() {
     let refused = said(&mut gatherer);
     let passed = gatherer.drain().len();
     assert!(passed < 1500 && passed + refused.len() == 2000, "{passed}, {}", refused.len());
-    assert!(refused.iter().all(|(op, say)| *op >= passed as u64 && matches!(say, Say::Refused(_))));
+    assert!(
+        refused
+            .iter()
+            .all(|(op, response)| *op >= passed as u64 && matches!(response, Response::Refused(_)))
+    );
 }
 
 #[test]
@@ -113,14 +119,17 @@ fn a_caller_uses_a_gatherer_of_its_own_site_for_as_long_as_that_is_needed() {
     assert_eq!(caller.view.member(sent.to).unwrap().site, SiteId(0));
     assert!(!caller.view.slot(SlotId(0)).has_member(sent.to));
     for round in 0..60 {
-        assert!(matches!(sent.request.ask, Ask::Gather { .. }) || round > 30, "round {round}");
+        assert!(
+            matches!(sent.request.kind, RequestKind::Gather { .. }) || round > 30,
+            "round {round}"
+        );
         caller.answer(&sent, gathered(round < 30));
         assert!(matches!(caller.outcome(), Some(Ok(Done::Reply { .. }))));
         caller.wait(500);
         caller.submit(call());
         [sent] = caller.sent();
     }
-    assert!(matches!(sent.request.ask, Ask::Call { .. }));
+    assert!(matches!(sent.request.kind, RequestKind::Call { .. }));
 }
 
 #[test]
@@ -128,5 +137,5 @@ fn a_silent_gatherer_is_passed_over_with_the_same_call() {
     let (mut caller, first) = turned_to_gatherer();
     caller.wait(600);
     let [second] = caller.sent();
-    assert!(second.to != first.to && second.request.ask == first.request.ask);
+    assert!(second.to != first.to && second.request.kind == first.request.kind);
 }

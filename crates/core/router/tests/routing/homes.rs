@@ -2,11 +2,11 @@
 
 use super::caller::{Caller, Sent};
 use selvedge_types::operation::{Done, Operation};
-use selvedge_types::request::{Ask, Refusal, Say, Source};
+use selvedge_types::request::{Refusal, RequestKind, Response, Source};
 use selvedge_types::{Bytes, Hash};
 use std::collections::BTreeSet;
 
-const HIT: Say = Say::Cached { source: Source::Kept, homes: 1 };
+const HIT: Response = Response::Cached { source: Source::Kept, homes: 1 };
 
 fn caller() -> Caller {
     Caller::warm(180, 6, 64)
@@ -22,7 +22,7 @@ fn distant(caller: &Caller) -> impl Iterator<Item = (Hash, Bytes)> + use<> {
 }
 
 fn is_visit(sent: &Sent) -> bool {
-    matches!(sent.request.ask, Ask::GetCached { .. }) && sent.to.0.is_multiple_of(6)
+    matches!(sent.request.kind, RequestKind::GetCached { .. }) && sent.to.0.is_multiple_of(6)
 }
 
 #[test]
@@ -33,7 +33,11 @@ fn a_chunk_has_one_home_until_it_gets_hot() {
         let read = |_| {
             caller.submit(Operation::Get(hash));
             let [sent] = caller.sent();
-            caller.answer_with(&sent, Say::Cached { source: Source::Kept, homes }, body.clone());
+            caller.answer_with(
+                &sent,
+                Response::Cached { source: Source::Kept, homes },
+                body.clone(),
+            );
             assert!(is_visit(&sent) && caller.outcome() == Some(Ok(Done::Chunk(body.clone()))));
             sent.to
         };
@@ -43,19 +47,20 @@ fn a_chunk_has_one_home_until_it_gets_hot() {
 
 #[test]
 fn a_home_that_is_late_or_wrong_is_passed_over() {
-    let answers = [HIT, Say::Refused(Refusal::NotCached), Say::Absent, Say::StillAbsent];
+    let answers =
+        [HIT, Response::Refused(Refusal::NotCached), Response::Absent, Response::StillAbsent];
     for answer in answers.map(Some).into_iter().chain([None]) {
         let mut caller = caller();
         let (hash, body) = distant(&caller).next().unwrap();
         caller.submit(Operation::Get(hash));
         let [visit] = caller.sent();
         match answer {
-            Some(say) => caller.answer_with(&visit, say, "rot".into()),
+            Some(response) => caller.answer_with(&visit, response, "rot".into()),
             None => caller.wait(10),
         }
         let sent = caller.drain().pop().unwrap();
-        assert!(sent.request.ask == Ask::Get(hash) && caller.outcome().is_none());
-        caller.answer_with(&sent, Say::Chunk, body.clone());
+        assert!(sent.request.kind == RequestKind::Get(hash) && caller.outcome().is_none());
+        caller.answer_with(&sent, Response::Chunk, body.clone());
         assert_eq!(caller.outcome(), Some(Ok(Done::Chunk(body))));
     }
 }
@@ -67,7 +72,7 @@ fn a_check_asks_only_holders() {
     caller.submit(Operation::GetHeld(hash));
     caller.wait(9000);
     let sent = caller.drain();
-    assert!(sent.len() >= 3 && sent.iter().all(|sent| sent.request.ask == Ask::Get(hash)));
+    assert!(sent.len() >= 3 && sent.iter().all(|sent| sent.request.kind == RequestKind::Get(hash)));
 }
 
 #[test]
@@ -78,8 +83,12 @@ fn a_cache_is_bypassed_only_while_it_does_not_pay() {
         let read = |(hash, body): &(Hash, Bytes)| {
             caller.submit(Operation::Get(*hash));
             let [sent] = caller.sent();
-            let say = if is_visit(&sent) { Say::Cached { source, homes: 1 } } else { Say::Chunk };
-            caller.answer_with(&sent, say, body.clone());
+            let response = if is_visit(&sent) {
+                Response::Cached { source, homes: 1 }
+            } else {
+                Response::Chunk
+            };
+            caller.answer_with(&sent, response, body.clone());
             is_visit(&sent)
         };
         chunks.by_ref().take(reads).filter(read).count()

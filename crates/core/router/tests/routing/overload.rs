@@ -5,7 +5,7 @@ use crate::roles::call;
 use selvedge_router::Tuning;
 use selvedge_types::net::{LONGEST_GAP, LinkEvent};
 use selvedge_types::operation::{Done, Failure, Operation};
-use selvedge_types::request::{Ask, Say};
+use selvedge_types::request::{RequestKind, Response};
 use selvedge_types::{Bytes, Duration, Generation, Hash, PeerId};
 
 fn put(number: usize) -> Operation {
@@ -17,7 +17,7 @@ fn told(bar: u16) -> Caller {
     let mut caller = Caller::warm(3, 3, 1);
     caller.bar = bar;
     caller.submit(put(0));
-    caller.sent::<3>().iter().for_each(|sent| caller.answer(sent, Say::Stored));
+    caller.sent::<3>().iter().for_each(|sent| caller.answer(sent, Response::Stored));
     assert!(matches!(caller.outcome(), Some(Ok(Done::Stored(_)))));
     caller
 }
@@ -50,7 +50,7 @@ fn a_backlog_is_repeated_sparingly_and_drains_as_fast_as_it_is_served() {
     let mut done = 0;
     for _ in 0..400 {
         caller.wait(10);
-        caller.drain().iter().for_each(|sent| caller.answer(sent, Say::Stored));
+        caller.drain().iter().for_each(|sent| caller.answer(sent, Response::Stored));
         done += std::iter::from_fn(|| caller.outcome()).filter(Result::is_ok).count();
     }
     assert_eq!(done, 3000);
@@ -64,7 +64,7 @@ fn one_request_tries_a_failed_link_and_the_rest_follow_its_answer() {
     (1..=20).for_each(|number| caller.submit(put(number)));
     let trials: Vec<_> = caller.drain().into_iter().filter(|sent| sent.to == peer).collect();
     assert_eq!(trials.len(), 1);
-    caller.answer(&trials[0], Say::Stored);
+    caller.answer(&trials[0], Response::Stored);
     caller.wait(25);
     assert!(caller.sent::<19>().iter().all(|sent| sent.to == peer));
 }
@@ -74,11 +74,12 @@ fn a_chunk_whose_holders_refuse_everything_is_read_through_a_cache() {
     let mut caller = Caller::warm(90, 3, 1);
     caller.bar = u16::MAX;
     caller.submit(put(0));
-    caller.sent::<3>().iter().for_each(|sent| caller.answer(sent, Say::Stored));
+    caller.sent::<3>().iter().for_each(|sent| caller.answer(sent, Response::Stored));
     (0..10).for_each(|_| caller.submit(Operation::Get(Hash::of(b"popular"))));
     let sent = caller.drain();
     assert!(
-        sent.len() >= 5 && sent.iter().all(|it| matches!(it.request.ask, Ask::GetCached { .. }))
+        sent.len() >= 5
+            && sent.iter().all(|it| matches!(it.request.kind, RequestKind::GetCached { .. }))
     );
 }
 
@@ -88,7 +89,7 @@ fn spaced(gap: Duration, bar: u16) -> Caller {
     (caller.gap_ms, caller.bar) = (gap.as_millis() as u16, bar);
     caller.submit(call());
     let [sent] = caller.sent();
-    caller.answer(&sent, Say::Reply { generation: Generation(1), result: Ok(Bytes::new()) });
+    caller.answer(&sent, Response::Reply { generation: Generation(1), result: Ok(Bytes::new()) });
     assert!(matches!(caller.outcome(), Some(Ok(_))));
     caller
 }
@@ -134,7 +135,7 @@ fn a_silent_owner_is_tried_ever_more_seldom_and_the_backlog_follows_its_answer()
     assert!((20..32).contains(&sent.len()), "{}", sent.len());
     let mut done = 0;
     for _ in 0..150 {
-        let reply = Say::Reply { generation: Generation(1), result: Ok(Bytes::new()) };
+        let reply = Response::Reply { generation: Generation(1), result: Ok(Bytes::new()) };
         sent.iter().for_each(|sent| caller.answer(sent, reply.clone()));
         done += std::iter::from_fn(|| caller.outcome()).filter(Result::is_ok).count();
         caller.wait(1);

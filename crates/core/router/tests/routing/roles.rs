@@ -1,6 +1,6 @@
 use crate::caller::{Caller, Sent};
 use selvedge_types::operation::{Done, Failure, Invocation, Operation};
-use selvedge_types::request::{Ask, CallId, Refusal, RoundTrips, Say};
+use selvedge_types::request::{CallId, Refusal, RequestKind, Response, RoundTrips};
 use selvedge_types::*;
 use selvedge_view::Edit;
 
@@ -13,12 +13,14 @@ pub fn call() -> Operation {
 }
 
 fn parts(sent: &Sent) -> (CallId, RoundTrips) {
-    let Ask::Call { id, round_trips, .. } = sent.request.ask.clone() else { panic!("{sent:?}") };
+    let RequestKind::Call { id, round_trips, .. } = sent.request.kind.clone() else {
+        panic!("{sent:?}")
+    };
     (id, round_trips)
 }
 
-fn reading(generation: u64) -> Say {
-    Say::Reading { generation: Generation(generation), result: Ok(Bytes::new()) }
+fn reading(generation: u64) -> Response {
+    Response::Reading { generation: Generation(generation), result: Ok(Bytes::new()) }
 }
 
 fn replied(generation: u64) -> Option<Result<Done, Failure>> {
@@ -36,13 +38,13 @@ fn a_call_goes_to_the_new_owner_with_the_view_that_names_it() {
     let [second] = caller.sent();
     assert_ne!(second.to, first.to);
     assert_eq!(parts(&second).0, parts(&first).0);
-    caller.answer(&second, Say::Reply { generation: Generation(5), result: Ok(Bytes::new()) });
+    caller.answer(&second, Response::Reply { generation: Generation(5), result: Ok(Bytes::new()) });
     assert_eq!(caller.outcome(), replied(5));
 }
 
 #[test]
 fn a_call_is_restamped_only_if_no_attempt_can_have_run() {
-    let too_old = Say::Refused(Refusal::TooOld { forgotten: 9000 });
+    let too_old = Response::Refused(Refusal::TooOld { forgotten: 9000 });
     let mut caller = Caller::new(3, 3, 1);
     caller.submit(call());
     let [first] = caller.sent();
@@ -54,7 +56,7 @@ fn a_call_is_restamped_only_if_no_attempt_can_have_run() {
         caller.wait(10);
         for sent in caller.drain() {
             assert_eq!(parts(&sent).0, parts(&unanswered).0);
-            caller.answer(&sent, Say::Refused(Refusal::TooOld { forgotten: 90_000 }));
+            caller.answer(&sent, Response::Refused(Refusal::TooOld { forgotten: 90_000 }));
         }
     }
     assert!(matches!(caller.outcome(), Some(Err(Failure::Unknown(_)))));
@@ -88,7 +90,7 @@ fn a_reading_needs_a_witness_that_has_sealed_nothing_newer() {
     caller.submit(Operation::Query(invocation("list")));
     let [owner, witness] = caller.sent();
     caller.answer(&owner, reading(4));
-    caller.answer(&witness, Say::Sealed(Generation(5)));
+    caller.answer(&witness, Response::Sealed(Generation(5)));
     assert_eq!(caller.outcome(), None);
     caller.wait(5);
     let [again] = caller.sent();
@@ -103,7 +105,7 @@ fn a_witness_of_another_epoch_confirms_nothing() {
     let [owner, mut witness] = caller.sent();
     witness.request.epoch.0 += 1;
     caller.answer(&owner, reading(4));
-    caller.answer(&witness, Say::Sealed(Generation(4)));
+    caller.answer(&witness, Response::Sealed(Generation(4)));
     assert_eq!(caller.outcome(), None);
 }
 
@@ -115,7 +117,7 @@ fn a_silent_witness_is_replaced() {
     caller.answer(&owner, reading(4));
     caller.wait(40);
     let [other] = caller.sent();
-    caller.answer(&other, Say::Sealed(Generation(4)));
+    caller.answer(&other, Response::Sealed(Generation(4)));
     assert_eq!(caller.outcome(), replied(4));
 }
 
@@ -135,7 +137,7 @@ fn during_a_move_the_incoming_holder_alone_is_no_witness() {
     let (mut owner, mut witness) = (to(outgoing).clone(), to(incoming).clone());
     (owner.request.epoch, witness.request.epoch) = (caller.view.version(), caller.view.version());
     caller.answer(&owner, reading(4));
-    caller.answer(&witness, Say::Sealed(Generation(4)));
+    caller.answer(&witness, Response::Sealed(Generation(4)));
     assert_eq!(caller.outcome(), None);
 }
 
@@ -157,14 +159,14 @@ fn a_read_polls_the_replicas_once_its_owner_is_late() {
     let mut caller = Caller::warm(3, 3, 1);
     caller.submit(Operation::Query(invocation("list")));
     let [_, witness] = caller.sent();
-    caller.answer(&witness, Say::Sealed(Generation(4)));
+    caller.answer(&witness, Response::Sealed(Generation(4)));
     caller.wait(100);
     let last = Pos { generation: Generation(4), index: 7 };
     let progress = request::Progress { seal: Generation(4), last, is_firm: true };
     for sent in caller.sent::<2>() {
         assert_eq!(caller.outcome(), None);
-        let runs = matches!(sent.request.ask, Ask::QueryReplica { .. });
-        caller.answer(&sent, Say::Progress { progress, result: runs.then(|| Ok("7".into())) });
+        let runs = matches!(sent.request.kind, RequestKind::QueryReplica { .. });
+        caller.answer(&sent, Response::Progress { progress, result: runs.then(|| Ok("7".into())) });
     }
     let done = Done::Reply { generation: Generation(4), result: Ok("7".into()) };
     assert_eq!(caller.outcome(), Some(Ok(done)));

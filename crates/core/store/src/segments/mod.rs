@@ -56,7 +56,7 @@ pub enum Presence {
 pub enum SegmentNotice<T> {
     /// The store serves. With `damaged`, names that were durable may be gone.
     Opened { damaged: bool },
-    /// The end of a put, vouch or want. After a failure the bytes may still turn up at a restart.
+    /// The end of a put, ack or want. After a failure the bytes may still turn up at a restart.
     Stored { ticket: T, ok: bool },
     /// The end of a read. The bytes are unchecked.
     Read { ticket: T, bytes: Option<Bytes> },
@@ -373,11 +373,11 @@ impl<T> Segments<T> {
 
     /// Says `Stored` with whether `name` is held and matches its hash, or is about to be. If so, it
     /// has `pin` by then.
-    pub fn vouch(&mut self, cx: &mut Cx, name: Hash, pin: PinId, ticket: T) {
+    pub fn ack(&mut self, cx: &mut Cx, name: Hash, pin: PinId, ticket: T) {
         let claim = Claim { pins: pin.into(), ticket };
         match self.writer.waiting.get_mut(&name) {
             Some(claims) => claims.push(claim),
-            None => self.read_for(cx, name, Purpose::Vouch(claim)),
+            None => self.read_for(cx, name, Purpose::Ack(claim)),
         }
     }
 

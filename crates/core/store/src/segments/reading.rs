@@ -24,7 +24,7 @@ pub(super) enum Purpose<T> {
     Serve(T),
     /// It was put again, with these bytes.
     Compare(Claim<T>, Bytes),
-    Vouch(Claim<T>),
+    Ack(Claim<T>),
     Recheck,
     Scrub,
     Copy,
@@ -174,10 +174,10 @@ impl<T> Segments<T> {
                     self.writer.put(name, bytes, claim);
                 }
             }
-            Purpose::Vouch(claim) if body.as_ref().is_some_and(is_held) => {
+            Purpose::Ack(claim) if body.as_ref().is_some_and(is_held) => {
                 self.confirm(cx, name, claim);
             }
-            Purpose::Vouch(Claim { ticket, .. }) => {
+            Purpose::Ack(Claim { ticket, .. }) => {
                 self.notices.push_back(SegmentNotice::Stored { ticket, ok: false });
             }
             Purpose::Recheck => drop(self.rechecking.remove(&name)),

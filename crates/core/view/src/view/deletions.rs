@@ -10,7 +10,7 @@ use alloc::{collections::BTreeMap, format, string::String, sync::Arc, vec::Vec};
 use once_cell::race::OnceBox;
 use selvedge_types::operation::Order;
 use selvedge_types::pin::{Dropped, MAX_PINS, check_pin_name};
-use selvedge_types::request::{Ask, Refusal};
+use selvedge_types::request::{Refusal, RequestKind};
 use selvedge_types::{Fence, Generation, Hash, PinId, RoleId, SmolStr};
 use serde::{Deserialize, Serialize};
 
@@ -122,10 +122,13 @@ impl View {
         self.body.deletions.forgotten
     }
 
-    /// How many takedowns a peer must have heard of before it may answer `ask`.
+    /// How many takedowns a peer must have heard of before it may answer `kind`.
     #[inline]
-    pub fn must_heed(&self, ask: &Ask) -> u64 {
-        let reads = matches!(ask, Ask::Get(_) | Ask::Confirm(_) | Ask::GetCached { .. });
+    pub fn must_heed(&self, kind: &RequestKind) -> u64 {
+        let reads = matches!(
+            kind,
+            RequestKind::Get(_) | RequestKind::Confirm(_) | RequestKind::GetCached { .. }
+        );
         if reads { self.forgotten_takedowns() } else { 0 }
     }
 

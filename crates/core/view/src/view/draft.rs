@@ -77,8 +77,8 @@ impl<'a> Draft<'a> {
 
     fn edit(&mut self, edit: &Edit) -> Applied {
         match *edit {
-            Edit::Admit { ref applicant, incarnation, predecessor, standing, rules } => {
-                self.admit(applicant, incarnation, predecessor, standing, rules)
+            Edit::Admit { ref applicant, incarnation, predecessor, trust_level, rules } => {
+                self.admit(applicant, incarnation, predecessor, trust_level, rules)
             }
             Edit::Down { peer, incarnation, cause } => self.down(peer, incarnation, cause),
             Edit::Up { peer, incarnation } => self.up(peer, incarnation),

@@ -6,7 +6,7 @@ use crate::{Applicant, Cause, Condition, Disk, Member, State};
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_types::net::SocketAddr;
 use selvedge_types::operation::Order;
-use selvedge_types::{Hash, Incarnation, PeerId, Standing, ViewVersion};
+use selvedge_types::{Hash, Incarnation, PeerId, TrustLevel, ViewVersion};
 
 impl Draft<'_> {
     pub fn admit(
@@ -14,7 +14,7 @@ impl Draft<'_> {
         applicant: &Applicant,
         incarnation: Incarnation,
         predecessor: Option<Incarnation>,
-        standing: Standing,
+        trust_level: TrustLevel,
         rules: u16,
     ) -> Applied {
         require(applicant.check().is_ok(), "the peer's name, site, weight or kinds are invalid")?;
@@ -51,8 +51,8 @@ impl Draft<'_> {
             (member.site, member.address, member.weight) =
                 (site, applicant.address, applicant.weight);
             (member.incarnation, member.admitted) = (Some(incarnation), version);
-            (member.standing, member.rules, member.stop_token) = (standing, rules, None);
-            if standing == Standing::Blank {
+            (member.trust_level, member.rules, member.stop_token) = (trust_level, rules, None);
+            if trust_level == TrustLevel::Blank {
                 member.wiped = version;
             }
             come_up(member, version);

@@ -193,7 +193,7 @@ fn after_any_trouble_with_disks_the_fabric_reaches_its_target_and_rests() {
             let space = rng.pick(&[None, space(3), space(20)]);
             fabric.decide(vec![match rng.below(5) {
                 0 => fabric.failure(number),
-                1 => fabric.admission(number, Standing::Doubted),
+                1 => fabric.admission(number, TrustLevel::Doubted),
                 _ => word(&fabric, number, Disk { condition, space, size: None }),
             }]);
             let seconds = rng.pick(&[0, 1, 20, 700]);

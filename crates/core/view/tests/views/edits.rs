@@ -15,7 +15,7 @@ fn any_edit(fabric: &Fabric, rng: &mut Rng) -> Edit {
     holders.extend((!rng.one_in(4)).then_some(peer));
     let orders = [Order::Drain, Order::Undrain, Order::Remove, Order::DeclareLost];
     match rng.below(18) {
-        0..3 => fabric.admission(number, rng.pick(&[Standing::Blank, Standing::Doubted])),
+        0..3 => fabric.admission(number, rng.pick(&[TrustLevel::Blank, TrustLevel::Doubted])),
         3 => fabric.failure(number),
         4 => Edit::Up { peer, incarnation },
         5 => Edit::Stop { peer, incarnation, token: Hash::of(b"token") },

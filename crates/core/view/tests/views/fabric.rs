@@ -61,16 +61,16 @@ impl Fabric {
         change.edits.len()
     }
 
-    pub fn admission(&self, number: u32, standing: Standing) -> Edit {
+    pub fn admission(&self, number: u32, trust_level: TrustLevel) -> Edit {
         let applicant = Box::new(applicant(number, number % self.sites));
         let member = self.view.find(&applicant.name).and_then(|peer| self.view.member(peer));
         let predecessor = member.and_then(|member| member.incarnation);
         let incarnation = Incarnation(self.view.version().0);
-        Edit::Admit { applicant, incarnation, predecessor, standing, rules: RULES }
+        Edit::Admit { applicant, incarnation, predecessor, trust_level, rules: RULES }
     }
 
     pub fn start(&mut self, numbers: impl IntoIterator<Item = u32>) -> usize {
-        self.decide(numbers.into_iter().map(|n| self.admission(n, Standing::Doubted)).collect())
+        self.decide(numbers.into_iter().map(|n| self.admission(n, TrustLevel::Doubted)).collect())
     }
 
     pub fn incarnation(&self, number: u32) -> Incarnation {

@@ -212,7 +212,7 @@ fn a_survivor_that_is_replaced_while_it_is_down_is_waited_for_too() {
 #[test]
 fn a_holder_that_returns_wiped_completes_nothing_until_it_is_declared_lost() {
     let (mut fabric, [first, second]) = incomplete();
-    fabric.decide(vec![fabric.admission(first, Standing::Blank)]);
+    fabric.decide(vec![fabric.admission(first, TrustLevel::Blank)]);
     fabric.start([first, second]);
     fabric.run(100);
     assert_eq!(fabric.view.slot(SlotId(0)).missing[..], [PeerId(first)]);
@@ -245,7 +245,7 @@ fn after_any_churn_the_fabric_reaches_its_target_and_rests() {
             let order = rng.pick(&[Order::Drain, Order::Undrain, Order::Remove]);
             fabric.decide(vec![match rng.below(5) {
                 0 | 1 => fabric.failure(number),
-                2 | 3 => fabric.admission(number, Standing::Doubted),
+                2 | 3 => fabric.admission(number, TrustLevel::Doubted),
                 _ => Edit::Order(order(format!("p{number}").into())),
             }]);
             let seconds = rng.pick(&[0, 1, 3, 700, 4000]);

@@ -24,7 +24,7 @@ fn schedule_5_the_rules_rise_only_when_every_up_peer_knows_them() {
     let mut fabric = Fabric::new(3, 3, 4);
     for number in 0..3 {
         assert!(fabric.view.check(&Edit::Rules(RULES + 1)).is_err());
-        let mut upgraded = fabric.admission(number, Standing::Trusted);
+        let mut upgraded = fabric.admission(number, TrustLevel::Trusted);
         if let Edit::Admit { rules, .. } = &mut upgraded {
             *rules += 1;
         }
@@ -33,7 +33,7 @@ fn schedule_5_the_rules_rise_only_when_every_up_peer_knows_them() {
     let (change, raised) = fabric.view.prepare(vec![Edit::Rules(RULES + 1)]);
     assert_eq!(fabric.view.apply(&change), Err(ApplyError::Rules(RULES + 1)));
     assert_eq!(View::decode(raised.snapshot()), Err(DecodeError::Rules(RULES + 1)));
-    assert!(raised.check(&fabric.admission(0, Standing::Trusted)).is_err());
+    assert!(raised.check(&fabric.admission(0, TrustLevel::Trusted)).is_err());
 }
 
 #[test]

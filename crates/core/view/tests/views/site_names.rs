@@ -1,6 +1,6 @@
 //! Names that differ only in case and white space are one site.
 
-use selvedge_types::{FabricId, Incarnation, PeerId, SiteId, Standing};
+use selvedge_types::{FabricId, Incarnation, PeerId, SiteId, TrustLevel};
 use selvedge_view::{Applicant, Edit, Founding, Grace, RULES, View};
 
 const SITES: [&str; 8] =
@@ -14,8 +14,8 @@ fn applicant(peer: usize) -> Applicant {
 
 fn admit(peer: usize) -> Edit {
     let (applicant, incarnation) = (applicant(peer).into(), Incarnation(1));
-    let (standing, rules) = (Standing::Blank, RULES);
-    Edit::Admit { applicant, incarnation, predecessor: None, standing, rules }
+    let (trust_level, rules) = (TrustLevel::Blank, RULES);
+    Edit::Admit { applicant, incarnation, predecessor: None, trust_level, rules }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use super::{Contacts, Heard, LAST_ATTEMPT, Run, attempt_of};
 use selvedge_net::WIDE_AREA;
 use selvedge_net::flow::{Assembly, Destination, Flow, Place, Stage, cut};
 use selvedge_types::net::Lane;
-use selvedge_types::request::{Ask, Portion, ReadPart, Request, WritePart};
+use selvedge_types::request::{Portion, ReadPart, Request, RequestKind, WritePart};
 use selvedge_types::{Bytes, Duration, Hash, OpId, PeerId, Time, ViewVersion};
 
 /// For how long an upload that has begun to move may stand still.
@@ -207,15 +207,16 @@ impl Run<'_, '_> {
             let (offset, most) = (gap.start, self.part_size(to, gap.end - gap.start));
             self.flows.down.launch(now, (op.0, peer, offset), (to, Stage::Bulk), most);
             self.set_progress(peer, Progress { next: offset + most, ..progress });
-            let ask = if progress.is_indirect {
-                Ask::GetCached { hash, homes: 1, may_fetch: true }
+            let kind = if progress.is_indirect {
+                RequestKind::GetCached { hash, homes: 1, may_fetch: true }
             } else {
-                Ask::Get(hash)
+                RequestKind::Get(hash)
             };
             let announce = !self.flows.down.is_fast(now, to);
             let portion = Portion::Read(ReadPart { offset, most, announce, yields: true });
-            let takedowns = self.view.must_heed(&ask);
-            let request = Request { priority: u16::MAX, takedowns, portion, ..Request::new(op, ask) };
+            let takedowns = self.view.must_heed(&kind);
+            let request =
+                Request { priority: u16::MAX, takedowns, portion, ..Request::new(op, kind) };
             self.send(peer, now, Lane::Data, &request, Bytes::new());
             self.excuse(peer, op, LOOK_AGAIN / 2);
         }
@@ -232,7 +233,7 @@ impl Run<'_, '_> {
         &mut self,
         peer: PeerId,
         epoch: ViewVersion,
-        ask: Ask,
+        kind: RequestKind,
         (body, spread): (&Bytes, bool),
     ) -> bool {
         if self.is_small(body) {
@@ -246,7 +247,7 @@ impl Run<'_, '_> {
                 self.flows.up.launch(now, (request, peer, 0), (to, Stage::Opening), bytes);
             }
             self.flows.laggards.on_sent(now, peer, request);
-            self.ask(peer, epoch, ask, body.clone());
+            self.ask(peer, epoch, kind, body.clone());
             return true;
         }
         let (now, to, total) = (self.cx.now, self.destination(peer), self.cx.probe.size_of(body));
@@ -271,7 +272,7 @@ impl Run<'_, '_> {
         let id = (self.next_op().0, peer, offset);
         let overdue = self.flows.up.launch(now, id, (to, stage), next - offset);
         let overdue = if start.is_indirect { overdue.max(now + STORING) } else { overdue };
-        self.ask_for(peer, (epoch, ask, portion), cut(self.cx.probe, body, offset..next), overdue);
+        self.ask_for(peer, (epoch, kind, portion), cut(self.cx.probe, body, offset..next), overdue);
         self.set_progress(peer, Progress { next, ..start });
         true
     }
@@ -303,7 +304,7 @@ impl Run<'_, '_> {
         &mut self,
         peer: PeerId,
         epoch: ViewVersion,
-        ask: impl Fn() -> Ask,
+        kind: impl Fn() -> RequestKind,
         body: &Bytes,
     ) -> bool {
         let (now, total) = (self.cx.now, self.cx.probe.size_of(body));
@@ -317,7 +318,8 @@ impl Run<'_, '_> {
             self.flows.up.launch(now, (op.0, peer, offset), (to, Stage::Bulk), next - offset);
             self.set_progress(peer, Progress { next, ..progress });
             let portion = progress.next_part(total);
-            let request = Request { epoch, priority: u16::MAX, portion, ..Request::new(op, ask()) };
+            let request =
+                Request { epoch, priority: u16::MAX, portion, ..Request::new(op, kind()) };
             self.send(peer, now, Lane::Bulk, &request, cut(self.cx.probe, body, offset..next));
             self.excuse(peer, op, LOOK_AGAIN / 2);
         }
@@ -347,11 +349,12 @@ impl Run<'_, '_> {
     }
 
     /// Asks `peer` how the request that it is working on stands, and waits `patience` for a word.
-    pub fn remind(&mut self, peer: PeerId, ask: Ask, patience: Duration) {
+    pub fn remind(&mut self, peer: PeerId, kind: RequestKind, patience: Duration) {
         let Some(((op, _), member)) = self.progress(peer).zip(self.view.member(peer)) else {
             return;
         };
-        let (now, request) = (self.cx.now, Request { priority: u16::MAX, ..Request::new(op, ask) });
+        let (now, request) =
+            (self.cx.now, Request { priority: u16::MAX, ..Request::new(op, kind) });
         let overdue = now + patience + self.health.patience(member.site, self.tuning.hedge_slack);
         self.health.expect(now, peer, member, overdue);
         self.postpone(peer, op, overdue);

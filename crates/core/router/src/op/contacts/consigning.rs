@@ -2,7 +2,7 @@
 
 use super::{Heard, Run};
 use selvedge_types::operation::Invocation;
-use selvedge_types::request::{Ask, CallId, LARGEST_GATHERED_ARGUMENT, is_gathered};
+use selvedge_types::request::{CallId, LARGEST_GATHERED_ARGUMENT, RequestKind, is_gathered};
 use selvedge_types::{Bytes, Duration, OpId, PeerId, RoleId, SlotConfig, Time};
 
 /// The least time between a caller's packets to a gatherer.
@@ -17,8 +17,9 @@ impl Run<'_, '_> {
     }
 
     /// When a small request for `peer` leaves. A gatherer's must leave with the rest of its batch.
-    pub(super) fn departure(&mut self, peer: PeerId, ask: &Ask) -> Time {
-        let least = if matches!(ask, Ask::Gather { .. }) { SPACING } else { Duration::ZERO };
+    pub(super) fn departure(&mut self, peer: PeerId, kind: &RequestKind) -> Time {
+        let least =
+            if matches!(kind, RequestKind::Gather { .. }) { SPACING } else { Duration::ZERO };
         if self.is_gathered() { self.cx.now } else { self.health.book(self.cx.now, peer, least) }
     }
 
@@ -33,7 +34,7 @@ impl Run<'_, '_> {
         let (now, role) = (self.cx.now, &invocation.role);
         if self.is_gathered()
             || invocation.args.len() > LARGEST_GATHERED_ARGUMENT
-            || matches!(id, Some(CallId::Letter { .. }))
+            || matches!(id, Some(CallId::Message { .. }))
         {
             return false;
         }
@@ -74,8 +75,9 @@ impl Run<'_, '_> {
                 if self.may_ask(gatherer, config.epoch) {
                     self.cx.mark("router-asks-gatherer");
                     self.contacts.claim.is_consigned = true;
-                    let ask = Ask::Gather { invocation: invocation.clone(), id: id.cloned() };
-                    self.ask(gatherer, self.view.version(), ask, Bytes::new());
+                    let kind =
+                        RequestKind::Gather { invocation: invocation.clone(), id: id.cloned() };
+                    self.ask(gatherer, self.view.version(), kind, Bytes::new());
                 }
                 return true;
             }

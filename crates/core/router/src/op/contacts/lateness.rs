@@ -16,7 +16,7 @@ impl Run<'_, '_> {
         let contact = self.contacts.of(owner).map(|contact| (contact.heard, contact.overdue));
         let overdue = match contact {
             Some((Heard::Nothing, overdue)) => overdue,
-            Some((Heard::Vouched { .. }, _)) => return false,
+            Some((Heard::Acked { .. }, _)) => return false,
             Some((Heard::Failure, _)) | None => return true,
         };
         let replicas = config.up.iter().filter(|&&peer| peer != owner);

@@ -33,7 +33,7 @@ pub(crate) enum Heard {
     /// A refusal, a bad chunk or a broken link.
     Failure,
     /// Its part of a quorum: absent, stored, or sealed at most so far.
-    Vouched {
+    Acked {
         epoch: ViewVersion,
         sealed: Generation,
     },
@@ -117,15 +117,14 @@ impl Contacts {
 
     /// Whether some peer has done its part, or may have.
     pub fn is_under_way(&self) -> bool {
-        let vouched = |contact: &Contact| {
-            matches!(contact.heard, Heard::Vouched { .. }) && !contact.as_witness
-        };
-        !self.nothing_can_have_run() || self.download.is_some() || self.list.iter().any(vouched)
+        let acked =
+            |contact: &Contact| matches!(contact.heard, Heard::Acked { .. }) && !contact.as_witness;
+        !self.nothing_can_have_run() || self.download.is_some() || self.list.iter().any(acked)
     }
 
     /// The peers that were asked, and have not done their part.
     pub fn unanswered(&self) -> impl Iterator<Item = PeerId> {
-        self.list.iter().filter(|it| !matches!(it.heard, Heard::Vouched { .. })).map(|it| it.peer)
+        self.list.iter().filter(|it| !matches!(it.heard, Heard::Acked { .. })).map(|it| it.peer)
     }
 
     pub fn forget_busy(&mut self) {

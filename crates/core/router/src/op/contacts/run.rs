@@ -11,7 +11,7 @@ use selvedge_net::WIDE_AREA;
 use selvedge_net::throttle::{AdmissionThreshold, RetryBudget};
 use selvedge_types::net::{Frame, Lane, Outgoing};
 use selvedge_types::operation::Outcome;
-use selvedge_types::request::{Ask, Portion, Refusal, Request, RoundTrips};
+use selvedge_types::request::{Portion, Refusal, Request, RequestKind, RoundTrips};
 use selvedge_types::{
     Bytes, Cx, Duration, Generation, OpId, PeerId, SlotConfig, Time, ViewVersion,
 };
@@ -90,10 +90,10 @@ impl Run<'_, '_> {
         ranked
     }
 
-    /// The generation that `peer` has sealed at most, if it has vouched in `epoch`.
-    pub fn vouched(&self, peer: PeerId, epoch: ViewVersion) -> Option<Generation> {
+    /// The generation that `peer` has sealed at most, if it has acknowledged in `epoch`.
+    pub fn acked(&self, peer: PeerId, epoch: ViewVersion) -> Option<Generation> {
         match self.contacts.heard(peer)? {
-            Heard::Vouched { epoch: theirs, sealed } => {
+            Heard::Acked { epoch: theirs, sealed } => {
                 (theirs == epoch || self.cx.bug("router-mixes-epochs")).then_some(sealed)
             }
             _ => None,
@@ -191,8 +191,8 @@ impl Run<'_, '_> {
         let renewed = match contact.heard {
             Heard::Nothing => self.view.member(peer).is_some_and(|m| m.admitted > contact.view),
             Heard::Failure => contact.view < self.view.version(),
-            Heard::Vouched { epoch: theirs, .. } if theirs < epoch => contact.view < epoch,
-            Heard::Vouched { epoch: theirs, .. } => {
+            Heard::Acked { epoch: theirs, .. } if theirs < epoch => contact.view < epoch,
+            Heard::Acked { epoch: theirs, .. } => {
                 self.worried |= theirs > epoch;
                 return false;
             }
@@ -224,8 +224,8 @@ impl Run<'_, '_> {
         false
     }
 
-    pub fn ask(&mut self, peer: PeerId, epoch: ViewVersion, ask: Ask, body: Bytes) {
-        self.ask_for(peer, (epoch, ask, Portion::Whole), body, Time(0));
+    pub fn ask(&mut self, peer: PeerId, epoch: ViewVersion, kind: RequestKind, body: Bytes) {
+        self.ask_for(peer, (epoch, kind, Portion::Whole), body, Time(0));
     }
 
     pub(super) fn op(&self, attempt: u8) -> OpId {
@@ -240,7 +240,7 @@ impl Run<'_, '_> {
     pub(super) fn ask_for(
         &mut self,
         peer: PeerId,
-        (epoch, ask, mut portion): (ViewVersion, Ask, Portion),
+        (epoch, kind, mut portion): (ViewVersion, RequestKind, Portion),
         body: Bytes,
         patient_until: Time,
     ) {
@@ -251,30 +251,37 @@ impl Run<'_, '_> {
             self.contacts.taken = self.contacts.taken.saturating_add(1);
         }
         self.contacts.attempts = LAST_ATTEMPT.min(attempt + 1);
-        let writes = ask.writes();
-        let as_owner = matches!(ask, Ask::Call { .. } | Ask::Query { .. });
-        let as_witness =
-            matches!(ask, Ask::Witness(_) | Ask::Progress { .. } | Ask::QueryReplica { .. });
+        let writes = kind.writes();
+        let as_owner = matches!(kind, RequestKind::Call { .. } | RequestKind::Query { .. });
+        let as_witness = matches!(
+            kind,
+            RequestKind::Witness(_)
+                | RequestKind::Progress { .. }
+                | RequestKind::QueryReplica { .. }
+        );
         self.contacts.may_have_run |= u128::from(writes) << attempt;
 
         let work = if writes || as_owner { WORK } else { Duration::ZERO };
-        let work = if matches!(ask, Ask::Confirm(_)) { CONFIRMATION } else { work };
-        let is_near_file = matches!(ask, Ask::Get(_) | Ask::GetCached { .. })
+        let work = if matches!(kind, RequestKind::Confirm(_)) { CONFIRMATION } else { work };
+        let is_near_file = matches!(kind, RequestKind::Get(_) | RequestKind::GetCached { .. })
             && self.homes.reads_files()
             && self.spares_line(peer);
         let work = if is_near_file { crate::homes::FILE_PATIENCE } else { work };
-        let work = if matches!(ask, Ask::Gather { .. }) { WORK + GATHERING } else { work };
+        let work = if matches!(kind, RequestKind::Gather { .. }) { WORK + GATHERING } else { work };
         // An overloaded peer is slow, not gone, and hedges and pings would only make it slower.
         let work = if self.health.was_overloaded(now, peer) { work + QUEUE_PATIENCE } else { work };
         // A chunk fills packets by itself.
-        let sent = if body.is_empty() { self.departure(peer, &ask) } else { now };
+        let sent = if body.is_empty() { self.departure(peer, &kind) } else { now };
         // A crowded peer is often a little late, and a hedge would crowd the next one too.
         let work = work + self.health.send_interval(now, peer);
         let overdue = sent + (self.health.patience(member.site, self.tuning.hedge_slack) + work);
         let (op, overdue, mut progress) = (self.op(attempt), overdue.max(patient_until), None);
-        if matches!(ask, Ask::Get(_) | Ask::GetCached { .. } | Ask::Confirm(_)) {
+        if matches!(
+            kind,
+            RequestKind::Get(_) | RequestKind::GetCached { .. } | RequestKind::Confirm(_)
+        ) {
             let (part, is_indirect) =
-                (self.first_part(peer, op, overdue), matches!(ask, Ask::GetCached { .. }));
+                (self.first_part(peer, op, overdue), matches!(kind, RequestKind::GetCached { .. }));
             let next = part.offset.saturating_add(part.most);
             (portion, progress) =
                 (Portion::Read(part), Some(Progress { next, is_indirect, resumes: None }));
@@ -314,8 +321,8 @@ impl Run<'_, '_> {
             Portion::Write(_) => Lane::Bulk,
             _ => Lane::for_size(self.cx.probe.size_of(&body) as usize),
         };
-        let (priority, takedowns) = (self.contacts.claim.priority, self.view.must_heed(&ask));
-        let request = Request { op, epoch, priority, takedowns, ask, portion };
+        let (priority, takedowns) = (self.contacts.claim.priority, self.view.must_heed(&kind));
+        let request = Request { op, epoch, priority, takedowns, kind, portion };
         self.send(peer, sent, lane, &request, body);
     }
 
@@ -350,7 +357,7 @@ impl Run<'_, '_> {
         }
     }
 
-    /// Sets aside what `peer` vouched for, so that it is asked again.
+    /// Sets aside what `peer` acknowledged, so that it is asked again.
     pub fn discard(&mut self, peer: PeerId) {
         let (now, tuning) = (self.cx.now, self.tuning);
         if let Some(contact) = self.contacts.of_mut(peer) {

@@ -1,4 +1,4 @@
-//! A holder vouches only for what would survive a power cut, and never takes back a seal.
+//! A holder speaks only for what would survive a power cut, and never takes back a seal.
 
 use super::held_reads::HeldReads;
 use super::letters::{Letter, Letters};
@@ -10,7 +10,7 @@ use selvedge_net::flow::Assembly;
 use selvedge_peer::{Pos, ReplicationMessage, Step};
 use selvedge_types::Probe;
 use selvedge_types::net::{Endpoint, Frame, Outgoing, Protocol};
-use selvedge_types::request::{Answer, Ask, CallId, Portion, Progress, Request, Say};
+use selvedge_types::request::{Answer, CallId, Portion, Progress, Request, RequestKind, Response};
 use selvedge_types::{Bytes, Generation, Hash, OpId, PinId, RoleId, Table, ViewVersion};
 use selvedge_view::View;
 
@@ -38,7 +38,7 @@ struct Replica {
 
 /// Watches the frames of one process.
 #[derive(Default)]
-pub struct Vouching {
+pub struct Acks {
     watches_roles: bool,
     open: Table<(Endpoint, OpId), Question>,
     /// When each request to confirm first arrived. A trunk may repeat both it and its answer.
@@ -68,9 +68,9 @@ fn asker(endpoint: Endpoint) -> Endpoint {
     }
 }
 
-impl Vouching {
-    pub fn new(watches_roles: bool) -> Vouching {
-        Vouching { watches_roles, ..Vouching::default() }
+impl Acks {
+    pub fn new(watches_roles: bool) -> Acks {
+        Acks { watches_roles, ..Acks::default() }
     }
 
     /// The generation of the record after which this process began `generation` of `role`.
@@ -92,13 +92,15 @@ impl Vouching {
             }
         } else if (is_storing || is_checking) && envelope.protocol == Protocol::Answer {
             match envelope.message() {
-                Ok(Answer { op, epoch, say: Say::Stored }) => {
+                Ok(Answer { op, epoch, response: Response::Stored }) => {
                     self.receipts.stored(op, (from, epoch));
                 }
-                Ok(Answer { say: Say::Chunk | Say::Hot { .. }, .. }) if is_checking => {
+                Ok(Answer { response: Response::Chunk | Response::Hot { .. }, .. })
+                    if is_checking =>
+                {
                     self.held_reads.arrived(&frame.body);
                 }
-                Ok(Answer { op, say: Say::Part { offset, total, hints }, .. })
+                Ok(Answer { op, response: Response::Part { offset, total, hints }, .. })
                     if is_checking && hints.source.is_none() =>
                 {
                     // The parts of one read may answer several of its requests.
@@ -108,19 +110,19 @@ impl Vouching {
                 _ => {}
             }
         } else if envelope.protocol == Protocol::Request
-            && let Ok(Request { op, ask, portion, .. }) = envelope.message()
+            && let Ok(Request { op, kind, portion, .. }) = envelope.message()
         {
             // An operation's requests from the 128th on share one id.
             let shares_id = op.0 & 127 == 127;
             if self.watches_roles
-                && ask.writes()
+                && kind.writes()
                 && !shares_id
                 && self.writes.insert((op, portion.offset()), ()).is_some()
             {
                 self.repeated = Some(op);
             }
-            let question = match ask {
-                Ask::Put { hash, pin, fence, .. } if has_body => {
+            let question = match kind {
+                RequestKind::Put { hash, pin, fence, .. } if has_body => {
                     let body = match portion {
                         Portion::Write(part) => {
                             let earlier = part.resumes.filter(|_| !self.uploads.contains_key(&op));
@@ -134,15 +136,15 @@ impl Vouching {
                     Question::Put(hash, body, fence.map(|_| pin))
                 }
                 // A request that a trunk has sent twice was asked when it first came.
-                Ask::Confirm(_) if self.open.contains_key(&(asker(from), op)) => return,
-                Ask::Confirm(_) if shares_id => Question::Confirm(at),
-                Ask::Confirm(_) => {
+                RequestKind::Confirm(_) if self.open.contains_key(&(asker(from), op)) => return,
+                RequestKind::Confirm(_) if shares_id => Question::Confirm(at),
+                RequestKind::Confirm(_) => {
                     Question::Confirm(*self.confirms.entry((asker(from), op)).or_insert(at))
                 }
-                Ask::Progress { role, .. } => Question::Progress(role),
-                Ask::QueryReplica { invocation, .. } => Question::Progress(invocation.role),
-                Ask::Witness(role) => Question::Witness(role),
-                Ask::Call { invocation, id: CallId::Letter { from, .. }, .. } => {
+                RequestKind::Progress { role, .. } => Question::Progress(role),
+                RequestKind::QueryReplica { invocation, .. } => Question::Progress(invocation.role),
+                RequestKind::Witness(role) => Question::Witness(role),
+                RequestKind::Call { invocation, id: CallId::Message { from, .. }, .. } => {
                     Question::Letter(self.letters.arrived(invocation.role, from))
                 }
                 _ => return,
@@ -203,30 +205,31 @@ impl Vouching {
             if disk.rotten { Ok(()) } else { Err((Promise::Durability, detail)) }
         };
         if is_storing && envelope.protocol == Protocol::Request {
-            if let Ok(Request { op, ask: Ask::Put { hash, .. }, .. }) = envelope.message() {
+            if let Ok(Request { op, kind: RequestKind::Put { hash, .. }, .. }) = envelope.message()
+            {
                 self.receipts.requested(op, hash);
             }
         } else if envelope.protocol == Protocol::Answer
-            && let Ok(Answer { op, epoch, say }) = envelope.message()
-            && !matches!(say, Say::Received { .. })
+            && let Ok(Answer { op, epoch, response }) = envelope.message()
+            && !matches!(response, Response::Received { .. })
         {
-            if let Say::Progress { progress, .. } = say {
+            if let Response::Progress { progress, .. } = response {
                 self.progress.push((op, epoch, progress));
             }
-            match (self.open.remove(&(asker(send.to), op)), say) {
-                (Some(Question::Put(hash, body, pin)), Say::Stored)
+            match (self.open.remove(&(asker(send.to), op)), response) {
+                (Some(Question::Put(hash, body, pin)), Response::Stored)
                     if !(pin.is_some_and(|pin| has_moved(&hash) || is_dropped(pin))
                         || disk.has_synced(&body)) =>
                 {
                     return unsynced(format!("chunk {hash:?}"));
                 }
-                (Some(Question::Confirm(at)), Say::StillAbsent) => {
+                (Some(Question::Confirm(at)), Response::StillAbsent) => {
                     self.denials.push((at, envelope.sender.view));
                 }
-                (Some(Question::Letter(letter)), Say::Reply { .. }) => {
+                (Some(Question::Letter(letter)), Response::Reply { .. }) => {
                     return self.letters.answered(letter).map_err(|why| (Promise::Fencing, why));
                 }
-                (Some(Question::Progress(role)), Say::Progress { progress, .. }) => {
+                (Some(Question::Progress(role)), Response::Progress { progress, .. }) => {
                     let record = self.replicas.get(&role).and_then(|it| it.record.as_ref());
                     if let Some((pos, value)) = record.filter(|(pos, _)| *pos == progress.last)
                         && disk.is_still_writing(value)
@@ -234,7 +237,7 @@ impl Vouching {
                         return unsynced(format!("record {} of {role}", pos.index));
                     }
                 }
-                (Some(Question::Witness(role)), Say::Sealed(seal)) => {
+                (Some(Question::Witness(role)), Response::Sealed(seal)) => {
                     // Within an epoch the slot stays where it is, so nothing excuses forgetting.
                     let (then, before) =
                         self.replicas.get(&role).map(|it| it.sealed).unwrap_or_default();
