@@ -63,7 +63,7 @@ const TWO_AWAY: &str = "peers = 7, sites = 7, grace = '5s'";
 const AWAY_AND_BACK: &str = "at = '4s', kind = 'kill', who = 'peer:1', lasts = '12s'";
 
 #[test]
-fn a_survivor_that_was_level_stands_for_the_holder_that_never_returns() {
+fn a_survivor_that_had_caught_up_stands_for_the_holder_that_never_returns() {
     let gone = "at = '1s', kind = 'kill', who = 'peer:0'";
     for Run { report, marks, .. } in run(TWO_AWAY, 30, &[gone, AWAY_AND_BACK]) {
         assert!(marks.contains_key("planner-refill") && serves_from(&report, 18), "{report}");
@@ -72,7 +72,7 @@ fn a_survivor_that_was_level_stands_for_the_holder_that_never_returns() {
 
 /// The two may have acknowledged what the survivor lacks, and the one that is back may have lost it.
 #[test]
-fn a_survivor_that_had_no_time_to_level_stands_for_nobody() {
+fn a_survivor_that_had_no_time_to_catch_up_stands_for_nobody() {
     let gone = "at = '4s', kind = 'kill', who = 'peer:0'";
     for Run { report, marks, .. } in run(TWO_AWAY, 30, &[gone, AWAY_AND_BACK]) {
         assert!(!marks.contains_key("survivor-excuses") && !serves_from(&report, 18));

@@ -45,7 +45,7 @@ fn a_named_owner_with_a_slow_copy_leaves_the_role_to_a_sound_one() {
 }
 
 #[test]
-fn levelling_many_slots_sends_no_more_than_the_lines_carry() {
+fn anti_entropy_on_many_slots_sends_no_more_than_the_lines_carry() {
     let text = "name = 'x'
         duration = '60s'
         fabric = { peers = 3, sites = 3, roles = 0, slots = 65536, wan_rtt = '40ms' }

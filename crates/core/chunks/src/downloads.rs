@@ -1,7 +1,7 @@
 //! The bodies that repair is fetching. They move in parts, under windows that yield to all else.
 
-use crate::holder::PER_BODY;
-use crate::message::{MendingMessage, Wanted};
+use crate::message::{RepairMessage, Wanted};
+use crate::shared::PER_BODY;
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use selvedge_net::flow::{Arrival, Assembly, Class, Destination, Flow, Stage};
@@ -124,7 +124,7 @@ impl Downloads {
             }
         }
         while let Some((to, parts)) = self.asks.pop_first() {
-            cx.send(to, Lane::Data, &MendingMessage::Fetch(parts));
+            cx.send(to, Lane::Data, &RepairMessage::Fetch(parts));
         }
     }
 

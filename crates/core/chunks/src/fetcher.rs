@@ -1,8 +1,8 @@
 //! Fetching wanted bodies in the background, from the slot's other members.
 
 use crate::downloads::{Downloads, Part, Source};
-use crate::holder::{Holder, Ticket};
-use crate::message::MendingMessage;
+use crate::message::RepairMessage;
+use crate::shared::{Shared, Ticket};
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use selvedge_store::{Pace, Presence};
@@ -95,31 +95,31 @@ impl Fetcher {
     }
 
     /// There may be new wants, or new sources.
-    pub fn wake(&mut self, now: Time, holder: &Holder) {
-        if holder.store.next_unfilled(SlotId(0)).is_some() {
+    pub fn wake(&mut self, now: Time, shared: &Shared) {
+        if shared.store.next_unfilled(SlotId(0)).is_some() {
             (self.next_pass, self.idle_passes, self.has_news) = (now, 0, true);
         }
     }
 
     /// A held chunk turned out bad, and is now wanted.
-    pub fn on_rotten(&mut self, now: Time, holder: &Holder, name: Hash) {
-        let config = holder.config(name.slot(holder.slots));
+    pub fn on_rotten(&mut self, now: Time, shared: &Shared, name: Hash) {
+        let config = shared.config(name.slot(shared.slots));
         self.rotted.extend(config.map(|config| (name, config.epoch)));
-        self.wake(now, holder);
+        self.wake(now, shared);
     }
 
-    pub fn flush(&mut self, cx: &mut Cx, holder: &mut Holder) {
-        for (name, source) in self.downloads.stalled(cx.now, holder.tuning.timeout) {
+    pub fn flush(&mut self, cx: &mut Cx, shared: &mut Shared) {
+        for (name, source) in self.downloads.stalled(cx.now, shared.tuning.timeout) {
             cx.mark("mending-fetch-timed-out");
             self.silent = Some(source);
-            self.on_unserved(cx, holder, name, Miss::unexplained(source));
+            self.on_unserved(cx, shared, name, Miss::unexplained(source));
         }
         if self.cursor.is_none() && cx.now >= self.next_pass {
             (self.cursor, self.next_pass) = (Some((SlotId(0), None)), Time::NEVER);
             (self.resume_at, self.has_news) = (cx.now, true);
         }
         if self.cursor.is_some() && cx.now >= self.resume_at {
-            self.resume_at = self.advance(cx, holder);
+            self.resume_at = self.advance(cx, shared);
         }
         let room_at = if self.searches.is_empty() {
             Time::NEVER
@@ -129,85 +129,85 @@ impl Fetcher {
         } else {
             self.pace.rested_at()
         };
-        self.downloads_due = room_at.min(self.downloads.stalls_at(holder.tuning.timeout));
+        self.downloads_due = room_at.min(self.downloads.stalls_at(shared.tuning.timeout));
     }
 
     /// Starts as many searches as the limits allow, and says when to go on.
-    fn advance(&mut self, cx: &mut Cx, holder: &mut Holder) -> Time {
+    fn advance(&mut self, cx: &mut Cx, shared: &mut Shared) -> Time {
         let window =
-            (holder.tuning.window_bytes / self.downloads.usual_bytes.max(1)).clamp(2, WINDOW);
+            (shared.tuning.window_bytes / self.downloads.usual_bytes.max(1)).clamp(2, WINDOW);
         if self.searches.len() as u64 > window / 2 {
             return Time::NEVER;
         } else if !self.pace.allows(cx.now) || cx.now < self.paused_until {
             return self.pace.rested_at().max(self.paused_until);
-        } else if !holder.store.has_room(cx.now) {
-            return cx.now + holder.tuning.pause;
+        } else if !shared.store.has_room(cx.now) {
+            return cx.now + shared.tuning.pause;
         }
         if core::mem::take(&mut self.has_news) {
-            self.pressing = holder.pressing().into_iter().rev().map(|slot| (slot, None)).collect();
+            self.pressing = shared.pressing().into_iter().rev().map(|slot| (slot, None)).collect();
         }
         for _ in 0..STRIDE {
             if self.searches.len() as u64 >= window {
                 return Time::NEVER;
             }
             let is_pressing = !self.pressing.is_empty();
-            let next = |(from, after)| Some((holder.store.next_unfilled(from)?, after));
+            let next = |(from, after)| Some((shared.store.next_unfilled(from)?, after));
             let Some((slot, after)) = self.pressing.pop().or_else(|| self.cursor.and_then(next))
             else {
-                self.end_pass(cx.now, holder);
+                self.end_pass(cx.now, shared);
                 return Time::NEVER;
             };
-            let name = self.search_after(cx, holder, slot, after);
+            let name = self.search_after(cx, shared, slot, after);
             match (is_pressing, name) {
                 (true, _) => self.pressing.extend(name.map(|_| (slot, name))),
                 (false, Some(_)) => self.cursor = Some((slot, name)),
                 (false, None) => self.cursor = Some((SlotId(slot.0 + 1), None)),
             }
         }
-        cx.now + holder.tuning.pause
+        cx.now + shared.tuning.pause
     }
 
     /// Begins the search for the slot's next wanted name, unless it is under way, and returns it.
     fn search_after(
         &mut self,
         cx: &mut Cx,
-        holder: &mut Holder,
+        shared: &mut Shared,
         slot: SlotId,
         after: Option<Hash>,
     ) -> Option<Hash> {
-        let me = holder.seat.as_ref()?.1;
-        let config = holder.config(slot).filter(|config| config.has_member(me))?;
-        let name = holder.store.wanted(slot, after).next()?;
-        if !self.searches.contains_key(&name) && !holder.store.is_writing(&name) {
-            let mut sources = holder.sources(&config);
+        let me = shared.seat.as_ref()?.1;
+        let config = shared.config(slot).filter(|config| config.has_member(me))?;
+        let name = shared.store.wanted(slot, after).next()?;
+        if !self.searches.contains_key(&name) && !shared.store.is_writing(&name) {
+            let mut sources = shared.sources(&config);
             cx.rng.shuffle(&mut sources);
             sources.sort_by_key(|&source| Some(source) != self.silent);
-            let is_final = all_can_answer(&config) && holder.awaited(slot, &config).is_empty();
+            let is_final = all_can_answer(&config) && shared.awaited(slot, &config).is_empty();
             let search = Search {
                 sources,
                 hopeless_in: is_final.then_some(config.epoch),
-                steady_in: holder.version(),
+                steady_in: shared.version(),
                 has_passed_over: false,
             };
-            self.ask(cx, holder, name, search);
+            self.ask(cx, shared, name, search);
         }
         Some(name)
     }
 
-    fn end_pass(&mut self, now: Time, holder: &Holder) {
+    fn end_pass(&mut self, now: Time, shared: &Shared) {
         self.cursor = None;
-        if holder.store.next_unfilled(SlotId(0)).is_some() {
-            let wait = Backoff::new(holder.tuning.refetch, 4).wait(self.idle_passes);
+        if shared.store.next_unfilled(SlotId(0)).is_some() {
+            let wait = Backoff::new(shared.tuning.refetch, 4).wait(self.idle_passes);
             self.next_pass = self.next_pass.min(now + wait);
             self.idle_passes = self.idle_passes.saturating_add(1);
         }
-        self.next_pass = self.next_pass.max(now + holder.tuning.pause);
+        self.next_pass = self.next_pass.max(now + shared.tuning.pause);
     }
 
     /// Asks the search's next source, or ends the search.
-    fn ask(&mut self, cx: &mut Cx, holder: &mut Holder, name: Hash, mut search: Search) {
+    fn ask(&mut self, cx: &mut Cx, shared: &mut Shared, name: Hash, mut search: Search) {
         while let Some(&link) = search.sources.last() {
-            if let Some((peer, way)) = holder.way_from(link) {
+            if let Some((peer, way)) = shared.way_from(link) {
                 self.searches.insert(name, search);
                 return self.downloads.begin(cx.now, name, Source { link, peer, way });
             }
@@ -218,15 +218,15 @@ impl Fetcher {
         if search.has_passed_over && search.steady_in.is_none() {
             return;
         }
-        let slot = name.slot(holder.slots);
-        let epoch = holder.config(slot).map(|config| config.epoch);
+        let slot = name.slot(shared.slots);
+        let epoch = shared.config(slot).map(|config| config.epoch);
         let Some(epoch) = epoch.filter(|_| search.hopeless_in == epoch) else { return };
         if self.rotted.get(&name) != Some(&epoch) {
             self.rotted.remove(&name);
             cx.mark("mending-want-dropped");
-            holder.store.give_up(cx, &name);
-        } else if holder.store.size(&name).is_none() {
-            holder.notices.push_back(crate::Notice::Orphaned(slot, epoch));
+            shared.store.give_up(cx, &name);
+        } else if shared.store.size(&name).is_none() {
+            shared.notices.push_back(crate::Notice::Orphaned(slot, epoch));
         }
     }
 
@@ -236,7 +236,7 @@ impl Fetcher {
         Some(search)
     }
 
-    pub fn on_unserved(&mut self, cx: &mut Cx, holder: &mut Holder, name: Hash, miss: Miss) {
+    pub fn on_unserved(&mut self, cx: &mut Cx, shared: &mut Shared, name: Hash, miss: Miss) {
         let Miss { source: from, view, lacks_in } = miss;
         let was_asked = self.searches.get(&name).is_some_and(|s| s.sources.last() == Some(&from));
         let Some(mut search) = was_asked.then(|| self.take(cx.now, &name)).flatten() else {
@@ -247,37 +247,37 @@ impl Fetcher {
             // It is busy, or its disk fails. Any body that comes ends the backoff.
             self.idle_passes = self.idle_passes.min(3);
             if search.sources.is_empty() {
-                self.paused_until = cx.now + holder.tuning.pause;
+                self.paused_until = cx.now + shared.tuning.pause;
             }
         }
         search.steady_in.take_if(|began| {
-            Some(*began) != holder.version() || view.is_some_and(|it| it != *began)
+            Some(*began) != shared.version() || view.is_some_and(|it| it != *began)
         });
-        if lacks_in.is_none() && holder.may_pass_over(name.slot(holder.slots), from) {
+        if lacks_in.is_none() && shared.may_pass_over(name.slot(shared.slots), from) {
             search.has_passed_over = true;
         } else {
             search.hopeless_in.take_if(|epoch| Some(*epoch) != lacks_in);
         }
-        self.ask(cx, holder, name, search);
+        self.ask(cx, shared, name, search);
     }
 
-    pub fn on_part(&mut self, cx: &mut Cx, holder: &mut Holder, from: Endpoint, part: Part) {
-        holder.charge(&mut self.pace, cx.now, from, cx.probe.size_of(&part.body).into());
+    pub fn on_part(&mut self, cx: &mut Cx, shared: &mut Shared, from: Endpoint, part: Part) {
+        shared.charge(&mut self.pace, cx.now, from, cx.probe.size_of(&part.body).into());
         self.silent.take_if(|silent| *silent == from);
         let name = part.name;
         let Some(body) = self.downloads.on_part(cx, from, part) else { return };
         if Hash::of(&body) != name {
             cx.mark("mending-rotten-source");
-            cx.send(from, Lane::Data, &MendingMessage::Rotten(name));
-            return self.on_unserved(cx, holder, name, Miss::unexplained(from));
+            cx.send(from, Lane::Data, &RepairMessage::Rotten(name));
+            return self.on_unserved(cx, shared, name, Miss::unexplained(from));
         }
         self.take(cx.now, &name);
         self.downloads.end(&name);
         self.rotted.remove(&name);
         self.idle_passes = 0;
         // If the store refuses it, it stays wanted and the next pass asks again.
-        if holder.store.lookup(&name) == Presence::Wanted
-            && holder.store.fill(cx, name, body, Ticket::Unawaited(name.slot(holder.slots))).is_ok()
+        if shared.store.lookup(&name) == Presence::Wanted
+            && shared.store.fill(cx, name, body, Ticket::Unawaited(name.slot(shared.slots))).is_ok()
         {
             cx.mark("mending-fetched");
         }

@@ -9,21 +9,20 @@ extern crate alloc;
 
 mod downloads;
 mod fetcher;
-mod holder;
-mod learner;
 mod message;
+mod reconciler;
 mod server;
+mod shared;
 mod tuning;
 
-pub use message::{MendingMessage, Probe, Verdict, Wanted};
+pub use message::{Comparison, Probe, RepairMessage, Wanted};
 pub use selvedge_store::{Extent, Presence, Span, Stats, Summary};
 pub use tuning::Tuning;
 
 use alloc::{sync::Arc, vec, vec::Vec};
 use downloads::Part;
 use fetcher::{Fetcher, Miss};
-use holder::{Holder, Ticket};
-use learner::Learner;
+use reconciler::Reconciler;
 use selvedge_store::{SegmentNotice, Segments};
 use selvedge_types::disk::{DiskDone, DiskError};
 use selvedge_types::net::{Endpoint, Envelope, WireError};
@@ -31,6 +30,7 @@ use selvedge_types::request::Refusal;
 use selvedge_types::{Bytes, Cx, Duration, Hash, PeerId, PinId, Pins, SlotId, Time, ViewVersion};
 use selvedge_view::View;
 use server::Server;
+use shared::{Shared, Ticket};
 
 /// The bugs that can be planted in this crate.
 pub const PLANTED: &[&str] = &[
@@ -62,8 +62,8 @@ pub enum Notice {
 /// A holder's chunk work. The peer checks view, epoch, trust level and fences before calling it.
 #[derive(Clone)]
 pub struct Chunks {
-    holder: Holder,
-    learner: Learner,
+    shared: Shared,
+    reconciler: Reconciler,
     fetcher: Fetcher,
     server: Server,
 }
@@ -72,29 +72,29 @@ impl Chunks {
     /// Starts to recover the store of a fabric with `slots` slots.
     pub fn open(cx: &mut Cx, slots: u32, tuning: Tuning) -> Chunks {
         let fetcher = Fetcher::new(tuning.unit);
-        let holder = Holder::new(Segments::open(cx, slots, tuning.store.clone()), slots, tuning);
-        Chunks { holder, learner: Learner::new(cx), fetcher, server: Server::default() }
+        let shared = Shared::new(Segments::open(cx, slots, tuning.store.clone()), slots, tuning);
+        Chunks { shared, reconciler: Reconciler::new(cx), fetcher, server: Server::default() }
     }
 
     /// Adopts a view. `me` is set while the view lists this very process.
     pub fn on_view(&mut self, cx: &mut Cx, view: Arc<View>, me: Option<PeerId>) {
-        if view.dropped_count() > self.holder.store.dropped_count()
+        if view.dropped_count() > self.shared.store.dropped_count()
             && (self
-                .holder
+                .shared
                 .seat
                 .as_ref()
                 .is_some_and(|(last, _)| last.dropped_count() < view.dropped_count())
                 || !cx.bug("start-undoes-drops"))
         {
-            self.holder.store.set_dropped(cx.now, view.dropped());
+            self.shared.store.set_dropped(cx.now, view.dropped());
         }
-        self.holder.seat = me.map(|me| (view, me));
-        self.fetcher.wake(cx.now, &self.holder);
+        self.shared.seat = me.map(|me| (view, me));
+        self.fetcher.wake(cx.now, &self.shared);
     }
 
     /// Takes the result of a file operation.
     pub fn on_disk(&mut self, cx: &mut Cx, done: DiskDone) {
-        self.holder.store.on_disk(cx, done);
+        self.shared.store.on_disk(cx, done);
         self.drain(cx);
     }
 
@@ -106,26 +106,26 @@ impl Chunks {
         envelope: Envelope,
         body: Bytes,
     ) -> Result<(), WireError> {
-        let holder = &mut self.holder;
+        let shared = &mut self.shared;
         match envelope.message()? {
-            MendingMessage::Compare { round, probes } => {
-                server::compare(cx, holder, from, round, &probes)
+            RepairMessage::Compare { round, probes } => {
+                server::compare(cx, shared, from, round, &probes)
             }
-            MendingMessage::Compared { round, verdicts } => {
-                self.learner.on_compared(cx, holder, (from, round), verdicts);
+            RepairMessage::Compared { round, comparisons } => {
+                self.reconciler.on_compared(cx, shared, (from, round), comparisons);
             }
-            MendingMessage::Fetch(names) => self.server.on_fetch(cx, holder, from, names),
-            MendingMessage::Body { name, offset, total, held_us } => {
+            RepairMessage::Fetch(names) => self.server.on_fetch(cx, shared, from, names),
+            RepairMessage::Body { name, offset, total, held_us } => {
                 let held = Duration::from_micros(held_us.into());
-                self.fetcher.on_part(cx, holder, from, Part { name, offset, total, held, body });
+                self.fetcher.on_part(cx, shared, from, Part { name, offset, total, held, body });
             }
-            MendingMessage::Unserved(names) => {
+            RepairMessage::Unserved(names) => {
                 for (name, lacks_in) in names {
                     let miss = Miss { source: from, view: Some(envelope.sender.view), lacks_in };
-                    self.fetcher.on_unserved(cx, holder, name, miss);
+                    self.fetcher.on_unserved(cx, shared, name, miss);
                 }
             }
-            MendingMessage::Rotten(name) => holder.store.recheck(cx, name),
+            RepairMessage::Rotten(name) => shared.store.recheck(cx, name),
         }
         self.drain(cx);
         Ok(())
@@ -133,12 +133,12 @@ impl Chunks {
 
     /// What is known of a chunk.
     pub fn lookup(&self, name: &Hash) -> Presence {
-        self.holder.store.lookup(name)
+        self.shared.store.lookup(name)
     }
 
     /// Whether the chunk is held, and has `pin` unless that has been dropped.
     pub fn keeps(&self, name: &Hash, pin: PinId) -> bool {
-        self.lookup(name) == Presence::Held && self.holder.store.covers(name, &pin.into())
+        self.lookup(name) == Presence::Held && self.shared.store.covers(name, &pin.into())
     }
 
     /// Stores a chunk whose hash the caller has checked, and then says `Stored`.
@@ -150,46 +150,46 @@ impl Chunks {
         body: Bytes,
         ticket: u64,
     ) -> Result<(), Refusal> {
-        self.holder.note_request(cx.now);
-        self.holder.store.put(cx, name, pin, body, Ticket::Peer(ticket))
+        self.shared.note_request(cx.now);
+        self.shared.store.put(cx, name, pin, body, Ticket::Peer(ticket))
     }
 
     /// Says `Stored` with whether the chunk is durable here under `pin`, and matches its name.
     pub fn ack(&mut self, cx: &mut Cx, name: Hash, pin: PinId, ticket: u64) {
-        self.holder.store.ack(cx, name, pin, Ticket::Peer(ticket));
+        self.shared.store.ack(cx, name, pin, Ticket::Peer(ticket));
         self.drain(cx);
     }
 
     /// Records a takedown, which erases the chunk, and then says `Stored`.
     pub fn take_down(&mut self, cx: &mut Cx, name: Hash, ticket: u64) -> Result<(), Refusal> {
-        self.holder.store.want(cx, vec![(name, Pins::TakenDown)], Ticket::Peer(ticket))
+        self.shared.store.want(cx, vec![(name, Pins::TakenDown)], Ticket::Peer(ticket))
     }
 
     /// Heeds a takedown that a view lists. Its record may fail, without a notice.
     pub fn erase(&mut self, cx: &mut Cx, name: Hash) {
-        self.holder.store.erase(&name);
-        let slot = name.slot(self.holder.slots);
-        if !self.holder.has_handed_over(slot) && self.lookup(&name) != Presence::TakenDown {
+        self.shared.store.erase(&name);
+        let slot = name.slot(self.shared.slots);
+        if !self.shared.has_handed_over(slot) && self.lookup(&name) != Presence::TakenDown {
             let _refused =
-                self.holder.store.want(cx, vec![(name, Pins::TakenDown)], Ticket::Unawaited(slot));
+                self.shared.store.want(cx, vec![(name, Pins::TakenDown)], Ticket::Unawaited(slot));
         }
     }
 
     /// Reads a chunk, and then says `Read`.
     pub fn read(&mut self, cx: &mut Cx, name: Hash, ticket: u64) {
-        self.holder.note_request(cx.now);
-        self.holder.store.read(cx, name, Ticket::Peer(ticket));
+        self.shared.note_request(cx.now);
+        self.shared.store.read(cx, name, Ticket::Peer(ticket));
         self.drain(cx);
     }
 
     /// Checks a chunk that a reader calls rotten. If it is, it becomes wanted and is fetched.
     pub fn recheck(&mut self, cx: &mut Cx, name: Hash) {
-        self.holder.store.recheck(cx, name);
+        self.shared.store.recheck(cx, name);
     }
 
     /// A digest of the slot's names and their pins.
     pub fn summary(&self, slot: SlotId) -> Summary {
-        self.holder.store.summary(self.holder.store.span(slot))
+        self.shared.store.summary(self.shared.store.span(slot))
     }
 
     /// Says `Learned` once every name that `source` has in the slot now is durably held or wanted
@@ -202,100 +202,100 @@ impl Chunks {
         epoch: ViewVersion,
         ticket: u64,
     ) {
-        self.learner.learn(cx.now, &mut self.holder, (slot, epoch), source, ticket);
+        self.reconciler.learn(cx.now, &mut self.shared, (slot, epoch), source, ticket);
     }
 
     /// Whether nothing is wanted in the slot.
     pub fn is_filled(&self, slot: SlotId) -> bool {
-        self.holder.store.next_unfilled(slot) != Some(slot)
+        self.shared.store.next_unfilled(slot) != Some(slot)
     }
 
     /// The slots in which something is wanted, in order.
     pub fn unfilled(&self) -> impl Iterator<Item = SlotId> {
-        let from = |slot| self.holder.store.next_unfilled(SlotId(slot));
+        let from = |slot| self.shared.store.next_unfilled(SlotId(slot));
         core::iter::successors(from(0), move |slot| from(slot.0 + 1))
     }
 
     /// Says that the slot is filled and trusted, so that whatever it comes to want was never here.
     pub fn mark_intact(&mut self, slot: SlotId) {
-        self.holder.intact.insert(slot);
+        self.shared.intact.insert(slot);
     }
 
     /// The holders that are down or failing, without whom the slot can't be filled.
     pub fn waits_for(&self, slot: SlotId) -> Vec<PeerId> {
-        let config = (!self.is_filled(slot)).then(|| self.holder.config(slot)).flatten();
-        config.map(|config| self.holder.awaited(slot, &config)).unwrap_or_default()
+        let config = (!self.is_filled(slot)).then(|| self.shared.config(slot)).flatten();
+        config.map(|config| self.shared.awaited(slot, &config)).unwrap_or_default()
     }
 
     /// Forgets a slot's chunks. Puts in flight still land, and a restart may bring chunks back.
     pub fn drop_slot(&mut self, cx: &mut Cx, slot: SlotId) {
-        self.learner.drop_slot(&mut self.holder, slot);
-        self.holder.intact.remove(&slot);
-        self.holder.store.drop_slot(cx, slot);
+        self.reconciler.drop_slot(&mut self.shared, slot);
+        self.shared.intact.remove(&slot);
+        self.shared.store.drop_slot(cx, slot);
     }
 
     /// Forgets what has landed in a slot since it was handed over, which would stay for ever.
     pub fn drop_late_writes(&mut self, cx: &mut Cx, slot: SlotId) {
-        if self.holder.has_handed_over(slot) {
-            self.holder.store.drop_slot(cx, slot);
+        if self.shared.has_handed_over(slot) {
+            self.shared.store.drop_slot(cx, slot);
         }
     }
 
     /// The slots that have any name, in order.
     pub fn occupied(&self) -> impl Iterator<Item = SlotId> {
-        self.holder.store.occupied()
+        self.shared.store.occupied()
     }
 
     /// Whether a segment ended in unreadable bytes at the start. A crash leaves such bytes, but
     /// after an orderly stop they are rot, and the disk must be doubted after all.
     pub fn was_torn(&self) -> bool {
-        self.holder.store.was_torn()
+        self.shared.store.was_torn()
     }
 
     /// How far the open segment is durable.
     pub fn extent(&self) -> Extent {
-        self.holder.store.extent()
+        self.shared.store.extent()
     }
 
     /// Whether those bytes begin within an earlier process's [`extent`](Chunks::extent).
     pub fn was_torn_within(&self, extent: Extent) -> bool {
-        self.holder.store.was_torn_within(extent)
+        self.shared.store.was_torn_within(extent)
     }
 
     /// Says that no later start needs to hear of the damage or the torn end. Until then every
     /// start reports them, and no space is reclaimed.
     pub fn accept_damage(&mut self, cx: &mut Cx) {
-        self.holder.store.accept_damage(cx);
+        self.shared.store.accept_damage(cx);
     }
 
     /// When the group commit in flight began.
     pub fn stalled_since(&self) -> Option<Time> {
-        self.holder.store.stalled_since()
+        self.shared.store.stalled_since()
     }
 
     /// Why the last write failed, if it did.
     pub fn failure(&self) -> Option<&DiskError> {
-        self.holder.store.failure()
+        self.shared.store.failure()
     }
 
     /// The store, for what concerns its disk and not its chunks.
     pub fn store(&self) -> &Segments<impl Sized + use<>> {
-        &self.holder.store
+        &self.shared.store
     }
 
     /// The same, to set its limits.
     pub fn store_mut(&mut self) -> &mut Segments<impl Sized + use<>> {
-        &mut self.holder.store
+        &mut self.shared.store
     }
 
     /// Whether no write is unfinished.
     pub fn is_idle(&self) -> bool {
-        self.holder.store.is_idle()
+        self.shared.store.is_idle()
     }
 
     /// The store's figures.
     pub fn stats(&self) -> Stats {
-        self.holder.store.stats()
+        self.shared.store.stats()
     }
 
     /// The same as [`flush`](Chunks::flush).
@@ -305,29 +305,29 @@ impl Chunks {
 
     /// Runs what is due, sends what has gathered and starts a group commit.
     pub fn flush(&mut self, cx: &mut Cx) {
-        self.holder.store.set_quiet(!self.holder.is_busy(cx.now));
-        self.holder.store.flush(cx);
+        self.shared.store.set_quiet(!self.shared.is_busy(cx.now));
+        self.shared.store.flush(cx);
         self.drain(cx);
-        self.learner.flush(cx, &mut self.holder);
-        self.fetcher.flush(cx, &mut self.holder);
+        self.reconciler.flush(cx, &mut self.shared);
+        self.fetcher.flush(cx, &mut self.shared);
         self.drain(cx);
     }
 
     /// When the next tick is wanted.
     pub fn deadline(&self) -> Time {
-        self.holder.store.deadline().min(self.learner.deadline()).min(self.fetcher.deadline())
+        self.shared.store.deadline().min(self.reconciler.deadline()).min(self.fetcher.deadline())
     }
 
     /// The next notice.
     pub fn poll(&mut self) -> Option<Notice> {
-        self.holder.notices.pop_front()
+        self.shared.notices.pop_front()
     }
 
     fn drain(&mut self, cx: &mut Cx) {
-        while let Some(notice) = self.holder.store.poll() {
+        while let Some(notice) = self.shared.store.poll() {
             let notice = match notice {
                 SegmentNotice::Opened { damaged } => {
-                    self.fetcher.wake(cx.now, &self.holder);
+                    self.fetcher.wake(cx.now, &self.shared);
                     Notice::Opened { damaged }
                 }
                 SegmentNotice::Filled(slot) => Notice::Filled(slot),
@@ -342,17 +342,17 @@ impl Chunks {
                     continue;
                 }
             };
-            self.holder.notices.push_back(notice);
+            self.shared.notices.push_back(notice);
         }
     }
 
-    /// Takes a notice that concerns mending alone.
+    /// Takes a notice that concerns repair alone.
     fn on_own(&mut self, cx: &mut Cx, notice: SegmentNotice<Ticket>) {
         match notice {
             SegmentNotice::Stored { ticket: Ticket::Learn(slot, number), ok } => {
-                self.learner.finish(&mut self.holder, (slot, number), ok);
+                self.reconciler.finish(&mut self.shared, (slot, number), ok);
                 self.drop_late_writes(cx, slot);
-                self.fetcher.wake(cx.now, &self.holder);
+                self.fetcher.wake(cx.now, &self.shared);
             }
             SegmentNotice::Read { ticket: Ticket::Serve(to, part, asked), bytes } => {
                 self.server.on_read(cx, to, part, asked, bytes);
@@ -361,8 +361,8 @@ impl Chunks {
                 self.drop_late_writes(cx, slot)
             }
             SegmentNotice::Rotten(name) => {
-                self.holder.intact.remove(&name.slot(self.holder.slots));
-                self.fetcher.on_rotten(cx.now, &self.holder, name);
+                self.shared.intact.remove(&name.slot(self.shared.slots));
+                self.fetcher.on_rotten(cx.now, &self.shared, name);
             }
             _ => {}
         }

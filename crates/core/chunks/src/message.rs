@@ -12,14 +12,14 @@ pub(crate) const PARTS: u64 = 16;
 /// The most ranges or names that one message asks about.
 pub(crate) const MOST_ASKED: usize = 1024;
 
-/// The messages of [`Protocol::Mending`].
+/// The messages of [`Protocol::Repair`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub enum MendingMessage {
+pub enum RepairMessage {
     /// Asks what the receiver has in some ranges that the sender may lack.
     Compare { round: u64, probes: Vec<Probe> },
-    /// One verdict for each probe.
-    Compared { round: u64, verdicts: Vec<Verdict> },
+    /// One comparison for each probe.
+    Compared { round: u64, comparisons: Vec<Comparison> },
     /// Asks for bodies, or parts of them.
     Fetch(Vec<Wanted>),
     /// The frame's body is this much of the chunk, unchecked. The sender took `held_us` to read it.
@@ -57,7 +57,7 @@ pub struct Probe {
 
 /// How one range compares.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Verdict {
+pub enum Comparison {
     /// There is nothing to learn.
     Level,
     /// Every name in it, with its pins.
@@ -72,6 +72,6 @@ pub enum Verdict {
     Stale,
 }
 
-impl Message for MendingMessage {
-    const PROTOCOL: Protocol = Protocol::Mending;
+impl Message for RepairMessage {
+    const PROTOCOL: Protocol = Protocol::Repair;
 }

@@ -1,7 +1,7 @@
 //! Answering other holders.
 
-use crate::holder::{Holder, Ticket};
-use crate::message::{MOST_ASKED, MendingMessage, PARTS, Probe, Verdict, Wanted};
+use crate::message::{Comparison, MOST_ASKED, PARTS, Probe, RepairMessage, Wanted};
+use crate::shared::{Shared, Ticket};
 use alloc::{vec, vec::Vec};
 use selvedge_net::flow::{Recent, cut};
 use selvedge_store::Pace;
@@ -28,76 +28,76 @@ pub(crate) struct Server {
 }
 
 /// Says how each range differs.
-pub(crate) fn compare(cx: &mut Cx, holder: &Holder, to: Endpoint, round: u64, probes: &[Probe]) {
+pub(crate) fn compare(cx: &mut Cx, shared: &Shared, to: Endpoint, round: u64, probes: &[Probe]) {
     let mut room = ANSWER_NAMES;
-    let verdicts = probes.iter().take(MOST_ASKED).map(|probe| judge(holder, probe, &mut room));
-    let verdicts = verdicts.collect();
-    cx.send(to, Lane::Data, &MendingMessage::Compared { round, verdicts });
+    let comparisons = probes.iter().take(MOST_ASKED).map(|probe| judge(shared, probe, &mut room));
+    let comparisons = comparisons.collect();
+    cx.send(to, Lane::Data, &RepairMessage::Compared { round, comparisons });
 }
 
-fn judge(holder: &Holder, probe: &Probe, room: &mut u64) -> Verdict {
-    match holder.config(probe.slot).map(|config| config.epoch) {
+fn judge(shared: &Shared, probe: &Probe, room: &mut u64) -> Comparison {
+    match shared.config(probe.slot).map(|config| config.epoch) {
         Some(epoch) if epoch == probe.epoch => {}
-        Some(epoch) if epoch > probe.epoch => return Verdict::Stale,
-        _ => return Verdict::Later,
+        Some(epoch) if epoch > probe.epoch => return Comparison::Stale,
+        _ => return Comparison::Later,
     }
-    let span = probe.span.unwrap_or(holder.store.span(probe.slot));
-    let mine = holder.store.summary(span);
+    let span = probe.span.unwrap_or(shared.store.span(probe.slot));
+    let mine = shared.store.summary(span);
     if mine.count == 0 || mine == probe.summary {
-        return Verdict::Level;
+        return Comparison::Level;
     }
     // Splitting would save nothing when the asker lacks a good share of the names anyway.
     let lacks_many = mine.count.saturating_sub(probe.summary.count) * 8 >= mine.count;
-    if mine.count <= holder.tuning.leaf_names
+    if mine.count <= shared.tuning.leaf_names
         || span.first == span.last
         || (lacks_many && mine.count <= RANGE_NAMES)
     {
-        if mine.count > *room && mine.count > holder.tuning.leaf_names && *room < ANSWER_NAMES {
-            return Verdict::Again;
+        if mine.count > *room && mine.count > shared.tuning.leaf_names && *room < ANSWER_NAMES {
+            return Comparison::Again;
         }
-        let names: Vec<_> = holder.store.pinned(span).collect();
+        let names: Vec<_> = shared.store.pinned(span).collect();
         let pins: u64 = names.iter().map(|(_, pins)| pins.listed().len() as u64).sum();
         let weight = pins * ANSWER_NAMES / ANSWER_PINS;
         if pins <= ANSWER_PINS || span.first == span.last {
             if weight > *room && *room < ANSWER_NAMES {
-                return Verdict::Again;
+                return Comparison::Again;
             }
             *room = room.saturating_sub(mine.count + weight);
-            return Verdict::Names(names);
+            return Comparison::Names(names);
         }
     }
-    Verdict::Parts(span.split(PARTS).map(|part| holder.store.summary(part)).collect())
+    Comparison::Parts(span.split(PARTS).map(|part| shared.store.summary(part)).collect())
 }
 
 impl Server {
-    pub fn on_fetch(&mut self, cx: &mut Cx, holder: &mut Holder, to: Endpoint, parts: Vec<Wanted>) {
+    pub fn on_fetch(&mut self, cx: &mut Cx, shared: &mut Shared, to: Endpoint, parts: Vec<Wanted>) {
         let mut unserved = Vec::new();
         self.recent.trim(cx.now);
         for part in parts.into_iter().take(MOST_ASKED) {
             let Wanted { name, offset, most } = part;
-            match holder.store.size(&name) {
+            match shared.store.size(&name) {
                 // Refusing a later part would waste the earlier ones.
                 Some(size) if self.reading < READS && (offset > 0 || self.pace.allows(cx.now)) => {
                     let bytes = size.saturating_sub(offset).min(most);
-                    holder.charge(&mut self.pace, cx.now, to, bytes.into());
+                    shared.charge(&mut self.pace, cx.now, to, bytes.into());
                     if let Some(body) = self.recent.get(&name, offset) {
                         send_part(cx, to, part, body, cx.now);
                     } else {
                         self.reading += 1;
-                        holder.store.read(cx, name, Ticket::Serve(to, part, cx.now));
+                        shared.store.read(cx, name, Ticket::Serve(to, part, cx.now));
                     }
                 }
-                None if !holder.store.is_writing(&name) => {
-                    let slot = name.slot(holder.slots);
+                None if !shared.store.is_writing(&name) => {
+                    let slot = name.slot(shared.slots);
                     let config =
-                        holder.config(slot).filter(|it| holder.awaited(slot, it).is_empty());
+                        shared.config(slot).filter(|it| shared.awaited(slot, it).is_empty());
                     unserved.push((name, config.map(|config| config.epoch)));
                 }
                 _ => unserved.push((name, None)),
             }
         }
         if !unserved.is_empty() {
-            cx.send(to, Lane::Data, &MendingMessage::Unserved(unserved));
+            cx.send(to, Lane::Data, &RepairMessage::Unserved(unserved));
         }
     }
 
@@ -111,7 +111,7 @@ impl Server {
     ) {
         self.reading -= 1;
         let Some(body) = body else {
-            return cx.send(to, Lane::Data, &MendingMessage::Unserved(vec![(part.name, None)]));
+            return cx.send(to, Lane::Data, &RepairMessage::Unserved(vec![(part.name, None)]));
         };
         send_part(cx, to, part, &body, asked);
         if part.offset.saturating_add(part.most) < cx.probe.size_of(&body) {
@@ -124,5 +124,5 @@ fn send_part(cx: &mut Cx, to: Endpoint, part: Wanted, body: &Bytes, asked: Time)
     let (Wanted { name, offset, most }, total) = (part, cx.probe.size_of(body));
     let held_us = (cx.now - asked).as_micros().try_into().unwrap_or(u32::MAX);
     let bytes = cut(cx.probe, body, offset..offset.saturating_add(most));
-    cx.send_with(to, Lane::Bulk, &MendingMessage::Body { name, offset, total, held_us }, bytes);
+    cx.send_with(to, Lane::Bulk, &RepairMessage::Body { name, offset, total, held_us }, bytes);
 }

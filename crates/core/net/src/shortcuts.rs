@@ -57,7 +57,7 @@ impl Shortcuts {
         let (envelope, mut peers) = (frame.open().ok()?, ArrayVec::from_iter([peer]));
         let is_small = frame.size() <= SMALL_BYTES;
         match envelope.protocol {
-            Protocol::Replication | Protocol::Levelling | Protocol::Health => {
+            Protocol::Replication | Protocol::AntiEntropy | Protocol::Health => {
                 if !is_small {
                     self.trunked_until.insert(peer, now + IN_ORDER_FOR);
                 }

@@ -6,7 +6,7 @@
 //!
 //! The head changes with every sync, and is small. The lists after it seldom change.
 
-use crate::shelf::{Contents, Ends, Remembered, Shelf};
+use crate::local_store::{Contents, Ends, LocalStore, Remembered};
 use alloc::vec::Vec;
 use selvedge_membership::Bookmark;
 use selvedge_types::{Bytes, Cx, Hash};
@@ -57,14 +57,14 @@ pub struct BootRecord {
 
 impl BootRecord {
     /// Call it after each input, before the outputs are carried out.
-    pub fn update(&mut self, cx: &mut Cx, bookmark: Bookmark, shelf: &Shelf) {
-        let ends = shelf.ends();
+    pub fn update(&mut self, cx: &mut Cx, bookmark: Bookmark, store: &LocalStore) {
+        let ends = store.ends();
         if self.written.as_ref().is_some_and(|it| it.bookmark == bookmark && it.ends == ends) {
             return;
         }
         let (contents, rest) = match self.written.take() {
             Some(old) if old.ends.has_same_contents(&ends) => (old.contents, Vec::new()),
-            _ => encode(&shelf.contents()),
+            _ => encode(&store.contents()),
         };
         let head = self.written.insert(Head { format: FORMAT, bookmark, ends, contents });
         let mut bytes = [0; HEAD_BYTES];

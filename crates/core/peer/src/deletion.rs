@@ -4,7 +4,7 @@
 //! of a slot until it has compared that slot with its other holders.
 
 use crate::home::Home;
-use crate::shelf::Shelf;
+use crate::local_store::LocalStore;
 use alloc::collections::BTreeSet;
 use selvedge_chunks::Presence;
 use selvedge_types::request::Refusal;
@@ -38,8 +38,8 @@ impl Deletion {
     }
 
     /// Call it once the peer's slots follow the view. Says whether they must all be compared.
-    pub fn tell_store(&mut self, cx: &mut Cx, shelf: &mut Shelf) -> bool {
-        let Shelf { view, chunks, slots, replicas, .. } = shelf;
+    pub fn tell_store(&mut self, cx: &mut Cx, store: &mut LocalStore) -> bool {
+        let LocalStore { view, chunks, slots, replicas, .. } = store;
         let known = core::mem::replace(&mut self.store, view.takedowns());
         if known == self.store {
             return false;
@@ -60,17 +60,17 @@ impl Deletion {
 
     /// Refuses to serve a body that may have been taken down, though the view does not list it.
     #[inline]
-    pub fn check_read(&self, cx: &mut Cx, shelf: &Shelf, hash: &Hash) -> Result<(), Refusal> {
-        if shelf.view.forgotten_takedowns() == 0 || !shelf.holds(hash) {
+    pub fn check_read(&self, cx: &mut Cx, store: &LocalStore, hash: &Hash) -> Result<(), Refusal> {
+        if store.view.forgotten_takedowns() == 0 || !store.holds(hash) {
             return Ok(());
         } else if self.unrecorded.contains(hash) {
             return Err(Refusal::TakenDown);
         }
-        let slot = hash.slot(shelf.view.slot_count());
-        let held = shelf.slots.get(slot);
+        let slot = hash.slot(store.view.slot_count());
+        let held = store.slots.get(slot);
         let is_new =
             held.is_some_and(|it| it.trust_level == TrustLevel::Blank && !it.has_gathered());
-        let may_be_stale = shelf.me.is_none() || is_new || shelf.slots.is_suspect(slot);
+        let may_be_stale = store.me.is_none() || is_new || store.slots.is_suspect(slot);
         if may_be_stale && !cx.bug("holder-serves-missed-takedowns") {
             cx.mark("read-awaits-takedowns");
             return Err(Refusal::CatchingUp);
@@ -78,8 +78,8 @@ impl Deletion {
         Ok(())
     }
 
-    pub fn flush(&mut self, cx: &mut Cx, shelf: &mut Shelf) {
-        let Shelf { view, chunks, slots, replicas, me, .. } = shelf;
+    pub fn flush(&mut self, cx: &mut Cx, store: &mut LocalStore) {
+        let LocalStore { view, chunks, slots, replicas, me, .. } = store;
         if me.is_some() && chunks.is_idle() && chunks.failure().is_none() {
             if !self.unrecorded.is_empty() && cx.now >= self.retry_at {
                 self.retry_at = cx.now + RETRY;
@@ -100,7 +100,7 @@ impl Deletion {
         // from freeing the body and fetching it again.
         let may_free = |slot: SlotId| {
             let is_whole = slots.get(slot).is_some_and(|held| held.config.missing.is_empty());
-            me.is_some() && is_whole && !slots.must_level(slot)
+            me.is_some() && is_whole && !slots.must_catch_up(slot)
         };
         chunks.store_mut().free(cx, may_free);
     }

@@ -1,6 +1,6 @@
 //! Frames as text, for traces.
 
-use crate::{LevellingMessage, ReplicationMessage};
+use crate::{AntiEntropyMessage, ReplicationMessage};
 use alloc::{format, string::String};
 use core::fmt::Debug;
 use selvedge_net::{Forward, PathMessage};
@@ -35,7 +35,7 @@ pub fn describe(frame: &Frame) -> Result<String, WireError> {
         Protocol::Membership => text::<selvedge_membership::MembershipMessage>(envelope),
         Protocol::Detector => text::<selvedge_detector::DetectorMessage>(envelope),
         Protocol::Replication => text::<ReplicationMessage>(envelope),
-        Protocol::Levelling => text::<LevellingMessage>(envelope),
-        Protocol::Mending => text::<selvedge_chunks::MendingMessage>(envelope),
+        Protocol::AntiEntropy => text::<AntiEntropyMessage>(envelope),
+        Protocol::Repair => text::<selvedge_chunks::RepairMessage>(envelope),
     }
 }

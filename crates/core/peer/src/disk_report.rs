@@ -1,6 +1,6 @@
 //! Tells the view how the disk is doing, once that has lasted or has changed by enough to matter.
 
-use crate::shelf::Shelf;
+use crate::local_store::LocalStore;
 use selvedge_types::disk::{DiskHealth, DiskState};
 use selvedge_types::{Duration, PeerId, Time};
 use selvedge_view::{Condition, Disk, Member, MemberRequest, Space};
@@ -25,15 +25,15 @@ pub struct DiskReport {
 }
 
 impl DiskReport {
-    pub fn look(&mut self, now: Time, shelf: &Shelf) -> Option<MemberRequest> {
+    pub fn look(&mut self, now: Time, store: &LocalStore) -> Option<MemberRequest> {
         self.due = None;
-        let (me, member) = shelf.me.and_then(|me| Some((me, shelf.view.member(me)?)))?;
+        let (me, member) = store.me.and_then(|me| Some((me, store.view.member(me)?)))?;
         let last = *self.last.get_or_insert((member.disk, member.disk));
-        let mut disk = Disk { size: shelf.tuning.size, ..last.0 };
-        disk.condition = self.condition(now, shelf.disk_health(), disk.condition);
-        if now >= self.measure_at && shelf.disk_health().total > 0 {
+        let mut disk = Disk { size: store.tuning.size, ..last.0 };
+        disk.condition = self.condition(now, store.disk_health(), disk.condition);
+        if now >= self.measure_at && store.disk_health().total > 0 {
             self.measure_at = now + MEASURE_EVERY;
-            disk.space = space(shelf, (me, member), disk.space);
+            disk.space = space(store, (me, member), disk.space);
         }
         self.last = Some((disk, member.disk));
         (self.last != Some(last)).then_some(MemberRequest::Disk(disk))
@@ -62,19 +62,23 @@ impl DiskReport {
 }
 
 /// What to say of the disk's space, given what was `told` last.
-fn space(shelf: &Shelf, (me, member): (PeerId, &Member), told: Option<Space>) -> Option<Space> {
-    let (chunks, roles) = (shelf.chunks.stats(), shelf.replicas.journal().bytes());
+fn space(
+    store: &LocalStore,
+    (me, member): (PeerId, &Member),
+    told: Option<Space>,
+) -> Option<Space> {
+    let (chunks, roles) = (store.chunks.stats(), store.replicas.journal().bytes());
     let held = chunks.bytes + roles;
     // The cache gives its space up as data needs it.
     let capacity =
-        (chunks.disk_bytes + roles + shelf.cache.bytes).saturating_add(shelf.disk_health().room());
+        (chunks.disk_bytes + roles + store.cache.bytes).saturating_add(store.disk_health().room());
     let slot_bytes = match told {
         // A peer that is losing its slots, or has yet to get any, can't tell how large they are.
         Some(told) if member.out => told.slot_bytes,
         None if capacity >= 2 * held => return None,
         Some(_) if capacity >= 3 * held => return None,
         _ => {
-            let slots = shelf.slots.iter().filter(|(_, slot)| slot.config.holders.contains(&me));
+            let slots = store.slots.iter().filter(|(_, slot)| slot.config.holders.contains(&me));
             held.checked_div(slots.count() as u64)?
         }
     };

@@ -1,8 +1,8 @@
 //! A peer's side of its site's cache: it serves what it has kept, and fetches the rest once.
 
 use crate::admission::{Place, ReadQueue};
+use crate::data_plane::{Caller, Upcalls};
 use crate::heat::Heat;
-use crate::holding::{Asks, Caller};
 use crate::parts::PROMPT_BYTES;
 use alloc::vec::Vec;
 use selvedge_cache::{Cache, Lookup, Read, Usage};
@@ -101,7 +101,7 @@ impl Home {
         }
     }
 
-    pub fn get(&mut self, cx: &mut Cx, asks: &mut Asks, reader: Reader, hash: Hash) {
+    pub fn get(&mut self, cx: &mut Cx, upcalls: &mut Upcalls, reader: Reader, hash: Hash) {
         let Reader { caller, homes, .. } = reader;
         if caller.send_more(cx, &self.recent, Hints { homes, source: Some(Source::Kept) }, &hash) {
             return;
@@ -117,18 +117,18 @@ impl Home {
                 }
                 self.tickets.insert(self.issued, (reader, hash, self.reads.join(cx.now)));
             }
-            Lookup::Missing => self.fetch(cx, asks, reader, hash),
+            Lookup::Missing => self.fetch(cx, upcalls, reader, hash),
         }
     }
 
-    fn fetch(&mut self, cx: &mut Cx, asks: &mut Asks, reader: Reader, hash: Hash) {
+    fn fetch(&mut self, cx: &mut Cx, upcalls: &mut Upcalls, reader: Reader, hash: Hash) {
         if self.cache.usage().limit == 0 || !reader.may_fetch && !self.fetches.contains_key(&hash) {
             return reader.caller.refuse(cx, ViewVersion(0), Refusal::NotCached);
         } else if self.waiting >= MAX_WAITING || self.is_stuck(cx.now, &hash) {
             return reader.caller.refuse(cx, ViewVersion(0), BUSY);
         }
         let fetch = self.fetches.entry(hash).or_insert_with(|| {
-            let op = asks.submit(Operation::Fill(hash));
+            let op = upcalls.submit(Operation::Fill(hash));
             self.operations.insert(op, hash);
             Fetch { op, moved: cx.now, readers: Vec::new() }
         });
@@ -185,13 +185,13 @@ impl Home {
         readers
     }
 
-    pub fn on_disk(&mut self, cx: &mut Cx, asks: &mut Asks, done: DiskDone) {
+    pub fn on_disk(&mut self, cx: &mut Cx, upcalls: &mut Upcalls, done: DiskDone) {
         let Some(Read { ticket, bytes }) = self.cache.on_disk(cx, done) else { return };
         let Some((reader, hash, place)) = self.tickets.remove(&ticket) else { return };
         self.reads.leave(cx.now, place);
         match bytes {
             Some(bytes) => self.serve(cx, reader, hash, bytes, Source::Kept),
-            None => self.fetch(cx, asks, reader, hash),
+            None => self.fetch(cx, upcalls, reader, hash),
         }
     }
 

@@ -6,9 +6,9 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `shelf` | What the peer holds: slots, role replicas, fences and chunks |
+//! | `local_store` | What the peer holds: slots, role replicas, fences and chunks |
 //! | `boot_record` | Telling a crash from a rollback |
-//! | `levelling` | Catching up with the other holders of a slot |
+//! | `anti_entropy` | Catching up with the other holders of a slot |
 //! | `replication` | A replica's side of seals and role logs |
 //! | `owner` | Activating roles, running their turns and gating their outputs |
 //! | `admission` | How much of the offered load the peer takes |
@@ -23,18 +23,19 @@
 extern crate alloc;
 
 mod admission;
+mod anti_entropy;
 mod boot_record;
-mod crowd;
+mod data_plane;
+mod delay_probe;
 mod deletion;
 mod describe;
 mod disk_report;
-mod echoes;
 mod health;
 mod heat;
-mod holding;
 mod home;
-mod levelling;
+mod ingress_pacer;
 mod listing;
+mod local_store;
 #[cfg(test)]
 mod model;
 mod orders;
@@ -45,7 +46,6 @@ mod peer;
 mod quota;
 mod replication;
 mod serving;
-mod shelf;
 mod stall;
 mod status;
 pub mod survey;
@@ -53,16 +53,16 @@ mod tuning;
 
 pub use admission::{AdmissionTuning, Pressure};
 use alloc::vec::Vec;
+pub use anti_entropy::AntiEntropyMessage;
 pub use describe::describe;
 pub use health::{Cause, Condition, Drain, Trouble, Verdict};
 pub use home::{CacheCounters, CacheStatus};
-pub use levelling::LevellingMessage;
+pub use local_store::{Pos, Record};
 pub use peer::{Config, Input, Peer};
 pub use replication::{ReplicationMessage, Step};
 pub use selvedge_membership::{Identity, founding_files};
-pub use shelf::{Pos, Record};
 pub use status::{Counters, DiskStatus, RoleStatus, SlotCounts, Status, WaitingSlot};
-pub use tuning::{HoldingTuning, Tuning};
+pub use tuning::{DataPlaneTuning, Tuning};
 
 /// The names of every planted bug in the core.
 pub fn planted() -> Vec<&'static str> {

@@ -1,6 +1,6 @@
 //! The peer's part of a list of the fabric's roles.
 
-use crate::shelf::Shelf;
+use crate::local_store::LocalStore;
 use alloc::vec::Vec;
 use core::ops::Bound;
 use selvedge_role::Lifecycle;
@@ -9,7 +9,7 @@ use selvedge_types::RoleId;
 use selvedge_types::operation::Topic;
 
 /// Its first copies of `kind` after the role `after`.
-pub fn page(shelf: &Shelf, kind: Option<&str>, after: Option<&RoleId>) -> Vec<Copy> {
+pub fn page(store: &LocalStore, kind: Option<&str>, after: Option<&RoleId>) -> Vec<Copy> {
     // No name sorts before a space.
     let first = kind.and_then(|kind| RoleId::new(kind, ' ').ok());
     let start = match (&first, after) {
@@ -17,10 +17,10 @@ pub fn page(shelf: &Shelf, kind: Option<&str>, after: Option<&RoleId>) -> Vec<Co
         (_, Some(after)) => Bound::Excluded(after),
         _ => Bound::Unbounded,
     };
-    let roles = shelf.replicas.roles_from(start);
+    let roles = store.replicas.roles_from(start);
     let roles = roles.take_while(|role| kind.is_none_or(|kind| role.kind() == kind));
     let copy = |role: &RoleId| {
-        let log = &shelf.replicas.get(role)?.log;
+        let log = &store.replicas.get(role)?.log;
         let (last, lifecycle) = (log.last(), Lifecycle::of(log.state()));
         let listed = Listed {
             role: role.clone(),

@@ -1,6 +1,6 @@
 //! A holder's side of chunks that move in parts. The caller keeps the windows.
 
-use crate::holding::{Asks, Caller};
+use crate::data_plane::{Caller, Upcalls};
 use selvedge_net::flow::{Assembly, Recent, cut};
 use selvedge_types::net::Lane;
 use selvedge_types::request::{Answer, Hints, ReadPart, Refusal, Response, WritePart};
@@ -129,14 +129,14 @@ impl Uploads {
     /// Stores `chunk` on all its holders. The `writer` is asked before it is sent a copy.
     pub fn spread(
         &mut self,
-        asks: &mut Asks,
+        upcalls: &mut Upcalls,
         caller: Caller,
         writer: Option<PeerId>,
         chunk: Bytes,
         pin: PinId,
     ) {
-        let op = asks.new_op();
-        asks.spreads.push(Spread { op, chunk, pin, writer });
+        let op = upcalls.new_op();
+        upcalls.spreads.push(Spread { op, chunk, pin, writer });
         self.spreading.insert(op, (caller, Time(0)));
     }
 

@@ -1,9 +1,9 @@
 //! A holder's side of chunk requests.
 
 use crate::admission::{Place, ReadQueue};
+use crate::data_plane::{Caller, QuorumCheck};
 use crate::heat::Heat;
-use crate::holding::{Caller, Contact};
-use crate::shelf::{Gated, Shelf};
+use crate::local_store::{Gated, LocalStore};
 use alloc::format;
 use selvedge_chunks::Presence;
 use selvedge_net::flow::Recent;
@@ -53,12 +53,12 @@ impl Serving {
     pub fn get(
         &mut self,
         cx: &mut Cx,
-        shelf: &mut Shelf,
-        contact: Contact,
+        store: &mut LocalStore,
+        quorum_check: QuorumCheck,
         (caller, hash): (Caller, Hash),
         denial: Response,
     ) -> Result<(), Refusal> {
-        match shelf.chunks.lookup(&hash) {
+        match store.chunks.lookup(&hash) {
             Presence::TakenDown => Err(Refusal::TakenDown),
             _ if caller.send_more(cx, &self.recent, Hints::default(), &hash) => Ok(()),
             Presence::Held if self.reads.is_full() || self.tickets.len() >= MAX_WAITING => {
@@ -67,19 +67,19 @@ impl Serving {
             Presence::Held => {
                 let place = Some(self.reads.join(cx.now));
                 let ticket = self.ticket(Ticket { caller, hash, pin: None, fence: None, place })?;
-                shelf.chunks.read(cx, hash, ticket);
+                store.chunks.read(cx, hash, ticket);
                 Ok(())
             }
             Presence::Wanted => Err(Refusal::CatchingUp),
             Presence::Absent => {
-                let slot = slot_of(shelf, &hash);
-                shelf.slots.get(slot).ok_or(Refusal::Misdirected)?;
-                let config = &shelf.trusted_slot(slot).ok_or(Refusal::CatchingUp)?.config;
+                let slot = slot_of(store, &hash);
+                store.slots.get(slot).ok_or(Refusal::Misdirected)?;
+                let config = &store.trusted_slot(slot).ok_or(Refusal::CatchingUp)?.config;
                 if !config.missing.is_empty() {
                     return Err(Refusal::Incomplete);
                 }
                 // The caller would ask for a confirmation in vain.
-                if !contact.majority {
+                if !quorum_check.majority {
                     return Err(Refusal::NoMajority);
                 }
                 caller.answer(cx, config.epoch, denial);
@@ -88,7 +88,7 @@ impl Serving {
         }
     }
 
-    pub fn on_read(&mut self, cx: &mut Cx, shelf: &Shelf, ticket: u64, bytes: Option<Bytes>) {
+    pub fn on_read(&mut self, cx: &mut Cx, store: &LocalStore, ticket: u64, bytes: Option<Bytes>) {
         let Some(Ticket { caller, hash, place, .. }) = self.tickets.remove(&ticket) else { return };
         place.into_iter().for_each(|place| self.reads.leave(cx.now, place));
         match bytes {
@@ -97,7 +97,7 @@ impl Serving {
                 let hints = Hints { homes: if homes > HOLDERS { homes } else { 0 }, source: None };
                 caller.send_chunk(cx, &mut self.recent, hints, (hash, bytes));
             }
-            None => caller.refuse(cx, epoch_of(shelf, &hash), Refusal::Disk),
+            None => caller.refuse(cx, epoch_of(store, &hash), Refusal::Disk),
         }
     }
 
@@ -105,16 +105,16 @@ impl Serving {
     pub fn put(
         &mut self,
         cx: &mut Cx,
-        shelf: &mut Shelf,
+        store: &mut LocalStore,
         (caller, hash, fence): (Caller, Hash, Option<Fence>),
         pin: PinId,
         body: Option<Bytes>,
     ) -> Result<(), Refusal> {
-        let slot = slot_of(shelf, &hash);
-        may_ack(cx, shelf, slot, fence.as_ref())?;
+        let slot = slot_of(store, &hash);
+        may_ack(cx, store, slot, fence.as_ref())?;
         match &body {
             // The peer has held this back until its view was confirmed.
-            _ if !shelf.view.knows_pin(pin) => {
+            _ if !store.view.knows_pin(pin) => {
                 return Err(Refusal::Invalid(format!("there is no pin {pin}")));
             }
             Some(body) if body.len() > MAX_CHUNK_BYTES => {
@@ -125,18 +125,18 @@ impl Serving {
             Some(body) if Hash::of(body) != hash => {
                 return Err(Refusal::Invalid("the bytes don't match the hash".into()));
             }
-            None if !shelf.holds(&hash) => return Err(Refusal::NeedBody),
+            None if !store.holds(&hash) => return Err(Refusal::NeedBody),
             _ => {}
         }
-        fence.iter().for_each(|fence| shelf.replicas.raise_fence(slot, fence));
+        fence.iter().for_each(|fence| store.replicas.raise_fence(slot, fence));
         let ticket = self.ticket(Ticket { caller, hash, pin: Some(pin), fence, place: None })?;
         match body {
-            Some(body) => shelf
+            Some(body) => store
                 .chunks
                 .put(cx, hash, pin, body, ticket)
                 .inspect_err(|_| drop(self.tickets.remove(&ticket))),
             None => {
-                shelf.chunks.ack(cx, hash, pin, ticket);
+                store.chunks.ack(cx, hash, pin, ticket);
                 Ok(())
             }
         }
@@ -146,56 +146,62 @@ impl Serving {
     pub fn take_down(
         &mut self,
         cx: &mut Cx,
-        shelf: &mut Shelf,
+        store: &mut LocalStore,
         caller: Caller,
         hash: Hash,
     ) -> Result<(), Refusal> {
-        may_ack(cx, shelf, slot_of(shelf, &hash), None)?;
+        may_ack(cx, store, slot_of(store, &hash), None)?;
         let ticket = self.ticket(Ticket { caller, hash, pin: None, fence: None, place: None })?;
-        shelf.chunks.take_down(cx, hash, ticket).inspect_err(|_| drop(self.tickets.remove(&ticket)))
+        store.chunks.take_down(cx, hash, ticket).inspect_err(|_| drop(self.tickets.remove(&ticket)))
     }
 
-    /// Acknowledges a chunk in today's epoch, since from now on levelling finds it. Returns its
+    /// Acknowledges a chunk in today's epoch, since from now on anti-entropy finds it. Returns its
     /// name and its pin.
     pub fn on_stored(
         &mut self,
         cx: &mut Cx,
-        shelf: &mut Shelf,
+        store: &mut LocalStore,
         ticket: u64,
         ok: bool,
     ) -> Option<(Hash, PinId)> {
         let Ticket { caller, hash, pin, fence, .. } = self.tickets.remove(&ticket)?;
-        let (slot, epoch) = (slot_of(shelf, &hash), epoch_of(shelf, &hash));
-        match (may_ack(cx, shelf, slot, fence.as_ref()), fence) {
+        let (slot, epoch) = (slot_of(store, &hash), epoch_of(store, &hash));
+        match (may_ack(cx, store, slot, fence.as_ref()), fence) {
             (Err(fenced @ Refusal::Fenced(_)), _) => caller.refuse(cx, epoch, fenced),
             (Ok(()), None) if ok => caller.answer(cx, epoch, Response::Stored),
             (Ok(()), Some(fence)) if ok => {
                 let answer = Answer { op: caller.op, epoch, response: Response::Stored };
-                let mut gated = Gated::new(cx, shelf.replicas.journal().last(), caller.to, &answer);
+                let mut gated = Gated::new(cx, store.replicas.journal().last(), caller.to, &answer);
                 if cx.probe.marks {
                     gated.event = Some(Event::FencedPut { slot, epoch, hash, fence }.into());
                 }
-                shelf.gate(cx, gated);
+                store.gate(cx, gated);
             }
             // The bytes may be on the disk all the same, so this is no refusal.
             _ => caller.answer(cx, epoch, Response::Deposed),
         }
-        if shelf.slots.get(slot).is_none() {
-            shelf.chunks.drop_late_writes(cx, slot);
+        if store.slots.get(slot).is_none() {
+            store.chunks.drop_late_writes(cx, slot);
         }
         Some((hash, pin.unwrap_or_default()))
     }
 }
 
-fn may_ack(cx: &mut Cx, shelf: &Shelf, slot: SlotId, fence: Option<&Fence>) -> Result<(), Refusal> {
-    let up = |held: &&crate::shelf::Slot| shelf.me.is_some_and(|me| held.config.up.contains(&me));
-    let held = shelf.slots.get(slot).filter(up).ok_or(Refusal::Misdirected)?;
+fn may_ack(
+    cx: &mut Cx,
+    store: &LocalStore,
+    slot: SlotId,
+    fence: Option<&Fence>,
+) -> Result<(), Refusal> {
+    let up =
+        |held: &&crate::local_store::Slot| store.me.is_some_and(|me| held.config.up.contains(&me));
+    let held = store.slots.get(slot).filter(up).ok_or(Refusal::Misdirected)?;
     let Some(fence) = fence else { return Ok(()) };
-    shelf.trusted_slot(slot).ok_or(Refusal::CatchingUp)?;
+    store.trusted_slot(slot).ok_or(Refusal::CatchingUp)?;
     if !held.config.missing.is_empty() {
         return Err(Refusal::Incomplete);
     }
-    let highest = shelf.replicas.fence_of(slot, &fence.role);
+    let highest = store.replicas.fence_of(slot, &fence.role);
     if fence.generation < highest && !cx.bug("put-ignores-fence") {
         cx.mark("put-fenced");
         return Err(Refusal::Fenced(highest));
@@ -203,10 +209,10 @@ fn may_ack(cx: &mut Cx, shelf: &Shelf, slot: SlotId, fence: Option<&Fence>) -> R
     Ok(())
 }
 
-fn slot_of(shelf: &Shelf, hash: &Hash) -> SlotId {
-    hash.slot(shelf.view.slot_count())
+fn slot_of(store: &LocalStore, hash: &Hash) -> SlotId {
+    hash.slot(store.view.slot_count())
 }
 
-fn epoch_of(shelf: &Shelf, hash: &Hash) -> ViewVersion {
-    shelf.epoch(slot_of(shelf, hash))
+fn epoch_of(store: &LocalStore, hash: &Hash) -> ViewVersion {
+    store.epoch(slot_of(store, hash))
 }

@@ -1,10 +1,10 @@
 //! What a peer tells an operator, or a checker, about itself.
 
 use crate::Peer;
+use crate::data_plane::{Caller, DataPlane};
 use crate::health::{self, Cause, Verdict};
-use crate::holding::{Caller, Holding};
-use crate::peer::Parts;
-use crate::shelf::Pos;
+use crate::local_store::Pos;
+use crate::peer::PeerState;
 use alloc::{format, string::String, vec::Vec};
 use selvedge_types::disk::DiskState;
 use selvedge_types::net::Lane;
@@ -204,49 +204,49 @@ pub struct RoleStatus {
 impl Peer {
     /// Names the program's build, for the peer's status.
     pub fn with_build(mut self, build: SmolStr) -> Peer {
-        self.parts.build = build;
+        self.state.build = build;
         self
     }
 
     /// The peer's state. This looks at each of its slots.
     pub fn status(&self, now: Now) -> Status {
-        self.parts.status(now.time)
+        self.state.status(now.time)
     }
 
     /// Takes the links' totals for its status, since only they know where every client is.
     pub fn set_wan_bytes(&mut self, sent: u64, received: u64) {
-        let counters = &mut self.parts.counters;
+        let counters = &mut self.state.counters;
         (counters.wan_sent_bytes, counters.wan_received_bytes) = (sent, received);
     }
 
     /// The whole fabric's health, as far as the peer has heard. This looks at each member, and at
     /// the slots of those that are down.
     pub fn health(&self, now: Now) -> Verdict {
-        self.parts.health(now.time)
+        self.state.health(now.time)
     }
 
     /// Whether it is ending because the fabric has removed it, so that no restart can help.
     pub fn was_removed(&self) -> bool {
-        self.parts.membership.was_removed()
+        self.state.membership.was_removed()
     }
 
     /// What the peer knows of `role`.
     pub fn explain_role(&self, role: &RoleId) -> RoleStatus {
-        self.parts.explain_role(role)
+        self.state.explain_role(role)
     }
 
     /// Whether the peer has the chunk on its disk.
     pub fn holds(&self, hash: &Hash) -> bool {
-        self.parts.holds(hash)
+        self.state.holds(hash)
     }
 
     /// Whether it has the chunk under this pin.
     pub fn keeps(&self, hash: &Hash, pin: PinId) -> bool {
-        self.parts.holding.as_ref().is_some_and(|it| it.shelf.chunks.keeps(hash, pin))
+        self.state.data_plane.as_ref().is_some_and(|it| it.store.chunks.keeps(hash, pin))
     }
 }
 
-impl Parts {
+impl PeerState {
     /// Answers an operator who asks over a link.
     pub(crate) fn report(&self, cx: &mut Cx, caller: Caller, topic: &Topic) {
         let json = match topic {
@@ -254,14 +254,15 @@ impl Parts {
             Topic::Health => serde_json::to_vec(&self.health(cx.now)),
             Topic::Chunk(hash) => serde_json::to_vec(&self.holds(hash)),
             Topic::Replicas { kind, after } => {
-                let shelf = self.holding.as_ref().map(|it| &it.shelf).filter(|it| it.me.is_some());
-                let Some(shelf) = shelf else {
+                let store =
+                    self.data_plane.as_ref().map(|it| &it.store).filter(|it| it.me.is_some());
+                let Some(store) = store else {
                     return caller.refuse(cx, ViewVersion(0), Refusal::CatchingUp);
                 };
-                serde_json::to_vec(&crate::listing::page(shelf, kind.as_deref(), after.as_ref()))
+                serde_json::to_vec(&crate::listing::page(store, kind.as_deref(), after.as_ref()))
             }
             Topic::Space => {
-                serde_json::to_vec(&self.holding.as_ref().and_then(|it| it.shelf.holdings()))
+                serde_json::to_vec(&self.data_plane.as_ref().and_then(|it| it.store.holdings()))
             }
             Topic::Clock => serde_json::to_vec(&cx.wall_ms),
             Topic::Roles(roles) => {
@@ -291,85 +292,86 @@ impl Parts {
             behind_nat: reach.is_behind_nat,
             relays,
             peers_behind_nat: reach.peers_behind_nat,
-            gap_ms: self.crowd.gap(Duration::ZERO).as_millis() as u32,
+            gap_ms: self.ingress_pacer.gap(Duration::ZERO).as_millis() as u32,
             shedding_percent: (u32::from(self.admission.bar()) * 100).div_ceil(1 << 16),
             counters: self.counters,
             not_ready_because: Some(NO_MAJORITY.into()),
             ..Status::default()
         };
-        let Some(holding) = &self.holding else { return status };
-        let (shelf, view) = (&holding.shelf, &holding.shelf.view);
+        let Some(data_plane) = &self.data_plane else { return status };
+        let (store, view) = (&data_plane.store, &data_plane.store.view);
         (status.view, status.placement_digest) = (view.version(), view.placement_digest());
-        status.admitted = shelf.me.is_some();
+        status.admitted = store.me.is_some();
         (status.peers, status.peers_up) = (view.roster_len(), view.up_count());
         status.redundant = view.is_redundant();
         status.view_waits_for = names(view, membership.waiting_for(now));
-        (status.roles_acting, status.roles_activating) = holding.owners.counts();
-        (status.cache, status.counters.cache) = (holding.home.status(), holding.home.counters);
-        (status.role_replicas, status.chunks) = (shelf.replicas.count(), shelf.chunks.stats());
-        status.role_memory_bytes = shelf.role_memory();
-        status.role_memory_budget = shelf.tuning.memory_bytes;
+        (status.roles_acting, status.roles_activating) = data_plane.owners.counts();
+        (status.cache, status.counters.cache) =
+            (data_plane.home.status(), data_plane.home.counters);
+        (status.role_replicas, status.chunks) = (store.replicas.count(), store.chunks.stats());
+        status.role_memory_bytes = store.role_memory();
+        status.role_memory_budget = store.tuning.memory_bytes;
         let (counts, mut waiting) = (&mut status.slots, Vec::new());
-        for (id, slot) in shelf.slots.iter() {
+        for (id, slot) in store.slots.iter() {
             match slot.trust_level {
                 TrustLevel::Trusted => counts.trusted += 1,
                 TrustLevel::Doubted => counts.doubted += 1,
                 TrustLevel::Blank => counts.blank += 1,
             }
-            counts.filling += usize::from(!shelf.chunks.is_filled(id));
+            counts.filling += usize::from(!store.chunks.is_filled(id));
             counts.moving += usize::from(slot.config.next.is_some());
             counts.incomplete += usize::from(!slot.config.missing.is_empty());
             let lacks_holders =
-                !slot.config.missing.is_empty() || !shelf.chunks.waits_for(id).is_empty();
+                !slot.config.missing.is_empty() || !store.chunks.waits_for(id).is_empty();
             if slot.trust_level != TrustLevel::Trusted || lacks_holders {
                 waiting.push(id);
             }
         }
-        counts.refilling = holding.health.backlog.count(shelf);
-        let (disk, cause) = (shelf.disk_health(), health::disk_cause(now, shelf));
+        counts.refilling = data_plane.health.backlog.count(store);
+        let (disk, cause) = (store.disk_health(), health::disk_cause(now, store));
         status.disk = DiskStatus {
             free_bytes: disk.free,
             total_bytes: disk.total,
             full: cause == Some(Cause::DiskFull),
             failing: cause == Some(Cause::DiskFailing),
         };
-        status.not_ready_because = why_not_ready(holding, &status);
+        status.not_ready_because = why_not_ready(data_plane, &status);
         status.ready = status.not_ready_because.is_none();
         waiting.sort_unstable();
-        let describe = |slot| WaitingSlot { slot, waits_for: waits_for(holding, slot) };
+        let describe = |slot| WaitingSlot { slot, waits_for: waits_for(data_plane, slot) };
         status.waiting = waiting.into_iter().take(LISTED_SLOTS).map(describe).collect();
         status
     }
 
     fn health(&self, now: Time) -> Verdict {
-        let Some(holding) = &self.holding else { return Verdict::unknown() };
-        holding.health.verdict(now, &holding.shelf, self.membership.has_majority(now))
+        let Some(data_plane) = &self.data_plane else { return Verdict::unknown() };
+        data_plane.health.verdict(now, &data_plane.store, self.membership.has_majority(now))
     }
 
     fn explain_role(&self, role: &RoleId) -> RoleStatus {
-        let Some(holding) = &self.holding else { return RoleStatus::default() };
-        let (shelf, acting) = (&holding.shelf, holding.owners.acting(role));
-        let slot = shelf.slot_of(role);
+        let Some(data_plane) = &self.data_plane else { return RoleStatus::default() };
+        let (store, acting) = (&data_plane.store, data_plane.owners.acting(role));
+        let slot = store.slot_of(role);
         RoleStatus {
             slot,
-            trust_level: shelf.slots.get(slot).map(|held| held.trust_level),
-            waits_for: waits_for(holding, slot),
+            trust_level: store.slots.get(slot).map(|held| held.trust_level),
+            waits_for: waits_for(data_plane, slot),
             acting: acting.map(|(generation, _)| generation),
             committed: acting.map(|(_, index)| index),
-            sealed: shelf.replicas.seal_of(role),
-            last: shelf.replicas.last_of(role),
-            state_bytes: shelf.replicas.get(role).map_or(0, |replica| replica.log.state_bytes()),
+            sealed: store.replicas.seal_of(role),
+            last: store.replicas.last_of(role),
+            state_bytes: store.replicas.get(role).map_or(0, |replica| replica.log.state_bytes()),
         }
     }
 
     fn holds(&self, hash: &Hash) -> bool {
-        self.holding.as_ref().is_some_and(|holding| holding.shelf.holds(hash))
+        self.data_plane.as_ref().is_some_and(|data_plane| data_plane.store.holds(hash))
     }
 }
 
-fn why_not_ready(holding: &Holding, status: &Status) -> Option<String> {
-    let (shelf, SlotCounts { doubted, blank, refilling, .. }) = (&holding.shelf, status.slots);
-    Some(match &shelf.disk_health().state {
+fn why_not_ready(data_plane: &DataPlane, status: &Status) -> Option<String> {
+    let (store, SlotCounts { doubted, blank, refilling, .. }) = (&data_plane.store, status.slots);
+    Some(match &store.disk_health().state {
         DiskState::Failing(cause) if status.disk.failing => {
             format!("the peer's disk is failing: {cause}")
         }
@@ -377,8 +379,8 @@ fn why_not_ready(holding: &Holding, status: &Status) -> Option<String> {
         _ if !status.majority => NO_MAJORITY.into(),
         _ if refilling > 0 => format!("the peer is still catching up on {refilling} slots"),
         _ if doubted + blank > 0
-            || !shelf.me.is_some_and(|me| shelf.view.is_up(me))
-            || holding.owners.is_starting_declared() =>
+            || !store.me.is_some_and(|me| store.view.is_up(me))
+            || data_plane.owners.is_starting_declared() =>
         {
             "the peer is still catching up".into()
         }
@@ -386,15 +388,15 @@ fn why_not_ready(holding: &Holding, status: &Status) -> Option<String> {
     })
 }
 
-fn waits_for(holding: &Holding, slot: SlotId) -> Vec<SmolStr> {
-    let shelf = &holding.shelf;
-    let mut peers = shelf.view.slot(slot).missing.to_vec();
-    if shelf.trusted_slot(slot).is_none() {
-        peers.extend(holding.levelling.waiting_for(shelf, slot));
+fn waits_for(data_plane: &DataPlane, slot: SlotId) -> Vec<SmolStr> {
+    let store = &data_plane.store;
+    let mut peers = store.view.slot(slot).missing.to_vec();
+    if store.trusted_slot(slot).is_none() {
+        peers.extend(data_plane.anti_entropy.waiting_for(store, slot));
     } else {
-        peers.extend(shelf.chunks.waits_for(slot));
+        peers.extend(store.chunks.waits_for(slot));
     }
-    names(&shelf.view, peers)
+    names(&store.view, peers)
 }
 
 fn names(view: &View, peers: Vec<PeerId>) -> Vec<SmolStr> {

@@ -10,14 +10,14 @@ pub struct Tuning {
     pub membership: selvedge_membership::Tuning,
     /// The journal of role logs.
     pub journal: selvedge_store::Tuning,
-    /// Chunk storage and mending.
+    /// Chunk storage and repair.
     pub chunks: selvedge_chunks::Tuning,
     /// The peer's own requests.
     pub router: selvedge_router::Tuning,
     /// What roles remember, and their limits.
     pub roles: selvedge_role::Tuning,
     /// Roles and slots.
-    pub holding: HoldingTuning,
+    pub data_plane: DataPlaneTuning,
     /// When the peer counts as overloaded.
     pub admission: AdmissionTuning,
 }
@@ -31,7 +31,7 @@ impl Tuning {
             chunks: selvedge_chunks::Tuning::draw(rng),
             router: selvedge_router::Tuning::draw(rng),
             roles: selvedge_role::Tuning::draw(rng),
-            holding: HoldingTuning::draw(rng),
+            data_plane: DataPlaneTuning::draw(rng),
             admission: AdmissionTuning {
                 longest_wait: Duration::from_micros(rng.pick(&[0, 100_000])),
                 link_bytes: rng.pick(&[64 << 10, 24 << 20]),
@@ -43,12 +43,13 @@ impl Tuning {
 
 /// Those of roles and slots.
 #[derive(Clone, Copy, Debug)]
-pub struct HoldingTuning {
+pub struct DataPlaneTuning {
     /// How long a request waits for a view, a proof or an activation before it is refused.
     pub patience: Duration,
-    /// How long a seal, an append or a levelling question waits before it is sent again.
+    /// How long a seal, an append or an anti-entropy question waits before it is sent again.
     pub resend: Duration,
-    /// The time between levelling with one fellow holder and the next, where nothing waits for it.
+    /// The time between one fellow holder's round of anti-entropy and the next, where nothing waits
+    /// for it.
     pub question_gap: Duration,
     /// How long the source of a role's log may be silent before another may take over.
     pub pull_timeout: Duration,
@@ -61,7 +62,7 @@ pub struct HoldingTuning {
     pub stall_limit: Duration,
     /// The least of a role's recent records kept, so that a replica can catch up from them.
     pub tail_bytes: u64,
-    /// The size of one page of a log or image.
+    /// The size of one page of a log or snapshot.
     pub page_bytes: u64,
     /// The most that a role may have uncommitted before it refuses calls.
     pub uncommitted_bytes: u64,
@@ -79,9 +80,9 @@ pub struct HoldingTuning {
     pub size: Option<u64>,
 }
 
-impl Default for HoldingTuning {
-    fn default() -> HoldingTuning {
-        HoldingTuning {
+impl Default for DataPlaneTuning {
+    fn default() -> DataPlaneTuning {
+        DataPlaneTuning {
             patience: Duration::from_secs(1),
             resend: Duration::from_millis(400),
             question_gap: Duration::from_millis(20),
@@ -102,11 +103,11 @@ impl Default for HoldingTuning {
     }
 }
 
-impl HoldingTuning {
-    fn draw(rng: &mut Rng) -> HoldingTuning {
-        let usual = HoldingTuning::default();
+impl DataPlaneTuning {
+    fn draw(rng: &mut Rng) -> DataPlaneTuning {
+        let usual = DataPlaneTuning::default();
         let ms = Duration::from_millis;
-        HoldingTuning {
+        DataPlaneTuning {
             patience: rng.between(ms(300), ms(1500)),
             resend: rng.between(ms(150), ms(600)),
             question_gap: rng.pick(&[ms(0), ms(20), ms(100)]),

@@ -131,9 +131,9 @@ pub enum Protocol {
     /// Seals and role logs.
     Replication,
     /// Holders catching up with each other.
-    Levelling,
+    AntiEntropy,
     /// Comparing and fetching chunks.
-    Mending,
+    Repair,
     /// Frames that other peers forward, and the upkeep of their paths. Clients speak it too.
     Path,
     /// Receipts for third copies, and reports on every peer's copies.

@@ -18,7 +18,7 @@ pub struct Scale {
     pub terse_health: usize,
     /// With more members, two that are picked at random seldom have a link.
     pub sparse_links: usize,
-    /// Levelling's turns are one more time further apart for this many members. More peers then
+    /// Anti-entropy's turns are one more time further apart for this many members. More peers then
     /// restart together, and each turn is a handshake. Each has fewer fellows, so it ends no later.
     pub members_per_slowdown: usize,
 }

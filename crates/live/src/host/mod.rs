@@ -117,10 +117,10 @@ pub fn start(settings: Settings) -> Result<Running> {
     let disk = Disk::start(folder).context("can't start the disk threads")?;
     let logbook = Logbook::open(settings.record.as_deref())?;
     let mut tuning = Tuning::default();
-    tuning.holding.cache_bytes = settings.cache_bytes.unwrap_or(tuning.holding.cache_bytes);
-    tuning.holding.size = settings.size;
+    tuning.data_plane.cache_bytes = settings.cache_bytes.unwrap_or(tuning.data_plane.cache_bytes);
+    tuning.data_plane.size = settings.size;
     tuning.chunks.site_repair_bytes_per_s = settings.site_repair_bytes_per_s;
-    tuning.holding.memory_bytes = settings.memory_bytes / 5 * 2;
+    tuning.data_plane.memory_bytes = settings.memory_bytes / 5 * 2;
     let config = Config {
         identity: Identity { fabric, name, site, address, weight, kinds, seeds: settings.seeds },
         registry: registry.clone(),

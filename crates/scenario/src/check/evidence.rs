@@ -226,8 +226,8 @@ impl<'a> Case<'a> {
     pub fn is_beyond_promise(&self, slot: SlotId) -> bool {
         let connected = &self.connected;
         let (lost, fewest) = self.losses(slot, connected);
-        // A restarted holder is in doubt until it has heard from the others, so one loss is
-        // enough to hold up a slot whose other holder restarted before they could level.
+        // A restarted holder is in doubt until it has heard from the others, so one loss is enough
+        // to hold up a slot whose other holder restarted before they could catch up.
         let near = || restarted_near_a_loss(self.workload.topology(), &self.evidence.timeline);
         let mut holders = self.evidence.placements.history(slot).flat_map(|(.., holders)| holders);
         let doubted = holders

@@ -6,7 +6,7 @@ use crate::{Action, Disk};
 use selvedge_types::{Duration, Time};
 
 /// A doubt ends once all of a slot's holders have run together for this long.
-const LEVELLING: Duration = Duration::from_secs(3);
+const ANTI_ENTROPY: Duration = Duration::from_secs(3);
 
 pub(super) struct Fitness {
     /// By peer: when it runs on the majority's side with a disk that can write.
@@ -45,7 +45,8 @@ impl Fitness {
         let all =
             holders.iter().map(working).reduce(|a, b| a.and(&b).collect()).unwrap_or_default();
         let doubt = |&start: &Time| {
-            let level = all.within(start, Time::NEVER).find(|&(from, to)| to - from >= LEVELLING);
+            let level =
+                all.within(start, Time::NEVER).find(|&(from, to)| to - from >= ANTI_ENTROPY);
             (start, level.map_or(Time::NEVER, |(from, _)| from))
         };
         let fit = |peer: &usize| {

@@ -1,8 +1,9 @@
 //! Which restarts may rightly make a slot wait for a holder that is lost.
 //!
 //! A restarted holder is in doubt until it has heard from enough others. Given a quiet time before
-//! the loss, it has. Given one after the loss, the two that are left have levelled, and the lost
-//! holder no longer counts. So only a restart with no quiet time between it and a loss excuses a wait.
+//! the loss, it has. Given one after the loss, the two that are left have caught up, and the lost
+//! holder no longer counts. So only a restart with no quiet time between it and a loss excuses a
+//! wait.
 
 use super::{Action, Conditions, Disk, Timeline};
 use crate::check::Spans;

@@ -119,7 +119,7 @@ impl Fleet {
             tuning = Tuning::draw(rng);
         }
         if let Some(kib) = settings.cache_kib {
-            tuning.holding.cache_bytes = u64::from(kib) << 10;
+            tuning.data_plane.cache_bytes = u64::from(kib) << 10;
         }
         let scale = Scale::divided_by(settings.scale as usize);
         let rare = settings.rare.map(u64::from);
@@ -164,7 +164,7 @@ impl Fleet {
             let (seed, seeds) = (local.rng.u64(), seeds(&shared.net, view, id, &mut local.rng));
             let (probe, mut tuning) = (self.probe, self.tuning.clone());
             node.disk.allowed = self.fabric.size_of(name as usize);
-            tuning.holding.size = node.disk.allowed;
+            tuning.data_plane.size = node.disk.allowed;
             // A founder's weight is 1 in the founding view, so any other makes slots move.
             let heaviest = if is_first { 1 } else { shared.settings.heaviest.max(1) };
             let weight = 1 + (seed % u64::from(heaviest)) as u16;

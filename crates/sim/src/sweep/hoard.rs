@@ -78,7 +78,8 @@ pub fn add(rng: &mut Rng, settings: &mut Settings) {
 }
 
 /// One holder loses its copy or falls far behind, on a line that needs seconds for the hoard and is
-/// several times faster than the writes. The copy may be interrupted, and must be level in the end.
+/// several times faster than the writes. The copy may be interrupted, and must have caught up in
+/// the end.
 pub fn on_thin_lines(rng: &mut Rng, seed: u64) -> Scenario {
     let (mbit_s, copy_s) = (rng.pick(&[1, 1, 2, 4]), rng.pick(&[2, 4, 6]));
     let (peers, line_kb_s) = (within(rng, 3, 5), mbit_s * 125);

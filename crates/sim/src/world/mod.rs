@@ -71,8 +71,8 @@ fn moments(out: &Outputs) -> impl Iterator<Item = &'static str> {
     let sends = out.sends.iter().filter_map(|send| match send.frame.open().ok()?.protocol {
         Protocol::Membership => Some("agreeing"),
         Protocol::Replication => Some("replicating"),
-        Protocol::Levelling => Some("levelling"),
-        Protocol::Mending => Some("mending"),
+        Protocol::AntiEntropy => Some("levelling"),
+        Protocol::Repair => Some("mending"),
         _ => None,
     });
     let appends = out.disk.iter().filter(|request| matches!(request.op, DiskOp::Append { .. }));

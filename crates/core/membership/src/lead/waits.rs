@@ -73,7 +73,8 @@ impl Lead {
     }
 
     /// Whether a large fabric is starting as a whole, and more of its peers keep asking to be
-    /// admitted. Those left out would each cost their fellow holders a levelling and a handback.
+    /// admitted. Those left out would each cost their fellow holders a round of anti-entropy and a
+    /// handback.
     pub(super) fn awaits_starters(&self, now: Time, pcx: &ProposerCx) -> bool {
         let ProposerCx { view, pending, .. } = pcx;
         let absent = view.roster_len() - view.up_count();

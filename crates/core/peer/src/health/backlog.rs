@@ -3,8 +3,8 @@
 //! Being trusted takes only names, and logs in memory. A copy counts once the peer has compared the
 //! slot with every holder that is up, and has all that it took on its disk.
 
+use crate::local_store::{LocalStore, Slot};
 use crate::replication::Pulls;
-use crate::shelf::{Shelf, Slot};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use selvedge_store::Lsn;
@@ -23,20 +23,20 @@ pub struct Backlog {
 
 impl Backlog {
     /// The slots have entered a new epoch, perhaps after the peer was down.
-    pub fn on_epoch(&mut self, shelf: &Shelf, slots: &[SlotId], was_away: bool) {
+    pub fn on_epoch(&mut self, store: &LocalStore, slots: &[SlotId], was_away: bool) {
         let is_behind = |held: &Slot| {
-            is_holder(shelf, held) && (was_away || held.trust_level != TrustLevel::Trusted)
+            is_holder(store, held) && (was_away || held.trust_level != TrustLevel::Trusted)
         };
-        let slots = slots.iter().filter(|&&slot| shelf.slots.get(slot).is_some_and(is_behind));
+        let slots = slots.iter().filter(|&&slot| store.slots.get(slot).is_some_and(is_behind));
         self.behind.extend(slots.map(|&slot| (slot, None)));
     }
 
     /// The peer has taken what every member that is up has of the slot.
-    pub fn on_compared(&mut self, shelf: &Shelf, slot: SlotId) {
+    pub fn on_compared(&mut self, store: &LocalStore, slot: SlotId) {
         if let Some(end @ None) = self.behind.get_mut(&slot)
-            && shelf.trusted_slot(slot).is_some()
+            && store.trusted_slot(slot).is_some()
         {
-            *end = Some(shelf.replicas.journal().last());
+            *end = Some(store.replicas.journal().last());
         }
     }
 
@@ -45,47 +45,47 @@ impl Backlog {
     }
 
     /// How many slots the peer has yet to catch up on.
-    pub fn count(&self, shelf: &Shelf) -> usize {
-        self.behind.iter().filter(|&(&slot, &end)| is_behind(shelf, slot, end)).count()
+    pub fn count(&self, store: &LocalStore) -> usize {
+        self.behind.iter().filter(|&(&slot, &end)| is_behind(store, slot, end)).count()
     }
 
     /// Counts those slots, and the others that have lacked a body since the last look.
-    pub fn look(&mut self, cx: &Cx, shelf: &Shelf) -> (usize, usize) {
+    pub fn look(&mut self, cx: &Cx, store: &LocalStore) -> (usize, usize) {
         let untrusted =
-            shelf.slots.iter().filter(|(_, held)| held.trust_level != TrustLevel::Trusted);
+            store.slots.iter().filter(|(_, held)| held.trust_level != TrustLevel::Trusted);
         self.behind.extend(untrusted.map(|(slot, _)| (slot, None)));
-        self.behind.retain(|&slot, &mut end| is_behind(shelf, slot, end));
-        let unfilled = shelf.chunks.unfilled().filter(|slot| !self.behind.contains_key(slot));
+        self.behind.retain(|&slot, &mut end| is_behind(store, slot, end));
+        let unfilled = store.chunks.unfilled().filter(|slot| !self.behind.contains_key(slot));
         let unfilled =
-            unfilled.filter(|&slot| shelf.slots.get(slot).is_some_and(|it| is_holder(shelf, it)));
+            unfilled.filter(|&slot| store.slots.get(slot).is_some_and(|it| is_holder(store, it)));
         let before = core::mem::replace(&mut self.unfilled, unfilled.collect());
         if cx.bug("health-counts-names") {
             return (self.behind.values().filter(|end| end.is_none()).count(), 0);
         }
         // After a loss, the comparison that has just found the names was the last warning.
         let lacking = self.unfilled.iter().filter(|&&slot| {
-            before.binary_search(&slot).is_ok() || shelf.slots.get(slot).is_some_and(Slot::has_loss)
+            before.binary_search(&slot).is_ok() || store.slots.get(slot).is_some_and(Slot::has_loss)
         });
         (self.behind.len(), lacking.count())
     }
 
     /// Counts the other slots that have a role whose log has been pulled for a while.
-    pub fn lagging(&self, cx: &Cx, shelf: &Shelf, pulls: &Pulls) -> usize {
-        let roles = pulls.behind(shelf).filter(|(_, lag)| cx.now - lag.since >= LAG);
-        let slots = roles.map(|(role, _)| shelf.slot_of(role)).filter(|slot| {
-            let is_held = shelf.slots.get(*slot).is_some_and(|held| is_holder(shelf, held));
+    pub fn lagging(&self, cx: &Cx, store: &LocalStore, pulls: &Pulls) -> usize {
+        let roles = pulls.behind(store).filter(|(_, lag)| cx.now - lag.since >= LAG);
+        let slots = roles.map(|(role, _)| store.slot_of(role)).filter(|slot| {
+            let is_held = store.slots.get(*slot).is_some_and(|held| is_holder(store, held));
             is_held && !self.behind.contains_key(slot)
         });
         slots.collect::<BTreeSet<_>>().len()
     }
 }
 
-fn is_holder(shelf: &Shelf, held: &Slot) -> bool {
-    shelf.me.is_some_and(|me| held.config.holders.contains(&me))
+fn is_holder(store: &LocalStore, held: &Slot) -> bool {
+    store.me.is_some_and(|me| held.config.holders.contains(&me))
 }
 
-fn is_behind(shelf: &Shelf, slot: SlotId, end: Option<Lsn>) -> bool {
-    let is_durable = end.is_some_and(|end| end <= shelf.replicas.journal().durable());
-    shelf.slots.get(slot).is_some_and(|held| is_holder(shelf, held))
-        && !(is_durable && shelf.chunks.is_filled(slot))
+fn is_behind(store: &LocalStore, slot: SlotId, end: Option<Lsn>) -> bool {
+    let is_durable = end.is_some_and(|end| end <= store.replicas.journal().durable());
+    store.slots.get(slot).is_some_and(|held| is_holder(store, held))
+        && !(is_durable && store.chunks.is_filled(slot))
 }

@@ -6,7 +6,7 @@
 use super::HealthMessage;
 use super::clock::Reading;
 use super::summary::{Cause, Finding, Losses, Summary};
-use crate::shelf::Shelf;
+use crate::local_store::LocalStore;
 use alloc::{collections::BTreeMap, vec, vec::Vec};
 use selvedge_types::net::Lane;
 use selvedge_types::{Cx, Duration, PeerId, ViewVersion};
@@ -85,11 +85,11 @@ impl Gather {
     pub fn report(
         &mut self,
         cx: &mut Cx,
-        shelf: &Shelf,
+        store: &LocalStore,
         me: PeerId,
         own: &Summary,
     ) -> Option<PeerId> {
-        let (view, now) = (&*shelf.view, own.made);
+        let (view, now) = (&*store.view, own.made);
         if self.place.view != view.version() {
             let before = core::mem::replace(&mut self.place, Place::new(view, me));
             self.unanswered *= u32::from(before.parent == self.place.parent);
@@ -116,7 +116,7 @@ impl Gather {
             HealthMessage::Group(summary)
         };
         let parent = self.place.parent?;
-        shelf.send(cx, parent, Lane::Control, &message);
+        store.send(cx, parent, Lane::Control, &message);
         self.unanswered = self.unanswered.saturating_add(1);
         (self.unanswered > UNANSWERED).then_some(parent)
     }

@@ -10,7 +10,7 @@
 //! | `verdict` | The fabric's summary and the view, as operators are shown them |
 //! | `drains` | Why a draining peer still holds slots |
 //!
-//! Receipts spare levelling a comparison, and nothing else here decides anything about data.
+//! Receipts spare anti-entropy a comparison, and nothing else here decides anything about data.
 //! Silence is never taken for health.
 
 mod backlog;
@@ -21,10 +21,10 @@ mod receipts;
 mod summary;
 mod verdict;
 
-use crate::holding::Asks;
-use crate::levelling::Levelling;
+use crate::anti_entropy::AntiEntropy;
+use crate::data_plane::Upcalls;
+use crate::local_store::LocalStore;
 use crate::replication::Pulls;
-use crate::shelf::Shelf;
 use alloc::vec::Vec;
 use backlog::Backlog;
 use clock::{Clock, Reading};
@@ -65,11 +65,11 @@ pub enum HealthMessage {
 impl HealthMessage {
     /// The slots of the logs that it asks for, and that this peer lacks. An owner that has unloaded
     /// a role sends its records no more, so they must be fetched.
-    pub(crate) fn missed_logs(&self, shelf: &Shelf) -> Vec<SlotId> {
+    pub(crate) fn missed_logs(&self, store: &LocalStore) -> Vec<SlotId> {
         let HealthMessage::Check(writes) = self else { return Vec::new() };
         let missed = writes.iter().filter_map(|write| match write {
-            Write::Log(role, goal) if shelf.replicas.last_of(role) < *goal => {
-                Some(shelf.slot_of(role))
+            Write::Log(role, goal) if store.replicas.last_of(role) < *goal => {
+                Some(store.slot_of(role))
             }
             _ => None,
         });
@@ -100,43 +100,43 @@ impl Health {
     pub fn tick(
         &mut self,
         cx: &mut Cx,
-        shelf: &Shelf,
+        store: &LocalStore,
         pulls: &Pulls,
-        levelling: &Levelling,
-        asks: &mut Asks,
+        anti_entropy: &AntiEntropy,
+        upcalls: &mut Upcalls,
     ) {
         if cx.now < self.look_at {
             return;
         }
         let missed = ((cx.now - self.look_at).as_millis() / LOOK.as_millis()) as u32;
         self.look_at = cx.now + cx.rng.between(LOOK * 9 / 10, LOOK);
-        let Some(me) = shelf.me else { return };
-        let (refilling, lacking) = self.backlog.look(cx, shelf);
-        let disk = disk_cause(cx.now, shelf).filter(|_| !cx.bug("health-ignores-disk"));
-        let disk = disk.map(|cause| (cause, shelf.view.slots_of(me).len()));
+        let Some(me) = store.me else { return };
+        let (refilling, lacking) = self.backlog.look(cx, store);
+        let disk = disk_cause(cx.now, store).filter(|_| !cx.bug("health-ignores-disk"));
+        let disk = disk.map(|cause| (cause, store.view.slots_of(me).len()));
         let copies = [
             (Cause::Refilling, refilling),
             (Cause::MissingBodies, lacking),
-            (Cause::RoleBehind, self.backlog.lagging(cx, shelf, pulls)),
+            (Cause::RoleBehind, self.backlog.lagging(cx, store, pulls)),
         ];
         let own = copies.into_iter().filter(|(_, slots)| *slots > 0).chain(disk);
         let own = own.map(|(cause, slots)| Finding { peer: me, cause, slots: slots as u32 });
         // What it may have missed is not known, and a slot with a holder down is counted anyway.
-        let uncompared = levelling.uncompared(shelf).find(|&slot| !self.backlog.has(slot));
+        let uncompared = anti_entropy.uncompared(store).find(|&slot| !self.backlog.has(slot));
         let uncompared =
             uncompared.map(|_| Finding { peer: me, cause: Cause::Uncompared, slots: 0 });
-        let findings = own.chain(uncompared).chain(self.receipts.look(cx, shelf, me, missed));
+        let findings = own.chain(uncompared).chain(self.receipts.look(cx, store, me, missed));
         let made = self.clock.read(cx.now);
         let own = Summary {
-            view: shelf.view.version(),
+            view: store.view.version(),
             made,
             oldest: Some((made, me)),
             findings: findings.collect(),
-            space: Space::of(me, shelf.disk_health()),
+            space: Space::of(me, store.disk_health()),
             ..Summary::default()
         };
         self.own = own.trimmed();
-        asks.unanswered.extend(self.gather.report(cx, shelf, me, &self.own));
+        upcalls.unanswered.extend(self.gather.report(cx, store, me, &self.own));
     }
 
     pub fn deadline(&self) -> Time {
@@ -146,42 +146,42 @@ impl Health {
     pub fn on_message(
         &mut self,
         cx: &mut Cx,
-        shelf: &mut Shelf,
+        store: &mut LocalStore,
         from: PeerId,
         message: HealthMessage,
     ) {
         match message {
             HealthMessage::Own(summary) => {
                 self.clock.advance(cx.now, summary.made);
-                self.gather.on_own(&shelf.view, from, summary)
+                self.gather.on_own(&store.view, from, summary)
             }
             HealthMessage::Group(summary) => {
                 self.clock.advance(cx.now, summary.made);
-                self.gather.on_group(&shelf.view, from, summary)
+                self.gather.on_group(&store.view, from, summary)
             }
             HealthMessage::Fabric(summary, heard) => {
                 self.clock.advance(cx.now, heard);
                 return self.gather.on_fabric(summary);
             }
             HealthMessage::Have(writes) => return self.receipts.on_have(from, writes),
-            HealthMessage::Check(writes) => return receipts::answer(cx, shelf, from, writes),
+            HealthMessage::Check(writes) => return receipts::answer(cx, store, from, writes),
         }
         let now = self.clock.read(cx.now);
         if let Some(summary) = self.gather.fabric(now) {
-            shelf.send(cx, from, Lane::Control, &HealthMessage::Fabric(summary.clone(), now));
+            store.send(cx, from, Lane::Control, &HealthMessage::Fabric(summary.clone(), now));
         }
     }
 
     /// The fabric's health, as far as this peer has heard.
-    pub fn verdict(&self, now: Time, shelf: &Shelf, has_majority: bool) -> Verdict {
-        let heard = self.gather.news(&shelf.view, self.clock.read(now)).filter(|_| has_majority);
-        Verdict::new(&shelf.view, heard.as_ref().map(|(it, age)| (it, *age)), &self.own)
+    pub fn verdict(&self, now: Time, store: &LocalStore, has_majority: bool) -> Verdict {
+        let heard = self.gather.news(&store.view, self.clock.read(now)).filter(|_| has_majority);
+        Verdict::new(&store.view, heard.as_ref().map(|(it, age)| (it, *age)), &self.own)
     }
 }
 
 /// What is wrong with the peer's own disk, if that has lasted.
-pub fn disk_cause(now: Time, shelf: &Shelf) -> Option<Cause> {
-    let health = shelf.disk_health();
+pub fn disk_cause(now: Time, store: &LocalStore) -> Option<Cause> {
+    let health = store.disk_health();
     let cause = match health.state {
         DiskState::Sound => return None,
         DiskState::Full => Cause::DiskFull,

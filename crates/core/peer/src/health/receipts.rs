@@ -6,7 +6,7 @@
 
 use super::HealthMessage;
 use super::summary::{Cause, Finding};
-use crate::shelf::{Pos, Shelf};
+use crate::local_store::{LocalStore, Pos};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use arrayvec::ArrayVec;
@@ -36,12 +36,12 @@ pub struct Pinned {
 }
 
 impl Pinned {
-    pub(crate) fn slot(&self, shelf: &Shelf) -> SlotId {
-        self.hash.slot(shelf.view.slot_count())
+    pub(crate) fn slot(&self, store: &LocalStore) -> SlotId {
+        self.hash.slot(store.view.slot_count())
     }
 
-    fn is_kept(&self, shelf: &Shelf) -> bool {
-        shelf.chunks.keeps(&self.hash, self.pin)
+    fn is_kept(&self, store: &LocalStore) -> bool {
+        store.chunks.keeps(&self.hash, self.pin)
     }
 }
 
@@ -169,17 +169,17 @@ impl Receipts {
     pub fn look(
         &mut self,
         cx: &mut Cx,
-        shelf: &Shelf,
+        store: &LocalStore,
         me: PeerId,
         missed: u32,
     ) -> impl Iterator<Item = Finding> + use<> {
-        self.follow_stored(cx, shelf, me);
+        self.follow_stored(cx, store, me);
         let mut late = Late { missed, ..Late::default() };
-        self.look_at_chunks(cx, shelf, &mut late);
-        self.look_at_roles(shelf, me, &mut late);
+        self.look_at_chunks(cx, store, &mut late);
+        self.look_at_roles(store, me, &mut late);
         for (peer, writes) in late.checks {
             cx.mark("health-asks-for-receipt");
-            shelf.send(cx, peer, Lane::Data, &HealthMessage::Check(writes));
+            store.send(cx, peer, Lane::Data, &HealthMessage::Check(writes));
         }
         if cx.bug("health-trusts-third-copy") {
             late.slots.clear();
@@ -188,10 +188,10 @@ impl Receipts {
         slots.map(|((peer, cause), slots)| Finding { peer, cause, slots: slots.len() as u32 })
     }
 
-    fn follow_stored(&mut self, cx: &mut Cx, shelf: &Shelf, me: PeerId) {
+    fn follow_stored(&mut self, cx: &mut Cx, store: &LocalStore, me: PeerId) {
         let mut receipts = BTreeMap::<PeerId, Vec<Write>>::new();
-        for chunk in core::mem::take(&mut self.stored).into_iter().filter(|it| it.is_kept(shelf)) {
-            let Some(held) = shelf.slots.get(chunk.slot(shelf)) else { continue };
+        for chunk in core::mem::take(&mut self.stored).into_iter().filter(|it| it.is_kept(store)) {
+            let Some(held) = store.slots.get(chunk.slot(store)) else { continue };
             let up = &held.config.up;
             let Some(place) = up.iter().position(|&peer| peer == me) else { continue };
             // Two neighbours may both miss a write that a slot of four members took.
@@ -209,37 +209,37 @@ impl Receipts {
             self.chunks.get_mut(&chunk).into_iter().for_each(|it| it.peers.retain(|p| *p != from));
         }
         for (peer, writes) in receipts {
-            shelf.send(cx, peer, Lane::Data, &HealthMessage::Have(writes));
+            store.send(cx, peer, Lane::Data, &HealthMessage::Have(writes));
         }
     }
 
     /// A member that goes down owes nothing more, since it counts as behind when it returns.
-    fn look_at_chunks(&mut self, cx: &mut Cx, shelf: &Shelf, late: &mut Late) {
+    fn look_at_chunks(&mut self, cx: &mut Cx, store: &LocalStore, late: &mut Late) {
         self.chunks.retain(|chunk, Awaited { peers, looks }| {
-            let slot = chunk.slot(shelf);
+            let slot = chunk.slot(store);
             if peers.is_empty() || cx.bug("levelling-assumes-receipts") {
                 self.complete.push(*chunk);
             }
-            let held = (!peers.is_empty()).then(|| shelf.slots.get(slot)).flatten();
+            let held = (!peers.is_empty()).then(|| store.slots.get(slot)).flatten();
             let Some(config) = held.map(|held| &held.config) else { return false };
             peers.retain(|peer| config.up.contains(peer));
             *looks = late.count(*looks);
             for &peer in &*peers {
                 late.note((slot, config), peer, Write::Chunk(*chunk), *looks);
             }
-            is_owed(shelf, chunk)
+            is_owed(store, chunk)
         });
     }
 
-    fn look_at_roles(&mut self, shelf: &Shelf, me: PeerId, late: &mut Late) {
+    fn look_at_roles(&mut self, store: &LocalStore, me: PeerId, late: &mut Late) {
         self.roles.retain(|name, role| {
-            let slot = shelf.slot_of(name);
-            let Some(config) = shelf.slots.get(slot).map(|held| &held.config) else { return false };
+            let slot = store.slot_of(name);
+            let Some(config) = store.slots.get(slot).map(|held| &held.config) else { return false };
             let lagging = |role: &Role, goal| -> ArrayVec<PeerId, 4> {
                 let others = config.up.iter().copied().filter(|&peer| peer != me);
                 others.filter(|&peer| !role.has(peer, goal)).collect()
             };
-            let last = shelf.replicas.last_of(name);
+            let last = store.replicas.last_of(name);
             let (goal, looks) = match role.goal {
                 Some((goal, looks)) if !lagging(role, goal).is_empty() => {
                     (goal.min(last), late.count(looks))
@@ -263,22 +263,22 @@ impl Receipts {
 }
 
 /// A body that fails to read here is still owed to the others.
-fn is_owed(shelf: &Shelf, Pinned { hash, pin }: &Pinned) -> bool {
-    matches!(shelf.chunks.lookup(hash), Presence::Held | Presence::Wanted)
-        && shelf.view.check_not_deleted(hash, *pin).is_ok()
+fn is_owed(store: &LocalStore, Pinned { hash, pin }: &Pinned) -> bool {
+    matches!(store.chunks.lookup(hash), Presence::Held | Presence::Wanted)
+        && store.view.check_not_deleted(hash, *pin).is_ok()
 }
 
 /// Says which of the writes this peer has, once that is on disk.
-pub fn answer(cx: &mut Cx, shelf: &mut Shelf, from: PeerId, mut writes: Vec<Write>) {
+pub fn answer(cx: &mut Cx, store: &mut LocalStore, from: PeerId, mut writes: Vec<Write>) {
     let mut lsn = Default::default();
     writes.retain_mut(|write| match write {
-        Write::Chunk(chunk) => chunk.is_kept(shelf),
+        Write::Chunk(chunk) => chunk.is_kept(store),
         Write::Log(role, goal) => {
-            let replica = shelf.replicas.get(role).filter(|replica| replica.log.last() >= *goal);
+            let replica = store.replicas.get(role).filter(|replica| replica.log.last() >= *goal);
             replica.inspect(|it| (*goal, lsn) = (it.log.last(), it.lsn.max(lsn))).is_some()
         }
     });
-    if let Some(to) = shelf.view.endpoint(from).filter(|_| !writes.is_empty()) {
-        shelf.send_after(cx, lsn, to, &HealthMessage::Have(writes));
+    if let Some(to) = store.view.endpoint(from).filter(|_| !writes.is_empty()) {
+        store.send_after(cx, lsn, to, &HealthMessage::Have(writes));
     }
 }

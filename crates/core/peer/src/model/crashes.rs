@@ -37,7 +37,7 @@ fn a_crash_beside_an_absence_stops_nothing_and_a_loss_of_power_does() {
 }
 
 #[test]
-fn a_restored_holder_that_crashes_before_it_has_levelled_stays_in_doubt() {
+fn a_restored_holder_that_crashes_before_it_has_caught_up_stays_in_doubt() {
     let schedule = [RollBack(A), Crash(A)];
     let mut world = play(None, &schedule);
     assert_eq!(world.trust_level(A), Some(TrustLevel::Doubted));

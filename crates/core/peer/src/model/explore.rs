@@ -28,7 +28,7 @@ const SCRIPTS: &[&[Step]] = &[
     &[Down(C), Copy(A), Append(X, 1), Kill(A), Restart(B), RollBack(A), Read(Y), Up(C)],
     // One holder crashes while another is away.
     &[Append(X, 1), Put(X, 1), Down(C), Crash(A), Append(Y, 2), Crash(B), Read(X), Up(C)],
-    // A restored holder crashes before it has levelled, and then one is restored after a crash.
+    // A restored holder crashes before it has caught up, and then one is restored after a crash.
     &[Copy(A), Append(X, 1), RollBack(A), Crash(A), Down(B), Read(Y), Up(B)],
     &[Copy(A), Append(X, 1), Put(X, 1), CrashBack(A), Down(B), Read(Y), Get(Y, 1), Up(B)],
     // Every holder loses power.

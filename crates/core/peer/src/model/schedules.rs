@@ -21,7 +21,7 @@ fn heal(world: &mut World) {
 }
 
 #[test]
-fn schedule_1_two_levelled_holders_carry_a_slot_through_changes_of_the_third() {
+fn schedule_1_two_caught_up_holders_carry_a_slot_through_changes_of_the_third() {
     let world = play(&[
         Append(X, 1),
         Kill(C),
@@ -251,7 +251,7 @@ fn traps_13_and_15_a_full_power_cut_with_one_old_disk_loses_nothing() {
 }
 
 #[test]
-fn two_holders_that_levelled_recover_from_a_power_cut_without_the_third() {
+fn two_holders_that_caught_up_recover_from_a_power_cut_without_the_third() {
     let world = play(&[
         Kill(C),
         Down(C),

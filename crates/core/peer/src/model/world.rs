@@ -2,8 +2,8 @@
 
 use super::history::History;
 use super::{A, C, Channel, D, Step, X, Y};
-use crate::holding::{Caller, Contact, Holding};
-use crate::shelf::{Admitted, Remembered};
+use crate::data_plane::{Caller, DataPlane, QuorumCheck};
+use crate::local_store::{Admitted, Remembered};
 use crate::{ReplicationMessage, Tuning};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{boxed::Box, format, sync::Arc, vec, vec::Vec};
@@ -52,7 +52,7 @@ enum Item {
 
 enum Machine {
     Dead,
-    Peer(Box<Holding>, Option<Admitted>),
+    Peer(Box<DataPlane>, Option<Admitted>),
     Client(Box<Router>),
 }
 
@@ -105,7 +105,7 @@ impl World {
     /// Logs keep no records that they need not, so a replica that is behind copies the state.
     pub fn without_tails(bug: Option<&'static str>) -> World {
         let mut tuning = Tuning::default();
-        tuning.holding.tail_bytes = 0;
+        tuning.data_plane.tail_bytes = 0;
         World::with(bug, tuning, &[])
     }
 
@@ -209,10 +209,11 @@ impl World {
         };
         let tuning = self.tuning.clone();
         self.run(node, |it, cx| {
-            let mut holding = Holding::open(cx, it.view.clone(), registry, &tuning);
-            holding.contact = Contact { majority: true, proven_since: Some(Time::NEVER) };
+            let mut data_plane = DataPlane::open(cx, it.view.clone(), registry, &tuning);
+            data_plane.quorum_check =
+                QuorumCheck { majority: true, proven_since: Some(Time::NEVER) };
             let admitted = Some(Admitted { trust_level, stopped_by: None, remembered });
-            it.machine = Machine::Peer(Box::new(holding), admitted);
+            it.machine = Machine::Peer(Box::new(data_plane), admitted);
         });
     }
 
@@ -242,8 +243,8 @@ impl World {
             | Step::Crash(node)
             | Step::CrashBack(node) => {
                 let remembered = (step.trust_level() == TrustLevel::Trusted).then(|| {
-                    let shelf = &self.holding(node).expect("only a running peer crashes").shelf;
-                    Remembered { ends: shelf.ends(), contents: shelf.contents() }
+                    let store = &self.data_plane(node).expect("only a running peer crashes").store;
+                    Remembered { ends: store.ends(), contents: store.contents() }
                 });
                 self.kill(node);
                 match step {
@@ -293,7 +294,7 @@ impl World {
             self.now = self.now + Duration::from_millis(250);
             for node in A..=Y {
                 self.run(node, |it, cx| match &mut it.machine {
-                    Machine::Peer(holding, _) => holding.tick(cx),
+                    Machine::Peer(data_plane, _) => data_plane.tick(cx),
                     Machine::Client(router) => router.tick(cx),
                     Machine::Dead => {}
                 });
@@ -327,21 +328,21 @@ impl World {
             (Item::View(view), _) => {
                 self.nodes[node].view = view.clone();
                 self.run(node, |it, cx| match &mut it.machine {
-                    Machine::Peer(holding, _) => holding.on_view(cx, view, false),
+                    Machine::Peer(data_plane, _) => data_plane.on_view(cx, view, false),
                     Machine::Client(router) => router.on_view(cx, view),
                     Machine::Dead => {}
                 });
             }
             (Item::Disk(request), _) => self.run(node, |it, cx| {
-                let (Machine::Peer(holding, _), done) = (&mut it.machine, it.disk.run(request))
+                let (Machine::Peer(data_plane, _), done) = (&mut it.machine, it.disk.run(request))
                 else {
                     return;
                 };
                 if done.tag.area == Area::Chunks {
-                    holding.shelf.chunks.on_disk(cx, done);
+                    data_plane.store.chunks.on_disk(cx, done);
                 } else {
-                    holding.shelf.on_journal_disk(cx, done);
-                    holding.on_durable(cx);
+                    data_plane.store.on_journal_disk(cx, done);
+                    data_plane.on_durable(cx);
                 }
             }),
             (Item::Frame(_), _) => unreachable!("frames travel on links"),
@@ -376,16 +377,16 @@ impl World {
             &mut Cx { now, wall_ms, sender, rng: &mut self.rng, probe: &self.probe, out: &mut out };
         input(it, cx);
         match &mut it.machine {
-            Machine::Peer(holding, admitted) => {
-                holding.pump(cx);
-                if let Some(admitted) = admitted.take_if(|_| holding.shelf.is_open()) {
-                    holding.admit(cx, self.ids[node], admitted);
+            Machine::Peer(data_plane, admitted) => {
+                data_plane.pump(cx);
+                if let Some(admitted) = admitted.take_if(|_| data_plane.store.is_open()) {
+                    data_plane.admit(cx, self.ids[node], admitted);
                 }
-                holding.flush(cx);
-                while holding.pump(cx) {
-                    holding.flush(cx);
+                data_plane.flush(cx);
+                while data_plane.pump(cx) {
+                    data_plane.flush(cx);
                 }
-                member_requests = core::mem::take(&mut holding.asks.member_requests);
+                member_requests = core::mem::take(&mut data_plane.upcalls.member_requests);
             }
             Machine::Client(router) => {
                 while let Some((op, outcome)) = router.poll() {
@@ -411,21 +412,21 @@ impl World {
         }
     }
 
-    fn holding(&self, node: usize) -> Option<&Holding> {
-        let Machine::Peer(holding, _) = &self.nodes[node].machine else { return None };
-        Some(holding)
+    fn data_plane(&self, node: usize) -> Option<&DataPlane> {
+        let Machine::Peer(data_plane, _) = &self.nodes[node].machine else { return None };
+        Some(data_plane)
     }
 
     pub fn trust_level(&self, node: usize) -> Option<TrustLevel> {
-        Some(self.holding(node)?.shelf.slots.get(SLOT)?.trust_level)
+        Some(self.data_plane(node)?.store.slots.get(SLOT)?.trust_level)
     }
 
     pub fn holds(&self, node: usize, chunk: u8) -> bool {
-        self.holding(node).is_some_and(|holding| holding.shelf.holds(&Hash::of(&[chunk])))
+        self.data_plane(node).is_some_and(|data_plane| data_plane.store.holds(&Hash::of(&[chunk])))
     }
 
     pub fn replicas(&self, node: usize) -> usize {
-        self.holding(node).map_or(0, |holding| holding.shelf.replicas.count())
+        self.data_plane(node).map_or(0, |data_plane| data_plane.store.replicas.count())
     }
 
     pub fn owner(&self, role: &RoleId) -> usize {
@@ -442,8 +443,8 @@ fn receive(node: &mut Node, cx: &mut Cx, from: Endpoint, frame: &Frame) -> bool 
     let (envelope, body, version) =
         (frame.open().unwrap(), frame.body.clone(), node.view.version());
     let sender = envelope.sender;
-    let holding = match &mut node.machine {
-        Machine::Peer(holding, None) => holding,
+    let data_plane = match &mut node.machine {
+        Machine::Peer(data_plane, None) => data_plane,
         Machine::Peer(..) => return false,
         Machine::Client(router) if envelope.protocol == Protocol::Answer => {
             router.on_answer(cx, from, sender, envelope.message().unwrap(), body);
@@ -457,19 +458,23 @@ fn receive(node: &mut Node, cx: &mut Cx, from: Endpoint, frame: &Frame) -> bool 
             Request { op, kind: RequestKind::Ping, .. } => {
                 Caller::new(from, op).answer(cx, version, Response::Pong)
             }
-            Request { op, kind, .. } => holding.on_request(cx, Caller::new(from, op), kind, body),
+            Request { op, kind, .. } => {
+                data_plane.on_request(cx, Caller::new(from, op), kind, body)
+            }
         },
         (Protocol::Replication, Some(peer)) => {
             match envelope.message::<ReplicationMessage>().unwrap() {
                 message if message.epoch > version => return false,
-                message => holding.on_replication(cx, peer, message),
+                message => data_plane.on_replication(cx, peer, message),
             }
         }
-        (Protocol::Levelling | Protocol::Mending, _) if sender.view > version => return false,
-        (Protocol::Levelling, Some(peer)) => {
-            holding.on_levelling(cx, peer, envelope.message().unwrap())
+        (Protocol::AntiEntropy | Protocol::Repair, _) if sender.view > version => return false,
+        (Protocol::AntiEntropy, Some(peer)) => {
+            data_plane.on_anti_entropy(cx, peer, envelope.message().unwrap())
         }
-        (Protocol::Mending, _) => holding.shelf.chunks.on_frame(cx, from, envelope, body).unwrap(),
+        (Protocol::Repair, _) => {
+            data_plane.store.chunks.on_frame(cx, from, envelope, body).unwrap()
+        }
         _ => {}
     }
     true

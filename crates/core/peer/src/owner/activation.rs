@@ -3,10 +3,10 @@
 use super::gate::Gate;
 use super::outbox::Outbox;
 use super::turns::Work;
-use super::{Around, Report, Shared};
-use crate::holding::Caller;
+use super::{OwnerCx, Report, Shared};
+use crate::data_plane::Caller;
+use crate::local_store::{LocalStore, Pos, Replica};
 use crate::replication::{ReplicationMessage, Step};
-use crate::shelf::{Pos, Replica, Shelf};
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 use selvedge_types::net::{Frame, Lane, Outgoing};
@@ -92,8 +92,8 @@ impl Activation {
     }
 
     /// Gives up the role. Callers try again at its next owner.
-    pub fn end(&mut self, cx: &mut Cx, shelf: &Shelf) {
-        let epoch = shelf.epoch(self.slot);
+    pub fn end(&mut self, cx: &mut Cx, store: &LocalStore) {
+        let epoch = store.epoch(self.slot);
         self.step_down(cx, epoch);
         for (_, caller, _) in self.queued.drain(..) {
             caller.refuse(cx, epoch, Refusal::Misdirected);
@@ -113,40 +113,32 @@ impl Activation {
 
     /// Steps down if this peer's own replica has since been sealed by a later generation, or has
     /// taken a record of this one from elsewhere, which only a garbled frame can cause.
-    pub fn check_seal(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
+    pub fn check_seal(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared) {
         let is_own = |replica: &Replica| {
             let last = replica.log.last();
             let written = if last.generation == self.generation { last.index } else { 0 };
             replica.seal == self.generation && written == self.gate.written()
         };
-        if self.phase != Phase::Waiting
-            && !around.shelf.replicas.get(&self.role).is_some_and(is_own)
-        {
+        if self.phase != Phase::Waiting && !ocx.store.replicas.get(&self.role).is_some_and(is_own) {
             cx.mark("owner-deposed");
             self.step_down(cx, self.gate.epoch);
-            self.advance(cx, around, shared);
+            self.advance(cx, ocx, shared);
         }
     }
 
-    pub fn on_view(
-        &mut self,
-        cx: &mut Cx,
-        around: &mut Around,
-        shared: &mut Shared,
-        skipped: bool,
-    ) {
-        self.check_seal(cx, around, shared);
-        if self.is_declared != around.shelf.view.is_declared(&self.role) {
+    pub fn on_view(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared, skipped: bool) {
+        self.check_seal(cx, ocx, shared);
+        if self.is_declared != ocx.store.view.is_declared(&self.role) {
             self.is_declared = !self.is_declared;
             // Many may cease to be declared at once.
-            let most = around.shelf.tuning.unload_after / 4;
+            let most = ocx.store.tuning.unload_after / 4;
             self.keep_for(cx.now, cx.rng.between(Duration::ZERO, most));
             if self.is_declared && self.phase == Phase::Running {
                 // Its next tick creates it again, if it was deleted.
                 self.timer_at = self.timer_at.min(cx.now);
             }
         }
-        let Some(config) = config(around.shelf, self.slot) else { return };
+        let Some(config) = config(ocx.store, self.slot) else { return };
         if self.phase == Phase::Waiting {
             return;
         }
@@ -155,46 +147,46 @@ impl Activation {
             cx.mark("owner-activates-again");
             self.step_down(cx, config.epoch);
         } else if config.epoch != self.gate.epoch {
-            self.gate.enter(config.epoch, around.shelf.me);
+            self.gate.enter(config.epoch, ocx.store.me);
             (self.unanswered, self.resends) = (None, 0);
             self.unready.clear();
             self.short_of_memory.retain(|peer| config.up.contains(peer));
-            self.commit(cx, around, shared);
+            self.commit(cx, ocx, shared);
             if self.phase != Phase::Running || self.gate.commit < self.gate.sent {
                 cx.mark("owner-changes-epoch-mid-write");
-                self.prompt(cx, around.shelf);
+                self.prompt(cx, ocx.store);
             }
         }
     }
 
     /// Takes the activation as far as it can go.
-    pub fn advance(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
+    pub fn advance(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared) {
         if self.phase == Phase::Running {
             return;
         }
-        self.yield_if_far_behind(cx, around);
-        let (shelf, role) = (&mut *around.shelf, &self.role);
-        let Some(config) = shelf.trusted_slot(self.slot).map(|slot| &slot.config) else { return };
+        self.yield_if_far_behind(cx, ocx);
+        let (store, role) = (&mut *ocx.store, &self.role);
+        let Some(config) = store.trusted_slot(self.slot).map(|slot| &slot.config) else { return };
         match self.phase {
             Phase::Waiting if config.missing.is_empty() => {
-                let next = shelf.replicas.seal_of(role).next_in(shelf.view.version());
+                let next = store.replicas.seal_of(role).next_in(store.view.version());
                 let Some(generation) = next else { return };
-                assert!(generation > shelf.replicas.seal_of(role), "{role} reuses a generation");
+                assert!(generation > store.replicas.seal_of(role), "{role} reuses a generation");
                 cx.mark("owner-seals");
                 self.gate.enter(config.epoch, None);
                 (self.generation, self.phase) = (generation, Phase::Sealing { called: cx.now });
-                shelf.replicas.seal(role, generation);
-                let (lsn, last) = (shelf.replicas.journal().last(), shelf.replicas.last_of(role));
+                store.replicas.seal(role, generation);
+                let (lsn, last) = (store.replicas.journal().last(), store.replicas.last_of(role));
                 shared.syncing.push_back((lsn, role.clone(), generation, last));
-                around.asks.proof = true;
+                ocx.upcalls.proof = true;
             }
             Phase::Sealing { called } => {
                 let sealed = |peer| self.gate.has(peer).is_some();
                 let quorum = config.is_quorum(sealed) || cx.bug("activate-without-quorum");
-                if !quorum || !shelf.me.is_some_and(sealed) {
+                if !quorum || !store.me.is_some_and(sealed) {
                     return;
                 }
-                let own = shelf.replicas.last_of(role);
+                let own = store.replicas.last_of(role);
                 let best = match cx.bug("longest-log-wins") {
                     true => self.gate.longest().filter(|(_, pos)| pos.index > own.index),
                     false => self.gate.newest().filter(|(_, pos)| *pos > own),
@@ -202,13 +194,14 @@ impl Activation {
                 if let Some((source, goal)) = best {
                     // Only the planted bug picks an older log, which a pull would not take.
                     if goal < own {
-                        shelf.replicas.forget_log(role);
+                        store.replicas.forget_log(role);
                     }
                     cx.mark("owner-adopts-newer-log");
-                    around.pulls.start(cx, shelf, role, source, goal);
-                } else if around.contact.majority && around.contact.proven_since >= Some(called) {
+                    ocx.pulls.start(cx, store, role, source, goal);
+                } else if ocx.quorum_check.majority && ocx.quorum_check.proven_since >= Some(called)
+                {
                     self.phase = Phase::Running;
-                    self.start(cx, around, shared);
+                    self.start(cx, ocx, shared);
                 } else {
                     shared.unproven.insert(role.clone());
                 }
@@ -221,32 +214,32 @@ impl Activation {
     pub fn on_durable(
         &mut self,
         cx: &mut Cx,
-        around: &mut Around,
+        ocx: &mut OwnerCx,
         shared: &mut Shared,
         generation: Generation,
         pos: Pos,
     ) {
-        let Some(me) = around.shelf.me.filter(|_| generation == self.generation) else { return };
+        let Some(me) = ocx.store.me.filter(|_| generation == self.generation) else { return };
         self.gate.note(me, pos);
         if self.phase == Phase::Running {
-            self.commit(cx, around, shared);
-            self.gate.hand_over(cx, around.shelf, &self.role, pos);
+            self.commit(cx, ocx, shared);
+            self.gate.hand_over(cx, ocx.store, &self.role, pos);
         } else {
             self.gate.time(cx.now, Pos::default());
-            self.prompt(cx, around.shelf);
-            self.advance(cx, around, shared);
+            self.prompt(cx, ocx.store);
+            self.advance(cx, ocx, shared);
         }
     }
 
     pub fn on_state(
         &mut self,
         cx: &mut Cx,
-        around: &mut Around,
+        ocx: &mut OwnerCx,
         shared: &mut Shared,
         Report { from, epoch, stored, has_memory }: Report,
     ) {
-        let shelf = &*around.shelf;
-        let is_member = config(shelf, self.slot).is_some_and(|config| config.has_member(from));
+        let store = &*ocx.store;
+        let is_member = config(store, self.slot).is_some_and(|config| config.has_member(from));
         self.unanswered = None;
         self.unready.retain(|&peer| peer != from);
         if stored.is_none() && is_member {
@@ -259,10 +252,10 @@ impl Activation {
         let Some((seal, last)) = stored.filter(|_| self.phase != Phase::Waiting) else { return };
         // Only this peer writes records of its generation, so it has all that there are.
         let is_possible = last.generation < self.generation
-            || last.generation == self.generation && last <= shelf.replicas.last_of(&self.role);
+            || last.generation == self.generation && last <= store.replicas.last_of(&self.role);
         if seal > self.generation {
-            around.shelf.replicas.seal(&self.role, seal);
-            return self.check_seal(cx, around, shared);
+            ocx.store.replicas.seal(&self.role, seal);
+            return self.check_seal(cx, ocx, shared);
         }
         if seal < self.generation || epoch != self.gate.epoch || !is_member || !is_possible {
             return;
@@ -275,23 +268,23 @@ impl Activation {
             }
         }
         self.gate.note(from, last);
-        self.commit(cx, around, shared);
-        self.advance(cx, around, shared);
+        self.commit(cx, ocx, shared);
+        self.advance(cx, ocx, shared);
     }
 
-    pub fn on_proof(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
+    pub fn on_proof(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared) {
         match self.phase {
-            Phase::Running => self.commit(cx, around, shared),
-            _ => self.advance(cx, around, shared),
+            Phase::Running => self.commit(cx, ocx, shared),
+            _ => self.advance(cx, ocx, shared),
         }
     }
 
     /// Releases whatever a quorum now has.
-    fn commit(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
-        let Some(config) = config(around.shelf, self.slot) else { return };
+    fn commit(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared) {
+        let Some(config) = config(ocx.store, self.slot) else { return };
         let first = self.gate.commit == 0;
         // Answers may come long after the proof that let the role run, even through a one-way cut.
-        if first && !around.contact.majority {
+        if first && !ocx.quorum_check.majority {
             shared.unproven.insert(self.role.clone());
         } else if self.gate.advance(cx, config, self.generation) {
             if first {
@@ -299,40 +292,40 @@ impl Activation {
             }
             self.resends = 0;
             self.gate.release(cx);
-            self.send_effects(cx, around, shared);
+            self.send_effects(cx, ocx, shared);
         }
     }
 
     /// Sends the batch's new records to the other members.
-    pub fn replicate(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
-        let shelf = &*around.shelf;
-        let Some(replica) = shelf.replicas.get(&self.role) else { return };
+    pub fn replicate(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared) {
+        let store = &*ocx.store;
+        let Some(replica) = store.replicas.get(&self.role) else { return };
         let (generation, last) = (self.generation, replica.log.last());
         if self.phase != Phase::Running || self.gate.sent == last.index {
             return;
         }
         // Only a quiet role's timer is put off, or a busy one would never ask a member again.
         if self.resend_at == Time::NEVER || self.gate.commit == self.gate.sent {
-            self.resend_at = cx.now + shelf.tuning.resend;
+            self.resend_at = cx.now + store.tuning.resend;
         }
         // A member that is catching up fetches these records itself, at its line's pace.
         let is_behind =
-            |peer| self.unready.contains(&peer) || around.exports.is_feeding(&self.role, peer);
+            |peer| self.unready.contains(&peer) || ocx.exports.is_feeding(&self.role, peer);
         while let Some(after) = replica.log.at(self.gate.sent).filter(|&after| after < last) {
-            let records = replica.log.records_after(after.index, shelf.tuning.page_bytes, after);
+            let records = replica.log.records_after(after.index, store.tuning.page_bytes, after);
             self.gate.sent += records.len() as u64;
-            self.broadcast(cx, shelf, Step::Append { generation, after, records }, |peer| {
+            self.broadcast(cx, store, Step::Append { generation, after, records }, |peer| {
                 !is_behind(peer)
             });
         }
         let hint = Step::Append { generation, after: last, records: Vec::new() };
-        if cx.now >= self.hint_at && self.broadcast(cx, shelf, hint, is_behind) {
+        if cx.now >= self.hint_at && self.broadcast(cx, store, hint, is_behind) {
             self.hint_at = cx.now + HINT_INTERVAL;
         }
         self.gate.time(cx.now, last);
         self.unanswered.get_or_insert(cx.now);
         shared.syncing.push_back((
-            shelf.replicas.journal().last(),
+            store.replicas.journal().last(),
             self.role.clone(),
             generation,
             last,
@@ -344,34 +337,34 @@ impl Activation {
     }
 
     /// Asks again every member that has not answered for all that was sent.
-    pub fn prompt(&mut self, cx: &mut Cx, shelf: &Shelf) {
+    pub fn prompt(&mut self, cx: &mut Cx, store: &LocalStore) {
         let generation = self.generation;
         let asked = if self.phase == Phase::Running {
             let sent =
-                shelf.replicas.get(&self.role).and_then(|replica| replica.log.at(self.gate.sent));
+                store.replicas.get(&self.role).and_then(|replica| replica.log.at(self.gate.sent));
             sent.is_some_and(|after| {
                 let step = Step::Append { generation, after, records: Vec::new() };
-                self.broadcast(cx, shelf, step, |peer| self.gate.has(peer) < Some(after))
+                self.broadcast(cx, store, step, |peer| self.gate.has(peer) < Some(after))
             })
         } else {
             // The owner seals its own replica first.
-            shelf.me.is_some_and(|me| self.gate.has(me).is_some())
-                && self.broadcast(cx, shelf, Step::Seal(generation), |peer| {
+            store.me.is_some_and(|me| self.gate.has(me).is_some())
+                && self.broadcast(cx, store, Step::Seal(generation), |peer| {
                     self.gate.has(peer).is_none()
                 })
         };
         self.resend_at = Time::NEVER;
         if asked {
-            self.resend_at = cx.now + shelf.tuning.resend * (1 + self.resends.min(2));
+            self.resend_at = cx.now + store.tuning.resend * (1 + self.resends.min(2));
             self.unanswered.get_or_insert(cx.now);
         }
     }
 
     /// Asks the members that were short of memory whether they still are.
-    pub fn ask_about_memory(&mut self, cx: &mut Cx, shelf: &Shelf) {
+    pub fn ask_about_memory(&mut self, cx: &mut Cx, store: &LocalStore) {
         let step = Step::Seal(self.generation);
         let is_short = |peer| self.short_of_memory.contains(&peer);
-        if cx.now >= self.hint_at && self.broadcast(cx, shelf, step, is_short) {
+        if cx.now >= self.hint_at && self.broadcast(cx, store, step, is_short) {
             self.hint_at = cx.now + HINT_INTERVAL;
         }
     }
@@ -380,16 +373,16 @@ impl Activation {
     fn broadcast(
         &self,
         cx: &mut Cx,
-        shelf: &Shelf,
+        store: &LocalStore,
         step: Step,
         wanted: impl Fn(PeerId) -> bool,
     ) -> bool {
         let message = ReplicationMessage { role: self.role.clone(), epoch: self.gate.epoch, step };
-        let members = config(shelf, self.slot).into_iter().flat_map(|config| &config.up);
+        let members = config(store, self.slot).into_iter().flat_map(|config| &config.up);
         let (sender, mut frame) = (cx.sender, None);
-        for &peer in members.filter(|&&peer| Some(peer) != shelf.me && wanted(peer)) {
+        for &peer in members.filter(|&&peer| Some(peer) != store.me && wanted(peer)) {
             let frame = frame.get_or_insert_with(|| Frame::new(sender, &message, Bytes::new()));
-            let to = shelf.view.endpoint(peer);
+            let to = store.view.endpoint(peer);
             cx.out.sends.extend(to.map(|to| Outgoing {
                 to,
                 lane: Lane::Data,
@@ -399,54 +392,54 @@ impl Activation {
         frame.is_some()
     }
 
-    pub fn tick(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
+    pub fn tick(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared) {
         if cx.now >= self.resend_at {
             self.resends += 1;
-            self.prompt(cx, around.shelf);
-            self.yield_if_cut_off(cx, around);
-            self.advance(cx, around, shared);
+            self.prompt(cx, ocx.store);
+            self.yield_if_cut_off(cx, ocx);
+            self.advance(cx, ocx, shared);
         }
-        self.refuse_overdue(cx, around);
-        self.fire_timers(cx, around, shared);
-        self.send_effects(cx, around, shared);
+        self.refuse_overdue(cx, ocx);
+        self.fire_timers(cx, ocx, shared);
+        self.send_effects(cx, ocx, shared);
     }
 
     /// An owner that must first copy much of the role leaves it to the others, if they are a quorum.
-    fn yield_if_far_behind(&mut self, cx: &mut Cx, around: &mut Around) {
-        let shelf = &*around.shelf;
-        let is_long = |since| cx.now - since > shelf.tuning.patience;
-        let is_spare = |config: &SlotConfig| config.is_quorum(|peer| Some(peer) != shelf.me);
+    fn yield_if_far_behind(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {
+        let store = &*ocx.store;
+        let is_long = |since| cx.now - since > store.tuning.patience;
+        let is_spare = |config: &SlotConfig| config.is_quorum(|peer| Some(peer) != store.me);
         if !self.has_yielded
-            && around.pulls.copying_since(&self.role).is_some_and(is_long)
-            && config(shelf, self.slot).is_some_and(is_spare)
+            && ocx.pulls.copying_since(&self.role).is_some_and(is_long)
+            && config(store, self.slot).is_some_and(is_spare)
         {
             cx.mark("owner-yields-to-sound-copy");
             self.has_yielded = true;
-            around.asks.member_requests.push(MemberRequest::Yield { slot: self.slot });
+            ocx.upcalls.member_requests.push(MemberRequest::Yield { slot: self.slot });
         }
     }
 
     /// An owner that the fabric hears, but the slot's other holders don't, would block the role.
     /// It looks for detours to them, and gives the slot up if they stay silent.
-    fn yield_if_cut_off(&mut self, cx: &mut Cx, around: &mut Around) {
+    fn yield_if_cut_off(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {
         let quorum = |config: &SlotConfig| config.is_quorum(|peer| self.gate.has(peer).is_some());
         let blocked = match self.phase {
             Phase::Running => self.gate.commit < self.gate.sent,
-            _ => !config(around.shelf, self.slot).is_some_and(quorum),
+            _ => !config(ocx.store, self.slot).is_some_and(quorum),
         };
         if blocked && self.unanswered.is_some() {
-            let members = config(around.shelf, self.slot).into_iter().flat_map(|it| &it.up);
-            around.asks.unanswered.extend(members.filter(|&&peer| Some(peer) != around.shelf.me));
+            let members = config(ocx.store, self.slot).into_iter().flat_map(|it| &it.up);
+            ocx.upcalls.unanswered.extend(members.filter(|&&peer| Some(peer) != ocx.store.me));
         }
-        if !blocked || !around.contact.majority {
+        if !blocked || !ocx.quorum_check.majority {
             self.unanswered = None;
         } else if self
             .unanswered
-            .take_if(|since| cx.now - *since > around.shelf.tuning.yield_after)
+            .take_if(|since| cx.now - *since > ocx.store.tuning.yield_after)
             .is_some()
         {
             cx.mark("owner-yields");
-            around.asks.member_requests.push(MemberRequest::Yield { slot: self.slot });
+            ocx.upcalls.member_requests.push(MemberRequest::Yield { slot: self.slot });
         }
     }
 
@@ -457,6 +450,6 @@ impl Activation {
     }
 }
 
-pub fn config(shelf: &Shelf, slot: SlotId) -> Option<&SlotConfig> {
-    shelf.slots.get(slot).map(|slot| &slot.config)
+pub fn config(store: &LocalStore, slot: SlotId) -> Option<&SlotConfig> {
+    store.slots.get(slot).map(|slot| &slot.config)
 }

@@ -1,8 +1,8 @@
 //! The output gate: nothing leaves a role until a quorum has the turn behind it on disk.
 
-use crate::holding::Caller;
-use crate::replication::{Handover, ReplicationMessage, Step};
-use crate::shelf::{Pos, Shelf};
+use crate::data_plane::Caller;
+use crate::local_store::{LocalStore, Pos};
+use crate::replication::{DirectReply, ReplicationMessage, Step};
 use alloc::collections::VecDeque;
 use arrayvec::ArrayVec;
 use selvedge_types::net::Lane;
@@ -27,7 +27,7 @@ pub struct Gate {
     /// Answers, each with the index that must commit first.
     answers: VecDeque<(u64, Caller, Response)>,
     /// Replies for replicas to pass on, once this peer has their records on disk.
-    handovers: VecDeque<(PeerId, Handover)>,
+    direct_replies: VecDeque<(PeerId, DirectReply)>,
     /// A place, and when it was sent, to measure round trips by.
     timed: Option<(Pos, Time)>,
 }
@@ -132,19 +132,19 @@ impl Gate {
         }
     }
 
-    pub fn offer(&mut self, replica: PeerId, handover: Handover) {
-        self.handovers.push_back((replica, handover));
+    pub fn offer(&mut self, replica: PeerId, direct_reply: DirectReply) {
+        self.direct_replies.push_back((replica, direct_reply));
     }
 
     /// This peer has the log on disk up to `durable`, so one replica's copy completes a quorum.
-    pub fn hand_over(&mut self, cx: &mut Cx, shelf: &Shelf, role: &RoleId, durable: Pos) {
-        while let Some((replica, handover)) =
-            self.handovers.pop_front_if(|(_, it)| it.pos <= durable)
+    pub fn hand_over(&mut self, cx: &mut Cx, store: &LocalStore, role: &RoleId, durable: Pos) {
+        while let Some((replica, direct_reply)) =
+            self.direct_replies.pop_front_if(|(_, it)| it.pos <= durable)
         {
-            if handover.pos.index > self.commit {
-                let step = Step::Handover(handover);
+            if direct_reply.pos.index > self.commit {
+                let step = Step::DirectReply(direct_reply);
                 let message = ReplicationMessage { role: role.clone(), epoch: self.epoch, step };
-                shelf.send(cx, replica, Lane::Data, &message);
+                store.send(cx, replica, Lane::Data, &message);
             }
         }
     }

@@ -7,9 +7,9 @@ mod residency;
 mod runaways;
 mod turns;
 
-use crate::holding::{Asks, Caller, Contact};
+use crate::data_plane::{Caller, QuorumCheck, Upcalls};
+use crate::local_store::{LocalStore, Pos};
 use crate::replication::{Exports, Pulls};
-use crate::shelf::{Pos, Shelf};
 use activation::Activation;
 use alloc::boxed::Box;
 use alloc::collections::{BTreeSet, BinaryHeap, VecDeque};
@@ -31,12 +31,12 @@ pub use turns::Work;
 const BATCHES_PER_GAP: u32 = 8;
 
 /// The rest of the peer, as an owner needs it.
-pub struct Around<'a> {
-    pub shelf: &'a mut Shelf,
+pub struct OwnerCx<'a> {
+    pub store: &'a mut LocalStore,
     pub pulls: &'a mut Pulls,
     pub exports: &'a Exports,
-    pub asks: &'a mut Asks,
-    pub contact: Contact,
+    pub upcalls: &'a mut Upcalls,
+    pub quorum_check: QuorumCheck,
 }
 
 /// A member's answer to a seal or an append.
@@ -96,14 +96,14 @@ impl Owners {
     fn with(
         &mut self,
         cx: &mut Cx,
-        around: &mut Around,
+        ocx: &mut OwnerCx,
         role: &RoleId,
-        input: impl FnOnce(&mut Activation, &mut Cx, &mut Around, &mut Shared),
+        input: impl FnOnce(&mut Activation, &mut Cx, &mut OwnerCx, &mut Shared),
     ) {
         let Some(activation) = self.active.get_mut(role) else { return };
         self.acting -= acts(activation);
-        activation.check_seal(cx, around, &mut self.shared);
-        input(activation, cx, around, &mut self.shared);
+        activation.check_seal(cx, ocx, &mut self.shared);
+        input(activation, cx, ocx, &mut self.shared);
         self.acting += acts(activation);
         let deadline = activation.deadline();
         if deadline < activation.armed {
@@ -113,98 +113,96 @@ impl Owners {
     }
 
     /// Starts to activate the role if the view gives it to this peer, and says whether it does.
-    fn consider(&mut self, cx: &mut Cx, around: &mut Around, role: &RoleId) -> bool {
+    fn consider(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, role: &RoleId) -> bool {
         let is_new = !self.active.contains_key(role);
         if is_new {
-            if !owns(around.shelf, role) {
+            if !owns(ocx.store, role) {
                 return false;
             }
-            let mut activation = Activation::new(role.clone(), around.shelf.slot_of(role));
-            activation.is_declared = around.shelf.view.is_declared(role);
-            activation.keep_for(cx.now, self.idle_time(around.shelf));
+            let mut activation = Activation::new(role.clone(), ocx.store.slot_of(role));
+            activation.is_declared = ocx.store.view.is_declared(role);
+            activation.keep_for(cx.now, self.idle_time(ocx.store));
             self.active.insert(role.clone(), Box::new(activation));
         }
-        self.with(cx, around, role, Activation::advance);
-        if is_new && around.shelf.replicas.get(role).is_none() {
-            self.unborn.entry(around.shelf.slot_of(role)).or_default().push(role.clone());
+        self.with(cx, ocx, role, Activation::advance);
+        if is_new && ocx.store.replicas.get(role).is_none() {
+            self.unborn.entry(ocx.store.slot_of(role)).or_default().push(role.clone());
         }
         true
     }
 
-    pub fn on_view(&mut self, cx: &mut Cx, around: &mut Around, skipped: bool) {
-        for (_, mut activation) in self.active.extract_if(|role, _| !owns(around.shelf, role)) {
+    pub fn on_view(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, skipped: bool) {
+        for (_, mut activation) in self.active.extract_if(|role, _| !owns(ocx.store, role)) {
             self.acting -= acts(&activation);
-            activation.end(cx, around.shelf);
+            activation.end(cx, ocx.store);
         }
         for role in self.active.keys().cloned().collect::<Vec<_>>() {
             if let Some(activation) = self.active.get_mut(&role) {
                 self.acting -= acts(activation);
-                activation.on_view(cx, around, &mut self.shared, skipped);
+                activation.on_view(cx, ocx, &mut self.shared, skipped);
                 self.acting += acts(activation);
             }
-            self.with(cx, around, &role, Activation::advance);
+            self.with(cx, ocx, &role, Activation::advance);
         }
-        let shelf = &*around.shelf;
+        let store = &*ocx.store;
         self.unborn.retain(|_, roles| {
-            roles.retain(|it| self.active.contains_key(it) && shelf.replicas.get(it).is_none());
+            roles.retain(|it| self.active.contains_key(it) && store.replicas.get(it).is_none());
             !roles.is_empty()
         });
         self.shared.runaways.expire(cx.now);
-        self.wake_all(shelf);
-        self.take_wakeups(cx, around);
+        self.wake_all(store);
+        self.take_wakeups(cx, ocx);
     }
 
-    pub fn on_request(&mut self, cx: &mut Cx, around: &mut Around, caller: Caller, work: Work) {
+    pub fn on_request(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, caller: Caller, work: Work) {
         let role = work.invocation.role.clone();
         if !self.active.contains_key(&role) {
-            let shelf = &*around.shelf;
-            let (registry, epoch) = (&self.shared.registry, shelf.epoch(shelf.slot_of(&role)));
-            if shelf.replicas.get(&role).is_none() && owns(shelf, &role) {
+            let store = &*ocx.store;
+            let (registry, epoch) = (&self.shared.registry, store.epoch(store.slot_of(&role)));
+            if store.replicas.get(&role).is_none() && owns(store, &role) {
                 if work.id.is_none() {
-                    return turns::query_unused(cx, shelf, registry, caller, &work);
-                } else if let Some(refusal) = turns::refuse_to_create(shelf, registry, &work) {
+                    return turns::query_unused(cx, store, registry, caller, &work);
+                } else if let Some(refusal) = turns::refuse_to_create(store, registry, &work) {
                     return caller.refuse(cx, epoch, refusal);
                 }
             }
-            if !self.consider(cx, around, &role) {
+            if !self.consider(cx, ocx, &role) {
                 return caller.refuse(cx, epoch, Refusal::Misdirected);
             }
         }
-        let idle_time = self.idle_time(around.shelf);
-        self.with(cx, around, &role, |it, cx, around, shared| {
+        let idle_time = self.idle_time(ocx.store);
+        self.with(cx, ocx, &role, |it, cx, ocx, shared| {
             it.keep_for(cx.now, idle_time);
-            it.serve(cx, around, shared, caller, work)
+            it.serve(cx, ocx, shared, caller, work)
         });
     }
 
-    pub fn on_state(&mut self, cx: &mut Cx, around: &mut Around, role: &RoleId, report: Report) {
-        self.with(cx, around, role, |it, cx, around, shared| {
-            it.on_state(cx, around, shared, report)
-        });
+    pub fn on_state(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, role: &RoleId, report: Report) {
+        self.with(cx, ocx, role, |it, cx, ocx, shared| it.on_state(cx, ocx, shared, report));
     }
 
-    pub fn on_durable(&mut self, cx: &mut Cx, around: &mut Around) {
-        let durable = around.shelf.replicas.journal().durable();
+    pub fn on_durable(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {
+        let durable = ocx.store.replicas.journal().durable();
         while let Some((_, role, generation, pos)) =
             self.shared.syncing.pop_front_if(|(lsn, ..)| *lsn <= durable)
         {
-            self.with(cx, around, &role, |it, cx, around, shared| {
-                it.on_durable(cx, around, shared, generation, pos)
+            self.with(cx, ocx, &role, |it, cx, ocx, shared| {
+                it.on_durable(cx, ocx, shared, generation, pos)
             });
         }
     }
 
-    pub fn on_proof(&mut self, cx: &mut Cx, around: &mut Around) {
+    pub fn on_proof(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {
         for role in core::mem::take(&mut self.shared.unproven) {
-            self.with(cx, around, &role, Activation::on_proof);
+            self.with(cx, ocx, &role, Activation::on_proof);
         }
     }
 
     /// Sends again, without waiting, what has been sent again already and still has no answer.
-    pub fn resend(&mut self, cx: &mut Cx, around: &mut Around) {
+    pub fn resend(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {
         let stuck = self.active.values().filter(|it| it.is_resending()).map(|it| it.role.clone());
         for role in stuck.collect::<Vec<_>>() {
-            self.with(cx, around, &role, |it, cx, around, _| it.prompt(cx, around.shelf));
+            self.with(cx, ocx, &role, |it, cx, ocx, _| it.prompt(cx, ocx.store));
         }
     }
 
@@ -212,14 +210,14 @@ impl Owners {
     pub fn on_effect(
         &mut self,
         cx: &mut Cx,
-        around: &mut Around,
+        ocx: &mut OwnerCx,
         op: OpId,
         result: Option<Result<Bytes, RoleError>>,
     ) {
         if let Some((role, generation, target)) = self.shared.effects.remove(&op) {
-            self.with(cx, around, &role, |it, cx, around, shared| {
+            self.with(cx, ocx, &role, |it, cx, ocx, shared| {
                 if it.generation == generation {
-                    it.finish_effect(cx, around, shared, &target, result);
+                    it.finish_effect(cx, ocx, shared, &target, result);
                 }
             });
         }
@@ -230,31 +228,31 @@ impl Owners {
         matches!(self.shared.effects.get(&op), Some((.., Target::Chunks(_) | Target::Pins)))
     }
 
-    pub fn flush(&mut self, cx: &mut Cx, around: &mut Around) {
-        self.take_wakeups(cx, around);
+    pub fn flush(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {
+        self.take_wakeups(cx, ocx);
         if self.shared.unsent.is_empty() || cx.now < self.next_batch {
             return;
         }
         // A crowded peer spares its replicas and itself packets, as its callers do.
         self.next_batch = cx.now + Duration::from_millis(cx.sender.gap_ms.into()) / BATCHES_PER_GAP;
         while let Some(role) = self.shared.unsent.pop() {
-            self.with(cx, around, &role, Activation::replicate);
+            self.with(cx, ocx, &role, Activation::replicate);
         }
         // Records that waited for their batch may be on this peer's disk already.
-        self.on_durable(cx, around);
+        self.on_durable(cx, ocx);
     }
 
-    pub fn tick(&mut self, cx: &mut Cx, around: &mut Around) {
+    pub fn tick(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {
         let mut due = Vec::new();
         while self.next_timer() <= cx.now {
             due.extend(self.timers.pop());
         }
         for Reverse((at, role)) in due {
-            self.unload_if_idle(cx, around, &role);
-            self.with(cx, around, &role, |it, cx, around, shared| {
+            self.unload_if_idle(cx, ocx, &role);
+            self.with(cx, ocx, &role, |it, cx, ocx, shared| {
                 if it.armed == at {
                     it.armed = Time::NEVER;
-                    it.tick(cx, around, shared);
+                    it.tick(cx, ocx, shared);
                 }
             });
         }
@@ -293,6 +291,6 @@ fn acts(activation: &Activation) -> usize {
     activation.acting().is_some().into()
 }
 
-fn owns(shelf: &Shelf, role: &RoleId) -> bool {
-    shelf.me.is_some() && shelf.view.owner(role) == shelf.me
+fn owns(store: &LocalStore, role: &RoleId) -> bool {
+    store.me.is_some() && store.view.owner(role) == store.me
 }

@@ -4,7 +4,7 @@
 //! under its own generation, so one that a stale owner committed but could not deliver isn't lost.
 
 use super::activation::Activation;
-use super::{Around, Shared};
+use super::{OwnerCx, Shared};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::format;
 use selvedge_role::{Effect, Input, State};
@@ -155,32 +155,32 @@ fn pop_due<T: Ord>(list: &mut BTreeSet<(T, Target)>, now: T) -> Option<Target> {
 }
 
 impl Activation {
-    pub fn send_effects(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
+    pub fn send_effects(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared) {
         let (outbox, commit) = (&mut self.outbox, self.gate.commit);
         let mut moved = outbox.wake(cx.now, commit);
-        while let Some((target, effect)) = outbox.next(cx.now, commit, around.shelf.tuning.resend) {
+        while let Some((target, effect)) = outbox.next(cx.now, commit, ocx.store.tuning.resend) {
             moved += 1;
             let fence = Fence { role: self.role.clone(), generation: self.generation };
             let op = match effect {
                 Effect::Letter { invocation, seq } => {
                     let backlog = outbox.backlog;
-                    around.asks.submit(Operation::Deliver { invocation, from: fence, seq, backlog })
+                    ocx.upcalls.submit(Operation::Deliver { invocation, from: fence, seq, backlog })
                 }
                 Effect::Put(bytes) => {
-                    around.asks.submit(Operation::Put { bytes, fence: Some(fence) })
+                    ocx.upcalls.submit(Operation::Put { bytes, fence: Some(fence) })
                 }
                 Effect::PutPinned(pin, bytes) => {
-                    around.asks.submit(Operation::PutPinned { bytes, pin, fence: Some(fence) })
+                    ocx.upcalls.submit(Operation::PutPinned { bytes, pin, fence: Some(fence) })
                 }
-                Effect::CreatePin(name) => around
-                    .asks
+                Effect::CreatePin(name) => ocx
+                    .upcalls
                     .submit(Operation::Order(Order::CreatePin { name, fence: Some(fence) })),
                 Effect::DropPin(pin) => {
-                    around.asks.submit(Operation::Order(Order::DropPin { pin, fence: Some(fence) }))
+                    ocx.upcalls.submit(Operation::Order(Order::DropPin { pin, fence: Some(fence) }))
                 }
-                Effect::Get(hash) => around.asks.submit(Operation::Get(hash)),
+                Effect::Get(hash) => ocx.upcalls.submit(Operation::Get(hash)),
                 Effect::Outside { resource, seq, payload } => {
-                    let op = around.asks.new_op();
+                    let op = ocx.upcalls.new_op();
                     cx.out.outside.push((op, OutsideEffect { resource, fence, seq, payload }));
                     op
                 }
@@ -200,26 +200,26 @@ impl Activation {
     pub fn finish_effect(
         &mut self,
         cx: &mut Cx,
-        around: &mut Around,
+        ocx: &mut OwnerCx,
         shared: &mut Shared,
         target: &Target,
         result: Option<Result<Bytes, RoleError>>,
     ) {
-        let may_write = around.contact.majority && !self.is_backlogged(around.shelf);
+        let may_write = ocx.quorum_check.majority && !self.is_backlogged(ocx.store);
         let queue = self.outbox.end(target);
         let failures = if result.is_some() { 0 } else { queue.failures.saturating_add(1) };
         queue.failures = failures;
         if let Some(result) = result.filter(|_| may_write) {
             let (_, effect, _) = queue.effects.pop_front().expect("it was sent from here");
             self.outbox.backlog -= 1;
-            self.turn(cx, around.shelf, shared, Input::Finished { effect, result });
-            let after = around.shelf.replicas.last_of(&self.role).index;
+            self.turn(cx, ocx.store, shared, Input::Finished { effect, result });
+            let after = ocx.store.replicas.last_of(&self.role).index;
             self.outbox.queues.get_mut(target).expect("a turn drops no queue").after = after;
             self.outbox.committing.insert((after, target.clone()));
         } else {
             cx.mark("outbox-sends-again");
-            let rest = Backoff::new(around.shelf.tuning.resend, DOUBLINGS)
-                .wait(failures.saturating_sub(1));
+            let rest =
+                Backoff::new(ocx.store.tuning.resend, DOUBLINGS).wait(failures.saturating_sub(1));
             self.outbox.resting.insert((cx.now + rest, target.clone()));
             if failures > DOUBLINGS && !core::mem::replace(&mut self.outbox.has_warned, true) {
                 cx.warn(format!(
@@ -229,6 +229,6 @@ impl Activation {
                 ));
             }
         }
-        self.send_effects(cx, around, shared);
+        self.send_effects(cx, ocx, shared);
     }
 }

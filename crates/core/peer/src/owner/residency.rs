@@ -4,8 +4,8 @@
 //! few at a time, so that calls to other roles get between them. The rest are unloaded when idle.
 
 use super::activation::{Activation, Phase};
-use super::{Around, Owners, owns};
-use crate::shelf::Shelf;
+use super::{OwnerCx, Owners, owns};
+use crate::local_store::LocalStore;
 use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 use selvedge_types::{Cx, Duration, Generation, RoleId, SlotId, Time};
@@ -44,34 +44,34 @@ impl Wakeups {
 
 impl Owners {
     /// A view may have given the peer any of its roles.
-    pub(super) fn wake_all(&mut self, shelf: &Shelf) {
-        let slots = shelf.slots.iter().map(|(slot, _)| slot);
-        let slots = slots.filter(|_| shelf.me.is_some() && !shelf.view.declared().is_empty());
+    pub(super) fn wake_all(&mut self, store: &LocalStore) {
+        let slots = store.slots.iter().map(|(slot, _)| slot);
+        let slots = slots.filter(|_| store.me.is_some() && !store.view.declared().is_empty());
         (self.wakeups.slots, self.wakeups.declared) = (slots.collect(), Vec::new());
-        self.wakeups.roles = shelf.replicas.working().clone();
+        self.wakeups.roles = store.replicas.working().clone();
         self.wakeups.roles.extend(self.shared.runaways.roles().cloned());
     }
 
     /// Takes the role's activation further if it has one, and sees whether it needs one if not.
-    pub fn wake(&mut self, cx: &mut Cx, around: &mut Around, role: &RoleId) {
-        let shelf = &*around.shelf;
+    pub fn wake(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, role: &RoleId) {
+        let store = &*ocx.store;
         if self.active.contains_key(role) {
-            self.with(cx, around, role, Activation::advance);
-        } else if shelf.replicas.working().contains(role) || shelf.view.is_declared(role) {
+            self.with(cx, ocx, role, Activation::advance);
+        } else if store.replicas.working().contains(role) || store.view.is_declared(role) {
             self.wakeups.roles.insert(role.clone());
         }
     }
 
     /// The peer now trusts its copy of the slot.
-    pub fn wake_slot(&mut self, cx: &mut Cx, around: &mut Around, slot: SlotId) {
-        let created = around.shelf.replicas.contents(slot).into_iter().flat_map(|held| &held.roles);
+    pub fn wake_slot(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, slot: SlotId) {
+        let created = ocx.store.replicas.contents(slot).into_iter().flat_map(|held| &held.roles);
         let active = created.filter(|role| self.active.contains_key(*role)).cloned();
         let roles: Vec<_> =
             active.chain(self.unborn.get(&slot).into_iter().flatten().cloned()).collect();
-        roles.iter().for_each(|role| self.with(cx, around, role, Activation::advance));
+        roles.iter().for_each(|role| self.with(cx, ocx, role, Activation::advance));
     }
 
-    pub(super) fn take_wakeups(&mut self, cx: &mut Cx, around: &mut Around) {
+    pub(super) fn take_wakeups(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {
         if cx.now < self.wakeups.deadline() {
             return;
         }
@@ -82,11 +82,11 @@ impl Owners {
             if self.active.len() >= most {
                 break;
             } else if let Some(role) = wakeups.roles.pop_first() {
-                self.wake_working(cx, around, &role);
+                self.wake_working(cx, ocx, &role);
             } else if let Some(role) = wakeups.declared.pop() {
-                self.wake_declared(cx, around, &role);
+                self.wake_declared(cx, ocx, &role);
             } else if let Some(slot) = wakeups.slots.pop_first() {
-                wakeups.declared.extend(around.shelf.view.declared_in(slot));
+                wakeups.declared.extend(ocx.store.view.declared_in(slot));
             } else {
                 return;
             }
@@ -94,41 +94,41 @@ impl Owners {
         self.wakeups.next_step = cx.now + STEP;
     }
 
-    fn wake_declared(&mut self, cx: &mut Cx, around: &mut Around, role: &RoleId) {
-        let shelf = &*around.shelf;
+    fn wake_declared(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, role: &RoleId) {
+        let store = &*ocx.store;
         if !self.active.contains_key(role)
-            && (shelf.has_memory_for(role) || shelf.replicas.get(role).is_some())
+            && (store.has_memory_for(role) || store.replicas.get(role).is_some())
         {
-            self.consider(cx, around, role);
+            self.consider(cx, ocx, role);
         }
     }
 
-    fn wake_working(&mut self, cx: &mut Cx, around: &mut Around, role: &RoleId) {
-        let shelf = &*around.shelf;
-        if shelf.view.is_declared(role) {
-            self.wake_declared(cx, around, role);
-        } else if !owns(shelf, role) {
+    fn wake_working(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, role: &RoleId) {
+        let store = &*ocx.store;
+        if store.view.is_declared(role) {
+            self.wake_declared(cx, ocx, role);
+        } else if !owns(store, role) {
             // The owner's copy may lack the turn that gave the role its work.
-            around.asks.audits.push(shelf.slot_of(role));
+            ocx.upcalls.audits.push(store.slot_of(role));
         } else if !cx.bug("idle-despite-timers") {
-            self.consider(cx, around, role);
+            self.consider(cx, ocx, role);
         }
     }
 
     /// How long from now a role must have nothing to do, to be unloaded.
-    pub(super) fn idle_time(&self, shelf: &Shelf) -> Duration {
-        shelf.tuning.unload_after / if self.active.len() > CROWD { CROWD_HASTE } else { 1 }
+    pub(super) fn idle_time(&self, store: &LocalStore) -> Duration {
+        store.tuning.unload_after / if self.active.len() > CROWD { CROWD_HASTE } else { 1 }
     }
 
-    pub(super) fn unload_if_idle(&mut self, cx: &mut Cx, around: &mut Around, role: &RoleId) {
-        let later = cx.now + self.idle_time(around.shelf);
+    pub(super) fn unload_if_idle(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, role: &RoleId) {
+        let later = cx.now + self.idle_time(ocx.store);
         let Some(activation) = self.active.get_mut(role).filter(|it| it.unload_at <= cx.now) else {
             return;
         };
         activation.unload_at = later;
-        if activation.is_idle(around.shelf) {
+        if activation.is_idle(ocx.store) {
             cx.mark("owner-unloads");
-            activation.end(cx, around.shelf);
+            activation.end(cx, ocx.store);
             self.active.remove(role);
             self.acting -= 1;
         }
@@ -141,14 +141,14 @@ impl Activation {
         self.unload_at = if self.is_declared { Time::NEVER } else { now + time };
     }
 
-    fn is_idle(&self, shelf: &Shelf) -> bool {
+    fn is_idle(&self, store: &LocalStore) -> bool {
         let reloads = self.generation.0 - Generation::first_in(self.generation.view()).0;
         self.phase == Phase::Running
-            && self.gate.commit == shelf.replicas.last_of(&self.role).index
+            && self.gate.commit == store.replicas.last_of(&self.role).index
             && self.acting().is_some()
             && !self.is_resending()
             && self.unfinished.is_empty()
-            && !shelf.replicas.working().contains(&self.role)
+            && !store.replicas.working().contains(&self.role)
             && reloads < MOST_RELOADS
     }
 }

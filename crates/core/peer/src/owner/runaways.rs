@@ -1,7 +1,7 @@
 //! Reports of methods that have cost a peer its process, kept until an owner has set them aside.
 
 use super::activation::Phase;
-use super::{Around, Owners};
+use super::{OwnerCx, Owners};
 use alloc::collections::VecDeque;
 use selvedge_role::Input;
 use selvedge_types::net::Lane;
@@ -32,7 +32,7 @@ impl Runaways {
 
 impl Owners {
     /// Takes a report, and passes it on to the role's holders, since any may be its next owner.
-    pub fn on_runaway(&mut self, cx: &mut Cx, around: &mut Around, runaway: Runaway) {
+    pub fn on_runaway(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, runaway: Runaway) {
         let (reports, role) = (&mut self.shared.runaways.0, runaway.role.clone());
         if reports.iter().any(|(_, known)| known.id == runaway.id) {
             return;
@@ -40,15 +40,15 @@ impl Owners {
         reports.retain(|(_, known)| known.role != role);
         reports.drain(..reports.len().saturating_sub(MOST - 1));
         reports.push_back((cx.now, runaway.clone()));
-        let (shelf, kind) = (&*around.shelf, RequestKind::SetAside(runaway.clone()));
+        let (store, kind) = (&*ocx.store, RequestKind::SetAside(runaway.clone()));
         let request = Request { priority: u16::MAX, ..Request::new(OpId(0), kind) };
-        for holder in shelf.view.slot(shelf.slot_of(&role)).members() {
-            shelf.send(cx, holder, Lane::Control, &request);
+        for holder in store.view.slot(store.slot_of(&role)).members() {
+            store.send(cx, holder, Lane::Control, &request);
         }
-        self.consider(cx, around, &role);
-        self.with(cx, around, &role, |it, cx, around, shared| {
+        self.consider(cx, ocx, &role);
+        self.with(cx, ocx, &role, |it, cx, ocx, shared| {
             if it.phase == Phase::Running {
-                it.turn(cx, around.shelf, shared, Input::SetAside(&runaway));
+                it.turn(cx, ocx.store, shared, Input::SetAside(&runaway));
             }
         });
     }

@@ -1,10 +1,10 @@
 //! Runs a role's turns. Each sees the turns before it, committed or not, so they pipeline.
 
 use super::activation::{Activation, Phase, config};
-use super::{Around, Shared};
-use crate::holding::Caller;
-use crate::replication::Handover;
-use crate::shelf::{Pos, Record, Replica, Shelf};
+use super::{OwnerCx, Shared};
+use crate::data_plane::Caller;
+use crate::local_store::{LocalStore, Pos, Record, Replica};
+use crate::replication::DirectReply;
 use alloc::{format, vec};
 use selvedge_role::{Control, Env, Input, Lifecycle, Registry, Reply, State, Write};
 use selvedge_types::operation::Invocation;
@@ -32,10 +32,16 @@ pub struct Work {
 
 /// Answers a query of a role that no call has created, without creating it: a reader must not be
 /// able to fill disks. Witnesses that have sealed nothing prove that the role has never run.
-pub fn query_unused(cx: &mut Cx, shelf: &Shelf, registry: &Registry, caller: Caller, work: &Work) {
+pub fn query_unused(
+    cx: &mut Cx,
+    store: &LocalStore,
+    registry: &Registry,
+    caller: Caller,
+    work: &Work,
+) {
     let Invocation { role, method, args } = &work.invocation;
-    let (slot, generation) = (shelf.slot_of(role), Generation(0));
-    let response = match shelf.trusted_slot(slot) {
+    let (slot, generation) = (store.slot_of(role), Generation(0));
+    let response = match store.trusted_slot(slot) {
         None => Response::Refused(Refusal::CatchingUp),
         Some(held) if !held.config.missing.is_empty() => Response::Refused(Refusal::Incomplete),
         Some(_) => {
@@ -47,11 +53,11 @@ pub fn query_unused(cx: &mut Cx, shelf: &Shelf, registry: &Registry, caller: Cal
             }
         }
     };
-    caller.answer(cx, shelf.epoch(slot), response);
+    caller.answer(cx, store.epoch(slot), response);
 }
 
 /// Says why a call must not create its role, if it must not.
-pub fn refuse_to_create(shelf: &Shelf, registry: &Registry, work: &Work) -> Option<Refusal> {
+pub fn refuse_to_create(store: &LocalStore, registry: &Registry, work: &Work) -> Option<Refusal> {
     let Invocation { role, method, .. } = &work.invocation;
     // A letter is counted by its receiver whatever it says.
     let is_letter = matches!(work.id, Some(CallId::Message { .. }));
@@ -60,12 +66,12 @@ pub fn refuse_to_create(shelf: &Shelf, registry: &Registry, work: &Work) -> Opti
     }
     // Until the slot is trusted, the role may well exist.
     let is_new =
-        shelf.trusted_slot(shelf.slot_of(role)).is_some() && Control::named(method).is_none();
-    shelf.me.filter(|_| is_new && !shelf.has_memory_for(role)).map(|me| no_memory(shelf, me))
+        store.trusted_slot(store.slot_of(role)).is_some() && Control::named(method).is_none();
+    store.me.filter(|_| is_new && !store.has_memory_for(role)).map(|me| no_memory(store, me))
 }
 
-fn no_memory(shelf: &Shelf, holder: PeerId) -> Refusal {
-    let name = shelf.view.member(holder).map_or("a holder", |member| &member.name);
+fn no_memory(store: &LocalStore, holder: PeerId) -> Refusal {
+    let name = store.view.member(holder).map_or("a holder", |member| &member.name);
     Refusal::NeedsOperator(format!(
         "the role can't grow, since roles have used up the memory budget of {name}; \
          shrink or delete some, add peers, or raise its --memory-mib"
@@ -74,38 +80,38 @@ fn no_memory(shelf: &Shelf, holder: PeerId) -> Refusal {
 
 impl Activation {
     /// Writes the generation's first record, then serves those who waited for it.
-    pub fn start(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
-        self.gate.sent = around.shelf.replicas.last_of(&self.role).index;
+    pub fn start(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared) {
+        self.gate.sent = ocx.store.replicas.last_of(&self.role).index;
         if let Some(runaway) = shared.runaways.of(&self.role).cloned() {
-            self.turn(cx, around.shelf, shared, Input::SetAside(&runaway));
+            self.turn(cx, ocx.store, shared, Input::SetAside(&runaway));
         }
-        self.turn(cx, around.shelf, shared, Input::Start);
-        self.revive_if_declared(cx, around.shelf, shared);
+        self.turn(cx, ocx.store, shared, Input::Start);
+        self.revive_if_declared(cx, ocx.store, shared);
         for (_, caller, work) in core::mem::take(&mut self.queued) {
-            self.serve(cx, around, shared, caller, work);
+            self.serve(cx, ocx, shared, caller, work);
         }
     }
 
     pub fn serve(
         &mut self,
         cx: &mut Cx,
-        around: &mut Around,
+        ocx: &mut OwnerCx,
         shared: &mut Shared,
         caller: Caller,
         work: Work,
     ) {
-        let shelf = &mut *around.shelf;
-        if let Some(refusal) = self.refusal(shelf, work.id.is_some()) {
-            return caller.refuse(cx, shelf.epoch(self.slot), refusal);
+        let store = &mut *ocx.store;
+        if let Some(refusal) = self.refusal(store, work.id.is_some()) {
+            return caller.refuse(cx, store.epoch(self.slot), refusal);
         }
         if self.phase != Phase::Running {
-            return self.queued.push_back((cx.now + shelf.tuning.patience, caller, work));
+            return self.queued.push_back((cx.now + store.tuning.patience, caller, work));
         }
         let Work { invocation: Invocation { method, args, .. }, id, round_trips } = work;
         let Some(id) = id else {
-            let (state, env) = self.prepare(cx, shelf);
+            let (state, env) = self.prepare(cx, store);
             let reply = (self.generation, shared.registry.query(state, &env, &method, &args));
-            let pos = self.offer(cx, shelf, shared, caller, &round_trips, &reply);
+            let pos = self.offer(cx, store, shared, caller, &round_trips, &reply);
             let (generation, result) = reply;
             return self.gate.answer(
                 cx,
@@ -118,9 +124,9 @@ impl Activation {
             let why = format!("{} is declared; lower its kind's count first", self.role);
             return caller.refuse(cx, self.gate.epoch, Refusal::Invalid(why));
         }
-        match self.turn(cx, shelf, shared, Input::Call { id: &id, method: &method, args: &args }) {
+        match self.turn(cx, store, shared, Input::Call { id: &id, method: &method, args: &args }) {
             Some(Ok(reply)) => {
-                let pos = self.offer(cx, shelf, shared, caller, &round_trips, &reply);
+                let pos = self.offer(cx, store, shared, caller, &round_trips, &reply);
                 let (generation, result) = reply;
                 self.gate.answer(cx, pos.index, caller, Response::Reply { generation, result });
             }
@@ -134,42 +140,46 @@ impl Activation {
         }
     }
 
-    fn refusal(&self, shelf: &Shelf, writes: bool) -> Option<Refusal> {
-        let Some(config) = config(shelf, self.slot) else { return Some(Refusal::Misdirected) };
+    fn refusal(&self, store: &LocalStore, writes: bool) -> Option<Refusal> {
+        let Some(config) = config(store, self.slot) else { return Some(Refusal::Misdirected) };
         let waiting = self.queued.len() + self.gate.waiting() + self.unfinished.len();
         if !config.missing.is_empty() {
             Some(Refusal::Incomplete)
         } else if !config.is_quorum(|_| true) {
             Some(Refusal::NoQuorum)
-        } else if writes && shelf.refuses_records() {
+        } else if writes && store.refuses_records() {
             Some(Refusal::Disk)
-        } else if waiting >= shelf.tuning.waiting_calls || writes && self.is_backlogged(shelf) {
+        } else if waiting >= store.tuning.waiting_calls || writes && self.is_backlogged(store) {
             Some(Refusal::Busy { retry_after_ms: 100 })
         } else {
             None
         }
     }
 
-    pub fn is_backlogged(&self, shelf: &Shelf) -> bool {
-        let tuning = &shelf.tuning;
+    pub fn is_backlogged(&self, store: &LocalStore) -> bool {
+        let tuning = &store.tuning;
         let most =
             tuning.uncommitted_bytes.min(tuning.page_bytes.saturating_mul(UNCOMMITTED_PAGES));
-        self.gate.uncommitted_bytes > most || shelf.is_backlogged()
+        self.gate.uncommitted_bytes > most || store.is_backlogged()
     }
 
-    pub fn refuse_overdue(&mut self, cx: &mut Cx, around: &Around) {
+    pub fn refuse_overdue(&mut self, cx: &mut Cx, ocx: &OwnerCx) {
         let now = cx.now;
         while let Some((_, caller, _)) = self.queued.pop_front_if(|(until, ..)| *until <= now) {
             let why =
-                if around.contact.majority { Refusal::CatchingUp } else { Refusal::NoMajority };
-            caller.refuse(cx, around.shelf.epoch(self.slot), why);
+                if ocx.quorum_check.majority { Refusal::CatchingUp } else { Refusal::NoMajority };
+            caller.refuse(cx, ocx.store.epoch(self.slot), why);
         }
     }
 
-    fn prepare<'a, 'c: 'a>(&'a self, cx: &mut Cx<'c>, shelf: &'a Shelf) -> (&'a State, Env<'a>) {
+    fn prepare<'a, 'c: 'a>(
+        &'a self,
+        cx: &mut Cx<'c>,
+        store: &'a LocalStore,
+    ) -> (&'a State, Env<'a>) {
         assert!(self.phase == Phase::Running, "{} runs before it is activated", self.role);
         let Replica { seal, log, .. } =
-            shelf.replicas.get(&self.role).expect("an owner has sealed its own replica");
+            store.replicas.get(&self.role).expect("an owner has sealed its own replica");
         assert_eq!(*seal, self.generation, "{} runs under another seal", self.role);
         let env = Env {
             role: &self.role,
@@ -186,7 +196,7 @@ impl Activation {
     pub fn turn(
         &mut self,
         cx: &mut Cx,
-        shelf: &mut Shelf,
+        store: &mut LocalStore,
         shared: &mut Shared,
         input: Input,
     ) -> Option<Result<Reply, Refusal>> {
@@ -194,10 +204,10 @@ impl Activation {
         let is_timer = matches!(input, Input::Timer);
         let is_call =
             matches!(input, Input::Call { method, .. } if Control::named(method).is_none());
-        let (state, env) = self.prepare(cx, shelf);
+        let (state, env) = self.prepare(cx, store);
         let turn = shared.registry.turn(state, &env, input);
         if (is_call || is_timer)
-            && let Some(refusal) = self.refuse_growth(cx, shelf, &turn.writes, is_call)
+            && let Some(refusal) = self.refuse_growth(cx, store, &turn.writes, is_call)
         {
             self.timer_at =
                 self.timer_at.max(if is_timer { cx.now + GROWTH_RETRY } else { Time(0) });
@@ -208,7 +218,7 @@ impl Activation {
             cx.warn(format!("role {}: {warning}", self.role));
         }
         // A reply always gets a record, since its commit is what shows the reply to be current.
-        let mut last = shelf.replicas.last_of(&self.role);
+        let mut last = store.replicas.last_of(&self.role);
         if first || !turn.writes.is_empty() || matches!(turn.reply, Some(Ok(_))) {
             if self.gate.sent == last.index {
                 shared.unsent.push(self.role.clone());
@@ -221,7 +231,7 @@ impl Activation {
             }
             self.gate.add_record(cx.now, pos.index, record.size());
             let keep_after = self.gate.commit.min(self.gate.sent);
-            let is_logged = shelf.replicas.patch(&self.role, last, vec![record], keep_after);
+            let is_logged = store.replicas.patch(&self.role, last, vec![record], keep_after);
             assert!(is_logged, "{pos:?} of {} does not follow {last:?}", self.role);
             last = pos;
         }
@@ -231,7 +241,7 @@ impl Activation {
             }
         }
         if (turn.has_effects || first)
-            && let Some(replica) = shelf.replicas.get(&self.role)
+            && let Some(replica) = store.replicas.get(&self.role)
         {
             self.outbox.collect(
                 replica.log.state(),
@@ -249,14 +259,14 @@ impl Activation {
     fn refuse_growth(
         &mut self,
         cx: &mut Cx,
-        shelf: &Shelf,
+        store: &LocalStore,
         writes: &[Write],
         is_call: bool,
     ) -> Option<Refusal> {
-        let own = shelf.me.filter(|_| !shelf.has_memory_for(&self.role));
+        let own = store.me.filter(|_| !store.has_memory_for(&self.role));
         let short = own.or(self.short_of_memory.first().copied());
-        let log = || shelf.replicas.get(&self.role).map(|replica| &replica.log);
-        if short.is_none() && (shelf.lets_roles_grow() || !is_call)
+        let log = || store.replicas.get(&self.role).map(|replica| &replica.log);
+        if short.is_none() && (store.lets_roles_grow() || !is_call)
             || !log().is_some_and(|log| log.would_grow(writes))
         {
             return None;
@@ -266,30 +276,30 @@ impl Activation {
         if !is_call && log().is_some_and(|log| Lifecycle::of(log.state()).is_deleted()) {
             return None;
         }
-        self.ask_about_memory(cx, shelf);
-        Some(no_memory(shelf, holder))
+        self.ask_about_memory(cx, store);
+        Some(no_memory(store, holder))
     }
 
     /// A role that is always on comes back if it was deleted before it was declared.
-    pub fn revive_if_declared(&mut self, cx: &mut Cx, shelf: &mut Shelf, shared: &mut Shared) {
+    pub fn revive_if_declared(&mut self, cx: &mut Cx, store: &mut LocalStore, shared: &mut Shared) {
         let is_deleted = |replica: &Replica| Lifecycle::of(replica.log.state()).is_deleted();
         let is_wanted = self.is_declared && self.phase == Phase::Running;
-        if is_wanted && shelf.replicas.get(&self.role).is_some_and(is_deleted) {
-            self.turn(cx, shelf, shared, Input::Revive);
+        if is_wanted && store.replicas.get(&self.role).is_some_and(is_deleted) {
+            self.turn(cx, store, shared, Input::Revive);
         }
     }
 
-    pub fn fire_timers(&mut self, cx: &mut Cx, around: &mut Around, shared: &mut Shared) {
+    pub fn fire_timers(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared) {
         for _ in 0..TIMERS_PER_TICK {
             if cx.now < self.timer_at {
                 return;
             }
-            if !around.contact.majority || self.is_backlogged(around.shelf) {
-                self.timer_at = cx.now + around.shelf.tuning.resend;
+            if !ocx.quorum_check.majority || self.is_backlogged(ocx.store) {
+                self.timer_at = cx.now + ocx.store.tuning.resend;
                 return;
             }
-            self.turn(cx, around.shelf, shared, Input::Timer);
-            self.revive_if_declared(cx, around.shelf, shared);
+            self.turn(cx, ocx.store, shared, Input::Timer);
+            self.revive_if_declared(cx, ocx.store, shared);
         }
         self.timer_at = self.timer_at.max(cx.now + Duration::from_millis(1));
     }
@@ -300,14 +310,14 @@ impl Activation {
     fn offer(
         &mut self,
         cx: &mut Cx,
-        shelf: &Shelf,
+        store: &LocalStore,
         shared: &Shared,
         caller: Caller,
         from_caller: &RoundTrips,
         (generation, result): &Reply,
     ) -> Pos {
-        let pos = shelf.replicas.last_of(&self.role);
-        let (Some(me), Some(config)) = (shelf.me, config(shelf, self.slot)) else { return pos };
+        let pos = store.replicas.last_of(&self.role);
+        let (Some(me), Some(config)) = (store.me, config(store, self.slot)) else { return pos };
         let to_caller = |member| {
             let known = from_caller.iter().find(|(peer, _)| *peer == member);
             known.map(|(_, ms)| Duration::from_millis(u64::from(*ms)) / 2)
@@ -332,12 +342,14 @@ impl Activation {
             };
             if to_caller(replica).is_some_and(sooner) || cx.rare("owner-hands-over") {
                 let (Caller { to, op, .. }, generation) = (caller, *generation);
-                self.gate
-                    .offer(replica, Handover { pos, to, op, generation, result: result.clone() });
+                self.gate.offer(
+                    replica,
+                    DirectReply { pos, to, op, generation, result: result.clone() },
+                );
             }
         }
         if let Some(durable) = self.gate.has(me) {
-            self.gate.hand_over(cx, shelf, &self.role, durable);
+            self.gate.hand_over(cx, store, &self.role, durable);
         }
         pos
     }

@@ -3,13 +3,13 @@
 //! A peer can be replaced without knowing it, and a clock that stood still can't tell it how long it
 //! was away. So these answers need word from a majority that was given after the request arrived.
 
-use super::Parts;
+use super::PeerState;
 use crate::orders;
 use crate::parking::Arrival;
 use selvedge_types::request::{Refusal, RequestKind};
 use selvedge_types::{Cx, Time};
 
-impl Parts {
+impl PeerState {
     /// Says why `kind` must wait, if it must, and then asks for the confirmation.
     pub(super) fn awaits_confirmation(
         &mut self,
@@ -17,19 +17,19 @@ impl Parts {
         arrival: &Arrival,
         kind: &RequestKind,
     ) -> Option<Refusal> {
-        let shelf = &self.holding.as_ref()?.shelf;
+        let store = &self.data_plane.as_ref()?.store;
         let rests_on_view = match kind {
-            RequestKind::Confirm(hash) => !shelf.holds(hash) && !cx.bug("absent-on-old-proof"),
-            RequestKind::Put { pin, .. } => !shelf.view.knows_pin(*pin),
-            RequestKind::Order(order) => orders::rests_on_view(&shelf.view, order),
+            RequestKind::Confirm(hash) => !store.holds(hash) && !cx.bug("absent-on-old-proof"),
+            RequestKind::Put { pin, .. } => !store.view.knows_pin(*pin),
+            RequestKind::Order(order) => orders::rests_on_view(&store.view, order),
             _ => false,
         };
         if !rests_on_view {
             return None;
         }
-        let arrived = Time(arrival.until.0 - self.tuning.holding.patience.as_nanos() as u64);
-        // Membership may have views that the shelf has yet to be told of.
-        let is_told = self.membership.view().is_some_and(|it| it.version() == shelf.view.version());
+        let arrived = Time(arrival.until.0 - self.tuning.data_plane.patience.as_nanos() as u64);
+        // Membership may have views that the local store has yet to be told of.
+        let is_told = self.membership.view().is_some_and(|it| it.version() == store.view.version());
         if is_told && self.membership.current_at() >= Some(arrived) {
             return None;
         }

@@ -1,12 +1,12 @@
 //! Checks each frame that arrives, and gives it to its machine or holds it back.
 
-use super::Parts;
+use super::PeerState;
 use super::limits::{LARGEST_PROBE, check_limits};
 use crate::ReplicationMessage;
-use crate::echoes::Echoes;
+use crate::anti_entropy;
+use crate::data_plane::Caller;
+use crate::delay_probe::DelayProbe;
 use crate::health::HealthMessage;
-use crate::holding::Caller;
-use crate::levelling;
 use crate::parking::Arrival;
 use alloc::format;
 use selvedge_membership::MemberRequest;
@@ -21,7 +21,7 @@ use selvedge_types::request::{
 };
 use selvedge_types::{Cx, ViewVersion};
 
-impl Parts {
+impl PeerState {
     pub(super) fn on_arrival(&mut self, cx: &mut Cx, arrival: Arrival) {
         let may_wait = cx.now < arrival.until && self.parking.has_room();
         match arrival
@@ -64,20 +64,20 @@ impl Parts {
             self.counters.bad_frames += 1;
             return Ok(Taken::Yes);
         }
-        if envelope.protocol == Protocol::Levelling
-            && let Some((holding, (me, peer))) =
-                self.holding.as_ref().zip(self.membership.me().zip(sender.peer))
-            && !holding.shelf.is_open()
-            && holding.shelf.view.member(me).is_some_and(|member| member.lost)
+        if envelope.protocol == Protocol::AntiEntropy
+            && let Some((data_plane, (me, peer))) =
+                self.data_plane.as_ref().zip(self.membership.me().zip(sender.peer))
+            && !data_plane.store.is_open()
+            && data_plane.store.view.member(me).is_some_and(|member| member.lost)
         {
-            levelling::disclaim(cx, &holding.shelf, peer, envelope.message()?);
+            anti_entropy::disclaim(cx, &data_plane.store, peer, envelope.message()?);
             return Ok(Taken::Yes);
         }
         // What a fellow holder says can't be judged without its view.
-        let holding = self.holding.as_mut().filter(|it| it.shelf.me.is_some());
-        let holding = holding.zip(sender.peer);
+        let data_plane = self.data_plane.as_mut().filter(|it| it.store.me.is_some());
+        let data_plane = data_plane.zip(sender.peer);
         let has =
-            |version| holding.as_ref().is_some_and(|(it, _)| it.shelf.view.version() >= version);
+            |version| data_plane.as_ref().is_some_and(|(it, _)| it.store.view.version() >= version);
         match envelope.protocol {
             Protocol::Request => {
                 let request: Request = envelope.message()?;
@@ -87,15 +87,15 @@ impl Parts {
                     Caller::new(from, request.op).refuse(cx, ViewVersion(0), refusal);
                     return Ok(Taken::Yes);
                 }
-                self.crowd.on_request(from);
+                self.ingress_pacer.on_request(from);
                 if is_gathered(request.op) && arrival.access == Access::Peer {
-                    self.crowd.on_gathered(from);
+                    self.ingress_pacer.on_gathered(from);
                 }
                 return Ok(self.on_request(cx, arrival, request, may_wait));
             }
             Protocol::Answer => match envelope.message::<Answer>()? {
-                answer if Echoes::is_echo(answer.op) => {
-                    self.crowd.echoes.on_pong(cx.now, from, answer.op)
+                answer if DelayProbe::is_delay_probe(answer.op) => {
+                    self.ingress_pacer.delay_probe.on_pong(cx.now, from, answer.op)
                 }
                 answer => {
                     let from = self.paths.as_listed(cx.now, from);
@@ -112,29 +112,29 @@ impl Parts {
             Protocol::Replication => {
                 let message: ReplicationMessage = envelope.message()?;
                 let ready = has(message.epoch);
-                let Some((holding, from)) = holding.filter(|_| ready) else {
+                let Some((data_plane, from)) = data_plane.filter(|_| ready) else {
                     return Ok(Taken::NotYet);
                 };
-                holding.on_replication(cx, from, message);
+                data_plane.on_replication(cx, from, message);
             }
             Protocol::Health => {
                 let message: HealthMessage = envelope.message()?;
-                if let Some((holding, peer)) = holding {
-                    for slot in message.missed_logs(&holding.shelf) {
-                        holding.levelling.audit_later(cx, &holding.shelf, slot);
+                if let Some((data_plane, peer)) = data_plane {
+                    for slot in message.missed_logs(&data_plane.store) {
+                        data_plane.anti_entropy.audit_later(cx, &data_plane.store, slot);
                     }
-                    holding.health.on_message(cx, &mut holding.shelf, peer, message);
+                    data_plane.health.on_message(cx, &mut data_plane.store, peer, message);
                 }
             }
-            Protocol::Levelling | Protocol::Mending => {
+            Protocol::AntiEntropy | Protocol::Repair => {
                 let ready = has(sender.view);
-                let Some((holding, peer)) = holding.filter(|_| ready) else {
+                let Some((data_plane, peer)) = data_plane.filter(|_| ready) else {
                     return Ok(Taken::NotYet);
                 };
-                if envelope.protocol == Protocol::Levelling {
-                    holding.on_levelling(cx, peer, envelope.message()?);
+                if envelope.protocol == Protocol::AntiEntropy {
+                    data_plane.on_anti_entropy(cx, peer, envelope.message()?);
                 } else {
-                    holding.shelf.chunks.on_frame(cx, from, envelope, body)?;
+                    data_plane.store.chunks.on_frame(cx, from, envelope, body)?;
                 }
             }
         }
@@ -182,8 +182,8 @@ impl Parts {
             }
             return self.hold_back(cx, caller, refusal, may_wait);
         }
-        let holding = self.holding.as_mut().filter(|holding| holding.shelf.is_open());
-        let refusal = match (kind, holding) {
+        let data_plane = self.data_plane.as_mut().filter(|data_plane| data_plane.store.is_open());
+        let refusal = match (kind, data_plane) {
             _ if arrival.access < needed => Refusal::Forbidden,
             (kind, _) if !self.admission.admits(&kind, priority, arrival.unsent) => {
                 cx.mark("admission-refuses");
@@ -193,7 +193,7 @@ impl Parts {
             }
             (RequestKind::Ping, _) => {
                 // A ping that measures the two machines' queues must meet no third one's.
-                let lane = if Echoes::is_echo(op) { Lane::Control } else { Lane::Data };
+                let lane = if DelayProbe::is_delay_probe(op) { Lane::Control } else { Lane::Data };
                 cx.send(
                     caller.to,
                     lane,
@@ -216,14 +216,14 @@ impl Parts {
             (_, None) => Refusal::CatchingUp,
             // An old view may still be as an order wants, though the caller has changed it since.
             // A loss is declared when views are stuck, so that order waits for none.
-            (RequestKind::Order(order), Some(holding))
-                if epoch > holding.shelf.view.version()
+            (RequestKind::Order(order), Some(data_plane))
+                if epoch > data_plane.store.view.version()
                     && !matches!(order, Order::DeclareLost(_)) =>
             {
                 Refusal::CatchingUp
             }
-            (RequestKind::Order(order), Some(holding)) => {
-                if self.orders.take(cx, &holding.shelf.view, caller, &order) {
+            (RequestKind::Order(order), Some(data_plane)) => {
+                if self.orders.take(cx, &data_plane.store.view, caller, &order) {
                     self.membership.request_edit(cx, MemberRequest::Order(order));
                 }
                 return Taken::Yes;
@@ -233,25 +233,25 @@ impl Parts {
             {
                 Refusal::Misdirected
             }
-            (RequestKind::Gather { invocation, id }, Some(holding))
-                if epoch <= holding.shelf.view.version() =>
+            (RequestKind::Gather { invocation, id }, Some(data_plane))
+                if epoch <= data_plane.store.view.version() =>
             {
                 self.counters.gathered += 1;
                 self.router.gather(cx, Consignment { from: caller.to, op, invocation, id });
                 return Taken::Yes;
             }
-            (kind, Some(holding)) => {
-                let held = matches!(&kind, RequestKind::Get(hash) if holding.shelf.holds(hash));
+            (kind, Some(data_plane)) => {
+                let held = matches!(&kind, RequestKind::Get(hash) if data_plane.store.holds(hash));
                 let writes = matches!(
                     kind,
                     RequestKind::Put { .. } | RequestKind::Call { .. } | RequestKind::TakeDown(_)
                 );
-                let view = &holding.shelf.view;
+                let view = &data_plane.store.view;
                 let lacks_takedowns =
                     takedowns > view.takedowns() && !cx.bug("old-view-serves-takedowns");
                 let refusal = if epoch > view.version() && !held || lacks_takedowns {
                     Refusal::CatchingUp
-                } else if writes && !holding.contact.majority {
+                } else if writes && !data_plane.quorum_check.majority {
                     Refusal::NoMajority
                 } else {
                     if portion.offset() == 0 {
@@ -259,8 +259,8 @@ impl Parts {
                     }
                     let body = arrival.frame.body.clone();
                     match portion {
-                        Portion::Write(part) => holding.on_part(cx, caller, kind, part, body),
-                        _ => holding.on_request(cx, caller, kind, body),
+                        Portion::Write(part) => data_plane.on_part(cx, caller, kind, part, body),
+                        _ => data_plane.on_request(cx, caller, kind, body),
                     }
                     return Taken::Yes;
                 };

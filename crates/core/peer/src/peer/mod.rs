@@ -8,12 +8,12 @@ mod notices;
 use crate::Tuning;
 use crate::admission::{Admission, Pressure};
 use crate::boot_record::{self, BootRecord};
-use crate::crowd::Crowd;
-use crate::holding::{Contact, Holding};
+use crate::data_plane::{DataPlane, QuorumCheck};
+use crate::ingress_pacer::IngressPacer;
+use crate::local_store::{Admitted, Remembered};
 use crate::orders::Orders;
 use crate::parking::{Arrival, Parking};
 use crate::quota::Quota;
-use crate::shelf::{Admitted, Remembered};
 use crate::status::Counters;
 use alloc::{format, string::String, sync::Arc, vec::Vec};
 use selvedge_membership::{Identity, MemberRequest, Membership};
@@ -93,7 +93,7 @@ pub struct Peer {
     rng: Rng,
     probe: Probe,
     sender: Sender,
-    pub(crate) parts: Parts,
+    pub(crate) state: PeerState,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -106,14 +106,14 @@ enum Stage {
     Stopped,
 }
 
-pub(crate) struct Parts {
+pub(crate) struct PeerState {
     pub identity: Identity,
     registry: Registry,
     tuning: Tuning,
     pub membership: Membership,
     pub router: Router,
     /// Opened at the first view, which gives the number of slots.
-    pub holding: Option<Holding>,
+    pub data_plane: Option<DataPlane>,
     /// How this process was admitted, until the disk is open and the data plane can be told.
     admitted: Option<Admitted>,
     /// What the last process recorded, until this one is admitted.
@@ -121,7 +121,7 @@ pub(crate) struct Parts {
     boot_record: BootRecord,
     quota: Option<Quota>,
     pub admission: Admission,
-    pub crowd: Crowd,
+    pub ingress_pacer: IngressPacer,
     pub paths: Paths,
     parking: Parking,
     orders: Orders,
@@ -154,9 +154,9 @@ impl Peer {
         let (bookmark, remembered) = boot_record::read(&boot_record).unzip();
         bookmark.into_iter().for_each(|bookmark| membership.resume(bookmark));
         boot_record::spend(&mut cx);
-        let mut quota = tuning.holding.size.map(Quota::new);
+        let mut quota = tuning.data_plane.size.map(Quota::new);
         quota.iter_mut().for_each(|quota| quota.vet(&mut cx, first_op));
-        let parts = Parts {
+        let state = PeerState {
             quota,
             identity,
             registry: registry.with_tuning(tuning.roles),
@@ -164,11 +164,11 @@ impl Peer {
             tuning,
             membership,
             router,
-            holding: None,
+            data_plane: None,
             admitted: None,
             remembered,
             boot_record: BootRecord::default(),
-            crowd: Crowd::default(),
+            ingress_pacer: IngressPacer::default(),
             paths,
             parking: Parking::default(),
             orders: Orders::default(),
@@ -180,50 +180,50 @@ impl Peer {
             counters: Counters::default(),
             build: SmolStr::default(),
         };
-        Peer { rng, probe, sender, parts }
+        Peer { rng, probe, sender, state }
     }
 
     /// Takes one input.
     pub fn handle(&mut self, now: Now, input: Input, out: &mut Outputs) {
-        self.step(now, out, |parts, cx| {
+        self.step(now, out, |state, cx| {
             let checked = cx.out.sends.len();
-            parts.handle(cx, input);
-            parts.pump(cx, checked);
+            state.handle(cx, input);
+            state.pump(cx, checked);
         });
     }
 
     /// Ends a batch of inputs: starts group commits and sends what was batched. Returns when
     /// [`Input::Tick`] is next due.
     pub fn flush(&mut self, now: Now, out: &mut Outputs) -> Time {
-        self.step(now, out, |parts, cx| {
+        self.step(now, out, |state, cx| {
             loop {
                 let checked = cx.out.sends.len();
-                parts.flush(cx);
-                if !parts.pump(cx, checked) {
+                state.flush(cx);
+                if !state.pump(cx, checked) {
                     break;
                 }
             }
         });
-        self.parts.deadline()
+        self.state.deadline()
     }
 
-    fn step(&mut self, now: Now, out: &mut Outputs, step: impl FnOnce(&mut Parts, &mut Cx)) {
-        if self.parts.stage != Stage::Stopped {
-            let Peer { rng, probe, sender, parts } = self;
+    fn step(&mut self, now: Now, out: &mut Outputs, step: impl FnOnce(&mut PeerState, &mut Cx)) {
+        if self.state.stage != Stage::Stopped {
+            let Peer { rng, probe, sender, state } = self;
             let mut cx =
                 Cx { now: now.time, wall_ms: now.wall_ms, sender: *sender, rng, probe, out };
             let first_op = cx.out.disk.len();
-            parts.admission.on_step(cx.now);
-            parts.membership.check_clocks(&mut cx);
-            parts.refresh_contact(&cx);
+            state.admission.on_step(cx.now);
+            state.membership.check_clocks(&mut cx);
+            state.refresh_quorum_check(&cx);
             let first = cx.out.sends.len();
-            step(parts, &mut cx);
-            parts.quota.iter_mut().for_each(|quota| quota.vet(&mut cx, first_op));
-            parts.route(&mut cx, first);
-            if let Some((bookmark, holding)) =
-                parts.membership.bookmark().zip(parts.holding.as_ref())
+            step(state, &mut cx);
+            state.quota.iter_mut().for_each(|quota| quota.vet(&mut cx, first_op));
+            state.route(&mut cx, first);
+            if let Some((bookmark, data_plane)) =
+                state.membership.bookmark().zip(state.data_plane.as_ref())
             {
-                parts.boot_record.update(&mut cx, bookmark, &holding.shelf);
+                state.boot_record.update(&mut cx, bookmark, &data_plane.store);
             }
             *sender = cx.sender;
         }
@@ -231,25 +231,26 @@ impl Peer {
 
     /// How its disk is doing, once it has a view.
     pub fn disk_health(&self) -> Option<&DiskHealth> {
-        Some(self.parts.holding.as_ref()?.shelf.disk_health())
+        Some(self.state.data_plane.as_ref()?.store.disk_health())
     }
 
     /// Whether it has fresh proof that more than half of the roster is in reach.
     pub fn has_majority(&self, now: Time) -> bool {
-        self.parts.membership.has_majority(now)
+        self.state.membership.has_majority(now)
     }
 
     /// The newest view that the peer has adopted.
     pub fn view(&self) -> Option<&Arc<View>> {
-        self.parts.membership.view()
+        self.state.membership.view()
     }
 }
 
-impl Parts {
-    fn refresh_contact(&mut self, cx: &Cx) {
-        if let Some(holding) = &mut self.holding {
+impl PeerState {
+    fn refresh_quorum_check(&mut self, cx: &Cx) {
+        if let Some(data_plane) = &mut self.data_plane {
             let majority = self.membership.has_majority(cx.now) || cx.bug("write-without-majority");
-            holding.contact = Contact { majority, proven_since: self.membership.proven_since() };
+            data_plane.quorum_check =
+                QuorumCheck { majority, proven_since: self.membership.proven_since() };
         }
     }
 
@@ -262,7 +263,7 @@ impl Parts {
                 if let (Access::Peer, Ok(envelope)) = (access, frame.open()) {
                     self.paths.heard(cx, from, envelope.sender, quality);
                 }
-                let until = cx.now + self.tuning.holding.patience;
+                let until = cx.now + self.tuning.data_plane.patience;
                 self.on_arrival(cx, Arrival { from, link: from, access, frame, until, unsent });
             }
             Input::Link { to, event } => self.paths.on_link(cx, to, event),
@@ -283,7 +284,7 @@ impl Parts {
             Input::Outside { op, result } => {
                 let result = result
                     .inspect_err(|cause| self.warn(cx, format!("an outside resource: {cause}")));
-                self.holding
+                self.data_plane
                     .iter_mut()
                     .for_each(|it| it.on_effect(cx, op, result.clone().ok().map(Ok)));
             }
@@ -305,14 +306,14 @@ impl Parts {
     }
 
     fn on_disk(&mut self, cx: &mut Cx, done: DiskDone) {
-        match (done.tag.area, &mut self.holding) {
+        match (done.tag.area, &mut self.data_plane) {
             (Area::Views, _) => self.membership.on_disk(cx, done),
-            (Area::Roles, Some(holding)) => {
-                holding.shelf.on_journal_disk(cx, done);
-                holding.on_durable(cx);
+            (Area::Roles, Some(data_plane)) => {
+                data_plane.store.on_journal_disk(cx, done);
+                data_plane.on_durable(cx);
             }
-            (Area::Chunks, Some(holding)) => holding.shelf.on_chunks_disk(cx, done),
-            (Area::Cache, Some(it)) => it.home.on_disk(cx, &mut it.asks, done),
+            (Area::Chunks, Some(data_plane)) => data_plane.store.on_chunks_disk(cx, done),
+            (Area::Cache, Some(it)) => it.home.on_disk(cx, &mut it.upcalls, done),
             (_, None) => {}
         }
     }
@@ -320,12 +321,12 @@ impl Parts {
     /// Sets the gap and the bar that go out on every frame.
     fn publish_load(&mut self, cx: &mut Cx, arrived: Time) {
         if let Some(view) = self.membership.view() {
-            self.crowd.on_frame(cx, view, arrived);
+            self.ingress_pacer.on_frame(cx, view, arrived);
         }
-        let wait = (cx.now - arrived).max(self.crowd.stubborn_delay());
+        let wait = (cx.now - arrived).max(self.ingress_pacer.stubborn_delay());
         self.admission.on_frame(cx.now, wait);
         let (bar, gap_ms) =
-            (self.admission.bar(), self.crowd.gap(cx.now - arrived).as_millis() as u16);
+            (self.admission.bar(), self.ingress_pacer.gap(cx.now - arrived).as_millis() as u16);
         if bar > 0 && cx.sender.bar == 0 {
             let waited = wait.as_millis();
             self.warn(
@@ -372,15 +373,16 @@ impl Parts {
     }
 
     fn flush(&mut self, cx: &mut Cx) {
-        if let Some(holding) = &mut self.holding {
-            holding.shelf.gauge.views_failure = self.membership.disk_failure().cloned();
-            holding.shelf.gauge.budget.is_exceeded =
+        if let Some(data_plane) = &mut self.data_plane {
+            data_plane.store.gauge.views_failure = self.membership.disk_failure().cloned();
+            data_plane.store.gauge.budget.is_exceeded =
                 self.quota.as_ref().is_some_and(Quota::is_exceeded);
-            holding.shelf.judge_unreadable(self.membership.me());
-            holding.flush(cx);
+            data_plane.store.judge_unreadable(self.membership.me());
+            data_plane.flush(cx);
         }
         if let Stage::Closing(limit) = self.stage {
-            let durable = self.holding.as_ref().is_none_or(|holding| holding.shelf.is_closed());
+            let durable =
+                self.data_plane.as_ref().is_none_or(|data_plane| data_plane.store.is_closed());
             if durable && (self.submitted == 0 || cx.now >= limit) {
                 self.stage = Stage::Signing;
                 self.membership.close(cx);
@@ -407,9 +409,9 @@ impl Parts {
         if cx.now >= self.paths.deadline() {
             self.paths.tick(cx, self.membership.timeout_slack());
         }
-        if let Some(holding) = &mut self.holding {
-            holding.tick(cx);
-            holding.tick_health(cx);
+        if let Some(data_plane) = &mut self.data_plane {
+            data_plane.tick(cx);
+            data_plane.tick_health(cx);
         }
         while let Some(arrival) = self.parking.take_overdue(cx.now) {
             self.on_arrival(cx, arrival);
@@ -422,9 +424,9 @@ impl Parts {
             Stage::Closing(limit) => limit,
             Stage::Running | Stage::Signing => Time::NEVER,
         };
-        let holding = self.holding.as_ref().map(|it| it.deadline().min(it.health.deadline()));
-        let holding = holding.unwrap_or(Time::NEVER);
+        let data_plane = self.data_plane.as_ref().map(|it| it.deadline().min(it.health.deadline()));
+        let data_plane = data_plane.unwrap_or(Time::NEVER);
         let own = self.router.deadline().min(self.parking.deadline()).min(closing);
-        self.membership.deadline().min(self.paths.deadline()).min(holding).min(own)
+        self.membership.deadline().min(self.paths.deadline()).min(data_plane).min(own)
     }
 }

@@ -1,10 +1,10 @@
 //! Carries what one of the peer's machines says to the others.
 
-use super::{CLOSE_LIMIT, Parts, Stage};
-use crate::holding::{FIRST_OWN_OP, Holding};
+use super::{CLOSE_LIMIT, PeerState, Stage};
+use crate::data_plane::{DataPlane, FIRST_OWN_OP};
+use crate::local_store::Admitted;
 use crate::parking::Arrival;
 use crate::parts::Spread;
-use crate::shelf::Admitted;
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_membership::Notice;
 use selvedge_net::Notice as PathNotice;
@@ -12,7 +12,7 @@ use selvedge_types::Cx;
 use selvedge_types::net::{Access, Endpoint, LinkEvent, Outgoing, Protocol};
 use selvedge_view::View;
 
-impl Parts {
+impl PeerState {
     /// Passes notices between the machines, and frames from the peer to itself, until there are
     /// none. Says whether there were any. Sends before `checked` are known to be for others.
     pub(super) fn pump(&mut self, cx: &mut Cx, mut checked: usize) -> bool {
@@ -33,11 +33,11 @@ impl Parts {
                 if op.0 < FIRST_OWN_OP {
                     self.submitted -= 1;
                     cx.out.outcomes.push((op, outcome));
-                } else if let Some(holding) = &mut self.holding {
-                    holding.on_outcome(cx, op, outcome);
+                } else if let Some(data_plane) = &mut self.data_plane {
+                    data_plane.on_outcome(cx, op, outcome);
                 }
             }
-            busy |= self.pump_holding(cx);
+            busy |= self.pump_data_plane(cx);
             self.paths.redirect(cx, checked);
             // Until a view has its new address, all but membership know this peer by the old one.
             let listed = self.membership.view().zip(self.membership.me());
@@ -51,7 +51,7 @@ impl Parts {
             checked = cx.out.sends.len();
             for send in looped {
                 busy = true;
-                let until = cx.now + self.tuning.holding.patience;
+                let until = cx.now + self.tuning.data_plane.patience;
                 self.on_arrival(
                     cx,
                     Arrival {
@@ -71,46 +71,47 @@ impl Parts {
         }
     }
 
-    fn pump_holding(&mut self, cx: &mut Cx) -> bool {
-        let Some(holding) = &mut self.holding else { return false };
-        let mut busy = holding.pump(cx);
+    fn pump_data_plane(&mut self, cx: &mut Cx) -> bool {
+        let Some(data_plane) = &mut self.data_plane else { return false };
+        let mut busy = data_plane.pump(cx);
         for runaway in self.runaways.drain(..) {
             busy = true;
-            holding.on_runaway(cx, runaway);
+            data_plane.on_runaway(cx, runaway);
         }
-        if core::mem::take(&mut holding.asks.proof) {
+        if core::mem::take(&mut data_plane.upcalls.proof) {
             busy = true;
             self.membership.want_proof(cx);
         }
-        for member_request in holding.asks.member_requests.drain(..) {
+        for member_request in data_plane.upcalls.member_requests.drain(..) {
             busy = true;
             self.membership.request_edit(cx, member_request);
         }
-        for peer in holding.asks.unanswered.drain(..) {
+        for peer in data_plane.upcalls.unanswered.drain(..) {
             self.paths.on_unanswered(cx, peer);
         }
         for (op, at) in self.router.moving() {
-            holding.home.on_moved(op, at);
-            holding.uploads.on_moved(cx, op);
+            data_plane.home.on_moved(op, at);
+            data_plane.uploads.on_moved(cx, op);
         }
-        for Spread { op, chunk, pin, writer } in holding.asks.spreads.drain(..) {
+        for Spread { op, chunk, pin, writer } in data_plane.upcalls.spreads.drain(..) {
             busy = true;
             self.router.spread(cx, op, chunk, pin, writer);
         }
-        for (op, operation) in holding.asks.operations.drain(..) {
+        for (op, operation) in data_plane.upcalls.operations.drain(..) {
             busy = true;
             self.router.submit(cx, op, operation);
         }
-        // The shelf's view must be the one that membership judged, with no notice still to come.
-        let caught_up = |view: &Arc<View>| view.version() == holding.shelf.view.version();
+        // The local store's view must be the one that membership judged, with no notice still to
+        // come.
+        let caught_up = |view: &Arc<View>| view.version() == data_plane.store.view.version();
         if self.admitted.is_some()
-            && holding.shelf.is_open()
+            && data_plane.store.is_open()
             && self.stage == Stage::Running
             && self.membership.view().is_some_and(caught_up)
             && let Some(me) = self.membership.me()
             && let Some(admitted) = self.admitted.take()
         {
-            holding.admit(cx, me, admitted);
+            data_plane.admit(cx, me, admitted);
             self.unpark(cx);
             return true;
         }
@@ -129,7 +130,7 @@ impl Parts {
             PathNotice::Found(to) => {
                 self.membership.on_link(cx, to, LinkEvent::Broken);
                 self.router.on_rerouted(cx, to);
-                self.holding.iter_mut().for_each(|holding| holding.on_detour(cx));
+                self.data_plane.iter_mut().for_each(|data_plane| data_plane.on_detour(cx));
             }
         }
     }
@@ -143,31 +144,31 @@ impl Parts {
             }
             Notice::View { view, skipped } => {
                 self.counters.views += 1;
-                let holding = self.holding.get_or_insert_with(|| {
-                    Holding::open(cx, view.clone(), self.registry.clone(), &self.tuning)
+                let data_plane = self.data_plane.get_or_insert_with(|| {
+                    DataPlane::open(cx, view.clone(), self.registry.clone(), &self.tuning)
                 });
                 // A process that the view no longer lists must never acknowledge anything again.
                 if self.membership.me().is_none() {
-                    holding.shelf.me = None;
+                    data_plane.store.me = None;
                 }
-                holding.on_view(cx, view.clone(), skipped);
+                data_plane.on_view(cx, view.clone(), skipped);
                 self.orders.on_view(cx, &view);
                 self.paths.on_view(cx, &view);
                 self.ask_to_leave(cx);
                 self.router.on_view(cx, view);
-                self.refresh_contact(cx);
+                self.refresh_quorum_check(cx);
                 self.unpark(cx);
             }
             Notice::Proof => {
                 self.router.on_contact(cx, self.membership.has_majority(cx.now));
-                self.refresh_contact(cx);
-                self.holding.iter_mut().for_each(|holding| holding.on_proof(cx));
+                self.refresh_quorum_check(cx);
+                self.data_plane.iter_mut().for_each(|data_plane| data_plane.on_proof(cx));
                 self.unpark(cx);
             }
             Notice::Unanswered(peer) => self.paths.on_unanswered(cx, peer),
             Notice::MayStop if self.stage == Stage::Running => {
                 self.stage = Stage::Closing(cx.now + CLOSE_LIMIT);
-                self.holding.iter_mut().for_each(|holding| holding.close(cx));
+                self.data_plane.iter_mut().for_each(|data_plane| data_plane.close(cx));
             }
             Notice::MayStop => {}
             Notice::Closed => self.stop(cx),

@@ -1,7 +1,7 @@
 //! Lets a checker compare holders' copies of a role.
 
 use crate::Peer;
-use crate::shelf::Pos;
+use crate::local_store::Pos;
 use selvedge_types::RoleId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -9,8 +9,8 @@ impl Peer {
     /// Where this peer's copy of the role's log ends, and a digest of its state there. It reads
     /// the whole state.
     pub fn role_digest(&self, role: &RoleId) -> Option<(Pos, u64)> {
-        let log = &self.parts.holding.as_ref()?.shelf.replicas.get(role)?.log;
-        let parts = log.state().iter().flat_map(|(key, value)| [&key[..], &value[..]]);
-        Some((log.last(), parts.fold(0, |digest, part| xxh3_64_with_seed(part, digest))))
+        let log = &self.state.data_plane.as_ref()?.store.replicas.get(role)?.log;
+        let state = log.state().iter().flat_map(|(key, value)| [&key[..], &value[..]]);
+        Some((log.last(), state.fold(0, |digest, part| xxh3_64_with_seed(part, digest))))
     }
 }

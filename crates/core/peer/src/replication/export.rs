@@ -3,7 +3,7 @@
 
 use super::stream::{Fetch, Opening, Part, Rest, Slice};
 use super::{ReplicationMessage, SILENCES_TO_GIVE_UP, Step};
-use crate::shelf::{Cursor, Log, Page, Pos, Shelf};
+use crate::local_store::{Cursor, LocalStore, Log, Page, Pos};
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use selvedge_types::net::Lane;
@@ -125,7 +125,7 @@ impl Exports {
     pub fn on_fetch(
         &mut self,
         cx: &mut Cx,
-        shelf: &mut Shelf,
+        store: &mut LocalStore,
         from: PeerId,
         role: RoleId,
         fetch: Fetch,
@@ -142,21 +142,21 @@ impl Exports {
             export.map_or(Lane::Bulk, |it| it.lane),
             Slice { stream, number, edition: 0, bytes: Bytes::new(), rest: Rest::Lost },
         );
-        let (lane, slice) = self.answer(cx, shelf, from, &role, fetch).unwrap_or(lost);
+        let (lane, slice) = self.answer(cx, store, from, &role, fetch).unwrap_or(lost);
         let step = Step::Slice(slice);
-        shelf.send(cx, from, lane, &ReplicationMessage { role, epoch: ViewVersion(0), step });
+        store.send(cx, from, lane, &ReplicationMessage { role, epoch: ViewVersion(0), step });
     }
 
     fn answer(
         &mut self,
         cx: &mut Cx,
-        shelf: &mut Shelf,
+        store: &mut LocalStore,
         from: PeerId,
         role: &RoleId,
         fetch: Fetch,
     ) -> Option<(Lane, Slice)> {
-        let (tuning, empty) = (shelf.tuning, Log::default());
-        let log = shelf.replicas.get(role).map_or(&empty, |replica| &replica.log);
+        let (tuning, empty) = (store.tuning, Log::default());
+        let log = store.replicas.get(role).map_or(&empty, |replica| &replica.log);
         let bytes = u64::from(fetch.bytes).min(tuning.page_bytes) as usize;
         let is_first = fetch.opening.is_some();
         if let Some(opening) = fetch.opening {
@@ -184,17 +184,17 @@ impl Exports {
             if all.is_empty() {
                 self.streams.remove(role);
             }
-            shelf.replicas.unpin(role, from);
+            store.replicas.unpin(role, from);
         } else {
-            shelf.replicas.pin(role, from, fetch.kept.max(export.start));
+            store.replicas.pin(role, from, fetch.kept.max(export.start));
         }
         Some((lane, slice))
     }
 
-    pub fn tick(&mut self, cx: &mut Cx, shelf: &mut Shelf) {
+    pub fn tick(&mut self, cx: &mut Cx, store: &mut LocalStore) {
         self.streams.retain(|role, all| {
             for (peer, _) in all.extract_if(.., |_, export| export.expires <= cx.now) {
-                shelf.replicas.unpin(role, peer);
+                store.replicas.unpin(role, peer);
             }
             !all.is_empty()
         });

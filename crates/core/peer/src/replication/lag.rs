@@ -1,6 +1,6 @@
 //! Which of the peer's role copies are known to be behind another holder's, and since when.
 
-use crate::shelf::{Pos, Shelf};
+use crate::local_store::{LocalStore, Pos};
 use alloc::collections::BTreeMap;
 use selvedge_types::{PeerId, RoleId, Time};
 
@@ -28,13 +28,13 @@ impl Lags {
     }
 
     /// Forgets the copies that have caught up or moved away, unless they are still being pulled.
-    pub fn prune(&mut self, shelf: &Shelf, is_pulled: impl Fn(&RoleId) -> bool) {
-        self.0.retain(|role, lag| is_pulled(role) || lag.holds(shelf, role));
+    pub fn prune(&mut self, store: &LocalStore, is_pulled: impl Fn(&RoleId) -> bool) {
+        self.0.retain(|role, lag| is_pulled(role) || lag.holds(store, role));
     }
 
     /// Forgets one copy, if it has caught up.
-    pub fn settle(&mut self, shelf: &Shelf, role: &RoleId) {
-        if self.0.get(role).is_some_and(|lag| !lag.holds(shelf, role)) {
+    pub fn settle(&mut self, store: &LocalStore, role: &RoleId) {
+        if self.0.get(role).is_some_and(|lag| !lag.holds(store, role)) {
             self.0.remove(role);
         }
     }
@@ -46,13 +46,16 @@ impl Lags {
         }
     }
 
-    pub fn iter<'a>(&'a self, shelf: &'a Shelf) -> impl Iterator<Item = (&'a RoleId, &'a Lag)> {
-        self.0.iter().filter(|(role, lag)| lag.holds(shelf, role))
+    pub fn iter<'a>(
+        &'a self,
+        store: &'a LocalStore,
+    ) -> impl Iterator<Item = (&'a RoleId, &'a Lag)> {
+        self.0.iter().filter(|(role, lag)| lag.holds(store, role))
     }
 }
 
 impl Lag {
-    fn holds(&self, shelf: &Shelf, role: &RoleId) -> bool {
-        shelf.replicas.last_of(role) < self.goal && shelf.slots.get(shelf.slot_of(role)).is_some()
+    fn holds(&self, store: &LocalStore, role: &RoleId) -> bool {
+        store.replicas.last_of(role) < self.goal && store.slots.get(store.slot_of(role)).is_some()
     }
 }

@@ -1,7 +1,7 @@
 //! A replica's side of seals and role logs.
 //!
 //! The owner pushes new records, and nothing else. A replica that finds a gap, a new owner that
-//! lacks the newest log and a holder that is levelling all close the difference with a pull.
+//! lacks the newest log and a holder that is catching up all close the difference with a pull.
 
 mod audit;
 mod export;
@@ -12,12 +12,12 @@ mod replica;
 mod stream;
 mod window;
 
-use crate::shelf::{Pos, Record};
+use crate::local_store::{Pos, Record};
 use alloc::vec::Vec;
 pub use export::Exports;
 pub use pull::Pulls;
 pub use reads::{Inquiry, on_inquiry};
-pub use replica::{Claim, on_append, on_handover, report, witness};
+pub use replica::{OwnerClaim, on_append, on_direct_reply, report, witness};
 use selvedge_types::net::{Endpoint, Message, Protocol};
 use selvedge_types::operation::RoleError;
 use selvedge_types::{Bytes, Generation, OpId, RoleId, ViewVersion};
@@ -48,7 +48,7 @@ pub enum Step {
     /// From the owner; without records, it asks how far the replica is. Answered with `State`.
     Append { generation: Generation, after: Pos, records: Vec<Record> },
     /// From an owner that has the log on disk up to `pos`.
-    Handover(Handover),
+    DirectReply(DirectReply),
     /// What a trusted replica has on disk, and whether it has memory for the role to grow.
     State { seal: Generation, last: Pos, has_memory: bool },
     /// The replica runs, but can't take records yet: it is not trusted, or it is copying the log
@@ -62,7 +62,7 @@ pub enum Step {
 
 /// A reply for a replica to pass on once it has `pos` on disk too, which makes the quorum.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Handover {
+pub struct DirectReply {
     pub pos: Pos,
     pub to: Endpoint,
     pub op: OpId,

@@ -10,13 +10,13 @@ use super::lag::{Lag, Lags};
 use super::stream::{Assembler, Fetch, Opening, Part, Rest, Slice};
 use super::window::{Flight, Window};
 use super::{ReplicationMessage, SILENCES_TO_GIVE_UP, Step};
-use crate::shelf::{Added, Log, Partial, Pos, Shelf};
+use crate::local_store::{Added, LocalStore, Log, Partial, Pos};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
 use selvedge_types::net::Lane;
 use selvedge_types::{Cx, Duration, PeerId, RoleId, Time, ViewVersion};
 
-/// Levelling starts no pull while this many are being answered.
+/// Anti-entropy starts no pull while this many are being answered.
 const BUSY: usize = 64;
 
 struct Pull {
@@ -55,12 +55,12 @@ struct Source {
 }
 
 impl Pull {
-    fn fetch(&mut self, cx: &mut Cx, shelf: &Shelf, role: &RoleId, flight: Flight) {
+    fn fetch(&mut self, cx: &mut Cx, store: &LocalStore, role: &RoleId, flight: Flight) {
         let (empty, partial) = (Log::default(), self.partial.cursor());
-        let log = shelf.replicas.get(role).map_or(&empty, |replica| &replica.log);
+        let log = store.replicas.get(role).map_or(&empty, |replica| &replica.log);
         let number = self.stream.answered + self.stream.flights.len() as u64;
         if self.stream.flights.is_empty() {
-            (self.heard_at, self.probe_at) = (cx.now, cx.now + shelf.tuning.resend);
+            (self.heard_at, self.probe_at) = (cx.now, cx.now + store.tuning.resend);
         }
         self.stream.flights.push_back(flight);
         let step = Step::Fetch(Fetch {
@@ -69,24 +69,24 @@ impl Pull {
             bytes: flight.bytes as u32,
             kept: partial.map_or(log.last(), |cursor| cursor.pos).index,
             opening: (number == 0)
-                .then(|| Opening { log: log.outline(), partial: partial.cloned() }),
+                .then(|| Opening { log: log.summary(), partial: partial.cloned() }),
         });
         let message = ReplicationMessage { role: role.clone(), epoch: ViewVersion(0), step };
-        shelf.send(cx, self.source, Lane::Data, &message);
+        store.send(cx, self.source, Lane::Data, &message);
     }
 
     /// Says whether the part added anything.
-    fn take(&mut self, cx: &mut Cx, shelf: &mut Shelf, role: &RoleId, part: Part) -> bool {
+    fn take(&mut self, cx: &mut Cx, store: &mut LocalStore, role: &RoleId, part: Part) -> bool {
         match part {
             Part::Records { after, records } => {
-                shelf.replicas.patch(role, after, records, u64::MAX)
+                store.replicas.patch(role, after, records, u64::MAX)
             }
             Part::Page(page) => match (page.pos, self.partial.add(page)) {
                 (_, Added::Nothing) => false,
                 (_, Added::More) => true,
                 (pos, Added::All(state)) => {
                     cx.mark("replica-installs-image");
-                    shelf.replicas.install(role, pos, state)
+                    store.replicas.install(role, pos, state)
                 }
             },
         }
@@ -116,8 +116,11 @@ impl Pulls {
     }
 
     /// The roles whose copies here are behind another holder's.
-    pub fn behind<'a>(&'a self, shelf: &'a Shelf) -> impl Iterator<Item = (&'a RoleId, &'a Lag)> {
-        self.lags.iter(shelf)
+    pub fn behind<'a>(
+        &'a self,
+        store: &'a LocalStore,
+    ) -> impl Iterator<Item = (&'a RoleId, &'a Lag)> {
+        self.lags.iter(store)
     }
 
     pub fn source_of(&self, role: &RoleId) -> Option<PeerId> {
@@ -132,31 +135,38 @@ impl Pulls {
 
     /// Pulls all that `source` has, and at least up to `goal`, unless a pull of this role already
     /// runs. One from a peer that is down or silent gives way.
-    pub fn start(&mut self, cx: &mut Cx, shelf: &Shelf, role: &RoleId, source: PeerId, goal: Pos) {
-        if shelf.me != Some(source) {
+    pub fn start(
+        &mut self,
+        cx: &mut Cx,
+        store: &LocalStore,
+        role: &RoleId,
+        source: PeerId,
+        goal: Pos,
+    ) {
+        if store.me != Some(source) {
             self.lags.note(cx.now, role, source, goal);
         }
-        self.start_on_hint(cx, shelf, role, source, goal);
+        self.start_on_hint(cx, store, role, source, goal);
     }
 
     /// Like `start`, on a reader's word. That may be false, so the copy does not count as behind.
     pub fn start_on_hint(
         &mut self,
         cx: &mut Cx,
-        shelf: &Shelf,
+        store: &LocalStore,
         role: &RoleId,
         source: PeerId,
         goal: Pos,
     ) {
         // A garbled frame can name this peer as its sender, and it would ask itself for ever.
-        if shelf.me == Some(source) {
+        if store.me == Some(source) {
             return;
         }
         let is_heard =
             |pull: &Pull| pull.stream.flights.is_empty() || cx.now - pull.heard_at < pull.patience;
         match self.running.get_mut(role) {
             Some(pull) if pull.source == source => return pull.goal = pull.goal.max(goal),
-            Some(pull) if shelf.view.is_up(pull.source) && is_heard(pull) => return,
+            Some(pull) if store.view.is_up(pull.source) && is_heard(pull) => return,
             _ => {}
         }
         let pull = match self.stop(role) {
@@ -169,11 +179,11 @@ impl Pulls {
                 stream: Stream::default(),
                 heard_at: cx.now,
                 probe_at: cx.now,
-                patience: shelf.tuning.pull_timeout,
+                patience: store.tuning.pull_timeout,
                 is_silent: false,
             },
         };
-        self.open(cx, shelf, role, pull);
+        self.open(cx, store, role, pull);
     }
 
     /// Like `start`, but waits its turn.
@@ -182,13 +192,13 @@ impl Pulls {
     }
 
     /// Begins a new stream.
-    fn open(&mut self, cx: &mut Cx, shelf: &Shelf, role: &RoleId, mut pull: Pull) {
+    fn open(&mut self, cx: &mut Cx, store: &LocalStore, role: &RoleId, mut pull: Pull) {
         let Source { window, .. } = self.sources.entry(pull.source).or_insert_with(|| Source {
-            window: Window::new(cx.now, shelf.tuning.page_bytes),
+            window: Window::new(cx.now, store.tuning.page_bytes),
             turns: VecDeque::new(),
         });
         pull.stream = Stream { id: cx.rng.u64(), ..Stream::default() };
-        pull.fetch(cx, shelf, role, window.launch(cx.now, window.opening()));
+        pull.fetch(cx, store, role, window.launch(cx.now, window.opening()));
         self.deadline = self.deadline.min(pull.probe_at);
         let earlier = self.running.insert(role.clone(), pull);
         assert!(earlier.is_none(), "{role} is pulled twice");
@@ -207,7 +217,7 @@ impl Pulls {
     pub fn on_slice(
         &mut self,
         cx: &mut Cx,
-        shelf: &mut Shelf,
+        store: &mut LocalStore,
         from: PeerId,
         role: &RoleId,
         slice: Slice,
@@ -219,31 +229,31 @@ impl Pulls {
         };
         let Some(pull) = self.running.get_mut(role).filter(is_awaited) else { return };
         let is_dropped =
-            cx.now - pull.began > shelf.tuning.pull_timeout && cx.bug("copy-dropped-when-late");
-        if shelf.slots.get(shelf.slot_of(role)).is_none() || is_dropped {
+            cx.now - pull.began > store.tuning.pull_timeout && cx.bug("copy-dropped-when-late");
+        if store.slots.get(store.slot_of(role)).is_none() || is_dropped {
             return drop(self.stop(role));
         }
         self.silent -= usize::from(core::mem::take(&mut pull.is_silent));
-        (pull.heard_at, pull.probe_at) = (cx.now, cx.now + shelf.tuning.resend);
+        (pull.heard_at, pull.probe_at) = (cx.now, cx.now + store.tuning.resend);
         self.deadline = self.deadline.min(pull.probe_at);
         let is_next = slice.number == pull.stream.answered && slice.rest != Rest::Lost;
         let Some(Some(parts)) = is_next.then(|| pull.stream.assembler.push(&slice)) else {
             cx.mark("replica-loses-slice");
-            return self.end_stream(cx, shelf, role, true);
+            return self.end_stream(cx, store, role, true);
         };
         let flight = pull.stream.flights.pop_front().expect("the slice was awaited");
         window_of(&mut self.sources, from).land(cx.now, flight, slice.bytes.len() as u64);
         pull.stream.answered += 1;
         let (mut has_helped, is_empty) = (false, parts.is_empty());
         for part in parts {
-            has_helped |= pull.take(cx, shelf, role, part);
+            has_helped |= pull.take(cx, store, role, part);
         }
         pull.stream.has_helped |= has_helped;
-        // Appends or another image may have overtaken the stream.
-        let is_overtaken = !is_empty && !has_helped && shelf.replicas.last_of(role) >= pull.goal;
+        // Appends or another snapshot may have overtaken the stream.
+        let is_overtaken = !is_empty && !has_helped && store.replicas.last_of(role) >= pull.goal;
         if slice.rest == Rest::Nothing || is_overtaken {
             let may_retry = pull.stream.has_helped;
-            return self.end_stream(cx, shelf, role, may_retry);
+            return self.end_stream(cx, store, role, may_retry);
         }
         if !core::mem::replace(&mut pull.stream.has_turn, true) {
             let source = self.sources.get_mut(&from).expect("a pull's source is listed");
@@ -252,23 +262,23 @@ impl Pulls {
         self.news.push_back((role.clone(), from));
     }
 
-    fn end_stream(&mut self, cx: &mut Cx, shelf: &Shelf, role: &RoleId, may_retry: bool) {
+    fn end_stream(&mut self, cx: &mut Cx, store: &LocalStore, role: &RoleId, may_retry: bool) {
         let pull = self.stop(role).expect("only a running pull has a stream");
         let source = pull.source;
-        if shelf.replicas.last_of(role) >= pull.goal {
-            self.lags.settle(shelf, role);
+        if store.replicas.last_of(role) >= pull.goal {
+            self.lags.settle(store, role);
         } else if may_retry {
-            self.open(cx, shelf, role, pull);
+            self.open(cx, store, role, pull);
         } else {
             self.lags.withdraw(role, source);
-            self.orphan(cx, shelf, role, pull.partial);
+            self.orphan(cx, store, role, pull.partial);
         }
         self.news.push_back((role.clone(), source));
     }
 
-    fn orphan(&mut self, cx: &Cx, shelf: &Shelf, role: &RoleId, partial: Partial) {
+    fn orphan(&mut self, cx: &Cx, store: &LocalStore, role: &RoleId, partial: Partial) {
         if partial.cursor().is_some() {
-            let until = cx.now + shelf.tuning.pull_timeout * SILENCES_TO_GIVE_UP;
+            let until = cx.now + store.tuning.pull_timeout * SILENCES_TO_GIVE_UP;
             self.orphans.insert(role.clone(), (partial, until));
             self.deadline = self.deadline.min(until);
         }
@@ -279,20 +289,20 @@ impl Pulls {
         self.news.pop_front()
     }
 
-    pub fn flush(&mut self, cx: &mut Cx, shelf: &Shelf) {
+    pub fn flush(&mut self, cx: &mut Cx, store: &LocalStore) {
         for (role, source, goal) in self.newly_queued.drain(..) {
             self.lags.note(cx.now, &role, source, goal);
             self.queued.insert(role, (source, goal));
         }
-        if shelf.is_backlogged() {
+        if store.is_backlogged() {
             return;
         }
         while !self.queued.is_empty() && self.running.len() - self.silent < BUSY {
             let Some((role, (source, goal))) = self.queued.pop_first() else { break };
-            if shelf.replicas.last_of(&role) < goal {
-                self.start(cx, shelf, &role, source, goal);
+            if store.replicas.last_of(&role) < goal {
+                self.start(cx, store, &role, source, goal);
             } else if !self.running.contains_key(&role) {
-                self.lags.settle(shelf, &role);
+                self.lags.settle(store, &role);
             }
         }
         for Source { window, turns } in self.sources.values_mut() {
@@ -301,7 +311,7 @@ impl Pulls {
                 && let Some((role, id)) = turns.pop_front()
             {
                 if let Some(pull) = self.running.get_mut(&role).filter(|it| it.stream.id == id) {
-                    pull.fetch(cx, shelf, &role, window.launch(cx.now, bytes));
+                    pull.fetch(cx, store, &role, window.launch(cx.now, bytes));
                     self.deadline = self.deadline.min(pull.probe_at);
                     turns.push_back((role, id));
                 }
@@ -309,16 +319,16 @@ impl Pulls {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Cx, shelf: &Shelf) {
+    pub fn tick(&mut self, cx: &mut Cx, store: &LocalStore) {
         if cx.now < self.deadline {
             return;
         }
         let due = self.running.iter().filter(|(_, pull)| pull.probe_at <= cx.now);
         for role in due.map(|(role, _)| role.clone()).collect::<Vec<_>>() {
-            self.probe(cx, shelf, &role);
+            self.probe(cx, store, &role);
         }
         self.orphans.retain(|_, (_, until)| *until > cx.now);
-        self.lags.prune(shelf, |role| self.running.contains_key(role));
+        self.lags.prune(store, |role| self.running.contains_key(role));
         let used: BTreeSet<PeerId> = self.running.values().map(|pull| pull.source).collect();
         self.sources.retain(|peer, _| used.contains(peer));
         let probes = self.running.values().map(|pull| pull.probe_at);
@@ -327,23 +337,23 @@ impl Pulls {
     }
 
     /// Asks a silent source for nothing. If that is answered first, the slices before it were lost.
-    fn probe(&mut self, cx: &mut Cx, shelf: &Shelf, role: &RoleId) {
+    fn probe(&mut self, cx: &mut Cx, store: &LocalStore, role: &RoleId) {
         let pull = self.running.get_mut(role).expect("only a running pull is probed");
-        let (source, timeout) = (pull.source, shelf.tuning.pull_timeout);
+        let (source, timeout) = (pull.source, store.tuning.pull_timeout);
         if pull.stream.flights.is_empty() {
             // It waits for its turn, and not for the source.
             return pull.probe_at = Time::NEVER;
         }
         let silence = cx.now - pull.heard_at;
         let is_late = silence >= timeout;
-        let is_wanted = shelf.view.is_up(source) && shelf.slots.get(shelf.slot_of(role)).is_some();
+        let is_wanted = store.view.is_up(source) && store.slots.get(store.slot_of(role)).is_some();
         if is_late && !is_wanted || silence >= timeout * SILENCES_TO_GIVE_UP {
             let partial = core::mem::take(&mut pull.partial);
             self.stop(role);
-            self.orphan(cx, shelf, role, partial);
+            self.orphan(cx, store, role, partial);
         } else {
-            pull.fetch(cx, shelf, role, window_of(&mut self.sources, source).launch(cx.now, 0));
-            pull.probe_at = cx.now + silence.max(shelf.tuning.resend).min(timeout);
+            pull.fetch(cx, store, role, window_of(&mut self.sources, source).launch(cx.now, 0));
+            pull.probe_at = cx.now + silence.max(store.tuning.resend).min(timeout);
             self.silent += usize::from(is_late && !core::mem::replace(&mut pull.is_silent, true));
         }
         self.news.push_back((role.clone(), source));

@@ -3,8 +3,8 @@
 //! It changes nothing and sends no effect, so a replica that runs a method is no second owner.
 
 use super::Pulls;
-use crate::holding::{Caller, Contact};
-use crate::shelf::Shelf;
+use crate::data_plane::{Caller, QuorumCheck};
+use crate::local_store::LocalStore;
 use alloc::sync::Arc;
 use selvedge_role::{Env, Registry};
 use selvedge_store::Lsn;
@@ -24,57 +24,57 @@ pub struct Inquiry<'a> {
 /// Says how far this replica's log is now, once that much is on disk.
 pub fn on_inquiry(
     cx: &mut Cx,
-    shelf: &mut Shelf,
+    store: &mut LocalStore,
     pulls: &mut Pulls,
-    (registry, contact): (&Registry, Contact),
+    (registry, quorum_check): (&Registry, QuorumCheck),
     Inquiry { caller, role, query, ahead }: Inquiry,
 ) {
-    let slot = shelf.slot_of(role);
-    let epoch = shelf.epoch(slot);
+    let slot = store.slot_of(role);
+    let epoch = store.epoch(slot);
     let held = if cx.bug("replica-reads-in-doubt") {
-        shelf.slots.get(slot)
+        store.slots.get(slot)
     } else {
-        shelf.trusted_slot(slot)
+        store.trusted_slot(slot)
     };
     let Some(config) = held.map(|held| &held.config) else {
-        let is_member = shelf.slots.get(slot).is_some();
+        let is_member = store.slots.get(slot).is_some();
         let why = if is_member { Refusal::CatchingUp } else { Refusal::Misdirected };
         return caller.refuse(cx, epoch, why);
     };
-    let (seal, last) = (shelf.replicas.seal_of(role), shelf.replicas.last_of(role));
+    let (seal, last) = (store.replicas.seal_of(role), store.replicas.last_of(role));
     // Under a later seal, the new owner may have chosen its log without this replica's last record.
     let is_firm = (seal == last.generation || cx.bug("replica-reads-under-later-seal"))
         && last.generation.view() >= config.floor
         && config.missing.is_empty()
-        && contact.majority;
+        && quorum_check.majority;
     if let Some(Ahead { peer, last: goal }) = ahead
         && goal > last
         && config.up.contains(&peer)
-        && !shelf.is_backlogged()
+        && !store.is_backlogged()
     {
         cx.mark("replica-pulls-for-reader");
-        pulls.start_on_hint(cx, shelf, role, peer, goal);
+        pulls.start_on_hint(cx, store, role, peer, goal);
     }
-    let result = query.filter(|_| is_firm).and_then(|query| run(cx, shelf, registry, query));
-    let lsn = match shelf.replicas.get(role) {
+    let result = query.filter(|_| is_firm).and_then(|query| run(cx, store, registry, query));
+    let lsn = match store.replicas.get(role) {
         Some(replica) if !cx.bug("replica-reads-before-sync") => replica.lsn,
         _ => Lsn::default(),
     };
     let response = Response::Progress { progress: Progress { seal, last, is_firm }, result };
-    shelf.send_after(cx, lsn, caller.to, &Answer { op: caller.op, epoch, response });
+    store.send_after(cx, lsn, caller.to, &Answer { op: caller.op, epoch, response });
 }
 
 /// The method's result, unless it failed in a way that the owner's build might not.
 fn run(
     cx: &mut Cx,
-    shelf: &Shelf,
+    store: &LocalStore,
     registry: &Registry,
     Invocation { role, method, args }: &Invocation,
 ) -> Option<Result<Bytes, RoleError>> {
-    let (unused, log) = (Arc::default(), shelf.replicas.get(role).map(|replica| &replica.log));
+    let (unused, log) = (Arc::default(), store.replicas.get(role).map(|replica| &replica.log));
     let env = Env {
         role,
-        generation: shelf.replicas.last_of(role).generation,
+        generation: store.replicas.last_of(role).generation,
         wall_ms: cx.wall_ms,
         seed: cx.rng.u64(),
         state_bytes: log.map_or(0, |log| log.state_bytes()),

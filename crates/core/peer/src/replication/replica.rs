@@ -1,14 +1,14 @@
 //! The fence itself: what a replica accepts from an owner, and what it acknowledges.
 
-use super::{Handover, Pulls, ReplicationMessage, Step};
-use crate::shelf::{Pos, Record, Shelf};
+use super::{DirectReply, Pulls, ReplicationMessage, Step};
+use crate::local_store::{LocalStore, Pos, Record};
 use alloc::vec::Vec;
 use selvedge_types::net::Lane;
 use selvedge_types::request::{Answer, Refusal, Response};
 use selvedge_types::{Cx, Generation, PeerId, RoleId, ViewVersion};
 
 /// Who says that it owns a role.
-pub struct Claim<'a> {
+pub struct OwnerClaim<'a> {
     pub owner: PeerId,
     pub role: &'a RoleId,
     /// The epoch of the role's slot at the owner.
@@ -18,47 +18,47 @@ pub struct Claim<'a> {
 /// Takes a seal, with the records that come with it, and answers.
 pub fn on_append(
     cx: &mut Cx,
-    shelf: &mut Shelf,
+    store: &mut LocalStore,
     pulls: &mut Pulls,
-    Claim { owner, role, .. }: Claim,
+    OwnerClaim { owner, role, .. }: OwnerClaim,
     generation: Generation,
     log: Option<(Pos, Vec<Record>)>,
 ) {
-    let open = shelf
-        .trusted_slot(shelf.slot_of(role))
+    let open = store
+        .trusted_slot(store.slot_of(role))
         .is_some_and(|slot| generation.view() >= slot.config.floor);
-    if open && shelf.takes(log.as_ref().map_or(&[], |(_, records)| records)) {
-        shelf.replicas.seal(role, generation);
-        let current = shelf.replicas.seal_of(role) == generation;
+    if open && store.takes(log.as_ref().map_or(&[], |(_, records)| records)) {
+        store.replicas.seal(role, generation);
+        let current = store.replicas.seal_of(role) == generation;
         if !current {
             cx.mark("replica-refuses-stale-owner");
         }
         let ignore_seal = cx.bug("replica-ignores-seal");
         if let Some((after, records)) = log.filter(|_| current || ignore_seal) {
             let end = records.last().map_or(after, |record| record.pos);
-            let taken = shelf.replicas.patch(role, after, records, u64::MAX);
-            if !taken && shelf.replicas.last_of(role) < end {
+            let taken = store.replicas.patch(role, after, records, u64::MAX);
+            if !taken && store.replicas.last_of(role) < end {
                 cx.mark("replica-finds-gap");
-                pulls.start(cx, shelf, role, owner, end);
+                pulls.start(cx, store, role, owner, end);
                 if pulls.source_of(role) != Some(owner) {
-                    let epoch = shelf.epoch(shelf.slot_of(role));
+                    let epoch = store.epoch(store.slot_of(role));
                     let message =
                         ReplicationMessage { role: role.clone(), epoch, step: Step::NotReady };
-                    return shelf.send(cx, owner, Lane::Data, &message);
+                    return store.send(cx, owner, Lane::Data, &message);
                 }
             }
         }
     }
-    report(cx, shelf, owner, role);
+    report(cx, store, owner, role);
 }
 
-/// Tells `to` what this replica has, once that is on disk. The epoch is today's, because from
-/// now on anyone who levels with this peer sees all of it.
-pub fn report(cx: &mut Cx, shelf: &mut Shelf, to: PeerId, role: &RoleId) {
-    let slot = shelf.slot_of(role);
-    let (Some(to), Some(held)) = (shelf.view.endpoint(to), shelf.slots.get(slot)) else { return };
+/// Tells `to` what this replica has, once that is on disk. The epoch is today's, because from now
+/// on anyone who catches up with this peer sees all of it.
+pub fn report(cx: &mut Cx, store: &mut LocalStore, to: PeerId, role: &RoleId) {
+    let slot = store.slot_of(role);
+    let (Some(to), Some(held)) = (store.view.endpoint(to), store.slots.get(slot)) else { return };
     let message = |step| ReplicationMessage { role: role.clone(), epoch: held.config.epoch, step };
-    match shelf.trusted_slot(slot).and(shelf.replicas.get(role)) {
+    match store.trusted_slot(slot).and(store.replicas.get(role)) {
         Some(replica) => {
             let last = replica.log.last();
             assert!(replica.seal >= last.generation, "{role} has a record above its seal");
@@ -67,8 +67,8 @@ pub fn report(cx: &mut Cx, shelf: &mut Shelf, to: PeerId, role: &RoleId) {
             } else {
                 replica.seal
             };
-            let state = message(Step::State { seal, last, has_memory: shelf.has_memory_for(role) });
-            shelf.send_after(cx, replica.lsn, to, &state);
+            let state = message(Step::State { seal, last, has_memory: store.has_memory_for(role) });
+            store.send_after(cx, replica.lsn, to, &state);
         }
         None => cx.send(to, Lane::Data, &message(Step::NotReady)),
     }
@@ -76,34 +76,34 @@ pub fn report(cx: &mut Cx, shelf: &mut Shelf, to: PeerId, role: &RoleId) {
 
 /// Passes on a reply if this replica and the owner are a quorum that has its record. The seal is
 /// checked after the request began, so that the reply is current as well as committed.
-pub fn on_handover(
+pub fn on_direct_reply(
     cx: &mut Cx,
-    shelf: &mut Shelf,
-    Claim { owner, role, epoch }: Claim,
-    handover: Handover,
+    store: &mut LocalStore,
+    OwnerClaim { owner, role, epoch }: OwnerClaim,
+    direct_reply: DirectReply,
 ) {
-    let Handover { pos, to, op, generation, result } = handover;
+    let DirectReply { pos, to, op, generation, result } = direct_reply;
     let (Some(slot), Some(replica)) =
-        (shelf.trusted_slot(shelf.slot_of(role)), shelf.replicas.get(role))
+        (store.trusted_slot(store.slot_of(role)), store.replicas.get(role))
     else {
         return;
     };
     let quorum = slot.config.epoch == epoch
-        && slot.config.is_quorum(|peer| peer == owner || Some(peer) == shelf.me);
+        && slot.config.is_quorum(|peer| peer == owner || Some(peer) == store.me);
     if quorum && replica.seal == pos.generation && replica.log.last() >= pos {
         cx.mark("replica-hands-over-reply");
         let answer = Answer { op, epoch, response: Response::Reply { generation, result } };
-        shelf.send_after(cx, replica.lsn, to, &answer);
+        store.send_after(cx, replica.lsn, to, &answer);
     }
 }
 
 /// What this member says to a reader of `role`. A seal that is not yet on disk only errs high.
-pub fn witness(cx: &Cx, shelf: &Shelf, role: &RoleId) -> Response {
-    let slot = shelf.slot_of(role);
-    match shelf.trusted_slot(slot) {
+pub fn witness(cx: &Cx, store: &LocalStore, role: &RoleId) -> Response {
+    let slot = store.slot_of(role);
+    match store.trusted_slot(slot) {
         Some(_) if cx.bug("witness-hides-seal") => Response::Sealed(Generation(0)),
-        Some(_) => Response::Sealed(shelf.replicas.seal_of(role)),
-        None if shelf.slots.get(slot).is_some() => Response::Refused(Refusal::CatchingUp),
+        Some(_) => Response::Sealed(store.replicas.seal_of(role)),
+        None if store.slots.get(slot).is_some() => Response::Refused(Refusal::CatchingUp),
         None => Response::Refused(Refusal::Misdirected),
     }
 }

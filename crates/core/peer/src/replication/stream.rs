@@ -4,7 +4,7 @@
 //! arrive in order, so a slice that is late is still on its way, and only a later answer shows
 //! that one was lost.
 
-use crate::shelf::{Cursor, Outline, Page, Pos, Record};
+use crate::local_store::{Cursor, LogSummary, Page, Pos, Record};
 use alloc::vec::Vec;
 use selvedge_types::Bytes;
 use serde::{Deserialize, Serialize};
@@ -27,7 +27,7 @@ pub struct Fetch {
 /// What the puller has already.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Opening {
-    pub log: Outline,
+    pub log: LogSummary,
     pub partial: Option<Cursor>,
 }
 

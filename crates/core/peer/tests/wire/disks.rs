@@ -101,7 +101,7 @@ fn segments_deleted_after_an_orderly_stop_never_make_a_chunk_absent() {
     }
     // With no word from the other holders, only its own disk can make it trusted.
     fabric.loses = Box::new(|letter| {
-        letter.frame.open().unwrap().protocol == selvedge_types::net::Protocol::Levelling
+        letter.frame.open().unwrap().protocol == selvedge_types::net::Protocol::AntiEntropy
     });
     fabric.start(node);
     fabric.wait(3);

@@ -1,7 +1,7 @@
 //! Every peer names the one that lacks a copy, and the cause, until that has been mended.
 
 use super::fabric::{Fabric, Letter, PEERS, list};
-use selvedge_chunks::MendingMessage;
+use selvedge_chunks::RepairMessage;
 use selvedge_peer::{Cause, Condition, Status, Verdict};
 use selvedge_store::testing::Disk;
 use selvedge_types::net::Protocol;
@@ -41,8 +41,8 @@ fn is_for(letter: &Letter, node: usize, protocols: &[Protocol]) -> bool {
 }
 
 fn is_body(letter: &Letter, node: usize) -> bool {
-    is_for(letter, node, &[Protocol::Mending])
-        && matches!(letter.frame.open().unwrap().message(), Ok(MendingMessage::Body { .. }))
+    is_for(letter, node, &[Protocol::Repair])
+        && matches!(letter.frame.open().unwrap().message(), Ok(RepairMessage::Body { .. }))
 }
 
 #[track_caller]
@@ -70,7 +70,8 @@ fn mend(fabric: &mut Fabric) {
 fn a_third_copy_that_never_came_is_reported_and_so_is_a_name_with_no_body() {
     let mut fabric = healthy_fabric();
     let node = replica(&fabric, |slots| Hash::of(&BODY).slot(slots));
-    fabric.loses = Box::new(move |it| is_for(it, node, &[Protocol::Request, Protocol::Levelling]));
+    fabric.loses =
+        Box::new(move |it| is_for(it, node, &[Protocol::Request, Protocol::AntiEntropy]));
     fabric.submit(Operation::Put { bytes: BODY, fence: None });
     fabric.wait(8);
     assert_names(&fabric, node, Cause::Undelivered);
@@ -182,7 +183,7 @@ fn a_missed_write_is_reported_whichever_holder_knew_of_it_and_went_down() {
         let view = fabric.peers[node].as_ref().unwrap().view().unwrap().clone();
         let holders = view.slot(Hash::of(&BODY).slot(view.slot_count())).holders;
         let fellow = holders.iter().map(|it| it.0 as usize).filter(|&it| it != node).nth(nth);
-        let lost = [Protocol::Request, Protocol::Levelling];
+        let lost = [Protocol::Request, Protocol::AntiEntropy];
         fabric.loses = Box::new(move |it| is_for(it, node, &lost));
         fabric.submit(Operation::Put { bytes: BODY, fence: None });
         fabric.wait(8);

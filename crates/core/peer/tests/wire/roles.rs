@@ -39,7 +39,7 @@ fn restart_all(fabric: &mut Fabric) {
 #[test]
 fn idle_roles_are_unloaded_and_no_restart_activates_them() {
     let mut fabric = Fabric::new(1);
-    fabric.tuning.holding.unload_after = Duration::from_secs(20);
+    fabric.tuning.data_plane.unload_after = Duration::from_secs(20);
     restart_all(&mut fabric);
     let active = |status: Status| status.roles_acting + status.roles_activating;
     (0..30).for_each(|name| _ = run(&mut fabric, call(role(100 + name), "append", 1)).unwrap());
@@ -72,7 +72,7 @@ fn growth_is_refused_before_any_holder_passes_its_budget() {
     let (hog, view) = (role("hog"), fabric.peers[0].as_ref().unwrap().view().unwrap().clone());
     let holders = view.slot(hog.slot(view.slot_count())).holders;
     let small = holders.iter().find(|&&peer| Some(peer) != view.owner(&hog)).unwrap().0 as usize;
-    fabric.tuning.holding.memory_bytes = BUDGET;
+    fabric.tuning.data_plane.memory_bytes = BUDGET;
     fabric.start(small);
     fabric.wait(8);
 
@@ -93,7 +93,8 @@ fn growth_is_refused_before_any_holder_passes_its_budget() {
 #[test]
 fn a_role_that_changes_during_checkpoints_is_read_back_whole() {
     let mut fabric = Fabric::new(4);
-    (fabric.tuning.holding.page_bytes, fabric.tuning.holding.checkpoint_bytes) = (2 << 10, 2 << 10);
+    (fabric.tuning.data_plane.page_bytes, fabric.tuning.data_plane.checkpoint_bytes) =
+        (2 << 10, 2 << 10);
     restart_all(&mut fabric);
     let digests = |fabric: &Fabric| -> Vec<_> {
         fabric.peers.iter().flatten().filter_map(|peer| peer.role_digest(&role("big"))).collect()

@@ -1,7 +1,7 @@
 //! Rot in a segment's last list looks like a torn write, but takes names that were durable.
 
 use super::fabric::{Fabric, Letter, PEERS};
-use selvedge_peer::{Input, LevellingMessage};
+use selvedge_peer::{AntiEntropyMessage, Input};
 use selvedge_types::net::Protocol;
 use selvedge_types::operation::{Done, Operation};
 use selvedge_types::{Bytes, Hash};
@@ -10,7 +10,7 @@ use selvedge_types::{Bytes, Hash};
 fn is_news(letter: &Letter) -> bool {
     let envelope = letter.frame.open().unwrap();
     match envelope.protocol {
-        Protocol::Levelling => matches!(envelope.message(), Ok(LevellingMessage::Tell(..))),
+        Protocol::AntiEntropy => matches!(envelope.message(), Ok(AntiEntropyMessage::Tell(..))),
         protocol => protocol == Protocol::Request,
     }
 }
@@ -23,7 +23,7 @@ enum Also {
 }
 
 #[test]
-fn a_holder_that_has_lost_names_since_it_levelled_excuses_nobody() {
+fn a_holder_that_has_lost_names_since_it_caught_up_excuses_nobody() {
     let once = [(true, 1, None), (false, 1, None), (false, 2, None)];
     let twice = [Also::Journal, Also::Index].map(|also| (true, 1, Some(also)));
     for (in_order, starts, also) in once.into_iter().chain(twice) {
@@ -38,7 +38,7 @@ fn a_holder_that_has_lost_names_since_it_levelled_excuses_nobody() {
         let is_missed = move |letter: &Letter| letter.to == behind && is_news(letter);
         let is_cut = move |letter: &Letter| (letter.from == away) != (letter.to == away);
         if also == Some(Also::Index) {
-            // The chunk fills its segment, so another is open when the holder levels.
+            // The chunk fills its segment, so another is open when the holder catches up.
             fabric.tuning.chunks.store.segment_bytes = 16;
             fabric.start(rotten);
             fabric.wait(5);
@@ -61,7 +61,7 @@ fn a_holder_that_has_lost_names_since_it_levelled_excuses_nobody() {
         if also == Some(Also::Journal) {
             fabric.loses = Box::new(move |letter| {
                 let protocol = letter.frame.open().unwrap().protocol;
-                is_cut(letter) || matches!(protocol, Protocol::Levelling | Protocol::Replication)
+                is_cut(letter) || matches!(protocol, Protocol::AntiEntropy | Protocol::Replication)
             });
         }
         for _ in 0..starts {

@@ -1,8 +1,8 @@
 //! Learning the names that another holder has, by narrowing the ranges whose digests differ.
 
 use crate::Notice;
-use crate::holder::{Holder, Ticket};
-use crate::message::{MOST_ASKED, MendingMessage, PARTS, Probe, Verdict};
+use crate::message::{Comparison, MOST_ASKED, PARTS, Probe, RepairMessage};
+use crate::shared::{Shared, Ticket};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
 use selvedge_store::Span;
@@ -51,7 +51,7 @@ struct Round {
 }
 
 #[derive(Clone, Debug)]
-pub(crate) struct Learner {
+pub(crate) struct Reconciler {
     learns: BTreeMap<LearnId, Learn>,
     sources: BTreeMap<Endpoint, Source>,
     /// In order of sending, and so of deadline.
@@ -62,10 +62,10 @@ pub(crate) struct Learner {
     send_at: Time,
 }
 
-impl Learner {
-    pub fn new(cx: &mut Cx) -> Learner {
+impl Reconciler {
+    pub fn new(cx: &mut Cx) -> Reconciler {
         let (learns, sources, rounds) = Default::default();
-        Learner { learns, sources, rounds, counter: cx.rng.u64() >> 8, send_at: Time::NEVER }
+        Reconciler { learns, sources, rounds, counter: cx.rng.u64() >> 8, send_at: Time::NEVER }
     }
 
     pub fn deadline(&self) -> Time {
@@ -76,14 +76,14 @@ impl Learner {
     pub fn learn(
         &mut self,
         now: Time,
-        holder: &mut Holder,
+        shared: &mut Shared,
         (slot, epoch): (SlotId, ViewVersion),
         source: PeerId,
         ticket: u64,
     ) {
-        let in_epoch = holder.config(slot).is_some_and(|config| config.epoch == epoch);
-        let Some(source) = holder.endpoint(source).filter(|_| in_epoch) else {
-            return holder.notices.push_back(Notice::Learned { ticket, ok: false });
+        let in_epoch = shared.config(slot).is_some_and(|config| config.epoch == epoch);
+        let Some(source) = shared.endpoint(source).filter(|_| in_epoch) else {
+            return shared.notices.push_back(Notice::Learned { ticket, ok: false });
         };
         self.counter += 1;
         let learn = (slot, self.counter);
@@ -94,29 +94,29 @@ impl Learner {
         self.send_at = now;
     }
 
-    pub fn drop_slot(&mut self, holder: &mut Holder, slot: SlotId) {
+    pub fn drop_slot(&mut self, shared: &mut Shared, slot: SlotId) {
         for (_, learn) in self.learns.extract_if((slot, 0)..=(slot, u64::MAX), |_, _| true) {
-            holder.notices.push_back(Notice::Learned { ticket: learn.ticket, ok: false });
+            shared.notices.push_back(Notice::Learned { ticket: learn.ticket, ok: false });
         }
     }
 
     /// One of a learn's ranges or writes has ended.
-    pub fn finish(&mut self, holder: &mut Holder, id: LearnId, ok: bool) {
+    pub fn finish(&mut self, shared: &mut Shared, id: LearnId, ok: bool) {
         let Some(learn) = self.learns.get_mut(&id) else { return };
         learn.open -= 1;
         if learn.open == 0 || !ok {
-            holder.notices.push_back(Notice::Learned { ticket: learn.ticket, ok });
+            shared.notices.push_back(Notice::Learned { ticket: learn.ticket, ok });
             self.learns.remove(&id);
         }
     }
 
-    pub fn flush(&mut self, cx: &mut Cx, holder: &mut Holder) {
+    pub fn flush(&mut self, cx: &mut Cx, shared: &mut Shared) {
         while !self.rounds.is_empty()
             && let Some((_, round)) = self.rounds.first_key_value()
             && cx.now >= round.deadline
         {
             cx.mark("mending-compare-timed-out");
-            self.give_up(holder, round.source);
+            self.give_up(shared, round.source);
         }
         if cx.now < self.send_at {
             return;
@@ -131,21 +131,21 @@ impl Learner {
                 let ask = |range: Range| {
                     let (slot, span) = (range.learn.0, range.span);
                     let epoch = self.learns.get(&range.learn)?.epoch;
-                    let summary = holder.store.summary(span.unwrap_or(holder.store.span(slot)));
+                    let summary = shared.store.summary(span.unwrap_or(shared.store.span(slot)));
                     Some((range, Probe { slot, epoch, span, summary }))
                 };
-                let count = source.queue.len().min(source.width).min(holder.tuning.probes);
+                let count = source.queue.len().min(source.width).min(shared.tuning.probes);
                 let (ranges, probes): (Vec<_>, _) =
                     source.queue.drain(..count).filter_map(ask).unzip();
                 if !ranges.is_empty() {
                     self.counter += 1;
                     source.rounds += 1;
-                    let deadline = cx.now + holder.tuning.timeout;
+                    let deadline = cx.now + shared.tuning.timeout;
                     self.rounds.insert(self.counter, Round { source: to, ranges, deadline });
                     cx.send(
                         to,
                         Lane::Data,
-                        &MendingMessage::Compare { round: self.counter, probes },
+                        &RepairMessage::Compare { round: self.counter, probes },
                     );
                 }
             }
@@ -154,23 +154,23 @@ impl Learner {
     }
 
     /// Fails everything asked of a holder that has not answered.
-    fn give_up(&mut self, holder: &mut Holder, source: Endpoint) {
+    fn give_up(&mut self, shared: &mut Shared, source: Endpoint) {
         let asked = self.rounds.extract_if(.., |_, round| round.source == source);
         let mut ranges: Vec<_> = asked.flat_map(|(_, round)| round.ranges).collect();
         ranges.extend(self.sources.remove(&source).into_iter().flat_map(|source| source.queue));
         for range in ranges {
-            self.finish(holder, range.learn, false);
+            self.finish(shared, range.learn, false);
         }
     }
 
     pub fn on_compared(
         &mut self,
         cx: &mut Cx,
-        holder: &mut Holder,
+        shared: &mut Shared,
         (from, round): (Endpoint, u64),
-        verdicts: Vec<Verdict>,
+        comparisons: Vec<Comparison>,
     ) {
-        let fits = |asked: &Round| asked.source == from && asked.ranges.len() == verdicts.len();
+        let fits = |asked: &Round| asked.source == from && asked.ranges.len() == comparisons.len();
         if !self.rounds.get(&round).is_some_and(fits) {
             return;
         }
@@ -180,67 +180,70 @@ impl Learner {
             return;
         };
         source.rounds -= 1;
-        source.width = if verdicts.contains(&Verdict::Again) { FEW } else { source.width + FEW };
-        for (range, verdict) in round.ranges.into_iter().zip(verdicts) {
-            self.on_verdict(cx, holder, &mut source, range, verdict);
+        source.width =
+            if comparisons.contains(&Comparison::Again) { FEW } else { source.width + FEW };
+        for (range, comparison) in round.ranges.into_iter().zip(comparisons) {
+            self.on_comparison(cx, shared, &mut source, range, comparison);
         }
         self.sources.insert(from, source);
         self.send_at = cx.now;
     }
 
-    fn on_verdict(
+    fn on_comparison(
         &mut self,
         cx: &mut Cx,
-        holder: &mut Holder,
+        shared: &mut Shared,
         source: &mut Source,
         range: Range,
-        verdict: Verdict,
+        comparison: Comparison,
     ) {
         let Some(learn) = self.learns.get_mut(&range.learn) else { return };
         let (slot, number) = range.learn;
-        let span = range.span.unwrap_or(holder.store.span(slot));
-        match verdict {
-            Verdict::Level => return self.finish(holder, range.learn, true),
-            Verdict::Again => return source.queue.push_front(range),
-            Verdict::Parts(parts)
+        let span = range.span.unwrap_or(shared.store.span(slot));
+        match comparison {
+            Comparison::Level => return self.finish(shared, range.learn, true),
+            Comparison::Again => return source.queue.push_front(range),
+            Comparison::Parts(parts)
                 if span.first < span.last && parts.len() == span.split(PARTS).count() =>
             {
                 cx.mark("mending-range-split");
                 for (part, theirs) in span.split(PARTS).zip(parts) {
-                    if theirs.count > 0 && theirs != holder.store.summary(part) {
+                    if theirs.count > 0 && theirs != shared.store.summary(part) {
                         learn.open += 1;
                         // Going deep first keeps the queue short.
                         source.queue.push_front(Range { span: Some(part), put_off: None, ..range });
                     }
                 }
-                return self.finish(holder, range.learn, true);
+                return self.finish(shared, range.learn, true);
             }
-            Verdict::Stale | Verdict::Parts(_) => return self.finish(holder, range.learn, false),
-            Verdict::Names(mut names) => {
+            Comparison::Stale | Comparison::Parts(_) => {
+                return self.finish(shared, range.learn, false);
+            }
+            Comparison::Names(mut names) => {
                 names.retain(|(name, pins)| {
                     let is_skipped = match pins {
                         Pins::TakenDown => cx.bug("mending-skips-takedowns"),
-                        _ => cx.bug("mending-skips-pins") && holder.store.size(name).is_some(),
+                        _ => cx.bug("mending-skips-pins") && shared.store.size(name).is_some(),
                     };
-                    span.contains(name) && !holder.store.covers(name, pins) && !is_skipped
+                    span.contains(name) && !shared.store.covers(name, pins) && !is_skipped
                 });
                 if names.is_empty() || cx.bug("mending-learns-nothing") {
-                    return self.finish(holder, range.learn, true);
+                    return self.finish(shared, range.learn, true);
                 }
                 // The range stays open until the names are durable, since an orderly restart
                 // keeps the trust that learning them earns.
-                if holder.store.want(cx, names, Ticket::Learn(slot, number)).is_ok() {
+                if shared.store.want(cx, names, Ticket::Learn(slot, number)).is_ok() {
                     return;
                 }
             }
-            Verdict::Later => {}
+            Comparison::Later => {}
         }
         cx.mark("mending-put-off");
         let since = range.put_off.unwrap_or(cx.now);
-        if cx.now - since >= holder.tuning.timeout {
-            return self.finish(holder, range.learn, false);
+        if cx.now - since >= shared.tuning.timeout {
+            return self.finish(shared, range.learn, false);
         }
         source.queue.push_back(Range { put_off: Some(since), ..range });
-        source.paused_until = cx.now + holder.tuning.pause;
+        source.paused_until = cx.now + shared.tuning.pause;
     }
 }

@@ -16,14 +16,14 @@ mod replicas;
 mod slots;
 mod trust;
 
-use crate::{HoldingTuning, Tuning};
+use crate::{DataPlaneTuning, Tuning};
 use alloc::collections::VecDeque;
 use alloc::{sync::Arc, vec::Vec};
 use checkpoint::Checkpoint;
 use entry::Entry;
 pub use gated::Gated;
 use gauge::Gauge;
-pub use log::{Log, Outline};
+pub use log::{Log, LogSummary};
 pub use partial::{Added, Cursor, Page, Partial};
 pub use record::{Pos, Record};
 use recovery::Recovery;
@@ -58,8 +58,8 @@ impl Admitted {
     }
 }
 
-pub struct Shelf {
-    pub tuning: HoldingTuning,
+pub struct LocalStore {
+    pub tuning: DataPlaneTuning,
     pub view: Arc<View>,
     /// The peer's id, once the disk has been read and a view lists this incarnation.
     pub me: Option<PeerId>,
@@ -84,14 +84,14 @@ pub struct Shelf {
     closing: bool,
 }
 
-impl Shelf {
-    pub fn open(cx: &mut Cx, view: Arc<View>, tuning: &Tuning) -> Shelf {
+impl LocalStore {
+    pub fn open(cx: &mut Cx, view: Arc<View>, tuning: &Tuning) -> LocalStore {
         let journal = Journal::open(cx, Area::Roles, "roles", tuning.journal.clone());
-        Shelf {
-            tuning: tuning.holding,
+        LocalStore {
+            tuning: tuning.data_plane,
             me: None,
             slots: Slots::default(),
-            replicas: Replicas::new(journal, view.slot_count(), tuning.holding),
+            replicas: Replicas::new(journal, view.slot_count(), tuning.data_plane),
             chunks: Chunks::open(cx, view.slot_count(), tuning.chunks.clone()),
             view,
             gauge: Gauge::default(),
@@ -152,8 +152,9 @@ impl Shelf {
         let first = admitted.is_first();
         let mut trust_level =
             if first { TrustLevel::Trusted } else { admitted.trust_level.min(disk) };
-        // A doubted disk is believed up to its records of levelling, but this one lost older names.
-        let mut is_void = self.chunks.was_torn_within(self.replicas.levelled_chunks);
+        // A doubted disk is believed up to its records of catching up, but this one lost older
+        // names.
+        let mut is_void = self.chunks.was_torn_within(self.replicas.caught_up_chunks);
         // The list is out of date if a process has run since the one that wrote it.
         let is_orderly = trust_level == TrustLevel::Trusted && admitted.stopped_by.is_some();
         let listed = if is_orderly { &self.recovery.segments[..] } else { &[] };
@@ -168,9 +169,9 @@ impl Shelf {
         if trust_level == TrustLevel::Blank {
             cx.mark("slots-blank-disk");
             cx.warn("the data folder is empty, damaged or old; catching up from others".into());
-            self.replicas.forget_levelled(true);
+            self.replicas.forget_caught_up(true);
         } else if is_void {
-            self.replicas.forget_levelled(false);
+            self.replicas.forget_caught_up(false);
         }
         if is_void || self.chunks_opened == Some(TrustLevel::Blank) {
             self.blank_at = Some(self.replicas.journal.last());

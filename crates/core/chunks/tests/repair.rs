@@ -1,7 +1,7 @@
 //! Three holders of the same slots learn and fetch from each other over a lossy network.
 
 use selvedge_chunks::{
-    Chunks, MendingMessage, Notice, Presence, Probe, Span, Tuning, Verdict, Wanted,
+    Chunks, Comparison, Notice, Presence, Probe, RepairMessage, Span, Tuning, Wanted,
 };
 use selvedge_store::testing::Bench;
 use selvedge_types::net::{Endpoint, Frame, Outgoing, Sender};
@@ -195,7 +195,7 @@ fn holders_end_up_with_every_chunk_despite_loss_and_restarts() {
         }
         net.loss = Some(20);
         for (at, source) in [(0, 1), (0, 2), (1, 0), (2, 0)] {
-            // Only the slots that failed are tried again, as levelling does.
+            // Only the slots that failed are tried again, as anti-entropy does.
             let mut slots = (0..net.view.slot_count()).map(SlotId).collect();
             assert!((0..20).any(|_| net.learn_rest(at, source, &mut slots)), "seed {seed}");
             net.restart(at);
@@ -354,25 +354,25 @@ fn mangled_messages_never_panic() {
         chunks.flush(&mut bench.cx());
         let asked =
             bench.out.sends.drain(..).find_map(|send| match send.frame.open().ok()?.message() {
-                Ok(MendingMessage::Compare { round, probes }) => Some((round, probes.len())),
+                Ok(RepairMessage::Compare { round, probes }) => Some((round, probes.len())),
                 _ => None,
             });
         let (round, count) = asked.unwrap_or_default();
         let [first, last] = [0; 2].map(|_| rng.pick(&[0, 1, 1 << 63, u64::MAX]));
         let (slot, span) = (SlotId(rng.pick(&[0, 2, 3, u32::MAX])), Some(Span { first, last }));
-        let parts = Verdict::Parts(vec![summary; rng.pick(&[0, 1, 16])]);
-        let verdict = rng.pick(&[
+        let parts = Comparison::Parts(vec![summary; rng.pick(&[0, 1, 16])]);
+        let comparison = rng.pick(&[
             parts,
-            Verdict::Names([name, Hash([7; 32])].map(|it| (it, Pins::Permanent)).into()),
-            Verdict::Level,
+            Comparison::Names([name, Hash([7; 32])].map(|it| (it, Pins::Permanent)).into()),
+            Comparison::Level,
         ]);
         let message = rng.pick(&[
-            MendingMessage::Compare { round, probes: vec![Probe { slot, epoch, span, summary }] },
-            MendingMessage::Compared { round, verdicts: vec![verdict; count] },
-            MendingMessage::Fetch(vec![Wanted { name, offset: 1, most: 7 }; 3]),
-            MendingMessage::Body { name, offset: 1, total: 9, held_us: 5 },
-            MendingMessage::Unserved(vec![(name, Some(ViewVersion(u64::MAX)))]),
-            MendingMessage::Rotten(name),
+            RepairMessage::Compare { round, probes: vec![Probe { slot, epoch, span, summary }] },
+            RepairMessage::Compared { round, comparisons: vec![comparison; count] },
+            RepairMessage::Fetch(vec![Wanted { name, offset: 1, most: 7 }; 3]),
+            RepairMessage::Body { name, offset: 1, total: 9, held_us: 5 },
+            RepairMessage::Unserved(vec![(name, Some(ViewVersion(u64::MAX)))]),
+            RepairMessage::Rotten(name),
         ]);
         let mut head = Frame::new(Sender::default(), &message, Bytes::new()).head.to_vec();
         for _ in 0..rng.below(3) {
@@ -405,9 +405,9 @@ fn names_that_reach_the_disk_after_their_slot_has_left_are_not_wanted() {
 }
 
 /// All three have the chunk under one pin, and two acknowledge a second. One of those is wiped and
-/// levels from the third, whose names match. Then the other is lost, and the first pin dropped.
+/// catches up from the third, whose names match. Then the other is lost, and the first pin dropped.
 #[test]
-fn a_pin_is_levelled_where_only_it_differs() {
+fn a_pin_is_copied_where_only_it_differs() {
     let mut net = Net::new(1, 4, Tuning::default());
     for name in ["first", "second"] {
         net.edit(Edit::Order(Order::CreatePin { name: name.into(), fence: None }));

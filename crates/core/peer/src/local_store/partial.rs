@@ -104,7 +104,7 @@ impl Partial {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::shelf::Record;
+    use crate::local_store::Record;
     use selvedge_types::{Generation, Rng};
 
     fn write(log: &mut Log, rng: &mut Rng, generation: u64, count: u64) {
@@ -127,7 +127,7 @@ mod tests {
             for generation in 2.. {
                 match partial.add(Page::of(&log, partial.cursor().cloned(), rng.below(16))) {
                     Added::All(state) => {
-                        assert_eq!(state, log.image(), "seed {seed}");
+                        assert_eq!(state, log.snapshot(), "seed {seed}");
                         break;
                     }
                     Added::More => {}

@@ -1,7 +1,7 @@
-//! The shelf's part of the boot record: which slots a start after a crash may trust, and how it
-//! knows that the files are the same.
+//! The local store's part of the boot record: which slots a start after a crash may trust, and how
+//! it knows that the files are the same.
 
-use super::{Shelf, Slots};
+use super::{LocalStore, Slots};
 use alloc::vec::Vec;
 use selvedge_store::{Extent, Journal, JournalEnd, Lsn};
 use selvedge_types::{Cx, Duration, SlotId, Time, TrustLevel};
@@ -34,7 +34,7 @@ pub struct Contents {
     earlier_segments: Vec<Extent>,
 }
 
-/// What a process recorded of its shelf.
+/// What a process recorded of its local store.
 pub struct Remembered {
     pub ends: Ends,
     pub contents: Contents,
@@ -54,7 +54,7 @@ pub struct Trust {
 
 impl Trust {
     /// Some slot may have become trusted.
-    pub fn on_levelled(&mut self) {
+    pub fn on_caught_up(&mut self) {
         self.may_have_grown = true;
     }
 
@@ -90,7 +90,7 @@ impl Trust {
     }
 }
 
-impl Shelf {
+impl LocalStore {
     pub fn ends(&self) -> Ends {
         let mut segments = self.chunks.store().ends();
         Ends {

@@ -1,10 +1,11 @@
 //! When the survivor of a refilled slot can stand for the holders that are missing.
 //!
-//! If it was level while every quorum needed it, and had every body, the missing holders have
+//! If it was caught up while every quorum needed it, and had every body, the missing holders have
 //! nothing that it lacks. Once a move has copied that to the other holders, it has the view stop
-//! waiting for them. Only a process that has seen every view since, and found no rot, can know this.
+//! waiting for them. Only a process that has seen every view since, and found no rot, can know
+//! this.
 
-use crate::shelf::Shelf;
+use crate::local_store::LocalStore;
 use alloc::collections::BTreeMap;
 use selvedge_types::{Cx, Holders, SlotConfig, SlotId, TrustLevel};
 use selvedge_view::MemberRequest;
@@ -12,7 +13,7 @@ use selvedge_view::MemberRequest;
 struct Survivor {
     /// The missing holders that have acknowledged nothing since the refill.
     covered: Holders,
-    /// The slot's last config, until a move has pooled the holders' data.
+    /// The slot's last config, until a move has merged the holders' data.
     unpooled: Option<SlotConfig>,
     /// How many rotten chunks the process had found at the refill.
     rotten: u64,
@@ -26,24 +27,24 @@ impl Survivors {
     pub fn on_view(
         &mut self,
         cx: &mut Cx,
-        shelf: &Shelf,
+        store: &LocalStore,
         (entered, skipped): (&[SlotId], bool),
         mut request_edit: impl FnMut(MemberRequest),
     ) {
         if skipped {
             self.0.clear();
         }
-        self.0.retain(|&slot, _| shelf.slots.get(slot).is_some());
+        self.0.retain(|&slot, _| store.slots.get(slot).is_some());
         let mut rotten = None;
-        let mut rotten = || *rotten.get_or_insert_with(|| shelf.chunks.stats().rotten);
+        let mut rotten = || *rotten.get_or_insert_with(|| store.chunks.stats().rotten);
         for &slot in entered {
-            let held = shelf.slots.get(slot).expect("a slot that the peer enters is its own");
+            let held = store.slots.get(slot).expect("a slot that the peer enters is its own");
             let config = &held.config;
             let is_refilled = held.outlived == config.epoch
                 || !config.missing.is_empty()
                     && !self.0.contains_key(&slot)
                     && cx.bug("any-survivor-excuses");
-            if is_refilled && shelf.chunks.is_filled(slot) {
+            if is_refilled && store.chunks.is_filled(slot) {
                 let (covered, unpooled) = (config.missing.clone(), Some(config.clone()));
                 self.0.insert(slot, Survivor { covered, unpooled, rotten: rotten() });
             }
@@ -55,7 +56,7 @@ impl Survivors {
                 continue;
             }
             let last = survivor.unpooled.take();
-            survivor.unpooled = last.filter(|it| !has_pooled(it, config)).map(|_| config.clone());
+            survivor.unpooled = last.filter(|it| !has_merged(it, config)).map(|_| config.clone());
             if survivor.unpooled.is_none() && config.next.is_none() {
                 cx.mark("survivor-excuses");
                 request_edit(MemberRequest::Excuse {
@@ -74,7 +75,7 @@ impl Survivors {
 }
 
 /// Whether a move ended that took a missing holder back. Only that, or an order, shortens the list.
-fn has_pooled(before: &SlotConfig, after: &SlotConfig) -> bool {
+fn has_merged(before: &SlotConfig, after: &SlotConfig) -> bool {
     let is_back = |peer| !after.missing.contains(peer) && after.holders.contains(peer);
     before.next.as_ref() == Some(&after.holders)
         && before.floor == after.floor

@@ -1,16 +1,16 @@
-//! The peer's data plane: routes inputs among the shelf and the machines that work on it.
+//! The peer's data plane: routes inputs among the local store and the machines that work on it.
 
 use crate::Tuning;
+use crate::anti_entropy::{AntiEntropy, AntiEntropyMessage};
 use crate::deletion::Deletion;
 use crate::disk_report::DiskReport;
 use crate::health::{Health, Pinned};
 use crate::home::{Home, Reader};
-use crate::levelling::{Levelling, LevellingMessage};
-use crate::owner::{Around, Owners, Report, Work};
+use crate::local_store::{Admitted, LocalStore};
+use crate::owner::{OwnerCx, Owners, Report, Work};
 use crate::parts::{Spread, Uploads};
-use crate::replication::{self, Claim, Exports, Inquiry, Pulls, ReplicationMessage, Step};
+use crate::replication::{self, Exports, Inquiry, OwnerClaim, Pulls, ReplicationMessage, Step};
 use crate::serving::Serving;
-use crate::shelf::{Admitted, Shelf};
 use crate::stall::Stall;
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_chunks::Notice;
@@ -49,7 +49,7 @@ impl Caller {
 
 /// What is known about reaching a majority of the fabric.
 #[derive(Clone, Copy, Default)]
-pub struct Contact {
+pub struct QuorumCheck {
     pub majority: bool,
     /// When the newest complete proof began.
     pub proven_since: Option<Time>,
@@ -57,7 +57,7 @@ pub struct Contact {
 
 /// What the data plane wants of membership and the router.
 #[derive(Default)]
-pub struct Asks {
+pub struct Upcalls {
     pub proof: bool,
     pub member_requests: Vec<MemberRequest>,
     /// Fellow holders whose silence blocks a role or a slot.
@@ -69,7 +69,7 @@ pub struct Asks {
     ops: u64,
 }
 
-impl Asks {
+impl Upcalls {
     pub fn new_op(&mut self) -> OpId {
         self.ops += 1;
         OpId(FIRST_OWN_OP + self.ops)
@@ -82,15 +82,15 @@ impl Asks {
     }
 }
 
-pub struct Holding {
-    pub shelf: Shelf,
-    pub levelling: Levelling,
+pub struct DataPlane {
+    pub store: LocalStore,
+    pub anti_entropy: AntiEntropy,
     pub owners: Owners,
     pub health: Health,
     pub home: Home,
-    pub asks: Asks,
+    pub upcalls: Upcalls,
     /// The peer refreshes it before each input.
-    pub contact: Contact,
+    pub quorum_check: QuorumCheck,
     pulls: Pulls,
     exports: Exports,
     serving: Serving,
@@ -100,19 +100,19 @@ pub struct Holding {
     disk_report: DiskReport,
 }
 
-impl Holding {
-    pub fn open(cx: &mut Cx, view: Arc<View>, registry: Registry, tuning: &Tuning) -> Holding {
+impl DataPlane {
+    pub fn open(cx: &mut Cx, view: Arc<View>, registry: Registry, tuning: &Tuning) -> DataPlane {
         let (mut deletion, mut home) = (Deletion::default(), Home::open(cx));
         deletion.tell_cache(cx, &view, &mut home);
-        Holding {
+        DataPlane {
             deletion,
-            shelf: Shelf::open(cx, view, tuning),
-            levelling: Levelling::new(),
+            store: LocalStore::open(cx, view, tuning),
+            anti_entropy: AntiEntropy::new(),
             owners: Owners::new(registry),
             health: Health::new(cx.now),
             home,
-            asks: Asks::default(),
-            contact: Contact::default(),
+            upcalls: Upcalls::default(),
+            quorum_check: QuorumCheck::default(),
             pulls: Pulls::new(),
             exports: Exports::default(),
             serving: Serving::default(),
@@ -124,91 +124,91 @@ impl Holding {
 
     /// Apart from `tick`, since the model of the slot protocol has no use for it.
     pub fn tick_health(&mut self, cx: &mut Cx) {
-        self.health.tick(cx, &self.shelf, &self.pulls, &self.levelling, &mut self.asks);
+        self.health.tick(cx, &self.store, &self.pulls, &self.anti_entropy, &mut self.upcalls);
         for chunk in self.health.receipts.take_complete() {
-            self.levelling.on_receipts(&self.shelf, chunk);
+            self.anti_entropy.on_receipts(&self.store, chunk);
         }
     }
 
-    fn owners(&mut self) -> (&mut Owners, Around<'_>) {
-        let Holding { owners, shelf, pulls, exports, asks, contact, .. } = self;
-        (owners, Around { shelf, pulls, exports, asks, contact: *contact })
+    fn owners(&mut self) -> (&mut Owners, OwnerCx<'_>) {
+        let DataPlane { owners, store, pulls, exports, upcalls, quorum_check, .. } = self;
+        (owners, OwnerCx { store, pulls, exports, upcalls, quorum_check: *quorum_check })
     }
 
     /// Takes up the peer's slots.
     pub fn admit(&mut self, cx: &mut Cx, me: PeerId, admitted: Admitted) {
         let is_first = admitted.is_first();
-        let entered = self.shelf.admit(cx, me, admitted);
-        self.health.backlog.on_epoch(&self.shelf, &entered, !is_first);
+        let entered = self.store.admit(cx, me, admitted);
+        self.health.backlog.on_epoch(&self.store, &entered, !is_first);
         self.enter(cx, &entered, false);
         if is_first {
-            self.levelling.introduce(cx, &self.shelf);
+            self.anti_entropy.begin_initial_rounds(cx, &self.store);
         } else {
-            self.levelling.audit_now(cx);
+            self.anti_entropy.audit_now(cx);
         }
     }
 
     pub fn on_view(&mut self, cx: &mut Cx, view: Arc<View>, skipped: bool) {
         self.deletion.tell_cache(cx, &view, &mut self.home);
-        let previous = core::mem::replace(&mut self.shelf.view, view);
-        let Some(me) = self.shelf.me else {
-            return self.shelf.chunks.on_view(cx, self.shelf.view.clone(), None);
+        let previous = core::mem::replace(&mut self.store.view, view);
+        let Some(me) = self.store.me else {
+            return self.store.chunks.on_view(cx, self.store.view.clone(), None);
         };
-        let entered = self.shelf.follow(cx, me, skipped);
-        let was_away = self.shelf.view.member(me).is_some_and(|it| it.since > previous.version());
-        self.health.backlog.on_epoch(&self.shelf, &entered, was_away);
+        let entered = self.store.follow(cx, me, skipped);
+        let was_away = self.store.view.member(me).is_some_and(|it| it.since > previous.version());
+        self.health.backlog.on_epoch(&self.store, &entered, was_away);
         self.enter(cx, &entered, skipped);
         if skipped || !previous.is_up(me) {
-            self.levelling.audit_now(cx);
+            self.anti_entropy.audit_now(cx);
         }
     }
 
     fn enter(&mut self, cx: &mut Cx, slots: &[SlotId], skipped: bool) {
-        self.shelf.chunks.on_view(cx, self.shelf.view.clone(), self.shelf.me);
-        if self.shelf.me.is_some() && self.deletion.tell_store(cx, &mut self.shelf) {
-            self.levelling.compare_all(cx, &self.shelf);
+        self.store.chunks.on_view(cx, self.store.view.clone(), self.store.me);
+        if self.store.me.is_some() && self.deletion.tell_store(cx, &mut self.store) {
+            self.anti_entropy.compare_all(cx, &self.store);
         }
-        self.levelling.on_view(cx, &mut self.shelf, &mut self.asks, (slots, skipped));
-        self.levelling.take_trusted();
-        let (owners, mut around) = self.owners();
-        owners.on_view(cx, &mut around, skipped);
+        self.anti_entropy.on_view(cx, &mut self.store, &mut self.upcalls, (slots, skipped));
+        self.anti_entropy.take_trusted();
+        let (owners, mut ocx) = self.owners();
+        owners.on_view(cx, &mut ocx, skipped);
     }
 
     pub fn on_request(&mut self, cx: &mut Cx, caller: Caller, kind: RequestKind, body: Bytes) {
-        let Holding { shelf, serving, home, asks, contact, deletion, .. } = self;
+        let DataPlane { store, serving, home, upcalls, quorum_check, deletion, .. } = self;
         if let Some(Err(refusal)) =
-            kind.chunk().map(|(hash, pin)| shelf.view.check_not_deleted(hash, pin))
+            kind.chunk().map(|(hash, pin)| store.view.check_not_deleted(hash, pin))
         {
             return caller.refuse(cx, ViewVersion(0), refusal);
         }
         let (hash, result) = match kind {
             RequestKind::Get(hash) | RequestKind::Confirm(hash)
-                if let Err(refusal) = deletion.check_read(cx, shelf, &hash) =>
+                if let Err(refusal) = deletion.check_read(cx, store, &hash) =>
             {
                 (hash, Err(refusal))
             }
             RequestKind::Get(hash) => {
-                (hash, serving.get(cx, shelf, *contact, (caller, hash), Response::Absent))
+                (hash, serving.get(cx, store, *quorum_check, (caller, hash), Response::Absent))
             }
             // The peer holds this back until its view is confirmed.
             RequestKind::Confirm(hash) => {
-                (hash, serving.get(cx, shelf, *contact, (caller, hash), Response::StillAbsent))
+                (hash, serving.get(cx, store, *quorum_check, (caller, hash), Response::StillAbsent))
             }
             RequestKind::GetCached { hash, homes, may_fetch } => {
-                return home.get(cx, asks, Reader { caller, homes, may_fetch }, hash);
+                return home.get(cx, upcalls, Reader { caller, homes, may_fetch }, hash);
             }
             RequestKind::AwaitCached(hash) => return home.on_awaited(cx, caller, hash),
-            RequestKind::TakeDown(hash) => (hash, serving.take_down(cx, shelf, caller, hash)),
+            RequestKind::TakeDown(hash) => (hash, serving.take_down(cx, store, caller, hash)),
             RequestKind::Put { hash, pin, fence, has_body } => {
-                (hash, serving.put(cx, shelf, (caller, hash, fence), pin, has_body.then_some(body)))
+                (hash, serving.put(cx, store, (caller, hash, fence), pin, has_body.then_some(body)))
             }
             RequestKind::Rotten(hash) => {
                 home.on_rotten(&hash);
-                return shelf.chunks.recheck(cx, hash);
+                return store.chunks.recheck(cx, hash);
             }
             RequestKind::Witness(role) => {
-                let response = replication::witness(cx, shelf, &role);
-                return caller.answer(cx, shelf.epoch(shelf.slot_of(&role)), response);
+                let response = replication::witness(cx, store, &role);
+                return caller.answer(cx, store.epoch(store.slot_of(&role)), response);
             }
             RequestKind::Progress { role, ahead } => {
                 return self.on_inquiry(cx, Inquiry { caller, role: &role, query: None, ahead });
@@ -232,15 +232,15 @@ impl Holding {
             }
         };
         if let Err(refusal) = result {
-            let slot = hash.slot(shelf.view.slot_count());
-            self.levelling.hurry(cx, shelf, slot);
-            caller.refuse(cx, shelf.epoch(slot), refusal);
+            let slot = hash.slot(store.view.slot_count());
+            self.anti_entropy.hurry(cx, store, slot);
+            caller.refuse(cx, store.epoch(slot), refusal);
         }
     }
 
     fn on_inquiry(&mut self, cx: &mut Cx, inquiry: Inquiry) {
-        let Holding { shelf, pulls, owners, contact, .. } = self;
-        replication::on_inquiry(cx, shelf, pulls, (owners.registry(), *contact), inquiry);
+        let DataPlane { store, pulls, owners, quorum_check, .. } = self;
+        replication::on_inquiry(cx, store, pulls, (owners.registry(), *quorum_check), inquiry);
     }
 
     /// Takes a part of the chunk that `kind` stores.
@@ -256,78 +256,78 @@ impl Holding {
         match self.uploads.on_part(cx, (caller, hash), part, &body) {
             Ok(None) => {}
             Ok(Some(chunk)) if part.spread && fence.is_none() => {
-                let writer = self.shelf.view.peer_at(caller.to);
-                self.uploads.spread(&mut self.asks, caller, writer, chunk, pin);
+                let writer = self.store.view.peer_at(caller.to);
+                self.uploads.spread(&mut self.upcalls, caller, writer, chunk, pin);
             }
             Ok(Some(chunk)) => self.on_request(cx, caller, kind, chunk),
-            Err(refusal) => caller.refuse(cx, self.shelf.view.version(), refusal),
+            Err(refusal) => caller.refuse(cx, self.store.view.version(), refusal),
         }
     }
 
     fn on_work(&mut self, cx: &mut Cx, caller: Caller, work: Work) {
-        self.levelling.hurry(cx, &self.shelf, self.shelf.slot_of(&work.invocation.role));
-        let (owners, mut around) = self.owners();
-        owners.on_request(cx, &mut around, caller, work);
+        self.anti_entropy.hurry(cx, &self.store, self.store.slot_of(&work.invocation.role));
+        let (owners, mut ocx) = self.owners();
+        owners.on_request(cx, &mut ocx, caller, work);
     }
 
     pub fn on_replication(&mut self, cx: &mut Cx, from: PeerId, message: ReplicationMessage) {
         let ReplicationMessage { role, epoch, step } = message;
-        let Holding { shelf, pulls, exports, .. } = self;
-        let claim = Claim { owner: from, role: &role, epoch };
+        let DataPlane { store, pulls, exports, .. } = self;
+        let claim = OwnerClaim { owner: from, role: &role, epoch };
         let (stored, has_memory) = match step {
             Step::Seal(generation) => {
-                self.levelling.hurry(cx, shelf, shelf.slot_of(&role));
-                return replication::on_append(cx, shelf, pulls, claim, generation, None);
+                self.anti_entropy.hurry(cx, store, store.slot_of(&role));
+                return replication::on_append(cx, store, pulls, claim, generation, None);
             }
             Step::Append { generation, after, records } => {
                 let log = Some((after, records));
-                replication::on_append(cx, shelf, pulls, claim, generation, log);
+                replication::on_append(cx, store, pulls, claim, generation, log);
                 // An owner that is on its way out may leave work that the next does not know of.
-                if shelf.replicas.working().contains(&role) && shelf.view.owner(&role) != Some(from)
+                if store.replicas.working().contains(&role) && store.view.owner(&role) != Some(from)
                 {
-                    let (owners, mut around) = self.owners();
-                    owners.wake(cx, &mut around, &role);
+                    let (owners, mut ocx) = self.owners();
+                    owners.wake(cx, &mut ocx, &role);
                 }
                 return;
             }
-            Step::Handover(handover) => {
-                return replication::on_handover(cx, shelf, claim, handover);
+            Step::DirectReply(direct_reply) => {
+                return replication::on_direct_reply(cx, store, claim, direct_reply);
             }
-            Step::Fetch(fetch) => return exports.on_fetch(cx, shelf, from, role, fetch),
-            Step::Slice(slice) => return pulls.on_slice(cx, shelf, from, &role, slice),
+            Step::Fetch(fetch) => return exports.on_fetch(cx, store, from, role, fetch),
+            Step::Slice(slice) => return pulls.on_slice(cx, store, from, &role, slice),
             Step::State { seal, last, has_memory } => {
                 self.health.receipts.on_state(from, &role, last);
                 (Some((seal, last)), has_memory)
             }
             Step::NotReady => (None, true),
         };
-        let (owners, mut around) = self.owners();
-        owners.on_state(cx, &mut around, &role, Report { from, epoch, stored, has_memory });
+        let (owners, mut ocx) = self.owners();
+        owners.on_state(cx, &mut ocx, &role, Report { from, epoch, stored, has_memory });
     }
 
-    pub fn on_levelling(&mut self, cx: &mut Cx, from: PeerId, message: LevellingMessage) {
-        self.levelling.on_message(cx, &mut self.shelf, &mut self.pulls, from, message);
+    pub fn on_anti_entropy(&mut self, cx: &mut Cx, from: PeerId, message: AntiEntropyMessage) {
+        self.anti_entropy.on_message(cx, &mut self.store, &mut self.pulls, from, message);
     }
 
     pub fn on_runaway(&mut self, cx: &mut Cx, runaway: Runaway) {
-        let (owners, mut around) = self.owners();
-        owners.on_runaway(cx, &mut around, runaway);
+        let (owners, mut ocx) = self.owners();
+        owners.on_runaway(cx, &mut ocx, runaway);
     }
 
     pub fn on_durable(&mut self, cx: &mut Cx) {
-        let (owners, mut around) = self.owners();
-        owners.on_durable(cx, &mut around);
+        let (owners, mut ocx) = self.owners();
+        owners.on_durable(cx, &mut ocx);
     }
 
     pub fn on_proof(&mut self, cx: &mut Cx) {
-        let (owners, mut around) = self.owners();
-        owners.on_proof(cx, &mut around);
+        let (owners, mut ocx) = self.owners();
+        owners.on_proof(cx, &mut ocx);
     }
 
     /// A fellow holder may have come within reach.
     pub fn on_detour(&mut self, cx: &mut Cx) {
-        let (owners, mut around) = self.owners();
-        owners.resend(cx, &mut around);
+        let (owners, mut ocx) = self.owners();
+        owners.resend(cx, &mut ocx);
     }
 
     /// One of the peer's own operations ended.
@@ -355,98 +355,98 @@ impl Holding {
     }
 
     pub fn on_effect(&mut self, cx: &mut Cx, op: OpId, result: Option<Result<Bytes, RoleError>>) {
-        let (owners, mut around) = self.owners();
-        owners.on_effect(cx, &mut around, op, result);
+        let (owners, mut ocx) = self.owners();
+        owners.on_effect(cx, &mut ocx, op, result);
     }
 
     /// Passes notices between the machines, and says whether there were any.
     pub fn pump(&mut self, cx: &mut Cx) -> bool {
         let mut any = false;
-        while let Some(notice) = self.shelf.chunks.poll() {
+        while let Some(notice) = self.store.chunks.poll() {
             any = true;
             self.on_chunks(cx, notice);
         }
         while let Some((role, source)) = self.pulls.poll() {
             any = true;
-            if self.shelf.view.owner(&role) == Some(source) {
-                replication::report(cx, &mut self.shelf, source, &role);
+            if self.store.view.owner(&role) == Some(source) {
+                replication::report(cx, &mut self.store, source, &role);
             }
-            let slot = self.shelf.slot_of(&role);
-            self.levelling.review(cx, &mut self.shelf, slot);
-            let (owners, mut around) = self.owners();
-            owners.wake(cx, &mut around, &role);
+            let slot = self.store.slot_of(&role);
+            self.anti_entropy.review(cx, &mut self.store, slot);
+            let (owners, mut ocx) = self.owners();
+            owners.wake(cx, &mut ocx, &role);
         }
-        for slot in self.levelling.take_compared() {
-            self.health.backlog.on_compared(&self.shelf, slot);
+        for slot in self.anti_entropy.take_compared() {
+            self.health.backlog.on_compared(&self.store, slot);
         }
-        for slot in self.levelling.take_trusted() {
-            self.shelf.trust.on_levelled();
-            let (owners, mut around) = self.owners();
-            owners.wake_slot(cx, &mut around, slot);
+        for slot in self.anti_entropy.take_trusted() {
+            self.store.trust.on_caught_up();
+            let (owners, mut ocx) = self.owners();
+            owners.wake_slot(cx, &mut ocx, slot);
         }
         any
     }
 
     fn on_chunks(&mut self, cx: &mut Cx, notice: Notice) {
-        let Holding { shelf, serving, levelling, .. } = self;
+        let DataPlane { store, serving, anti_entropy, .. } = self;
         match notice {
-            Notice::Opened { damaged } => shelf.on_chunks_opened(damaged),
-            Notice::Read { ticket, bytes } => serving.on_read(cx, shelf, ticket, bytes),
+            Notice::Opened { damaged } => store.on_chunks_opened(damaged),
+            Notice::Read { ticket, bytes } => serving.on_read(cx, store, ticket, bytes),
             Notice::Stored { ticket, ok } => {
-                if let Some((hash, pin)) = serving.on_stored(cx, shelf, ticket, ok) {
-                    levelling.on_stored(cx, shelf, Pinned { hash, pin });
+                if let Some((hash, pin)) = serving.on_stored(cx, store, ticket, ok) {
+                    anti_entropy.on_stored(cx, store, Pinned { hash, pin });
                     self.health.receipts.on_stored(Pinned { hash, pin });
                 }
             }
-            Notice::Learned { ticket, ok } => levelling.on_learned(cx, shelf, ticket, ok),
+            Notice::Learned { ticket, ok } => anti_entropy.on_learned(cx, store, ticket, ok),
             Notice::Orphaned(slot, epoch) => {
-                self.asks.member_requests.push(MemberRequest::Renew { slot, epoch })
+                self.upcalls.member_requests.push(MemberRequest::Renew { slot, epoch })
             }
-            Notice::Filled(slot) => levelling.settle(cx, shelf, slot),
+            Notice::Filled(slot) => anti_entropy.settle(cx, store, slot),
         }
     }
 
     pub fn flush(&mut self, cx: &mut Cx) {
-        let (owners, mut around) = self.owners();
-        owners.flush(cx, &mut around);
-        for slot in self.asks.audits.drain(..) {
-            self.levelling.audit_later(cx, &self.shelf, slot);
+        let (owners, mut ocx) = self.owners();
+        owners.flush(cx, &mut ocx);
+        for slot in self.upcalls.audits.drain(..) {
+            self.anti_entropy.audit_later(cx, &self.store, slot);
         }
-        self.pulls.flush(cx, &self.shelf);
-        let is_recovering = || !self.contact.majority || self.owners.counts().1 > 0;
-        self.levelling.take_turns(cx, &mut self.shelf, is_recovering);
-        self.levelling.flush(cx, &self.shelf, &mut self.asks);
-        self.shelf.cache = self.home.usage();
-        self.deletion.flush(cx, &mut self.shelf);
-        self.shelf.flush(cx);
-        self.home.flush(cx, self.shelf.tuning.cache_bytes, self.shelf.disk_health());
-        self.asks.member_requests.extend(self.disk_report.look(cx.now, &self.shelf));
-        let (since, limit) = (self.shelf.stalled_since(), self.shelf.tuning.stall_limit);
+        self.pulls.flush(cx, &self.store);
+        let is_recovering = || !self.quorum_check.majority || self.owners.counts().1 > 0;
+        self.anti_entropy.take_turns(cx, &mut self.store, is_recovering);
+        self.anti_entropy.flush(cx, &self.store, &mut self.upcalls);
+        self.store.cache = self.home.usage();
+        self.deletion.flush(cx, &mut self.store);
+        self.store.flush(cx);
+        self.home.flush(cx, self.store.tuning.cache_bytes, self.store.disk_health());
+        self.upcalls.member_requests.extend(self.disk_report.look(cx.now, &self.store));
+        let (since, limit) = (self.store.stalled_since(), self.store.tuning.stall_limit);
         if let Some(stalled) = self.stall.look(cx.now, since, limit) {
             cx.mark("disk-stalls");
-            self.asks.member_requests.push(MemberRequest::Stalled(stalled));
+            self.upcalls.member_requests.push(MemberRequest::Stalled(stalled));
         }
     }
 
     pub fn tick(&mut self, cx: &mut Cx) {
-        self.shelf.tick(cx);
-        self.pulls.tick(cx, &self.shelf);
-        self.exports.tick(cx, &mut self.shelf);
-        self.levelling.tick(cx, &mut self.shelf, &mut self.pulls, &mut self.asks);
-        let (owners, mut around) = self.owners();
-        owners.tick(cx, &mut around);
+        self.store.tick(cx);
+        self.pulls.tick(cx, &self.store);
+        self.exports.tick(cx, &mut self.store);
+        self.anti_entropy.tick(cx, &mut self.store, &mut self.pulls, &mut self.upcalls);
+        let (owners, mut ocx) = self.owners();
+        owners.tick(cx, &mut ocx);
     }
 
     pub fn deadline(&self) -> Time {
-        let stall = self.stall.deadline(self.shelf.stalled_since(), self.shelf.tuning.stall_limit);
+        let stall = self.stall.deadline(self.store.stalled_since(), self.store.tuning.stall_limit);
         let machines =
-            self.pulls.deadline().min(self.levelling.deadline()).min(self.owners.deadline());
-        machines.min(self.shelf.deadline()).min(stall).min(self.disk_report.deadline())
+            self.pulls.deadline().min(self.anti_entropy.deadline()).min(self.owners.deadline());
+        machines.min(self.store.deadline()).min(stall).min(self.disk_report.deadline())
     }
 
     /// Gives up every role and slot, for an orderly stop.
     pub fn close(&mut self, cx: &mut Cx) {
-        self.shelf.close();
+        self.store.close();
         self.enter(cx, &[], false);
     }
 }

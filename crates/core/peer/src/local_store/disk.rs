@@ -1,11 +1,11 @@
-//! What the shelf does about a disk that is short of space, unreadable or losing files.
+//! What the local store does about a disk that is short of space, unreadable or losing files.
 
-use super::Shelf;
+use super::LocalStore;
 use super::gauge::Traffic;
 use selvedge_types::disk::{DiskDone, DiskError, DiskHealth};
 use selvedge_types::{Cx, PeerId, Time};
 
-impl Shelf {
+impl LocalStore {
     /// How the disk was doing at the last flush.
     pub fn disk_health(&self) -> &DiskHealth {
         &self.gauge.health
@@ -66,7 +66,7 @@ impl Shelf {
         if matches!(&done.result, Err(DiskError::Vanished(files)) if selvedge_store::has_segment(files))
         {
             if self.me.is_some() || self.closing && self.is_open() {
-                self.replicas.forget_levelled(false);
+                self.replicas.forget_caught_up(false);
             } else {
                 self.lost_segments = true;
             }

@@ -6,7 +6,7 @@ use super::digest::Sum;
 use super::entry::Entry;
 use super::log::{Log, page_of};
 use super::record::{Pos, Record};
-use crate::HoldingTuning;
+use crate::DataPlaneTuning;
 use alloc::borrow::Cow;
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
@@ -41,21 +41,21 @@ pub struct Contents {
     /// For each role that stored a chunk here, the highest generation that did.
     pub fences: BTreeMap<RoleId, Generation>,
     /// The disk had everything acknowledged before this epoch, or 0.
-    pub levelled: ViewVersion,
+    pub caught_up_in: ViewVersion,
 }
 
 pub struct Replicas {
     pub(super) journal: Journal,
-    pub(super) tuning: HoldingTuning,
+    pub(super) tuning: DataPlaneTuning,
     pub(super) slot_count: u32,
     pub(super) roles: Table<RoleId, Replica>,
     pub(super) slots: BTreeMap<SlotId, Contents>,
-    /// The disk lost data, so a slot that has not levelled since is blank.
+    /// The disk lost data, so a slot that has not caught up since is blank.
     pub(super) blank: bool,
     /// The last view that admitted this peer with a blank disk, which no crash can erase.
     pub(super) wiped: ViewVersion,
-    /// What was durable of the open segment when a slot's levelling was last recorded.
-    pub(super) levelled_chunks: Extent,
+    /// What was durable of the open segment when a slot's catching up was last recorded.
+    pub(super) caught_up_chunks: Extent,
     /// How many of the fabric's first takedowns the segments are known to heed.
     pub(super) takedowns: u64,
     /// The size of every role's state together.
@@ -71,7 +71,7 @@ pub struct Replicas {
 }
 
 impl Replicas {
-    pub fn new(journal: Journal, slot_count: u32, tuning: HoldingTuning) -> Replicas {
+    pub fn new(journal: Journal, slot_count: u32, tuning: DataPlaneTuning) -> Replicas {
         let (roles, slots) = Default::default();
         Replicas {
             journal,
@@ -81,7 +81,7 @@ impl Replicas {
             slots,
             blank: false,
             wiped: ViewVersion(0),
-            levelled_chunks: Extent::default(),
+            caught_up_chunks: Extent::default(),
             takedowns: 0,
             state_bytes: 0,
             tail_bytes: 0,
@@ -125,14 +125,14 @@ impl Replicas {
         self.slots.get(&slot)
     }
 
-    pub fn levelled(&self, slot: SlotId) -> ViewVersion {
-        self.contents(slot).map_or(ViewVersion(0), |contents| contents.levelled)
+    pub fn caught_up_in(&self, slot: SlotId) -> ViewVersion {
+        self.contents(slot).map_or(ViewVersion(0), |contents| contents.caught_up_in)
     }
 
     /// Whether the slot is known to have lost data that it has not got back.
     pub fn is_blank(&self, slot: SlotId) -> bool {
-        let levelled = self.levelled(slot);
-        levelled < self.wiped || self.blank && levelled == ViewVersion(0)
+        let caught_up_in = self.caught_up_in(slot);
+        caught_up_in < self.wiped || self.blank && caught_up_in == ViewVersion(0)
     }
 
     pub(super) fn replica(&mut self, role: &RoleId) -> &mut Replica {
@@ -226,13 +226,13 @@ impl Replicas {
         }
     }
 
-    /// Replaces the role's log with an image of another, if that is newer.
+    /// Replaces the role's log with a snapshot of another, if that is newer.
     pub fn install(&mut self, role: &RoleId, pos: Pos, state: State) -> bool {
         // No log gets this long, and a garbled index must leave room for the records that follow.
         let is_newer = pos > self.last_of(role) && pos.index < u64::MAX / 2;
         if is_newer {
-            let lsn = self.write_image(role, pos, &state);
-            self.edit(role, lsn, |log| *log = Log::from_image(pos, state));
+            let lsn = self.write_snapshot(role, pos, &state);
+            self.edit(role, lsn, |log| *log = Log::from_snapshot(pos, state));
         }
         is_newer
     }
@@ -242,7 +242,7 @@ impl Replicas {
         self.edit(role, self.journal.last(), |log| *log = Log::default());
     }
 
-    fn write_image(&mut self, role: &RoleId, pos: Pos, state: &State) -> Lsn {
+    fn write_snapshot(&mut self, role: &RoleId, pos: Pos, state: &State) -> Lsn {
         let (mut first, mut rest) = (true, state.iter());
         loop {
             let page = page_of(&mut rest, self.tuning.page_bytes);
@@ -269,31 +269,31 @@ impl Replicas {
         }
     }
 
-    pub fn record_levelled(&mut self, slot: SlotId, epoch: ViewVersion, chunks: Extent) {
-        let entry = self.set_levelled(slot, epoch, chunks);
+    pub fn record_caught_up(&mut self, slot: SlotId, epoch: ViewVersion, chunks: Extent) {
+        let entry = self.set_caught_up(slot, epoch, chunks);
         self.write(&entry);
     }
 
     /// The same where nothing waits for the record. Losing it only makes a restart claim less.
-    pub fn note_levelled(
+    pub fn note_caught_up(
         &mut self,
         cx: &mut Cx,
         (slot, epoch, chunks): (SlotId, ViewVersion, Extent),
         members: usize,
     ) {
-        let entry = self.set_levelled(slot, epoch, chunks);
+        let entry = self.set_caught_up(slot, epoch, chunks);
         self.journal.append_later(cx, entry.encode(), members);
     }
 
-    pub(super) fn set_levelled(
+    pub(super) fn set_caught_up(
         &mut self,
         slot: SlotId,
         epoch: ViewVersion,
         chunks: Extent,
     ) -> Entry<'static> {
-        self.slots.entry(slot).or_default().levelled = epoch;
-        self.levelled_chunks = chunks;
-        Entry::Levelled { slot, epoch, chunks }
+        self.slots.entry(slot).or_default().caught_up_in = epoch;
+        self.caught_up_chunks = chunks;
+        Entry::CaughtUp { slot, epoch, chunks }
     }
 
     pub fn takedowns(&self) -> u64 {
@@ -301,16 +301,16 @@ impl Replicas {
     }
 
     pub fn record_takedowns(&mut self, count: u64, chunks: Extent) {
-        (self.takedowns, self.levelled_chunks) = (count, chunks);
+        (self.takedowns, self.caught_up_chunks) = (count, chunks);
         self.write(&Entry::Takedowns { count, chunks });
     }
 
-    /// Records that no slot has levelled. With `blank`, the disk lost data, and a restart must not
+    /// Records that no slot has caught up. With `blank`, the disk lost data, and a restart must not
     /// turn that into mere doubt.
-    pub fn forget_levelled(&mut self, blank: bool) {
+    pub fn forget_caught_up(&mut self, blank: bool) {
         let (blank, chunks) = (blank || self.blank, Extent::default());
         self.set_marks(blank, Vec::new(), chunks);
-        self.write(&Entry::Marks { blank, levelled: Vec::new(), chunks });
+        self.write(&Entry::Marks { blank, caught_up_in: Vec::new(), chunks });
         // As the last block it could rot unnoticed, which would bring the old records back.
         self.journal.close();
     }
@@ -318,13 +318,13 @@ impl Replicas {
     pub(super) fn set_marks(
         &mut self,
         blank: bool,
-        levelled: Vec<(SlotId, ViewVersion)>,
+        caught_up_in: Vec<(SlotId, ViewVersion)>,
         chunks: Extent,
     ) {
-        (self.blank, self.levelled_chunks, self.takedowns) = (blank, chunks, 0);
-        self.slots.values_mut().for_each(|contents| contents.levelled = ViewVersion(0));
-        for (slot, epoch) in levelled {
-            self.slots.entry(slot).or_default().levelled = epoch;
+        (self.blank, self.caught_up_chunks, self.takedowns) = (blank, chunks, 0);
+        self.slots.values_mut().for_each(|contents| contents.caught_up_in = ViewVersion(0));
+        for (slot, epoch) in caught_up_in {
+            self.slots.entry(slot).or_default().caught_up_in = epoch;
         }
     }
 

@@ -66,7 +66,7 @@ pub struct Rewind {
 
 /// Enough about a log for another replica to find the last place that they share.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Outline {
+pub struct LogSummary {
     /// The earliest index that it can be rewound to.
     pub base: u64,
     /// The last place of each generation since then, newest first.
@@ -85,13 +85,13 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn from_image(pos: Pos, state: State) -> Log {
+    pub fn from_snapshot(pos: Pos, state: State) -> Log {
         let state_bytes = state.iter().map(|(key, value)| entry_size(key, value.len())).sum();
         Log { state: Arc::new(state), state_bytes, base: pos, ..Log::default() }
     }
 
     #[cfg(test)]
-    pub fn image(&self) -> State {
+    pub fn snapshot(&self) -> State {
         State::clone(&self.state)
     }
 
@@ -155,7 +155,7 @@ impl Log {
     }
 
     /// Forgets old records, but none after the index `keep_after`. Once the tail is half the size
-    /// of the state, an image is about as cheap a way to catch up.
+    /// of the state, a snapshot is about as cheap a way to catch up.
     pub fn trim(&mut self, least_bytes: u64, keep_after: u64) {
         self.trim_to(self.usual_tail(least_bytes), keep_after);
     }
@@ -240,14 +240,14 @@ impl Log {
         self.tail.iter().rev().map(|applied| applied.record.pos).chain([self.base])
     }
 
-    pub fn outline(&self) -> Outline {
+    pub fn summary(&self) -> LogSummary {
         let mut ends: Vec<Pos> = self.places().collect();
         ends.dedup_by_key(|pos| pos.generation);
-        Outline { base: self.base.index, ends }
+        LogSummary { base: self.base.index, ends }
     }
 
     /// The last place that this log shares with the outlined one, if both still know it.
-    pub fn shared_with(&self, other: &Outline) -> Option<Pos> {
+    pub fn shared_with(&self, other: &LogSummary) -> Option<Pos> {
         let within = |pos: &Pos| {
             other.ends.iter().any(|end| end.generation == pos.generation && pos.index <= end.index)
         };
@@ -294,7 +294,7 @@ mod tests {
     }
 
     fn catch_up(log: &mut Log, source: &Log) -> Option<Rewind> {
-        let after = source.shared_with(&log.outline())?;
+        let after = source.shared_with(&log.summary())?;
         let records = source.records_after(after.index, u64::MAX, log.last());
         let (joint, skip) = log.join(after, &records)?;
         let rewind = log.rewind(joint);
@@ -324,7 +324,7 @@ mod tests {
     fn trap_14_a_diverged_log_rewinds_to_exactly_the_shared_place() {
         for seed in 0..200 {
             let (mut old, new) = forked(seed, seed % 5, 1 + seed % 3);
-            let mut recovered = Log::from_image(old.last(), old.image());
+            let mut recovered = Log::from_snapshot(old.last(), old.snapshot());
             let rewind = catch_up(&mut old, &new).unwrap();
             assert_eq!(rewind.to.index, 1 + seed % 7);
             assert_eq!((old.state(), old.state_bytes()), (new.state(), new.state_bytes()));
@@ -337,9 +337,12 @@ mod tests {
     }
 
     #[test]
-    fn a_fork_older_than_the_tail_needs_an_image() {
+    fn a_fork_older_than_the_tail_needs_a_snapshot() {
         let (old, new) = forked(3, 4, 2);
-        assert_eq!(new.shared_with(&Log::from_image(old.last(), old.image()).outline()), None);
+        assert_eq!(
+            new.shared_with(&Log::from_snapshot(old.last(), old.snapshot()).summary()),
+            None
+        );
     }
 
     #[test]

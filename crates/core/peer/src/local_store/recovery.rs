@@ -12,8 +12,8 @@ use selvedge_types::{Incarnation, RoleId, SlotId};
 
 #[derive(Default)]
 pub struct Recovery {
-    /// The pages of the image being read. An image's pages are always next to each other.
-    image: Option<State>,
+    /// The pages of the snapshot being read. A snapshot's pages are always next to each other.
+    snapshot: Option<State>,
     /// The role that a checkpoint is copying. Other entries come between its parts.
     copy: Option<(RoleId, Partial)>,
     /// A `Closed` entry, while that is the last one read.
@@ -35,7 +35,7 @@ impl Recovery {
     pub fn replay(&mut self, replicas: &mut Replicas, record: &[u8]) -> Result<(), String> {
         self.closed = None;
         let segments = core::mem::take(&mut self.segments);
-        let earlier_pages = self.image.take();
+        let earlier_pages = self.snapshot.take();
         match Entry::decode(record)? {
             Entry::Seal { role, generation } => {
                 let replica = replicas.replica(&role);
@@ -53,14 +53,16 @@ impl Recovery {
             }
             Entry::Patch { .. } => {}
             Entry::Page { role, pos, first, last, pairs } => {
-                let Some(mut image) = first.then(State::new).or(earlier_pages) else {
+                let Some(mut snapshot) = first.then(State::new).or(earlier_pages) else {
                     return Ok(());
                 };
-                extend(&mut image, pairs.into_owned());
+                extend(&mut snapshot, pairs.into_owned());
                 if !last {
-                    self.image = Some(image);
+                    self.snapshot = Some(snapshot);
                 } else if pos > replicas.last_of(&role) {
-                    replicas.edit(&role, Lsn::default(), |log| *log = Log::from_image(pos, image));
+                    replicas.edit(&role, Lsn::default(), |log| {
+                        *log = Log::from_snapshot(pos, snapshot)
+                    });
                 }
             }
             // While the older files are there, they give the same state.
@@ -70,8 +72,9 @@ impl Recovery {
                 let (pos, mut partial) = (page.pos, earlier.map(|it| it.1).unwrap_or_default());
                 match partial.add(page) {
                     Added::All(state) => {
-                        replicas
-                            .edit(&role, Lsn::default(), |log| *log = Log::from_image(pos, state));
+                        replicas.edit(&role, Lsn::default(), |log| {
+                            *log = Log::from_snapshot(pos, state)
+                        });
                     }
                     Added::More => self.copy = Some((role, partial)),
                     Added::Nothing => {}
@@ -85,15 +88,17 @@ impl Recovery {
             Entry::Dropped(slot) => {
                 replicas.forget(slot);
             }
-            Entry::Levelled { slot, epoch, chunks } => {
-                _ = replicas.set_levelled(slot, epoch, chunks)
+            Entry::CaughtUp { slot, epoch, chunks } => {
+                _ = replicas.set_caught_up(slot, epoch, chunks)
             }
-            Entry::Marks { blank, levelled, chunks } => replicas.set_marks(blank, levelled, chunks),
+            Entry::Marks { blank, caught_up_in, chunks } => {
+                replicas.set_marks(blank, caught_up_in, chunks)
+            }
             Entry::Closed { by, trusted } => {
                 (self.closed, self.segments) = (Some((by, trusted.into_iter().collect())), segments)
             }
             Entry::Takedowns { count, chunks } => {
-                (replicas.takedowns, replicas.levelled_chunks) = (count, chunks)
+                (replicas.takedowns, replicas.caught_up_chunks) = (count, chunks)
             }
             Entry::Segments(segments) => self.segments = segments,
         }

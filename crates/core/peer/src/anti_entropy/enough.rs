@@ -1,50 +1,50 @@
 //! When a member has heard from enough others to have everything that a slot ever acknowledged.
 
-use crate::shelf::{Shelf, Slot};
+use crate::local_store::{LocalStore, Slot};
 use selvedge_types::{Cx, PeerId, SlotConfig, SlotId, TrustLevel, ViewVersion};
 use selvedge_view::View;
 use serde::{Deserialize, Serialize};
 
 /// What a member says about its own copy.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Claim {
+pub struct CopyState {
     pub trust_level: TrustLevel,
-    /// The last epoch in which it was level. A doubted member gives the last that its disk
+    /// The last epoch in which it was caught up. A doubted member gives the last that its disk
     /// records: a rollback can lose what came after that record, but not what came before.
-    pub level: ViewVersion,
+    pub caught_up_in: ViewVersion,
 }
 
-impl Claim {
-    pub fn own(shelf: &Shelf, slot: SlotId, held: &Slot) -> Claim {
-        let level = match held.trust_level {
+impl CopyState {
+    pub fn own(store: &LocalStore, slot: SlotId, held: &Slot) -> CopyState {
+        let caught_up_in = match held.trust_level {
             TrustLevel::Blank => ViewVersion(0),
-            _ => held.level.max(shelf.replicas.levelled(slot)),
+            _ => held.caught_up_in.max(store.replicas.caught_up_in(slot)),
         };
-        Claim { trust_level: held.trust_level, level }
+        CopyState { trust_level: held.trust_level, caught_up_in }
     }
 
     /// What holds of a copy whose parts were taken under these two claims.
-    pub fn least(self, other: Claim) -> Claim {
-        Claim {
+    pub fn least(self, other: CopyState) -> CopyState {
+        CopyState {
             trust_level: self.trust_level.min(other.trust_level),
-            level: self.level.min(other.level),
+            caught_up_in: self.caught_up_in.min(other.caught_up_in),
         }
     }
 }
 
-/// Whether `peer` can have nothing that a member who was level in `level`, and the members that
-/// have been up since, don't also have.
-pub fn is_excused(view: &View, peer: PeerId, level: ViewVersion) -> bool {
-    !view.is_up(peer) && view.member(peer).is_some_and(|member| member.since <= level)
+/// Whether `peer` can have nothing that a member who had caught up in `caught_up_in`, and the
+/// members that have been up since, don't also have.
+pub fn is_excused(view: &View, peer: PeerId, caught_up_in: ViewVersion) -> bool {
+    !view.is_up(peer) && view.member(peer).is_some_and(|member| member.since <= caught_up_in)
 }
 
-/// `claims` are those of the members whose data the peer has taken, itself included.
-/// `heard_all` says that they are all the members that are up.
+/// `copies` are those of the members whose data the peer has taken, itself included. `heard_all`
+/// says that they are all the members that are up.
 pub fn is_enough(
     cx: &mut Cx,
     view: &View,
     config: &SlotConfig,
-    claims: &[(PeerId, Claim)],
+    copies: &[(PeerId, CopyState)],
     heard_all: bool,
 ) -> bool {
     let lost = |peer| !view.is_up(peer) && view.member(peer).is_some_and(|member| member.lost);
@@ -56,14 +56,14 @@ pub fn is_enough(
         cx.mark("level-incomplete-slot");
         return exhausted;
     }
-    let level = claims.iter().map(|(_, claim)| claim.level).max().unwrap_or_default();
-    if level == config.epoch {
+    let caught_up_in = copies.iter().map(|(_, copy)| copy.caught_up_in).max().unwrap_or_default();
+    if caught_up_in == config.epoch {
         return true;
     }
     let answer = |peer| {
-        let claim = claims.iter().find(|(from, _)| *from == peer);
-        let excused = || is_excused(view, peer, level).then_some(TrustLevel::Trusted);
-        claim.map(|(_, claim)| claim.trust_level).or_else(excused)
+        let copy = copies.iter().find(|(from, _)| *from == peer);
+        let excused = || is_excused(view, peer, caught_up_in).then_some(TrustLevel::Trusted);
+        copy.map(|(_, copy)| copy.trust_level).or_else(excused)
     };
     if config.is_enough(answer) {
         return true;

@@ -16,7 +16,7 @@ pub enum Entry<'a> {
     /// The replica refuses lower generations from now on.
     Seal { role: RoleId, generation: Generation },
     /// Changes a log that ends at `from`. After a checkpoint has removed the start of the journal,
-    /// those that precede the role's image fit nothing and are skipped.
+    /// those that precede the role's snapshot fit nothing and are skipped.
     Patch { role: RoleId, from: Pos, rewind: Option<Rewind>, records: Cow<'a, [Record]> },
     /// Part of a role's whole state. It replaces the log once the last page has been read.
     Page { role: RoleId, pos: Pos, first: bool, last: bool, pairs: Cow<'a, [Pair]> },
@@ -25,9 +25,9 @@ pub enum Entry<'a> {
     /// Everything about the slot is forgotten.
     Dropped(SlotId),
     /// The disk had everything that the slot acknowledged before `epoch`, if `chunks` is intact.
-    Levelled { slot: SlotId, epoch: ViewVersion, chunks: Extent },
-    /// Replaces every `Levelled`. With `blank`, a slot that has none is known to have lost data.
-    Marks { blank: bool, levelled: Vec<(SlotId, ViewVersion)>, chunks: Extent },
+    CaughtUp { slot: SlotId, epoch: ViewVersion, chunks: Extent },
+    /// Replaces every `CaughtUp`. With `blank`, a slot that has none is known to have lost data.
+    Marks { blank: bool, caught_up_in: Vec<(SlotId, ViewVersion)>, chunks: Extent },
     /// Ends the orderly stop of the process `by`, with the slots that were trusted and complete.
     Closed { by: Incarnation, trusted: Vec<SlotId> },
     /// The segments that held anything at an orderly stop.

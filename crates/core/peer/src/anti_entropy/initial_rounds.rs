@@ -3,37 +3,37 @@
 //! When a large fabric is founded, every peer has a hundred links to open. All at once, the
 //! handshakes would keep the processors from the proofs and the roles. So they are spread out.
 
-use crate::shelf::Shelf;
+use crate::local_store::LocalStore;
 use alloc::vec::Vec;
 use selvedge_types::{Cx, Duration, SlotId, Time};
 
-/// How long the introductions take, for each member of the roster and at most.
+/// How long the initial rounds take, for each member of the roster and at most.
 const SPAN_PER_MEMBER: Duration = Duration::from_millis(10);
 const LONGEST_SPAN: Duration = Duration::from_secs(60);
 
-pub struct Introductions {
+pub struct InitialRounds {
     /// The next is the last.
     slots: Vec<SlotId>,
     gap: Duration,
     next_at: Time,
 }
 
-impl Introductions {
+impl InitialRounds {
     /// `None` if the slots may as well be compared at once.
-    pub fn plan(cx: &mut Cx, shelf: &Shelf) -> Option<Introductions> {
-        let members = shelf.view.roster_len();
+    pub fn plan(cx: &mut Cx, store: &LocalStore) -> Option<InitialRounds> {
+        let members = store.view.roster_len();
         // In a small roster, asking one fellow at a time spreads the links as thinly, and takes one
         // message for all the slots that two peers share.
         if members <= cx.probe.scale.sparse_links && !cx.rare("level-introduces") {
             return None;
         }
-        let mut slots: Vec<_> = shelf.slots.iter().map(|(slot, _)| slot).collect();
+        let mut slots: Vec<_> = store.slots.iter().map(|(slot, _)| slot).collect();
         // In one order, fellows would dial each other together. A failover needs its link first.
         cx.rng.shuffle(&mut slots);
-        slots.sort_by_key(|&slot| shelf.view.declared_in(slot).next().is_some());
+        slots.sort_by_key(|&slot| store.view.declared_in(slot).next().is_some());
         let span = SPAN_PER_MEMBER.saturating_mul(members as u32).min(LONGEST_SPAN);
         let gap = span.checked_div(slots.len() as u32)?;
-        Some(Introductions { slots, gap, next_at: cx.now + cx.rng.between(gap / 2, gap) })
+        Some(InitialRounds { slots, gap, next_at: cx.now + cx.rng.between(gap / 2, gap) })
     }
 
     /// The next slot to compare, unless the processors have more pressing work.

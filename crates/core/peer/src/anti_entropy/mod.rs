@@ -1,33 +1,33 @@
 //! Holders catching up with each other.
 //!
 //! A member asks the others what they have of a slot in the present epoch, and takes whatever it
-//! lacks: seals, fences and role logs in full, and chunks by name. It is *level* once it has done
-//! so with enough of them to have seen everything acknowledged in earlier epochs. That ends a
+//! lacks: seals, fences and role logs in full, and chunks by name. It is *caught up* once it has
+//! done so with enough of them to have seen everything acknowledged in earlier epochs. That ends a
 //! restarted disk's doubt, fills an incoming holder, and lets two holders carry on as if a third
 //! that is down did not count. The same exchange, some time after a write, restores third copies.
 
-mod agenda;
 mod asking;
 mod enough;
 mod flow;
-mod introductions;
+mod initial_rounds;
+mod queue;
 mod report;
 mod survivor;
 mod written;
 
+use crate::data_plane::Upcalls;
 use crate::health::Pinned;
-use crate::holding::Asks;
+use crate::local_store::{LocalStore, Pos, Slot};
 use crate::replication::Pulls;
-use crate::shelf::{Pos, Shelf, Slot};
-use agenda::Agenda;
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{boxed::Box, vec::Vec};
 use arrayvec::ArrayVec;
-use enough::{Claim, is_enough};
+use enough::{CopyState, is_enough};
 use flow::{BatchNumber, Flow};
-use introductions::Introductions;
+use initial_rounds::InitialRounds;
+use queue::QuestionQueue;
 use report::Report;
-pub use report::{LevellingMessage, disclaim};
+pub use report::{AntiEntropyMessage, disclaim};
 use selvedge_store::Lsn;
 use selvedge_types::{Cx, Duration, PeerId, RoleId, SlotId, Time, TrustLevel, ViewVersion};
 use selvedge_view::MemberRequest;
@@ -44,34 +44,34 @@ const BRIEF_COPY: Duration = Duration::from_secs(2);
 
 /// How far the peer has got with one other member.
 enum Progress {
-    /// The question is on the agenda, or waits for room in the window.
+    /// The question is in the queue, or waits for room in the window.
     Listed,
     Asked(BatchNumber),
     /// Waiting for these logs, and for the chunk names if there is a ticket.
     Taking {
-        claim: Claim,
+        copy: CopyState,
         logs: Vec<(RoleId, Pos)>,
         ticket: Option<u64>,
         /// The last role of this page, if another follows.
         until: Option<RoleId>,
     },
-    Taken(Claim),
+    Taken(CopyState),
 }
 
 struct Round {
     sources: ArrayVec<(PeerId, Progress), 3>,
     /// For a source whose report takes several pages: the last role taken, and the least that
     /// the source has claimed, since it may restart between pages.
-    paged: BTreeMap<PeerId, (RoleId, Claim)>,
+    paged: BTreeMap<PeerId, (RoleId, CopyState)>,
     retry_at: Time,
     retries: u32,
-    /// Whether a role, a request or a move waits for it, so that its questions skip the agenda.
+    /// Whether a role, a request or a move waits for it, so that its questions skip the queue.
     is_urgent: bool,
     /// Since when it has been copying role logs, if it had to.
     copying_since: Option<Time>,
 }
 
-pub struct Levelling {
+pub struct AntiEntropy {
     rounds: BTreeMap<SlotId, Box<Round>>,
     retry_at: Time,
     /// Slots whose rounds are yet to begin, and when the next of them may.
@@ -79,8 +79,8 @@ pub struct Levelling {
     begin_at: Time,
     /// Questions wait for the end of the batch, so that each pair of peers shares a message.
     flow: Flow,
-    agenda: Agenda,
-    introductions: Option<Introductions>,
+    queue: QuestionQueue,
+    initial_rounds: Option<InitialRounds>,
     /// Slots whose copies may differ, and when to compare them.
     unaudited: BTreeSet<SlotId>,
     audit_at: Time,
@@ -95,16 +95,16 @@ pub struct Levelling {
     tickets: u32,
 }
 
-impl Levelling {
-    pub fn new() -> Levelling {
-        Levelling {
+impl AntiEntropy {
+    pub fn new() -> AntiEntropy {
+        AntiEntropy {
             rounds: BTreeMap::new(),
             retry_at: Time::NEVER,
             unbegun: BTreeSet::new(),
             begin_at: Time::NEVER,
             flow: Flow::default(),
-            agenda: Agenda::default(),
-            introductions: None,
+            queue: QuestionQueue::default(),
+            initial_rounds: None,
             unaudited: BTreeSet::new(),
             audit_at: Time::NEVER,
             written: Written::default(),
@@ -121,75 +121,75 @@ impl Levelling {
     pub fn on_view(
         &mut self,
         cx: &mut Cx,
-        shelf: &mut Shelf,
-        asks: &mut Asks,
+        store: &mut LocalStore,
+        upcalls: &mut Upcalls,
         (entered, skipped): (&[SlotId], bool),
     ) {
-        self.flow.on_view(&shelf.view);
-        self.survivors.on_view(cx, shelf, (entered, skipped), |member_request| {
-            asks.member_requests.push(member_request)
+        self.flow.on_view(&store.view);
+        self.survivors.on_view(cx, store, (entered, skipped), |member_request| {
+            upcalls.member_requests.push(member_request)
         });
-        entered.iter().for_each(|&slot| self.on_epoch(cx, shelf, slot));
-        self.caught_up.take_if(|(since, _)| shelf.slots.caught_up() != Some(*since));
+        entered.iter().for_each(|&slot| self.on_epoch(cx, store, slot));
+        self.caught_up.take_if(|(since, _)| store.slots.caught_up() != Some(*since));
     }
 
     /// Earlier answers about the slot count for nothing now.
-    fn on_epoch(&mut self, cx: &mut Cx, shelf: &mut Shelf, slot: SlotId) {
+    fn on_epoch(&mut self, cx: &mut Cx, store: &mut LocalStore, slot: SlotId) {
         self.rounds.remove(&slot);
-        let must = must_level(shelf, slot);
-        let may_settle = !must || shelf.slots.get(slot).is_some_and(Slot::has_gathered);
-        if must && shelf.trusted_slot(slot).is_none() {
-            self.begin(cx, shelf, slot);
+        let must = must_catch_up(store, slot);
+        let may_settle = !must || store.slots.get(slot).is_some_and(Slot::has_gathered);
+        if must && store.trusted_slot(slot).is_none() {
+            self.begin(cx, store, slot);
         } else if must {
             self.unbegun.insert(slot);
-            if is_moving(shelf, slot) {
+            if is_moving(store, slot) {
                 self.begin_at = self.begin_at.min(cx.now);
             } else if self.begin_at == Time::NEVER {
-                let down = (shelf.view.roster_len() - shelf.view.up_count()) as u32;
+                let down = (store.view.roster_len() - store.view.up_count()) as u32;
                 let wait = (WAIT_PER_DOWN_PEER * down).min(LONGEST_WAIT);
                 self.begin_at = cx.now + cx.rng.between(wait / 3, wait);
             }
         } else {
-            self.audit_later(cx, shelf, slot);
+            self.audit_later(cx, store, slot);
         }
         if may_settle {
-            self.settle(cx, shelf, slot);
+            self.settle(cx, store, slot);
         }
     }
 
     /// Another member may lack something of the slot, or have something that this one lacks.
-    pub fn audit_later(&mut self, cx: &mut Cx, shelf: &Shelf, slot: SlotId) {
+    pub fn audit_later(&mut self, cx: &mut Cx, store: &LocalStore, slot: SlotId) {
         self.unaudited.insert(slot);
-        self.plan_audit(cx, shelf);
+        self.plan_audit(cx, store);
     }
 
     /// The slot was sent a chunk, which another member may have missed.
-    pub fn on_stored(&mut self, cx: &mut Cx, shelf: &Shelf, chunk: Pinned) {
-        let slot = chunk.slot(shelf);
+    pub fn on_stored(&mut self, cx: &mut Cx, store: &LocalStore, chunk: Pinned) {
+        let slot = chunk.slot(store);
         // A question that is asked again may tell one member of the chunk, and not the other.
         match self.rounds.contains_key(&slot) {
             true => _ = self.unaudited.insert(slot),
             false => self.written.on_stored(slot, chunk),
         }
-        self.plan_audit(cx, shelf);
+        self.plan_audit(cx, store);
     }
 
     /// The members that this one listens for have the chunk too.
-    pub fn on_receipts(&mut self, shelf: &Shelf, chunk: Pinned) {
-        self.written.on_receipts(chunk.slot(shelf), chunk);
+    pub fn on_receipts(&mut self, store: &LocalStore, chunk: Pinned) {
+        self.written.on_receipts(chunk.slot(store), chunk);
     }
 
-    fn plan_audit(&mut self, cx: &mut Cx, shelf: &Shelf) {
+    fn plan_audit(&mut self, cx: &mut Cx, store: &LocalStore) {
         if self.audit_at == Time::NEVER {
-            let after = shelf.tuning.audit_after;
+            let after = store.tuning.audit_after;
             self.audit_at = cx.now + cx.rng.between(after / 2, after);
         }
     }
 
     /// The peer may lack takedowns, which the rounds under way may have asked too early to find.
-    pub fn compare_all(&mut self, cx: &Cx, shelf: &Shelf) {
+    pub fn compare_all(&mut self, cx: &Cx, store: &LocalStore) {
         self.rounds.clear();
-        self.unbegun.extend(shelf.slots.iter().map(|(slot, _)| slot));
+        self.unbegun.extend(store.slots.iter().map(|(slot, _)| slot));
         self.begin_at = cx.now;
     }
 
@@ -199,9 +199,9 @@ impl Levelling {
     }
 
     /// The peer is new. It may have missed something too, but more likely all others are new as well.
-    pub fn introduce(&mut self, cx: &mut Cx, shelf: &Shelf) {
-        self.introductions = Introductions::plan(cx, shelf);
-        match self.introductions {
+    pub fn begin_initial_rounds(&mut self, cx: &mut Cx, store: &LocalStore) {
+        self.initial_rounds = InitialRounds::plan(cx, store);
+        match self.initial_rounds {
             Some(_) => self.unaudited.clear(),
             None => self.audit_now(cx),
         }
@@ -210,32 +210,32 @@ impl Levelling {
     pub fn on_message(
         &mut self,
         cx: &mut Cx,
-        shelf: &mut Shelf,
+        store: &mut LocalStore,
         pulls: &mut Pulls,
         from: PeerId,
-        message: LevellingMessage,
+        message: AntiEntropyMessage,
     ) {
         match message {
-            LevellingMessage::RequestKind(questions, number) => {
-                for (slot, same) in report::answer(cx, shelf, from, &questions, number) {
+            AntiEntropyMessage::RequestKind(questions, number) => {
+                for (slot, same) in report::answer(cx, store, from, &questions, number) {
                     if same {
                         self.written.forget(slot);
-                    } else if shelf.slots.get(slot).is_some_and(|held| !held.has_gathered())
-                        && !must_level(shelf, slot)
+                    } else if store.slots.get(slot).is_some_and(|held| !held.has_gathered())
+                        && !must_catch_up(store, slot)
                         && !self.rounds.contains_key(&slot)
                     {
                         // The asker may have restarted, and forgotten that this peer missed a write.
-                        self.begin(cx, shelf, slot);
+                        self.begin(cx, store, slot);
                     } else {
-                        self.audit_later(cx, shelf, slot);
+                        self.audit_later(cx, store, slot);
                     }
                 }
                 // The link is open now, and the questions share a packet with the answers.
-                self.ask_all(cx, from, asking::gap(shelf));
+                self.ask_all(cx, from, asking::gap(store));
             }
-            LevellingMessage::Tell(reports, number) => {
+            AntiEntropyMessage::Tell(reports, number) => {
                 for report in reports {
-                    self.take(cx, shelf, pulls, from, report);
+                    self.take(cx, store, pulls, from, report);
                 }
                 if let Some(number) = number {
                     self.on_answer(cx, from, number);
@@ -247,37 +247,37 @@ impl Levelling {
     fn take(
         &mut self,
         cx: &mut Cx,
-        shelf: &mut Shelf,
+        store: &mut LocalStore,
         pulls: &mut Pulls,
         from: PeerId,
         report: Report,
     ) {
-        let Report { slot, epoch, claim, same_chunks, logs, fences, after, until } = report;
-        let current = shelf.slots.get(slot).is_some_and(|held| held.config.epoch == epoch);
+        let Report { slot, epoch, copy, same_chunks, logs, fences, after, until } = report;
+        let current = store.slots.get(slot).is_some_and(|held| held.config.epoch == epoch);
         // This answers an earlier question. The present one will now never be asked, and it might
         // have shown the member that it lacks something.
         let is_unasked =
             |(peer, it): &(_, Progress)| *peer == from && matches!(it, Progress::Listed);
         if current && self.rounds.get(&slot).is_some_and(|it| it.sources.iter().any(is_unasked)) {
-            self.audit_later(cx, shelf, slot);
+            self.audit_later(cx, store, slot);
         }
         let Some(round) = self.rounds.get_mut(&slot).filter(|_| current) else { return };
         let paged = round.paged.get(&from);
         if paged.map(|(role, _)| role) != after.as_ref() {
             return;
         }
-        let claim = paged.map_or(claim, |(_, earlier)| claim.least(*earlier));
+        let copy = paged.map_or(copy, |(_, earlier)| copy.least(*earlier));
         let asked = |(peer, progress): &&mut (PeerId, Progress)| {
             *peer == from && matches!(progress, Progress::Asked(_) | Progress::Listed)
         };
         let Some((_, progress)) = round.sources.iter_mut().find(asked) else { return };
         for fence in &fences {
-            shelf.replicas.raise_fence(slot, fence);
+            store.replicas.raise_fence(slot, fence);
         }
         let mut lacking = Vec::new();
         for (role, seal, last) in logs {
-            shelf.replicas.seal(&role, seal);
-            if shelf.replicas.last_of(&role) < last {
+            store.replicas.seal(&role, seal);
+            if store.replicas.last_of(&role) < last {
                 pulls.queue(&role, from, last);
                 lacking.push((role, last));
             }
@@ -288,14 +288,14 @@ impl Levelling {
         let ticket = (!same_chunks && until.is_none()).then(|| {
             self.tickets = self.tickets.wrapping_add(1);
             let ticket = u64::from(self.tickets) << 32 | u64::from(slot.0);
-            shelf.chunks.learn(cx, slot, from, epoch, ticket);
+            store.chunks.learn(cx, slot, from, epoch, ticket);
             ticket
         });
-        *progress = Progress::Taking { claim, logs: lacking, ticket, until };
-        self.review(cx, shelf, slot);
+        *progress = Progress::Taking { copy, logs: lacking, ticket, until };
+        self.review(cx, store, slot);
     }
 
-    pub fn on_learned(&mut self, cx: &mut Cx, shelf: &mut Shelf, learned: u64, ok: bool) {
+    pub fn on_learned(&mut self, cx: &mut Cx, store: &mut LocalStore, learned: u64, ok: bool) {
         let slot = SlotId(learned as u32);
         for (_, progress) in
             self.rounds.get_mut(&slot).into_iter().flat_map(|round| &mut round.sources)
@@ -308,93 +308,95 @@ impl Levelling {
                 _ => {}
             }
         }
-        self.review(cx, shelf, slot);
+        self.review(cx, store, slot);
     }
 
     /// Sees whether the slot's round has got anywhere.
-    pub fn review(&mut self, cx: &mut Cx, shelf: &mut Shelf, slot: SlotId) {
+    pub fn review(&mut self, cx: &mut Cx, store: &mut LocalStore, slot: SlotId) {
         let Some(round) = self.rounds.get_mut(&slot) else { return };
-        let mut claims = ArrayVec::<(PeerId, Claim), 4>::new();
+        let mut copies = ArrayVec::<(PeerId, CopyState), 4>::new();
         let mut turns_page = false;
         for (peer, progress) in &mut round.sources {
-            if let Progress::Taking { claim, logs, ticket, until } = progress {
+            if let Progress::Taking { copy, logs, ticket, until } = progress {
                 // From the end only, so that a slot of many roles isn't searched after each pull.
-                while logs.pop_if(|(role, last)| shelf.replicas.last_of(role) >= *last).is_some() {}
+                while logs.pop_if(|(role, last)| store.replicas.last_of(role) >= *last).is_some() {}
                 if logs.is_empty() && ticket.is_none() {
                     *progress = if let Some(until) = until.take() {
-                        round.paged.insert(*peer, (until, *claim));
+                        round.paged.insert(*peer, (until, *copy));
                         (round.retries, turns_page) = (0, true);
                         Progress::Listed
                     } else {
                         round.paged.remove(peer);
-                        Progress::Taken(*claim)
+                        Progress::Taken(*copy)
                     };
                 }
             }
-            if let Progress::Taken(claim) = progress {
-                claims.push((*peer, *claim));
+            if let Progress::Taken(copy) = progress {
+                copies.push((*peer, *copy));
             }
         }
-        let heard_all = claims.len() == round.sources.len();
+        let heard_all = copies.len() == round.sources.len();
         self.compared.extend(heard_all.then_some(slot));
         let is_fresh = round.copying_since.is_none_or(|since| cx.now - since <= BRIEF_COPY);
         if turns_page {
             self.dispatch(cx, slot);
         }
-        let (Some(me), Some(held)) = (shelf.me, shelf.slots.get(slot)) else { return };
-        let is_fellow = |(peer, _): &(PeerId, Claim)| *peer != me && held.config.up.contains(peer);
-        assert!(claims.iter().all(is_fellow), "a round counts only its own epoch's members");
-        let hasty = cx.bug("level-from-any-one") && !claims.is_empty();
-        claims.push((me, Claim::own(shelf, slot, held)));
-        if !held.is_level()
-            && (is_enough(cx, &shelf.view, &held.config, &claims, heard_all) || hasty)
-            && let Some(held) = shelf.slots.get_mut(slot)
+        let (Some(me), Some(held)) = (store.me, store.slots.get(slot)) else { return };
+        let is_fellow =
+            |(peer, _): &(PeerId, CopyState)| *peer != me && held.config.up.contains(peer);
+        assert!(copies.iter().all(is_fellow), "a round counts only its own epoch's members");
+        let hasty = cx.bug("level-from-any-one") && !copies.is_empty();
+        copies.push((me, CopyState::own(store, slot, held)));
+        if !held.is_caught_up()
+            && (is_enough(cx, &store.view, &held.config, &copies, heard_all) || hasty)
+            && let Some(held) = store.slots.get_mut(slot)
         {
             assert!(held.config.up.contains(&me), "a holder that is down levels with nobody");
             if held.trust_level != TrustLevel::Trusted {
                 self.survivors.forget(slot);
             }
-            (held.trust_level, held.level) = (TrustLevel::Trusted, held.config.epoch);
+            (held.trust_level, held.caught_up_in) = (TrustLevel::Trusted, held.config.epoch);
             self.trusted.push(slot);
-            self.settle(cx, shelf, slot);
-        } else if let Some(held) = shelf.slots.get_mut(slot)
+            self.settle(cx, store, slot);
+        } else if let Some(held) = store.slots.get_mut(slot)
             && heard_all
             && !held.config.missing.is_empty()
             && !held.has_gathered()
         {
-            held.pooled = held.config.epoch;
-            self.settle(cx, shelf, slot);
+            held.merged = held.config.epoch;
+            self.settle(cx, store, slot);
         }
-        if heard_all && shelf.slots.get(slot).is_some_and(Slot::has_gathered) {
-            shelf.slots.clear_suspect(slot);
+        if heard_all && store.slots.get(slot).is_some_and(Slot::has_gathered) {
+            store.slots.clear_suspect(slot);
         }
         if heard_all && is_fresh {
-            shelf.slots.mark_caught_up(slot);
+            store.slots.mark_caught_up(slot);
         }
-        if heard_all && shelf.slots.is_behind(slot) {
+        if heard_all && store.slots.is_behind(slot) {
             cx.mark("level-catches-up-again");
-            self.begin(cx, shelf, slot);
-        } else if heard_all && !must_level(shelf, slot) {
+            self.begin(cx, store, slot);
+        } else if heard_all && !must_catch_up(store, slot) {
             self.rounds.remove(&slot);
         }
     }
 
-    /// Acts on a slot that is level and has every chunk's bytes.
-    pub fn settle(&mut self, cx: &mut Cx, shelf: &mut Shelf, slot: SlotId) {
-        let (Some(me), Some(held)) = (shelf.me, shelf.slots.get(slot)) else { return };
-        let (config, is_filled) = (&held.config, shelf.chunks.is_filled(slot));
+    /// Acts on a slot that is caught up and has every chunk's bytes.
+    pub fn settle(&mut self, cx: &mut Cx, store: &mut LocalStore, slot: SlotId) {
+        let (Some(me), Some(held)) = (store.me, store.slots.get(slot)) else { return };
+        let (config, is_filled) = (&held.config, store.chunks.is_filled(slot));
         if is_filled && held.trust_level == TrustLevel::Trusted {
-            shelf.chunks.mark_intact(slot);
-            let recorded = shelf.replicas.levelled(slot);
-            let newly_down = |&peer: &PeerId| !enough::is_excused(&shelf.view, peer, recorded);
+            store.chunks.mark_intact(slot);
+            let recorded = store.replicas.caught_up_in(slot);
+            let newly_down = |&peer: &PeerId| !enough::is_excused(&store.view, peer, recorded);
             let mut down = config.holders.iter().filter(|peer| !config.up.contains(peer));
-            // A blank slot's last body may come after the epoch has changed, when it is not level.
-            let is_mended = shelf.replicas.is_blank(slot) && held.level > ViewVersion(0);
+            // A blank slot's last body may come after the epoch has changed, when it is not caught
+            // up.
+            let is_mended = store.replicas.is_blank(slot) && held.caught_up_in > ViewVersion(0);
             if is_mended {
-                shelf.replicas.record_levelled(slot, held.level, shelf.chunks.extent());
-            } else if held.is_level() && down.any(newly_down) {
-                let (chunks, members) = (shelf.chunks.extent(), shelf.view.roster_len());
-                shelf.replicas.note_levelled(cx, (slot, held.level, chunks), members);
+                store.replicas.record_caught_up(slot, held.caught_up_in, store.chunks.extent());
+            } else if held.is_caught_up() && down.any(newly_down) {
+                let (chunks, members) = (store.chunks.extent(), store.view.roster_len());
+                store.replicas.note_caught_up(cx, (slot, held.caught_up_in, chunks), members);
             }
         }
         if !(held.has_gathered() && (is_filled || cx.bug("move-ready-before-copy"))) {
@@ -408,11 +410,11 @@ impl Levelling {
                 held.trust_level == TrustLevel::Trusted || !config.missing.is_empty(),
                 "only a trusted holder is ready for a complete slot's move"
             );
-            self.ready.push_back((shelf.replicas.journal().last(), slot, config.placed));
+            self.ready.push_back((store.replicas.journal().last(), slot, config.placed));
         }
     }
 
-    /// The slots that became level since the last call.
+    /// The slots that caught up since the last call.
     pub fn take_trusted(&mut self) -> Vec<SlotId> {
         core::mem::take(&mut self.trusted)
     }
@@ -425,27 +427,27 @@ impl Levelling {
     /// The slots that have not been compared in this epoch, though a holder is down or a round has
     /// been retried. A member that went down or restarted may have been the only one to know that
     /// this peer missed a write.
-    pub fn uncompared<'a>(&'a self, shelf: &'a Shelf) -> impl Iterator<Item = SlotId> + 'a {
+    pub fn uncompared<'a>(&'a self, store: &'a LocalStore) -> impl Iterator<Item = SlotId> + 'a {
         let is_open = |(_, progress): &(PeerId, Progress)| !matches!(progress, Progress::Taken(_));
-        let slots = shelf.slots.iter().filter(|(_, held)| !held.has_gathered());
+        let slots = store.slots.iter().filter(|(_, held)| !held.has_gathered());
         let slots = slots.filter(move |(slot, held)| match self.rounds.get(slot) {
             Some(round) => {
                 (held.has_loss() || round.retries > 0) && round.sources.iter().any(is_open)
             }
             None => held.has_loss(),
         });
-        let is_holder = |held: &Slot| shelf.me.is_some_and(|me| held.config.holders.contains(&me));
+        let is_holder = |held: &Slot| store.me.is_some_and(|me| held.config.holders.contains(&me));
         slots.filter(move |(_, held)| is_holder(held)).map(|(slot, _)| slot)
     }
 
     /// The holders of the slot that are silent, or whose answers count as silence.
-    pub fn waiting_for(&self, shelf: &Shelf, slot: SlotId) -> Vec<PeerId> {
-        let (Some(held), Some(round)) = (shelf.slots.get(slot), self.rounds.get(&slot)) else {
+    pub fn waiting_for(&self, store: &LocalStore, slot: SlotId) -> Vec<PeerId> {
+        let (Some(held), Some(round)) = (store.slots.get(slot), self.rounds.get(&slot)) else {
             return Vec::new();
         };
         let trust_level = |holder| match round.sources.iter().find(|(peer, _)| *peer == holder) {
-            Some((_, Progress::Taken(claim))) => claim.trust_level,
-            _ if shelf.me == Some(holder) => held.trust_level,
+            Some((_, Progress::Taken(copy))) => copy.trust_level,
+            _ if store.me == Some(holder) => held.trust_level,
             _ => TrustLevel::Blank,
         };
         held.config
@@ -456,25 +458,25 @@ impl Levelling {
             .collect()
     }
 
-    pub fn flush(&mut self, cx: &mut Cx, shelf: &Shelf, asks: &mut Asks) {
-        self.send_questions(cx, shelf);
-        let durable = shelf.replicas.journal().durable();
+    pub fn flush(&mut self, cx: &mut Cx, store: &LocalStore, upcalls: &mut Upcalls) {
+        self.send_questions(cx, store);
+        let durable = store.replicas.journal().durable();
         while let Some((_, slot, placed)) = self.ready.pop_front_if(|(lsn, ..)| *lsn <= durable) {
             cx.mark("move-ready");
-            asks.member_requests.push(MemberRequest::MoveReady { slot, placed });
+            upcalls.member_requests.push(MemberRequest::MoveReady { slot, placed });
         }
-        if let Some(since) = shelf.slots.caught_up() {
-            let fresh = (since, Some(shelf.replicas.journal().last()));
+        if let Some(since) = store.slots.caught_up() {
+            let fresh = (since, Some(store.replicas.journal().last()));
             let (_, lsn) = self.caught_up.get_or_insert(fresh);
             if lsn.take_if(|lsn| *lsn <= durable).is_some() {
-                asks.member_requests.push(MemberRequest::CaughtUp { since });
+                upcalls.member_requests.push(MemberRequest::CaughtUp { since });
             }
         }
     }
 
     /// The members that have yet to answer, if requests wait for the slot meanwhile.
-    fn blockers(&self, shelf: &Shelf, slot: SlotId) -> impl Iterator<Item = PeerId> + '_ {
-        let round = self.rounds.get(&slot).filter(|_| shelf.trusted_slot(slot).is_none());
+    fn blockers(&self, store: &LocalStore, slot: SlotId) -> impl Iterator<Item = PeerId> + '_ {
+        let round = self.rounds.get(&slot).filter(|_| store.trusted_slot(slot).is_none());
         let sources = round.into_iter().flat_map(|round| &round.sources);
         let is_late = |(peer, progress): &&(PeerId, Progress)| match progress {
             Progress::Listed => self.flow.is_silent(*peer),
@@ -484,10 +486,10 @@ impl Levelling {
     }
 }
 
-fn is_moving(shelf: &Shelf, slot: SlotId) -> bool {
-    shelf.slots.get(slot).is_some_and(|held| held.config.next.is_some())
+fn is_moving(store: &LocalStore, slot: SlotId) -> bool {
+    store.slots.get(slot).is_some_and(|held| held.config.next.is_some())
 }
 
-fn must_level(shelf: &Shelf, slot: SlotId) -> bool {
-    shelf.slots.must_level(slot)
+fn must_catch_up(store: &LocalStore, slot: SlotId) -> bool {
+    store.slots.must_catch_up(slot)
 }

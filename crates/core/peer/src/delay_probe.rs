@@ -16,10 +16,10 @@ const CANDIDATES: u64 = 10;
 /// Each is replaced within this time, since it may have stopped or its route may have changed.
 const LIFE: Duration = Duration::from_secs(20);
 /// Marks the ids of these pings. The other bits are the time at which one was sent.
-const ECHO: u64 = 7 << 61;
+const DELAY_PROBE: u64 = 7 << 61;
 
 /// A peer that is pinged, one ping at a time.
-struct Echo {
+struct Pinged {
     to: Endpoint,
     until: Time,
     /// When the ping that is on its way was sent.
@@ -30,12 +30,12 @@ struct Echo {
 }
 
 #[derive(Default)]
-pub struct Echoes(ArrayVec<Echo, PEERS>);
+pub struct DelayProbe(ArrayVec<Pinged, PEERS>);
 
-impl Echoes {
+impl DelayProbe {
     /// Whether this is the id of one of these pings.
-    pub fn is_echo(op: OpId) -> bool {
-        op.0 & ECHO == ECHO
+    pub fn is_delay_probe(op: OpId) -> bool {
+        op.0 & DELAY_PROBE == DELAY_PROBE
     }
 
     /// Pings each of the peers that has answered its last ping.
@@ -48,38 +48,44 @@ impl Echoes {
             if let Some(to) = view.endpoint(peer)
                 && view.is_up(peer)
                 && Some(peer) != cx.sender.peer
-                && self.0.iter().all(|echo| echo.to != to)
+                && self.0.iter().all(|pinged| pinged.to != to)
             {
                 let until = now + cx.rng.between(LIFE / 4, LIFE);
-                self.0.push(Echo { to, until, sent: None, shortest: None, delay: Duration::ZERO });
+                self.0.push(Pinged {
+                    to,
+                    until,
+                    sent: None,
+                    shortest: None,
+                    delay: Duration::ZERO,
+                });
             }
         }
-        let ping = Request::new(OpId(ECHO | now.0), RequestKind::Ping);
-        for echo in self.0.iter_mut().filter(|echo| echo.sent.is_none()) {
-            echo.sent = Some(now);
-            cx.send(echo.to, Lane::Control, &ping);
+        let ping = Request::new(OpId(DELAY_PROBE | now.0), RequestKind::Ping);
+        for pinged in self.0.iter_mut().filter(|pinged| pinged.sent.is_none()) {
+            pinged.sent = Some(now);
+            cx.send(pinged.to, Lane::Control, &ping);
         }
     }
 
     pub fn on_pong(&mut self, now: Time, from: Endpoint, op: OpId) {
-        if let Some(echo) = self.0.iter_mut().find(|echo| echo.to == from)
-            && let Some(sent) = echo.sent.take_if(|sent| ECHO | sent.0 == op.0)
+        if let Some(pinged) = self.0.iter_mut().find(|pinged| pinged.to == from)
+            && let Some(sent) = pinged.sent.take_if(|sent| DELAY_PROBE | sent.0 == op.0)
         {
-            let shortest = echo.shortest.map_or(now - sent, |it| it.min(now - sent));
-            (echo.shortest, echo.delay) = (Some(shortest), now - sent - shortest);
+            let shortest = pinged.shortest.map_or(now - sent, |it| it.min(now - sent));
+            (pinged.shortest, pinged.delay) = (Some(shortest), now - sent - shortest);
         }
     }
 
     pub fn forget_pings(&mut self) {
-        self.0.iter_mut().for_each(|echo| (echo.sent, echo.delay) = (None, Duration::ZERO));
+        self.0.iter_mut().for_each(|pinged| (pinged.sent, pinged.delay) = (None, Duration::ZERO));
     }
 
     /// The delay that the last pings met, or those on their way already have.
     pub fn delay(&mut self, now: Time) -> Duration {
-        self.0.retain(|echo| now < echo.until);
-        let delay = |echo: &Echo| {
-            let waited = echo.sent.map_or(Duration::ZERO, |sent| now - sent);
-            Some(echo.delay.max(waited.saturating_sub(echo.shortest?)))
+        self.0.retain(|pinged| now < pinged.until);
+        let delay = |pinged: &Pinged| {
+            let waited = pinged.sent.map_or(Duration::ZERO, |sent| now - sent);
+            Some(pinged.delay.max(waited.saturating_sub(pinged.shortest?)))
         };
         let mut delays: ArrayVec<_, PEERS> = self.0.iter().filter_map(delay).collect();
         delays.sort_unstable();

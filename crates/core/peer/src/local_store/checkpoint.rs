@@ -141,22 +141,23 @@ fn estimate(replicas: &Replicas) -> u64 {
 /// Starts the new file with everything but the roles, and returns those.
 fn write_slots(replicas: &mut Replicas) -> Vec<RoleId> {
     replicas.journal.begin_checkpoint();
-    let (mut levelled, mut fences, mut roles) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut caught_up_in, mut fences, mut roles) = (Vec::new(), Vec::new(), Vec::new());
     for (&slot, contents) in &replicas.slots {
-        if contents.levelled > ViewVersion(0) {
-            levelled.push((slot, contents.levelled));
+        if contents.caught_up_in > ViewVersion(0) {
+            caught_up_in.push((slot, contents.caught_up_in));
         }
         for (role, &generation) in &contents.fences {
             fences.push(Entry::Fence { slot, fence: Fence { role: role.clone(), generation } });
         }
         roles.extend_from_slice(&contents.roles);
     }
-    let marks = Entry::Marks { blank: replicas.blank, levelled, chunks: replicas.levelled_chunks };
+    let marks =
+        Entry::Marks { blank: replicas.blank, caught_up_in, chunks: replicas.caught_up_chunks };
     for entry in [marks].iter().chain(&fences) {
         replicas.write(entry);
     }
     if replicas.takedowns > 0 {
-        replicas.record_takedowns(replicas.takedowns, replicas.levelled_chunks);
+        replicas.record_takedowns(replicas.takedowns, replicas.caught_up_chunks);
     }
     roles
 }

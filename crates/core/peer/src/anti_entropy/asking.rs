@@ -1,19 +1,19 @@
 //! When rounds begin, and when their questions are asked and asked again.
 
 use super::flow::BatchNumber;
-use super::introductions::Introductions;
-use super::report::{LevellingMessage, Question};
-use super::{Levelling, Progress, Round, is_moving, must_level};
-use crate::holding::Asks;
+use super::initial_rounds::InitialRounds;
+use super::report::{AntiEntropyMessage, Question};
+use super::{AntiEntropy, Progress, Round, is_moving, must_catch_up};
+use crate::data_plane::Upcalls;
+use crate::local_store::LocalStore;
 use crate::replication::Pulls;
-use crate::shelf::Shelf;
 use alloc::{boxed::Box, collections::BTreeMap, vec::Vec};
 use arrayvec::ArrayVec;
 use selvedge_types::net::Lane;
 use selvedge_types::{Cx, Duration, PeerId, SlotId, Time};
 
 /// Rounds that no request waits for begin in steps, of this many for each member of the roster. In
-/// a small fabric one view changes every slot, and levelling them all at once would hold up the
+/// a small fabric one view changes every slot, and comparing them all at once would hold up the
 /// roles that must fail over. Each step costs a message to each fellow holder, so larger fabrics
 /// take fewer.
 const ROUNDS_PER_MEMBER: usize = 40;
@@ -25,23 +25,23 @@ const RECOVERY_SLOWDOWN: u32 = 10;
 const FULL_GAP_ROSTER: u32 = 32;
 
 /// The time between one fellow's turn and the next.
-pub(super) fn gap(shelf: &Shelf) -> Duration {
-    let members = (shelf.view.roster_len() as u32).min(FULL_GAP_ROSTER);
-    shelf.tuning.question_gap * members / FULL_GAP_ROSTER
+pub(super) fn gap(store: &LocalStore) -> Duration {
+    let members = (store.view.roster_len() as u32).min(FULL_GAP_ROSTER);
+    store.tuning.question_gap * members / FULL_GAP_ROSTER
 }
 
-impl Levelling {
-    pub(super) fn begin(&mut self, cx: &mut Cx, shelf: &mut Shelf, slot: SlotId) {
-        shelf.replicas.sum_up(slot);
-        let (Some(me), Some(held)) = (shelf.me, shelf.slots.get(slot)) else { return };
+impl AntiEntropy {
+    pub(super) fn begin(&mut self, cx: &mut Cx, store: &mut LocalStore, slot: SlotId) {
+        store.replicas.sum_up(slot);
+        let (Some(me), Some(held)) = (store.me, store.slots.get(slot)) else { return };
         if !held.config.up.contains(&me) {
             return;
         }
         let others = held.config.up.iter().filter(|&&peer| peer != me);
         let sources: ArrayVec<_, 3> = others.map(|&peer| (peer, Progress::Listed)).collect();
-        let has_roles = shelf.replicas.contents(slot).is_some_and(|it| !it.roles.is_empty());
-        let is_urgent = is_moving(shelf, slot) || has_roles && shelf.trusted_slot(slot).is_none();
-        let retry_at = cx.now + 2 * shelf.tuning.resend;
+        let has_roles = store.replicas.contents(slot).is_some_and(|it| !it.roles.is_empty());
+        let is_urgent = is_moving(store, slot) || has_roles && store.trusted_slot(slot).is_none();
+        let retry_at = cx.now + 2 * store.tuning.resend;
         self.retry_at = self.retry_at.min(retry_at);
         let round = Round {
             sources,
@@ -53,20 +53,20 @@ impl Levelling {
         };
         self.rounds.insert(slot, Box::new(round));
         self.dispatch(cx, slot);
-        self.review(cx, shelf, slot);
+        self.review(cx, store, slot);
     }
 
     /// Something waits for this peer to be trusted with the slot, if it is not yet.
-    pub fn hurry(&mut self, cx: &mut Cx, shelf: &Shelf, slot: SlotId) {
+    pub fn hurry(&mut self, cx: &mut Cx, store: &LocalStore, slot: SlotId) {
         let Some(round) = self.rounds.get_mut(&slot) else { return };
-        if !round.is_urgent && shelf.trusted_slot(slot).is_none() {
+        if !round.is_urgent && store.trusted_slot(slot).is_none() {
             cx.mark("level-hurried");
             round.is_urgent = true;
             self.dispatch(cx, slot);
         }
     }
 
-    /// Puts the round's listed questions on the agenda, or if it is urgent, asks them.
+    /// Puts the round's listed questions in the queue, or if it is urgent, asks them.
     pub(super) fn dispatch(&mut self, cx: &Cx, slot: SlotId) {
         let Some(round) = self.rounds.get(&slot) else { return };
         let listed = round.sources.iter().filter(|(_, it)| matches!(it, Progress::Listed));
@@ -74,29 +74,29 @@ impl Levelling {
             if round.is_urgent {
                 self.flow.add(cx.now, fellow, slot, true);
             } else {
-                self.agenda.add(fellow, slot);
+                self.queue.add(fellow, slot);
             }
         }
     }
 
     /// Sends as many of the questions that are still listed as the fellows' windows have room for.
-    pub(super) fn send_questions(&mut self, cx: &mut Cx, shelf: &Shelf) {
+    pub(super) fn send_questions(&mut self, cx: &mut Cx, store: &LocalStore) {
         let now = cx.now;
         let mut question = |fellow, slot, number| {
-            let (held, round) = (shelf.slots.get(slot)?, self.rounds.get_mut(&slot)?);
+            let (held, round) = (store.slots.get(slot)?, self.rounds.get_mut(&slot)?);
             let (_, progress @ Progress::Listed) =
                 round.sources.iter_mut().find(|(peer, _)| *peer == fellow)?
             else {
                 return None;
             };
             *progress = Progress::Asked(number);
-            round.retry_at = now + shelf.tuning.resend * (2 << round.retries.min(2));
+            round.retry_at = now + store.tuning.resend * (2 << round.retries.min(2));
             self.retry_at = self.retry_at.min(round.retry_at);
             let after = round.paged.get(&fellow).map(|(role, _)| role.clone());
-            Some(Question::about(shelf, slot, held, after))
+            Some(Question::about(store, slot, held, after))
         };
         while let Some((fellow, number, batch)) = self.flow.next(now, &mut question) {
-            shelf.send(cx, fellow, Lane::Data, &LevellingMessage::RequestKind(batch, number));
+            store.send(cx, fellow, Lane::Data, &AntiEntropyMessage::RequestKind(batch, number));
         }
     }
 
@@ -115,7 +115,7 @@ impl Levelling {
     }
 
     pub(super) fn ask_all(&mut self, cx: &Cx, fellow: PeerId, gap: Duration) {
-        for slot in self.agenda.take(cx.now, gap, fellow) {
+        for slot in self.queue.take(cx.now, gap, fellow) {
             self.flow.add(cx.now, fellow, slot, false);
         }
     }
@@ -125,35 +125,43 @@ impl Levelling {
     pub fn take_turns(
         &mut self,
         cx: &mut Cx,
-        shelf: &mut Shelf,
+        store: &mut LocalStore,
         is_recovering: impl FnOnce() -> bool,
     ) {
-        if cx.now < self.agenda.next_turn().min(self.next_introduction()) {
+        if cx.now < self.queue.next_turn().min(self.next_initial_round()) {
             return;
         }
         let is_recovering = is_recovering();
         if let Some(slot) =
-            self.introductions.as_mut().and_then(|it| it.turn(cx.now, is_recovering))
+            self.initial_rounds.as_mut().and_then(|it| it.turn(cx.now, is_recovering))
         {
             if !self.rounds.contains_key(&slot) {
-                self.begin(cx, shelf, slot);
+                self.begin(cx, store, slot);
             }
-            self.introductions.take_if(|introductions| introductions.is_over());
+            self.initial_rounds.take_if(|initial_rounds| initial_rounds.is_over());
         }
-        let crowd = ((shelf.view.roster_len() / cx.probe.scale.members_per_slowdown) as u32).max(1);
-        let slowdown = if is_recovering { RECOVERY_SLOWDOWN } else { crowd.min(RECOVERY_SLOWDOWN) };
-        let gap = gap(shelf) * slowdown;
-        while let Some(fellow) = self.agenda.turn(cx.now, shelf.me.unwrap_or(PeerId(0))) {
+        let ingress_pacer =
+            ((store.view.roster_len() / cx.probe.scale.members_per_slowdown) as u32).max(1);
+        let slowdown =
+            if is_recovering { RECOVERY_SLOWDOWN } else { ingress_pacer.min(RECOVERY_SLOWDOWN) };
+        let gap = gap(store) * slowdown;
+        while let Some(fellow) = self.queue.turn(cx.now, store.me.unwrap_or(PeerId(0))) {
             self.ask_all(cx, fellow, gap);
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Cx, shelf: &mut Shelf, pulls: &mut Pulls, asks: &mut Asks) {
+    pub fn tick(
+        &mut self,
+        cx: &mut Cx,
+        store: &mut LocalStore,
+        pulls: &mut Pulls,
+        upcalls: &mut Upcalls,
+    ) {
         if cx.now >= self.retry_at {
             let due = self.rounds.iter().filter(|(_, round)| round.retry_at <= cx.now);
             for slot in due.map(|(&slot, _)| slot).collect::<Vec<_>>() {
-                asks.unanswered.extend(self.blockers(shelf, slot));
-                self.retry(cx, shelf, pulls, slot);
+                upcalls.unanswered.extend(self.blockers(store, slot));
+                self.retry(cx, store, pulls, slot);
             }
             let next = self.rounds.values().map(|round| round.retry_at).min();
             self.retry_at =
@@ -166,12 +174,12 @@ impl Levelling {
             self.begin_at = cx.now;
         }
         if cx.now >= self.begin_at {
-            for _ in 0..ROUNDS_PER_MEMBER * shelf.view.roster_len() {
+            for _ in 0..ROUNDS_PER_MEMBER * store.view.roster_len() {
                 match self.unbegun.pop_first() {
                     Some(slot) if self.rounds.contains_key(&slot) => {
-                        self.audit_later(cx, shelf, slot)
+                        self.audit_later(cx, store, slot)
                     }
-                    Some(slot) => self.begin(cx, shelf, slot),
+                    Some(slot) => self.begin(cx, store, slot),
                     None => break,
                 }
             }
@@ -179,23 +187,23 @@ impl Levelling {
         }
     }
 
-    fn retry(&mut self, cx: &mut Cx, shelf: &mut Shelf, pulls: &mut Pulls, slot: SlotId) {
-        let (Some(_), Some(round)) = (shelf.slots.get(slot), self.rounds.get_mut(&slot)) else {
+    fn retry(&mut self, cx: &mut Cx, store: &mut LocalStore, pulls: &mut Pulls, slot: SlotId) {
+        let (Some(_), Some(round)) = (store.slots.get(slot), self.rounds.get_mut(&slot)) else {
             self.rounds.remove(&slot);
             return;
         };
-        if round.retries >= 3 && !must_level(shelf, slot) {
+        if round.retries >= 3 && !must_catch_up(store, slot) {
             self.rounds.remove(&slot);
-            return self.audit_later(cx, shelf, slot);
+            return self.audit_later(cx, store, slot);
         }
         let is_listed = |(_, progress): &(_, Progress)| matches!(progress, Progress::Listed);
         round.retries += u32::from(!round.sources.iter().any(is_listed));
-        round.retry_at = cx.now + shelf.tuning.resend * (2 << round.retries.min(2));
+        round.retry_at = cx.now + store.tuning.resend * (2 << round.retries.min(2));
         // If every answer is in and they aren't enough, only different answers can help.
         let stuck =
             round.sources.iter().all(|(_, progress)| matches!(progress, Progress::Taken(_)));
         for (peer, progress) in &mut round.sources {
-            self.flow.probe(cx.now, *peer, shelf.tuning.resend);
+            self.flow.probe(cx.now, *peer, store.tuning.resend);
             match progress {
                 Progress::Taking { logs, .. } => {
                     logs.iter().for_each(|(role, last)| pulls.queue(role, *peer, *last));
@@ -209,15 +217,15 @@ impl Levelling {
         if stuck {
             cx.mark("level-waits-for-holder");
         }
-        self.review(cx, shelf, slot);
+        self.review(cx, store, slot);
     }
 
     pub fn deadline(&self) -> Time {
-        let turns = self.agenda.deadline().min(self.next_introduction());
+        let turns = self.queue.deadline().min(self.next_initial_round());
         self.retry_at.min(self.audit_at).min(self.begin_at).min(turns)
     }
 
-    fn next_introduction(&self) -> Time {
-        self.introductions.as_ref().map_or(Time::NEVER, Introductions::deadline)
+    fn next_initial_round(&self) -> Time {
+        self.initial_rounds.as_ref().map_or(Time::NEVER, InitialRounds::deadline)
     }
 }

@@ -13,7 +13,7 @@ const BURST: u32 = 8;
 const RIDE: Duration = Duration::from_millis(80);
 
 #[derive(Default)]
-pub struct Agenda {
+pub struct QuestionQueue {
     slots: BTreeMap<PeerId, BTreeSet<SlotId>>,
     /// Fellows take turns in the order of their ids, from this one on. Each peer begins at its
     /// own, so they don't all turn to the same fellow.
@@ -21,7 +21,7 @@ pub struct Agenda {
     turns: RateLimit,
 }
 
-impl Agenda {
+impl QuestionQueue {
     pub fn add(&mut self, fellow: PeerId, slot: SlotId) {
         self.slots.entry(fellow).or_default().insert(slot);
     }
@@ -60,14 +60,14 @@ mod tests {
 
     #[test]
     fn after_a_burst_fellows_are_asked_a_gap_apart_and_none_is_starved() {
-        let (mut agenda, gap) = (Agenda::default(), Duration::from_millis(10));
-        (0..20).for_each(|fellow| agenda.add(PeerId(fellow), SlotId(fellow)));
+        let (mut queue, gap) = (QuestionQueue::default(), Duration::from_millis(10));
+        (0..20).for_each(|fellow| queue.add(PeerId(fellow), SlotId(fellow)));
         let (start, mut turns) = (Time(1_000_000_000), Vec::new());
         while turns.len() < 20 {
-            let now = agenda.next_turn().max(start);
-            let fellow = agenda.turn(now, PeerId(15)).unwrap();
-            assert_eq!(agenda.take(now, gap, fellow).len(), 1);
-            agenda.add(PeerId(15), SlotId(15));
+            let now = queue.next_turn().max(start);
+            let fellow = queue.turn(now, PeerId(15)).unwrap();
+            assert_eq!(queue.take(now, gap, fellow).len(), 1);
+            queue.add(PeerId(15), SlotId(15));
             turns.push((fellow.0, now - start));
         }
         assert!(turns.iter().map(|turn| turn.0).eq((15..20).chain(0..15)));
@@ -76,13 +76,13 @@ mod tests {
 
     #[test]
     fn a_peer_that_wakes_only_for_turns_shares_its_wakes_and_keeps_the_pace() {
-        let (mut agenda, gap) = (Agenda::default(), Duration::from_millis(20));
-        (0..109).for_each(|fellow| agenda.add(PeerId(fellow), SlotId(fellow)));
+        let (mut queue, gap) = (QuestionQueue::default(), Duration::from_millis(20));
+        (0..109).for_each(|fellow| queue.add(PeerId(fellow), SlotId(fellow)));
         let (start, mut wakes) = (Time(1_000_000_000), Vec::new());
-        while agenda.deadline() != Time::NEVER {
-            let now = agenda.deadline().max(start);
-            while let Some(fellow) = agenda.turn(now, PeerId(0)) {
-                agenda.take(now, gap, fellow);
+        while queue.deadline() != Time::NEVER {
+            let now = queue.deadline().max(start);
+            while let Some(fellow) = queue.turn(now, PeerId(0)) {
+                queue.take(now, gap, fellow);
             }
             wakes.push(now - start);
         }

@@ -5,7 +5,7 @@
 //! that much time between its packets. Those who ask one role often turn to gatherers instead, and
 //! the least gap then stays for as long as they are needed.
 
-use crate::echoes::Echoes;
+use crate::delay_probe::DelayProbe;
 use arrayvec::ArrayVec;
 use selvedge_types::net::{Endpoint, LONGEST_GAP};
 use selvedge_types::{Cx, Duration, Time};
@@ -35,7 +35,7 @@ const GATHERED_FLOOD: u32 = 100;
 const GATHERED_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub struct Crowd {
+pub struct IngressPacer {
     /// The last gatherer, and how often in this period that has changed.
     gatherer: Option<Endpoint>,
     gathered_packets: u32,
@@ -51,7 +51,7 @@ pub struct Crowd {
     first_arrived: Time,
     /// Whether the last period had enough packets to matter.
     is_crowded: bool,
-    pub echoes: Echoes,
+    pub delay_probe: DelayProbe,
     /// The shortest wait for the processor in this period.
     wait: Duration,
     /// How long frames waited in the last period, for the processor or for the network.
@@ -61,7 +61,7 @@ pub struct Crowd {
     gap: Duration,
 }
 
-impl Crowd {
+impl IngressPacer {
     /// The time that callers leave between packets. It is zero unless the machine is overloaded.
     /// A starved peer adjusts it seldom, so a frame that has `waited` long raises it meanwhile.
     pub fn gap(&self, waited: Duration) -> Duration {
@@ -114,13 +114,13 @@ impl Crowd {
         }
         // Old pongs, and those that waited for a pause of this peer, say nothing about the queue.
         if passed > STARVED || !self.is_crowded {
-            self.echoes.forget_pings();
+            self.delay_probe.forget_pings();
         }
         let delay =
-            core::mem::replace(&mut self.wait, Duration::MAX).max(self.echoes.delay(cx.now));
+            core::mem::replace(&mut self.wait, Duration::MAX).max(self.delay_probe.delay(cx.now));
         self.adjust(delay, (passed.as_millis() / PERIOD.as_millis()).min(200) as u32);
         if self.is_crowded {
-            self.echoes.ping(cx, view);
+            self.delay_probe.ping(cx, view);
         }
     }
 
@@ -154,32 +154,33 @@ mod tests {
     use super::*;
 
     /// Runs for `seconds` with this delay, and returns the gap in milliseconds.
-    fn run(crowd: &mut Crowd, seconds: f32, delay_ms: u64) -> u128 {
-        (0..(seconds * 20.0) as u32).for_each(|_| crowd.adjust(Duration::from_millis(delay_ms), 1));
-        crowd.gap(Duration::ZERO).as_millis()
+    fn run(ingress_pacer: &mut IngressPacer, seconds: f32, delay_ms: u64) -> u128 {
+        (0..(seconds * 20.0) as u32)
+            .for_each(|_| ingress_pacer.adjust(Duration::from_millis(delay_ms), 1));
+        ingress_pacer.gap(Duration::ZERO).as_millis()
     }
 
     #[test]
     fn only_a_lasting_delay_under_a_crowd_makes_a_gap_and_it_wears_off() {
-        let mut crowd = Crowd::default();
-        assert_eq!(run(&mut crowd, 5.0, 500), 0);
-        assert_eq!(run(&mut crowd, 1.0, 0), 0);
-        crowd.is_crowded = true;
-        assert_eq!(run(&mut crowd, 0.05, 500) + run(&mut crowd, 1.0, 5), 0);
-        assert!((200..500).contains(&run(&mut crowd, 1.0, 50)));
-        assert_eq!(crowd.stubborn_delay(), Duration::ZERO);
-        assert_eq!(run(&mut crowd, 4.0, 50), LONGEST_GAP.as_millis());
-        assert_eq!(crowd.stubborn_delay(), Duration::from_millis(50));
-        assert_eq!(run(&mut crowd, 25.0, 0), 0);
+        let mut ingress_pacer = IngressPacer::default();
+        assert_eq!(run(&mut ingress_pacer, 5.0, 500), 0);
+        assert_eq!(run(&mut ingress_pacer, 1.0, 0), 0);
+        ingress_pacer.is_crowded = true;
+        assert_eq!(run(&mut ingress_pacer, 0.05, 500) + run(&mut ingress_pacer, 1.0, 5), 0);
+        assert!((200..500).contains(&run(&mut ingress_pacer, 1.0, 50)));
+        assert_eq!(ingress_pacer.stubborn_delay(), Duration::ZERO);
+        assert_eq!(run(&mut ingress_pacer, 4.0, 50), LONGEST_GAP.as_millis());
+        assert_eq!(ingress_pacer.stubborn_delay(), Duration::from_millis(50));
+        assert_eq!(run(&mut ingress_pacer, 25.0, 0), 0);
     }
 
     #[test]
     fn a_few_busy_callers_are_no_crowd() {
         let packets = |callers| {
-            let mut crowd = Crowd::default();
+            let mut ingress_pacer = IngressPacer::default();
             let caller = |number: u64| Endpoint::Client(selvedge_types::ClientId(number % callers));
-            (0..1000).for_each(|number| crowd.on_request(caller(number)));
-            crowd.packets
+            (0..1000).for_each(|number| ingress_pacer.on_request(caller(number)));
+            ingress_pacer.packets
         };
         assert_eq!((packets(16), packets(100)), (16, 1000));
     }

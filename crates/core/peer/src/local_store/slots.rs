@@ -9,22 +9,22 @@ pub struct Slot {
     pub config: SlotConfig,
     pub trust_level: TrustLevel,
     /// The peer has, or knows the name of, everything acknowledged before this epoch.
-    pub level: ViewVersion,
+    pub caught_up_in: ViewVersion,
     /// The last epoch in which the slot was incomplete and the peer took all that the members who
     /// were up had. That is enough to replace a holder that is down, since it then counts as missing.
-    pub pooled: ViewVersion,
+    pub merged: ViewVersion,
     /// The epoch of a refill that the peer entered with everything that the slot had acknowledged.
     pub outlived: ViewVersion,
 }
 
 impl Slot {
-    pub fn is_level(&self) -> bool {
-        self.level == self.config.epoch && self.level > ViewVersion(0)
+    pub fn is_caught_up(&self) -> bool {
+        self.caught_up_in == self.config.epoch && self.caught_up_in > ViewVersion(0)
     }
 
     /// Whether there is nothing more to take from other members in this epoch.
     pub fn has_gathered(&self) -> bool {
-        self.is_level() || self.pooled == self.config.epoch
+        self.is_caught_up() || self.merged == self.config.epoch
     }
 
     /// Whether a holder is down.
@@ -39,14 +39,15 @@ impl Slot {
 
     fn enter(&mut self, config: SlotConfig, me: PeerId, skipped: bool) {
         assert!(config.has_member(me), "a peer keeps only the slots that name it");
-        // A level holder that every quorum needed has missed nothing since, so it stays level.
-        let whole = self.is_level() && !self.config.is_quorum(|peer| peer != me);
+        // A caught-up holder that every quorum needed has missed nothing since, so it stays caught
+        // up.
+        let whole = self.is_caught_up() && !self.config.is_quorum(|peer| peer != me);
         if whole && self.config.missing.is_empty() && !skipped {
-            *if config.missing.is_empty() { &mut self.level } else { &mut self.outlived } =
+            *if config.missing.is_empty() { &mut self.caught_up_in } else { &mut self.outlived } =
                 config.epoch;
         }
         if !config.holders.contains(&me) && config.placed != self.config.placed {
-            (self.trust_level, self.level) = (TrustLevel::Blank, ViewVersion(0));
+            (self.trust_level, self.caught_up_in) = (TrustLevel::Blank, ViewVersion(0));
         }
         self.config = config;
     }
@@ -104,9 +105,9 @@ impl Slots {
         self.behind.contains(&slot)
     }
 
-    /// A trusted holder among two more that are up gains nothing from being level, unless it waits
-    /// to settle.
-    pub fn must_level(&self, slot: SlotId) -> bool {
+    /// A trusted holder among two more that are up gains nothing from being caught up, unless it
+    /// waits to settle.
+    pub fn must_catch_up(&self, slot: SlotId) -> bool {
         self.get(slot).is_some_and(|held| {
             let config = &held.config;
             let calm = config.next.is_none() && config.up.len() == config.holders.len();
@@ -181,8 +182,8 @@ impl Slots {
             self.replace(view.slots_of(me).collect(), |id| {
                 let holder = view.slot(id).holders.contains(&me);
                 let trust_level = if holder { trust_level(id) } else { TrustLevel::Blank };
-                let (level, pooled, outlived) = Default::default();
-                Slot { config: SlotConfig::default(), trust_level, level, pooled, outlived }
+                let (caught_up_in, merged, outlived) = Default::default();
+                Slot { config: SlotConfig::default(), trust_level, caught_up_in, merged, outlived }
             });
         }
         let returned = view.member(me).filter(|it| it.is_returning()).map(|it| it.since);

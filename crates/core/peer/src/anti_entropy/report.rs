@@ -1,8 +1,8 @@
 //! What members ask and tell each other about their slots.
 
-use super::enough::Claim;
+use super::enough::CopyState;
 use super::flow::BatchNumber;
-use crate::shelf::{Pos, Shelf, Slot};
+use crate::local_store::{LocalStore, Pos, Slot};
 use alloc::vec::Vec;
 use selvedge_chunks::Summary;
 use selvedge_types::net::{Lane, Message, Protocol};
@@ -16,7 +16,7 @@ const ROLE_BYTES: u64 = 256;
 
 /// Between two members of some slots.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum LevellingMessage {
+pub enum AntiEntropyMessage {
     /// What do you have of these slots?
     RequestKind(Vec<Question>, BatchNumber),
     /// Answers for those that are in the same epoch here. The last message of an answer has the
@@ -24,8 +24,8 @@ pub enum LevellingMessage {
     Tell(Vec<Report>, Option<BatchNumber>),
 }
 
-impl Message for LevellingMessage {
-    const PROTOCOL: Protocol = Protocol::Levelling;
+impl Message for AntiEntropyMessage {
+    const PROTOCOL: Protocol = Protocol::AntiEntropy;
 }
 
 /// One slot, with digests of what the asker has.
@@ -44,7 +44,7 @@ pub struct Question {
 pub struct Report {
     pub slot: SlotId,
     pub epoch: ViewVersion,
-    pub claim: Claim,
+    pub copy: CopyState,
     pub same_chunks: bool,
     /// Each role's seal and last place.
     pub logs: Vec<(RoleId, Generation, Pos)>,
@@ -55,35 +55,35 @@ pub struct Report {
 }
 
 impl Question {
-    pub fn about(shelf: &Shelf, slot: SlotId, held: &Slot, after: Option<RoleId>) -> Question {
-        let (chunks, roles) = (shelf.chunks.summary(slot), shelf.replicas.digest(slot));
+    pub fn about(store: &LocalStore, slot: SlotId, held: &Slot, after: Option<RoleId>) -> Question {
+        let (chunks, roles) = (store.chunks.summary(slot), store.replicas.digest(slot));
         Question { slot, epoch: held.config.epoch, chunks, roles, after }
     }
 }
 
-fn logs(shelf: &Shelf, slot: SlotId) -> impl Iterator<Item = (&RoleId, Generation, Pos)> {
-    let roles = shelf.replicas.contents(slot).into_iter().flat_map(|contents| &contents.roles);
+fn logs(store: &LocalStore, slot: SlotId) -> impl Iterator<Item = (&RoleId, Generation, Pos)> {
+    let roles = store.replicas.contents(slot).into_iter().flat_map(|contents| &contents.roles);
     roles.filter_map(|role| {
-        let replica = shelf.replicas.get(role).filter(|replica| replica.seal > Generation(0))?;
+        let replica = store.replicas.get(role).filter(|replica| replica.seal > Generation(0))?;
         Some((role, replica.seal, replica.log.last()))
     })
 }
 
-fn fences(shelf: &Shelf, slot: SlotId) -> impl Iterator<Item = (&RoleId, &Generation)> {
-    shelf.replicas.contents(slot).into_iter().flat_map(|contents| &contents.fences)
+fn fences(store: &LocalStore, slot: SlotId) -> impl Iterator<Item = (&RoleId, &Generation)> {
+    store.replicas.contents(slot).into_iter().flat_map(|contents| &contents.fences)
 }
 
 /// Fills in one page of the lists. Pages go by name, since a restart may change any other order.
-fn list(shelf: &Shelf, report: &mut Report) {
+fn list(store: &LocalStore, report: &mut Report) {
     let (slot, after) = (report.slot, report.after.as_ref());
-    let page = (shelf.tuning.page_bytes / ROLE_BYTES) as usize;
-    let names = logs(shelf, slot).map(|log| log.0).chain(fences(shelf, slot).map(|fence| fence.0));
+    let page = (store.tuning.page_bytes / ROLE_BYTES) as usize;
+    let names = logs(store, slot).map(|log| log.0).chain(fences(store, slot).map(|fence| fence.0));
     let mut names: Vec<_> = names.filter(|&role| Some(role) > after).collect();
     let until = (names.len() > page).then(|| *names.select_nth_unstable(page).1);
     let is_listed = |role| Some(role) > after && until.is_none_or(|until| role <= until);
-    let logs = logs(shelf, slot).filter(|log| is_listed(log.0));
+    let logs = logs(store, slot).filter(|log| is_listed(log.0));
     report.logs.extend(logs.map(|(role, seal, last)| (role.clone(), seal, last)));
-    let fences = fences(shelf, slot).filter(|fence| is_listed(fence.0));
+    let fences = fences(store, slot).filter(|fence| is_listed(fence.0));
     let fence = |(role, &generation): (&RoleId, _)| Fence { role: role.clone(), generation };
     report.fences.extend(fences.map(fence));
     report.until = until.cloned();
@@ -92,55 +92,55 @@ fn list(shelf: &Shelf, report: &mut Report) {
 /// Answers `questions`, and says of each slot in its present epoch whether the asker has the same.
 pub fn answer(
     cx: &mut Cx,
-    shelf: &mut Shelf,
+    store: &mut LocalStore,
     from: PeerId,
     questions: &[Question],
     number: BatchNumber,
 ) -> Vec<(SlotId, bool)> {
     let (mut compared, mut reports, mut items) = (Vec::new(), Vec::new(), 0);
     for &Question { slot, epoch, chunks, roles, ref after } in questions {
-        shelf.replicas.sum_up(slot);
-        let Some(held) = shelf.slots.get(slot).filter(|held| held.config.epoch == epoch) else {
+        store.replicas.sum_up(slot);
+        let Some(held) = store.slots.get(slot).filter(|held| held.config.epoch == epoch) else {
             continue;
         };
-        let (claim, same_chunks) =
-            (Claim::own(shelf, slot, held), shelf.chunks.summary(slot) == chunks);
+        let (copy, same_chunks) =
+            (CopyState::own(store, slot, held), store.chunks.summary(slot) == chunks);
         let (logs, fences, after) = (Vec::new(), Vec::new(), after.clone());
         let mut report =
-            Report { slot, epoch, claim, same_chunks, logs, fences, after, until: None };
-        let same_roles = shelf.replicas.digest(slot) == roles;
+            Report { slot, epoch, copy, same_chunks, logs, fences, after, until: None };
+        let same_roles = store.replicas.digest(slot) == roles;
         if !same_roles {
-            list(shelf, &mut report);
+            list(store, &mut report);
         }
         compared.push((slot, same_chunks && same_roles));
         items += 1 + report.logs.len() + report.fences.len();
         reports.push(report);
         if items >= ITEMS_PER_MESSAGE {
-            shelf.send(
+            store.send(
                 cx,
                 from,
                 Lane::Data,
-                &LevellingMessage::Tell(core::mem::take(&mut reports), None),
+                &AntiEntropyMessage::Tell(core::mem::take(&mut reports), None),
             );
             items = 0;
         }
     }
-    shelf.send(cx, from, Lane::Data, &LevellingMessage::Tell(reports, Some(number)));
+    store.send(cx, from, Lane::Data, &AntiEntropyMessage::Tell(reports, Some(number)));
     compared
 }
 
 /// Answers for a process that can't open its disk and was declared lost, as for an empty disk. It
 /// is up, so the others would otherwise wait for it whatever an operator says.
-pub fn disclaim(cx: &mut Cx, shelf: &Shelf, from: PeerId, message: LevellingMessage) {
-    let LevellingMessage::RequestKind(questions, number) = message else { return };
-    let view = &shelf.view;
+pub fn disclaim(cx: &mut Cx, store: &LocalStore, from: PeerId, message: AntiEntropyMessage) {
+    let AntiEntropyMessage::RequestKind(questions, number) = message else { return };
+    let view = &store.view;
     let is_current =
         |it: &Question| it.slot.0 < view.slot_count() && view.slot(it.slot).epoch == it.epoch;
-    let claim = Claim { trust_level: TrustLevel::Blank, level: ViewVersion(0) };
+    let copy = CopyState { trust_level: TrustLevel::Blank, caught_up_in: ViewVersion(0) };
     let report = |Question { slot, epoch, after, .. }| {
         let (logs, fences) = (Vec::new(), Vec::new());
-        Report { slot, epoch, claim, same_chunks: true, logs, fences, after, until: None }
+        Report { slot, epoch, copy, same_chunks: true, logs, fences, after, until: None }
     };
     let reports = questions.into_iter().filter(is_current).map(report).collect();
-    shelf.send(cx, from, Lane::Data, &LevellingMessage::Tell(reports, Some(number)));
+    store.send(cx, from, Lane::Data, &AntiEntropyMessage::Tell(reports, Some(number)));
 }

@@ -25,7 +25,7 @@ pub(crate) enum Ticket {
 }
 
 #[derive(Clone)]
-pub(crate) struct Holder {
+pub(crate) struct Shared {
     pub tuning: Tuning,
     pub slots: u32,
     pub store: Segments<Ticket>,
@@ -38,10 +38,10 @@ pub(crate) struct Holder {
     pub notices: VecDeque<Notice>,
 }
 
-impl Holder {
-    pub fn new(store: Segments<Ticket>, slots: u32, tuning: Tuning) -> Holder {
+impl Shared {
+    pub fn new(store: Segments<Ticket>, slots: u32, tuning: Tuning) -> Shared {
         let (intact, notices) = Default::default();
-        Holder { tuning, slots, store, seat: None, intact, busy_until: Time(0), notices }
+        Shared { tuning, slots, store, seat: None, intact, busy_until: Time(0), notices }
     }
 
     /// The slot's config, once this process may speak for what its disk has.
@@ -87,7 +87,7 @@ impl Holder {
         // A holder that was declared lost may have had the other copy, so it must answer like any.
         let can_answer = |peer| view.is_up(peer) && !is_failing(view, peer);
         let is_alone = config.holders.iter().all(|&peer| peer == source || can_answer(peer));
-        // In an incomplete slot the missing holders are asked too. Nobody there has levelled, so
+        // In an incomplete slot the missing holders are asked too. Nobody there has caught up, so
         // only a disk that has never been in doubt can be sure.
         let is_sure = |&peer: &PeerId| {
             let is_trusted =

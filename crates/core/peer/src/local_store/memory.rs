@@ -2,7 +2,7 @@
 //!
 //! Large and new roles are refused first, so one that grows without end does not stop the others.
 
-use super::Shelf;
+use super::LocalStore;
 use selvedge_types::RoleId;
 
 /// What a role costs besides its state and its recent records: the first node of each of its trees.
@@ -10,7 +10,7 @@ const ROLE_BYTES: u64 = 1536;
 /// A role is large once it has more than this part of the budget.
 const LARGE_PART: u64 = 1024;
 
-impl Shelf {
+impl LocalStore {
     /// About what the peer's copies of roles take.
     pub fn role_memory(&self) -> u64 {
         let replicas = &self.replicas;
