@@ -19,7 +19,7 @@ const COMMANDS_PER_ROUND: usize = 1024;
 
 /// How far the client has got in reaching the fabric.
 #[derive(Clone, Default)]
-pub struct Contact {
+pub struct Connecting {
     pub view: Option<Arc<View>>,
     /// Why each seed and the client would not accept each other.
     pub rejections: BTreeMap<SocketAddr, String>,
@@ -32,10 +32,10 @@ pub struct State {
     clock: Clock,
     arrivals: Vec<Arrival>,
     next_tick: Time,
-    contact: watch::Sender<Contact>,
+    connecting: watch::Sender<Connecting>,
 }
 
-pub fn spawn(options: Options) -> Result<(Handle<State>, watch::Receiver<Contact>)> {
+pub fn spawn(options: Options) -> Result<(Handle<State>, watch::Receiver<Connecting>)> {
     let Options { credentials, seeds, site, views, max_links, keep_links, .. } = options;
     let limits = Limits { links: max_links, ..Limits::default() };
     let mut links = Links::of_client(&credentials, site.clone(), limits)?;
@@ -46,10 +46,10 @@ pub fn spawn(options: Options) -> Result<(Handle<State>, watch::Receiver<Contact
     let config = ClientConfig { seeds, site, seed: random(), views, probe, tuning };
     let (clock, mut out) = (Clock::default(), Outputs::default());
     let core = Core::new(clock.now(), config, &mut out);
-    let ((contact, watcher), (handle, mut mailbox)) =
-        (watch::channel(Contact::default()), Mailbox::new());
+    let ((connecting, watcher), (handle, mut mailbox)) =
+        (watch::channel(Connecting::default()), Mailbox::new());
     let (arrivals, next_tick) = (Vec::new(), Time::NEVER);
-    let mut state = Box::new(State { links, core, out, clock, arrivals, next_tick, contact });
+    let mut state = Box::new(State { links, core, out, clock, arrivals, next_tick, connecting });
     tokio::spawn(drive(move |cx| state.round(cx, &mut mailbox))?);
     Ok((handle, watcher))
 }
@@ -105,7 +105,8 @@ impl State {
                 Arrival::Removed | Arrival::AddressTaken(_) => {}
                 Arrival::Rejected { to, cause } => {
                     tracing::warn!(%to, cause, "a link was refused");
-                    self.contact.send_modify(|contact| drop(contact.rejections.insert(to, cause)));
+                    self.connecting
+                        .send_modify(|connecting| drop(connecting.rejections.insert(to, cause)));
                 }
             }
         }
@@ -114,10 +115,10 @@ impl State {
 
     fn publish_view(&mut self) {
         let Some(view) = self.core.view() else { return };
-        if self.contact.borrow().view.as_ref().is_none_or(|known| !Arc::ptr_eq(known, view)) {
-            self.contact.send_modify(|contact| contact.view = Some(view.clone()));
+        if self.connecting.borrow().view.as_ref().is_none_or(|known| !Arc::ptr_eq(known, view)) {
+            self.connecting.send_modify(|connecting| connecting.view = Some(view.clone()));
             let view = view.clone();
-            self.links.bar(move |name| view.was_removed(name));
+            self.links.ban(move |name| view.was_removed(name));
         }
     }
 

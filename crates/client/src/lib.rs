@@ -21,7 +21,7 @@ pub use selvedge_role::Control;
 pub use selvedge_role::listing::{Listed, Selection};
 
 use anyhow::{Result, bail, ensure};
-use event_loop::{Contact, State};
+use event_loop::{Connecting, State};
 use selvedge_links::{Handle, Limits};
 use selvedge_role::{Call, CallError, listing};
 use selvedge_types::net::SocketAddr;
@@ -83,7 +83,7 @@ pub struct Reply {
 #[derive(Clone)]
 pub struct Client {
     handle: Handle<State>,
-    contact: watch::Receiver<Contact>,
+    connecting: watch::Receiver<Connecting>,
     read: fn(Hash) -> Operation,
 }
 
@@ -93,11 +93,12 @@ impl Client {
         let (seeds, patience) = (options.seeds.clone(), options.connect_timeout);
         ensure!(!seeds.is_empty(), "give the address of at least one peer");
         let mut client = Client::start(options)?;
-        let settled = client.contact.wait_for(|contact| {
-            contact.view.is_some() || seeds.iter().all(|seed| contact.rejections.contains_key(seed))
+        let settled = client.connecting.wait_for(|connecting| {
+            connecting.view.is_some()
+                || seeds.iter().all(|seed| connecting.rejections.contains_key(seed))
         });
         drop(tokio::time::timeout(patience, settled).await);
-        let Contact { view, rejections } = client.contact.borrow().clone();
+        let Connecting { view, rejections } = client.connecting.borrow().clone();
         match rejections.first_key_value() {
             _ if view.is_some() => Ok(client),
             Some((seed, cause)) => bail!("can't use the peer at {seed}: {cause}"),
@@ -107,8 +108,8 @@ impl Client {
 
     /// Starts the client without waiting. Operations wait for a view, within their time.
     pub fn start(options: Options) -> Result<Client> {
-        let (handle, contact) = event_loop::spawn(options)?;
-        Ok(Client { handle, contact, read: Operation::Get })
+        let (handle, connecting) = event_loop::spawn(options)?;
+        Ok(Client { handle, connecting, read: Operation::Get })
     }
 
     /// Replaces the seeds. A client asks them when no peer of its view answers, so it needs new
@@ -176,7 +177,7 @@ impl Client {
 
     /// The newest view that the client has. It is `Some` after [`Client::connect`].
     pub fn view(&self) -> Option<Arc<View>> {
-        self.contact.borrow().view.clone()
+        self.connecting.borrow().view.clone()
     }
 
     /// The links' counters.

@@ -120,7 +120,7 @@ impl Simulator {
             .workload(Publishers(ledger))
     }
 
-    pub(crate) fn with_heirlooms(self, is_wanted: bool) -> Simulator {
+    pub(crate) fn with_upgraded_roles(self, is_wanted: bool) -> Simulator {
         if !is_wanted {
             return self;
         }

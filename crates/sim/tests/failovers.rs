@@ -30,7 +30,7 @@ fn a_dead_machine_loses_its_roles_before_a_pause_would_have_ended() {
 }
 
 #[test]
-fn pauses_and_lost_packets_bring_no_verdict() {
+fn pauses_and_lost_packets_bring_no_conviction() {
     let faults = "{ at = '1s', kind = 'lossy', who = 'peers:100%', amount = '1%', lasts = '59s' },
         { at = '5s', kind = 'pause', who = 'peers:20%', lasts = '2s', every = '5s' }";
     for report in run(SITES_OF_FIVE, faults) {

@@ -15,7 +15,7 @@ pub(crate) type Magic = [u8; 3];
 /// Where a block lies. A header is valid only there, so a copy of one of these files inside a
 /// payload is never taken for the real thing.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Site {
+pub(crate) struct Location {
     pub magic: Magic,
     pub file: u64,
     pub offset: u64,
@@ -33,7 +33,7 @@ pub(crate) struct Header {
     pub sum: u64,
 }
 
-impl Site {
+impl Location {
     fn check(self, fields: &[u8]) -> [u8; 8] {
         xxh3_64_with_seed(fields, self.file.rotate_left(32) ^ self.offset).to_le_bytes()
     }
@@ -53,22 +53,22 @@ impl Header {
         Header { version: VERSION, len: len.try_into().expect("blocks are bounded"), words, sum }
     }
 
-    pub fn encode(&self, site: Site) -> Bytes {
+    pub fn encode(&self, location: Location) -> Bytes {
         let mut bytes = Vec::with_capacity(HEADER);
-        bytes.extend(site.magic);
+        bytes.extend(location.magic);
         bytes.push(self.version);
         bytes.extend(self.len.to_le_bytes());
         for word in [self.words[0], self.words[1], self.sum] {
             bytes.extend(word.to_le_bytes());
         }
-        bytes.extend(site.check(&bytes));
+        bytes.extend(location.check(&bytes));
         bytes.into()
     }
 
-    /// The header that `bytes` start with, if it is intact and belongs at `site`.
-    pub fn decode(bytes: &[u8], site: Site) -> Option<Header> {
+    /// The header that `bytes` start with, if it is intact and belongs at `location`.
+    pub fn decode(bytes: &[u8], location: Location) -> Option<Header> {
         let (fields, check) = bytes.get(..HEADER)?.split_at(HEADER - 8);
-        if fields[..3] != site.magic || check != site.check(fields) {
+        if fields[..3] != location.magic || check != location.check(fields) {
             return None;
         }
         let word = |at: usize| Some(u64::from_le_bytes(*fields[at..].first_chunk()?));
@@ -76,11 +76,11 @@ impl Header {
         Some(Header { version: fields[3], len, words: [word(8)?, word(16)?], sum: word(24)? })
     }
 
-    /// The first intact header in `bytes`, which start at `site`, and how far in it lies.
-    pub fn find(bytes: &[u8], site: Site) -> Option<(usize, Header)> {
-        (0..bytes.len()).filter(|&at| bytes[at] == site.magic[0]).find_map(|at| {
-            let site = Site { offset: site.offset + at as u64, ..site };
-            Some((at, Header::decode(&bytes[at..], site)?))
+    /// The first intact header in `bytes`, which start at `location`, and how far in it lies.
+    pub fn find(bytes: &[u8], location: Location) -> Option<(usize, Header)> {
+        (0..bytes.len()).filter(|&at| bytes[at] == location.magic[0]).find_map(|at| {
+            let location = Location { offset: location.offset + at as u64, ..location };
+            Some((at, Header::decode(&bytes[at..], location)?))
         })
     }
 

@@ -14,9 +14,9 @@ pub struct Tuning {
     pub ride_per_member: Duration,
     /// The first wait after a failed write. It doubles up to 32 times this.
     pub retry: Duration,
-    /// A segment is sealed past this size, which bounds a restart's scan. At most 256 MiB.
+    /// A segment is finalised past this size, which bounds a restart's scan. At most 256 MiB.
     pub segment_bytes: u32,
-    /// A segment is also sealed past this many names.
+    /// A segment is also finalised past this many names.
     pub segment_names: usize,
     /// Puts are refused while this many bytes wait for the disk. A refused body has already been
     /// sent, decrypted and hashed, so the queue is long enough for a burst of large ones.

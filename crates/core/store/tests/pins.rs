@@ -247,16 +247,16 @@ fn the_index_stays_under_64_bytes_a_chunk_as_releases_come_and_go() {
 }
 
 #[test]
-fn a_takedown_that_comes_while_its_segment_is_being_sealed_is_erased() {
+fn a_takedown_that_comes_while_its_segment_is_being_finalised_is_erased() {
     let mut rig = Rig::new(1, Tuning { segment_names: 3, ..Tuning::default() });
     (1..3).for_each(|number| store(&mut rig, number, 0));
     rig.put(3);
     rig.step();
-    let sealing = std::mem::take(&mut rig.bench.out.disk);
-    assert!(!sealing.is_empty());
+    let finalising = std::mem::take(&mut rig.bench.out.disk);
+    assert!(!finalising.is_empty());
     rig.store.want(&mut rig.bench.cx(), vec![(chunk(1).0, Pins::TakenDown)], 0).unwrap();
     rig.wait(MINUTE);
-    rig.bench.out.disk = sealing;
+    rig.bench.out.disk = finalising;
     rig.wait(MINUTE);
     assert!(!is_on_disk(&rig, 1) && rig.reads_back(2));
 }

@@ -180,7 +180,7 @@ fn a_bad_last_list_lies_within_only_the_extents_taken_after_it() {
 }
 
 #[test]
-fn either_file_of_a_sealed_segment_keeps_its_names() {
+fn either_file_of_a_finalised_segment_keeps_its_names() {
     for (lost, presence) in [("idx", Presence::Held), ("seg", Presence::Wanted)] {
         let mut rig = Rig::new(1, Tuning { segment_names: 2, ..Tuning::default() });
         assert!((1..5).all(|number| rig.keep(number)));

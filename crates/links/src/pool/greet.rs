@@ -9,7 +9,7 @@ use rustls::Connection;
 use selvedge_types::net::{Access, Endpoint, LinkEvent};
 
 /// Why the other end is not admitted.
-enum Bar {
+enum Rejection {
     Removed(String),
     AddressTaken(String),
     Other(String),
@@ -20,11 +20,11 @@ impl Links {
     pub(super) fn greet(&mut self, key: Key, tls: &Connection, hello: Hello) {
         let access = match self.check(key, tls, &hello) {
             Ok(access) => access,
-            Err(Bar::Other(cause)) => return self.refuse(key, cause),
-            Err(Bar::AddressTaken(cause)) => {
+            Err(Rejection::Other(cause)) => return self.refuse(key, cause),
+            Err(Rejection::AddressTaken(cause)) => {
                 return self.turn_away(key, &cause, &Signal::AddressTaken(cause.clone()));
             }
-            Err(Bar::Removed(cause)) => {
+            Err(Rejection::Removed(cause)) => {
                 return self.turn_away(key, &cause, &Signal::Removed(self.hello.clone()));
             }
         };
@@ -65,31 +65,31 @@ impl Links {
         }
     }
 
-    fn check(&self, key: Key, tls: &Connection, hello: &Hello) -> Result<Access, Bar> {
+    fn check(&self, key: Key, tls: &Connection, hello: &Hello) -> Result<Access, Rejection> {
         let link = &self.links[key];
-        let bar = |cause: &str| Bar::Other(cause.into());
+        let reject = |cause: &str| Rejection::Other(cause.into());
         match &hello.who {
-            _ if link.remote.is_some() => Err(bar("a second hello came on one link")),
+            _ if link.remote.is_some() => Err(reject("a second hello came on one link")),
             Who::Peer { name, .. } if !tls::is_peer(tls, name) => {
-                Err(bar("the certificate is not that of the peer named in the hello"))
+                Err(reject("the certificate is not that of the peer named in the hello"))
             }
             Who::Peer { name, .. } if (self.is_removed)(name) => {
-                Err(Bar::Removed(format!("the peer {name} was removed from the fabric")))
+                Err(Rejection::Removed(format!("the peer {name} was removed from the fabric")))
             }
             Who::Peer { name, address } => match link.endpoint {
                 // Peers know each other by one address, so a second would split their traffic.
-                Some(Endpoint::Peer(dialled)) if dialled != *address && self.door.is_some() => Err(
-                    bar(&format!("the peer {name} advertises {address}: use that, not {dialled}")),
+                Some(Endpoint::Peer(dialled)) if dialled != *address && self.listening.is_some() => Err(
+                    reject(&format!("the peer {name} advertises {address}: use that, not {dialled}")),
                 ),
                 _ => (self.rival)(*address, name).map_or(Ok(Access::Peer), |rival| {
-                    Err(Bar::AddressTaken(format!(
+                    Err(Rejection::AddressTaken(format!(
                         "the peer {rival} is up at {address}, so {name} needs another address or port"
                     )))
                 }),
             },
-            Who::Client { token } => (self.door.as_ref().filter(|_| !link.dialled))
-                .and_then(|door| door.tokens.access(token.as_bytes()))
-                .ok_or_else(|| bar("the token is not one of this fabric's")),
+            Who::Client { token } => (self.listening.as_ref().filter(|_| !link.dialled))
+                .and_then(|listening| listening.tokens.access(token.as_bytes()))
+                .ok_or_else(|| reject("the token is not one of this fabric's")),
         }
     }
 

@@ -48,11 +48,11 @@ impl Links {
         let waker = self.woken.waker(Key::null());
         let cx = &mut Context::from_waker(&waker);
         for _ in 0..ACCEPTS_PER_ROUND {
-            let Some(door) = &self.door else { return };
-            let Poll::Ready(accepted) = door.listener.poll_accept(cx) else { return };
+            let Some(listening) = &self.listening else { return };
+            let Poll::Ready(accepted) = listening.listener.poll_accept(cx) else { return };
             let stream = match accepted {
                 Ok(_) if self.links.len() >= self.limits.most_links => continue,
-                Ok((socket, _)) => Stream::accepted(socket, door.config.clone()),
+                Ok((socket, _)) => Stream::accepted(socket, listening.config.clone()),
                 Err(error) => {
                     // Out of files, most likely. Trying again at once would spin.
                     tracing::debug!(%error, "can't accept a link");

@@ -120,7 +120,7 @@ pub struct Traffic {
 }
 
 /// What only a peer has.
-struct Door {
+struct Listening {
     listener: TcpListener,
     config: Arc<ServerConfig>,
     tokens: TokenDigests,
@@ -144,7 +144,7 @@ type Rival = Box<dyn Fn(SocketAddr, &str) -> Option<SmolStr> + Send>;
 pub struct Links {
     hello: Hello,
     config: Arc<ClientConfig>,
-    door: Option<Door>,
+    listening: Option<Listening>,
     probed: Probed,
     quic: Quic,
     limits: Limits,
@@ -198,9 +198,9 @@ impl Links {
         if let Err(error) = quic.listen(listener.local_addr()?, accept.clone()) {
             tracing::warn!("distant peers will reach this one by TCP alone: {error:#}");
         }
-        let door = Door { listener, config: accept, tokens: credentials.tokens.clone() };
+        let listening = Listening { listener, config: accept, tokens: credentials.tokens.clone() };
         let who = Who::Peer { name: credentials.name.clone(), address };
-        Ok(Links::new(who, Some(site), dial, Some(door), quic, limits))
+        Ok(Links::new(who, Some(site), dial, Some(listening), quic, limits))
     }
 
     /// The links of a native client.
@@ -218,7 +218,7 @@ impl Links {
         who: Who,
         site: Option<SmolStr>,
         config: Arc<ClientConfig>,
-        door: Option<Door>,
+        listening: Option<Listening>,
         quic: Quic,
         limits: Limits,
     ) -> Links {
@@ -227,7 +227,7 @@ impl Links {
             strangers: VecDeque::new(),
             hello: Hello { instance: crate::random(), site, who, wire: WIRE_VERSION },
             config,
-            door,
+            listening,
             probed: Probed::default(),
             quic,
             limits,
@@ -275,7 +275,7 @@ impl Links {
     /// Queues a frame, and opens a link for it if need be.
     pub fn send(&mut self, outgoing: Outgoing) {
         // Before the peer's hello the way is unknown, and the peer charges for the whole dial.
-        if let (Some(shaper), None) = (&mut self.shaper, &self.door)
+        if let (Some(shaper), None) = (&mut self.shaper, &self.listening)
             && let Some(link) = self.routes.get(&outgoing.to).map(|&key| &mut self.links[key])
             && link.remote.is_some()
         {
@@ -355,7 +355,7 @@ impl Links {
 
     /// Says which peers have been removed. They are refused from now on, and their open links
     /// are closed within seconds, which gives them time to learn of it.
-    pub fn bar(&mut self, is_removed: impl Fn(&str) -> bool + Send + 'static) {
+    pub fn ban(&mut self, is_removed: impl Fn(&str) -> bool + Send + 'static) {
         self.is_removed = Box::new(is_removed);
     }
 

@@ -181,7 +181,7 @@ async fn a_removed_peer_loses_its_open_link_however_busy_it_keeps_it() {
         }
         until(&mut a, &mut b, |a, b| a.numbers().len() + b.numbers().len() == 1).await;
 
-        a.links.bar(|name| name == "b");
+        a.links.ban(|name| name == "b");
         let began = Instant::now();
         while !b.saw(LinkEvent::Broken) {
             assert!(began.elapsed() < Duration::from_secs(60), "the link stays open");
@@ -201,8 +201,8 @@ async fn a_removed_peer_loses_its_open_link_however_busy_it_keeps_it() {
 #[tokio::test]
 async fn a_removed_peer_cannot_tell_a_member_that_it_was_removed() {
     let (_, mut member, mut removed) = pair();
-    member.links.bar(|name| name == "b");
-    removed.links.bar(|name| name == "a");
+    member.links.ban(|name| name == "b");
+    removed.links.ban(|name| name == "a");
     member.send(removed.address, 0, 0);
     until(&mut member, &mut removed, |member, _| member.rejection().is_some()).await;
     assert!(!member.was_told_of_removal());
@@ -211,7 +211,7 @@ async fn a_removed_peer_cannot_tell_a_member_that_it_was_removed() {
 #[tokio::test]
 async fn outsiders_are_told_why_and_deliver_nothing() {
     let (authority, mut a, removed) = pair();
-    a.links.bar(|name| name == "b");
+    a.links.ban(|name| name == "b");
     let wrong_token = ClientCredentials { token: "guess".into(), ..authority.client(Access::Read) };
     let mut renamed = authority.issue("b").unwrap();
     renamed.name = "c".into();

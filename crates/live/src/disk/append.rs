@@ -17,23 +17,23 @@ const DIRECT_BYTES: usize = 256 << 10;
 pub const ALIGNMENT: usize = 4096;
 
 /// Tells a fast stream of appends from ordinary ones.
-struct Pace {
+struct AppendRate {
     second: Instant,
     /// In the second that began then, and in the one before.
     bytes: [usize; 2],
 }
 
-impl Pace {
-    fn new(now: Instant) -> Pace {
-        Pace { second: now, bytes: [0; 2] }
+impl AppendRate {
+    fn new(now: Instant) -> AppendRate {
+        AppendRate { second: now, bytes: [0; 2] }
     }
 
     /// Counts an append, and says whether this second or the last has been fast.
     fn is_streaming(&mut self, now: Instant, bytes: usize) -> bool {
         match (now - self.second).as_secs() {
             0 => {}
-            1 => *self = Pace { second: now, bytes: [0, self.bytes[0]] },
-            _ => *self = Pace::new(now),
+            1 => *self = AppendRate { second: now, bytes: [0, self.bytes[0]] },
+            _ => *self = AppendRate::new(now),
         }
         self.bytes[0] += bytes;
         self.bytes.iter().any(|&bytes| bytes > STREAM_BYTES)
@@ -42,18 +42,18 @@ impl Pace {
 
 /// Decides which of one thread's appends go past the cache, and keeps a stage while any do.
 pub struct Bypass {
-    pace: Pace,
+    rate: AppendRate,
     stage: Option<Stage>,
 }
 
 impl Bypass {
     pub fn new(now: Instant) -> Bypass {
-        Bypass { pace: Pace::new(now), stage: None }
+        Bypass { rate: AppendRate::new(now), stage: None }
     }
 
     /// Counts an append of `bytes`, and gives the stage if it should go past the cache.
     pub fn stage(&mut self, now: Instant, bytes: usize, sync: bool) -> Option<&mut Stage> {
-        if !self.pace.is_streaming(now, bytes) {
+        if !self.rate.is_streaming(now, bytes) {
             self.stage = None;
             return None;
         }

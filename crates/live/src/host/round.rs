@@ -194,7 +194,7 @@ impl EventLoop {
                     view.iter()
                         .filter(|view| view.version() == *version)
                         .for_each(|view| logbook.describe(view));
-                    links.bar(move |name| view.as_ref().is_some_and(|view| view.was_removed(name)));
+                    links.ban(move |name| view.as_ref().is_some_and(|view| view.was_removed(name)));
                 }
                 _ => {}
             }

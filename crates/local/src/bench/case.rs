@@ -75,9 +75,9 @@ impl Case {
         );
         let steady = kinds.into_iter().map(|(name, kind)| (name, Job::Steady(kind)));
         let jobs: Vec<_> = steady.chain([("failover".into(), Job::Failover)]).collect();
-        let through = |(door, via): (&'static str, Via)| {
+        let through = |(frontend, via): (&'static str, Via)| {
             jobs.iter().map(move |(name, job)| Case {
-                name: format!("{door}/{name}"),
+                name: format!("{frontend}/{name}"),
                 via,
                 job: *job,
             })

@@ -2,7 +2,7 @@
 
 use super::BenchOptions;
 use super::case::{Kind, Via};
-use super::door::{self, Door};
+use super::frontend::{self, Frontend};
 use super::rig::Rig;
 use super::workload::Workload;
 use crate::fabric::Folder;
@@ -64,7 +64,7 @@ pub fn runtime() -> Result<Runtime> {
 
 pub fn measure(rig: &Rig, kind: Kind, via: Via, options: &BenchOptions) -> Result<Rate> {
     let (folder, main) = (&rig.fleet.folder, runtime()?);
-    let fill = async { Workload::fill(kind, &door::client(folder).await?).await };
+    let fill = async { Workload::fill(kind, &frontend::client(folder).await?).await };
     let (workload, progress) = (main.block_on(fill)?, Arc::new(Progress::default()));
     rig.warm_page_cache()?;
     let stored_before = rig.stored_bytes()?;
@@ -108,7 +108,7 @@ pub fn measure(rig: &Rig, kind: Kind, via: Via, options: &BenchOptions) -> Resul
     });
     let (latencies, read_back): (Vec<_>, Vec<_>) = tallies?.into_iter().flatten().unzip();
     let lists =
-        main.block_on(async { workload.check_lists(&door::client(folder).await?).await })?;
+        main.block_on(async { workload.check_lists(&frontend::client(folder).await?).await })?;
 
     let stored = rig.stored_bytes()?.saturating_sub(stored_before) as f64;
     let copies = match kind {
@@ -147,13 +147,13 @@ async fn callers(
     progress: &Arc<Progress>,
     numbers: impl Iterator<Item = usize>,
 ) -> Result<Vec<Tally>> {
-    let (client, mut tasks) = (door::client(folder).await?, JoinSet::new());
+    let (client, mut tasks) = (frontend::client(folder).await?, JoinSet::new());
     for number in numbers {
-        let door = Door::open(via, &client, folder, number).await?;
-        let (checker, rng) = (Door::Native(client.clone()), Rng::new(number as u64));
+        let frontend = Frontend::open(via, &client, folder, number).await?;
+        let (checker, rng) = (Frontend::Native(client.clone()), Rng::new(number as u64));
         let (workload, progress) = (workload.clone(), progress.clone());
         tasks.spawn(async move {
-            let tally = call([door, checker], rng, &workload, &progress).await;
+            let tally = call([frontend, checker], rng, &workload, &progress).await;
             progress.is_over.store(true, Relaxed);
             tally
         });
@@ -162,7 +162,7 @@ async fn callers(
 }
 
 async fn call(
-    [mut door, mut checker]: [Door; 2],
+    [mut frontend, mut checker]: [Frontend; 2],
     mut rng: Rng,
     workload: &Workload,
     progress: &Progress,
@@ -171,7 +171,7 @@ async fn call(
     progress.connected.fetch_add(1, Relaxed);
     while !progress.is_over.load(Relaxed) {
         let (request, began) = (workload.prepare(&mut rng), Instant::now());
-        if let Some(chunk) = workload.send(&mut door, request).await? {
+        if let Some(chunk) = workload.send(&mut frontend, request).await? {
             written.push(chunk);
             progress.chunks_written.fetch_add(1, Relaxed);
         }

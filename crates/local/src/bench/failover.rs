@@ -2,7 +2,7 @@
 
 use super::case::{Kind, ROLES, Via};
 use super::closed_loop::runtime;
-use super::door::{self, Door};
+use super::frontend::{self, Frontend};
 use super::rig::Rig;
 use super::workload::{Workload, for_each, value};
 use anyhow::{Context, Result, bail};
@@ -32,7 +32,7 @@ pub struct Resumption {
 /// starts an update of another of its roles every 10 ms, until one is acknowledged.
 pub fn measure(rig: &mut Rig, via: Via) -> Result<Resumption> {
     runtime()?.block_on(async {
-        let client = door::client(&rig.fleet.folder).await?;
+        let client = frontend::client(&rig.fleet.folder).await?;
         Workload::fill(Kind::RoleUpdate, &client).await?;
         // The kill must not be in step with the peers' timers.
         let mut rng = Rng::new(crate::now().0);
@@ -48,15 +48,15 @@ pub fn measure(rig: &mut Rig, via: Via) -> Result<Resumption> {
         let killed = Instant::now();
         for (count, &role) in owned.iter().enumerate() {
             let survivor = index + 1 + count % 2;
-            let mut door = Door::open(via, &client, &rig.fleet.folder, survivor).await?;
-            updates.spawn(async move { door.list(role, "append", value(role, 1)).await });
+            let mut frontend = Frontend::open(via, &client, &rig.fleet.folder, survivor).await?;
+            updates.spawn(async move { frontend.list(role, "append", value(role, 1)).await });
             let Ok(Some(ended)) = timeout(GAP, updates.join_next()).await else { continue };
             ended??;
             let (first_s, roles) = (killed.elapsed().as_secs_f64(), owned.len());
             let owned = owned.clone();
-            for_each(&client, roles, move |mut door, number| {
+            for_each(&client, roles, move |mut frontend, number| {
                 let role = owned[number];
-                async move { door.list(role, "append", value(role, 2)).await.map(drop) }
+                async move { frontend.list(role, "append", value(role, 2)).await.map(drop) }
             })
             .await?;
             return Ok(Resumption { first_s, all_s: killed.elapsed().as_secs_f64(), roles });

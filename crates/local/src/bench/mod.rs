@@ -2,8 +2,8 @@
 
 mod case;
 mod closed_loop;
-mod door;
 mod failover;
+mod frontend;
 mod rig;
 mod workload;
 

@@ -1,7 +1,7 @@
 //! What each kind of request asks, and how its answer is checked.
 
 use super::case::{Kind, ROLES};
-use super::door::{Door, matches};
+use super::frontend::{Frontend, matches};
 use anyhow::{Result, ensure};
 use selvedge_client::Client;
 use selvedge_scenario::Weighted;
@@ -60,13 +60,13 @@ pub fn value(role: u32, noise: u64) -> Bytes {
 pub async fn for_each<F: Future<Output = Result<()>> + Send>(
     client: &Client,
     count: usize,
-    each: impl Fn(Door, usize) -> F + Clone + Send + 'static,
+    each: impl Fn(Frontend, usize) -> F + Clone + Send + 'static,
 ) -> Result<()> {
     let share = |first: usize| {
         let (client, each) = (client.clone(), each.clone());
         async move {
             for number in (first..count).step_by(64) {
-                each(Door::Native(client.clone()), number).await?;
+                each(Frontend::Native(client.clone()), number).await?;
             }
             Ok(())
         }
@@ -86,12 +86,12 @@ impl Workload {
         let lists = (0..if kind.is_for_roles() { ROLES } else { 0 }).map(|_| List::default());
         let workload = Arc::new(Workload { kind, popularity, chunks, lists: lists.collect() });
         let (shared, count) = (workload.clone(), workload.chunks.len().max(workload.lists.len()));
-        for_each(client, count, move |mut door, number| {
+        for_each(client, count, move |mut frontend, number| {
             let (workload, role) = (shared.clone(), number as u32);
             async move {
                 match workload.chunks.get(number) {
-                    Some((_, body)) => door.put(body.clone()).await.map(drop),
-                    None => workload.append(&mut door, role, value(role, 0)).await,
+                    Some((_, body)) => frontend.put(body.clone()).await.map(drop),
+                    None => workload.append(&mut frontend, role, value(role, 0)).await,
                 }
             }
         })
@@ -111,28 +111,32 @@ impl Workload {
     }
 
     /// Sends a request and checks its answer.
-    pub async fn send(&self, door: &mut Door, request: Prepared) -> Result<Option<Written>> {
+    pub async fn send(
+        &self,
+        frontend: &mut Frontend,
+        request: Prepared,
+    ) -> Result<Option<Written>> {
         match request {
-            Prepared::Read(role) => self.read(door, role).await?,
-            Prepared::Append(role, args) => self.append(door, role, args).await?,
+            Prepared::Read(role) => self.read(frontend, role).await?,
+            Prepared::Append(role, args) => self.append(frontend, role, args).await?,
             Prepared::Get(key) => {
                 let (hash, body) = &self.chunks[key];
-                ensure!(matches(&door.get(*hash).await?, body), "{hash} has the wrong bytes");
+                ensure!(matches(&frontend.get(*hash).await?, body), "{hash} has the wrong bytes");
             }
-            Prepared::Put(body, seed) => return Ok(Some((door.put(body).await?, seed))),
+            Prepared::Put(body, seed) => return Ok(Some((frontend.put(body).await?, seed))),
         }
         Ok(None)
     }
 
     /// No append may be under way, so that the length is known.
-    async fn read(&self, door: &mut Door, role: u32) -> Result<()> {
+    async fn read(&self, frontend: &mut Frontend, role: u32) -> Result<()> {
         #[derive(Deserialize)]
         struct Page<'a> {
             length: u64,
             #[serde(borrow)]
             values: [&'a str; 1],
         }
-        let reply = door.list(role, "read", Bytes::from_static(b"{}")).await?;
+        let reply = frontend.list(role, "read", Bytes::from_static(b"{}")).await?;
         let Page { length, values: [value] } = serde_json::from_slice(&reply)?;
         let appends = self.lists[role as usize].appends.load(SeqCst);
         ensure!(length == appends, "list {role} has {length} values after {appends} appends");
@@ -141,14 +145,15 @@ impl Workload {
         Ok(())
     }
 
-    async fn append(&self, door: &mut Door, role: u32, args: Bytes) -> Result<()> {
+    async fn append(&self, frontend: &mut Frontend, role: u32, args: Bytes) -> Result<()> {
         #[derive(Deserialize)]
         struct Appended {
             index: u64,
         }
         let list = &self.lists[role as usize];
         let known = list.length.load(SeqCst);
-        let Appended { index } = serde_json::from_slice(&door.list(role, "append", args).await?)?;
+        let Appended { index } =
+            serde_json::from_slice(&frontend.list(role, "append", args).await?)?;
         ensure!(index >= known, "list {role} gave the index {index} when it had {known} values");
         list.length.fetch_max(index + 1, SeqCst);
         list.appends.fetch_add(1, SeqCst);
@@ -156,12 +161,16 @@ impl Workload {
     }
 
     /// Reads back some of one caller's chunks, evenly spaced, and says how many.
-    pub async fn check_chunks(&self, door: &mut Door, written: &[Written]) -> Result<usize> {
+    pub async fn check_chunks(
+        &self,
+        frontend: &mut Frontend,
+        written: &[Written],
+    ) -> Result<usize> {
         let Kind::ChunkWrite { bytes } = self.kind else { return Ok(0) };
         let sample = written.iter().rev().step_by(written.len() / READ_BACK + 1);
         for &(hash, seed) in sample.clone() {
             let expected = body(seed, bytes);
-            ensure!(matches(&door.get(hash).await?, &expected), "{hash} has the wrong bytes");
+            ensure!(matches(&frontend.get(hash).await?, &expected), "{hash} has the wrong bytes");
         }
         Ok(sample.len())
     }
@@ -169,9 +178,9 @@ impl Workload {
     /// Checks that each list has as many values as were acknowledged, and says how many lists.
     pub async fn check_lists(self: Arc<Self>, client: &Client) -> Result<usize> {
         let count = self.lists.len();
-        for_each(client, count, move |mut door, role| {
+        for_each(client, count, move |mut frontend, role| {
             let workload = self.clone();
-            async move { workload.read(&mut door, role as u32).await }
+            async move { workload.read(&mut frontend, role as u32).await }
         })
         .await?;
         Ok(count)

@@ -1,11 +1,11 @@
 //! The report of a run. `docs/scenarios.md` defines each figure.
 
 mod latency;
-mod strain;
+mod overload;
 mod table;
 
 pub use latency::KindReport;
-pub use strain::Strain;
+pub use overload::OverloadFigures;
 
 use crate::check::{Spans, Verdict};
 use crate::faults::Conditions;
@@ -86,7 +86,7 @@ pub struct Report {
     pub simulated_s: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hosts: Option<Hosts>,
-    pub strain: Strain,
+    pub strain: OverloadFigures,
     /// For plots: the p99 of the requests due in each second of the load, without the stranded.
     pub p99_ms_by_second: BTreeMap<Kind, Vec<Option<f64>>>,
 }
@@ -119,7 +119,7 @@ impl Report {
             acknowledged_lost: verdict.acknowledged_lost,
             lost_beyond_promise: verdict.lost_beyond_promise,
             stand_in_bodies: workload.bodies() == Bodies::StandIn,
-            strain: Strain::of(workload, evidence),
+            strain: OverloadFigures::of(workload, evidence),
             ..Report::default()
         };
         report.count_requests(workload, evidence);

@@ -1,8 +1,8 @@
 //! A holder speaks only for what would survive a power cut, and never takes back a seal.
 
 use super::held_reads::HeldReads;
-use super::letters::{Letter, Letters};
 use super::receipts::Receipts;
+use super::role_messages::{RoleMessage, RoleMessages};
 use super::{Checked, Promise};
 use crate::world::{Disk, Nanos};
 use selvedge_net::PathMessage;
@@ -23,7 +23,7 @@ enum Question {
     Put(Hash, Bytes, Option<PinId>),
     Witness(RoleId),
     Progress(RoleId),
-    Letter(Letter),
+    RoleMessage(RoleMessage),
     /// When it first arrived.
     Confirm(Nanos),
 }
@@ -44,7 +44,7 @@ pub struct Acks {
     /// When each request to confirm first arrived. A trunk may repeat both it and its answer.
     confirms: Table<(Endpoint, OpId), Nanos>,
     replicas: Table<RoleId, Replica>,
-    letters: Letters,
+    role_messages: RoleMessages,
     /// The requests to write that have arrived, and one that has done so twice.
     writes: Table<(OpId, u32), ()>,
     uploads: Table<OpId, Assembly>,
@@ -145,7 +145,7 @@ impl Acks {
                 RequestKind::QueryReplica { invocation, .. } => Question::Progress(invocation.role),
                 RequestKind::Witness(role) => Question::Witness(role),
                 RequestKind::Call { invocation, id: CallId::Message { from, .. }, .. } => {
-                    Question::Letter(self.letters.arrived(invocation.role, from))
+                    Question::RoleMessage(self.role_messages.arrived(invocation.role, from))
                 }
                 _ => return,
             };
@@ -201,7 +201,7 @@ impl Acks {
         // Or drop its pin.
         let is_dropped = |pin| view.is_some_and(|view| view.dropped().contains(pin));
         let unsynced = |what: String| {
-            let detail = format!("it vouched for {what}, which is not in its synced bytes");
+            let detail = format!("it acknowledged {what}, which is not in its synced bytes");
             if disk.rotten { Ok(()) } else { Err((Promise::Durability, detail)) }
         };
         if is_storing && envelope.protocol == Protocol::Request {
@@ -226,8 +226,11 @@ impl Acks {
                 (Some(Question::Confirm(at)), Response::StillAbsent) => {
                     self.denials.push((at, envelope.sender.view));
                 }
-                (Some(Question::Letter(letter)), Response::Reply { .. }) => {
-                    return self.letters.answered(letter).map_err(|why| (Promise::Fencing, why));
+                (Some(Question::RoleMessage(message)), Response::Reply { .. }) => {
+                    return self
+                        .role_messages
+                        .answered(message)
+                        .map_err(|why| (Promise::Fencing, why));
                 }
                 (Some(Question::Progress(role)), Response::Progress { progress, .. }) => {
                     let record = self.replicas.get(&role).and_then(|it| it.record.as_ref());

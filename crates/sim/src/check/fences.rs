@@ -42,8 +42,8 @@ impl Fences {
         };
         if is_quorum(&those(true)) {
             return Err(format!(
-                "a quorum of slot {slot} vouched for chunk {hash:?} from generation {generation} \
-                 of {role}, after one had vouched for generation {}",
+                "a quorum of slot {slot} acknowledged chunk {hash:?} from generation {generation} \
+                 of {role}, after one had acknowledged generation {}",
                 acks.accepted
             ));
         }

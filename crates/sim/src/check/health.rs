@@ -18,7 +18,7 @@ const LIMIT: Nanos = 10 * SECOND;
 
 /// The most chunks, slots and verdicts looked at in one glance. The next goes on from there.
 const SAMPLE: usize = 128;
-const VERDICTS: usize = 8;
+const CONVICTIONS: usize = 8;
 
 /// What a holder may lack. The scrubber takes longer than the limit, so rot does not count.
 #[derive(Clone, Debug)]
@@ -131,7 +131,7 @@ impl Health {
         let peers = world.shared.net.peers as usize;
         let is_awake =
             |node: &NodeId| self.asleep.get(node).is_none_or(|at| world.now - at >= LIMIT);
-        let askers = turn(self.glances / 2, peers, VERDICTS).map(|node| node as NodeId);
+        let askers = turn(self.glances / 2, peers, CONVICTIONS).map(|node| node as NodeId);
         for asker in askers.filter(is_awake) {
             let Some(verdict) = verdict(world, asker) else { continue };
             for &(&node, (lack, since)) in &overdue {
@@ -220,7 +220,7 @@ pub fn false_alarm(world: &World, view: &View) -> Option<String> {
             _ => false,
         }
     };
-    view.members().take(VERDICTS).find_map(|(peer, member)| {
+    view.members().take(CONVICTIONS).find_map(|(peer, member)| {
         let verdict = verdict(world, node_of(view, peer))?;
         let Verdict { condition, text, troubles, .. } = verdict;
         let is_excused = !troubles.is_empty() && troubles.iter().all(is_beyond_repair);

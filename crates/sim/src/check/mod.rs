@@ -8,18 +8,18 @@ mod balance;
 mod capacity;
 mod chain;
 mod chunks;
+mod convictions;
 pub mod copies;
 pub mod deletion;
 mod fences;
 pub mod health;
 mod held_reads;
-mod letters;
 mod owners;
 mod polls;
 mod receipts;
 mod recovery;
+mod role_messages;
 pub mod settling;
-mod verdicts;
 mod work;
 
 pub use acks::Acks;
@@ -42,7 +42,7 @@ pub type Checked = Result<(), (Promise, String)>;
 #[derive(Default)]
 pub struct Checkers {
     pub chain: Chain,
-    pub verdicts: verdicts::Verdicts,
+    pub convictions: convictions::Convictions,
     pub owners: owners::Owners,
     pub chunks: chunks::Chunks,
     pub health: health::Health,

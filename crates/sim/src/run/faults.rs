@@ -39,7 +39,7 @@ impl Runner<'_> {
         match action {
             Action::Kill(peer) => self.halt(peer as NodeId, true),
             Action::PowerLoss(peer) => {
-                self.checkers.verdicts.on_power_loss(peer as NodeId);
+                self.checkers.convictions.on_power_loss(peer as NodeId);
                 self.halt(peer as NodeId, false);
             }
             Action::Stop(peer) => {
@@ -115,7 +115,7 @@ impl Runner<'_> {
     pub(super) fn give(&mut self, id: NodeId, delay: u64, input: Input) {
         self.world.with(id, |node, local, shared| {
             let input = Happening::Input(Box::new(input));
-            local.post.send(&shared.net, local.now + delay, id, node.boot, input);
+            local.mailer.send(&shared.net, local.now + delay, id, node.boot, input);
         });
     }
 
@@ -219,17 +219,17 @@ impl Runner<'_> {
         let inside = places().map(|place| cut.group.contains(&place)).collect();
         let outside = places().map(is_outside).collect();
         net.cuts.push(Cut { id: cut.id, inside, outside, one_way: cut.one_way });
-        self.checkers.verdicts.on_cut(net);
+        self.checkers.convictions.on_cut(net);
     }
 
     fn impair(&mut self, id: NodeId, impairment: Impairment) {
         self.world.shared.net.hosts[id as usize].loss = impairment.loss_ppm.into();
         if impairment.loss_ppm > 0 {
-            self.checkers.verdicts.on_loss();
+            self.checkers.convictions.on_loss();
         }
         self.world.with(id, |node, local, shared| {
             for (done, op) in node.disk.set_slowness(local.now, nanos(impairment.disk_delay)) {
-                local.post.send(&shared.net, done, id, node.boot, Happening::Disk(op));
+                local.mailer.send(&shared.net, done, id, node.boot, Happening::Disk(op));
             }
             node.disk.full = impairment.disk_full;
             node.disk.size = impairment.disk_bytes;

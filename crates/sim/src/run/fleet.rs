@@ -4,8 +4,8 @@ use super::addresses::seeds;
 use super::racks::Racks;
 use crate::trace::{Names, Recorder};
 use crate::world::{
-    Clock, Conditions, Host, LOCAL_LATENCY, Life, Local, Machine, Node, NodeId, Post, Shared,
-    SharedViews, Site, Wan, Wings, World, address, nanos,
+    Clock, Conditions, Host, LOCAL_LATENCY, Life, Local, Machine, Mailer, Node, NodeId, Shards,
+    Shared, SharedViews, Site, Wan, World, address, nanos,
 };
 use crate::{Error, Settings};
 use selvedge_peer::{Config, Identity, Peer, Tuning, founding_files};
@@ -16,7 +16,7 @@ use selvedge_types::{Duration, FabricId, Probe, Rng, Scale, SmolStr};
 use selvedge_view::{Unshared, View, Views};
 use std::sync::Arc;
 
-/// A site is split into wings if it has this many peers, and twice the share of one thread in 32.
+/// A site is split into shards if it has this many peers, and twice the share of one thread in 32.
 /// The number of threads has no say, since the split changes the run.
 const SMALLEST_SPLIT_SITE: usize = 128;
 const MOST_SPLIT_SITES: usize = 16;
@@ -42,9 +42,9 @@ pub fn lay_out(
             && topology.members(*site).len() >= SMALLEST_SPLIT_SITE.max(peers / MOST_SPLIT_SITES)
     };
     let large = (0..count).filter(is_large).zip((count..).step_by(2));
-    let split: Vec<_> = large.map(|(site, wing)| [site, wing, wing + 1]).collect();
+    let split: Vec<_> = large.map(|(site, shard)| [site, shard, shard + 1]).collect();
     let mut sites: Vec<Site> = (0..(count + 2 * split.len()) as u32)
-        .map(|site| Local::new(Post::new(site, settings.jitter_percent), rng.fork(), recorder()))
+        .map(|site| Local::new(Mailer::new(site, settings.jitter_percent), rng.fork(), recorder()))
         .map(Site::new)
         .collect();
     for (site, gateway) in sites.iter_mut().zip(internet.iter().flat_map(|net| &net.gateways)) {
@@ -58,14 +58,14 @@ pub fn lay_out(
         } else {
             racks.seat_client(site)
         };
-        let wings = split.iter().find(|wings| wings[0] == site && (id as usize) < peers);
-        let wing = wings.map_or(site, |wings| wings[1 + host % 2]);
-        let Site { nodes, local, .. } = &mut sites[wing];
+        let shards = split.iter().find(|shards| shards[0] == site && (id as usize) < peers);
+        let shard = shards.map_or(site, |shards| shards[1 + host % 2]);
+        let Site { nodes, local, .. } = &mut sites[shard];
         local.hardware.extend(fresh);
         nodes.push(Node::new(id, Clock::draw(rng, settings.drift_ppm), local.hardware.len() - 1));
         Host {
             site: site as u32,
-            wing: wing as u32,
+            shard: shard as u32,
             place: nodes.len() as u32 - 1,
             life: Life::Exited,
             boot: 0,
@@ -87,7 +87,7 @@ pub fn lay_out(
     let clients = (0..count).map(|site| format!("client-{site}").into());
     let names = Names((0..peers).map(peer_name).chain(clients).collect());
     let shared = Shared { net, settings, names, ..Shared::default() };
-    World::new(sites, split.into_iter().map(Wings::new).collect(), shared, threads)
+    World::new(sites, split.into_iter().map(Shards::new).collect(), shared, threads)
 }
 
 /// What every process of a run starts from.

@@ -120,7 +120,7 @@ impl Runner<'_> {
             self.trace.announce(at, text);
             if let Some(before) = newest.filter(|before| before.version().0 + 1 == version.0) {
                 copies::none_shed(&before, view)?;
-                self.checkers.verdicts.on_view(&self.world, &before, view)?;
+                self.checkers.convictions.on_view(&self.world, &before, view)?;
                 let Checkers { settling, owners, chunks, .. } = &mut self.checkers;
                 settling.on_view(&self.world, owners, view, !chunks.damaged.is_empty())?;
                 return self.checkers.chunks.moved(&self.world, &before, view);

@@ -116,7 +116,8 @@ pub fn run(
 ) -> Result<Run, Error> {
     scenario.validate()?;
     let settings = Settings::of(scenario)?;
-    let simulator = simulator.with_couriers(settings.couriers).with_heirlooms(settings.upgrade);
+    let simulator =
+        simulator.with_couriers(settings.couriers).with_upgraded_roles(settings.upgrade);
     let simulator = simulator.with_mayflies(settings.mayflies);
     let simulator = simulator.with_hoard(settings.hoard_kb, settings.hoard_kb_s);
     let ledger = Arc::<Mutex<Ledger>>::default();
@@ -249,7 +250,7 @@ impl Runner<'_> {
         for (mark, count) in sites.iter().flat_map(|site| &site.local.marks) {
             *marks.entry(*mark).or_default() += count;
         }
-        let client_dials = sites.iter().map(|site| site.local.post.client_dials).sum();
+        let client_dials = sites.iter().map(|site| site.local.mailer.client_dials).sum();
         let peers = (0..self.world.shared.net.peers).map(|peer| self.world.node(peer));
         let (cpu_s_by_peer, messages_by_peer) =
             peers.map(|node| (node.cpu as f64 / 1e9, node.messages)).unzip();

@@ -54,7 +54,7 @@ impl<'a> Racks<'a> {
 pub fn busy_percent(world: &World, start: Nanos, seconds: u64) -> Vec<u64> {
     let hosts = || world.sites.iter().flat_map(|site| &site.local.hardware);
     let (cores, usages) = match world.shared.settings.host.machine_cores {
-        Some(cores) => (cores.into(), vec![&world.shared.commons.usage]),
+        Some(cores) => (cores.into(), vec![&world.shared.shared_host.usage]),
         None => {
             let cores = hosts().map(Hardware::shared_cores).sum::<usize>();
             (cores as u64, hosts().map(|host| &host.usage).collect())

@@ -3,7 +3,7 @@
 //! Most fabrics are small and have few slots, so that faults often meet on one slot and a seed
 //! stays cheap. Each choice is often at an extreme, since a middling mix starves and fills nothing.
 
-use super::{hoard, mischief, shortfall, sizes};
+use super::{fault_generator, hoard, shortfall, sizes};
 use crate::{HostSettings, Settings};
 use selvedge_scenario::{Fabric, Load, Mix, Scenario, Size, Span};
 use selvedge_types::{Duration, Rng};
@@ -47,7 +47,7 @@ pub fn draw(seed: u64) -> Scenario {
         fabric,
         ..Scenario::default()
     };
-    mischief::add(rng, &mut scenario, &mut settings);
+    fault_generator::add(rng, &mut scenario, &mut settings);
     settings.host = hosts(rng);
     settings.cuts_refuse = rng.one_in(5);
     hoard::add(hoard_rng, &mut settings);

@@ -4,10 +4,9 @@ mod addresses;
 mod coincidences;
 mod courier;
 mod draw;
-mod heirloom;
+mod fault_generator;
 mod hoard;
 mod mayfly;
-mod mischief;
 mod network;
 mod publisher;
 mod replacements;
@@ -15,14 +14,15 @@ mod set_pieces;
 mod shortfall;
 mod shrink;
 mod sizes;
+mod upgrades;
 
 pub(crate) use courier::{Courier, Couriers};
 pub use draw::draw;
-pub(crate) use heirloom::{Heirlooms, Pence, Pounds};
 pub(crate) use hoard::{Hoard, Hoarder};
 pub(crate) use mayfly::{Mayflies, Mayfly};
 pub(crate) use publisher::{Librarian, Publishers};
 pub use shrink::shrink;
+pub(crate) use upgrades::{Heirlooms, Pence, Pounds};
 
 use crate::{Error, Run, Simulator, Violation};
 use rayon::iter::{ParallelBridge, ParallelIterator};

@@ -1,7 +1,7 @@
 //! Set pieces in which holders are replaced while they run, or two of them at once.
 
 use super::draw::{ms, within};
-use super::mischief::Plan;
+use super::fault_generator::Plan;
 use selvedge_scenario::FaultKind::{self, *};
 use selvedge_scenario::{Fault, Mix, Who};
 

@@ -3,7 +3,7 @@
 //! A seed's other faults still fall on top of them.
 
 use super::draw::{ms, within};
-use super::mischief::Plan;
+use super::fault_generator::Plan;
 use crate::run::REPAIRED;
 use crate::world::ACTIVATING;
 use selvedge_scenario::FaultKind::{self, *};

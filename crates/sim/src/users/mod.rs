@@ -1,6 +1,6 @@
 //! The users at one site: the scenario's load and the workloads' tasks, on one native client.
 
-mod desk;
+mod mailbox;
 mod user;
 mod workload;
 
@@ -10,7 +10,7 @@ pub use workload::{Verdict, Workload};
 
 use crate::check::Promise;
 use crate::world::{Happening, Local, NEVER, Nanos, Node, Seen, Shared, panics};
-use desk::Bell;
+use mailbox::Bell;
 use selvedge_peer::Input;
 use selvedge_scenario::{Errands, SiteLoad, Source};
 use selvedge_types::operation::{Done, Operation, Outcome, RoleError};
@@ -74,7 +74,7 @@ impl Users {
 
     /// Tells the tasks that the scenario's duration has passed.
     pub fn end_load(&mut self) {
-        self.tasks.iter().for_each(|(user, ..)| user.desk().over = true);
+        self.tasks.iter().for_each(|(user, ..)| user.mailbox().over = true);
     }
 
     pub fn is_done(&mut self) -> bool {
@@ -99,7 +99,7 @@ impl Users {
             self.timer_at.take_if(|at| *at <= local.now);
             if due < self.timer_at.unwrap_or(NEVER) {
                 let at = *self.timer_at.insert(due.max(local.now + 1));
-                local.post.send(&shared.net, at, client.id, client.boot, Happening::Load);
+                local.mailer.send(&shared.net, at, client.id, client.boot, Happening::Load);
             }
             client.schedule(local, shared);
             if local.outcomes.is_empty() {
@@ -114,15 +114,15 @@ impl Users {
         for number in 0..self.tasks.len() {
             let (user, bell, slot) = &mut self.tasks[number];
             let Some(task) = slot else { continue };
-            user.desk().advance(local.now);
+            user.mailbox().advance(local.now);
             if let Poll::Ready(verdict) = poll_while_woken(task, bell) {
                 *slot = None;
                 if let Err(detail) = verdict {
                     local.see(client.id, Seen::Broken(Promise::Expectation, detail));
                 }
             }
-            due = due.min(user.desk().wake_at());
-            let requests = std::mem::take(&mut user.desk().requests);
+            due = due.min(user.mailbox().wake_at());
+            let requests = std::mem::take(&mut user.mailbox().requests);
             for (count, operation) in requests {
                 let op = OpId(FIRST_TASK_OP | (number as u64) << TASK_SHIFT | count);
                 self.submit(client, shared, op, operation);
@@ -190,8 +190,8 @@ impl Users {
             _ => {}
         }
         if let Some(ours) = op.0.checked_sub(FIRST_TASK_OP) {
-            let mut desk = self.tasks[(ours >> TASK_SHIFT) as usize].0.desk();
-            desk.finish(ours % (1 << TASK_SHIFT), outcome);
+            let mut mailbox = self.tasks[(ours >> TASK_SHIFT) as usize].0.mailbox();
+            mailbox.finish(ours % (1 << TASK_SHIFT), outcome);
         } else if let Some(source) = self.traffic.source() {
             source.finish(Time(local.now), op, outcome);
         }

@@ -1,6 +1,6 @@
 //! A workload's handle on the simulated fabric.
 
-use super::desk::Desk;
+use super::mailbox::Mailbox;
 use crate::world::nanos;
 use futures_util::{TryStreamExt, stream};
 use selvedge_role::{Call, CallError};
@@ -16,52 +16,52 @@ const SPIN_PAUSE: Duration = Duration::from_millis(100);
 
 /// A user of the fabric at one site. Each request is retried for up to ten seconds.
 #[derive(Clone)]
-pub struct User(Arc<Mutex<Desk>>);
+pub struct User(Arc<Mutex<Mailbox>>);
 
 impl User {
     pub(crate) fn new(site: u32, rng: Rng) -> User {
-        User(Arc::new(Mutex::new(Desk::new(site, rng))))
+        User(Arc::new(Mutex::new(Mailbox::new(site, rng))))
     }
 
-    pub(crate) fn desk(&self) -> MutexGuard<'_, Desk> {
+    pub(crate) fn mailbox(&self) -> MutexGuard<'_, Mailbox> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// The number of its site.
     pub fn site(&self) -> u32 {
-        self.desk().site
+        self.mailbox().site
     }
 
     /// True time since the run began.
     pub fn now(&self) -> Duration {
-        Duration::from_nanos(self.desk().now)
+        Duration::from_nanos(self.mailbox().now)
     }
 
     /// Whether the scenario's duration has passed.
     pub fn is_over(&self) -> bool {
-        self.desk().over
+        self.mailbox().over
     }
 
     /// A seeded number below `bound`.
     pub fn random(&self, bound: u64) -> u64 {
-        self.desk().rng.below(bound)
+        self.mailbox().rng.below(bound)
     }
 
     /// Lets simulated time pass.
     pub async fn sleep(&self, span: Duration) {
-        let end = self.desk().now.saturating_add(nanos(span).max(1));
-        let number = self.desk().next_number();
-        poll_fn(|cx| self.desk().poll_sleep(end, number, cx.waker())).await;
+        let end = self.mailbox().now.saturating_add(nanos(span).max(1));
+        let number = self.mailbox().next_number();
+        poll_fn(|cx| self.mailbox().poll_sleep(end, number, cx.waker())).await;
     }
 
     /// Submits any operation at once, so several can be under way before the first is awaited.
     pub fn execute(&self, operation: Operation) -> impl Future<Output = Outcome> + Send + use<> {
-        let (user, mut desk) = (self.clone(), self.desk());
-        let number = desk.next_number();
-        desk.requests.push((number, operation));
+        let (user, mut mailbox) = (self.clone(), self.mailbox());
+        let number = mailbox.next_number();
+        mailbox.requests.push((number, operation));
         async move {
-            let outcome = poll_fn(|cx| user.desk().poll_outcome(number, cx.waker())).await;
-            if outcome.is_err() && user.desk().is_spinning(number) {
+            let outcome = poll_fn(|cx| user.mailbox().poll_outcome(number, cx.waker())).await;
+            if outcome.is_err() && user.mailbox().is_spinning(number) {
                 user.sleep(SPIN_PAUSE).await;
             }
             outcome

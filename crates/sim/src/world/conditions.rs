@@ -42,8 +42,8 @@ pub enum Life {
 #[derive(Clone, Copy, Debug)]
 pub struct Host {
     pub site: u32,
-    /// Which of the world's sites runs it: its own, or a wing of that.
-    pub wing: u32,
+    /// Which of the world's sites runs it: its own, or a shard of that.
+    pub shard: u32,
     /// Its place among the nodes there.
     pub place: u32,
     pub life: Life,

@@ -5,7 +5,7 @@
 
 use super::clock::{MILLISECOND, Nanos, SECOND};
 use super::conditions::NodeId;
-use super::post::Happening;
+use super::mailer::Happening;
 use selvedge_types::Table;
 
 /// How much of a core packets may take. The processes share the rest.

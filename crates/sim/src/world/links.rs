@@ -9,7 +9,7 @@
 
 use super::clock::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 use super::conditions::{Conditions, Life, NodeId};
-use super::post::{Happening, Packet, Post};
+use super::mailer::{Happening, Mailer, Packet};
 use super::wan::{Flow, Receipt, Wan};
 use crate::HostSettings;
 use selvedge_net::congestion::Congestion;
@@ -95,13 +95,13 @@ pub struct Wire<'a> {
     pub host: &'a HostSettings,
     pub net: &'a Conditions,
     pub rng: &'a mut Rng,
-    pub post: &'a mut Post,
+    pub mailer: &'a mut Mailer,
     pub wan: &'a mut Option<Wan>,
 }
 
 impl Wire<'_> {
     fn retry(&mut self, to: NodeId, at: Nanos) {
-        self.post.send(self.net, at, self.me, self.boot, Happening::Retransmit { to });
+        self.mailer.send(self.net, at, self.me, self.boot, Happening::Retransmit { to });
     }
 
     /// Tells the other end that the link is gone, after whatever is on its way there.
@@ -116,10 +116,10 @@ impl Wire<'_> {
             let wait =
                 link.flow.as_ref().map_or(0, |flow| flow.arrives_at().saturating_sub(earliest));
             let reset = Packet { to, boot: link.boot, happening };
-            return wan.send_small((net, self.post), (self.now, wait), FRAMING_BYTES, me, reset);
+            return wan.send_small((net, self.mailer), (self.now, wait), FRAMING_BYTES, me, reset);
         }
         let at = link.arrives_at.into_iter().fold(earliest, Nanos::max);
-        self.post.send(net, at, to, link.boot, happening);
+        self.mailer.send(net, at, to, link.boot, happening);
     }
 }
 
@@ -292,7 +292,7 @@ impl Link {
             _ if net.is_cut(to, me) => Err(None),
             (0, Life::Running) => {
                 (self.boot, self.is_new) = (host.boot, true);
-                wire.post.client_dials += u64::from(me >= net.peers);
+                wire.mailer.client_dials += u64::from(me >= net.peers);
                 self.free_at = [wire.now + HANDSHAKE_ROUND_TRIPS * 2 * net.latency(me, to); 3];
                 Ok(())
             }
@@ -365,7 +365,7 @@ impl Link {
         let mut sent = wire.now.max(self.free_at[lane]) + self.slow_start(wire, 2 * latency, size);
         if net.host(me).site != net.host(to).site {
             sent += size * WIDE_AREA_NANOS_PER_KB / 1000;
-            wire.post.wan_bytes += size;
+            wire.mailer.wan_bytes += size;
         }
         // A client stands for all of a site's users, so it has no one interface to fill.
         if me < net.peers {
@@ -374,8 +374,9 @@ impl Link {
             sent = sent.max(*card);
         }
         (self.free_at[lane], self.handed_at, self.used_at) = (sent, wire.now, sent);
-        let at = (sent + latency + wire.post.jitter(latency, wire.rng)).max(self.arrives_at[lane]);
+        let at =
+            (sent + latency + wire.mailer.jitter(latency, wire.rng)).max(self.arrives_at[lane]);
         self.arrives_at[lane] = at;
-        wire.post.send(net, at, to, self.boot, frame);
+        wire.mailer.send(net, at, to, self.boot, frame);
     }
 }

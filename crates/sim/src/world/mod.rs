@@ -1,58 +1,58 @@
 //! The simulated world: machines, links and disks, in sites that run side by side.
 //!
 //! Time advances in windows no longer than the smallest latency between sites, so nothing that a
-//! site does in a window can reach another before the window ends. Each site has its own queue
-//! and random stream, and mail is sorted in the order of the sites. The result is therefore the
-//! same on any number of threads. A large site is split further, into [`Wings`].
+//! site does in a window can reach another before the window ends. Each site has its own queue and
+//! random stream, and mail is sorted in the order of the sites. The result is therefore the same on
+//! any number of threads. A large site is split further, into [`Shards`].
 
 mod clock;
-mod commons;
 mod conditions;
-mod crew;
 mod disk;
 mod files;
 mod hardware;
 mod intake;
 mod links;
+mod mailer;
 mod node;
 pub mod panics;
 mod parcel;
-mod post;
 mod probes;
 mod process;
 mod queue;
+mod shards;
+mod shared_host;
 mod site;
 mod views;
 mod wan;
 mod window;
-mod wings;
+mod window_threads;
 
 pub use clock::{Clock, MILLISECOND, NEVER, Nanos, SECOND, nanos};
 pub use conditions::{Conditions, Cut, Host, LOCAL_LATENCY, Life, NodeId, address, node_at};
 pub use disk::Disk;
 pub use files::Files;
 pub use hardware::Hardware;
+pub use mailer::{Happening, Mailer};
 pub use node::{FIRST_MISS, Node, WATCHED_REPLICAS};
-pub use post::{Happening, Post};
 pub use process::Machine;
+pub use shards::Shards;
 pub use site::{Local, Seen, Sighting, Site};
 pub use views::SharedViews;
 pub use wan::Wan;
-pub use wings::Wings;
 
 use crate::trace::Names;
 use crate::{Error, Settings};
-use commons::{Commons, Effort};
-use crew::{Crew, Work};
-use post::{Packet, Slip};
+use mailer::{MailIndex, Packet};
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use selvedge_peer::Status;
 use selvedge_types::disk::{Area, DiskOp};
 use selvedge_types::net::Protocol;
 use selvedge_types::{Generation, Outputs, RoleId, Table};
+use shared_host::{Effort, SharedHost};
 use std::mem::take;
 use std::sync::Mutex;
 use window::{Lent, Loan, Window};
+use window_threads::{WindowThreads, Work};
 
 /// The longest window, which bounds how late a check or an aimed fault can be.
 const LONGEST_WINDOW: Nanos = 5 * MILLISECOND;
@@ -95,7 +95,7 @@ pub struct Shared {
     pub net: Conditions,
     pub settings: Settings,
     pub names: Names,
-    pub commons: Commons,
+    pub shared_host: SharedHost,
     /// The marks at which a fault is waiting to strike.
     pub armed: Vec<String>,
     /// The highest generation that each role is known to have activated.
@@ -104,13 +104,13 @@ pub struct Shared {
 
 pub struct World {
     pub now: Nanos,
-    /// The sites in order, and then the wings of the large ones.
+    /// The sites in order, and then the shards of the large ones.
     #[expect(clippy::vec_box, reason = "they are lent to other threads for every window")]
     pub sites: Vec<Box<Site>>,
-    wings: Vec<Wings>,
+    shards: Vec<Shards>,
     pub shared: Shared,
     window: Nanos,
-    crew: Option<Crew<Loan>>,
+    window_threads: Option<WindowThreads<Loan>>,
     /// For the large jobs between windows.
     pool: Option<ThreadPool>,
     /// What each site last sent to others, which copy it from here during the next window.
@@ -123,19 +123,20 @@ pub struct World {
 impl World {
     pub fn new(
         sites: Vec<Site>,
-        wings: Vec<Wings>,
+        shards: Vec<Shards>,
         shared: Shared,
         threads: usize,
     ) -> Result<World, Error> {
         let window = shared.net.lookahead().unwrap_or(NEVER).min(LONGEST_WINDOW);
         let mut sizes: Vec<_> = sites.iter().map(|site| site.nodes.len()).collect();
         // A site's client is about a third of its work.
-        for parts in wings.iter().map(Wings::sites) {
+        for parts in shards.iter().map(Shards::sites) {
             let size = parts.iter().map(|&part| sizes[part]).sum::<usize>() / parts.len();
             parts.into_iter().for_each(|part| sizes[part] = size);
         }
         let threads = threads.min(sites.len());
-        let crew = (threads > 1).then(|| Crew::new(threads, &sizes)).transpose()?;
+        let window_threads =
+            (threads > 1).then(|| WindowThreads::new(threads, &sizes)).transpose()?;
         let pool = (threads > 1)
             .then(|| ThreadPoolBuilder::new().num_threads(threads).build())
             .transpose()?;
@@ -144,10 +145,10 @@ impl World {
         Ok(World {
             now: 0,
             sites,
-            wings,
+            shards,
             shared,
             window,
-            crew,
+            window_threads,
             pool,
             bags,
             events: 0,
@@ -156,12 +157,12 @@ impl World {
     }
 
     pub fn wan_bytes(&self) -> u64 {
-        self.sites.iter().map(|site| site.local.post.wan_bytes).sum()
+        self.sites.iter().map(|site| site.local.mailer.wan_bytes).sum()
     }
 
     pub fn node(&self, node: NodeId) -> &Node {
         let host = self.shared.net.host(node);
-        &self.sites[host.wing as usize].nodes[host.place as usize]
+        &self.sites[host.shard as usize].nodes[host.place as usize]
     }
 
     /// What a running peer would tell an operator.
@@ -199,7 +200,7 @@ impl World {
         act: impl FnOnce(&mut Node, &mut Local, &Shared) -> T,
     ) -> T {
         let host = *self.shared.net.host(node);
-        self.at_site(host.wing as usize, |site, shared| {
+        self.at_site(host.shard as usize, |site, shared| {
             act(&mut site.nodes[host.place as usize], &mut site.local, shared)
         })
     }
@@ -209,24 +210,24 @@ impl World {
         let site = &mut self.sites[site];
         (site.local.now, site.local.window_end) = (self.now, self.now);
         let result = act(site, &self.shared);
-        site.next = site.next.min(site.local.post.queue.next());
+        site.next = site.next.min(site.local.mailer.queue.next());
         result
     }
 
     fn sort_mail(&mut self) {
         for from in 0..self.sites.len() {
-            let post = &mut self.sites[from].local.post;
-            if post.outbox.is_empty() {
+            let mailer = &mut self.sites[from].local.mailer;
+            if mailer.outbox.is_empty() {
                 continue;
             }
-            std::mem::swap(&mut post.bag, &mut self.bags[from]);
-            let mut outbox = take(&mut post.outbox);
-            for slip in outbox.drain(..) {
-                let site = &mut self.sites[slip.site as usize];
-                site.next = site.next.min(slip.at);
-                site.inbox.push(Slip { site: from as u32, ..slip });
+            std::mem::swap(&mut mailer.bag, &mut self.bags[from]);
+            let mut outbox = take(&mut mailer.outbox);
+            for mail_index in outbox.drain(..) {
+                let site = &mut self.sites[mail_index.site as usize];
+                site.next = site.next.min(mail_index.at);
+                site.inbox.push(MailIndex { site: from as u32, ..mail_index });
             }
-            self.sites[from].local.post.outbox = outbox;
+            self.sites[from].local.mailer.outbox = outbox;
         }
     }
 
@@ -235,24 +236,25 @@ impl World {
         self.sort_mail();
         let start = self.sites.iter().map(|site| site.next).fold(limit, Nanos::min).max(self.now);
         let end = start.saturating_add(self.window).min(limit).max(start);
-        let crew = self.crew.as_ref().filter(|_| self.recent_events >= EVENTS_WORTH_THREADS);
-        let has_threads = crew.is_some();
-        if !has_threads && self.wings.is_empty() {
+        let window_threads =
+            self.window_threads.as_ref().filter(|_| self.recent_events >= EVENTS_WORTH_THREADS);
+        let has_threads = window_threads.is_some();
+        if !has_threads && self.shards.is_empty() {
             let window = Window { shared: &self.shared, bags: &self.bags, start, end, has_threads };
             self.sites.iter_mut().for_each(|site| site.run(&window));
         } else {
-            self.wings.iter().for_each(|wings| wings.begin(start));
+            self.shards.iter().for_each(|shards| shards.begin(start));
             let sites = self.sites.drain(..).map(|site| Mutex::new(site).into()).collect();
-            let (wings, shared, bags) =
-                (take(&mut self.wings), take(&mut self.shared), take(&mut self.bags));
-            let mut loan = Loan { sites, wings, shared, bags, span: (start, end), has_threads };
-            match crew {
-                Some(crew) => loan = crew.finish(loan),
+            let (shards, shared, bags) =
+                (take(&mut self.shards), take(&mut self.shared), take(&mut self.bags));
+            let mut loan = Loan { sites, shards, shared, bags, span: (start, end), has_threads };
+            match window_threads {
+                Some(window_threads) => loan = window_threads.finish(loan),
                 None => (0..loan.sites.len()).for_each(|site| loan.run(site)),
             }
             let back = |site: Lent| site.into_inner().into_inner().expect("the simulator panicked");
             self.sites.extend(loan.sites.into_iter().map(back));
-            (self.wings, self.shared, self.bags) = (loan.wings, loan.shared, loan.bags);
+            (self.shards, self.shared, self.bags) = (loan.shards, loan.shared, loan.bags);
         }
         self.recent_events = self.sites.iter().map(|site| site.events).sum();
         self.events += self.recent_events;
@@ -260,7 +262,7 @@ impl World {
         if let Some(cores) = self.shared.settings.host.machine_cores {
             let each = self.sites.iter_mut().map(|site| take(&mut site.local.effort));
             let add = |a: Effort, b: Effort| Effort { cpu: a.cpu + b.cpu, disk: a.disk + b.disk };
-            self.shared.commons.charge(cores, start, end, each.fold(Effort::default(), add));
+            self.shared.shared_host.charge(cores, start, end, each.fold(Effort::default(), add));
         }
     }
 

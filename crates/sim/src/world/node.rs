@@ -6,7 +6,7 @@ use super::disk::Disk;
 use super::hardware::Hardware;
 use super::intake::Loss;
 use super::links::{Wire, wire_size};
-use super::post::Happening;
+use super::mailer::Happening;
 use super::process::{Machine, Process};
 use super::site::{Local, Seen};
 use super::{Shared, panics, probes};
@@ -59,8 +59,8 @@ impl Local {
     fn wire<'a>(&'a mut self, shared: &'a Shared, me: NodeId, boot: u32, host: usize) -> Wire<'a> {
         let Hardware { slowness, ref mut card_free_at, .. } = self.hardware[host];
         let (net, host, now) = (&shared.net, &shared.settings.host, self.now);
-        let (rng, post, wan) = (&mut self.rng, &mut self.post, &mut self.wan);
-        Wire { me, boot, now, batch: now, slowness, card_free_at, host, net, rng, post, wan }
+        let (rng, mailer, wan) = (&mut self.rng, &mut self.mailer, &mut self.wan);
+        Wire { me, boot, now, batch: now, slowness, card_free_at, host, net, rng, mailer, wan }
     }
 }
 
@@ -89,7 +89,7 @@ impl Node {
     }
 
     fn later(&self, local: &mut Local, shared: &Shared, at: Nanos, happening: Happening) {
-        local.post.send(&shared.net, at, self.id, self.boot, happening);
+        local.mailer.send(&shared.net, at, self.id, self.boot, happening);
     }
 
     /// Starts a process.
@@ -396,7 +396,7 @@ impl Node {
 
     fn carry_out(&mut self, local: &mut Local, shared: &Shared) {
         let Some(process) = &mut self.process else { return };
-        let wait = shared.commons.wait;
+        let wait = shared.shared_host.wait;
         process.busy_until += wait.cpu;
         let (id, at) = (self.id, process.busy_until);
         let mut out = std::mem::take(&mut local.out);
@@ -420,7 +420,7 @@ impl Node {
             let queued_until = begin.max(*device);
             let (done, op) = self.disk.start(begin, device, request, settings, &mut local.rng);
             local.effort.disk += *device - queued_until;
-            local.post.send(&shared.net, done, id, self.boot, Happening::Disk(op));
+            local.mailer.send(&shared.net, done, id, self.boot, Happening::Disk(op));
         }
         for send in out.sends.drain(..) {
             let view = process.machine.view().map(|view| &**view);
@@ -440,13 +440,13 @@ impl Node {
                 process.busy_until = wire.now;
             } else if let Some(ends) = process.links.dial_in_vain(at, send.to) {
                 let input = Box::new(Input::Link { to: send.to, event: LinkEvent::Broken });
-                local.post.send(&shared.net, ends, id, self.boot, Happening::Input(input));
+                local.mailer.send(&shared.net, ends, id, self.boot, Happening::Input(input));
             }
         }
         for (to, timeout) in out.dials.drain(..) {
             let (takes, connected) = shared.net.dial(id, to, timeout);
             let input = Happening::Input(Box::new(Input::Dialled { to, connected }));
-            local.post.send(&shared.net, at + takes, id, self.boot, input);
+            local.mailer.send(&shared.net, at + takes, id, self.boot, input);
         }
         let used = process.busy_until - local.now - wait.cpu;
         self.cpu += used;

@@ -1,15 +1,15 @@
-//! One site, or one wing of a large site: its machines, its queue and its random stream.
+//! One site, or one shard of a large site: its machines, its queue and its random stream.
 //!
 //! Within a window a site touches nothing outside itself, so sites can run on any threads.
 
 use super::clock::{NEVER, Nanos};
-use super::commons::Effort;
 use super::conditions::NodeId;
 use super::hardware::Hardware;
+use super::mailer::{Happening, MailIndex, Mailer, Packet};
 use super::node::Node;
 use super::parcel::Parcel;
-use super::post::{Happening, Packet, Post, Slip};
 use super::process::Machine;
+use super::shared_host::Effort;
 use super::wan::Wan;
 use super::window::Window;
 use super::{Shared, prefetch};
@@ -70,7 +70,7 @@ pub struct Local {
     pub now: Nanos,
     pub window_end: Nanos,
     pub rng: Rng,
-    pub post: Post,
+    pub mailer: Mailer,
     pub hardware: Vec<Hardware>,
     /// Its lines, if the scenario has a network.
     pub wan: Option<Wan>,
@@ -89,12 +89,12 @@ pub struct Local {
 }
 
 impl Local {
-    pub fn new(post: Post, rng: Rng, recorder: Recorder) -> Local {
+    pub fn new(mailer: Mailer, rng: Rng, recorder: Recorder) -> Local {
         Local {
             now: 0,
             window_end: 0,
             rng,
-            post,
+            mailer,
             hardware: Vec::new(),
             wan: None,
             effort: Effort::default(),
@@ -146,12 +146,12 @@ impl Local {
 /// Aligned, so that neighbours on different threads share no cache line.
 #[repr(align(128))]
 pub struct Site {
-    /// Its peers, and last its client. A large site has only the client, and its wings the peers.
+    /// Its peers, and last its client. A large site has only the client, and its shards the peers.
     pub nodes: Vec<Node>,
     pub local: Local,
     pub users: Users,
     /// From other sites, not yet in the queue.
-    pub inbox: Vec<Slip>,
+    pub inbox: Vec<MailIndex>,
     /// When its next event is due, the inbox included.
     pub next: Nanos,
     /// How many events its last window had.
@@ -178,17 +178,18 @@ impl Site {
 
     /// Takes its mail and begins the window, unless it has already.
     pub fn open(&mut self, &Window { shared, bags, start, end, .. }: &Window) {
-        if self.local.post.window_end != 0 {
+        if self.local.mailer.window_end != 0 {
             return;
         }
-        let packet = |slip: &Slip| &bags[slip.site as usize][slip.place as usize];
+        let packet =
+            |mail_index: &MailIndex| &bags[mail_index.site as usize][mail_index.place as usize];
         self.inbox.iter().map(packet).for_each(prefetch);
-        for slip in self.inbox.drain(..) {
-            self.local.post.queue.push(slip.at, packet(&slip).clone());
+        for mail_index in self.inbox.drain(..) {
+            self.local.mailer.queue.push(mail_index.at, packet(&mail_index).clone());
         }
-        (self.local.now, self.local.window_end, self.local.post.window_end) = (start, end, end);
+        (self.local.now, self.local.window_end, self.local.mailer.window_end) = (start, end, end);
         (self.events, self.warmed) = (0, 0);
-        self.local.post.queue.open(end);
+        self.local.mailer.queue.open(end);
         if start < end {
             for (to, boot, happening) in std::mem::take(&mut self.local.deferred) {
                 self.deliver(shared, Packet { to, boot, happening });
@@ -198,7 +199,7 @@ impl Site {
 
     /// Runs the next event if it is due before `end`, and says whether it was.
     pub fn step(&mut self, shared: &Shared, end: Nanos) -> bool {
-        let Some((at, packet, was_foreseen)) = self.local.post.queue.pop_before(end) else {
+        let Some((at, packet, was_foreseen)) = self.local.mailer.queue.pop_before(end) else {
             return false;
         };
         if was_foreseen && shared.net.peers > PEERS_THAT_STAY_CACHED {
@@ -211,13 +212,13 @@ impl Site {
     }
 
     pub fn close(&mut self) {
-        let Local { post, deferred, window_end, .. } = &mut self.local;
-        self.next = if deferred.is_empty() { post.queue.next() } else { *window_end };
-        post.window_end = 0;
+        let Local { mailer, deferred, window_end, .. } = &mut self.local;
+        self.next = if deferred.is_empty() { mailer.queue.next() } else { *window_end };
+        mailer.window_end = 0;
     }
 
     fn coming(&self, shared: &Shared, by: usize) -> Option<(&Node, &Happening)> {
-        let packet = self.local.post.queue.ahead(by)?;
+        let packet = self.local.mailer.queue.ahead(by)?;
         Some((&self.nodes[shared.net.host(packet.to).place as usize], &packet.happening))
     }
 
@@ -257,9 +258,9 @@ impl Site {
     }
 
     fn deliver(&mut self, shared: &Shared, packet: Packet) {
-        let Local { now, ref mut wan, ref mut post, .. } = self.local;
+        let Local { now, ref mut wan, ref mut mailer, .. } = self.local;
         let packet = match wan {
-            Some(wan) => wan.take((&shared.net, post), now, packet),
+            Some(wan) => wan.take((&shared.net, mailer), now, packet),
             None => Some(packet),
         };
         let Some(packet) = packet else { return };

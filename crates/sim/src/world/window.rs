@@ -1,8 +1,8 @@
 //! A stretch of time in which no site can affect another.
 
-use super::crew::Work;
-use super::post::Packet;
-use super::{Nanos, Shared, Site, Wings};
+use super::mailer::Packet;
+use super::window_threads::Work;
+use super::{Nanos, Shards, Shared, Site};
 use crossbeam_utils::CachePadded;
 use std::sync::Mutex;
 
@@ -22,7 +22,7 @@ pub type Lent = CachePadded<Mutex<Box<Site>>>;
 /// The world, lent to the threads for one window.
 pub struct Loan {
     pub sites: Vec<Lent>,
-    pub wings: Vec<Wings>,
+    pub shards: Vec<Shards>,
     pub shared: Shared,
     pub bags: Vec<Vec<Packet>>,
     pub span: (Nanos, Nanos),
@@ -33,8 +33,8 @@ impl Work for Loan {
     fn run(&self, site: usize) {
         let &Loan { ref sites, ref shared, ref bags, span: (start, end), has_threads, .. } = self;
         let window = Window { shared, bags, start, end, has_threads };
-        match self.wings.iter().find(|wings| wings.sites().contains(&site)) {
-            Some(wings) => wings.run(site, sites, &window),
+        match self.shards.iter().find(|shards| shards.sites().contains(&site)) {
+            Some(shards) => shards.run(site, sites, &window),
             None => sites[site].lock().into_iter().for_each(|mut site| site.run(&window)),
         }
     }

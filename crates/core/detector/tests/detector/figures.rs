@@ -197,7 +197,7 @@ fn choices() {
     };
     for size in [2, 3, 4, 6, 8] {
         let wrong = storms(&vec![size; 240 / size], Tuning { sizeable_site: size, ..usual() }, 0);
-        println!("sentries over sites of {size}: {wrong} of 20 pause storms wrong");
+        println!("site monitors over sites of {size}: {wrong} of 20 pause storms wrong");
     }
     for pause in [3800, 4000, 4350] {
         let tuning = Tuning { longest_pause: ms(pause), ..usual() };

@@ -80,7 +80,7 @@ impl Outbox {
             assert!(number > self.collected, "effects are collected once, in order");
             self.collected = number;
             let target = match &effect {
-                Effect::Letter { invocation, .. } => Target::Role(invocation.role.clone()),
+                Effect::Message { invocation, .. } => Target::Role(invocation.role.clone()),
                 Effect::Outside { resource, .. } => Target::Resource(resource.clone()),
                 Effect::Put(_) | Effect::PutPinned(..) | Effect::Get(_) => {
                     Target::Chunks(number % CHUNK_QUEUES)
@@ -162,7 +162,7 @@ impl Activation {
             moved += 1;
             let fence = Fence { role: self.role.clone(), generation: self.generation };
             let op = match effect {
-                Effect::Letter { invocation, seq } => {
+                Effect::Message { invocation, seq } => {
                     let backlog = outbox.backlog;
                     ocx.upcalls.submit(Operation::Deliver { invocation, from: fence, seq, backlog })
                 }

@@ -59,9 +59,9 @@ pub fn query_unused(
 /// Says why a call must not create its role, if it must not.
 pub fn refuse_to_create(store: &LocalStore, registry: &Registry, work: &Work) -> Option<Refusal> {
     let Invocation { role, method, .. } = &work.invocation;
-    // A letter is counted by its receiver whatever it says.
-    let is_letter = matches!(work.id, Some(CallId::Message { .. }));
-    if !is_letter && let Err(why) = registry.check_method(role, method) {
+    // A message is counted by its receiver whatever it says.
+    let is_message = matches!(work.id, Some(CallId::Message { .. }));
+    if !is_message && let Err(why) = registry.check_method(role, method) {
         return Some(Refusal::NoSuchMethod(format!("{why}")));
     }
     // Until the slot is trusted, the role may well exist.

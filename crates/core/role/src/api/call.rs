@@ -99,7 +99,7 @@ impl Address {
 
     fn encoded<T>(&self, method: &str, is_query: bool, args: Result<Bytes>) -> Call<T> {
         let invocation = self.0.clone().and_then(|role| {
-            // The engine's own letters start with a sign, and no role may imitate them.
+            // The engine's own messages start with a sign, and no role may imitate them.
             if !method.starts_with(|c: char| c.is_alphabetic() || c == '_')
                 || method.len() > Invocation::MAX_METHOD_BYTES
             {

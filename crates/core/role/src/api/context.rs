@@ -4,7 +4,7 @@ use super::error::within;
 use super::json;
 use super::skew::Moves;
 use crate::engine::layout::Ledger;
-use crate::engine::letters::Subject;
+use crate::engine::messages::Subject;
 use crate::engine::overlay::Overlay;
 use crate::engine::pressure::Cause;
 use crate::engine::timers::{Action, Timer};
@@ -59,7 +59,7 @@ impl Context<'_> {
     /// Sends a message, without waiting for its reply. Messages from one role to another arrive
     /// once each and in order, through any failover of either.
     pub fn send<T>(&mut self, call: Call<T>) {
-        let posted = call.into_invocation().map(|to| self.post_letter(to, Subject::Tell));
+        let posted = call.into_invocation().map(|to| self.post_message(to, Subject::OneWay));
         self.require(posted);
     }
 

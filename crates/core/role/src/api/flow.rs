@@ -2,7 +2,7 @@
 
 use super::error::within;
 use super::{json, role};
-use crate::engine::letters::Subject;
+use crate::engine::messages::Subject;
 use crate::{Call, Context, Effect, Error, Result, Role, limits};
 use core::marker::PhantomData;
 use core::pin::{Pin, pin};
@@ -86,7 +86,7 @@ impl<'a, R: Role> Flow<'a, R> {
     pub fn call<T: DeserializeOwned>(&self, call: Call<T>) -> Pending<'a, T> {
         let operation = call.into_invocation().and_then(|to| {
             self.host.begin(&["call", to.role.as_str(), &to.method], &mut |cx, waiter| {
-                let effect = cx.post_letter(to.clone(), Subject::Ask);
+                let effect = cx.post_message(to.clone(), Subject::Request);
                 cx.wait_for(effect, waiter);
             })
         });

@@ -19,9 +19,9 @@ pub(crate) enum Space {
     Keys,
     /// A count: when which idempotency key came.
     KeyOrder,
-    /// A role: its highest generation, its last letter and the reply to that.
+    /// A role: its highest generation, its last message and the reply to that.
     Senders,
-    /// A role or resource: the number of the last letter or effect that it was sent.
+    /// A role or resource: the number of the last message or effect that it was sent.
     Receivers,
     /// An effect's number: the effect.
     Outbox,

@@ -118,7 +118,7 @@ impl Context<'_> {
         Err(Error::Suspended(format!("{why}; an operator can resume the role")))
     }
 
-    /// The same for a call or a letter, whose sender may try again.
+    /// The same for a call or a message, whose sender may try again.
     pub(crate) fn may_take(&self, method: &str) -> Result<(), Refusal> {
         self.may_run(method).map_err(|why| Refusal::NeedsOperator(format!("{why}")))?;
         if self.lifecycle.is_sweeping() { Err(BUSY) } else { Ok(()) }

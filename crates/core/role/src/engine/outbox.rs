@@ -1,7 +1,7 @@
 //! Effects that wait to be done, and what happens when they are.
 
 use super::layout::{self, Space};
-use super::letters::Subject;
+use super::messages::Subject;
 use super::turn::Runner;
 use super::undo::Stop;
 use crate::api::error::{shorten, within};
@@ -40,10 +40,10 @@ impl Context<'_> {
         number
     }
 
-    pub(crate) fn post_letter(&mut self, mut to: Invocation, subject: Subject) -> u64 {
+    pub(crate) fn post_message(&mut self, mut to: Invocation, subject: Subject) -> u64 {
         to.method = subject.write(self.number_after(self.ledger.effects_posted), &to.method);
-        let letter = self.letter(to);
-        self.post(&letter)
+        let message = self.message(to);
+        self.post(&message)
     }
 
     pub(crate) fn post_outside(&mut self, resource: &str, payload: Bytes) -> u64 {
@@ -52,9 +52,9 @@ impl Context<'_> {
         self.post(&Effect::Outside { resource: resource.into(), seq, payload })
     }
 
-    /// Numbers a letter, which the caller must then post.
-    pub(crate) fn letter(&mut self, invocation: Invocation) -> Effect {
-        Effect::Letter { seq: self.next_seq(0, invocation.role.as_str()), invocation }
+    /// Numbers a message, which the caller must then post.
+    pub(crate) fn message(&mut self, invocation: Invocation) -> Effect {
+        Effect::Message { seq: self.next_seq(0, invocation.role.as_str()), invocation }
     }
 
     pub(crate) fn wait_for(&mut self, effect: u64, waiter: Waiter) {
@@ -82,9 +82,9 @@ impl Runner<'_> {
     pub(crate) fn finish_effect(&mut self, number: u64, result: Result<Bytes>) {
         let Some(effect) = self.cx.store.take(&Space::Outbox.key(&[number], &[])) else { return };
         self.cx.ledger.effects_waiting = self.cx.one_less(self.cx.ledger.effects_waiting);
-        // An empty reply is no JSON. It says that the real one will come as a letter.
-        let is_letter = || matches!(self.cx.decode(&effect), Some(Effect::Letter { .. }));
-        if !(result.as_ref().is_ok_and(Bytes::is_empty) && is_letter()) {
+        // An empty reply is no JSON. It says that the real one will come as a message.
+        let is_message = || matches!(self.cx.decode(&effect), Some(Effect::Message { .. }));
+        if !(result.as_ref().is_ok_and(Bytes::is_empty) && is_message()) {
             let fits = |bytes: Bytes| {
                 within("the answer", bytes.len(), selvedge_types::MAX_CHUNK_BYTES).map(|()| bytes)
             };

@@ -47,7 +47,7 @@ pub struct Env<'a> {
 pub enum Input<'a> {
     /// The first turn of each generation.
     Start,
-    /// A call or a letter. Letters may name methods that no kind lists.
+    /// A call or a message. Messages may name methods that no kind lists.
     Call { id: &'a CallId, method: &'a str, args: &'a Bytes },
     /// Fires the earliest timer if it is due. [`Turn::next_timer`] may then be due already.
     Timer,
@@ -90,7 +90,7 @@ pub struct Turn {
 #[allow(missing_docs)]
 pub enum Effect {
     /// A message, counted from 1 for each receiver. The result is the receiver's reply.
-    Letter { invocation: Invocation, seq: u64 },
+    Message { invocation: Invocation, seq: u64 },
     /// Stores a chunk. The result is the hash's 32 bytes.
     Put(Bytes),
     /// Reads a chunk. The result is its bytes, or `Rejected` if it is absent.

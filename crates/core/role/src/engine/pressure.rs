@@ -1,7 +1,7 @@
 //! When a role that has too much under way puts a turn off.
 //!
-//! Putting off a letter also holds up everything behind it from the same sender, replies included.
-//! So a letter only ever waits for something that ends without it: for a sleep, or for a backlog
+//! Putting off a message also holds up everything behind it from the same sender, replies included.
+//! So a message only ever waits for something that ends without it: for a sleep, or for a backlog
 //! that is far longer than its sender's, which can't be true all the way round a cycle.
 
 use crate::Context;
@@ -15,7 +15,7 @@ const INSIDE_ROOM: u64 = 4;
 pub(crate) enum Cause {
     Client,
     /// A role that has `backlog` effects waiting.
-    Letter {
+    Message {
         backlog: u64,
     },
     /// A timer, or the result of an effect. A timer tries it again if it is put off.
@@ -31,8 +31,8 @@ impl Context<'_> {
         let (waiting, limit) = (self.before.effects_waiting, self.tuning.outbox);
         match self.cause {
             Cause::Client => waiting < limit,
-            // The margin is there because a letter that is retried carries an old figure.
-            Cause::Letter { backlog } => {
+            // The margin is there because a message that is retried carries an old figure.
+            Cause::Message { backlog } => {
                 !is_full(waiting, limit) || waiting.saturating_sub(backlog) < limit
             }
             Cause::Itself => !is_full(waiting, limit),
@@ -46,7 +46,7 @@ impl Context<'_> {
             Cause::Client => ledger.flows_running < limit,
             // Calls that wait for effects are held back through the outbox, here or further on.
             // While that is full, a call's timer may be a wait for room in it, and no sleep.
-            Cause::Letter { .. } => {
+            Cause::Message { .. } => {
                 !is_full(ledger.flows_running.min(ledger.timers), limit)
                     || is_full(ledger.effects_waiting, self.tuning.outbox)
                     || !self.has_sleeping_flow()

@@ -2,7 +2,7 @@
 
 use super::flows::Caller;
 use super::layout::{self, Space};
-use super::letters::Subject;
+use super::messages::Subject;
 use super::overlay::{Direction, Span};
 use super::turn::Runner;
 use super::undo::Stop;
@@ -130,7 +130,7 @@ impl Runner<'_> {
         let result = if call.role == *self.cx.env.role {
             self.invoke(&call.method, &call.args, || Caller::Nobody).map(drop)
         } else {
-            self.cx.atomically(|cx| Ok(cx.post_letter(call.clone(), Subject::Tell))).map(drop)
+            self.cx.atomically(|cx| Ok(cx.post_message(call.clone(), Subject::OneWay))).map(drop)
         };
         if let Err(Stop::Failed(error)) = &result {
             self.warn(format_args!("the timer {:?} failed", String::from_utf8_lossy(name)), error);

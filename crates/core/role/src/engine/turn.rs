@@ -43,7 +43,7 @@ impl<'a> Runner<'a> {
             (Input::Revive, Ok(())) => self.revive(),
             (Input::Timer, Ok(())) => self.fire(),
             (Input::Call { id: CallId::Message { from, seq, backlog }, method, args }, Ok(())) => {
-                self.cx.cause = Cause::Letter { backlog: *backlog };
+                self.cx.cause = Cause::Message { backlog: *backlog };
                 self.turn.reply = Some(self.receive(from, *seq, method, args));
             }
             (Input::Call { id, method, args }, Ok(())) => {

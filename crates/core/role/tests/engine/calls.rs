@@ -42,8 +42,8 @@ impl Counter {
         (0..count).for_each(|key| BLOBS.insert(cx, &key, &"x".repeat(bytes)));
     }
 
-    pub fn flood(&mut self, cx: &mut Context, letters: u64) {
-        (0..letters).for_each(|_| cx.send(Counter::at("other").add(1)));
+    pub fn flood(&mut self, cx: &mut Context, messages: u64) {
+        (0..messages).for_each(|_| cx.send(Counter::at("other").add(1)));
     }
 
     pub async fn nap(cx: Flow<'_, Self>) -> Result {

@@ -277,8 +277,8 @@ fn a_role_full_of_sleeping_calls_puts_off_messages_until_they_wake() {
     let mut world = crowds(0, 1000);
     let deliver = |world: &mut World, seq| {
         let from = Fence { role: id("sender/a"), generation: Generation(1) };
-        let letter = CallId::Message { from, seq, backlog: 1 };
-        world.send(&letter, Crowd::at("a").doze()).unwrap().map(drop)
+        let message = CallId::Message { from, seq, backlog: 1 };
+        world.send(&message, Crowd::at("a").doze()).unwrap().map(drop)
     };
     (1..=8).for_each(|seq| deliver(&mut world, seq).unwrap());
     assert!(matches!(deliver(&mut world, 9), Err(Refusal::Busy { .. })));

@@ -2,9 +2,9 @@
 
 mod calls;
 mod flows;
-mod letters;
 mod lifecycle;
 mod maps;
+mod messages;
 mod released;
 mod shuffled;
 mod skew;

@@ -97,7 +97,7 @@ fn format_1_goes_on_where_it_was() {
 #[test]
 fn a_record_that_cannot_be_read_voids_its_turn_and_is_named() {
     let ([series, _], a) = (keys(), id("depot/a"));
-    // Idempotency keys, counts of letters, effects, waiters, async calls, timers and their names.
+    // Idempotency keys, counts of messages, effects, waiters, async calls, timers and their names.
     for space in *b"befghij" {
         let mut world = sample();
         let state = &mut world.roles.get_mut(&a).unwrap().state;

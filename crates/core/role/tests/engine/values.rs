@@ -50,7 +50,7 @@ enum Loose {
     Float(f64),
     Huge(u128),
     Text(String),
-    Letter(char),
+    Message(char),
     Short { a: u8 },
     Long { a: u8, b: u8 },
 }
@@ -101,12 +101,14 @@ fn draw(rng: &mut Rng, depth: u32, wild: bool) -> Any {
     let float = rng.pick(&[f64::from_bits(bits), (bits % 9999) as f64 / 997.0, wide as f64, odd]);
     let float = if wild || float.is_finite() { float } else { f64::MAX };
     let single = Some(f32::from_bits(bits as u32)).filter(|it| wild || it.is_finite());
-    let letter = char::from_u32((bits % 0x11_0000) as u32 >> rng.below(16)).unwrap_or('"');
+    let message = char::from_u32((bits % 0x11_0000) as u32 >> rng.below(16)).unwrap_or('"');
     let (kind, name) = (rng.below(if wild { 16 } else { 10 }), rng.pick(&["own", "other"]));
     let mut inner = || if depth == 0 { Any::Nothing } else { draw(rng, depth - 1, wild) };
     match kind {
         0 => Any::Nothing,
-        1 => Any::Scalars((), small > 0, letter, letter.into(), bits.to_le_bytes().to_vec().into()),
+        1 => {
+            Any::Scalars((), small > 0, message, message.into(), bits.to_le_bytes().to_vec().into())
+        }
         2 => Any::Integers(bits, bits as i64, wide, (wide as i128).wrapping_neg()),
         3 => Any::Floats(float, single.unwrap_or(f32::MIN_POSITIVE)),
         4 => Any::Maybe((small > 0).then(|| inner().into()), (small < 2).then_some(float)),
@@ -119,7 +121,7 @@ fn draw(rng: &mut Rng, depth: u32, wild: bool) -> Any {
             Any::Keyed(entries.collect())
         }
         7 => Any::Set(Shuffled((0..bits as u32 % 20).collect())),
-        8 => Any::Raw(serde_json::value::to_raw_value(&(wide, letter)).unwrap()),
+        8 => Any::Raw(serde_json::value::to_raw_value(&(wide, message)).unwrap()),
         9 => Any::Record(Record { few: vec![1; small.into()], inner: inner() }.into()),
         10 => Any::Nested(
             [None, Some(None), Some(Some(1))][small as usize],
@@ -136,7 +138,7 @@ fn draw(rng: &mut Rng, depth: u32, wild: bool) -> Any {
             2 => Loose::Float(float),
             3 => Loose::Huge(wide),
             4 => Loose::Text(name.into()),
-            5 => Loose::Letter(letter),
+            5 => Loose::Message(message),
             6 => Loose::Short { a: small },
             _ => Loose::Long { a: small, b: 1 },
         }),

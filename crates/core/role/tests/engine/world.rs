@@ -129,14 +129,14 @@ impl World {
         panic!("the roles never come to rest");
     }
 
-    /// A role has one letter under way to each receiver.
+    /// A role has one message under way to each receiver.
     fn ready_effects(&self) -> Vec<(RoleId, u64, Effect)> {
         let mut busy = BTreeSet::new();
         let all = self.roles.iter().flat_map(|(role, owned)| {
             outbox(&owned.state, 0).map(|(number, effect)| (role.clone(), number, effect))
         });
         all.filter(|(role, _, effect)| match effect {
-            Effect::Letter { invocation, .. } => {
+            Effect::Message { invocation, .. } => {
                 busy.insert((role.clone(), invocation.role.clone()))
             }
             _ => true,
@@ -146,7 +146,7 @@ impl World {
 
     fn perform(&mut self, role: &RoleId, number: u64, effect: Effect) {
         let result = match effect {
-            Effect::Letter { invocation: to, seq } => {
+            Effect::Message { invocation: to, seq } => {
                 let from = Fence { role: role.clone(), generation: self.roles[role].generation };
                 let backlog = outbox(&self.roles[role].state, 0).count() as u64;
                 let id = &CallId::Message { from, seq, backlog };
@@ -154,7 +154,7 @@ impl World {
                 match self.turn(&to.role, input).reply.unwrap() {
                     Ok((_, result)) => result,
                     Err(Refusal::Busy { .. }) => return,
-                    Err(refusal) => panic!("a letter was refused: {refusal}"),
+                    Err(refusal) => panic!("a message was refused: {refusal}"),
                 }
             }
             Effect::CreatePin(_) | Effect::DropPin(_) => {

@@ -69,7 +69,7 @@ pub(crate) fn weigh(operation: &Operation) -> Result<usize, Failure> {
         Operation::Put { bytes, .. } | Operation::PutPinned { bytes, .. } => {
             ("a chunk", bytes.len(), MAX_CHUNK_BYTES)
         }
-        // The sending role has checked a letter, which may carry a little more than its argument.
+        // The sending role has checked a message, which may carry a little more than its argument.
         Operation::Deliver { invocation, .. } => return Ok(invocation.args.len()),
         Operation::Call { invocation, .. } | Operation::Query(invocation) => {
             if invocation.method.len() > Invocation::MAX_METHOD_BYTES {

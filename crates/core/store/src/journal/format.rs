@@ -1,6 +1,6 @@
 //! A journal's file names and batches.
 
-use crate::block::{HEADER, Header, Site};
+use crate::block::{HEADER, Header, Location};
 use alloc::{vec, vec::Vec};
 use selvedge_types::{Bytes, SmolStr};
 use smol_str::format_smolstr;
@@ -66,8 +66,8 @@ pub(super) fn past(file: u64) -> u64 {
     (file + 1).min(1 << 37) << 24
 }
 
-pub(super) fn site(file: u64, offset: u64) -> Site {
-    Site { magic: *b"SvJ", file, offset }
+pub(super) fn location(file: u64, offset: u64) -> Location {
+    Location { magic: *b"SvJ", file, offset }
 }
 
 /// The records of one group commit. Batches form a chain: each names the one before it, which
@@ -102,7 +102,7 @@ impl Batch {
     }
 
     pub fn parts(&self, file: u64, offset: u64) -> Vec<Bytes> {
-        let mut parts = vec![self.header.encode(site(file, offset))];
+        let mut parts = vec![self.header.encode(location(file, offset))];
         parts.extend_from_slice(&self.payload);
         parts
     }

@@ -104,8 +104,8 @@ pub struct Journal {
     empty: bool,
     queue: VecDeque<Item>,
     /// Records that wait to share another's commit, and when they get one of their own.
-    riders: Vec<Bytes>,
-    riders_leave_at: Time,
+    lazy_records: Vec<Bytes>,
+    lazy_records_leave_at: Time,
     commit: Option<Commit>,
     /// How long the last commit took.
     commit_time: Duration,
@@ -140,8 +140,8 @@ impl Journal {
             opened: None,
             empty: true,
             queue: VecDeque::new(),
-            riders: Vec::new(),
-            riders_leave_at: Time::NEVER,
+            lazy_records: Vec::new(),
+            lazy_records_leave_at: Time::NEVER,
             commit: None,
             commit_time: Duration::ZERO,
             backoff: Failures::default(),
@@ -180,15 +180,15 @@ impl Journal {
     /// All of a fabric's `members` write such records at the same moment, and many may share a
     /// disk. So the wait is drawn, and grows with their number.
     pub fn append_later(&mut self, cx: &mut Cx, record: Bytes, members: usize) {
-        if self.riders.is_empty() {
+        if self.lazy_records.is_empty() {
             let wait = self.tuning.ride_per_member.saturating_mul(members as u32).min(LONGEST_RIDE);
-            self.riders_leave_at = cx.now + cx.rng.between(wait / 3, wait);
+            self.lazy_records_leave_at = cx.now + cx.rng.between(wait / 3, wait);
         }
-        self.riders.push(record);
+        self.lazy_records.push(record);
     }
 
     fn push(&mut self, item: Item) {
-        self.queue_riders();
+        self.queue_lazy_records();
         if let Item::Record(record) = &item {
             self.pending_bytes += record.len() as u64;
         }
@@ -196,11 +196,11 @@ impl Journal {
         self.queue.push_back(item);
     }
 
-    fn queue_riders(&mut self) {
-        if !self.riders.is_empty() {
-            self.riders_leave_at = Time::NEVER;
-            let riders = core::mem::take(&mut self.riders);
-            riders.into_iter().for_each(|record| self.push(Item::Record(record)));
+    fn queue_lazy_records(&mut self) {
+        if !self.lazy_records.is_empty() {
+            self.lazy_records_leave_at = Time::NEVER;
+            let lazy_records = core::mem::take(&mut self.lazy_records);
+            lazy_records.into_iter().for_each(|record| self.push(Item::Record(record)));
         }
     }
 
@@ -313,7 +313,7 @@ impl Journal {
     /// When a failed write is due to be made again, or a record can wait no longer.
     pub fn deadline(&self) -> Time {
         let waits = self.rereads || self.commit.as_ref().is_some_and(|commit| !commit.in_flight);
-        self.riders_leave_at.min(if waits { self.backoff.until } else { Time::NEVER })
+        self.lazy_records_leave_at.min(if waits { self.backoff.until } else { Time::NEVER })
     }
 
     /// The same as [`flush`](Journal::flush).
@@ -326,8 +326,8 @@ impl Journal {
         if cx.now >= self.backoff.until && core::mem::take(&mut self.rereads) {
             self.files.read(cx);
         }
-        if self.riders_leave_at <= cx.now {
-            self.queue_riders();
+        if self.lazy_records_leave_at <= cx.now {
+            self.queue_lazy_records();
         }
         if self.commit.is_none() && !self.queue.is_empty() && self.replay.is_none() {
             self.gather(cx.now);

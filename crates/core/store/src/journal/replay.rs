@@ -31,7 +31,8 @@ impl Replay {
     ) -> bool {
         let mut at = 0;
         while let Some(rest) = bytes.get(at..).filter(|rest| !rest.is_empty()) {
-            let Some((skipped, header)) = Header::find(rest, format::site(file, at as u64)) else {
+            let Some((skipped, header)) = Header::find(rest, format::location(file, at as u64))
+            else {
                 cx.mark("journal-torn-tail");
                 break;
             };

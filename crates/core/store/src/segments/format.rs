@@ -1,6 +1,6 @@
 //! The names and contents of segments and their index files.
 
-use crate::block::{HEADER, Header, Site};
+use crate::block::{HEADER, Header, Location};
 use alloc::{vec, vec::Vec};
 use core::iter::repeat_n;
 use selvedge_types::{Bytes, Hash, MAX_CHUNK_BYTES, Pins, SmolStr};
@@ -73,9 +73,9 @@ impl File {
         (segment < LIMIT).then_some((segment, file))
     }
 
-    pub fn site(self, segment: u32, offset: u64) -> Site {
+    pub fn location(self, segment: u32, offset: u64) -> Location {
         let magic = if self == File::Data { *b"SvS" } else { *b"SvI" };
-        Site { magic, file: segment.into(), offset }
+        Location { magic, file: segment.into(), offset }
     }
 }
 
@@ -143,7 +143,7 @@ impl Batch {
         let header = Header::of([bodies.into(), 0], &[&list]);
         let mut end = offset + HEADER as u32 + header.len;
         let mut parts = Vec::with_capacity(2 + lengths.len());
-        parts.extend([header.encode(File::Data.site(segment, offset.into())), list]);
+        parts.extend([header.encode(File::Data.location(segment, offset.into())), list]);
         parts.extend(records.iter().filter_map(|it| it.body.cloned()));
         let mut place = |body: &Bytes| {
             let extent = lay_out(&mut end, body.len() as u32).filter(|it| it.is_legal());
@@ -170,7 +170,8 @@ pub(super) fn index_file(segment: u32, listed: &[Listed], has_unlisted_bytes: bo
     let places: Vec<_> = listed.iter().map(|it| (it.name, it.body)).collect();
     let list = encode(&places, listed.iter().map(|it| &it.pins));
     vec![
-        Header::of([has_unlisted_bytes.into(), 0], &[&list]).encode(File::Index.site(segment, 0)),
+        Header::of([has_unlisted_bytes.into(), 0], &[&list])
+            .encode(File::Index.location(segment, 0)),
         list,
     ]
 }

@@ -13,7 +13,7 @@ use selvedge_types::{Hash, Pins, SlotId};
 
 /// How far a segment is from having an index file.
 #[derive(Clone, Debug, Default)]
-pub(super) enum Seal {
+pub(super) enum Finalising {
     /// These names are not in one yet.
     Due(Vec<Listed>),
     Writing(Vec<Listed>),
@@ -39,7 +39,7 @@ pub(super) struct Segment {
     /// The names whose place or pins are here, and the space that they take.
     pub names: u64,
     pub live: u64,
-    pub seal: Seal,
+    pub finalise: Finalising,
     /// The names that may have left bytes here which nothing points at.
     pub dead: Vec<Fingerprint>,
     /// Whether a torn or failed write may have left bytes of any name at all.

@@ -32,7 +32,7 @@ use selvedge_types::request::Refusal;
 use selvedge_types::{Bytes, Cx, Hash, MAX_CHUNK_BYTES, PinId, Pins, SlotId, Table, Time};
 use serde::{Deserialize, Serialize};
 use upkeep::Upkeep;
-use writing::{Claim, Write, Writer};
+use writing::{Waiter, Write, Writer};
 
 /// The most rechecks that run at once. The scrubber finds what is left out.
 const RECHECKS: usize = 64;
@@ -104,7 +104,7 @@ enum Job<T> {
     Scan(Box<Scan>),
     Commit,
     Read(Read<T>),
-    Seal(u32),
+    Finalising(u32),
     /// The removal of a segment's index, and then of the segment.
     Remove(u32),
     RemoveData(u32),
@@ -139,7 +139,7 @@ pub struct Segments<T> {
     torn: Vec<Extent>,
     /// The segments that the start found, in order.
     found: Vec<Extent>,
-    /// No file is sealed or removed while it may be the only evidence of damage.
+    /// No file is finalised or removed while it may be the only evidence of damage.
     keeps_evidence: bool,
     holdings: Holdings,
     writer: Writer<T>,
@@ -255,7 +255,7 @@ impl<T> Segments<T> {
     }
 
     /// Whether the unreadable bytes begin within an earlier process's [`extent`](Segments::extent).
-    /// No crash does that, unless it came before an older tear had been sealed.
+    /// No crash does that, unless it came before an older tear had been finalised.
     pub fn was_torn_within(&self, extent: Extent) -> bool {
         self.torn.iter().any(|&sound| sound < extent)
     }
@@ -304,13 +304,13 @@ impl<T> Segments<T> {
         body: Bytes,
         ticket: T,
     ) -> Result<(), Refusal> {
-        self.store(cx, name, body, Claim { pins: pin.into(), ticket })
+        self.store(cx, name, body, Waiter { pins: pin.into(), ticket })
     }
 
     /// Stores the body of a name that is wanted, and adds no pin.
     pub fn fill(&mut self, cx: &mut Cx, name: Hash, body: Bytes, ticket: T) -> Result<(), Refusal> {
         let pins = if cx.bug("repair-pins-for-good") { Pins::Permanent } else { Pins::none() };
-        self.store(cx, name, body, Claim { pins, ticket })
+        self.store(cx, name, body, Waiter { pins, ticket })
     }
 
     fn store(
@@ -318,7 +318,7 @@ impl<T> Segments<T> {
         cx: &mut Cx,
         name: Hash,
         body: Bytes,
-        claim: Claim<T>,
+        waiter: Waiter<T>,
     ) -> Result<(), Refusal> {
         if body.len() > MAX_CHUNK_BYTES {
             return Err(Refusal::Invalid(format!("a chunk holds at most {MAX_CHUNK_BYTES} bytes")));
@@ -327,11 +327,11 @@ impl<T> Segments<T> {
             Some((_, label)) if label.pins == Pins::TakenDown => return Err(Refusal::TakenDown),
             Some((place, label)) if place.body.is_some() => {
                 self.admit(Time::NEVER)?;
-                if self.space.for_bodies == 0 && !label.pins.covers(&claim.pins) {
+                if self.space.for_bodies == 0 && !label.pins.covers(&waiter.pins) {
                     return Err(Refusal::Disk);
                 }
                 self.writer.unsynced += body.len() + 1;
-                self.read_at(cx, name, place, Purpose::Compare(claim, body));
+                self.read_at(cx, name, place, Purpose::Compare(waiter, body));
             }
             _ => {
                 self.admit(cx.now)?;
@@ -340,7 +340,7 @@ impl<T> Segments<T> {
                     cx.mark("segment-keeps-reserve");
                     return Err(Refusal::Disk);
                 }
-                self.writer.put(name, body, claim);
+                self.writer.put(name, body, waiter);
             }
         }
         Ok(())
@@ -374,10 +374,10 @@ impl<T> Segments<T> {
     /// Says `Stored` with whether `name` is held and matches its hash, or is about to be. If so, it
     /// has `pin` by then.
     pub fn ack(&mut self, cx: &mut Cx, name: Hash, pin: PinId, ticket: T) {
-        let claim = Claim { pins: pin.into(), ticket };
+        let waiter = Waiter { pins: pin.into(), ticket };
         match self.writer.waiting.get_mut(&name) {
-            Some(claims) => claims.push(claim),
-            None => self.read_for(cx, name, Purpose::Ack(claim)),
+            Some(waiters) => waiters.push(waiter),
+            None => self.read_for(cx, name, Purpose::Ack(waiter)),
         }
     }
 
@@ -515,7 +515,7 @@ impl<T> Segments<T> {
         match (job, done.result) {
             (Job::Read(read), result) => self.on_read(cx, read, result),
             (Job::Commit, result) => self.on_committed(cx, result.err()),
-            (Job::Seal(segment), result) => self.on_sealed(cx, segment, result.is_ok()),
+            (Job::Finalising(segment), result) => self.on_finalised(cx, segment, result.is_ok()),
             (Job::Remove(segment), Ok(_)) => {
                 let file = File::Data.name(segment);
                 self.jobs.start(cx, Job::RemoveData(segment), DiskOp::Remove { file });

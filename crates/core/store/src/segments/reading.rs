@@ -1,7 +1,7 @@
 //! Reading bodies, and what follows when one is bad.
 
 use super::format::{File, Place};
-use super::writing::{Claim, Write};
+use super::writing::{Waiter, Write};
 use super::{Job, SegmentNotice, Segments};
 use alloc::format;
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
@@ -23,8 +23,8 @@ pub(super) struct Unreadable {
 pub(super) enum Purpose<T> {
     Serve(T),
     /// It was put again, with these bytes.
-    Compare(Claim<T>, Bytes),
-    Ack(Claim<T>),
+    Compare(Waiter<T>, Bytes),
+    Ack(Waiter<T>),
     Recheck,
     Scrub,
     Copy,
@@ -166,18 +166,18 @@ impl<T> Segments<T> {
                 let bytes = body.map(|(_, bytes)| bytes).filter(|_| !is_forbidden);
                 self.notices.push_back(SegmentNotice::Read { ticket, bytes });
             }
-            Purpose::Compare(claim, bytes) => {
+            Purpose::Compare(waiter, bytes) => {
                 self.writer.unsynced -= bytes.len() + 1;
                 if body.as_ref().is_some_and(is_held) {
-                    self.confirm(cx, name, claim);
+                    self.confirm(cx, name, waiter);
                 } else {
-                    self.writer.put(name, bytes, claim);
+                    self.writer.put(name, bytes, waiter);
                 }
             }
-            Purpose::Ack(claim) if body.as_ref().is_some_and(is_held) => {
-                self.confirm(cx, name, claim);
+            Purpose::Ack(waiter) if body.as_ref().is_some_and(is_held) => {
+                self.confirm(cx, name, waiter);
             }
-            Purpose::Ack(Claim { ticket, .. }) => {
+            Purpose::Ack(Waiter { ticket, .. }) => {
                 self.notices.push_back(SegmentNotice::Stored { ticket, ok: false });
             }
             Purpose::Recheck => drop(self.rechecking.remove(&name)),

@@ -1,7 +1,7 @@
 //! Finding every name again at a start: from index files, or else from the segments themselves.
 
 use super::format::{self, Batch, File, Listed, Place};
-use super::holdings::{Holdings, Seal, Segment, fingerprint};
+use super::holdings::{Finalising, Holdings, Segment, fingerprint};
 use super::index::{Builder, Label, Surplus};
 use super::{Extent, Job, Jobs};
 use crate::Tuning;
@@ -179,9 +179,9 @@ impl Recovery {
         mut scan: Scan,
         result: Result<DiskReply, DiskError>,
     ) {
-        let seal = match result {
+        let finalise = match result {
             Ok(DiskReply::Data(bytes)) if scan.index_size.is_some() => {
-                let header = Header::decode(&bytes, File::Index.site(scan.segment, 0));
+                let header = Header::decode(&bytes, File::Index.location(scan.segment, 0));
                 if header.is_some_and(|header| header.is_foreign(cx, &scan.file())) {
                     return;
                 }
@@ -190,7 +190,7 @@ impl Recovery {
                     None => return self.without_index(cx, jobs, scan),
                 }
                 scan.has_unlisted_bytes = header.is_some_and(|header| header.words[0] != 0);
-                Seal::Done
+                Finalising::Done
             }
             Ok(DiskReply::Data(bytes)) => match self.parse(cx, &mut scan, &bytes) {
                 Step::Foreign => return,
@@ -200,7 +200,7 @@ impl Recovery {
                         scan.proven.append(&mut scan.last);
                     }
                     let names = scan.last.iter().map(|it| Listed { body: None, ..it.clone() });
-                    Seal::Due(scan.proven.iter().cloned().chain(names).collect())
+                    Finalising::Due(scan.proven.iter().cloned().chain(names).collect())
                 }
             },
             _ if scan.failures + 1 < crate::READ_TRIES => {
@@ -222,10 +222,10 @@ impl Recovery {
             result => {
                 cx.warn(format!("going on without {}: {}", scan.file(), crate::cause(result)));
                 self.damaged = true;
-                Seal::Unreadable
+                Finalising::Unreadable
             }
         };
-        self.keep(cx, jobs, scan, seal);
+        self.keep(cx, jobs, scan, finalise);
     }
 
     fn without_index<T>(&mut self, cx: &mut Cx, jobs: &mut Jobs<T>, scan: Scan) {
@@ -234,11 +234,11 @@ impl Recovery {
             Scan { index_size: None, len: self.scan_bytes, failures: 0, ..scan }.read(cx, jobs);
         } else {
             // A power cut leaves this of a segment that was never synced.
-            self.keep(cx, jobs, Scan { gap: true, ..scan }, Seal::Done);
+            self.keep(cx, jobs, Scan { gap: true, ..scan }, Finalising::Done);
         }
     }
 
-    fn keep<T>(&mut self, cx: &mut Cx, jobs: &mut Jobs<T>, scan: Scan, seal: Seal) {
+    fn keep<T>(&mut self, cx: &mut Cx, jobs: &mut Jobs<T>, scan: Scan, finalise: Finalising) {
         let has_unlisted_bytes = scan.has_unlisted_bytes || scan.gap;
         let Scan { segment, data_size, index_size, proven, last, gap, sound, .. } = scan;
         let place = |body: Option<_>| Place { segment, body: body.filter(|_| data_size.is_some()) };
@@ -251,11 +251,11 @@ impl Recovery {
             self.torn.push(Extent { segment, size: sound });
         }
         let size = data_size.unwrap_or(0);
-        let is_indexed = index_size.is_some() && matches!(seal, Seal::Done) && !gap;
+        let is_indexed = index_size.is_some() && matches!(finalise, Finalising::Done) && !gap;
         let sound = if is_indexed { u32::MAX } else { sound.min(size) as u32 };
         self.segments.insert(
             segment,
-            Segment { size, sound, seal, has_unlisted_bytes, ..Segment::default() },
+            Segment { size, sound, finalise, has_unlisted_bytes, ..Segment::default() },
         );
         self.running -= 1;
         self.start_more(cx, jobs);
@@ -268,8 +268,8 @@ impl Recovery {
         scan.len = self.scan_bytes;
         while scan.offset < end {
             let rest = &window[(scan.offset - start) as usize..];
-            let site = File::Data.site(scan.segment, scan.offset);
-            let Some((skipped, header)) = Header::find(rest, site) else {
+            let location = File::Data.location(scan.segment, scan.offset);
+            let Some((skipped, header)) = Header::find(rest, location) else {
                 // A header may straddle the window's end.
                 let junk = rest.len().saturating_sub(if end < size { HEADER - 1 } else { 0 });
                 scan.gap |= junk > 0;

@@ -1,7 +1,7 @@
-//! Background work: sealing, removing, compacting and salvaging. It also drives the scrubber.
+//! Background work: finalising, removing, compacting and salvaging. It also drives the scrubber.
 
 use super::format::{self, File, Place};
-use super::holdings::Seal;
+use super::holdings::Finalising;
 use super::reading::Purpose;
 use super::scrub::Scrub;
 use super::writing::Write;
@@ -152,7 +152,7 @@ impl<T> Segments<T> {
                 self.writer.roll();
             }
             if salvaged.contains(&number)
-                || matches!(segment.seal, Seal::Writing(_) | Seal::Unreadable)
+                || matches!(segment.finalise, Finalising::Writing(_) | Finalising::Unreadable)
             {
                 return true;
             }
@@ -165,14 +165,18 @@ impl<T> Segments<T> {
                 self.jobs.start(cx, Job::Remove(number), DiskOp::Remove { file });
                 return false;
             }
-            if let Seal::Due(listed) = &mut segment.seal {
+            if let Finalising::Due(listed) = &mut segment.finalise {
                 let (file, parts) = (
                     File::Index.name(number),
                     format::index_file(number, listed, segment.has_unlisted_bytes),
                 );
                 self.jobs.start(cx, Job::Ignore, DiskOp::Remove { file: file.clone() });
-                self.jobs.start(cx, Job::Seal(number), DiskOp::Append { file, parts, sync: true });
-                segment.seal = Seal::Writing(core::mem::take(listed));
+                self.jobs.start(
+                    cx,
+                    Job::Finalising(number),
+                    DiskOp::Append { file, parts, sync: true },
+                );
+                segment.finalise = Finalising::Writing(core::mem::take(listed));
             }
             if is_sparse {
                 sparse.push((segment.live, number));
@@ -208,10 +212,10 @@ impl<T> Segments<T> {
         }
     }
 
-    pub(super) fn on_sealed(&mut self, cx: &mut Cx, number: u32, ok: bool) {
+    pub(super) fn on_finalised(&mut self, cx: &mut Cx, number: u32, ok: bool) {
         let Some(segment) = self.holdings.counts.segments.get_mut(&number) else { return };
-        if let (Seal::Writing(listed), false) = (core::mem::take(&mut segment.seal), ok) {
-            segment.seal = Seal::Due(listed);
+        if let (Finalising::Writing(listed), false) = (core::mem::take(&mut segment.finalise), ok) {
+            segment.finalise = Finalising::Due(listed);
         }
         // Reviews have passed it over meanwhile.
         if !ok

@@ -1,7 +1,7 @@
 //! Segments that someone deletes while the store is open.
 
 use super::format::{File, Place};
-use super::holdings::Seal;
+use super::holdings::Finalising;
 use super::{SegmentNotice, Segments};
 use alloc::{collections::BTreeSet, format, vec::Vec};
 use selvedge_types::{Cx, SmolStr};
@@ -43,8 +43,8 @@ impl<T> Segments<T> {
         for number in &gone {
             if let Some(segment) = self.holdings.counts.segments.get_mut(number) {
                 segment.size = 0;
-                if !matches!(segment.seal, Seal::Writing(_)) {
-                    segment.seal = Seal::Done;
+                if !matches!(segment.finalise, Finalising::Writing(_)) {
+                    segment.finalise = Finalising::Done;
                 }
             }
         }

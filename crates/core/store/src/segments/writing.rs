@@ -1,7 +1,7 @@
 //! Group commit into the open segment.
 
 use super::format::{Batch, File, LIMIT, Listed, OVERHEAD, Place, Record};
-use super::holdings::Seal;
+use super::holdings::Finalising;
 use super::{Job, Presence, SegmentNotice, Segments};
 use crate::failures::Failures;
 use alloc::{collections::VecDeque, format, vec::Vec};
@@ -13,7 +13,7 @@ const BATCH_NAMES: usize = 4096;
 
 /// One who waits for a body to be durable, with these pins.
 #[derive(Clone, Debug)]
-pub(super) struct Claim<T> {
+pub(super) struct Waiter<T> {
     pub pins: Pins,
     pub ticket: T,
 }
@@ -21,10 +21,10 @@ pub(super) struct Claim<T> {
 /// Something to record. Its record also lists the pins that the name has already.
 #[derive(Clone, Debug)]
 pub(super) enum Write<T> {
-    /// A new body. Its claims are in [`Writer::waiting`].
+    /// A new body. Its waiters are in [`Writer::waiting`].
     Put(Hash, Pins, Bytes),
     /// New pins for a body that is held.
-    Pin(Hash, Claim<T>),
+    Pin(Hash, Waiter<T>),
     /// A name that moves here from another place, with its checked body if it has one.
     Copy(Hash, Place, Option<Bytes>),
     /// Names and pins that are known to exist elsewhere.
@@ -38,7 +38,7 @@ impl<T> Write<T> {
         let one = |name: &Hash, body, pins| Some(Record { name: *name, body, pins });
         let (one, many) = match self {
             Write::Put(name, pins, body) => (one(name, Some(body), pins.clone()), &[][..]),
-            Write::Pin(name, claim) => (one(name, None, claim.pins.clone()), &[][..]),
+            Write::Pin(name, waiter) => (one(name, None, waiter.pins.clone()), &[][..]),
             Write::Copy(name, _, body) => (one(name, body.as_ref(), Pins::none()), &[][..]),
             Write::Want(names, _) => (None, &names[..]),
             Write::Trial => (None, &[][..]),
@@ -61,7 +61,7 @@ pub(super) struct Writer<T> {
     end: u32,
     pub since: Option<Time>,
     /// Who waits for each body that is queued or in flight.
-    pub waiting: Table<Hash, Vec<Claim<T>>>,
+    pub waiting: Table<Hash, Vec<Waiter<T>>>,
     /// The cost of everything that is queued, in flight or being compared.
     pub unsynced: usize,
     /// The segment that takes the next batch, and its size.
@@ -98,10 +98,10 @@ impl<T> Writer<T> {
     }
 
     /// Queues a body, unless the same one is on its way already.
-    pub fn put(&mut self, name: Hash, body: Bytes, claim: Claim<T>) {
-        let (pins, claims) = (claim.pins.clone(), self.waiting.entry(name).or_default());
-        claims.push(claim);
-        if claims.len() == 1 {
+    pub fn put(&mut self, name: Hash, body: Bytes, waiter: Waiter<T>) {
+        let (pins, waiters) = (waiter.pins.clone(), self.waiting.entry(name).or_default());
+        waiters.push(waiter);
+        if waiters.len() == 1 {
             self.push(Write::Put(name, pins, body));
         }
     }
@@ -168,7 +168,7 @@ impl<T> Segments<T> {
         let listed = core::mem::take(&mut self.writer.listed);
         let segment = self.holdings.counts.segments.entry(number).or_default();
         if self.writer.size == 0 {
-            segment.seal = Seal::Due(Vec::new());
+            segment.finalise = Finalising::Due(Vec::new());
         }
         segment.size = self.writer.end.into();
         segment.has_unlisted_bytes |= !ok;
@@ -179,7 +179,7 @@ impl<T> Segments<T> {
         let mut ends = !ok
             || u64::from(self.writer.size)
                 >= self.space.segment_bytes.min(self.tuning.segment_bytes.into());
-        if let (true, Seal::Due(all)) = (ok, &mut segment.seal) {
+        if let (true, Finalising::Due(all)) = (ok, &mut segment.finalise) {
             all.extend_from_slice(&listed);
             ends |= all.len() >= self.tuning.segment_names;
         }
@@ -206,14 +206,14 @@ impl<T> Segments<T> {
         self.writer.batch = batch;
     }
 
-    /// Ends a claim on a body that has just been written or checked, once its pins are durable too.
-    pub(super) fn confirm(&mut self, cx: &mut Cx, name: Hash, claim: Claim<T>) {
+    /// Ends a wait for a body that has just been written or checked, once its pins are durable too.
+    pub(super) fn confirm(&mut self, cx: &mut Cx, name: Hash, waiter: Waiter<T>) {
         let ok = self.lookup(&name) == Presence::Held;
-        if ok && !self.holdings.has_recorded(&name, &claim.pins) && !cx.bug("pin-not-recorded") {
+        if ok && !self.holdings.has_recorded(&name, &waiter.pins) && !cx.bug("pin-not-recorded") {
             cx.mark("segment-adds-pin");
-            self.writer.push(Write::Pin(name, claim));
+            self.writer.push(Write::Pin(name, waiter));
         } else {
-            self.notices.push_back(SegmentNotice::Stored { ticket: claim.ticket, ok });
+            self.notices.push_back(SegmentNotice::Stored { ticket: waiter.ticket, ok });
         }
     }
 
@@ -222,20 +222,21 @@ impl<T> Segments<T> {
         let holdings = &mut self.holdings;
         match write {
             Write::Put(name, pins, _) => {
-                let claims = self.writer.waiting.remove(&name).into_iter().flatten();
+                let waiters = self.writer.waiting.remove(&name).into_iter().flatten();
                 if !ok {
                     holdings.bury(&name, place.segment);
-                    let fail = |claim: Claim<T>| SegmentNotice::Stored { ticket: claim.ticket, ok };
-                    return self.notices.extend(claims.map(fail));
+                    let fail =
+                        |waiter: Waiter<T>| SegmentNotice::Stored { ticket: waiter.ticket, ok };
+                    return self.notices.extend(waiters.map(fail));
                 }
                 assert!(place.body.is_some(), "a body is acknowledged only with its place");
                 if holdings.index().get(&name).is_some() {
                     self.upkeep.review_by(cx.now + self.tuning.compact_after);
                 }
                 holdings.record(name, place, &pins);
-                claims.for_each(|claim| self.confirm(cx, name, claim));
+                waiters.for_each(|waiter| self.confirm(cx, name, waiter));
             }
-            Write::Pin(name, Claim { pins, ticket }) => {
+            Write::Pin(name, Waiter { pins, ticket }) => {
                 // The body may have been freed meanwhile, and then the writer must send it again.
                 let ok = ok && holdings.index().get(&name).is_some_and(|it| it.body.is_some());
                 if ok {

@@ -2,7 +2,7 @@
 
 use crate::world::clock::Nanos;
 use crate::world::conditions::NodeId;
-use crate::world::post::Happening;
+use crate::world::mailer::Happening;
 use selvedge_scenario::Line;
 use selvedge_types::{Table, Time};
 

@@ -7,7 +7,7 @@ use super::transport::Transport;
 use crate::world::clock::{MILLISECOND, NEVER, Nanos, SECOND, nanos};
 use crate::world::conditions::{Conditions, NodeId};
 use crate::world::links::{FIRST_REDIAL, FIRST_RETRANSMISSION, STALL_TIMEOUT, Wire};
-use crate::world::post::Happening;
+use crate::world::mailer::Happening;
 use selvedge_net::congestion::Congestion;
 use selvedge_net::transport::DISTANT;
 use selvedge_scenario::Share;
@@ -85,7 +85,7 @@ impl Flow {
         let wan = wire.wan.as_mut().filter(|wan| wan.carries(wire.net, wire.me, to.0))?;
         wan.flows += 1;
         Some(Box::new(Flow {
-            id: u64::from(wire.post.site) << 48 | wan.flows,
+            id: u64::from(wire.mailer.site) << 48 | wan.flows,
             to,
             transport: Box::new(Cubic::default()),
             handshakes,
@@ -153,7 +153,7 @@ impl Flow {
     fn pump_by(&mut self, wire: &mut Wire, at: Nanos) {
         if at < self.pump_at {
             self.pump_at = at;
-            wire.post.send(wire.net, at, wire.me, wire.boot, Happening::Pump { to: self.to.0 });
+            wire.mailer.send(wire.net, at, wire.me, wire.boot, Happening::Pump { to: self.to.0 });
         }
     }
 
@@ -300,7 +300,7 @@ impl Flow {
         let left_at = lines.fold(wire.now, |at, line| packets.cross(line, at));
         wan.overflows += packets.sent - packets.left;
         if net.is_far(me, to) {
-            wire.post.wan_bytes += packets.bytes();
+            wire.mailer.wan_bytes += packets.bytes();
             let (here, there) = (net.host(me).site as usize, net.host(to).site as usize);
             self.group.lose(&mut packets, loss, wire.rng);
             if internet.is_in_burst(here, there, Time(left_at)) {
@@ -311,11 +311,11 @@ impl Flow {
             packets.truncate(0);
         }
         self.in_flight += bytes;
-        let jitter = wire.post.jitter(net.latency(me, to), wire.rng);
+        let jitter = wire.mailer.jitter(net.latency(me, to), wire.rng);
         self.arrives_at = self.arrives_at.max(left_at + net.delay(me, to, left_at) + jitter);
         let (flow, sent_at) = (self.id, wire.now);
         let flight =
             Flight { from: me, boot: wire.boot, flow, sent_at, piece, bytes, packets, content };
-        wire.post.send(net, self.arrives_at, to, boot, Happening::Flight(Box::new(flight)));
+        wire.mailer.send(net, self.arrives_at, to, boot, Happening::Flight(Box::new(flight)));
     }
 }

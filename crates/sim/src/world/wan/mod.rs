@@ -18,7 +18,7 @@ pub use flow::Flow;
 
 use super::clock::{MILLISECOND, Nanos};
 use super::conditions::{Conditions, NodeId};
-use super::post::{Happening, Packet, Post};
+use super::mailer::{Happening, Mailer, Packet};
 use download::Download;
 use flight::{HEADER_BYTES, PACKET_BYTES, Reassembly};
 use selvedge_scenario::{Duplex, Gateway, Line};
@@ -91,30 +91,30 @@ impl Wan {
     /// Sends something small after `wait`. It waits in the queues too, but is never dropped.
     pub fn send_small(
         &mut self,
-        (net, post): (&Conditions, &mut Post),
+        (net, mailer): (&Conditions, &mut Mailer),
         (now, wait): (Nanos, Nanos),
         bytes: u64,
         from: NodeId,
         Packet { to, boot, happening }: Packet,
     ) {
         let left = pass(self.outwards(net, from, to), now, bytes) + wait;
-        post.wan_bytes += if net.is_far(from, to) { bytes } else { 0 };
+        mailer.wan_bytes += if net.is_far(from, to) { bytes } else { 0 };
         let inbound = Happening::Inbound { from, bytes, content: Box::new(happening) };
-        post.send(net, left + net.delay(from, to, left), to, boot, inbound);
+        mailer.send(net, left + net.delay(from, to, left), to, boot, inbound);
     }
 
     /// Puts what has reached the site through its lines. Gives back what has none to cross.
     pub fn take(
         &mut self,
-        (net, post): (&Conditions, &mut Post),
+        (net, mailer): (&Conditions, &mut Mailer),
         now: Nanos,
         Packet { to, boot, happening }: Packet,
     ) -> Option<Packet> {
         match happening {
-            Happening::Flight(flight) => self.take_flight((net, post), now, (to, boot), *flight),
+            Happening::Flight(flight) => self.take_flight((net, mailer), now, (to, boot), *flight),
             Happening::Inbound { from, bytes, content } => {
                 let at = pass(self.inwards(net, now, to, from), now, bytes);
-                post.send(net, at, to, boot, *content);
+                mailer.send(net, at, to, boot, *content);
             }
             happening => return Some(Packet { to, boot, happening }),
         }
@@ -124,7 +124,7 @@ impl Wan {
     /// A flight has reached the site. Passes on the frames that it completes, and answers it.
     fn take_flight(
         &mut self,
-        (net, post): (&Conditions, &mut Post),
+        (net, mailer): (&Conditions, &mut Mailer),
         now: Nanos,
         (to, boot): (NodeId, u32),
         mut flight: Flight,
@@ -136,8 +136,8 @@ impl Wan {
         let (receipt, acks) = (flight.receipt(), flight.packets.left.div_ceil(2));
         let answer =
             Packet { to: from, boot: flight.boot, happening: Happening::Receipt { to, receipt } };
-        self.reassembly.add(flight, |frame| post.send(net, at, to, boot, frame));
-        self.send_small((net, post), (now, at - now), acks * HEADER_BYTES, to, answer);
+        self.reassembly.add(flight, |frame| mailer.send(net, at, to, boot, frame));
+        self.send_small((net, mailer), (now, at - now), acks * HEADER_BYTES, to, answer);
     }
 }
 

@@ -1,4 +1,4 @@
-//! Letters are fenced, ordered and taken once; so are effects on outside resources.
+//! Messages are fenced, ordered and taken once; so are effects on outside resources.
 
 use crate::world::{World, id};
 use selvedge_role::{Admission, Context, FenceRecord, Json, List, Registry, Tuning, role};
@@ -15,8 +15,8 @@ fn fence(generation: u64) -> Fence {
 fn a_receiver_refuses_old_generations_and_drops_repeats() {
     let mut world = World::new(Registry::stock());
     let mut deliver = |generation, seq| {
-        let letter = CallId::Message { from: fence(generation), seq, backlog: 1 };
-        world.send(&letter, List::at(0).append(Json::default())).unwrap().map(drop)
+        let message = CallId::Message { from: fence(generation), seq, backlog: 1 };
+        world.send(&message, List::at(0).append(Json::default())).unwrap().map(drop)
     };
     assert_eq!([deliver(5, 1), deliver(5, 1)], [Ok(()), Ok(())]);
     assert_eq!(deliver(6, 1), Ok(()), "a repeat raises the fence too");
@@ -75,7 +75,7 @@ struct Flood {
 
 #[role(kind = "flood", crate = selvedge_role)]
 impl Flood {
-    /// Sends `count` letters, each of which is answered by two, `depth` times over.
+    /// Sends `count` messages, each of which is answered by two, `depth` times over.
     pub fn pour(&mut self, cx: &mut Context, to: String, count: u32, depth: u32) {
         self.received += 1;
         for _ in 0..count {
@@ -111,8 +111,8 @@ fn a_full_role_puts_off_a_sender_that_is_far_less_behind() {
     let mut world = floods();
     world.call(Flood::at("a").pour("b".into(), 20, 0)).unwrap();
     let mut deliver = |backlog| {
-        let letter = CallId::Message { from: fence(1), seq: 1, backlog };
-        world.send(&letter, Flood::at("a").pour("b".into(), 1, 0)).unwrap().map(drop)
+        let message = CallId::Message { from: fence(1), seq: 1, backlog };
+        world.send(&message, Flood::at("a").pour("b".into(), 1, 0)).unwrap().map(drop)
     };
     assert!(matches!(deliver(16), Err(Refusal::Busy { .. })));
     assert_eq!(deliver(17), Ok(()));

@@ -23,26 +23,26 @@ pub async fn client(folder: &Folder) -> Result<Client> {
 }
 
 /// One caller's way in.
-pub enum Door {
+pub enum Frontend {
     Native(Client),
     Http(Connection),
 }
 
-impl Door {
+impl Frontend {
     /// Native callers share `client`. Each HTTP caller has a connection of its own, to `peer`.
-    pub async fn open(via: Via, client: &Client, folder: &Folder, peer: usize) -> Result<Door> {
+    pub async fn open(via: Via, client: &Client, folder: &Folder, peer: usize) -> Result<Frontend> {
         Ok(match via {
-            Via::Native => Door::Native(client.clone()),
-            Via::Http => Door::Http(Connection::open(folder, peer).await?),
+            Via::Native => Frontend::Native(client.clone()),
+            Via::Http => Frontend::Http(Connection::open(folder, peer).await?),
         })
     }
 
     pub async fn get(&mut self, hash: Hash) -> Result<Pieces> {
         match self {
-            Door::Native(client) => {
+            Frontend::Native(client) => {
                 Ok(vec![client.get(hash).await?.context("a stored chunk was called absent")?])
             }
-            Door::Http(http) => {
+            Frontend::Http(http) => {
                 http.send(Method::GET, format!("/v1/chunks/{hash}"), Bytes::new()).await
             }
         }
@@ -54,8 +54,8 @@ impl Door {
             hash: &'a str,
         }
         match self {
-            Door::Native(client) => Ok(client.put(body).await?),
-            Door::Http(http) => {
+            Frontend::Native(client) => Ok(client.put(body).await?),
+            Frontend::Http(http) => {
                 let reply = http.send(Method::POST, "/v1/chunks".into(), body).await?.concat();
                 serde_json::from_slice::<Stored>(&reply)?.hash.parse().map_err(|e| anyhow!("{e}"))
             }
@@ -65,7 +65,7 @@ impl Door {
     /// Runs `read` or `append` on a list, and gives the JSON of its result.
     pub async fn list(&mut self, role: u32, method: &'static str, args: Bytes) -> Result<Bytes> {
         match self {
-            Door::Native(client) => {
+            Frontend::Native(client) => {
                 let (role, name) = (role_id(role), SmolStr::new_static(method));
                 let invocation = Invocation { role, method: name, args };
                 let reply = match method {
@@ -74,7 +74,7 @@ impl Door {
                 };
                 reply.result.map_err(|error| anyhow!("{error}"))
             }
-            Door::Http(http) => {
+            Frontend::Http(http) => {
                 let path = format!("/v1/roles/list/{role}/{method}");
                 Ok(http.send(Method::POST, path, args).await?.concat().into())
             }

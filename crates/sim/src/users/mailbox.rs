@@ -12,7 +12,7 @@ use std::task::{Poll, Wake, Waker};
 const MOST_FAILURES: u32 = 100;
 const BURST: Nanos = 10 * MILLISECOND;
 
-pub struct Desk {
+pub struct Mailbox {
     pub site: u32,
     pub now: Nanos,
     pub over: bool,
@@ -30,11 +30,11 @@ pub struct Desk {
     sleepers: BTreeMap<(Nanos, u64), Waker>,
 }
 
-impl Desk {
-    pub fn new(site: u32, rng: Rng) -> Desk {
+impl Mailbox {
+    pub fn new(site: u32, rng: Rng) -> Mailbox {
         let (requests, outcomes, waiters, sleepers, burst_at, failures, counted) =
             Default::default();
-        Desk {
+        Mailbox {
             site,
             now: 0,
             over: false,

@@ -1,8 +1,8 @@
 //! Messages between roles: fenced, in order, and once each.
 //!
-//! A sender has one letter under way to each receiver. If a letter to an async method held that
-//! channel until the method ended, roles that call each other in a cycle would deadlock. So such
-//! a letter is acknowledged at once with an empty reply, and the real one comes back as a letter.
+//! A sender has one message under way to each receiver. If a message to an async method held that
+//! channel until the method ended, roles that call each other in a cycle would deadlock. So such a
+//! message is acknowledged at once with an empty reply, and the real one comes back as a message.
 
 use super::flows::Caller;
 use super::layout::{self, Space};
@@ -17,22 +17,22 @@ use selvedge_types::{Bytes, Fence, Generation, RoleId, SmolStr};
 use serde::{Deserialize, Serialize};
 use smol_str::format_smolstr;
 
-/// What a letter is. All but `Tell` put a sign and an effect's number before the method's name.
+/// What a message is. All but `OneWay` put a sign and an effect's number before the method's name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Subject {
     /// A call whose reply nobody waits for.
-    Tell,
+    OneWay,
     /// A call whose reply this effect of the sender waits for.
-    Ask,
+    Request,
     /// The reply to this effect of the receiver.
-    Answer,
+    Reply,
     /// The error that ended this effect of the receiver.
-    Regret,
+    Error,
 }
 
 impl Subject {
     const SIGNS: [(Subject, char); 3] =
-        [(Subject::Ask, '?'), (Subject::Answer, '='), (Subject::Regret, '!')];
+        [(Subject::Request, '?'), (Subject::Reply, '='), (Subject::Error, '!')];
 
     pub(crate) fn write(self, effect: u64, method: &str) -> SmolStr {
         match Self::SIGNS.iter().find(|(subject, _)| *subject == self) {
@@ -46,11 +46,11 @@ impl Subject {
             let (effect, method) = text.strip_prefix(sign)?.split_once(':')?;
             Some((subject, effect.parse().ok()?, method))
         });
-        signed.unwrap_or((Subject::Tell, 0, text))
+        signed.unwrap_or((Subject::OneWay, 0, text))
     }
 }
 
-/// What is remembered of a sending role, before the reply to its last letter.
+/// What is remembered of a sending role, before the reply to its last message.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Sender {
     fence: Generation,
@@ -80,12 +80,12 @@ impl Runner<'_> {
                 let raised = Sender { fence: from.generation, ..sender };
                 self.cx.store.set(key, layout::pack(&raised, &last_reply));
             }
-            // The sender has committed the reply to any earlier letter, and ignores this one.
+            // The sender has committed the reply to any earlier message, and ignores this one.
             let reply = if seq == sender.seq { last_reply } else { Ok(Bytes::new()) };
             return Ok((sender.answered_in, reply));
         }
         let reply = self.open(&from.role, subject, args)?;
-        // A letter leaves only once the one before it was taken, so none will come to fill a gap.
+        // A message leaves only once the one before it was taken, so none will come to fill a gap.
         // Either an operator has accepted a loss, or this owner is deposed and commits nothing.
         if let lost @ 1.. = (seq as u32).saturating_sub(sender.seq as u32).saturating_sub(1) {
             let gap =
@@ -100,14 +100,14 @@ impl Runner<'_> {
     /// Sends the result of an async method to the role whose `effect` asked for it.
     pub(crate) fn answer(&mut self, role: RoleId, effect: u64, result: Result<Bytes>) {
         let (subject, args) = match result {
-            Ok(reply) => (Subject::Answer, reply),
+            Ok(reply) => (Subject::Reply, reply),
             Err(error) => {
-                (Subject::Regret, json::encode_message("the error", &error).unwrap_or_default())
+                (Subject::Error, json::encode_message("the error", &error).unwrap_or_default())
             }
         };
-        let letter = self.cx.letter(Invocation { role, method: subject.write(effect, ""), args });
+        let message = self.cx.message(Invocation { role, method: subject.write(effect, ""), args });
         // Replies are bounded by the running flows, and holding them back would help nothing.
-        self.cx.post_regardless(&letter);
+        self.cx.post_regardless(&message);
     }
 
     fn open(
@@ -117,22 +117,22 @@ impl Runner<'_> {
         args: &Bytes,
     ) -> Result<Result<Bytes>, Refusal> {
         let (subject, effect, method) = Subject::read(subject);
-        if matches!(subject, Subject::Tell | Subject::Ask) {
+        if matches!(subject, Subject::OneWay | Subject::Request) {
             self.cx.may_take(method)?;
         }
         match subject {
-            Subject::Answer => self.hand_over(effect, Ok(args.clone())),
-            Subject::Regret => {
+            Subject::Reply => self.hand_over(effect, Ok(args.clone())),
+            Subject::Error => {
                 self.hand_over(effect, json::decode::<Error>("the error", args).and_then(Err));
             }
-            Subject::Ask => {
+            Subject::Request => {
                 return match self.invoke(method, args, || Caller::Role(from.clone(), effect)) {
                     Ok(reply) => Ok(Ok(reply.unwrap_or_default())),
                     Err(Stop::Failed(error)) => Ok(Err(error)),
                     Err(Stop::Busy) => Err(BUSY),
                 };
             }
-            Subject::Tell => match self.invoke(method, args, || Caller::Nobody) {
+            Subject::OneWay => match self.invoke(method, args, || Caller::Nobody) {
                 Ok(_) => {}
                 Err(Stop::Failed(error)) => {
                     self.warn(format_args!("the message {method:?} from {from} failed"), &error);

@@ -7,14 +7,14 @@ use selvedge_view::{Cause, State, View};
 use std::collections::BTreeSet;
 
 #[derive(Default)]
-pub struct Verdicts {
+pub struct Convictions {
     /// The machines that have had reason to look dead.
     excused: BTreeSet<NodeId>,
     /// Whether any has lost packets at random.
     is_lossy: bool,
 }
 
-impl Verdicts {
+impl Convictions {
     pub fn on_power_loss(&mut self, node: NodeId) {
         self.excused.insert(node);
     }

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 /// What was served and what was refused, the stranded included.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
-pub struct Strain {
+pub struct OverloadFigures {
     /// How many requests ended well in each second of the load.
     pub served_by_second: Vec<u64>,
     /// The p99 of the requests that ended well.
@@ -19,8 +19,8 @@ pub struct Strain {
     pub other_roles_p99_ms: Option<f64>,
 }
 
-impl Strain {
-    pub(super) fn of(workload: &Workload, evidence: &Evidence) -> Strain {
+impl OverloadFigures {
+    pub(super) fn of(workload: &Workload, evidence: &Evidence) -> OverloadFigures {
         let seconds = workload.scenario().duration.as_secs_f64().ceil() as usize;
         let mut served_by_second = vec![0; seconds];
         let [mut served, mut refused, mut others]: [Sample; 3] = Default::default();
@@ -41,7 +41,7 @@ impl Strain {
         let refused_p50_ms = refused.percentile_ms(500);
         let [served_p99_ms, refused_p99_ms, other_roles_p99_ms] =
             [served, refused, others].map(|mut sample| sample.percentile_ms(990));
-        Strain {
+        OverloadFigures {
             served_by_second,
             served_p99_ms,
             refused_p50_ms,

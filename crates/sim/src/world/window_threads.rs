@@ -31,7 +31,7 @@ struct Bench<W> {
     is_taken: Vec<CachePadded<AtomicBool>>,
 }
 
-pub struct Crew<W> {
+pub struct WindowThreads<W> {
     bench: Arc<Bench<W>>,
     helpers: Vec<JoinHandle<()>>,
 }
@@ -79,9 +79,9 @@ impl<W: Work> Bench<W> {
     }
 }
 
-impl<W: Work> Crew<W> {
+impl<W: Work> WindowThreads<W> {
     /// Deals out sites of these `sizes`. `threads` counts the caller.
-    pub fn new(threads: usize, sizes: &[usize]) -> std::io::Result<Crew<W>> {
+    pub fn new(threads: usize, sizes: &[usize]) -> std::io::Result<WindowThreads<W>> {
         let mut order: Vec<_> = (0..sizes.len()).collect();
         order.sort_by_key(|&site| Reverse(sizes[site]));
         let mut shares = vec![Vec::new(); threads];
@@ -91,13 +91,15 @@ impl<W: Work> Crew<W> {
         }
         let is_taken = sizes.iter().map(|_| Default::default()).collect();
         let (work, round) = Default::default();
-        let mut crew =
-            Crew { bench: Arc::new(Bench { work, round, shares, is_taken }), helpers: Vec::new() };
+        let mut window_threads = WindowThreads {
+            bench: Arc::new(Bench { work, round, shares, is_taken }),
+            helpers: Vec::new(),
+        };
         for own in 1..threads {
-            let bench = crew.bench.clone();
-            crew.helpers.push(thread::Builder::new().spawn(move || bench.help(own))?);
+            let bench = window_threads.bench.clone();
+            window_threads.helpers.push(thread::Builder::new().spawn(move || bench.help(own))?);
         }
-        Ok(crew)
+        Ok(window_threads)
     }
 
     /// Does `work` once for every site, and gives it back. It never waits for a helper that has
@@ -121,14 +123,14 @@ impl<W: Work> Crew<W> {
     }
 }
 
-impl<W> Crew<W> {
+impl<W> WindowThreads<W> {
     fn announce(&self, round: u64) {
         self.bench.round.store(round, Ordering::Release);
         self.helpers.iter().for_each(|helper| helper.thread().unpark());
     }
 }
 
-impl<W> Drop for Crew<W> {
+impl<W> Drop for WindowThreads<W> {
     fn drop(&mut self) {
         self.announce(DISMISSED);
         // A helper's panic has already ended the run, through the lock of the site that it had.

@@ -57,7 +57,7 @@ pub struct Packet {
 
 /// Says where a packet for another site waits. Only these pass through the thread that sorts mail.
 #[derive(Clone, Copy)]
-pub struct Slip {
+pub struct MailIndex {
     pub at: Nanos,
     /// In an outbox, the site that it is for. In an inbox, the site that sent it.
     pub site: u32,
@@ -65,7 +65,7 @@ pub struct Slip {
     pub place: u32,
 }
 
-/// A packet for another wing of the same site, which is due in the open window.
+/// A packet for another shard of the same site, which is due in the open window.
 pub struct Note {
     pub at: Nanos,
     /// Orders it after the receiver's own events of the same time.
@@ -74,7 +74,7 @@ pub struct Note {
     pub packet: Packet,
 }
 
-pub struct Post {
+pub struct Mailer {
     pub site: u32,
     /// Zero between windows.
     pub window_end: Nanos,
@@ -82,18 +82,18 @@ pub struct Post {
     noted: u64,
     pub queue: Queue<Packet>,
     /// For other sites, which get it when the window ends.
-    pub outbox: Vec<Slip>,
+    pub outbox: Vec<MailIndex>,
     pub bag: Vec<Packet>,
     pub wan_bytes: u64,
     pub client_dials: u64,
     pub jitter_percent: u32,
 }
 
-impl Post {
-    pub fn new(site: u32, jitter_percent: u32) -> Post {
+impl Mailer {
+    pub fn new(site: u32, jitter_percent: u32) -> Mailer {
         let (queue, outbox, bag, notes) = Default::default();
         let noted = u64::from(site + 1) << 48;
-        Post {
+        Mailer {
             site,
             window_end: 0,
             notes,
@@ -116,7 +116,7 @@ impl Post {
         happening: Happening,
     ) {
         let packet = Packet { to, boot, happening };
-        let site = net.host(to).wing;
+        let site = net.host(to).shard;
         if site == self.site {
             self.queue.push(at, packet);
         } else if at < self.window_end {
@@ -125,7 +125,7 @@ impl Post {
         } else {
             // What is left in the bag is from two windows ago, and has been delivered.
             self.bag.truncate(self.outbox.len());
-            self.outbox.push(Slip { at, site, place: self.bag.len() as u32 });
+            self.outbox.push(MailIndex { at, site, place: self.bag.len() as u32 });
             self.bag.push(packet);
         }
     }

@@ -14,7 +14,7 @@ pub struct Effort {
 }
 
 #[derive(Default)]
-pub struct Commons {
+pub struct SharedHost {
     /// How long work that is asked for now waits.
     pub wait: Effort,
     /// When the work so far will be done.
@@ -22,7 +22,7 @@ pub struct Commons {
     pub usage: Usage,
 }
 
-impl Commons {
+impl SharedHost {
     /// Takes what the sites asked for between `start` and `end`.
     pub fn charge(&mut self, cores: u32, start: Nanos, end: Nanos, asked: Effort) {
         self.usage.add(start, asked.cpu);
