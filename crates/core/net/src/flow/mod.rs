@@ -5,6 +5,7 @@
 //! under way, and each part shows that the transfer is moving.
 
 mod assembly;
+mod baseline;
 mod bottleneck;
 mod destination;
 mod laggards;

@@ -4,8 +4,9 @@
 //! Those shrink when all their destinations are slow at once.
 
 use super::Destination;
+use super::baseline::Baseline;
 use super::bottleneck::Bottleneck;
-use super::window::{Baseline, Class, Sample, Window};
+use super::window::{Class, Sample, Window};
 use alloc::collections::{BTreeMap, BTreeSet};
 use selvedge_types::{Duration, PeerId, Table, Time};
 
@@ -289,7 +290,7 @@ impl Flow {
     /// The other end says that it has sent the part, after it had `held` the request so long.
     pub fn on_announced(&mut self, now: Time, id: PartId, bytes: u32, held: Duration) {
         if let Some(&Flight { to, sent, .. }) = self.flights.get(&id) {
-            self.path(to).baseline.update(now, (now - sent).saturating_sub(held));
+            self.path(to).baseline.update(now, sent, (now - sent).saturating_sub(held));
             self.assure(now, id, bytes, held);
         }
     }
@@ -348,7 +349,7 @@ impl Flow {
             Arrival::AmongSmall(_) => true,
         };
         let (mut taken, path) = ((now - sent).saturating_sub(held), self.path(to));
-        let base = path.baseline.update(now, taken);
+        let base = path.baseline.update(now, sent, taken);
         if !is_telling {
             return;
         } else if matches!(arrival, Arrival::AmongSmall(_)) && !is_sure {

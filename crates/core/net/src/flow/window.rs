@@ -28,7 +28,7 @@ const LONGEST_TARGET: Duration = Duration::from_secs(1);
 /// For how long a path counts as congested after its window has shrunk.
 const CONGESTED_FOR: Duration = Duration::from_secs(10);
 /// A congested path is drained this often, to measure it without the window's own queue.
-const DRAIN_INTERVAL: Duration = Duration::from_secs(8);
+pub(super) const DRAIN_INTERVAL: Duration = Duration::from_secs(8);
 
 /// How much of a line a transfer may claim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,32 +54,6 @@ pub struct Sample {
     pub jitter: Duration,
     /// The part's own size.
     pub bytes: u64,
-}
-
-/// The shortest time that an answer has lately taken.
-#[derive(Clone, Copy, Debug)]
-pub struct Baseline {
-    /// Of the last span, and of the present one.
-    least: [Duration; 2],
-    since: Time,
-    span: Duration,
-}
-
-impl Baseline {
-    /// Background work has a long memory, or it would take the queues of others for distance.
-    pub fn new(class: Class) -> Baseline {
-        let span = DRAIN_INTERVAL * if class == Class::Background { 16 } else { 1 };
-        Baseline { least: [Duration::MAX; 2], since: Time(0), span }
-    }
-
-    /// Takes a measurement, and gives the baseline.
-    pub fn update(&mut self, now: Time, taken: Duration) -> Duration {
-        if now - self.since >= self.span {
-            (self.least, self.since) = ([self.least[1], taken], now);
-        }
-        self.least[1] = self.least[1].min(taken);
-        self.least[0].min(self.least[1])
-    }
 }
 
 /// The limit on one path. It knows nothing of what is under way.
