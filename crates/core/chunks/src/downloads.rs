@@ -1,4 +1,5 @@
-//! The bodies that repair is fetching. They move in parts, under windows that yield to all else.
+//! The bodies that repair is fetching. They move in parts, under windows that yield to all else
+//! unless a role waits for them.
 
 use crate::message::{RepairMessage, Wanted};
 use crate::shared::PER_BODY;
@@ -46,6 +47,8 @@ struct Download {
 #[derive(Clone, Debug)]
 pub(crate) struct Downloads {
     flow: Flow,
+    class: Class,
+    unit: u32,
     by_name: BTreeMap<Hash, Download>,
     names: BTreeMap<u64, Hash>,
     issued: u64,
@@ -64,6 +67,8 @@ impl Downloads {
             (Flow::new(Class::Background, unit), Default::default());
         Downloads {
             flow,
+            class: Class::Background,
+            unit,
             by_name,
             names,
             issued: 0,
@@ -76,13 +81,36 @@ impl Downloads {
 
     /// Begins to fetch a body from `source`, or turns to it for the rest.
     pub fn begin(&mut self, now: Time, name: Hash, source: Source) {
-        let (id, parts) = (self.issued, self.end(&name));
+        let parts = self.end(&name);
+        self.resume(now, name, source, parts);
+    }
+
+    fn resume(&mut self, now: Time, name: Hash, source: Source, parts: Option<Assembly>) {
+        let id = self.issued;
         self.issued += 1;
         self.names.insert(id, name);
         let is_repeat = self.abandoned.remove(&(name, source.peer));
         self.by_name
             .insert(name, Download { id, source, parts, next: 0, owed: (0, now), is_repeat });
         self.flow.enqueue(source.way, Stage::Bulk, (id, now));
+    }
+
+    pub fn class(&self) -> Class {
+        self.class
+    }
+
+    /// Moves every download to fresh windows of `class`, unless they have it already.
+    pub fn set_class(&mut self, now: Time, class: Class) {
+        if core::mem::replace(&mut self.class, class) == class {
+            return;
+        }
+        let all =
+            Vec::from_iter(self.names.values().map(|name| (*name, self.by_name[name].source)));
+        let parts = Vec::from_iter(all.iter().map(|(name, _)| self.end(name)));
+        self.flow = Flow::new(class, self.unit);
+        for ((name, source), parts) in all.into_iter().zip(parts) {
+            self.resume(now, name, source, parts);
+        }
     }
 
     /// Stops fetching a body, and gives what has come of it.

@@ -5,6 +5,7 @@ use crate::message::RepairMessage;
 use crate::shared::{Shared, Ticket};
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
+use selvedge_net::flow::Class;
 use selvedge_store::{Pace, Presence};
 use selvedge_types::net::{Endpoint, Lane};
 use selvedge_types::{Backoff, Cx, Hash, SlotConfig, SlotId, Time, ViewVersion};
@@ -118,6 +119,13 @@ impl Fetcher {
             (self.cursor, self.next_pass) = (Some((SlotId(0), None)), Time::NEVER);
             (self.resume_at, self.has_news) = (cx.now, true);
         }
+        if self.cursor.is_some() && core::mem::take(&mut self.has_news) {
+            self.pressing = shared.pressing().into_iter().rev().map(|slot| (slot, None)).collect();
+            // Roles wait for these, so they can't make do with what a busy line has to spare.
+            let class =
+                if self.pressing.is_empty() { Class::Background } else { Class::Foreground };
+            self.downloads.set_class(cx.now, class);
+        }
         if self.cursor.is_some() && cx.now >= self.resume_at {
             self.resume_at = self.advance(cx, shared);
         }
@@ -143,8 +151,9 @@ impl Fetcher {
         } else if !shared.store.has_room(cx.now) {
             return cx.now + shared.tuning.pause;
         }
-        if core::mem::take(&mut self.has_news) {
-            self.pressing = shared.pressing().into_iter().rev().map(|slot| (slot, None)).collect();
+        let was_pressed = self.pressing.is_empty() && self.downloads.class() == Class::Foreground;
+        if was_pressed && shared.pressing().is_empty() {
+            self.downloads.set_class(cx.now, Class::Background);
         }
         for _ in 0..STRIDE {
             if self.searches.len() as u64 >= window {

@@ -33,6 +33,8 @@ pub(crate) struct Shared {
     pub seat: Option<(Arc<View>, PeerId)>,
     /// The slots of which this process is known to have every body that the peer acknowledged.
     pub intact: BTreeSet<SlotId>,
+    /// The peer's incomplete slots, as of the last view in which they were asked for.
+    incomplete: (ViewVersion, Vec<SlotId>),
     /// Repair goes slowly until then.
     busy_until: Time,
     pub notices: VecDeque<Notice>,
@@ -40,8 +42,17 @@ pub(crate) struct Shared {
 
 impl Shared {
     pub fn new(store: Segments<Ticket>, slots: u32, tuning: Tuning) -> Shared {
-        let (intact, notices) = Default::default();
-        Shared { tuning, slots, store, seat: None, intact, busy_until: Time(0), notices }
+        let (intact, incomplete, notices) = Default::default();
+        Shared {
+            tuning,
+            slots,
+            store,
+            seat: None,
+            intact,
+            incomplete,
+            busy_until: Time(0),
+            notices,
+        }
     }
 
     /// The slot's config, once this process may speak for what its disk has.
@@ -101,13 +112,15 @@ impl Shared {
     }
 
     /// The unfilled slots that run no role until a move has ended, those with declared roles first.
-    pub fn pressing(&self) -> Vec<SlotId> {
-        let Some((view, _)) = &self.seat else { return Vec::new() };
-        let is_unfilled = |&slot: &SlotId| self.store.next_unfilled(slot) == Some(slot);
-        let mut slots: Vec<_> = view.unusual_slots().filter(is_unfilled).collect();
-        slots.retain(|&slot| !view.slot(slot).missing.is_empty());
-        slots.sort_by_cached_key(|&slot| view.declared_in(slot).next().is_none());
-        slots
+    pub fn pressing(&mut self) -> Vec<SlotId> {
+        let Some((view, me)) = &self.seat else { return Vec::new() };
+        let (version, slots) = &mut self.incomplete;
+        if core::mem::replace(version, view.version()) != view.version() {
+            let is_incomplete = |it: SlotConfig| !it.missing.is_empty() && it.has_member(*me);
+            *slots = view.unusual_slots().filter(|&slot| is_incomplete(view.slot(slot))).collect();
+            slots.sort_by_cached_key(|&slot| view.declared_in(slot).next().is_none());
+        }
+        slots.iter().copied().filter(|&slot| self.store.next_unfilled(slot) == Some(slot)).collect()
     }
 
     /// The others that may have a body. A missing holder that is back is one, since the survivor's
