@@ -115,6 +115,9 @@ impl Membership {
                 planner.request_edit(cx.now, view, peer, member_request);
             }
         }
+        if self.lead.waiting_since.is_none() {
+            planner.on_put_off(cx.now);
+        }
         let is_bidding = self.lead.fanout.is_some() || !self.lead.planned.is_empty();
         // A group that has yet to take the last view would only fall further behind.
         if is_bidding || !self.spreads.is_empty() || self.presence.ending != Ending::No {

@@ -78,6 +78,11 @@ impl Planner {
         self.due = self.due.min(now);
     }
 
+    /// Notes that the last plan has yet to be proposed. That wait is no sign of an overload.
+    pub fn on_put_off(&mut self, now: Time) {
+        self.planned_at = self.planned_at.map(|_| now);
+    }
+
     /// Notes that a member is still working through earlier views.
     pub fn on_laggard(&mut self, now: Time) {
         // While users keep making views, it would never catch up, and repair would never begin.
