@@ -140,7 +140,7 @@ impl AntiEntropy {
         let may_settle = !must || store.slots.get(slot).is_some_and(Slot::has_gathered);
         if must && store.trusted_slot(slot).is_none() {
             self.begin(cx, store, slot);
-        } else if must {
+        } else if must || store.slots.get(slot).is_some_and(has_moved_since_level) {
             self.unbegun.insert(slot);
             if is_moving(store, slot) {
                 self.begin_at = self.begin_at.min(cx.now);
@@ -488,6 +488,11 @@ impl AntiEntropy {
 
 fn is_moving(store: &LocalStore, slot: SlotId) -> bool {
     store.slots.get(slot).is_some_and(|held| held.config.next.is_some())
+}
+
+/// The member that a move took away may have been the only one to know that another missed a write.
+fn has_moved_since_level(held: &Slot) -> bool {
+    ViewVersion(0) < held.caught_up_in && held.caught_up_in < held.config.placed
 }
 
 fn must_catch_up(store: &LocalStore, slot: SlotId) -> bool {

@@ -190,14 +190,14 @@ impl Receipts {
 
     fn follow_stored(&mut self, cx: &mut Cx, store: &LocalStore, me: PeerId) {
         let mut receipts = BTreeMap::<PeerId, Vec<Write>>::new();
-        for chunk in core::mem::take(&mut self.stored).into_iter().filter(|it| it.is_kept(store)) {
+        for chunk in core::mem::take(&mut self.stored).into_iter().filter(|it| is_owed(store, it)) {
             let Some(held) = store.slots.get(chunk.slot(store)) else { continue };
             let up = &held.config.up;
             let Some(place) = up.iter().position(|&peer| peer == me) else { continue };
             // Two neighbours may both miss a write that a slot of four members took.
             let reach = if up.len() > 3 { 2 } else { (up.len() - 1).min(1) };
             let round = |step: usize| up[(place + step) % up.len()];
-            for step in 1..=reach {
+            for step in (1..=reach).filter(|_| chunk.is_kept(store)) {
                 receipts.entry(round(step)).or_default().push(Write::Chunk(chunk));
             }
             if self.chunks.len() < MOST_CHUNKS {

@@ -2,7 +2,7 @@
 
 use crate::local_store::{LocalStore, Pos};
 use alloc::collections::BTreeMap;
-use selvedge_types::{PeerId, RoleId, Time};
+use selvedge_types::{PeerId, RoleId, Time, ViewVersion};
 
 /// How far one copy is behind.
 #[derive(Clone, Copy, Debug)]
@@ -13,6 +13,8 @@ pub struct Lag {
     pub goal: Pos,
     /// That holder.
     pub source: PeerId,
+    /// The view in which that was known.
+    noted: ViewVersion,
 }
 
 #[derive(Default)]
@@ -20,10 +22,18 @@ pub struct Lags(BTreeMap<RoleId, Lag>);
 
 impl Lags {
     /// `source` has the role's log up to `goal`, and this peer has less.
-    pub fn note(&mut self, now: Time, role: &RoleId, source: PeerId, goal: Pos) {
-        let lag = self.0.entry(role.clone()).or_insert(Lag { since: now, goal, source });
-        if goal > lag.goal {
-            (lag.goal, lag.source) = (goal, source);
+    pub fn note(
+        &mut self,
+        now: Time,
+        store: &LocalStore,
+        role: &RoleId,
+        source: PeerId,
+        goal: Pos,
+    ) {
+        let fresh = Lag { since: now, goal, source, noted: store.view.version() };
+        let lag = self.0.entry(role.clone()).or_insert(fresh);
+        if goal > lag.goal || !lag.has_source(store, role) {
+            *lag = Lag { since: lag.since, ..fresh };
         }
     }
 
@@ -56,6 +66,14 @@ impl Lags {
 
 impl Lag {
     fn holds(&self, store: &LocalStore, role: &RoleId) -> bool {
-        store.replicas.last_of(role) < self.goal && store.slots.get(store.slot_of(role)).is_some()
+        store.replicas.last_of(role) < self.goal && self.has_source(store, role)
+    }
+
+    /// A source that has left the slot or restarted may have taken its last records with it. That
+    /// begins an epoch, whose comparison finds what is still to be had.
+    fn has_source(&self, store: &LocalStore, role: &RoleId) -> bool {
+        let held = store.slots.get(store.slot_of(role));
+        held.is_some_and(|held| held.config.up.contains(&self.source))
+            && store.view.member(self.source).is_some_and(|member| member.since <= self.noted)
     }
 }

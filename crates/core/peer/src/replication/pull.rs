@@ -144,7 +144,7 @@ impl Pulls {
         goal: Pos,
     ) {
         if store.me != Some(source) {
-            self.lags.note(cx.now, role, source, goal);
+            self.lags.note(cx.now, store, role, source, goal);
         }
         self.start_on_hint(cx, store, role, source, goal);
     }
@@ -291,7 +291,7 @@ impl Pulls {
 
     pub fn flush(&mut self, cx: &mut Cx, store: &LocalStore) {
         for (role, source, goal) in self.newly_queued.drain(..) {
-            self.lags.note(cx.now, &role, source, goal);
+            self.lags.note(cx.now, store, &role, source, goal);
             self.queued.insert(role, (source, goal));
         }
         if store.is_backlogged() {
