@@ -7,8 +7,11 @@ use selvedge_types::Rng;
 use selvedge_types::net::{LinkEvent, SocketAddr};
 use selvedge_view::View;
 
-/// The most addresses that a process is given to find the fabric by.
+/// How many addresses a process is given to find the fabric by.
 const SEEDS: usize = 8;
+
+/// More are added until this many are not behind NAT, since a seed may leave before it is dialled.
+const OPEN_SEEDS: usize = 3;
 
 /// How long a link takes to be given up, and a seed's name to be looked up again.
 const NOTICED_AFTER: Nanos = 5 * SECOND;
@@ -20,11 +23,11 @@ pub fn seeds(net: &Conditions, view: &View, me: NodeId, rng: &mut Rng) -> Vec<So
     let other = |peer| node_at(view.member(peer)?.address).filter(|&node| node != me);
     let spread = (0..count).map(|nth| roster[(first + nth * roster.len() / count) % roster.len()]);
     let mut seeds: Vec<_> = spread.filter_map(other).collect();
-    // An operator names at least one seed that is not behind NAT.
     let is_open = |&node: &NodeId| net.nat(node, me).is_none();
-    if !seeds.is_empty() && !seeds.iter().any(is_open) {
-        seeds.extend(view.members().filter_map(|(peer, _)| other(peer)).find(is_open));
-    }
+    let lacking = OPEN_SEEDS.saturating_sub(seeds.iter().copied().filter(is_open).count());
+    let members = roster.iter().filter_map(|&peer| other(peer));
+    let spare = members.filter(|node| is_open(node) && !seeds.contains(node));
+    seeds.extend(Vec::from_iter(spare.take(lacking)));
     seeds.into_iter().map(|node| net.address(node)).collect()
 }
 

@@ -189,9 +189,20 @@ impl Runner<'_> {
         outlook
     }
 
+    /// The connected sites, without those from which every peer that is left is behind NAT.
+    fn reading_sites(&self) -> Vec<usize> {
+        let sites = self.director.as_ref().map(Director::connected_sites).unwrap_or_default();
+        let (net, peers) = (&self.world.shared.net, self.outlook().connected);
+        let can_dial = |site: &usize| {
+            peers.iter().any(|&peer| net.nat(peer, net.peers + *site as NodeId).is_none())
+        };
+        let open = Vec::from_iter(sites.iter().copied().filter(can_dial));
+        if open.is_empty() { sites } else { open }
+    }
+
     fn read_back(&mut self) -> Result<(), Halted> {
         self.begin("read-back");
-        let sites = self.director.as_ref().map(Director::connected_sites).unwrap_or_default();
+        let sites = self.reading_sites();
         let errands = Errands::read_back(&self.workload, &self.evidence.records, sites.len());
         for (&site, errands) in sites.iter().zip(errands) {
             self.put_to_work(site, Traffic::Errands(errands.into()));
