@@ -158,7 +158,9 @@ impl Publishers {
             }
             let reads = withdrawn.iter().rev().take(4).map(async |&chunk| {
                 match user.execute(Operation::Get(Hash::of(&body(chunk)))).await {
-                    Ok(Done::Chunk(_)) => Err(format!("pool chunk {chunk} was read after its takedown")),
+                    Ok(Done::Chunk(_)) => {
+                        Err(format!("pool chunk {chunk} was read after its takedown"))
+                    }
                     _ => Ok(()),
                 }
             });
