@@ -30,6 +30,13 @@ off as well. C returns and takes the place of the holder that is down, which is 
 `status` asks, and the slot is whole without B: a role had run 5 of its 63 acknowledged calls. In a whole slot a
 quorum stands in for the outgoing holder, and in an incomplete one nothing does. Such a holder now becomes missing.
 
+## A late acknowledgement of an old generation
+
+Three seeds in about 70,000 broke `fencing` (`fenced-acknowledgement-outlives-its-epoch.toml`). Two holders checked a chunk's fence and stored it, and their answers
+then waited for seconds on failing journals. The slot moved, its new holders accepted a later generation, and then the old answers left and made a quorum.
+The bytes had been stored in time, so the check could have dated each answer by when it was queued. But then it would no longer judge what a caller can see.
+A holder now drops such an answer if the slot's epoch has changed. Any move needs one of the two to know the next epoch, and the caller asks again in it.
+
 ## Stalls
 
 | Failure | Cause | Fix |

@@ -172,6 +172,7 @@ impl Serving {
             (Ok(()), Some(fence)) if ok => {
                 let answer = Answer { op: caller.op, epoch, response: Response::Stored };
                 let mut gated = Gated::new(cx, store.replicas.journal().last(), caller.to, &answer);
+                gated.only_in = Some((slot, epoch));
                 if cx.probe.marks {
                     gated.event = Some(Event::FencedPut { slot, epoch, hash, fence }.into());
                 }

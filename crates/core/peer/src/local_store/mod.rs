@@ -142,7 +142,9 @@ impl LocalStore {
             self.chunks.accept_damage(cx);
         }
         while let Some(gated) = self.gated.pop_front_if(|gated| gated.lsn <= durable) {
-            gated.release(cx);
+            if gated.only_in.is_none_or(|(slot, epoch)| self.epoch(slot) == epoch) {
+                gated.release(cx);
+            }
         }
     }
 
