@@ -182,4 +182,4 @@ The counts include the read-back, and a courier's append counts also as the put 
 | `9e39aa9` | 3 | One of 32 cores, beside the whole test suite | 19 of 20 |
 
 In the one that failed, a peer that was told to leave had not left after 60 s (`replace`, seed 310, five peers). No answer was wrong and no write was lost.
-The machine's load average was about 95, but that is not shown to be the cause, and the run was not repeated.
+The record shows no starvation, but [a window of repair that stayed shut](flow-control.md#a-window-that-never-opened-again).

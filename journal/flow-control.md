@@ -71,6 +71,18 @@ The writer also avoids a spreading holder at its own site while that site's line
   only 47 to 60%, probably because repair takes its queue for distance. Over 40 ms it keeps 43 to 48% beside a `get`.
 - A read keeps its place once any one of its holders' queues has stood still for a second, though the others move. So on a line of 1 Mbit/s, 1,000 reads at once all wait, and none is refused.
 
+## A window that never opened again
+
+Once, in the outside check, a peer took over 60 s to hand over 14 MB. The machine was busy, but requests had a p99 of 236 ms, and the two peers that were fetching
+received under 50 kB/s for half a minute at a time. That is one smallest part in each round trip.
+
+The first guesses were loss and starvation. But a refill over the same network ran at 10 MB/s, and at 5 MB/s beside six spinning processes on two cores.
+Traces of 30 drains amid faults showed the window falling to its floor after one late part, and opening again within 5 s.
+
+The code had one way to stay there. A body that was asked for a second time gave no samples at all, lest a late answer to the first request make the path seem short.
+That covered all its parts, and every body that its source had merely refused as busy. The oldest bodies go first, so these held the window wherever it was.
+Now only the parts that were really asked for twice are left out. In a unit test a repeated 4 MiB took 129 round trips, and a fresh one 12; now they are within two. The failure itself did not recur, before or after, so this cause fits the record but is not proven by it.
+
 ## When a cut heals
 
 A caller that has been cut off holds ten seconds of late reads. Each row is a simulated cut of one site for 13 s, with 160 peers on lines of 100 Mbit/s.

@@ -3,7 +3,7 @@
 
 use crate::message::{RepairMessage, Wanted};
 use crate::shared::PER_BODY;
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use selvedge_net::flow::{Arrival, Assembly, Class, Destination, Flow, Stage};
 use selvedge_types::net::{Endpoint, Lane};
@@ -40,8 +40,8 @@ struct Download {
     next: u32,
     /// How many parts the source owes, and since when none has come.
     owed: (u32, Time),
-    /// Whether the source may still answer an earlier request, which would make the path seem short.
-    is_repeat: bool,
+    /// A part before this may answer an earlier request, which would make the path seem short.
+    asked_before: u32,
 }
 
 #[derive(Clone, Debug)]
@@ -52,8 +52,8 @@ pub(crate) struct Downloads {
     by_name: BTreeMap<Hash, Download>,
     names: BTreeMap<u64, Hash>,
     issued: u64,
-    /// The downloads that ended while their source owed a part.
-    abandoned: BTreeSet<(Hash, PeerId)>,
+    /// The downloads that ended while their source owed a part, and how far each had asked.
+    abandoned: BTreeMap<(Hash, PeerId), u32>,
     asks: BTreeMap<Endpoint, Vec<Wanted>>,
     /// Sizes are not known in advance, so a first part counts as a moving average.
     pub usual_bytes: u64,
@@ -72,7 +72,7 @@ impl Downloads {
             by_name,
             names,
             issued: 0,
-            abandoned: BTreeSet::new(),
+            abandoned: BTreeMap::new(),
             asks,
             usual_bytes: 64 << 10,
             owed_since: Time::NEVER,
@@ -89,9 +89,9 @@ impl Downloads {
         let id = self.issued;
         self.issued += 1;
         self.names.insert(id, name);
-        let is_repeat = self.abandoned.remove(&(name, source.peer));
+        let asked_before = self.abandoned.remove(&(name, source.peer)).unwrap_or(0);
         self.by_name
-            .insert(name, Download { id, source, parts, next: 0, owed: (0, now), is_repeat });
+            .insert(name, Download { id, source, parts, next: 0, owed: (0, now), asked_before });
         self.flow.enqueue(source.way, Stage::Bulk, (id, now));
     }
 
@@ -115,12 +115,12 @@ impl Downloads {
 
     /// Stops fetching a body, and gives what has come of it.
     pub fn end(&mut self, name: &Hash) -> Option<Assembly> {
-        let Download { id, source, parts, .. } = self.by_name.remove(name)?;
-        if self.flow.is_owed(id, source.peer) {
+        let Download { id, source, parts, next, owed, asked_before } = self.by_name.remove(name)?;
+        if owed.0 > 0 && self.flow.is_owed(id, source.peer) {
             if self.abandoned.len() >= MOST_ABANDONED {
                 self.abandoned.pop_first();
             }
-            self.abandoned.insert((*name, source.peer));
+            self.abandoned.insert((*name, source.peer), next.max(asked_before));
         }
         self.names.remove(&id);
         self.flow.leave(id);
@@ -168,7 +168,7 @@ impl Downloads {
             return is_whole.then_some(body);
         };
         let id = (download.id, download.source.peer, offset);
-        if download.is_repeat {
+        if offset < download.asked_before {
             self.flow.disregard(id);
         } else {
             self.flow.on_announced(now, id, size + PER_BODY as u32, held);
@@ -186,6 +186,13 @@ impl Downloads {
         let whole = parts.whole(cx.probe)?;
         (download.parts, download.owed.0) = (None, 1);
         Some(whole)
+    }
+
+    /// The source has refused one part, so that one will not come late.
+    pub fn on_refused(&mut self, name: &Hash, from: Endpoint) {
+        if let Some(download) = self.by_name.get_mut(name).filter(|it| it.source.link == from) {
+            download.owed.0 = download.owed.0.saturating_sub(1);
+        }
     }
 
     /// The bodies that are asked of a source which has owed a part for `timeout`, each with that.
@@ -223,5 +230,71 @@ impl Download {
     /// Whether it waits for its source, and not for room.
     fn is_owed(&self) -> bool {
         self.owed.0 > 0 || self.parts.as_ref().is_some_and(|parts| parts.gap(self.next).is_none())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use selvedge_net::flow::UNIT_BYTES;
+    use selvedge_types::net::Sender;
+    use selvedge_types::{Outputs, Probe, Rng};
+
+    const ROUND_TRIP: Duration = Duration::from_millis(40);
+
+    /// Fetches bodies over an empty line, and counts the round trips. Each body was asked for once
+    /// before, if `first_try` says how that ended.
+    fn round_trips(bodies: u8, size: u32, first_try: Option<fn(&mut Downloads, &Hash)>) -> u32 {
+        let (mut downloads, mut rng) = (Downloads::new(UNIT_BYTES), Rng::new(1));
+        let (probe, mut out) = (Probe::default(), Outputs::default());
+        let (now, sender, rng) = (Time(0), Sender::default(), &mut rng);
+        let cx = &mut Cx { now, wall_ms: 0, sender, rng, probe: &probe, out: &mut out };
+        let names: Vec<_> = (0..bodies).map(|number| Hash::of(&[number])).collect();
+        for (name, end) in names.iter().zip(first_try.into_iter().cycle()) {
+            downloads.begin(cx.now, *name, source());
+            downloads.ask(cx);
+            end(&mut downloads, name);
+            downloads.end(name);
+        }
+        cx.out.sends.clear();
+        names.iter().for_each(|name| downloads.begin(cx.now, *name, source()));
+        let mut trips = 0;
+        while !downloads.by_name.is_empty() {
+            downloads.ask(cx);
+            (cx.now, trips) = (cx.now + ROUND_TRIP, trips + 1);
+            for sent in core::mem::take(&mut cx.out.sends) {
+                let Ok(RepairMessage::Fetch(parts)) = sent.frame.open().unwrap().message() else {
+                    panic!("it only asks for parts")
+                };
+                for Wanted { name, offset, most } in parts {
+                    let body = alloc::vec![0; most.min(size - offset) as usize].into();
+                    let part = Part { name, offset, total: size, held: Duration::ZERO, body };
+                    if downloads.on_part(cx, source().link, part).is_some() {
+                        downloads.end(&name);
+                    }
+                }
+            }
+        }
+        trips
+    }
+
+    fn source() -> Source {
+        let link = Endpoint::Peer(([10, 0, 0, 1], 7400).into());
+        Source { link, peer: PeerId(1), way: Destination::Peer(PeerId(1)) }
+    }
+
+    #[test]
+    fn the_window_opens_for_a_body_that_is_asked_for_again_after_a_timeout() {
+        let (fresh, again) =
+            (round_trips(1, 4 << 20, None), round_trips(1, 4 << 20, Some(|_, _| {})));
+        assert!(again <= fresh + 2, "{again} round trips, and {fresh} at the first try");
+    }
+
+    #[test]
+    fn the_window_opens_for_small_bodies_that_were_refused_once() {
+        let refuse =
+            |downloads: &mut Downloads, name: &Hash| downloads.on_refused(name, source().link);
+        let (fresh, again) = (round_trips(250, 8000, None), round_trips(250, 8000, Some(refuse)));
+        assert!(again <= fresh + 2, "{again} round trips, and {fresh} at the first try");
     }
 }

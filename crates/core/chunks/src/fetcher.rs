@@ -247,6 +247,9 @@ impl Fetcher {
 
     pub fn on_unserved(&mut self, cx: &mut Cx, shared: &mut Shared, name: Hash, miss: Miss) {
         let Miss { source: from, view, lacks_in } = miss;
+        if view.is_some() {
+            self.downloads.on_refused(&name, from);
+        }
         let was_asked = self.searches.get(&name).is_some_and(|s| s.sources.last() == Some(&from));
         let Some(mut search) = was_asked.then(|| self.take(cx.now, &name)).flatten() else {
             return;
