@@ -2,85 +2,26 @@
 
 use crate::Tuning;
 use crate::anti_entropy::{AntiEntropy, AntiEntropyMessage};
+use crate::caller::Caller;
 use crate::deletion::Deletion;
 use crate::disk_report::DiskReport;
-use crate::health::{Health, Pinned};
+use crate::health::Health;
 use crate::home::{Home, Reader};
-use crate::local_store::{Admitted, LocalStore};
+use crate::local_store::{Admitted, LocalStore, Pinned};
 use crate::owner::{OwnerCx, Owners, Report, Work};
-use crate::parts::{Spread, Uploads};
+use crate::parts::Uploads;
 use crate::replication::{self, Exports, Inquiry, OwnerClaim, Pulls, ReplicationMessage, Step};
 use crate::serving::Serving;
 use crate::stall::Stall;
-use alloc::{sync::Arc, vec::Vec};
+use crate::upcalls::{QuorumCheck, Upcalls};
+use alloc::sync::Arc;
 use selvedge_chunks::Notice;
 use selvedge_role::Registry;
-use selvedge_types::net::{Endpoint, Lane};
-use selvedge_types::operation::{Done, Failure, Operation, Outcome, RoleError, Runaway};
-use selvedge_types::request::{Answer, ReadPart, Refusal, RequestKind, Response, WritePart};
+
+use selvedge_types::operation::{Done, Failure, Outcome, RoleError, Runaway};
+use selvedge_types::request::{RequestKind, Response, WritePart};
 use selvedge_types::{Bytes, Cx, OpId, PeerId, SlotId, Time, ViewVersion};
 use selvedge_view::{MemberRequest, View};
-
-/// Operations from this number up are the peer's own.
-pub const FIRST_OWN_OP: u64 = 1 << 63;
-
-/// Where an answer goes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Caller {
-    pub to: Endpoint,
-    pub op: OpId,
-    /// The part of a chunk that it wants, and when it asked.
-    pub part: Option<(ReadPart, Time)>,
-}
-
-impl Caller {
-    pub fn new(to: Endpoint, op: OpId) -> Caller {
-        Caller { to, op, part: None }
-    }
-
-    pub fn answer(self, cx: &mut Cx, epoch: ViewVersion, response: Response) {
-        cx.send(self.to, Lane::Data, &Answer { op: self.op, epoch, response });
-    }
-
-    pub fn refuse(self, cx: &mut Cx, epoch: ViewVersion, why: Refusal) {
-        self.answer(cx, epoch, Response::Refused(why));
-    }
-}
-
-/// What is known about reaching a majority of the fabric.
-#[derive(Clone, Copy, Default)]
-pub struct QuorumCheck {
-    pub majority: bool,
-    /// When the newest complete proof began.
-    pub proven_since: Option<Time>,
-}
-
-/// What the data plane wants of membership and the router.
-#[derive(Default)]
-pub struct Upcalls {
-    pub proof: bool,
-    pub member_requests: Vec<MemberRequest>,
-    /// Fellow holders whose silence blocks a role or a slot.
-    pub unanswered: Vec<PeerId>,
-    /// Slots in which a fellow holder may lack something that it needs soon.
-    pub audits: Vec<SlotId>,
-    pub operations: Vec<(OpId, Operation)>,
-    pub spreads: Vec<Spread>,
-    ops: u64,
-}
-
-impl Upcalls {
-    pub fn new_op(&mut self) -> OpId {
-        self.ops += 1;
-        OpId(FIRST_OWN_OP + self.ops)
-    }
-
-    pub fn submit(&mut self, operation: Operation) -> OpId {
-        let op = self.new_op();
-        self.operations.push((op, operation));
-        op
-    }
-}
 
 pub struct DataPlane {
     pub store: LocalStore,
@@ -150,8 +91,8 @@ impl DataPlane {
 
     pub fn on_view(&mut self, cx: &mut Cx, view: Arc<View>, skipped: bool) {
         self.deletion.tell_cache(cx, &view, &mut self.home);
-        let previous = core::mem::replace(&mut self.store.view, view);
-        let Some(me) = self.store.me else {
+        let previous = self.store.replace_view(view);
+        let Some(me) = self.store.me() else {
             return self.store.chunks.on_view(cx, self.store.view.clone(), None);
         };
         let entered = self.store.follow(cx, me, skipped);
@@ -164,8 +105,8 @@ impl DataPlane {
     }
 
     fn enter(&mut self, cx: &mut Cx, slots: &[SlotId], skipped: bool) {
-        self.store.chunks.on_view(cx, self.store.view.clone(), self.store.me);
-        if self.store.me.is_some() && self.deletion.tell_store(cx, &mut self.store) {
+        self.store.chunks.on_view(cx, self.store.view.clone(), self.store.me());
+        if self.store.me().is_some() && self.deletion.tell_store(cx, &mut self.store) {
             self.anti_entropy.compare_all(cx, &self.store);
         }
         self.anti_entropy.on_view(cx, &mut self.store, &mut self.upcalls, (slots, skipped));
@@ -380,7 +321,7 @@ impl DataPlane {
             self.health.backlog.on_compared(&self.store, slot);
         }
         for slot in self.anti_entropy.take_trusted() {
-            self.store.trust.on_caught_up();
+            self.store.on_caught_up();
             let (owners, mut ocx) = self.owners();
             owners.wake_slot(cx, &mut ocx, slot);
         }
@@ -416,7 +357,7 @@ impl DataPlane {
         let is_recovering = || !self.quorum_check.majority || self.owners.counts().1 > 0;
         self.anti_entropy.take_turns(cx, &mut self.store, is_recovering);
         self.anti_entropy.flush(cx, &self.store, &mut self.upcalls);
-        self.store.cache = self.home.usage();
+        self.store.set_cache_usage(self.home.usage());
         self.deletion.flush(cx, &mut self.store);
         self.store.flush(cx);
         self.home.flush(cx, self.store.tuning.cache_bytes, self.store.disk_health());

@@ -70,7 +70,7 @@ impl Deletion {
         let held = store.slots.get(slot);
         let is_new =
             held.is_some_and(|it| it.trust_level == TrustLevel::Blank && !it.has_gathered());
-        let may_be_stale = store.me.is_none() || is_new || store.slots.is_suspect(slot);
+        let may_be_stale = store.me().is_none() || is_new || store.slots.is_suspect(slot);
         if may_be_stale && !cx.bug("holder-serves-missed-takedowns") {
             cx.mark("read-awaits-takedowns");
             return Err(Refusal::CatchingUp);
@@ -79,7 +79,8 @@ impl Deletion {
     }
 
     pub fn flush(&mut self, cx: &mut Cx, store: &mut LocalStore) {
-        let LocalStore { view, chunks, slots, replicas, me, .. } = store;
+        let me = store.me();
+        let LocalStore { view, chunks, slots, replicas, .. } = store;
         if me.is_some() && chunks.is_idle() && chunks.failure().is_none() {
             if !self.unrecorded.is_empty() && cx.now >= self.retry_at {
                 self.retry_at = cx.now + RETRY;

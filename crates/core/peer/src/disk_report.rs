@@ -27,7 +27,7 @@ pub struct DiskReport {
 impl DiskReport {
     pub fn look(&mut self, now: Time, store: &LocalStore) -> Option<MemberRequest> {
         self.due = None;
-        let (me, member) = store.me.and_then(|me| Some((me, store.view.member(me)?)))?;
+        let (me, member) = store.me().and_then(|me| Some((me, store.view.member(me)?)))?;
         let last = *self.last.get_or_insert((member.disk, member.disk));
         let mut disk = Disk { size: store.tuning.size, ..last.0 };
         disk.condition = self.condition(now, store.disk_health(), disk.condition);
@@ -70,8 +70,8 @@ fn space(
     let (chunks, roles) = (store.chunks.stats(), store.replicas.journal().bytes());
     let held = chunks.bytes + roles;
     // The cache gives its space up as data needs it.
-    let capacity =
-        (chunks.disk_bytes + roles + store.cache.bytes).saturating_add(store.disk_health().room());
+    let capacity = (chunks.disk_bytes + roles + store.cache_bytes())
+        .saturating_add(store.disk_health().room());
     let slot_bytes = match told {
         // A peer that is losing its slots, or has yet to get any, can't tell how large they are.
         Some(told) if member.out => told.slot_bytes,

@@ -1,9 +1,10 @@
 //! A peer's side of its site's cache: it serves what it has kept, and fetches the rest once.
 
 use crate::admission::{Place, ReadQueue};
-use crate::data_plane::{Caller, Upcalls};
+use crate::caller::Caller;
 use crate::heat::Heat;
 use crate::parts::PROMPT_BYTES;
+use crate::upcalls::Upcalls;
 use alloc::vec::Vec;
 use selvedge_cache::{Cache, Lookup, Read, Usage};
 use selvedge_net::flow::Recent;

@@ -25,6 +25,7 @@ extern crate alloc;
 mod admission;
 mod anti_entropy;
 mod boot_record;
+mod caller;
 mod data_plane;
 mod delay_probe;
 mod deletion;
@@ -50,6 +51,7 @@ mod stall;
 mod status;
 pub mod survey;
 mod tuning;
+mod upcalls;
 
 pub use admission::{AdmissionTuning, Pressure};
 use alloc::vec::Vec;

@@ -1,6 +1,6 @@
 //! Operators' orders that wait for a view to have them.
 
-use crate::data_plane::Caller;
+use crate::caller::Caller;
 use alloc::{collections::VecDeque, format};
 use selvedge_types::operation::{Failure, Order};
 use selvedge_types::request::{Refusal, Response};

@@ -1,6 +1,7 @@
 //! A holder's side of chunks that move in parts. The caller keeps the windows.
 
-use crate::data_plane::{Caller, Upcalls};
+use crate::caller::Caller;
+use crate::upcalls::{Spread, Upcalls};
 use selvedge_net::flow::{Assembly, Recent, cut};
 use selvedge_types::net::Lane;
 use selvedge_types::request::{Answer, Hints, ReadPart, Refusal, Response, WritePart};
@@ -58,15 +59,6 @@ impl Caller {
         cx.send_with(self.to, lane, &Answer { op: self.op, epoch: ViewVersion(0), response }, body);
         is_part
     }
-}
-
-/// A chunk to store for its writer.
-pub struct Spread {
-    pub op: OpId,
-    pub chunk: Bytes,
-    pub pin: PinId,
-    /// The writer, if it is a peer.
-    pub writer: Option<PeerId>,
 }
 
 struct Upload {

@@ -1,9 +1,10 @@
 //! A holder's side of chunk requests.
 
 use crate::admission::{Place, ReadQueue};
-use crate::data_plane::{Caller, QuorumCheck};
+use crate::caller::Caller;
 use crate::heat::Heat;
 use crate::local_store::{Gated, LocalStore};
+use crate::upcalls::QuorumCheck;
 use alloc::format;
 use selvedge_chunks::Presence;
 use selvedge_net::flow::Recent;
@@ -194,8 +195,9 @@ fn may_ack(
     slot: SlotId,
     fence: Option<&Fence>,
 ) -> Result<(), Refusal> {
-    let up =
-        |held: &&crate::local_store::Slot| store.me.is_some_and(|me| held.config.up.contains(&me));
+    let up = |held: &&crate::local_store::Slot| {
+        store.me().is_some_and(|me| held.config.up.contains(&me))
+    };
     let held = store.slots.get(slot).filter(up).ok_or(Refusal::Misdirected)?;
     let Some(fence) = fence else { return Ok(()) };
     store.trusted_slot(slot).ok_or(Refusal::CatchingUp)?;

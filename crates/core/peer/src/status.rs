@@ -1,7 +1,8 @@
 //! What a peer tells an operator, or a checker, about itself.
 
 use crate::Peer;
-use crate::data_plane::{Caller, DataPlane};
+use crate::caller::Caller;
+use crate::data_plane::DataPlane;
 use crate::health::{self, Cause, Verdict};
 use crate::local_store::Pos;
 use crate::peer::PeerState;
@@ -255,7 +256,7 @@ impl PeerState {
             Topic::Chunk(hash) => serde_json::to_vec(&self.holds(hash)),
             Topic::Replicas { kind, after } => {
                 let store =
-                    self.data_plane.as_ref().map(|it| &it.store).filter(|it| it.me.is_some());
+                    self.data_plane.as_ref().map(|it| &it.store).filter(|it| it.me().is_some());
                 let Some(store) = store else {
                     return caller.refuse(cx, ViewVersion(0), Refusal::CatchingUp);
                 };
@@ -301,7 +302,7 @@ impl PeerState {
         let Some(data_plane) = &self.data_plane else { return status };
         let (store, view) = (&data_plane.store, &data_plane.store.view);
         (status.view, status.placement_digest) = (view.version(), view.placement_digest());
-        status.admitted = store.me.is_some();
+        status.admitted = store.me().is_some();
         (status.peers, status.peers_up) = (view.roster_len(), view.up_count());
         status.redundant = view.is_redundant();
         status.view_waits_for = names(view, membership.waiting_for(now));
@@ -379,7 +380,7 @@ fn why_not_ready(data_plane: &DataPlane, status: &Status) -> Option<String> {
         _ if !status.majority => NO_MAJORITY.into(),
         _ if refilling > 0 => format!("the peer is still catching up on {refilling} slots"),
         _ if doubted + blank > 0
-            || !store.me.is_some_and(|me| store.view.is_up(me))
+            || !store.me().is_some_and(|me| store.view.is_up(me))
             || data_plane.owners.is_starting_declared() =>
         {
             "the peer is still catching up".into()

@@ -4,9 +4,9 @@ use super::flow::BatchNumber;
 use super::initial_rounds::InitialRounds;
 use super::report::{AntiEntropyMessage, Question};
 use super::{AntiEntropy, Progress, Round, is_moving, must_catch_up};
-use crate::data_plane::Upcalls;
 use crate::local_store::LocalStore;
 use crate::replication::Pulls;
+use crate::upcalls::Upcalls;
 use alloc::{boxed::Box, collections::BTreeMap, vec::Vec};
 use arrayvec::ArrayVec;
 use selvedge_types::net::Lane;
@@ -33,7 +33,7 @@ pub(super) fn gap(store: &LocalStore) -> Duration {
 impl AntiEntropy {
     pub(super) fn begin(&mut self, cx: &mut Cx, store: &mut LocalStore, slot: SlotId) {
         store.replicas.sum_up(slot);
-        let (Some(me), Some(held)) = (store.me, store.slots.get(slot)) else { return };
+        let (Some(me), Some(held)) = (store.me(), store.slots.get(slot)) else { return };
         if !held.config.up.contains(&me) {
             return;
         }
@@ -145,7 +145,7 @@ impl AntiEntropy {
         let slowdown =
             if is_recovering { RECOVERY_SLOWDOWN } else { ingress_pacer.min(RECOVERY_SLOWDOWN) };
         let gap = gap(store) * slowdown;
-        while let Some(fellow) = self.queue.turn(cx.now, store.me.unwrap_or(PeerId(0))) {
+        while let Some(fellow) = self.queue.turn(cx.now, store.me().unwrap_or(PeerId(0))) {
             self.ask_all(cx, fellow, gap);
         }
     }

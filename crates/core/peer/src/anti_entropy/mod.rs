@@ -15,10 +15,9 @@ mod report;
 mod survivor;
 mod written;
 
-use crate::data_plane::Upcalls;
-use crate::health::Pinned;
-use crate::local_store::{LocalStore, Pos, Slot};
+use crate::local_store::{LocalStore, Pinned, Pos, Slot};
 use crate::replication::Pulls;
+use crate::upcalls::Upcalls;
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{boxed::Box, vec::Vec};
 use arrayvec::ArrayVec;
@@ -341,7 +340,7 @@ impl AntiEntropy {
         if turns_page {
             self.dispatch(cx, slot);
         }
-        let (Some(me), Some(held)) = (store.me, store.slots.get(slot)) else { return };
+        let (Some(me), Some(held)) = (store.me(), store.slots.get(slot)) else { return };
         let is_fellow =
             |(peer, _): &(PeerId, CopyState)| *peer != me && held.config.up.contains(peer);
         assert!(copies.iter().all(is_fellow), "a round counts only its own epoch's members");
@@ -349,28 +348,23 @@ impl AntiEntropy {
         copies.push((me, CopyState::own(store, slot, held)));
         if !held.is_caught_up()
             && (is_enough(cx, &store.view, &held.config, &copies, heard_all) || hasty)
-            && let Some(held) = store.slots.get_mut(slot)
         {
-            assert!(held.config.up.contains(&me), "a holder that is down levels with nobody");
+            assert!(held.config.up.contains(&me), "a holder that is down catches up with nobody");
             if held.trust_level != TrustLevel::Trusted {
                 self.survivors.forget(slot);
             }
-            (held.trust_level, held.caught_up_in) = (TrustLevel::Trusted, held.config.epoch);
+            store.slots.mark_trusted(slot);
             self.trusted.push(slot);
             self.settle(cx, store, slot);
-        } else if let Some(held) = store.slots.get_mut(slot)
-            && heard_all
-            && !held.config.missing.is_empty()
-            && !held.has_gathered()
-        {
-            held.merged = held.config.epoch;
+        } else if heard_all && !held.config.missing.is_empty() && !held.has_gathered() {
+            store.slots.mark_merged(slot);
             self.settle(cx, store, slot);
         }
         if heard_all && store.slots.get(slot).is_some_and(Slot::has_gathered) {
             store.slots.clear_suspect(slot);
         }
         if heard_all && is_fresh {
-            store.slots.mark_caught_up(slot);
+            store.slots.clear_behind(slot);
         }
         if heard_all && store.slots.is_behind(slot) {
             cx.mark("level-catches-up-again");
@@ -382,7 +376,7 @@ impl AntiEntropy {
 
     /// Acts on a slot that is caught up and has every chunk's bytes.
     pub fn settle(&mut self, cx: &mut Cx, store: &mut LocalStore, slot: SlotId) {
-        let (Some(me), Some(held)) = (store.me, store.slots.get(slot)) else { return };
+        let (Some(me), Some(held)) = (store.me(), store.slots.get(slot)) else { return };
         let (config, is_filled) = (&held.config, store.chunks.is_filled(slot));
         if is_filled && held.trust_level == TrustLevel::Trusted {
             store.chunks.mark_intact(slot);
@@ -436,7 +430,8 @@ impl AntiEntropy {
             }
             None => held.has_loss(),
         });
-        let is_holder = |held: &Slot| store.me.is_some_and(|me| held.config.holders.contains(&me));
+        let is_holder =
+            |held: &Slot| store.me().is_some_and(|me| held.config.holders.contains(&me));
         slots.filter(move |(_, held)| is_holder(held)).map(|(slot, _)| slot)
     }
 
@@ -447,7 +442,7 @@ impl AntiEntropy {
         };
         let trust_level = |holder| match round.sources.iter().find(|(peer, _)| *peer == holder) {
             Some((_, Progress::Taken(copy))) => copy.trust_level,
-            _ if store.me == Some(holder) => held.trust_level,
+            _ if store.me() == Some(holder) => held.trust_level,
             _ => TrustLevel::Blank,
         };
         held.config

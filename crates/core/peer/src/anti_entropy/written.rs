@@ -3,7 +3,7 @@
 //! Each holder has a receipt from the one before it, round the ring. So if a holder missed a chunk,
 //! one that has it lacks a receipt, and only that one need ask.
 
-use crate::health::Pinned;
+use crate::local_store::Pinned;
 use alloc::collections::{BTreeMap, btree_map::Entry};
 use alloc::vec::Vec;
 use selvedge_types::SlotId;

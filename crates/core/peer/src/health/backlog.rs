@@ -81,7 +81,7 @@ impl Backlog {
 }
 
 fn is_holder(store: &LocalStore, held: &Slot) -> bool {
-    store.me.is_some_and(|me| held.config.holders.contains(&me))
+    store.me().is_some_and(|me| held.config.holders.contains(&me))
 }
 
 fn is_behind(store: &LocalStore, slot: SlotId, end: Option<Lsn>) -> bool {

@@ -22,15 +22,15 @@ mod summary;
 mod verdict;
 
 use crate::anti_entropy::AntiEntropy;
-use crate::data_plane::Upcalls;
 use crate::local_store::LocalStore;
 use crate::replication::Pulls;
+use crate::upcalls::Upcalls;
 use alloc::vec::Vec;
 use backlog::Backlog;
 use clock::{Clock, Reading};
 pub use drains::Drain;
 use gather::Gather;
-pub use receipts::Pinned;
+
 use receipts::Receipts;
 use receipts::Write;
 use selvedge_types::disk::DiskState;
@@ -110,7 +110,7 @@ impl Health {
         }
         let missed = ((cx.now - self.look_at).as_millis() / LOOK.as_millis()) as u32;
         self.look_at = cx.now + cx.rng.between(LOOK * 9 / 10, LOOK);
-        let Some(me) = store.me else { return };
+        let Some(me) = store.me() else { return };
         let (refilling, lacking) = self.backlog.look(cx, store);
         let disk = disk_cause(cx.now, store).filter(|_| !cx.bug("health-ignores-disk"));
         let disk = disk.map(|cause| (cause, store.view.slots_of(me).len()));

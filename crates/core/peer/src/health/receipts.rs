@@ -6,13 +6,13 @@
 
 use super::HealthMessage;
 use super::summary::{Cause, Finding};
-use crate::local_store::{LocalStore, Pos};
+use crate::local_store::{LocalStore, Pinned, Pos};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::vec::Vec;
 use arrayvec::ArrayVec;
 use selvedge_chunks::Presence;
 use selvedge_types::net::Lane;
-use selvedge_types::{Cx, Hash, PeerId, PinId, RoleId, SlotConfig, SlotId, Table};
+use selvedge_types::{Cx, PeerId, RoleId, SlotConfig, SlotId, Table};
 use serde::{Deserialize, Serialize};
 
 /// A receipt is asked for after this many looks, and its peer is named after that many.
@@ -27,23 +27,6 @@ const MOST_CHUNKS: usize = 8 * CHUNKS_PER_LOOK;
 
 /// The most late receipts that one peer is asked for at one look.
 const CHECKS_PER_LOOK: usize = 1024;
-
-/// A chunk under one pin.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Pinned {
-    pub(crate) hash: Hash,
-    pub(crate) pin: PinId,
-}
-
-impl Pinned {
-    pub(crate) fn slot(&self, store: &LocalStore) -> SlotId {
-        self.hash.slot(store.view.slot_count())
-    }
-
-    fn is_kept(&self, store: &LocalStore) -> bool {
-        store.chunks.keeps(&self.hash, self.pin)
-    }
-}
 
 /// Something that every member of a slot should have.
 #[derive(Clone, Debug, Serialize, Deserialize)]

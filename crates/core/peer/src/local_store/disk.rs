@@ -6,6 +6,25 @@ use selvedge_types::disk::{DiskDone, DiskError, DiskHealth};
 use selvedge_types::{Cx, PeerId, Time};
 
 impl LocalStore {
+    /// The space that the site's cache takes on the same disk.
+    pub fn cache_bytes(&self) -> u64 {
+        self.cache.bytes
+    }
+
+    pub fn set_cache_usage(&mut self, usage: selvedge_cache::Usage) {
+        self.cache = usage;
+    }
+
+    /// Takes why the journal of views is failing, if it is.
+    pub fn set_views_failure(&mut self, failure: Option<DiskError>) {
+        self.gauge.views_failure = failure;
+    }
+
+    /// Takes whether the data folder holds more than the peer's size.
+    pub fn set_size_exceeded(&mut self, is_exceeded: bool) {
+        self.gauge.budget.is_exceeded = is_exceeded;
+    }
+
     /// How the disk was doing at the last flush.
     pub fn disk_health(&self) -> &DiskHealth {
         &self.gauge.health

@@ -10,6 +10,7 @@ mod gauge;
 mod log;
 mod memory;
 mod partial;
+mod pinned;
 mod record;
 mod recovery;
 mod replicas;
@@ -25,6 +26,7 @@ pub use gated::Gated;
 use gauge::Gauge;
 pub use log::{Log, LogSummary};
 pub use partial::{Added, Cursor, Page, Partial};
+pub use pinned::Pinned;
 pub use record::{Pos, Record};
 use recovery::Recovery;
 pub use replicas::{Replica, Replicas};
@@ -62,14 +64,14 @@ pub struct LocalStore {
     pub tuning: DataPlaneTuning,
     pub view: Arc<View>,
     /// The peer's id, once the disk has been read and a view lists this incarnation.
-    pub me: Option<PeerId>,
+    me: Option<PeerId>,
     pub slots: Slots,
     pub replicas: Replicas,
     pub chunks: Chunks,
-    pub gauge: Gauge,
+    gauge: Gauge,
     /// What the site's cache takes of the same disk.
-    pub cache: selvedge_cache::Usage,
-    pub trust: Trust,
+    cache: selvedge_cache::Usage,
+    trust: Trust,
     recovery: Recovery,
     checkpoint: Checkpoint,
     /// The most that each half of the disk allows, once it has been read.
@@ -106,6 +108,26 @@ impl LocalStore {
             lost_segments: false,
             closing: false,
         }
+    }
+
+    /// The peer's id, while it may acknowledge anything.
+    pub fn me(&self) -> Option<PeerId> {
+        self.me
+    }
+
+    /// Stops acknowledging, because the view no longer lists this process.
+    pub fn retire(&mut self) {
+        self.me = None;
+    }
+
+    /// Returns the previous view. The slots stay as they are until [`LocalStore::follow`].
+    pub fn replace_view(&mut self, view: Arc<View>) -> Arc<View> {
+        core::mem::replace(&mut self.view, view)
+    }
+
+    /// Notes for the boot record that some slot may have become trusted.
+    pub fn on_caught_up(&mut self) {
+        self.trust.on_caught_up();
     }
 
     pub fn is_open(&self) -> bool {

@@ -88,8 +88,21 @@ impl Slots {
         self.index(slot).map(|index| &self.held[index])
     }
 
-    pub fn get_mut(&mut self, slot: SlotId) -> Option<&mut Slot> {
+    fn get_mut(&mut self, slot: SlotId) -> Option<&mut Slot> {
         self.index(slot).map(|index| &mut self.held[index])
+    }
+
+    /// Makes the copy trusted, and caught up in its present epoch. After admission nothing else
+    /// does. The caller has taken everything from enough of the slot's other members.
+    pub fn mark_trusted(&mut self, slot: SlotId) {
+        let held = self.get_mut(slot).expect("only a member catches up");
+        (held.trust_level, held.caught_up_in) = (TrustLevel::Trusted, held.config.epoch);
+    }
+
+    /// Notes that the peer has all that the up members of an incomplete slot have.
+    pub fn mark_merged(&mut self, slot: SlotId) {
+        let held = self.get_mut(slot).expect("only a member catches up");
+        held.merged = held.config.epoch;
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (SlotId, &Slot)> {
@@ -140,7 +153,7 @@ impl Slots {
         self.suspect.remove(&slot);
     }
 
-    pub fn mark_caught_up(&mut self, slot: SlotId) {
+    pub fn clear_behind(&mut self, slot: SlotId) {
         self.behind.remove(&slot);
     }
 

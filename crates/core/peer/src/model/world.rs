@@ -2,8 +2,10 @@
 
 use super::history::History;
 use super::{A, C, Channel, D, Step, X, Y};
-use crate::data_plane::{Caller, DataPlane, QuorumCheck};
+use crate::caller::Caller;
+use crate::data_plane::DataPlane;
 use crate::local_store::{Admitted, Remembered};
+use crate::upcalls::QuorumCheck;
 use crate::{ReplicationMessage, Tuning};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{boxed::Box, format, sync::Arc, vec, vec::Vec};

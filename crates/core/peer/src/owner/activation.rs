@@ -4,7 +4,7 @@ use super::gate::Gate;
 use super::outbox::Outbox;
 use super::turns::Work;
 use super::{OwnerCx, Report, Shared};
-use crate::data_plane::Caller;
+use crate::caller::Caller;
 use crate::local_store::{LocalStore, Pos, Replica};
 use crate::replication::{ReplicationMessage, Step};
 use alloc::collections::VecDeque;
@@ -147,7 +147,7 @@ impl Activation {
             cx.mark("owner-activates-again");
             self.step_down(cx, config.epoch);
         } else if config.epoch != self.gate.epoch {
-            self.gate.enter(config.epoch, ocx.store.me);
+            self.gate.enter(config.epoch, ocx.store.me());
             (self.unanswered, self.resends) = (None, 0);
             self.unready.clear();
             self.short_of_memory.retain(|peer| config.up.contains(peer));
@@ -183,7 +183,7 @@ impl Activation {
             Phase::Sealing { called } => {
                 let sealed = |peer| self.gate.has(peer).is_some();
                 let quorum = config.is_quorum(sealed) || cx.bug("activate-without-quorum");
-                if !quorum || !store.me.is_some_and(sealed) {
+                if !quorum || !store.me().is_some_and(sealed) {
                     return;
                 }
                 let own = store.replicas.last_of(role);
@@ -219,7 +219,7 @@ impl Activation {
         generation: Generation,
         pos: Pos,
     ) {
-        let Some(me) = ocx.store.me.filter(|_| generation == self.generation) else { return };
+        let Some(me) = ocx.store.me().filter(|_| generation == self.generation) else { return };
         self.gate.note(me, pos);
         if self.phase == Phase::Running {
             self.commit(cx, ocx, shared);
@@ -348,7 +348,7 @@ impl Activation {
             })
         } else {
             // The owner seals its own replica first.
-            store.me.is_some_and(|me| self.gate.has(me).is_some())
+            store.me().is_some_and(|me| self.gate.has(me).is_some())
                 && self.broadcast(cx, store, Step::Seal(generation), |peer| {
                     self.gate.has(peer).is_none()
                 })
@@ -380,7 +380,7 @@ impl Activation {
         let message = ReplicationMessage { role: self.role.clone(), epoch: self.gate.epoch, step };
         let members = config(store, self.slot).into_iter().flat_map(|config| &config.up);
         let (sender, mut frame) = (cx.sender, None);
-        for &peer in members.filter(|&&peer| Some(peer) != store.me && wanted(peer)) {
+        for &peer in members.filter(|&&peer| Some(peer) != store.me() && wanted(peer)) {
             let frame = frame.get_or_insert_with(|| Frame::new(sender, &message, Bytes::new()));
             let to = store.view.endpoint(peer);
             cx.out.sends.extend(to.map(|to| Outgoing {
@@ -408,7 +408,7 @@ impl Activation {
     fn yield_if_far_behind(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {
         let store = &*ocx.store;
         let is_long = |since| cx.now - since > store.tuning.patience;
-        let is_spare = |config: &SlotConfig| config.is_quorum(|peer| Some(peer) != store.me);
+        let is_spare = |config: &SlotConfig| config.is_quorum(|peer| Some(peer) != store.me());
         if !self.has_yielded
             && ocx.pulls.copying_since(&self.role).is_some_and(is_long)
             && config(store, self.slot).is_some_and(is_spare)
@@ -429,7 +429,7 @@ impl Activation {
         };
         if blocked && self.unanswered.is_some() {
             let members = config(ocx.store, self.slot).into_iter().flat_map(|it| &it.up);
-            ocx.upcalls.unanswered.extend(members.filter(|&&peer| Some(peer) != ocx.store.me));
+            ocx.upcalls.unanswered.extend(members.filter(|&&peer| Some(peer) != ocx.store.me()));
         }
         if !blocked || !ocx.quorum_check.majority {
             self.unanswered = None;

@@ -1,6 +1,6 @@
 //! The output gate: nothing leaves a role until a quorum has the turn behind it on disk.
 
-use crate::data_plane::Caller;
+use crate::caller::Caller;
 use crate::local_store::{LocalStore, Pos};
 use crate::replication::{DirectReply, ReplicationMessage, Step};
 use alloc::collections::VecDeque;

@@ -7,9 +7,10 @@ mod residency;
 mod runaways;
 mod turns;
 
-use crate::data_plane::{Caller, QuorumCheck, Upcalls};
+use crate::caller::Caller;
 use crate::local_store::{LocalStore, Pos};
 use crate::replication::{Exports, Pulls};
+use crate::upcalls::{QuorumCheck, Upcalls};
 use activation::Activation;
 use alloc::boxed::Box;
 use alloc::collections::{BTreeSet, BinaryHeap, VecDeque};
@@ -292,5 +293,5 @@ fn acts(activation: &Activation) -> usize {
 }
 
 fn owns(store: &LocalStore, role: &RoleId) -> bool {
-    store.me.is_some() && store.view.owner(role) == store.me
+    store.me().is_some() && store.view.owner(role) == store.me()
 }

@@ -46,7 +46,7 @@ impl Owners {
     /// A view may have given the peer any of its roles.
     pub(super) fn wake_all(&mut self, store: &LocalStore) {
         let slots = store.slots.iter().map(|(slot, _)| slot);
-        let slots = slots.filter(|_| store.me.is_some() && !store.view.declared().is_empty());
+        let slots = slots.filter(|_| store.me().is_some() && !store.view.declared().is_empty());
         (self.wakeups.slots, self.wakeups.declared) = (slots.collect(), Vec::new());
         self.wakeups.roles = store.replicas.working().clone();
         self.wakeups.roles.extend(self.shared.runaways.roles().cloned());

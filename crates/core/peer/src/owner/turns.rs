@@ -2,7 +2,7 @@
 
 use super::activation::{Activation, Phase, config};
 use super::{OwnerCx, Shared};
-use crate::data_plane::Caller;
+use crate::caller::Caller;
 use crate::local_store::{LocalStore, Pos, Record, Replica};
 use crate::replication::DirectReply;
 use alloc::{format, vec};
@@ -67,7 +67,7 @@ pub fn refuse_to_create(store: &LocalStore, registry: &Registry, work: &Work) ->
     // Until the slot is trusted, the role may well exist.
     let is_new =
         store.trusted_slot(store.slot_of(role)).is_some() && Control::named(method).is_none();
-    store.me.filter(|_| is_new && !store.has_memory_for(role)).map(|me| no_memory(store, me))
+    store.me().filter(|_| is_new && !store.has_memory_for(role)).map(|me| no_memory(store, me))
 }
 
 fn no_memory(store: &LocalStore, holder: PeerId) -> Refusal {
@@ -263,7 +263,7 @@ impl Activation {
         writes: &[Write],
         is_call: bool,
     ) -> Option<Refusal> {
-        let own = store.me.filter(|_| !store.has_memory_for(&self.role));
+        let own = store.me().filter(|_| !store.has_memory_for(&self.role));
         let short = own.or(self.short_of_memory.first().copied());
         let log = || store.replicas.get(&self.role).map(|replica| &replica.log);
         if short.is_none() && (store.lets_roles_grow() || !is_call)
@@ -317,7 +317,7 @@ impl Activation {
         (generation, result): &Reply,
     ) -> Pos {
         let pos = store.replicas.last_of(&self.role);
-        let (Some(me), Some(config)) = (store.me, config(store, self.slot)) else { return pos };
+        let (Some(me), Some(config)) = (store.me(), config(store, self.slot)) else { return pos };
         let to_caller = |member| {
             let known = from_caller.iter().find(|(peer, _)| *peer == member);
             known.map(|(_, ms)| Duration::from_millis(u64::from(*ms)) / 2)

@@ -4,7 +4,7 @@ use super::PeerState;
 use super::limits::{LARGEST_PROBE, check_limits};
 use crate::ReplicationMessage;
 use crate::anti_entropy;
-use crate::data_plane::Caller;
+use crate::caller::Caller;
 use crate::delay_probe::DelayProbe;
 use crate::health::HealthMessage;
 use crate::parking::Arrival;
@@ -74,7 +74,7 @@ impl PeerState {
             return Ok(Taken::Yes);
         }
         // What a fellow holder says can't be judged without its view.
-        let data_plane = self.data_plane.as_mut().filter(|it| it.store.me.is_some());
+        let data_plane = self.data_plane.as_mut().filter(|it| it.store.me().is_some());
         let data_plane = data_plane.zip(sender.peer);
         let has =
             |version| data_plane.as_ref().is_some_and(|(it, _)| it.store.view.version() >= version);

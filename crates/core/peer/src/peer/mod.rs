@@ -1,5 +1,6 @@
 //! The peer: membership, the data plane and a router for its own requests, behind one entry point.
 
+mod audit;
 mod currency;
 mod frames;
 mod limits;
@@ -8,13 +9,14 @@ mod notices;
 use crate::Tuning;
 use crate::admission::{Admission, Pressure};
 use crate::boot_record::{self, BootRecord};
-use crate::data_plane::{DataPlane, QuorumCheck};
+use crate::data_plane::DataPlane;
 use crate::ingress_pacer::IngressPacer;
 use crate::local_store::{Admitted, Remembered};
 use crate::orders::Orders;
 use crate::parking::{Arrival, Parking};
 use crate::quota::Quota;
 use crate::status::Counters;
+use crate::upcalls::QuorumCheck;
 use alloc::{format, string::String, sync::Arc, vec::Vec};
 use selvedge_membership::{Identity, MemberRequest, Membership};
 use selvedge_net::Paths;
@@ -374,9 +376,8 @@ impl PeerState {
 
     fn flush(&mut self, cx: &mut Cx) {
         if let Some(data_plane) = &mut self.data_plane {
-            data_plane.store.gauge.views_failure = self.membership.disk_failure().cloned();
-            data_plane.store.gauge.budget.is_exceeded =
-                self.quota.as_ref().is_some_and(Quota::is_exceeded);
+            data_plane.store.set_views_failure(self.membership.disk_failure().cloned());
+            data_plane.store.set_size_exceeded(self.quota.as_ref().is_some_and(Quota::is_exceeded));
             data_plane.store.judge_unreadable(self.membership.me());
             data_plane.flush(cx);
         }

@@ -1,10 +1,10 @@
 //! Carries what one of the peer's machines says to the others.
 
 use super::{CLOSE_LIMIT, PeerState, Stage};
-use crate::data_plane::{DataPlane, FIRST_OWN_OP};
+use crate::data_plane::DataPlane;
 use crate::local_store::Admitted;
 use crate::parking::Arrival;
-use crate::parts::Spread;
+use crate::upcalls::{FIRST_OWN_OP, Spread};
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_membership::Notice;
 use selvedge_net::Notice as PathNotice;
@@ -149,7 +149,7 @@ impl PeerState {
                 });
                 // A process that the view no longer lists must never acknowledge anything again.
                 if self.membership.me().is_none() {
-                    data_plane.store.me = None;
+                    data_plane.store.retire();
                 }
                 data_plane.on_view(cx, view.clone(), skipped);
                 self.orders.on_view(cx, &view);

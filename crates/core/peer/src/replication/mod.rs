@@ -3,7 +3,6 @@
 //! The owner pushes new records, and nothing else. A replica that finds a gap, a new owner that
 //! lacks the newest log and a holder that is catching up all close the difference with a pull.
 
-mod audit;
 mod export;
 mod lag;
 mod pull;

@@ -143,7 +143,7 @@ impl Pulls {
         source: PeerId,
         goal: Pos,
     ) {
-        if store.me != Some(source) {
+        if store.me() != Some(source) {
             self.lags.note(cx.now, store, role, source, goal);
         }
         self.start_on_hint(cx, store, role, source, goal);
@@ -159,7 +159,7 @@ impl Pulls {
         goal: Pos,
     ) {
         // A garbled frame can name this peer as its sender, and it would ask itself for ever.
-        if store.me == Some(source) {
+        if store.me() == Some(source) {
             return;
         }
         let is_heard =

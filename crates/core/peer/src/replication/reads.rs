@@ -3,8 +3,9 @@
 //! It changes nothing and sends no effect, so a replica that runs a method is no second owner.
 
 use super::Pulls;
-use crate::data_plane::{Caller, QuorumCheck};
+use crate::caller::Caller;
 use crate::local_store::LocalStore;
+use crate::upcalls::QuorumCheck;
 use alloc::sync::Arc;
 use selvedge_role::{Env, Registry};
 use selvedge_store::Lsn;

@@ -89,7 +89,7 @@ pub fn on_direct_reply(
         return;
     };
     let quorum = slot.config.epoch == epoch
-        && slot.config.is_quorum(|peer| peer == owner || Some(peer) == store.me);
+        && slot.config.is_quorum(|peer| peer == owner || Some(peer) == store.me());
     if quorum && replica.seal == pos.generation && replica.log.last() >= pos {
         cx.mark("replica-hands-over-reply");
         let answer = Answer { op, epoch, response: Response::Reply { generation, result } };

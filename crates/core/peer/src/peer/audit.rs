@@ -1,6 +1,6 @@
 //! Lets a checker compare holders' copies of a role.
 
-use crate::Peer;
+use super::Peer;
 use crate::local_store::Pos;
 use selvedge_types::RoleId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;

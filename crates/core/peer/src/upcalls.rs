@@ -1,0 +1,53 @@
+//! What passes between the data plane's machines and the rest of the peer.
+
+use alloc::vec::Vec;
+use selvedge_types::operation::Operation;
+use selvedge_types::{Bytes, OpId, PeerId, PinId, SlotId, Time};
+use selvedge_view::MemberRequest;
+
+/// Operations from this number up are the peer's own.
+pub const FIRST_OWN_OP: u64 = 1 << 63;
+
+/// What is known about reaching a majority of the fabric.
+#[derive(Clone, Copy, Default)]
+pub struct QuorumCheck {
+    pub majority: bool,
+    /// When the newest complete proof began.
+    pub proven_since: Option<Time>,
+}
+
+/// A chunk to store for its writer.
+pub struct Spread {
+    pub op: OpId,
+    pub chunk: Bytes,
+    pub pin: PinId,
+    /// The writer, if it is a peer.
+    pub writer: Option<PeerId>,
+}
+
+/// What the data plane wants of membership and the router.
+#[derive(Default)]
+pub struct Upcalls {
+    pub proof: bool,
+    pub member_requests: Vec<MemberRequest>,
+    /// Fellow holders whose silence blocks a role or a slot.
+    pub unanswered: Vec<PeerId>,
+    /// Slots in which a fellow holder may lack something that it needs soon.
+    pub audits: Vec<SlotId>,
+    pub operations: Vec<(OpId, Operation)>,
+    pub spreads: Vec<Spread>,
+    ops: u64,
+}
+
+impl Upcalls {
+    pub fn new_op(&mut self) -> OpId {
+        self.ops += 1;
+        OpId(FIRST_OWN_OP + self.ops)
+    }
+
+    pub fn submit(&mut self, operation: Operation) -> OpId {
+        let op = self.new_op();
+        self.operations.push((op, operation));
+        op
+    }
+}
