@@ -112,7 +112,7 @@ impl Chunks {
                 server::compare(cx, shared, from, round, &probes)
             }
             RepairMessage::Compared { round, comparisons } => {
-                self.reconciler.on_compared(cx, shared, (from, round), comparisons);
+                self.reconciler.on_compared(cx, shared, from, round, comparisons);
             }
             RepairMessage::Fetch(names) => self.server.on_fetch(cx, shared, from, names),
             RepairMessage::Body { name, offset, total, held_us } => {
@@ -202,7 +202,7 @@ impl Chunks {
         epoch: ViewVersion,
         ticket: u64,
     ) {
-        self.reconciler.learn(cx.now, &mut self.shared, (slot, epoch), source, ticket);
+        self.reconciler.learn(cx.now, &mut self.shared, slot, epoch, source, ticket);
     }
 
     /// Whether nothing is wanted in the slot.

@@ -77,7 +77,8 @@ impl Reconciler {
         &mut self,
         now: Time,
         shared: &mut Shared,
-        (slot, epoch): (SlotId, ViewVersion),
+        slot: SlotId,
+        epoch: ViewVersion,
         source: PeerId,
         ticket: u64,
     ) {
@@ -167,7 +168,8 @@ impl Reconciler {
         &mut self,
         cx: &mut Cx,
         shared: &mut Shared,
-        (from, round): (Endpoint, u64),
+        from: Endpoint,
+        round: u64,
         comparisons: Vec<Comparison>,
     ) {
         let fits = |asked: &Round| asked.source == from && asked.ranges.len() == comparisons.len();

@@ -2,7 +2,9 @@
 
 use crate::context::{DetectorCx, group};
 use crate::local_health::LocalHealth;
-use crate::quorum_check::{Confirmer, Grade, Poller, ProofCache, Prover, Question, Renewer};
+use crate::quorum_check::{
+    Confirmer, Grade, Poller, ProofCache, Prover, Question, Renewer, Timing, Vote,
+};
 use crate::sleep::Sleep;
 use crate::suspicion::{
     Aggregator, Duties, Observer, Prober, RejoinPolicy, SiteMonitor, aggregators,
@@ -100,9 +102,9 @@ impl Detector {
     ) -> Result<(), WireError> {
         let message = envelope.message()?;
         if let (Some(listed), Some(peer)) = (&mut self.listed, envelope.sender.peer) {
-            let sender = (peer, envelope.sender.view);
-            listed.dcx.newest = listed.dcx.newest.max(sender.1);
-            listed.step(cx, |listed, cx| listed.on_message(cx, from, sender, message));
+            let view = envelope.sender.view;
+            listed.dcx.newest = listed.dcx.newest.max(view);
+            listed.step(cx, |listed, cx| listed.on_message(cx, from, peer, view, message));
         }
         Ok(())
     }
@@ -278,7 +280,7 @@ impl Listed {
         input(self, cx);
         while let Some(message) = self.dcx.loopback.pop_front() {
             if let Some(from) = self.dcx.view.endpoint(self.dcx.me) {
-                self.on_message(cx, from, (self.dcx.me, self.dcx.view.version()), message);
+                self.on_message(cx, from, self.dcx.me, self.dcx.view.version(), message);
             }
         }
         let proofs =
@@ -362,7 +364,8 @@ impl Listed {
         &mut self,
         cx: &mut Cx,
         from: Endpoint,
-        (peer, view): (PeerId, ViewVersion),
+        peer: PeerId,
+        view: ViewVersion,
         message: DetectorMessage,
     ) {
         let (dcx, now) = (&mut self.dcx, cx.now);
@@ -374,7 +377,7 @@ impl Listed {
                 dcx.reply(cx, from, DetectorMessage::Pong { stamp, has_voted });
             }
             DetectorMessage::Pong { stamp, has_voted } => {
-                let vote = (peer, voted(view, has_voted));
+                let vote = Vote { peer, voted: voted(view, has_voted) };
                 let Some(asked) = dcx.read(stamp, now) else { return };
                 dcx.startup_grace
                     .iter_mut()
@@ -399,15 +402,8 @@ impl Listed {
             }
             DetectorMessage::Proven { stamp, lead, roster } => {
                 let Some(asked) = dcx.read(stamp, now) else { return };
-                let had_lapsed = self.renewer.has_lapsed(now);
-                if self.renewer.on_proven(
-                    cx,
-                    dcx,
-                    &mut self.proof_cache,
-                    peer,
-                    (asked, lead),
-                    roster,
-                ) {
+                let (had_lapsed, timing) = (self.renewer.has_lapsed(now), Timing { asked, lead });
+                if self.renewer.on_proven(cx, dcx, &mut self.proof_cache, peer, timing, roster) {
                     self.on_proof(cx, had_lapsed);
                 }
             }
@@ -418,7 +414,7 @@ impl Listed {
             DetectorMessage::Confirmed { stamp, roster, newest } => {
                 let Some(asked) = dcx.read(stamp, now) else { return };
                 self.new_proof |=
-                    self.confirmer.on_confirmed(now, dcx, (peer, asked), (roster, newest));
+                    self.confirmer.on_confirmed(now, dcx, peer, asked, roster, newest);
             }
             DetectorMessage::Unproven => self.renewer.on_unproven(now, peer),
             DetectorMessage::Count { stamp, max_lead } => {
@@ -428,22 +424,16 @@ impl Listed {
                 dcx.newest = dcx.newest.max(newest);
                 let Some(asked) = dcx.read(stamp, now) else { return };
                 let ahead = BTreeSet::from_iter(ahead);
-                let votes = || peers.iter().map(|&it| (it, voted(newest, ahead.contains(&it))));
-                self.prover.on_counted(
-                    cx,
-                    dcx,
-                    &mut self.proof_cache,
-                    peer,
-                    (asked, lead),
-                    votes(),
-                );
-                self.notary.0.on_counted(cx, dcx, &mut self.notary.1, peer, (asked, lead), votes());
+                let vote = |peer| Vote { peer, voted: voted(newest, ahead.contains(&peer)) };
+                let (votes, timing) = (|| peers.iter().copied().map(vote), Timing { asked, lead });
+                self.prover.on_counted(cx, dcx, &mut self.proof_cache, peer, timing, votes());
+                self.notary.0.on_counted(cx, dcx, &mut self.notary.1, peer, timing, votes());
             }
             DetectorMessage::Suspect(suspected) => {
                 let is_last = self.observer.is_last(dcx);
                 for case in suspected {
                     if self.aggregator.on_suspect(cx, dcx, peer, case, is_last) {
-                        self.observer.check_on(cx, dcx, case.0);
+                        self.observer.check_on(cx, dcx, case.peer);
                     }
                 }
             }

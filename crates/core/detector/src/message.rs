@@ -60,8 +60,8 @@ pub enum DetectorMessage {
         newest: ViewVersion,
         ahead: Vec<PeerId>,
     },
-    /// To an aggregator: the sender can't reach these peers, each up since that version.
-    Suspect(Vec<(PeerId, ViewVersion, Cause)>),
+    /// To an aggregator: the sender can't reach these peers.
+    Suspect(Vec<Unreachable>),
     /// To an aggregator: the sender can't reach the peers that this view lists as up in the site.
     SuspectSite { site: SiteId, as_of: ViewVersion },
     /// To a helper or a bystander: the target's kernel has stopped acknowledging its monitor's
@@ -73,6 +73,17 @@ pub enum DetectorMessage {
     SuspectMachine { peer: PeerId, since: ViewVersion },
     /// To the sender's monitor: its machine is overloaded, and may drop probes.
     Swamped,
+}
+
+/// A peer that a reporter can't reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unreachable {
+    /// Which one.
+    pub peer: PeerId,
+    /// The version since which it has been up.
+    pub since: ViewVersion,
+    /// The evidence.
+    pub cause: Cause,
 }
 
 /// A helper's word on a machine.

@@ -107,7 +107,8 @@ impl Addresses {
         &mut self,
         cx: &mut Cx,
         view: &View,
-        (me, address): (PeerId, SocketAddr),
+        me: PeerId,
+        address: SocketAddr,
         seeds: &[SocketAddr],
     ) -> Time {
         let has_moved = is_news(view, me, address) && !cx.bug("member-keeps-old-addresses");

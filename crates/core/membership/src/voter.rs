@@ -44,7 +44,8 @@ impl Voter {
         cx: &mut Cx,
         view_log: &mut ViewLog,
         paxos_call: PaxosCall,
-        (me, trust_level): (PeerId, TrustLevel),
+        me: PeerId,
+        trust_level: TrustLevel,
     ) {
         let PaxosCall { from, topic, hop, value } = paxos_call;
         let call = Call { ballot: topic.ballot, phase: topic.phase, value };

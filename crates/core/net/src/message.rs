@@ -155,7 +155,7 @@ impl Forward {
         !kind.is_some_and(|kind| kind.writes())
     }
 
-    pub(crate) fn by(self, sender: Sender, (link, leg): (Endpoint, Leg), body: Bytes) -> Outgoing {
+    pub(crate) fn by(self, sender: Sender, link: Endpoint, leg: Leg, body: Bytes) -> Outgoing {
         let (lane, message) = (self.lane, PathMessage::Forward(Forward { leg, ..self }));
         Outgoing { to: link, lane, frame: Frame::new(sender, &message, body) }
     }

@@ -45,7 +45,8 @@ impl Shortcuts {
     pub fn links_for(
         &mut self,
         now: Time,
-        (peer, site): (PeerId, SiteId),
+        peer: PeerId,
+        site: SiteId,
         frame: &Frame,
     ) -> Option<ArrayVec<PeerId, 5>> {
         self.lossless_until.get(&site).filter(|&&until| now < until)?;

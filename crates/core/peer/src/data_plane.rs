@@ -11,7 +11,7 @@ use crate::local_store::{Admitted, LocalStore, Pinned};
 use crate::owner::{OwnerCx, Owners, Report, Work};
 use crate::parts::Uploads;
 use crate::replication::{self, Exports, Inquiry, OwnerClaim, Pulls, ReplicationMessage, Step};
-use crate::serving::Serving;
+use crate::serving::{Put, Serving};
 use crate::stall::Stall;
 use crate::upcalls::{QuorumCheck, Upcalls};
 use alloc::sync::Arc;
@@ -109,7 +109,7 @@ impl DataPlane {
         if self.store.me().is_some() && self.deletion.tell_store(cx, &mut self.store) {
             self.anti_entropy.compare_all(cx, &self.store);
         }
-        self.anti_entropy.on_view(cx, &mut self.store, &mut self.upcalls, (slots, skipped));
+        self.anti_entropy.on_view(cx, &mut self.store, &mut self.upcalls, slots, skipped);
         self.anti_entropy.take_trusted();
         let (owners, mut ocx) = self.owners();
         owners.on_view(cx, &mut ocx, skipped);
@@ -129,11 +129,11 @@ impl DataPlane {
                 (hash, Err(refusal))
             }
             RequestKind::Get(hash) => {
-                (hash, serving.get(cx, store, *quorum_check, (caller, hash), Response::Absent))
+                (hash, serving.get(cx, store, *quorum_check, caller, hash, Response::Absent))
             }
             // The peer holds this back until its view is confirmed.
             RequestKind::Confirm(hash) => {
-                (hash, serving.get(cx, store, *quorum_check, (caller, hash), Response::StillAbsent))
+                (hash, serving.get(cx, store, *quorum_check, caller, hash, Response::StillAbsent))
             }
             RequestKind::GetCached { hash, homes, may_fetch } => {
                 return home.get(cx, upcalls, Reader { caller, homes, may_fetch }, hash);
@@ -141,7 +141,8 @@ impl DataPlane {
             RequestKind::AwaitCached(hash) => return home.on_awaited(cx, caller, hash),
             RequestKind::TakeDown(hash) => (hash, serving.take_down(cx, store, caller, hash)),
             RequestKind::Put { hash, pin, fence, has_body } => {
-                (hash, serving.put(cx, store, (caller, hash, fence), pin, has_body.then_some(body)))
+                let put = Put { hash, pin, fence, body: has_body.then_some(body) };
+                (hash, serving.put(cx, store, caller, put))
             }
             RequestKind::Rotten(hash) => {
                 home.on_rotten(&hash);
@@ -181,7 +182,7 @@ impl DataPlane {
 
     fn on_inquiry(&mut self, cx: &mut Cx, inquiry: Inquiry) {
         let DataPlane { store, pulls, owners, quorum_check, .. } = self;
-        replication::on_inquiry(cx, store, pulls, (owners.registry(), *quorum_check), inquiry);
+        replication::on_inquiry(cx, store, pulls, owners.registry(), *quorum_check, inquiry);
     }
 
     /// Takes a part of the chunk that `kind` stores.
@@ -194,7 +195,7 @@ impl DataPlane {
         body: Bytes,
     ) {
         let RequestKind::Put { hash, pin, ref fence, .. } = kind else { return };
-        match self.uploads.on_part(cx, (caller, hash), part, &body) {
+        match self.uploads.on_part(cx, caller, hash, part, &body) {
             Ok(None) => {}
             Ok(Some(chunk)) if part.spread && fence.is_none() => {
                 let writer = self.store.view.peer_at(caller.to);

@@ -33,7 +33,7 @@ impl DiskReport {
         disk.condition = self.condition(now, store.disk_health(), disk.condition);
         if now >= self.measure_at && store.disk_health().total > 0 {
             self.measure_at = now + MEASURE_EVERY;
-            disk.space = space(store, (me, member), disk.space);
+            disk.space = space(store, me, member, disk.space);
         }
         self.last = Some((disk, member.disk));
         (self.last != Some(last)).then_some(MemberRequest::Disk(disk))
@@ -62,11 +62,7 @@ impl DiskReport {
 }
 
 /// What to say of the disk's space, given what was `told` last.
-fn space(
-    store: &LocalStore,
-    (me, member): (PeerId, &Member),
-    told: Option<Space>,
-) -> Option<Space> {
+fn space(store: &LocalStore, me: PeerId, member: &Member, told: Option<Space>) -> Option<Space> {
     let (chunks, roles) = (store.chunks.stats(), store.replicas.journal().bytes());
     let held = chunks.bytes + roles;
     // The cache gives its space up as data needs it.

@@ -229,7 +229,8 @@ impl Home {
             cx,
             &mut self.recent,
             Hints { homes, source: Some(source) },
-            (hash, bytes),
+            hash,
+            bytes,
         );
     }
 

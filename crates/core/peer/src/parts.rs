@@ -25,7 +25,8 @@ impl Caller {
         cx: &mut Cx,
         recent: &mut Recent,
         hints: Hints,
-        (hash, chunk): (Hash, Bytes),
+        hash: Hash,
+        chunk: Bytes,
     ) {
         match self.send_part(cx, hints, &chunk) {
             true => recent.keep(cx.now, hash, chunk),
@@ -83,7 +84,8 @@ impl Uploads {
     pub fn on_part(
         &mut self,
         cx: &mut Cx,
-        (caller, hash): (Caller, Hash),
+        caller: Caller,
+        hash: Hash,
         WritePart { offset, total, resumes, .. }: WritePart,
         body: &Bytes,
     ) -> Result<Option<Bytes>, Refusal> {

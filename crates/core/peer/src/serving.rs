@@ -30,6 +30,15 @@ struct Ticket {
     place: Option<Place>,
 }
 
+/// A request to store a chunk.
+pub struct Put {
+    pub hash: Hash,
+    pub pin: PinId,
+    pub fence: Option<Fence>,
+    /// `None` when the caller only asks the holder to acknowledge the chunk again.
+    pub body: Option<Bytes>,
+}
+
 #[derive(Default)]
 pub struct Serving {
     tickets: Table<u64, Ticket>,
@@ -56,7 +65,8 @@ impl Serving {
         cx: &mut Cx,
         store: &mut LocalStore,
         quorum_check: QuorumCheck,
-        (caller, hash): (Caller, Hash),
+        caller: Caller,
+        hash: Hash,
         denial: Response,
     ) -> Result<(), Refusal> {
         match store.chunks.lookup(&hash) {
@@ -96,20 +106,18 @@ impl Serving {
             Some(bytes) => {
                 let homes = self.heat.count(cx, hash, bytes.len(), HOLDERS);
                 let hints = Hints { homes: if homes > HOLDERS { homes } else { 0 }, source: None };
-                caller.send_chunk(cx, &mut self.recent, hints, (hash, bytes));
+                caller.send_chunk(cx, &mut self.recent, hints, hash, bytes);
             }
             None => caller.refuse(cx, epoch_of(store, &hash), Refusal::Disk),
         }
     }
 
-    /// `body` is `None` when the caller only asks the holder to acknowledge the chunk again.
     pub fn put(
         &mut self,
         cx: &mut Cx,
         store: &mut LocalStore,
-        (caller, hash, fence): (Caller, Hash, Option<Fence>),
-        pin: PinId,
-        body: Option<Bytes>,
+        caller: Caller,
+        Put { hash, pin, fence, body }: Put,
     ) -> Result<(), Refusal> {
         let slot = slot_of(store, &hash);
         may_ack(cx, store, slot, fence.as_ref())?;

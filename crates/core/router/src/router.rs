@@ -162,10 +162,10 @@ impl Router {
         let id = self.next_id;
         self.next_id += 1;
         self.flows.on_begin(cx.now, id);
-        self.start(cx, (id, op), task(id), bytes);
+        self.start(cx, id, op, task(id), bytes);
     }
 
-    fn start(&mut self, cx: &mut Cx, (id, op): (u64, OpId), task: Task, bytes: usize) {
+    fn start(&mut self, cx: &mut Cx, id: u64, op: OpId, task: Task, bytes: usize) {
         self.bytes += bytes;
         let mut contacts = Contacts::new(id, cx.now);
         if is_gathered(OpId(id << ATTEMPT_BITS)) {
@@ -206,7 +206,7 @@ impl Router {
         self.health.unanswered.extend(departed.unanswered);
         for Read { id, invocation } in departed.reads {
             let bytes = invocation.args.len();
-            self.start(cx, (id, OpId(id)), Task::query(invocation), bytes);
+            self.start(cx, id, OpId(id), Task::query(invocation), bytes);
         }
     }
 
@@ -230,7 +230,7 @@ impl Router {
                 self.flows.disregard(peer, &answer);
             }
             self.flows.on_answer(cx.now, peer, &answer, cx.probe.size_of(&body));
-            self.hear(cx, (peer, sender), answer, body);
+            self.hear(cx, peer, sender, answer, body);
         }
     }
 
@@ -268,7 +268,7 @@ impl Router {
         }
     }
 
-    fn hear(&mut self, cx: &mut Cx, (peer, sender): (PeerId, Sender), answer: Answer, body: Bytes) {
+    fn hear(&mut self, cx: &mut Cx, peer: PeerId, sender: Sender, answer: Answer, body: Bytes) {
         self.health.set_send_interval(cx.now, peer, sender.gap_ms);
         let id = answer.op.0 >> ATTEMPT_BITS;
         if let Some(view) = &self.view
@@ -282,7 +282,7 @@ impl Router {
                 answer.response,
             );
         }
-        self.step(cx, id, |task, run| task.hear(run, (peer, sender.peer.is_some()), answer, body));
+        self.step(cx, id, |task, run| task.hear(run, peer, sender.peer.is_some(), answer, body));
         self.serve_queues(cx);
     }
 

@@ -48,7 +48,8 @@ pub struct Connection {
 
 impl Connection {
     pub(super) fn new(
-        (handle, inner): (ConnectionHandle, quinn_proto::Connection),
+        handle: ConnectionHandle,
+        inner: quinn_proto::Connection,
         socket: usize,
         control: Control,
         ticket: Ticket,

@@ -121,9 +121,9 @@ impl Quic {
         let (control, mut config) = (Control::new(self.epoch), self.dial.clone());
         config.transport_config(settings::transport(control.clone(), true));
         config.initial_dst_cid_provider(Arc::new(move || ConnectionId::new(&ticket.id)));
-        let opened = self.endpoint.connect(now, config, to, ANY_PEER)?;
-        self.by_handle.insert(opened.0, key);
-        Ok(Connection::new(opened, socket, control, ticket))
+        let (handle, inner) = self.endpoint.connect(now, config, to, ANY_PEER)?;
+        self.by_handle.insert(handle, key);
+        Ok(Connection::new(handle, inner, socket, control, ticket))
     }
 
     /// Reads the sockets, and adds the links that got a packet or have a timer due to `stirred`.
@@ -200,9 +200,10 @@ impl Quic {
         let control = Control::new(self.epoch);
         config.transport_config(settings::transport(control.clone(), false));
         let config = Some(Arc::new(config));
-        let opened = self.endpoint.accept(incoming, at.now, &mut self.packets, config).ok()?;
-        self.by_handle.insert(opened.0, key);
-        owners.adopt(key, Connection::new(opened, at.socket, control, ticket));
+        let (handle, inner) =
+            self.endpoint.accept(incoming, at.now, &mut self.packets, config).ok()?;
+        self.by_handle.insert(handle, key);
+        owners.adopt(key, Connection::new(handle, inner, at.socket, control, ticket));
         Some(key)
     }
 

@@ -188,7 +188,7 @@ impl Outbound {
             at = relay.cross(&mut self.gateway.as_mut()?.client_line.as_mut()?.up, at, packet)?;
         }
         if !is_local {
-            at = self.leave(relay, at, (from, target), &header, packet)?;
+            at = self.leave(relay, at, from, target, &header, packet)?;
         }
         let stage = if is_local { Stage::ClientLine } else { Stage::Downlink };
         relay.hold(at, Held { stage, to, header, bytes: packet.to_vec() });
@@ -200,7 +200,8 @@ impl Outbound {
         &mut self,
         relay: &Relay,
         mut at: Time,
-        (from, target): (usize, &Host),
+        from: usize,
+        target: &Host,
         header: &Header,
         packet: &[u8],
     ) -> Option<Time> {

@@ -153,7 +153,7 @@ pub fn read_back(reach: Reach, records: &[PathBuf]) -> Result<usize> {
         await_fabric(&target, now() + patience).await?;
         let (clients, mut unread) = (Clients::connect(&target, &[0], None).await?, 0);
         for path in records {
-            let mut share = share_of_run(path, &scenario, (seed, start))?;
+            let mut share = share_of_run(path, &scenario, seed, start)?;
             unread += read_unread(&clients, &mut share, patience).await?;
             share.save(path)?;
         }
@@ -162,9 +162,14 @@ pub fn read_back(reach: Reach, records: &[PathBuf]) -> Result<usize> {
 }
 
 /// Reads a record, which must be of this scenario and of the run with this seed and start.
-pub(crate) fn share_of_run(path: &Path, scenario: &Scenario, run: (u64, Time)) -> Result<Share> {
+pub(crate) fn share_of_run(
+    path: &Path,
+    scenario: &Scenario,
+    seed: u64,
+    start: Time,
+) -> Result<Share> {
     let (share, name) = (Share::load(path)?, path.display());
-    ensure!((share.seed, share.start) == run, "{name} has another seed or start time");
+    ensure!((share.seed, share.start) == (seed, start), "{name} has another seed or start time");
     let fits = share.records.iter().all(|record| record.site < scenario.fabric.sites);
     ensure!(fits, "{name} is of another scenario");
     Ok(share)

@@ -20,7 +20,7 @@ pub fn read(options: &MergeOptions, evidence: &mut Evidence) -> Result<Summary> 
     let (mut wan_bytes, mut clients, mut clocks) = (0, BTreeSet::new(), Vec::new());
     let (mut parts, mut unacknowledged) = (vec![None; scenario.fabric.sites], BTreeSet::new());
     for path in &options.records {
-        let (mut share, name) = (share_of_run(path, scenario, (seed, start))?, path.display());
+        let (mut share, name) = (share_of_run(path, scenario, seed, start)?, path.display());
         for &SiteRecord { site, part, .. } in &share.records {
             let others = *parts[site].get_or_insert(part.others);
             ensure!(others == part.others, "{name} parts site {site} another way");

@@ -104,7 +104,7 @@ impl Acks {
                     if is_checking && hints.source.is_none() =>
                 {
                     // The parts of one read may answer several of its requests.
-                    let whole = self.join(OpId(op.0 | 127), (offset, total), &frame.body);
+                    let whole = self.join(OpId(op.0 | 127), offset, total, &frame.body);
                     whole.into_iter().for_each(|chunk| self.held_reads.arrived(&chunk));
                 }
                 _ => {}
@@ -128,7 +128,7 @@ impl Acks {
                             let earlier = part.resumes.filter(|_| !self.uploads.contains_key(&op));
                             let parts = earlier.and_then(|earlier| self.uploads.remove(&earlier));
                             self.uploads.extend(parts.map(|parts| (op, parts)));
-                            self.join(op, (part.offset, part.total), &frame.body)
+                            self.join(op, part.offset, part.total, &frame.body)
                         }
                         _ => Some(frame.body.clone()),
                     };
@@ -165,7 +165,7 @@ impl Acks {
     }
 
     /// The chunk that is coming in parts, once all of it has arrived.
-    fn join(&mut self, op: OpId, (offset, total): (u32, u32), body: &Bytes) -> Option<Bytes> {
+    fn join(&mut self, op: OpId, offset: u32, total: u32, body: &Bytes) -> Option<Bytes> {
         let probe = Probe { stand_ins: true, ..Probe::default() };
         let parts = self.uploads.entry(op).or_insert(Assembly::new(total)?);
         parts.add(&probe, offset, body);

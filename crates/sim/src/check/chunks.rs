@@ -27,7 +27,8 @@ impl Chunks {
         &mut self,
         world: &World,
         chain: &Chain,
-        (hash, body): (Hash, Bytes),
+        hash: Hash,
+        body: Bytes,
         since: ViewVersion,
     ) -> Checked {
         // A disk may be damaged while its answer is on its way, which is the one loss allowed.

@@ -17,6 +17,15 @@ struct Acks {
     writes: Table<(ViewVersion, Generation, Hash), Vec<(NodeId, bool)>>,
 }
 
+/// One holder's acknowledgement of a fenced write.
+pub struct Ack<'a> {
+    pub node: NodeId,
+    pub slot: SlotId,
+    pub epoch: ViewVersion,
+    pub hash: Hash,
+    pub fence: &'a Fence,
+}
+
 /// The fenced resource is a slot's quorum, all of which answers in one epoch.
 #[derive(Default)]
 pub struct Fences(Table<(SlotId, RoleId), Acks>);
@@ -26,9 +35,7 @@ impl Fences {
     /// not.
     pub fn acked(
         &mut self,
-        node: NodeId,
-        (slot, epoch): (SlotId, ViewVersion),
-        (hash, fence): (Hash, &Fence),
+        Ack { node, slot, epoch, hash, fence }: Ack,
         is_quorum: impl Fn(&[NodeId]) -> bool,
     ) -> Result<(), String> {
         let Fence { role, generation } = fence;
@@ -123,8 +130,8 @@ mod tests {
         let mut fences = Fences::default();
         let mut ack = |node, epoch, generation, chunk: &[u8]| {
             let fence = Fence { role: "a/b".parse().unwrap(), generation: Generation(generation) };
-            let place = (SlotId(0), ViewVersion(epoch));
-            fences.acked(node, place, (Hash::of(chunk), &fence), |nodes| nodes.len() >= 2)
+            let (slot, epoch, hash) = (SlotId(0), ViewVersion(epoch), Hash::of(chunk));
+            fences.acked(Ack { node, slot, epoch, hash, fence: &fence }, |nodes| nodes.len() >= 2)
         };
         assert!(ack(1, 1, 1, b"early").is_ok());
         assert!(ack(1, 1, 3, b"split").is_ok() && ack(2, 2, 3, b"split").is_ok());

@@ -61,7 +61,7 @@ impl Checkers {
                 *known = (*known).max(*generation);
                 let process = world.node(node).process.as_ref();
                 let base = process.and_then(|it| it.acks.base_of(role, *generation));
-                self.owners.activated(node, role, (*generation, base), &self.chain)
+                self.owners.activated(node, role, *generation, base, &self.chain)
             }
             Event::Deactivated { role, generation } => {
                 self.owners.deactivated(node, role, *generation);
@@ -69,13 +69,17 @@ impl Checkers {
             }
             &Event::FencedPut { slot, epoch, hash, ref fence } => {
                 let is_quorum = |nodes: &[NodeId]| self.chain.is_quorum(slot, epoch, nodes);
-                let acked = self.fences.acked(node, (slot, epoch), (hash, fence), is_quorum);
+                let acked =
+                    self.fences.acked(fences::Ack { node, slot, epoch, hash, fence }, is_quorum);
                 acked.map_err(|detail| (Promise::Fencing, detail))
             }
             &Event::Polled { op, ref role, epoch, record }
                 if world.shared.net.peers <= WATCHED_REPLICAS =>
             {
-                self.polls.concluded((node, op), (role, record), (&self.chain, epoch))
+                self.polls.concluded(
+                    &self.chain,
+                    polls::Conclusion { reader: node, op, role, record, epoch },
+                )
             }
             _ => Ok(()),
         }

@@ -27,7 +27,8 @@ impl Owners {
         &mut self,
         node: NodeId,
         role: &RoleId,
-        (generation, base): (Generation, Option<Generation>),
+        generation: Generation,
+        base: Option<Generation>,
         chain: &Chain,
     ) -> Checked {
         let highest = self.highest.entry(role.clone()).or_default();

@@ -8,6 +8,15 @@ use selvedge_types::{OpId, Pos, RoleId, Table, ViewVersion};
 /// The bits of a request's id that count its operation's requests.
 const ATTEMPTS: u64 = 127;
 
+/// `reader` has taken the state at `record` for the answer to `op`.
+pub struct Conclusion<'a> {
+    pub reader: NodeId,
+    pub op: OpId,
+    pub role: &'a RoleId,
+    pub record: Pos,
+    pub epoch: ViewVersion,
+}
+
 /// What replicas have told each reader.
 #[derive(Default)]
 pub struct Polls(Table<u64, Vec<(NodeId, ViewVersion, Progress)>>);
@@ -29,12 +38,10 @@ impl Polls {
         Ok(())
     }
 
-    /// `reader` has taken the state at `record` for the answer to `op`.
     pub fn concluded(
         &mut self,
-        (reader, op): (NodeId, OpId),
-        (role, record): (&RoleId, Pos),
-        (chain, epoch): (&Chain, ViewVersion),
+        chain: &Chain,
+        Conclusion { reader, op, role, record, epoch }: Conclusion,
     ) -> Checked {
         let answers = self.0.remove(&op.0).unwrap_or_default();
         let Some(view) = chain.views.get(&epoch) else { return Ok(()) };

@@ -10,7 +10,7 @@
 use super::clock::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 use super::conditions::{Conditions, Life, NodeId};
 use super::mailer::{Happening, Mailer, Packet};
-use super::wan::{Flow, Receipt, Wan};
+use super::wan::{Flow, Receipt, Wan, WanCx};
 use crate::HostSettings;
 use selvedge_net::congestion::Congestion;
 use selvedge_net::transport::Usage;
@@ -116,7 +116,13 @@ impl Wire<'_> {
             let wait =
                 link.flow.as_ref().map_or(0, |flow| flow.arrives_at().saturating_sub(earliest));
             let reset = Packet { to, boot: link.boot, happening };
-            return wan.send_small((net, self.mailer), (self.now, wait), FRAMING_BYTES, me, reset);
+            return wan.send_small(
+                WanCx { net, mailer: self.mailer, now: self.now },
+                wait,
+                FRAMING_BYTES,
+                me,
+                reset,
+            );
         }
         let at = link.arrives_at.into_iter().fold(earliest, Nanos::max);
         self.mailer.send(net, at, to, link.boot, happening);
@@ -257,7 +263,7 @@ impl Link {
     /// Its flow, if it crosses a line. A new one begins with these round trips of handshake.
     fn flow(&mut self, wire: &mut Wire, to: NodeId, handshakes: u64) -> Option<&mut Flow> {
         if self.flow.is_none() {
-            self.flow = Flow::open(wire, (to, self.boot), handshakes);
+            self.flow = Flow::open(wire, to, self.boot, handshakes);
         }
         let flow = self.flow.as_deref_mut()?;
         if self.usage.is_worth_quic() {

@@ -138,10 +138,10 @@ impl Node {
         match (queue_ms, happening) {
             (Some(queue_ms), Happening::Frame { from, boot, toll, parcel }) => {
                 let frame = Happening::Frame { from, boot, toll: 0, parcel };
-                self.take_in(local, shared, queue_ms, (from, toll), frame);
+                self.take_in(local, shared, queue_ms, from, toll, frame);
             }
             (Some(queue_ms), reset @ Happening::Reset { from, .. }) => {
-                self.take_in(local, shared, queue_ms, (from, 0), reset);
+                self.take_in(local, shared, queue_ms, from, 0, reset);
             }
             (Some(queue_ms), probe @ (Happening::Probe { .. } | Happening::ProbeAck { .. })) => {
                 let Hardware { slowness, ref mut intake, .. } = local.hardware[self.hardware];
@@ -168,7 +168,8 @@ impl Node {
         local: &mut Local,
         shared: &Shared,
         queue_ms: u32,
-        (from, toll): (NodeId, u32),
+        from: NodeId,
+        toll: u32,
         content: Happening,
     ) {
         let Some(process) = &mut self.process else { return };

@@ -4,6 +4,7 @@ use super::clock::{MILLISECOND, Nanos};
 use super::conditions::{Life, NodeId};
 use super::links::{FIRST_RETRANSMISSION, STALL_TIMEOUT, Wire};
 use super::mailer::{Happening, Packet};
+use super::wan::WanCx;
 use selvedge_peer::Input;
 use selvedge_types::net::{Ack, Endpoint, KernelProbe};
 use selvedge_types::{Duration, Table, Time};
@@ -107,7 +108,13 @@ fn send(wire: &mut Wire, wait: Nanos, packet: Packet) {
         return;
     }
     match wire.wan.as_mut().filter(|wan| wan.carries(net, me, to)) {
-        Some(wan) => wan.send_small((net, wire.mailer), (wire.now, wait), PACKET_BYTES, me, packet),
+        Some(wan) => wan.send_small(
+            WanCx { net, mailer: wire.mailer, now: wire.now },
+            wait,
+            PACKET_BYTES,
+            me,
+            packet,
+        ),
         None => {
             wire.mailer.wan_bytes += if net.is_far(me, to) { PACKET_BYTES } else { 0 };
             let at = wire.now + wait + net.latency(me, to);

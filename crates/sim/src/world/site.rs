@@ -10,7 +10,7 @@ use super::node::Node;
 use super::parcel::Parcel;
 use super::process::Machine;
 use super::shared_host::Effort;
-use super::wan::Wan;
+use super::wan::{Wan, WanCx};
 use super::window::Window;
 use super::{Shared, prefetch};
 use crate::check::{Promise, Receipt};
@@ -260,7 +260,7 @@ impl Site {
     fn deliver(&mut self, shared: &Shared, packet: Packet) {
         let Local { now, ref mut wan, ref mut mailer, .. } = self.local;
         let packet = match wan {
-            Some(wan) => wan.take((&shared.net, mailer), now, packet),
+            Some(wan) => wan.take(WanCx { net: &shared.net, mailer, now }, packet),
             None => Some(packet),
         };
         let Some(packet) = packet else { return };

@@ -90,8 +90,10 @@ impl Confirmer {
         &mut self,
         now: Time,
         dcx: &DetectorCx,
-        (from, asked): (PeerId, Time),
-        (roster, newest): (Roster, ViewVersion),
+        from: PeerId,
+        asked: Time,
+        roster: Roster,
+        newest: ViewVersion,
     ) -> bool {
         self.delegates.heard(now, from, Some(asked));
         if self.current_at.max(self.early.map(|early| early.asked)) <= Some(asked) {

@@ -29,7 +29,8 @@ impl Lenders {
         cx: &mut Cx,
         dcx: &DetectorCx,
         neighbours: impl Iterator<Item = PeerId>,
-        (waited, patience): (Duration, Duration),
+        waited: Duration,
+        patience: Duration,
         has_proof: bool,
     ) -> Vec<PeerId> {
         let (hedge, mut chosen) = (dcx.hedge(), Vec::new());

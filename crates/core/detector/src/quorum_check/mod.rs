@@ -33,7 +33,7 @@ pub(crate) use renewer::Renewer;
 
 use crate::Stamp;
 use selvedge_types::net::Endpoint;
-use selvedge_types::{Duration, PeerId, Time};
+use selvedge_types::{Duration, PeerId, Time, ViewVersion};
 
 /// How long a proof holds: the promised 3 s, less a margin for clocks that run slow.
 pub(crate) const PROOF_LIFE: Duration = Duration::from_millis(2800);
@@ -49,6 +49,23 @@ pub(crate) enum Grade {
     Proof,
     /// A majority answered after the question, and had voted for no view that may be undecided.
     Confirmation,
+}
+
+/// A peer's answer to a challenge.
+#[derive(Clone, Copy)]
+pub(crate) struct Vote {
+    pub peer: PeerId,
+    /// The newest version that it had adopted or voted for.
+    pub voted: ViewVersion,
+}
+
+/// What dates the evidence in an answer.
+#[derive(Clone, Copy)]
+pub(crate) struct Timing {
+    /// When the question was put.
+    pub asked: Time,
+    /// How long before the question's arrival the evidence began.
+    pub lead: Duration,
 }
 
 /// A question to a delegate or a lender.

@@ -1,7 +1,7 @@
 //! A delegate's count of its own group.
 
 use super::fresh_limit::FreshLimit;
-use super::{MAX_WAITING, PROOF_LIFE, Question};
+use super::{MAX_WAITING, PROOF_LIFE, Question, Vote};
 use crate::DetectorMessage;
 use crate::context::{DetectorCx, group};
 use alloc::{collections::VecDeque, vec::Vec};
@@ -97,7 +97,7 @@ impl Poller {
         &mut self,
         cx: &mut Cx,
         dcx: &mut DetectorCx,
-        (peer, voted): (PeerId, ViewVersion),
+        Vote { peer, voted }: Vote,
         asked: Time,
     ) {
         let Some(poll) = self.polls.iter_mut().find(|poll| poll.began == asked) else { return };

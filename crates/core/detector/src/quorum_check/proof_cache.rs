@@ -6,11 +6,20 @@ use crate::{DetectorMessage, Roster};
 use alloc::{collections::BTreeSet, collections::VecDeque};
 use selvedge_types::{Cx, Time};
 
+/// That a majority has answered.
+#[derive(Clone, Copy)]
+struct Proof {
+    /// When the evidence began.
+    since: Time,
+    /// The roster that it was counted in.
+    roster: Roster,
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct ProofCache {
     pub grade: Grade,
-    /// When the newest proof began, and the roster that it was counted in.
-    best: Option<(Time, Roster)>,
+    /// The newest proof.
+    best: Option<Proof>,
     /// In order of arrival.
     waiting: VecDeque<Question>,
 }
@@ -22,11 +31,11 @@ impl ProofCache {
 
     /// A majority of one roster need not be a majority of the next.
     pub fn on_view(&mut self, dcx: &DetectorCx) {
-        self.best.take_if(|(_, roster)| *roster < Roster::of(&dcx.view));
+        self.best.take_if(|best| best.roster < Roster::of(&dcx.view));
     }
 
     pub fn since(&self) -> Option<Time> {
-        self.best.map(|(since, _)| since)
+        self.best.map(|best| best.since)
     }
 
     pub fn has_waiting(&self) -> bool {
@@ -35,7 +44,7 @@ impl ProofCache {
 
     /// Answers `question` or keeps it. True if it is kept.
     pub fn take(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, question: Question) -> bool {
-        if let Some(best) = self.best.filter(|&(since, _)| since > question.floor()) {
+        if let Some(best) = self.best.filter(|best| best.since > question.floor()) {
             self.answer(cx, dcx, &question, best);
             return false;
         }
@@ -60,12 +69,12 @@ impl ProofCache {
             return false;
         }
         assert!(roster >= Roster::of(&dcx.view), "a proof of an old roster is never offered");
-        self.best = Some((since, roster));
+        self.best = Some(Proof { since, roster });
         // An asker's last question dates the proof best, so its earlier ones need no answer.
         let mut answered = BTreeSet::new();
         for question in self.waiting.iter().rev().filter(|question| question.floor() <= since) {
             if answered.insert(question.peer) {
-                self.answer(cx, dcx, question, (since, roster));
+                self.answer(cx, dcx, question, Proof { since, roster });
             }
         }
         self.waiting.retain(|question| question.floor() > since);
@@ -77,7 +86,7 @@ impl ProofCache {
         cx: &mut Cx,
         dcx: &mut DetectorCx,
         question: &Question,
-        (since, roster): (Time, Roster),
+        Proof { since, roster }: Proof,
     ) {
         let (stamp, lead) = (question.stamp, question.lead(since));
         let answer = match self.grade {

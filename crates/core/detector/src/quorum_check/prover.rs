@@ -4,10 +4,10 @@ use super::delegates::{DelegateTimeouts, Delegates, WINDOW};
 use super::fresh_limit::FreshLimit;
 use super::renewer::prover_of;
 use super::tally::Tally;
-use super::{Grade, PROOF_LIFE, ProofCache, Question, evidence};
+use super::{Grade, PROOF_LIFE, ProofCache, Question, Timing, Vote, evidence};
 use crate::context::{DetectorCx, delegates, group};
 use crate::{DetectorMessage, Roster};
-use selvedge_types::{Cx, Duration, PeerId, Time, ViewVersion};
+use selvedge_types::{Cx, Duration, PeerId, Time};
 use selvedge_view::View;
 
 /// For how many hedges a round that is held up turns to other delegates, before the next may begin.
@@ -123,8 +123,8 @@ impl Prover {
         dcx: &mut DetectorCx,
         proof_cache: &mut ProofCache,
         delegate: PeerId,
-        (asked, lead): (Time, Duration),
-        votes: impl Iterator<Item = (PeerId, ViewVersion)>,
+        Timing { asked, lead }: Timing,
+        votes: impl Iterator<Item = Vote>,
     ) {
         self.delegates.heard(cx.now, delegate, Some(asked));
         // Any other lead is an age by the delegate's clock, which may have stood still meanwhile.
@@ -141,7 +141,7 @@ impl Prover {
         cx: &mut Cx,
         dcx: &mut DetectorCx,
         proof_cache: &mut ProofCache,
-        vote: (PeerId, ViewVersion),
+        vote: Vote,
         at: Time,
     ) {
         self.count(cx, dcx, proof_cache, at, [vote].into_iter());
@@ -153,16 +153,16 @@ impl Prover {
         dcx: &mut DetectorCx,
         proof_cache: &mut ProofCache,
         at: Time,
-        votes: impl Iterator<Item = (PeerId, ViewVersion)>,
+        votes: impl Iterator<Item = Vote>,
     ) {
         if self.round.is_none() {
             return;
         }
         self.tally.release(&dcx.view, dcx.newest);
-        for (peer, voted) in votes {
+        for Vote { peer, voted } in votes {
             match proof_cache.grade {
                 Grade::Proof => self.tally.note(&dcx.view, peer, at),
-                Grade::Confirmation => self.tally.note_vote(&dcx.view, peer, (at, voted)),
+                Grade::Confirmation => self.tally.note_vote(&dcx.view, peer, at, voted),
             }
         }
         if proof_cache.has_waiting() {

@@ -3,7 +3,7 @@
 use super::delegates::{DelegateTimeouts, Delegates};
 use super::fresh_limit::FreshLimit;
 use super::lenders::Lenders;
-use super::{PROOF_LIFE, ProofCache, evidence};
+use super::{PROOF_LIFE, ProofCache, Timing, evidence};
 use crate::context::{DetectorCx, delegates, golden_stride, group};
 use crate::{DetectorMessage, Roster};
 use alloc::vec::Vec;
@@ -125,7 +125,7 @@ impl Renewer {
         let better = age.min(PROOF_LIFE).saturating_sub(dcx.tuning.hedge * 2);
         let max_lead = if age < dcx.tuning.renew { since_wanted.min(better) } else { better };
         let has_proof = self.has_majority(now);
-        for lender in self.lenders.choose(cx, dcx, neighbours, (waited, patience), has_proof) {
+        for lender in self.lenders.choose(cx, dcx, neighbours, waited, patience, has_proof) {
             cx.mark("watch-proof-borrowed");
             dcx.send(cx, lender, DetectorMessage::Borrow { stamp, max_lead });
         }
@@ -143,7 +143,7 @@ impl Renewer {
         dcx: &mut DetectorCx,
         proof_cache: &mut ProofCache,
         from: PeerId,
-        (asked, lead): (Time, Duration),
+        Timing { asked, lead }: Timing,
         roster: Roster,
     ) -> bool {
         let now = cx.now;

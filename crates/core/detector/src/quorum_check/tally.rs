@@ -43,7 +43,7 @@ impl Tally {
     }
 
     /// Notes an answer from a peer that has voted for versions up to `voted`.
-    pub fn note_vote(&mut self, view: &View, peer: PeerId, (at, voted): (Time, ViewVersion)) {
+    pub fn note_vote(&mut self, view: &View, peer: PeerId, at: Time, voted: ViewVersion) {
         if voted <= self.decided {
             self.note(view, peer, at);
         } else if view.group_of(peer).is_some() {
@@ -56,8 +56,8 @@ impl Tally {
     pub fn release(&mut self, view: &View, decided: ViewVersion) {
         if self.decided < decided {
             (self.decided, self.held_since) = (decided, None);
-            for (peer, vote) in core::mem::take(&mut self.held) {
-                self.note_vote(view, peer, vote);
+            for (peer, (at, voted)) in core::mem::take(&mut self.held) {
+                self.note_vote(view, peer, at, voted);
             }
         }
     }

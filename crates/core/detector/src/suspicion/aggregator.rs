@@ -1,7 +1,7 @@
 //! Turns suspicions into convictions.
 
-use crate::Notice;
 use crate::context::DetectorCx;
+use crate::{Notice, Unreachable};
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::{Cx, Duration, Incarnation, PeerId, SiteId, Time, ViewVersion};
 use selvedge_view::Cause;
@@ -53,7 +53,7 @@ impl Aggregator {
         cx: &mut Cx,
         dcx: &DetectorCx,
         by: PeerId,
-        (peer, since, cause): (PeerId, ViewVersion, Cause),
+        Unreachable { peer, since, cause }: Unreachable,
         is_last: bool,
     ) -> bool {
         let view = &dcx.view;

@@ -1,8 +1,8 @@
 //! Watches single peers: its neighbours always, and any other while it is in question.
 
 use super::aggregators;
-use crate::DetectorMessage;
 use crate::context::DetectorCx;
+use crate::{DetectorMessage, Unreachable};
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::net::LinkEvent;
 use selvedge_types::{Cx, Duration, PeerId, Time, ViewVersion};
@@ -210,7 +210,7 @@ impl Observer {
                 // A refusal is evidence by itself, but repeating it is futile in a minority.
                 if dcx.is_up() && (has_majority || (subject.refused && subject.suspicions == 0)) {
                     let cause = if subject.refused { Cause::Refused } else { Cause::Silent };
-                    suspected.push((peer, subject.since, cause));
+                    suspected.push(Unreachable { peer, since: subject.since, cause });
                     repeats = repeats.max(subject.suspicions);
                     subject.suspicions = subject.suspicions.saturating_add(1);
                 }

@@ -1,7 +1,7 @@
 //! Messages that no healthy peer would send.
 
 use crate::fabric::{Fabric, ms};
-use selvedge_detector::{DetectorMessage, Roster, Stamp};
+use selvedge_detector::{DetectorMessage, Roster, Stamp, Unreachable};
 use selvedge_types::net::{Frame, Sender};
 use selvedge_types::{Bytes, Duration, PeerId, SiteId, ViewVersion};
 use selvedge_view::Cause;
@@ -31,7 +31,11 @@ fn nonsense_and_answers_to_another_process_prove_nothing() {
                     newest: version,
                     ahead: vec![peer],
                 },
-                DetectorMessage::Suspect(vec![(peer, version, Cause::Stopped)]),
+                DetectorMessage::Suspect(vec![Unreachable {
+                    peer,
+                    since: version,
+                    cause: Cause::Stopped,
+                }]),
                 DetectorMessage::SuspectSite { site: SiteId(number as u16), as_of: version },
             ];
             for message in messages {

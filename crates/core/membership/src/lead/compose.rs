@@ -59,9 +59,7 @@ pub(super) fn compose(
                 .find(&applicant.name)
                 .and_then(|peer| view.member(peer))
                 .filter(|member| member.is_up() && member.address != applicant.address)
-                .is_none_or(|member| {
-                    duplicate_checks.is_gone(cx, (member.address, *listed), tuning)
-                }),
+                .is_none_or(|member| duplicate_checks.is_gone(cx, member.address, *listed, tuning)),
             ChangeRequest::Member {
                 peer, member_request: MemberRequest::Stalled(true), ..
             } => stalls.contains(peer),

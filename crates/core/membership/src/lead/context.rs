@@ -4,7 +4,7 @@ use super::LONGEST_GRACE;
 use crate::Tuning;
 use crate::addresses::Addresses;
 use crate::paxos::{Ballot, PeerSet};
-use crate::requests::{Arrivals, DuplicateChecks, PendingRequests, ProposerClient};
+use crate::requests::{AddressBook, Arrivals, DuplicateChecks, PendingRequests, ProposerClient};
 use crate::tree::FanoutCx;
 use alloc::sync::Arc;
 use selvedge_types::{Duration, Incarnation, PeerId, Time};
@@ -90,8 +90,13 @@ impl ProposerCx<'_> {
     }
 
     pub(super) fn with_fanout_cx<T>(&self, act: impl FnOnce(&FanoutCx) -> T) -> T {
-        let is_suspect =
-            |peer| self.proposer_client.is_suspect((self.view, self.addresses), self.pending, peer);
+        let is_suspect = |peer| {
+            self.proposer_client.is_suspect(
+                AddressBook { view: self.view, addresses: self.addresses },
+                self.pending,
+                peer,
+            )
+        };
         let leisure = if self.is_at_leisure() { self.spacing() * 2 } else { Duration::ZERO };
         act(&FanoutCx {
             tuning: self.tuning,

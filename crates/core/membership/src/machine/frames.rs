@@ -80,7 +80,7 @@ impl Membership {
         match message {
             Message::Hello => self.welcome(cx, from),
             Message::Welcome { fabric, source } => {
-                self.on_welcome(cx, (from, sender), fabric, source)
+                self.on_welcome(cx, from, sender, fabric, source)
             }
             Message::Submit { id, help, requests } => self.on_submit(cx, from, id, help, requests),
             Message::Taken { id, missing } => {
@@ -184,7 +184,7 @@ impl Membership {
         };
         let remembers = self.presence.is_listed || self.is_resumed();
         assert!(remembers || trust_level < TrustLevel::Trusted, "a restart is in doubt");
-        self.voter.hear(cx, &mut self.view_log, paxos_call, (id, trust_level));
+        self.voter.hear(cx, &mut self.view_log, paxos_call, id, trust_level);
     }
 
     fn on_decided(

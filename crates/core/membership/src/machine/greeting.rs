@@ -87,7 +87,8 @@ impl Membership {
     pub(super) fn on_welcome(
         &mut self,
         cx: &mut Cx,
-        (from, sender): (SocketAddr, Sender),
+        from: SocketAddr,
+        sender: Sender,
         fabric: FabricId,
         source: SocketAddr,
     ) {

@@ -3,7 +3,7 @@
 use super::Membership;
 use crate::lead::{LONGEST_GRACE, ProposerCx};
 use crate::presence::Ending;
-use crate::requests::ChangeRequest;
+use crate::requests::{AddressBook, ChangeRequest};
 use crate::tree::{Fanout, FanoutCx, News};
 use crate::wire::{Hop, MembershipMessage as Message};
 use alloc::{format, sync::Arc, vec::Vec};
@@ -66,7 +66,12 @@ impl Membership {
             && cx.now - self.escalated_at >= self.tuning.stuck_after
         {
             self.escalated_at = cx.now;
-            self.proposer_client.call_helpers(cx, (view, &self.addresses), id, &self.pending);
+            self.proposer_client.call_helpers(
+                cx,
+                AddressBook { view, addresses: &self.addresses },
+                id,
+                &self.pending,
+            );
         }
         if let Some(since) = self.lead.unanswered_since().filter(|_| is_first) {
             // A large roster that is slow to vote is not helped by more proposers.
@@ -83,7 +88,7 @@ impl Membership {
                 if !is_slow || has_few_movers || cx.now - since >= LONGEST_GRACE {
                     self.proposer_client.call_helpers(
                         cx,
-                        (view, &self.addresses),
+                        AddressBook { view, addresses: &self.addresses },
                         id,
                         &self.pending,
                     );
@@ -135,7 +140,11 @@ impl Membership {
             .members()
             .map(|(peer, _)| peer)
             .filter(|&peer| {
-                self.proposer_client.is_suspect((base, &self.addresses), &self.pending, peer)
+                self.proposer_client.is_suspect(
+                    AddressBook { view: base, addresses: &self.addresses },
+                    &self.pending,
+                    peer,
+                )
             })
             .collect();
         self.presence.is_deciding = true;

@@ -2,7 +2,7 @@
 
 use super::Membership;
 use crate::presence::Ending;
-use crate::requests::{ChangeRequest, DatedRequest, Origin, may_come_up};
+use crate::requests::{AddressBook, ChangeRequest, DatedRequest, Origin, may_come_up};
 use crate::{Identity, Notice};
 use alloc::format;
 use selvedge_types::{Cx, Duration, Time};
@@ -86,11 +86,11 @@ impl Membership {
             let (id, timeout_slack) = (self.presence.id, self.detector.timeout_slack());
             if let Some(id) = id {
                 let Identity { address, ref seeds, .. } = self.presence.identity;
-                due = due.min(self.addresses.tick(cx, &view, (id, address), seeds));
+                due = due.min(self.addresses.tick(cx, &view, id, address, seeds));
             }
             self.proposer_client.run(
                 cx,
-                (&view, &self.addresses),
+                AddressBook { view: &view, addresses: &self.addresses },
                 id,
                 &mut self.pending,
                 &self.tuning,

@@ -24,11 +24,12 @@ impl DuplicateChecks {
     pub fn is_gone(
         &mut self,
         cx: &mut Cx,
-        listed: (SocketAddr, Incarnation),
+        address: SocketAddr,
+        listed: Incarnation,
         tuning: &Tuning,
     ) -> bool {
         let fresh = || DuplicateCheck { began: cx.now, asked: cx.now, is_refused: false };
-        let call = self.0.entry(listed).or_insert_with(fresh);
+        let call = self.0.entry((address, listed)).or_insert_with(fresh);
         // Time in which nobody asked, as when this peer was paused, is no evidence.
         if cx.now - call.asked > tuning.repeat * 2 + tuning.batch_limit {
             *call = fresh();
@@ -36,7 +37,7 @@ impl DuplicateChecks {
         call.asked = cx.now;
         let is_gone = call.is_refused || cx.now - call.began >= tuning.duplicate_check;
         if !is_gone {
-            MembershipMessage::DuplicateCheck.send(cx, listed.0);
+            MembershipMessage::DuplicateCheck.send(cx, address);
         }
         is_gone
     }

@@ -10,7 +10,7 @@ mod stalls;
 
 pub(crate) use duplicate_check::DuplicateChecks;
 pub(crate) use pending::{Arrivals, Origin, PendingRequests};
-pub(crate) use proposer_client::ProposerClient;
+pub(crate) use proposer_client::{AddressBook, ProposerClient};
 
 use alloc::boxed::Box;
 use selvedge_types::net::SocketAddr;

@@ -31,7 +31,11 @@ const MANY_SILENT: usize = 32;
 const HELPERS: usize = 2;
 
 /// The members, and where those are that have moved.
-type Roster<'a> = (&'a View, &'a Addresses);
+#[derive(Clone, Copy)]
+pub(crate) struct AddressBook<'a> {
+    pub view: &'a View,
+    pub addresses: &'a Addresses,
+}
 
 /// A submission that has not been acknowledged.
 struct Unacknowledged {
@@ -112,7 +116,7 @@ impl ProposerClient {
 
     pub fn is_suspect(
         &self,
-        (view, addresses): Roster,
+        AddressBook { view, addresses }: AddressBook,
         pending: &PendingRequests,
         peer: PeerId,
     ) -> bool {
@@ -170,7 +174,7 @@ impl ProposerClient {
     pub fn run(
         &mut self,
         cx: &mut Cx,
-        (view, addresses): Roster,
+        AddressBook { view, addresses }: AddressBook,
         me: Option<PeerId>,
         pending: &mut PendingRequests,
         tuning: &Tuning,
@@ -209,22 +213,23 @@ impl ProposerClient {
             self.repeat_at = cx.now + tuning.repeat;
         }
         if core::mem::take(&mut self.is_stale) || pending.has_fresh() {
-            self.deliver(cx, (view, addresses), me, pending, tuning, timeout_slack);
+            self.deliver(cx, AddressBook { view, addresses }, me, pending, tuning, timeout_slack);
         }
     }
 
     fn deliver(
         &mut self,
         cx: &mut Cx,
-        (view, addresses): Roster,
+        AddressBook { view, addresses }: AddressBook,
         me: Option<PeerId>,
         pending: &mut PendingRequests,
         tuning: &Tuning,
         timeout_slack: Duration,
     ) {
         let ranks = view.succession();
-        let will_do =
-            |peer: PeerId| Some(peer) == me || !self.is_suspect((view, addresses), pending, peer);
+        let will_do = |peer: PeerId| {
+            Some(peer) == me || !self.is_suspect(AddressBook { view, addresses }, pending, peer)
+        };
         let Some(first) = ranks.iter().position(|&peer| will_do(peer)) else {
             // A newcomer has tried everyone, and starts again at the next repeat.
             pending.take_fresh(usize::MAX);
@@ -264,7 +269,7 @@ impl ProposerClient {
 
         let mut tried = turn
             .take_while(|&&peer| Some(peer) != me)
-            .filter(|&&peer| !self.is_suspect((view, addresses), pending, peer))
+            .filter(|&&peer| !self.is_suspect(AddressBook { view, addresses }, pending, peer))
             .filter_map(|&peer| addresses.of(view, peer))
             .take(self.width(ranks.len()));
         let Some(to) = tried.next() else { return };
@@ -295,13 +300,13 @@ impl ProposerClient {
     pub fn call_helpers(
         &self,
         cx: &mut Cx,
-        (view, addresses): Roster,
+        AddressBook { view, addresses }: AddressBook,
         me: PeerId,
         pending: &PendingRequests,
     ) {
         let after = view.succession().iter().skip_while(|&&peer| peer != me).skip(1);
         let mut able: Vec<_> = after
-            .filter(|&&peer| !self.is_suspect((view, addresses), pending, peer))
+            .filter(|&&peer| !self.is_suspect(AddressBook { view, addresses }, pending, peer))
             .take(4 * HELPERS)
             .collect();
         cx.rng.shuffle(&mut able);
@@ -358,7 +363,7 @@ mod tests {
             }
             proposer_client.run(
                 cx,
-                (&view, &Addresses::default()),
+                AddressBook { view: &view, addresses: &Addresses::default() },
                 Some(me),
                 &mut pending,
                 &tuning,

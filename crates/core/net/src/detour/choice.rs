@@ -9,6 +9,15 @@ use selvedge_view::View;
 /// How many of its own slots a peer looks through for one that it shares with the target.
 const SLOTS_SEARCHED: usize = 256;
 
+/// The process that searches.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    /// Its id, if it is a member.
+    pub me: Option<PeerId>,
+    /// Its site, if it knows that.
+    pub home: Option<SiteId>,
+}
+
 /// How far a search has come.
 #[derive(Clone, Copy)]
 pub struct Turn {
@@ -39,7 +48,7 @@ impl Choice {
     pub fn forwarders(
         &mut self,
         view: &View,
-        (me, home): (Option<PeerId>, Option<SiteId>),
+        Origin { me, home }: Origin,
         target: PeerId,
         known: [Option<PeerId>; 2],
         Turn { step, is_sure, is_strained, is_sparse }: Turn,
@@ -59,7 +68,7 @@ impl Choice {
             };
             return mutual.into_iter().chain(other).filter(is_fit).collect();
         }
-        let candidates = candidates(view, (me, target), known, is_fit, rng);
+        let candidates = candidates(view, me, target, known, is_fit, rng);
         let (skipped, count) =
             if step == 1 { (0, 2) } else { (candidates.len().saturating_sub(3), 3) };
         // A peer that is marked down may still run, and without it there may be no view to say so.
@@ -88,7 +97,8 @@ fn trunk_ends(view: &View, home: Option<SiteId>, target: PeerId) -> impl Iterato
 /// Fit peers, those first that are likeliest to have both links open.
 fn candidates(
     view: &View,
-    (me, target): (Option<PeerId>, PeerId),
+    me: Option<PeerId>,
+    target: PeerId,
     known: [Option<PeerId>; 2],
     is_fit: impl Fn(&PeerId) -> bool + Copy,
     rng: &mut Rng,

@@ -8,9 +8,10 @@ mod choice;
 
 use crate::{Forward, Leg, PathMessage};
 use alloc::collections::{BTreeMap, VecDeque};
+pub use choice::Origin;
 use choice::{Choice, Turn};
 use selvedge_types::net::{Endpoint, Frame, Lane, LinkEvent, SocketAddr};
-use selvedge_types::{Backoff, Bytes, Cx, Duration, PeerId, SiteId, Time};
+use selvedge_types::{Backoff, Bytes, Cx, Duration, PeerId, Time};
 use selvedge_view::View;
 
 /// The time between the steps of a search. The first tries only the ways that are known.
@@ -214,17 +215,11 @@ impl Detours {
 
     /// Sends a message of a search on the link to `to`, or through `via`.
     pub fn send(&self, cx: &mut Cx, to: Endpoint, via: Option<SocketAddr>, message: &PathMessage) {
-        send(cx, (self.own, to), via.map(|via| (via, Leg::ToDetour)), message);
+        send(cx, self.own, to, via.map(|via| (via, Leg::ToDetour)), message);
     }
 
     /// Takes each search a step further. Overload adds `timeout_slack` to every wait.
-    pub fn tick(
-        &mut self,
-        cx: &mut Cx,
-        view: &View,
-        me: (Option<PeerId>, Option<SiteId>),
-        timeout_slack: Duration,
-    ) {
+    pub fn tick(&mut self, cx: &mut Cx, view: &View, origin: Origin, timeout_slack: Duration) {
         let in_use = self.paths.values().filter_map(|path| path.via).next_back();
         let known = [in_use.map(Endpoint::Peer), self.last_heard].map(|at| view.peer_at(at?));
         let is_thrifty = self.is_thrifty(cx, view);
@@ -234,7 +229,7 @@ impl Detours {
             let leg = if is_sparing { Leg::ToLinked } else { Leg::ToDetour };
             let probe = |cx: &mut Cx, via: Option<_>| {
                 let via = via.map(|via| (via, leg));
-                send(cx, (self.own, Endpoint::Peer(to)), via, &PathMessage::Probe)
+                send(cx, self.own, Endpoint::Peer(to), via, &PathMessage::Probe)
             };
             if cx.now < search.next {
                 return true;
@@ -259,7 +254,7 @@ impl Detours {
                     is_strained: is_sparing || timeout_slack > STEP,
                     is_sparse,
                 };
-                let tried = search.choice.forwarders(view, me, path.peer, known, turn, cx.rng);
+                let tried = search.choice.forwarders(view, origin, path.peer, known, turn, cx.rng);
                 for via in tried.into_iter().filter_map(|peer| view.member(peer)) {
                     probe(cx, Some(via.address));
                 }
@@ -307,14 +302,15 @@ impl Detours {
 
 fn send(
     cx: &mut Cx,
-    (own, to): (Endpoint, Endpoint),
+    own: Endpoint,
+    to: Endpoint,
     via: Option<(SocketAddr, Leg)>,
     message: &PathMessage,
 ) {
     let Some((via, leg)) = via else { return cx.send(to, Lane::Control, message) };
     let Frame { head, body } = Frame::new(cx.sender, message, Bytes::new());
     let forward = Forward::new(own, to, Lane::Control, head);
-    cx.out.sends.push(forward.by(cx.sender, (Endpoint::Peer(via), leg), body));
+    cx.out.sends.push(forward.by(cx.sender, Endpoint::Peer(via), leg, body));
 }
 
 #[cfg(test)]

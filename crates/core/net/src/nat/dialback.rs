@@ -85,7 +85,7 @@ impl DialBack {
     }
 
     /// Takes a helper's report.
-    pub fn on_report(&mut self, now: Time, view: &View, (me, helper): (PeerId, PeerId), ok: bool) {
+    pub fn on_report(&mut self, now: Time, view: &View, me: PeerId, helper: PeerId, ok: bool) {
         let is_awaited = |&(peer, at): &(_, Time)| peer == helper && now - at < REPORT_WITHIN;
         if self.due == Time::NEVER || !self.asked.iter().any(is_awaited) {
             return;

@@ -6,4 +6,4 @@ mod relays;
 
 pub use dialback::{DialBack, Finding, dial_timeout};
 pub use directory::{Directory, Listing};
-pub use relays::Relays;
+pub use relays::{RelayCx, Relays};

@@ -23,6 +23,13 @@ const SAME_SITE: Duration = Duration::from_millis(150);
 /// About this many peers behind NAT dial each member that is down, in each round.
 const VISITORS: usize = 4;
 
+/// What the choice of relays depends on.
+pub struct RelayCx<'a> {
+    pub ends: &'a mut Ends,
+    pub trunks: &'a Trunks,
+    pub directory: &'a Directory,
+}
+
 #[derive(Clone, Default)]
 pub struct Relays {
     pub chosen: ArrayVec<PeerId, 2>,
@@ -46,8 +53,9 @@ impl Relays {
         &mut self,
         cx: &mut Cx,
         view: &View,
-        (me, shunned): (PeerId, Option<SiteId>),
-        (ends, trunks, directory): (&mut Ends, &Trunks, &Directory),
+        me: PeerId,
+        shunned: Option<SiteId>,
+        RelayCx { ends, trunks, directory }: RelayCx,
     ) {
         let is_fit = |peer| {
             peer != me

@@ -6,7 +6,7 @@ mod relaying;
 mod sending;
 
 use crate::custody::Custody;
-use crate::detour::Detours;
+use crate::detour::{Detours, Origin};
 use crate::ends::Ends;
 use crate::links::Links;
 use crate::nat::{DialBack, Directory, Relays};
@@ -205,7 +205,7 @@ impl Paths {
         }
         self.warm_next(cx, &view);
         self.tick_nat(cx, &view);
-        self.detours.tick(cx, &view, (self.me, self.trunks.home), timeout_slack);
+        self.detours.tick(cx, &view, Origin { me: self.me, home: self.trunks.home }, timeout_slack);
     }
 
     /// When [`Paths::tick`] is due.

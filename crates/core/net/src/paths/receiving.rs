@@ -211,7 +211,7 @@ impl Paths {
             return None;
         }
         if forward.leg == Leg::FromRelay {
-            return self.me.and_then(|_| self.on_relayed(cx, view, (link, forward), frame));
+            return self.me.and_then(|_| self.on_relayed(cx, view, link, forward, frame));
         }
         if is_detour {
             self.bypass(cx.now, view, link);

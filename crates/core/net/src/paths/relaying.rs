@@ -6,7 +6,7 @@
 
 use super::{Delivery, Notice, Paths};
 use crate::custody::Held;
-use crate::nat::{DialBack, Finding, Listing, dial_timeout};
+use crate::nat::{DialBack, Finding, Listing, RelayCx, dial_timeout};
 use crate::{Forward, Leg, PathMessage};
 use alloc::vec::Vec;
 use selvedge_types::net::{Endpoint, Frame, Lane, Outgoing, Protocol, SocketAddr};
@@ -106,7 +106,7 @@ impl Paths {
                 self.custody.hold(&self.ends, held);
                 self.ends.watch(cx.now, relay, None);
             }
-            cx.out.sends.push(forward.by(cx.sender, (link, Leg::ToRelay), body));
+            cx.out.sends.push(forward.by(cx.sender, link, Leg::ToRelay, body));
         }
     }
 
@@ -115,7 +115,8 @@ impl Paths {
         &mut self,
         cx: &mut Cx,
         view: &View,
-        (relay, forward): (Endpoint, Forward),
+        relay: Endpoint,
+        forward: Forward,
         frame: Frame,
     ) -> Option<Delivery> {
         cx.mark("relay-delivers");
@@ -164,10 +165,10 @@ impl Paths {
     }
 
     pub(super) fn on_dial_report(&mut self, cx: &mut Cx, view: &View, from: Endpoint, ok: bool) {
-        if let Some((dial_back, peers)) =
+        if let Some((dial_back, (me, helper))) =
             self.dial_back.as_mut().zip(self.me.zip(view.peer_at(from)))
         {
-            dial_back.on_report(cx.now, view, peers, ok);
+            dial_back.on_report(cx.now, view, me, helper, ok);
             self.publish(cx);
         }
     }
@@ -205,7 +206,13 @@ impl Paths {
             // Peers that can dial it when others can't are behind the same NAT.
             let is_open_to_site = self.directory.hidden(me).is_some_and(|it| it.is_open_to_site);
             let shunned = self.trunks.home.filter(|_| is_open_to_site);
-            relays.renew(cx, view, (me, shunned), (&mut self.ends, &self.trunks, &self.directory));
+            relays.renew(
+                cx,
+                view,
+                me,
+                shunned,
+                RelayCx { ends: &mut self.ends, trunks: &self.trunks, directory: &self.directory },
+            );
             self.publish(cx);
         }
         if cx.now >= self.directory.deadline() {

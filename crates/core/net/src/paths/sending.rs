@@ -60,7 +60,7 @@ impl Paths {
             return cx.out.sends.extend((!is_relayed).then_some(send));
         };
         let detour = view.member(peer).and_then(|it| self.detours.take(cx.now, it.address));
-        let crosses = detour.is_none() && self.crosses(cx, view, (peer, site), protocol, &send);
+        let crosses = detour.is_none() && self.crosses(cx, view, peer, site, protocol, &send);
         if detour.is_none() && !crosses && !is_relayed {
             return cx.out.sends.push(send);
         }
@@ -68,8 +68,12 @@ impl Paths {
         let forward = Forward::new(self.own, to, lane, frame.head);
         match detour {
             Some(via) => {
-                let next = (Endpoint::Peer(via), Leg::ToDetour);
-                cx.out.sends.push(forward.by(cx.sender, next, frame.body));
+                cx.out.sends.push(forward.by(
+                    cx.sender,
+                    Endpoint::Peer(via),
+                    Leg::ToDetour,
+                    frame.body,
+                ));
             }
             None if crosses => self.cross(cx, view, Side::Local, forward, frame.body),
             None => self.deliver(cx, view, Leg::Last, forward, frame.body),
@@ -81,7 +85,8 @@ impl Paths {
         &mut self,
         cx: &mut Cx,
         view: &View,
-        (peer, site): (PeerId, SiteId),
+        peer: PeerId,
+        site: SiteId,
         protocol: Protocol,
         send: &Outgoing,
     ) -> bool {
@@ -110,7 +115,7 @@ impl Paths {
         self.keep_warm(cx, view, site, Side::Local);
         // Until a site is known to be far, a link that is open already is as good.
         match distance {
-            Some(_) => !self.takes_shortcut(cx, view, (peer, site), &send.frame),
+            Some(_) => !self.takes_shortcut(cx, view, peer, site, &send.frame),
             None => !self.links.is_open(cx.now, peer),
         }
     }
@@ -120,10 +125,11 @@ impl Paths {
         &mut self,
         cx: &mut Cx,
         view: &View,
-        to: (PeerId, SiteId),
+        peer: PeerId,
+        site: SiteId,
         frame: &Frame,
     ) -> bool {
-        let Some(peers) = self.shortcuts.links_for(cx.now, to, frame) else { return false };
+        let Some(peers) = self.shortcuts.links_for(cx.now, peer, site, frame) else { return false };
         let mut are_open = true;
         for peer in peers {
             let is_worth_it = self.shortcuts.count(cx.now, peer);
@@ -235,7 +241,7 @@ impl Paths {
         self.ends.on_body(cx.now, end, cx.probe.size_of(&body) as usize);
         let held = Held { sent: cx.now, end, forward: forward.clone(), body: body.clone() };
         self.custody.hold(&self.ends, held);
-        cx.out.sends.push(forward.by(cx.sender, (link, leg), body));
+        cx.out.sends.push(forward.by(cx.sender, link, leg, body));
         self.ends.watch(cx.now, end, self.trunks.distance(site));
     }
 
@@ -263,7 +269,7 @@ impl Paths {
         cx.out.sends.push(if forward.from == self.own && link == forward.to {
             Outgoing { to: link, lane: forward.lane, frame: forward.inner(body) }
         } else {
-            forward.by(cx.sender, (link, leg), body)
+            forward.by(cx.sender, link, leg, body)
         });
     }
 
@@ -275,7 +281,7 @@ impl Paths {
         }
         match view.member(peer).and_then(|member| self.detours.take(cx.now, member.address)) {
             Some(via) => {
-                cx.out.sends.push(forward.by(cx.sender, (Endpoint::Peer(via), Leg::Aside), body))
+                cx.out.sends.push(forward.by(cx.sender, Endpoint::Peer(via), Leg::Aside, body))
             }
             None => self.deliver(cx, view, Leg::Last, forward, body),
         }

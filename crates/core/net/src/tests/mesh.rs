@@ -75,15 +75,15 @@ fn node(endpoint: Endpoint) -> usize {
 impl Mesh {
     /// One site, in which every frame takes a step.
     pub fn new(size: usize, seed: u64) -> Mesh {
-        Mesh::build((size, 1), seed, HOP)
+        Mesh::build(size, 1, seed, HOP)
     }
 
     /// Three distant sites. Peer `n` is in site `n % 3`.
     pub fn wide(size: usize) -> Mesh {
-        Mesh::build((size, 3), 1, Duration::from_millis(1))
+        Mesh::build(size, 3, 1, Duration::from_millis(1))
     }
 
-    fn build((size, sites): (usize, usize), seed: u64, step: Duration) -> Mesh {
+    fn build(size: usize, sites: usize, seed: u64, step: Duration) -> Mesh {
         let site = |peer: usize| SmolStr::from(format!("s{}", peer % sites));
         let applicant = |peer| {
             let (name, site) = (format!("p{peer}").into(), site(peer));

@@ -122,10 +122,11 @@ impl AntiEntropy {
         cx: &mut Cx,
         store: &mut LocalStore,
         upcalls: &mut Upcalls,
-        (entered, skipped): (&[SlotId], bool),
+        entered: &[SlotId],
+        skipped: bool,
     ) {
         self.flow.on_view(&store.view);
-        self.survivors.on_view(cx, store, (entered, skipped), |member_request| {
+        self.survivors.on_view(cx, store, entered, skipped, |member_request| {
             upcalls.member_requests.push(member_request)
         });
         entered.iter().for_each(|&slot| self.on_epoch(cx, store, slot));
@@ -390,7 +391,7 @@ impl AntiEntropy {
                 store.replicas.record_caught_up(slot, held.caught_up_in, store.chunks.extent());
             } else if held.is_caught_up() && down.any(newly_down) {
                 let (chunks, members) = (store.chunks.extent(), store.view.roster_len());
-                store.replicas.note_caught_up(cx, (slot, held.caught_up_in, chunks), members);
+                store.replicas.note_caught_up(cx, slot, held.caught_up_in, chunks, members);
             }
         }
         if !(held.has_gathered() && (is_filled || cx.bug("move-ready-before-copy"))) {

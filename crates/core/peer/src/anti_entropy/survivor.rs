@@ -28,7 +28,8 @@ impl Survivors {
         &mut self,
         cx: &mut Cx,
         store: &LocalStore,
-        (entered, skipped): (&[SlotId], bool),
+        entered: &[SlotId],
+        skipped: bool,
         mut request_edit: impl FnMut(MemberRequest),
     ) {
         if skipped {

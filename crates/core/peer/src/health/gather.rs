@@ -132,7 +132,7 @@ impl Gather {
         let losses = Losses::after(view, reports.clone().filter_map(|(_, report)| report));
         for (peers, report) in reports {
             if report.is_some() || !cx.bug("health-trusts-silence") {
-                summary.add((view, &losses), peers.iter().copied(), report);
+                summary.add(view, &losses, peers.iter().copied(), report);
             }
         }
         summary.trimmed()

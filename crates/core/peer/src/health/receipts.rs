@@ -78,13 +78,7 @@ impl Late {
         looks.max(looks.saturating_add(self.missed).min(ASK_AFTER))
     }
 
-    fn note(
-        &mut self,
-        (slot, config): (SlotId, &SlotConfig),
-        peer: PeerId,
-        write: Write,
-        looks: u32,
-    ) {
+    fn note(&mut self, slot: SlotId, config: &SlotConfig, peer: PeerId, write: Write, looks: u32) {
         if looks >= NAME_AFTER && config.holders.contains(&peer) {
             let cause = match write {
                 Write::Chunk(_) => Cause::Undelivered,
@@ -208,7 +202,7 @@ impl Receipts {
             peers.retain(|peer| config.up.contains(peer));
             *looks = late.count(*looks);
             for &peer in &*peers {
-                late.note((slot, config), peer, Write::Chunk(*chunk), *looks);
+                late.note(slot, config, peer, Write::Chunk(*chunk), *looks);
             }
             is_owed(store, chunk)
         });
@@ -238,7 +232,7 @@ impl Receipts {
             role.goal = Some((goal, looks));
             let lagging = lagging(role, goal);
             for &peer in &lagging {
-                late.note((slot, config), peer, Write::Log(name.clone(), goal), looks);
+                late.note(slot, config, peer, Write::Log(name.clone(), goal), looks);
             }
             !lagging.is_empty()
         });

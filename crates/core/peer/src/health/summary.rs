@@ -104,7 +104,8 @@ impl Summary {
     /// Adds what `report` says of `peers`, and names those that it can't speak for.
     pub fn add(
         &mut self,
-        (view, losses): (&View, &Losses),
+        view: &View,
+        losses: &Losses,
         peers: impl Iterator<Item = PeerId>,
         report: Option<&Summary>,
     ) {

@@ -76,7 +76,7 @@ impl Verdict {
         let members = view.members().map(|(peer, _)| peer).filter(|_| heard.is_some());
         let report = heard.map(|(summary, _)| summary);
         let losses = Losses::after(view, report.into_iter());
-        summary.add((view, &losses), members, report.or(Some(own)));
+        summary.add(view, &losses, members, report.or(Some(own)));
         // The peer's own findings take seconds to go up the tree and come back.
         let is_news = |own: &&Finding| {
             let is_same = |it: &Finding| (it.cause, it.peer) == (own.cause, own.peer);

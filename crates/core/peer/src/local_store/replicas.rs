@@ -278,7 +278,9 @@ impl Replicas {
     pub fn note_caught_up(
         &mut self,
         cx: &mut Cx,
-        (slot, epoch, chunks): (SlotId, ViewVersion, Extent),
+        slot: SlotId,
+        epoch: ViewVersion,
+        chunks: Extent,
         members: usize,
     ) {
         let entry = self.set_caught_up(slot, epoch, chunks);

@@ -27,7 +27,8 @@ pub fn on_inquiry(
     cx: &mut Cx,
     store: &mut LocalStore,
     pulls: &mut Pulls,
-    (registry, quorum_check): (&Registry, QuorumCheck),
+    registry: &Registry,
+    quorum_check: QuorumCheck,
     Inquiry { caller, role, query, ahead }: Inquiry,
 ) {
     let slot = store.slot_of(role);

@@ -194,13 +194,14 @@ impl Fabric {
 
     pub fn deliver(&mut self, Letter { from, to, frame }: Letter) {
         let access = if from < PEERS { Access::Peer } else { Access::Admin };
-        self.receive(to, (endpoint(from), access), frame);
+        self.receive(to, endpoint(from), access, frame);
     }
 
     pub fn receive(
         &mut self,
         node: usize,
-        (from, access): (Endpoint, Access),
+        from: Endpoint,
+        access: Access,
         frame: Frame,
     ) -> Outputs {
         let pressure = Pressure { arrived: self.time, unsent: 0, quality: Default::default() };

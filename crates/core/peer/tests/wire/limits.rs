@@ -34,7 +34,7 @@ fn running() -> Fabric {
 
 /// What a peer sends at once for a client's frame.
 fn sent_for(fabric: &mut Fabric, access: Access, frame: Frame) -> Vec<Outgoing> {
-    fabric.receive(0, (STRANGER, access), frame).sends
+    fabric.receive(0, STRANGER, access, frame).sends
 }
 
 fn is_refusal(sends: &[Outgoing]) -> bool {
@@ -110,7 +110,7 @@ fn a_reader_that_names_impossible_records_leaves_no_trace() {
         for peer in (0..4).map(PeerId) {
             let role = RoleId::new("list", number).unwrap();
             let kind = RequestKind::Progress { role, ahead: Some(Ahead { peer, last }) };
-            fabric.receive(node, (STRANGER, Access::Read), request(kind, 0));
+            fabric.receive(node, STRANGER, Access::Read, request(kind, 0));
         }
     }
     fabric.wait(5);

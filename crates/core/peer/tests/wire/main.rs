@@ -196,7 +196,7 @@ fn a_client_tries_everything(access: Access, seed: u64) {
         let (to, frame) = forged.map_or((to, frame), |forged| (letter.to, forged));
         // Whatever was due anyway must not be taken for the frame's doing.
         fabric.give(to, Input::Tick);
-        let out = fabric.receive(to, (STRANGER, access), frame.clone());
+        let out = fabric.receive(to, STRANGER, access, frame.clone());
         if !is_allowed(&frame, access) {
             assert_inert(&frame, &out);
         }
@@ -208,7 +208,7 @@ fn a_client_tries_everything(access: Access, seed: u64) {
     assert_eq!((corpus.protocols(), &fabric.fatal[..]), (PROTOCOLS, &[][..]));
     // The draws may have missed a peer, and a writer's chunk is sure to be found only on a quorum.
     for (to, frame) in (0..PEERS).flat_map(|to| temptations.iter().map(move |it| (to, it))) {
-        fabric.receive(to, (STRANGER, access), frame.clone());
+        fabric.receive(to, STRANGER, access, frame.clone());
     }
     (0..100).for_each(|_| fabric.step(&mut |_, _| {}));
     let read = fabric.submit(Operation::Query(list("read", r#"{"from":0}"#)));

@@ -47,7 +47,8 @@ pub struct Chooser<F> {
 /// `salt` spreads callers over them.
 pub fn choose(
     view: &View,
-    (role, config): (&RoleId, &SlotConfig),
+    role: &RoleId,
+    config: &SlotConfig,
     salt: u64,
     Chooser { home, round_trip }: Chooser<impl Fn(SiteId) -> Option<Duration>>,
 ) -> Pair {

@@ -70,13 +70,15 @@ impl HotRoles {
     /// The gatherers of a role that is hot.
     pub fn gatherers(
         &mut self,
-        (now, view): (Time, &View),
-        (role, config): (&RoleId, &SlotConfig),
+        now: Time,
+        view: &View,
+        role: &RoleId,
+        config: &SlotConfig,
         chooser: Chooser<impl Fn(SiteId) -> Option<Duration>>,
     ) -> Pair {
         let Some(record) = self.roles.get_mut(role) else { return Pair::new() };
         if record.chosen.0 != view.version() || now >= record.chosen.1 {
-            record.gatherers = choose(view, (role, config), self.salt, chooser);
+            record.gatherers = choose(view, role, config, self.salt, chooser);
             record.chosen = (view.version(), now + CHOICE_LIFE);
         }
         record.gatherers.clone()

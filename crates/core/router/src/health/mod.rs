@@ -148,9 +148,15 @@ impl Health {
     }
 
     /// This caller's gatherers for a hot role.
-    pub fn gatherers(&mut self, now: Time, view: &View, role: (&RoleId, &SlotConfig)) -> Pair {
+    pub fn gatherers(
+        &mut self,
+        now: Time,
+        view: &View,
+        role: &RoleId,
+        config: &SlotConfig,
+    ) -> Pair {
         let round_trip = |site: SiteId| self.sites.get(usize::from(site.0))?.round_trip.get();
-        self.hot_roles.gatherers((now, view), role, Chooser { home: self.home, round_trip })
+        self.hot_roles.gatherers(now, view, role, config, Chooser { home: self.home, round_trip })
     }
 
     /// Asks for another path to `peer`, if its own may be cut.
@@ -255,7 +261,7 @@ impl Health {
     }
 
     /// Whether a request sent to `peer` at `sent` is probably in a queue, rather than lost.
-    pub fn is_queueing(&self, now: Time, (peer, site): (PeerId, SiteId), sent: Time) -> bool {
+    pub fn is_queueing(&self, now: Time, peer: PeerId, site: SiteId, sent: Time) -> bool {
         let expected = sent + self.round_trip(site).unwrap_or(UNMEASURED) * 9 / 8;
         self.knows_of_overload(now) || self.peers.get(&peer).is_some_and(|it| it.heard > expected)
     }

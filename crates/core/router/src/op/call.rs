@@ -20,7 +20,7 @@ impl Call {
             Ok(found) => found?,
             Err(failure) => return Some(Err(failure)),
         };
-        if !run.may_write() || run.consign((owner, &config), &self.invocation, Some(&self.id)) {
+        if !run.may_write() || run.consign(owner, &config, &self.invocation, Some(&self.id)) {
             return None;
         }
         if run.may_ask(owner, config.epoch) {

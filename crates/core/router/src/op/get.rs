@@ -154,7 +154,8 @@ impl Get {
     pub fn accepts(
         &mut self,
         run: &mut Run,
-        (peer, op): (PeerId, OpId),
+        peer: PeerId,
+        op: OpId,
         response: &Response,
         body: &[u8],
     ) -> bool {

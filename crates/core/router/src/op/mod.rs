@@ -199,7 +199,8 @@ impl Task {
     pub fn hear(
         &mut self,
         run: &mut Run,
-        (peer, listed): (PeerId, bool),
+        peer: PeerId,
+        listed: bool,
         answer: Answer,
         body: Bytes,
     ) -> Option<Outcome> {
@@ -210,7 +211,7 @@ impl Task {
                 Task::Get(get),
                 response @ (Response::Chunk | Response::Hot { .. } | Response::Cached { .. }),
             ) => {
-                if get.accepts(run, (peer, op), &response, &body) {
+                if get.accepts(run, peer, op, &response, &body) {
                     get.take_hints(run, &response, run.cx.probe.size_of(&body));
                     return Some(Ok(Done::Chunk(body)));
                 }
@@ -242,8 +243,7 @@ impl Task {
                     get.take_hints(run, &response, total);
                 }
                 let whole = run.on_part(peer, total, Some((offset, &body)));
-                if let Some(chunk) = whole.filter(|it| get.accepts(run, (peer, op), &response, it))
-                {
+                if let Some(chunk) = whole.filter(|it| get.accepts(run, peer, op, &response, it)) {
                     return Some(Ok(Done::Chunk(chunk)));
                 }
             }

@@ -227,7 +227,7 @@ impl Put {
             let spread = self.plan == Plan::Through(peer);
             if !(self.is_stored && heard.is_some()) && run.may_ask(peer, config.epoch) {
                 if has_body {
-                    is_sending |= !run.upload(peer, config.epoch, kind(), (&self.bytes, spread));
+                    is_sending |= !run.upload(peer, config.epoch, kind(), &self.bytes, spread);
                 } else {
                     run.cx.mark("router-revouch");
                     run.ask(peer, config.epoch, kind(), Bytes::new());

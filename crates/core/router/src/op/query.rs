@@ -51,7 +51,7 @@ impl Query {
             return Some(Ok(Done::Reply { generation, result }));
         }
         run.recast(owner, true);
-        if self.reading.is_none() && run.consign((owner, &config), &self.invocation, None) {
+        if self.reading.is_none() && run.consign(owner, &config, &self.invocation, None) {
             return None;
         }
         let unread = self.reading.as_ref().is_none_or(|reading| reading.from != owner);

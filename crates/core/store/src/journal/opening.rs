@@ -42,7 +42,7 @@ impl Journal {
             Ok(DiskReply::Data(bytes)) => {
                 self.backoff.succeed();
                 let before = self.notices.len();
-                if !replay.read(cx, (file, &name), &bytes, &mut self.notices) {
+                if !replay.read(cx, file, &name, &bytes, &mut self.notices) {
                     return;
                 }
                 self.empty &= self.notices.len() == before;

@@ -25,7 +25,8 @@ impl Replay {
     pub fn read(
         &mut self,
         cx: &mut Cx,
-        (file, name): (u64, &str),
+        file: u64,
+        name: &str,
         bytes: &Bytes,
         notices: &mut VecDeque<JournalNotice>,
     ) -> bool {

@@ -220,7 +220,7 @@ impl Moves {
                     cx.mark("planner-refill");
                     round.edits.push(Edit::Refill { slot, holders });
                 }
-            } else if let Some(next) = step(view, &room, (slot, row), holders, goal) {
+            } else if let Some(next) = step(view, &room, slot, row, holders, goal) {
                 let repair = is_repair(view, holders) || !complete;
                 if !repair && self.unrest.is_some() && holders.iter().all(|&p| stays(view, p)) {
                     continue;

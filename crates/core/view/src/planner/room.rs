@@ -44,7 +44,8 @@ impl<'a> Room<'a> {
     /// that is out will have to pass the slot on, so it serves only if a copy `is_lacking`.
     pub fn spare(
         &self,
-        (slot, holders): (SlotId, &[PeerId]),
+        slot: SlotId,
+        holders: &[PeerId],
         is_lacking: bool,
         crowding: impl Fn(&PeerId) -> usize,
     ) -> Option<PeerId> {

@@ -57,7 +57,8 @@ fn returned(view: &View, row: &Row, holders: &[PeerId]) -> impl Iterator<Item = 
 pub(super) fn step(
     view: &View,
     room: &Room,
-    (slot, row): (SlotId, &Row),
+    slot: SlotId,
+    row: &Row,
     holders: &Holders,
     goal: &Holders,
 ) -> Option<Holders> {
@@ -106,7 +107,7 @@ pub(super) fn step(
         let peer = holders[outgoing?];
         let is_lacking = !view.is_up(peer) || has_bad_disk(view, peer);
         let must_go = !stays(view, peer) || down_beside_bad_disk(view, holders).is_some();
-        must_go.then(|| room.spare((slot, holders), is_lacking, crowding))?
+        must_go.then(|| room.spare(slot, holders, is_lacking, crowding))?
     });
     match (incoming, outgoing) {
         (Some(incoming), _) if holders.len() < goal.len() => next.push(incoming),

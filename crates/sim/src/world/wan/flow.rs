@@ -81,12 +81,12 @@ fn take(parts: &mut VecDeque<Part>, most: u64) -> Option<Part> {
 
 impl Flow {
     /// A flow to this start of `to`, if a line lies on the way.
-    pub fn open(wire: &mut Wire, to: (NodeId, u32), handshakes: u64) -> Option<Box<Flow>> {
-        let wan = wire.wan.as_mut().filter(|wan| wan.carries(wire.net, wire.me, to.0))?;
+    pub fn open(wire: &mut Wire, to: NodeId, boot: u32, handshakes: u64) -> Option<Box<Flow>> {
+        let wan = wire.wan.as_mut().filter(|wan| wan.carries(wire.net, wire.me, to))?;
         wan.flows += 1;
         Some(Box::new(Flow {
             id: u64::from(wire.mailer.site) << 48 | wan.flows,
-            to,
+            to: (to, boot),
             transport: Box::new(Cubic::default()),
             handshakes,
             lanes: Default::default(),
@@ -96,7 +96,7 @@ impl Flow {
             unnoticed: Vec::new(),
             noticed: VecDeque::new(),
             pieces: 0,
-            round_trip: 2 * wire.net.latency(wire.me, to.0),
+            round_trip: 2 * wire.net.latency(wire.me, to),
             timeouts: 0,
             progress_at: wire.now,
             quic_at: NEVER,

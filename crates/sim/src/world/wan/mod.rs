@@ -27,6 +27,13 @@ use selvedge_types::{Duration, Time};
 /// A flight takes about this long on its sender's line, at most.
 const FLIGHT: Duration = Duration::from_nanos(4 * MILLISECOND);
 
+/// What a site's line needs of the world in order to pass a packet on.
+pub struct WanCx<'a> {
+    pub net: &'a Conditions,
+    pub mailer: &'a mut Mailer,
+    pub now: Nanos,
+}
+
 /// One site's end of the network.
 pub struct Wan {
     line: Duplex,
@@ -91,8 +98,8 @@ impl Wan {
     /// Sends something small after `wait`. It waits in the queues too, but is never dropped.
     pub fn send_small(
         &mut self,
-        (net, mailer): (&Conditions, &mut Mailer),
-        (now, wait): (Nanos, Nanos),
+        WanCx { net, mailer, now }: WanCx,
+        wait: Nanos,
         bytes: u64,
         from: NodeId,
         Packet { to, boot, happening }: Packet,
@@ -106,12 +113,13 @@ impl Wan {
     /// Puts what has reached the site through its lines. Gives back what has none to cross.
     pub fn take(
         &mut self,
-        (net, mailer): (&Conditions, &mut Mailer),
-        now: Nanos,
+        WanCx { net, mailer, now }: WanCx,
         Packet { to, boot, happening }: Packet,
     ) -> Option<Packet> {
         match happening {
-            Happening::Flight(flight) => self.take_flight((net, mailer), now, (to, boot), *flight),
+            Happening::Flight(flight) => {
+                self.take_flight(WanCx { net, mailer, now }, to, boot, *flight)
+            }
             Happening::Inbound { from, bytes, content } => {
                 let at = pass(self.inwards(net, now, to, from), now, bytes);
                 mailer.send(net, at, to, boot, *content);
@@ -124,9 +132,9 @@ impl Wan {
     /// A flight has reached the site. Passes on the frames that it completes, and answers it.
     fn take_flight(
         &mut self,
-        (net, mailer): (&Conditions, &mut Mailer),
-        now: Nanos,
-        (to, boot): (NodeId, u32),
+        WanCx { net, mailer, now }: WanCx,
+        to: NodeId,
+        boot: u32,
         mut flight: Flight,
     ) {
         let (from, before) = (flight.from, flight.packets.left);
@@ -137,7 +145,7 @@ impl Wan {
         let answer =
             Packet { to: from, boot: flight.boot, happening: Happening::Receipt { to, receipt } };
         self.reassembly.add(flight, |frame| mailer.send(net, at, to, boot, frame));
-        self.send_small((net, mailer), (now, at - now), acks * HEADER_BYTES, to, answer);
+        self.send_small(WanCx { net, mailer, now }, at - now, acks * HEADER_BYTES, to, answer);
     }
 }
 

@@ -37,7 +37,10 @@ fn attach_elements<'a>(old: &Node<'a>, known: &mut Node<'a>) -> Result {
     let mut pairs = Vec::new();
     // Several builds may have written the elements, and each round pairs those of one more.
     for _ in 0..ROUNDS {
-        pairs.extend(pair_alike((old, &mut olds), (known, &mut knowns)));
+        pairs.extend(pair_alike(
+            Unpaired { node: old, places: &mut olds },
+            Unpaired { node: known, places: &mut knowns },
+        ));
     }
     pairs.extend(knowns.into_iter().map_while(|index| Some((olds.pop_first()?, index))));
     for (source, index) in pairs {
@@ -53,10 +56,16 @@ fn attach_elements<'a>(old: &Node<'a>, known: &mut Node<'a>) -> Result {
 }
 
 /// An array, and the places of its elements that have no partner yet.
-type Unpaired<'n> = (&'n Node<'n>, &'n mut BTreeSet<usize>);
+struct Unpaired<'n> {
+    node: &'n Node<'n>,
+    places: &'n mut BTreeSet<usize>,
+}
 
 /// Takes out the pairs that agree in the fields that both sides have, in the same place if it can.
-fn pair_alike((old, olds): Unpaired, (known, knowns): Unpaired) -> Vec<(usize, usize)> {
+fn pair_alike(
+    Unpaired { node: old, places: olds }: Unpaired,
+    Unpaired { node: known, places: knowns }: Unpaired,
+) -> Vec<(usize, usize)> {
     let in_old = paths_in(old, olds.iter().copied());
     let in_known = paths_in(known, knowns.iter().copied());
     let is_shared = |path| in_old.contains(&path) && in_known.contains(&path);

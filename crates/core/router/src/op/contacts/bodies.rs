@@ -234,7 +234,8 @@ impl Run<'_, '_> {
         peer: PeerId,
         epoch: ViewVersion,
         kind: RequestKind,
-        (body, spread): (&Bytes, bool),
+        body: &Bytes,
+        spread: bool,
     ) -> bool {
         if self.is_small(body) {
             let (now, request, to) = (self.cx.now, self.next_op().0, self.destination(peer));
@@ -272,7 +273,7 @@ impl Run<'_, '_> {
         let id = (self.next_op().0, peer, offset);
         let overdue = self.flows.up.launch(now, id, (to, stage), next - offset);
         let overdue = if start.is_indirect { overdue.max(now + STORING) } else { overdue };
-        self.ask_for(peer, (epoch, kind, portion), cut(self.cx.probe, body, offset..next), overdue);
+        self.ask_for(peer, epoch, kind, portion, cut(self.cx.probe, body, offset..next), overdue);
         self.set_progress(peer, Progress { next, ..start });
         true
     }

@@ -27,7 +27,8 @@ impl Run<'_, '_> {
     /// `id` is `None` for a read.
     pub fn consign(
         &mut self,
-        (owner, config): (PeerId, &SlotConfig),
+        owner: PeerId,
+        config: &SlotConfig,
         invocation: &Invocation,
         id: Option<&CallId>,
     ) -> bool {
@@ -54,7 +55,7 @@ impl Run<'_, '_> {
         if is_pending && !is_late && !self.is_resend_due(owner) {
             return false;
         }
-        for gatherer in self.health.gatherers(now, self.view, (role, config)) {
+        for gatherer in self.health.gatherers(now, self.view, role, config) {
             // The owner may have changed since.
             if self.contacts.of(gatherer).is_some_and(|contact| contact.view < config.epoch) {
                 self.contacts.forget(gatherer);
@@ -93,7 +94,7 @@ impl Run<'_, '_> {
     pub fn has_gatherer(&mut self, role: &RoleId) -> bool {
         let (now, config) = (self.cx.now, self.view.slot(role.slot(self.view.slot_count())));
         self.health.hot_roles.is_hot(now, role)
-            && (self.health.gatherers(now, self.view, (role, &config)).into_iter())
+            && (self.health.gatherers(now, self.view, role, &config).into_iter())
                 .any(|peer| self.is_fit_gatherer(peer))
     }
 

@@ -148,9 +148,9 @@ impl Run<'_, '_> {
         let Some(last) = self.contacts.list.last().filter(|it| it.heard == Heard::Nothing) else {
             return true;
         };
-        let site = self.view.member(last.peer).map(|member| (last.peer, member.site));
+        let site = self.view.member(last.peer).map(|member| member.site);
         let (sent, limit) = (last.sent, last.overdue + QUEUE_PATIENCE);
-        !site.is_some_and(|at| self.health.is_queueing(self.cx.now, at, sent))
+        !site.is_some_and(|site| self.health.is_queueing(self.cx.now, last.peer, site, sent))
             || self.reached(limit)
             || self.health.hedge_budget.try_take()
     }
@@ -225,7 +225,7 @@ impl Run<'_, '_> {
     }
 
     pub fn ask(&mut self, peer: PeerId, epoch: ViewVersion, kind: RequestKind, body: Bytes) {
-        self.ask_for(peer, (epoch, kind, Portion::Whole), body, Time(0));
+        self.ask_for(peer, epoch, kind, Portion::Whole, body, Time(0));
     }
 
     pub(super) fn op(&self, attempt: u8) -> OpId {
@@ -240,7 +240,9 @@ impl Run<'_, '_> {
     pub(super) fn ask_for(
         &mut self,
         peer: PeerId,
-        (epoch, kind, mut portion): (ViewVersion, RequestKind, Portion),
+        epoch: ViewVersion,
+        kind: RequestKind,
+        mut portion: Portion,
         body: Bytes,
         patient_until: Time,
     ) {
