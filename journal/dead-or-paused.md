@@ -39,6 +39,20 @@ One seed each, with 100 peers in 10 sites unless it says otherwise.
 | `hot-owner.toml` at ten times its load | None by probe, and two by silence |
 | `pause-storm.toml` | No change of generation |
 
+## A small site
+
+A rehearsal on ten machines cut the power of one that carried a whole site of six, and its roles waited 5.2 s. Every monitor had died with its target, and the site was too small for a verdict of its own.
+That is the commonest volunteer, and no scenario had one.
+
+| Option | Verdict |
+|---|---|
+| Call a smaller site silent | Not built. A few peers may pause together by chance |
+| Monitor a small site only from outside | Not built. Behind NAT, a lone machine's loss would go back to 5 s |
+| **A second monitor outside** | Kept. It doubles the probes of such sites |
+
+In `regressions/small-site-loses-power.toml` the time without an owner fell from 5.3 and 5.5 s (two seeds) to between 0.98 and 1.28 s (sixteen), and the storm p99 from about 4 s to between 122 and 608 ms.
+An hour at 2% loss among ten sites of four changed no generation.
+
 ## On saturated hosts
 
 In `regressions/housekeeping-outruns-a-host.toml`, 40% of the peers lose power on saturated hosts. It missed its 30 s for one view in 5 seeds of 32, and in 2 with probes off.

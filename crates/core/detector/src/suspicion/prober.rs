@@ -143,7 +143,7 @@ impl Prober {
         if self.targets.is_empty() {
             self.next_round = cx.now + cx.rng.between(STEP, dcx.tuning.probe.max(STEP));
         }
-        let duties = targets::targets(view, dcx.me);
+        let duties = targets::targets(dcx);
         self.targets.retain(|peer, target| {
             let is_same = view.member(*peer).is_some_and(|member| member.since == target.since);
             let stays = is_same && duties.contains_key(peer);
@@ -200,15 +200,15 @@ impl Prober {
         if is_round_due {
             // An overloaded machine could not suspect soon anyway, and has no time to spare.
             self.next_round = cx.now + dcx.tuning.probe + dcx.timeout_slack();
-            self.warn_monitor(cx, dcx);
+            self.warn_monitors(cx, dcx);
         }
     }
 
     /// A swamped machine drops packets, but can still send.
-    fn warn_monitor(&mut self, cx: &mut Cx, dcx: &mut DetectorCx) {
+    fn warn_monitors(&mut self, cx: &mut Cx, dcx: &mut DetectorCx) {
         if is_swamped(cx, dcx) && self.next_swamped <= cx.now {
             self.next_swamped = cx.now + SWAMPED_EVERY;
-            if let Some(monitor) = targets::monitor(&dcx.view, dcx.me) {
+            for monitor in targets::monitors(dcx, dcx.me) {
                 dcx.send(cx, monitor, DetectorMessage::Swamped);
             }
         }

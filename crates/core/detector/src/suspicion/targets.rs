@@ -1,13 +1,14 @@
-//! Who probes whose machine. A peer is the *target* of one *monitor* and of up to three *helpers*.
+//! Who probes whose machine. A peer is the *target* of one or two *monitors*, each of which has up
+//! to three *helpers*.
 //!
-//! The monitor is in the target's site if it can be, where probes are cheap and quick and meet no
-//! NAT. The helpers are the monitor's own monitor and two of its neighbours, so it reaches them at
-//! once.
+//! One monitor is in the target's site, where probes are cheap and quick and meet no NAT. If the
+//! two could die together unnoticed, there is also one at another site. The helpers are the
+//! monitor's own monitor and two of its neighbours, so it reaches them at once.
 
 use super::duties::neighbours;
-use crate::context::golden_stride;
+use crate::context::{DetectorCx, golden_stride};
 use alloc::{collections::BTreeMap, vec::Vec};
-use selvedge_types::PeerId;
+use selvedge_types::{PeerId, SiteId};
 use selvedge_view::View;
 
 const DISTANT_HELPERS: usize = 2;
@@ -35,14 +36,36 @@ fn mate(view: &View, peer: PeerId, way: Way) -> Option<PeerId> {
     (1..size).map(|step| members[(place + step * stride) % size]).find(|&mate| view.is_up(mate))
 }
 
-pub(super) fn monitor(view: &View, target: PeerId) -> Option<PeerId> {
-    mate(view, target, Way::Back).or_else(|| neighbours(view, target).first().copied())
+fn site(view: &View, peer: PeerId) -> Option<SiteId> {
+    view.member(peer).map(|member| member.site)
+}
+
+/// Whether one loss of power could take the target and its mate, and yet not make a silent site.
+fn may_die_unnoticed(dcx: &DetectorCx, target: PeerId, mate: PeerId) -> bool {
+    let view = &*dcx.view;
+    let machine = |peer| view.member(peer).map(|member| member.address.ip());
+    let members = site(view, target).map_or(&[][..], |site| view.site_members(site));
+    let mut up = members.iter().copied().filter(|&peer| view.is_up(peer));
+    up.clone().take(dcx.tuning.sizeable_site).count() < dcx.tuning.sizeable_site
+        || machine(mate) == machine(target) && up.any(|peer| machine(peer) != machine(target))
+}
+
+pub(super) fn monitors(dcx: &DetectorCx, target: PeerId) -> impl Iterator<Item = PeerId> + use<> {
+    let view = &*dcx.view;
+    let near = mate(view, target, Way::Back);
+    let far = near.is_none_or(|mate| may_die_unnoticed(dcx, target, mate)).then(|| {
+        neighbours(view, target).into_iter().find(|&it| site(view, it) != site(view, target))
+    });
+    near.into_iter().chain(far.flatten())
 }
 
 pub(super) fn helpers(view: &View, target: PeerId, monitor: PeerId) -> Vec<PeerId> {
     let near = mate(view, monitor, Way::Back).filter(|&mate| mate != target);
-    let far = neighbours(view, monitor).into_iter().filter(|&it| it != target && Some(it) != near);
-    far.take(DISTANT_HELPERS).chain(near).collect()
+    let mut far = neighbours(view, monitor);
+    far.retain(|&it| it != target && Some(it) != near);
+    // The target's mates come last, since they may have died with it.
+    far.sort_by_key(|&it| site(view, it) == site(view, target));
+    far.into_iter().take(DISTANT_HELPERS).chain(near).collect()
 }
 
 /// Others who can quickly ask the target's process, though they have no probe link to it.
@@ -67,12 +90,13 @@ fn circle(view: &View, peer: PeerId) -> impl Iterator<Item = PeerId> + use<> {
     neighbours(view, peer).into_iter().chain(mate(view, peer, Way::Forward))
 }
 
-/// The targets of `me`. With under three peers up there is no helper, and so no target.
-pub(super) fn targets(view: &View, me: PeerId) -> BTreeMap<PeerId, Duty> {
+/// This peer's targets. With under three peers up there is no helper, and so no target.
+pub(super) fn targets(dcx: &DetectorCx) -> BTreeMap<PeerId, Duty> {
+    let (view, me) = (&*dcx.view, dcx.me);
     if !view.is_up(me) || view.up_count() < 3 {
         return BTreeMap::new();
     }
-    let monitored = |by| circle(view, by).filter(move |&target| monitor(view, target) == Some(by));
+    let monitored = |by| circle(view, by).filter(move |&it| monitors(dcx, it).any(|it| it == by));
     let helped = circle(view, me).flat_map(|by| {
         monitored(by).filter(move |&target| helpers(view, target, by).contains(&me))
     });
