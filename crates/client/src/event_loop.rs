@@ -99,7 +99,9 @@ impl State {
         for arrival in arrivals.drain(..) {
             match arrival {
                 Arrival::Frame { from, frame, .. } => {
-                    self.handle(ClientInput::Frame { from, frame, unsent: self.links.unsent(from) })
+                    let unsent = self.links.unsent(from);
+                    let first_window = self.links.quality(from).first_window;
+                    self.handle(ClientInput::Frame { from, frame, unsent, first_window })
                 }
                 Arrival::Link { to, event } => self.handle(ClientInput::Link { to, event }),
                 Arrival::Removed | Arrival::AddressTaken(_) => {}

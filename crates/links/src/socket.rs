@@ -7,16 +7,12 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::time::Duration;
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::TcpSocket;
 
 sockopt_impl!(ReceiveLowWater, Both, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
 sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, libc::tcp_info);
 
 /// The round trip as the kernel has timed it, which a busy process does not lengthen.
-pub fn round_trip(socket: &TcpStream) -> io::Result<Duration> {
-    Ok(round_trip_of(&tcp_info(socket)?))
-}
-
 pub fn round_trip_of(info: &libc::tcp_info) -> Duration {
     Duration::from_micros(info.tcpi_rtt.into())
 }

@@ -43,6 +43,8 @@ pub struct Stream {
     pub tls: Connection,
     /// Of TCP's handshake.
     pub round_trip: Duration,
+    /// In bytes. TCP goes back to it whenever the connection has been idle.
+    pub first_window: u32,
     is_unread: bool,
 }
 
@@ -65,7 +67,10 @@ impl Stream {
         )?;
         options.set_tcp_notsent_lowat(WRITE_BYTES as u32)?;
         tls.set_buffer_limit(None);
-        Ok(Stream { round_trip: crate::socket::round_trip(&socket)?, socket, tls, is_unread: true })
+        let info = crate::socket::tcp_info(&socket)?;
+        let round_trip = crate::socket::round_trip_of(&info);
+        let first_window = info.tcpi_snd_cwnd.saturating_mul(info.tcpi_snd_mss);
+        Ok(Stream { socket, tls, round_trip, first_window, is_unread: true })
     }
 
     /// Whether the other end has dialled this as a probe link. Ask before each read.

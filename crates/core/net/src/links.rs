@@ -1,9 +1,10 @@
 //! What is known of this process's own links.
 
 use crate::Forward;
+use crate::transport::Quality;
 use alloc::vec::Vec;
 use selvedge_types::net::{Endpoint, Protocol, Sender};
-use selvedge_types::{Cx, Duration, PeerId, Table, Time};
+use selvedge_types::{Cx, Duration, PeerId, RateLimit, Table, Time};
 use selvedge_view::View;
 
 /// A link that has brought nothing for this long may have been closed.
@@ -17,6 +18,9 @@ const OWED_FOR: Duration = Duration::from_millis(300);
 struct Link {
     open_until: Time,
     bypass_until: Time,
+    first_window: u32,
+    /// Counts the bodies that pass the trunk by, at one first window for each round trip.
+    bodies: RateLimit,
     /// When it was first passed another's frame since it was last heard.
     owed_since: Option<Time>,
 }
@@ -39,9 +43,9 @@ impl Links {
     }
 
     /// Notes a frame that came on the link to `peer`. Returns whether that link is new.
-    pub fn heard(&mut self, now: Time, peer: PeerId, sender: Sender) -> bool {
+    pub fn heard(&mut self, now: Time, peer: PeerId, sender: Sender, quality: Quality) -> bool {
         let link = self.0.entry(peer).or_default();
-        link.owed_since = None;
+        (link.owed_since, link.first_window) = (None, quality.first_window);
         if sender.is_overloaded() && now < link.bypass_until {
             link.bypass_until = now + BYPASS;
         }
@@ -55,6 +59,20 @@ impl Links {
 
     pub fn is_open(&self, now: Time, peer: PeerId) -> bool {
         self.0.get(&peer).is_some_and(|link| now < link.open_until)
+    }
+
+    /// Whether the link to `peer` would send `bytes` more without waiting for an acknowledgement.
+    /// If so, they count as sent.
+    pub fn take_room(&mut self, now: Time, peer: PeerId, bytes: u32, round_trip: Duration) -> bool {
+        let link = self.0.get_mut(&peer).filter(|link| bytes < link.first_window);
+        link.is_some_and(|link| {
+            let cost = round_trip.saturating_mul(bytes) / link.first_window;
+            let has_room = link.bodies.debt(now) + cost <= round_trip;
+            if has_room {
+                link.bodies.charge(now, cost);
+            }
+            has_room
+        })
     }
 
     /// Up to `count` fit peers to which links are open, at random.

@@ -22,6 +22,8 @@ pub struct Quality {
     pub lacks_quic: bool,
     /// Whether it has lately sent many packets, and lost next to none.
     pub is_lossless: bool,
+    /// The bytes that it sends in one round trip, however long it has been idle.
+    pub first_window: u32,
 }
 
 /// What a link has carried, in both directions.

@@ -2,6 +2,7 @@
 
 use crate::{Counters, Router, Tuning};
 use alloc::{format, sync::Arc, vec::Vec};
+use selvedge_net::transport::Quality;
 use selvedge_net::{Delivery, Notice, Paths};
 use selvedge_types::net::{
     Access, Endpoint, Frame, LinkEvent, Protocol, Sender, SocketAddr, WireError,
@@ -40,8 +41,9 @@ pub struct ClientConfig {
 #[derive(Clone, Debug)]
 #[allow(missing_docs)]
 pub enum ClientInput {
-    /// A frame has arrived, by a link on which `unsent` bytes wait to be sent.
-    Frame { from: Endpoint, frame: Frame, unsent: usize },
+    /// A frame has arrived, by a link on which `unsent` bytes wait to be sent, and which
+    /// sends `first_window` bytes at once.
+    Frame { from: Endpoint, frame: Frame, unsent: usize, first_window: u32 },
     /// A link has failed.
     Link { to: Endpoint, event: LinkEvent },
     /// The time that the last flush returned has come.
@@ -136,7 +138,11 @@ impl Core {
 
     fn handle(&mut self, cx: &mut Cx, input: ClientInput) {
         match input {
-            ClientInput::Frame { from, frame, unsent } => {
+            ClientInput::Frame { from, frame, unsent, first_window } => {
+                if let Ok(envelope) = frame.open() {
+                    let quality = Quality { first_window, ..Quality::default() };
+                    self.paths.heard(cx, from, envelope.sender, quality);
+                }
                 if let Err(error) =
                     self.on_frame(cx, Delivery { from, access: Access::Peer, unsent, frame }, true)
                 {
@@ -184,9 +190,6 @@ impl Core {
     ) -> Result<(), WireError> {
         let Delivery { from, ref frame, .. } = delivery;
         let (envelope, body) = (frame.open()?, frame.body.clone());
-        if is_direct {
-            self.paths.heard(cx, from, envelope.sender, Default::default());
-        }
         match envelope.protocol {
             Protocol::Answer => {
                 let from = self.paths.as_listed(cx.now, from);

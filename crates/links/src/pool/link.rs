@@ -70,6 +70,8 @@ pub struct Link {
     pub usage: Usage,
     /// Whether its round trip is long enough for QUIC.
     pub is_distant: bool,
+    /// What TCP sends in a round trip after an idle spell.
+    pub first_window: u32,
     pub quic: Option<Box<Connection>>,
     pub loss: LossCheck,
     pub emulated: Emulated,
@@ -120,6 +122,7 @@ impl Link {
             ticket: None,
             usage: Usage::default(),
             is_distant: false,
+            first_window: 0,
             quic: None,
             loss: LossCheck::default(),
             emulated: Emulated {

@@ -111,6 +111,7 @@ impl Links {
                 Ok(Some(Received::Frame(frame))) => self.deliver(key, frame)?,
                 Ok(Some(Received::Signal(Signal::Hello(hello)))) => {
                     self.links[key].is_distant = stream.round_trip >= self.limits.quic_from;
+                    self.links[key].first_window = stream.first_window;
                     self.greet(key, &stream.tls, hello)
                 }
                 Ok(Some(Received::Signal(Signal::Removed(by)))) => {

@@ -36,7 +36,8 @@ impl Links {
         link.map_or_else(Quality::default, |link| {
             let has_quic = link.quic.as_ref().is_some_and(|quic| quic.is_ready());
             let lacks_quic = link.is_distant && link.usage.is_worth_quic() && !has_quic;
-            Quality { lacks_quic, is_lossless: link.loss.is_lossless(self.now) }
+            let is_lossless = link.loss.is_lossless(self.now);
+            Quality { lacks_quic, is_lossless, first_window: link.first_window }
         })
     }
 

@@ -33,6 +33,8 @@ const MOST_UNSENT: u64 = 128 << 20;
 const LARGEST_DATA_BODY: usize = 16 << 10;
 /// What TCP, TLS and the link's own framing add to a frame.
 const FRAMING_BYTES: u64 = 70;
+/// Ten packets.
+const TCP_FIRST_KB: u32 = 14;
 /// 1 Gbit/s for one link between sites.
 const WIDE_AREA_NANOS_PER_KB: u64 = 8_000;
 
@@ -100,6 +102,12 @@ pub struct Wire<'a> {
 }
 
 impl Wire<'_> {
+    /// The bytes that an idle link between sites sends in its first round trip.
+    pub fn first_window(&self) -> u32 {
+        let kb = if self.wan.is_some() { Some(TCP_FIRST_KB) } else { self.host.first_window_kb };
+        kb.map_or(u32::MAX, |kb| kb * 1000)
+    }
+
     fn retry(&mut self, to: NodeId, at: Nanos) {
         self.mailer.send(self.net, at, self.me, self.boot, Happening::Retransmit { to });
     }

@@ -229,7 +229,9 @@ impl Node {
                     (self.clock.read(now).time, process.links.unsent(from, now));
                 let gateways = [net.gateway(from, self.id), net.gateway(self.id, from)];
                 let lacks_quic = gateways.into_iter().flatten().any(|gateway| !gateway.udp);
-                let quality = Quality { lacks_quic, is_lossless: net.is_lossless(from, self.id) };
+                let (is_lossless, first_window) =
+                    (net.is_lossless(from, self.id), wire.first_window());
+                let quality = Quality { lacks_quic, is_lossless, first_window };
                 let (from, pressure) = (net.endpoint(from), Pressure { arrived, unsent, quality });
                 process.inbox.push_back(Input::Frame { from, access, frame, pressure });
             }

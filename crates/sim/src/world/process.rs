@@ -24,7 +24,8 @@ impl Machine {
         };
         let input = match input {
             Input::Frame { from, frame, pressure, .. } => {
-                ClientInput::Frame { from, frame, unsent: pressure.unsent }
+                let (unsent, first_window) = (pressure.unsent, pressure.quality.first_window);
+                ClientInput::Frame { from, frame, unsent, first_window }
             }
             Input::Link { to, event } => ClientInput::Link { to, event },
             Input::Submit { op, operation } => ClientInput::Submit { op, operation },

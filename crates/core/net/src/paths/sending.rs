@@ -2,9 +2,10 @@
 
 use super::{Notice, Paths};
 use crate::custody::Held;
+use crate::shortcuts::{Shortcut, WORTH_A_LINK};
 use crate::trunks::{Pair, Side, WIDE_AREA};
 use crate::{Cause, Forward, Leg, PathMessage};
-use selvedge_types::net::{Endpoint, Frame, Lane, Outgoing, Protocol};
+use selvedge_types::net::{Endpoint, Lane, Outgoing, Protocol};
 use selvedge_types::{Bytes, Cx, Duration, PeerId, SiteId, Time};
 use selvedge_view::View;
 
@@ -115,24 +116,36 @@ impl Paths {
         self.keep_warm(cx, view, site, Side::Local);
         // Until a site is known to be far, a link that is open already is as good.
         match distance {
-            Some(_) => !self.takes_shortcut(cx, view, peer, site, &send.frame),
+            Some(distance) => !self.takes_shortcut(cx, view, peer, site, distance, send),
             None => !self.links.is_open(cx.now, peer),
         }
     }
 
-    /// Whether `frame` is as well off on this process's own link. Opens those that it would use.
+    /// Whether `send` is as well off on this process's own link. Opens those that it would use.
     fn takes_shortcut(
         &mut self,
         cx: &mut Cx,
         view: &View,
         peer: PeerId,
         site: SiteId,
-        frame: &Frame,
+        round_trip: Duration,
+        send: &Outgoing,
     ) -> bool {
-        let Some(peers) = self.shortcuts.links_for(cx.now, peer, site, frame) else { return false };
+        let Some(Shortcut { peers, is_for_chunk }) = self.shortcuts.find(cx.now, peer, site, send)
+        else {
+            return false;
+        };
+        // Chunks lie evenly on all peers, so links pay for them only where all can be kept.
+        let keeps_all = view.roster_len() <= cx.probe.scale.full_mesh
+            && ![Some(site), self.trunks.home]
+                .into_iter()
+                .flatten()
+                .any(|it| self.slow_start.covers(cx.now, it));
         let mut are_open = true;
         for peer in peers {
-            let is_worth_it = self.shortcuts.count(cx.now, peer);
+            let frames =
+                if keeps_all || !is_for_chunk { self.shortcuts.count(cx.now, peer) } else { 0 };
+            let is_worth_it = frames == WORTH_A_LINK || keeps_all && frames == 1;
             if !self.links.is_open(cx.now, peer) {
                 are_open = false;
                 let is_due = is_worth_it && self.undialable(view, peer).is_none();
@@ -141,10 +154,13 @@ impl Paths {
                 }
             }
         }
-        if are_open {
-            cx.mark("trunk-passed-by");
+        let bytes = cx.probe.size_of(&send.frame.body);
+        let passes =
+            are_open && (bytes == 0 || self.links.take_room(cx.now, peer, bytes, round_trip));
+        if passes {
+            cx.mark(if bytes == 0 { "trunk-passed-by" } else { "body-passes-trunk-by" });
         }
-        are_open
+        passes
     }
 
     /// The ends on one side of the trunk to `site`, without those that NAT makes useless. A way

@@ -64,7 +64,7 @@ impl Bench {
         let (now, sender) = (self.now.time, Sender::default());
         act(&mut self.fabric, &mut Cx { now, wall_ms: 0, sender, rng, probe, out: &mut out });
         for sent in out.sends {
-            self.input(ClientInput::Frame { from, frame: sent.frame, unsent: 0 });
+            self.input(ClientInput::Frame { from, frame: sent.frame, unsent: 0, first_window: 0 });
         }
     }
 
@@ -140,7 +140,12 @@ fn a_waiting_call_is_redirected_as_soon_as_the_clients_site_has_the_view() {
 fn a_client_that_reaches_nobody_refuses_and_survives_a_bad_frame() {
     let mut bench = Bench::new(&[99]);
     let frame = Frame { head: Bytes::from_static(&[1, 1, 0, 0, 255]), body: Bytes::new() };
-    bench.input(ClientInput::Frame { from: Endpoint::Peer(address(99)), frame, unsent: 0 });
+    bench.input(ClientInput::Frame {
+        from: Endpoint::Peer(address(99)),
+        frame,
+        unsent: 0,
+        first_window: 0,
+    });
     assert!(matches!(bench.out.events[..], [Event::Note(Severity::Warning, _)]));
     let mut due = bench.input(call());
     while bench.out.outcomes.is_empty() {
