@@ -24,6 +24,8 @@ const SYN_SENT: u8 = 2;
 struct Link {
     socket: TcpStream,
     probed_at: Instant,
+    /// Whether it is known to lead to another socket.
+    is_checked: bool,
 }
 
 /// The probe links that a peer has dialled.
@@ -53,15 +55,18 @@ impl Link {
         socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED))?;
         // The socket's state tells later how this went.
         let _ = socket.connect(&to.into());
-        Ok(Link { socket: socket.into(), probed_at: Instant::now() })
+        Ok(Link { socket: socket.into(), probed_at: Instant::now(), is_checked: false })
     }
 
     fn probe(&mut self) -> io::Result<Ack> {
         let info = tcp_info(&self.socket)?;
         match info.tcpi_state {
             SYN_SENT => return Ok(Ack::Unlinked),
+            ESTABLISHED if self.is_checked => {}
             // TCP can connect a socket to itself if nothing listens on a port in the ephemeral range.
-            ESTABLISHED if self.socket.local_addr()? != self.socket.peer_addr()? => {}
+            ESTABLISHED if self.socket.local_addr()? != self.socket.peer_addr()? => {
+                self.is_checked = true
+            }
             _ => return Err(ErrorKind::NotConnected.into()),
         }
         let now = Instant::now();

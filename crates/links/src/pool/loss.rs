@@ -5,14 +5,18 @@ use selvedge_net::congestion::PACKET_BYTES;
 use selvedge_net::transport::LOSSLESS_PACKETS;
 use std::time::{Duration, Instant};
 
+/// The losses are looked at after so many packets. A trunk that is passed by carries few.
+const CHECK_PACKETS: u32 = 50;
 /// A finding lapses after this long, since a link that has gone quiet renews none.
 const LASTS: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct LossCheck {
     /// About how many packets have been sent since the last check.
-    packets: u32,
-    /// How many TCP had sent again by then.
+    unchecked: u32,
+    /// About how many were sent before that, since the last loss.
+    clean: u32,
+    /// How many TCP had sent again by the last check.
     retransmitted: u32,
     lossless_until: Option<Instant>,
 }
@@ -21,25 +25,49 @@ impl LossCheck {
     pub fn is_lossless(&self, now: Instant) -> bool {
         self.lossless_until.is_some_and(|until| now < until)
     }
+
+    fn on_checked(&mut self, now: Instant, is_clean: bool) {
+        let packets = std::mem::take(&mut self.unchecked);
+        self.clean = if is_clean { self.clean.saturating_add(packets) } else { 0 };
+        self.lossless_until = (self.clean >= LOSSLESS_PACKETS).then(|| now + LASTS);
+    }
 }
 
 impl Link {
-    /// Counts a frame that is sent, and looks at the losses once there are enough packets to tell.
+    /// Looks at the losses of earlier frames now and then, and counts one that is about to be sent.
     pub fn check_loss(&mut self, bytes: usize, now: Instant) {
-        self.loss.packets += (bytes as u64).div_ceil(PACKET_BYTES) as u32;
-        if self.loss.packets < LOSSLESS_PACKETS {
-            return;
+        // What waits in the outbox has had no chance to be lost.
+        if self.loss.unchecked >= CHECK_PACKETS && self.outbox.bytes() == 0 {
+            let is_clean = match (self.quic.as_ref().filter(|it| it.is_ready()), &self.socket) {
+                (Some(quic), _) => quic.random_loss() * f64::from(LOSSLESS_PACKETS) < 1.0,
+                (None, Socket::Open(stream)) => stream.retransmitted().is_ok_and(|total| {
+                    total == std::mem::replace(&mut self.loss.retransmitted, total)
+                }),
+                _ => false,
+            };
+            self.loss.on_checked(now, is_clean && self.emulated.path.loss_ppm == 0);
         }
-        self.loss.packets = 0;
-        let is_lossless = match (self.quic.as_ref().filter(|it| it.is_ready()), &self.socket) {
-            (Some(quic), _) => quic.random_loss() * f64::from(LOSSLESS_PACKETS) < 1.0,
-            // What waits in the outbox has had no chance to be lost.
-            (None, Socket::Open(stream)) if self.outbox.bytes() == 0 => stream
-                .retransmitted()
-                .is_ok_and(|total| total == std::mem::replace(&mut self.loss.retransmitted, total)),
-            _ => false,
+        let packets = (bytes as u64).div_ceil(PACKET_BYTES) as u32;
+        self.loss.unchecked = self.loss.unchecked.saturating_add(packets);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_finding_takes_many_packets_and_a_few_renew_it_and_one_loss_ends_it() {
+        let (mut check, start) = (LossCheck::default(), Instant::now());
+        let mut send = |packets, at, is_clean| {
+            check.unchecked = packets;
+            check.on_checked(at, is_clean);
+            [at, at + LASTS].map(|at| check.is_lossless(at))
         };
-        let is_lossless = is_lossless && self.emulated.path.loss_ppm == 0;
-        self.loss.lossless_until = is_lossless.then(|| now + LASTS);
+        assert_eq!(send(LOSSLESS_PACKETS - 1, start, true), [false; 2]);
+        assert_eq!(send(CHECK_PACKETS, start, true), [true, false]);
+        assert_eq!(send(CHECK_PACKETS, start + 2 * LASTS, true), [true, false]);
+        assert_eq!(send(CHECK_PACKETS, start + 2 * LASTS, false), [false; 2]);
+        assert_eq!(send(LOSSLESS_PACKETS - 1, start + 2 * LASTS, true), [false; 2]);
     }
 }

@@ -1,5 +1,6 @@
 //! Processes that have nothing but their [`Paths`], on links that can be cut.
 
+use crate::transport::Quality;
 use crate::{Delivery, Notice, Paths};
 use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{boxed::Box, format, sync::Arc, vec, vec::Vec};
@@ -14,6 +15,9 @@ const HOP: Duration = Duration::from_millis(20);
 pub const CLIENT: usize = 1000;
 /// How long a link that brings no acknowledgement lasts.
 const GIVE_UP: Duration = Duration::from_secs(4);
+
+/// What an idle link sends in one round trip.
+pub const FIRST_WINDOW: u32 = 14_000;
 
 /// A sender and a receiver.
 pub type Pair = (usize, usize);
@@ -30,6 +34,7 @@ pub struct Mesh {
     pub paused: BTreeSet<usize>,
     pub blocks_udp: bool,
     pub is_lossless: bool,
+    pub probe: Probe,
     /// Whether a peer that is asked to dial another back finds that it can't.
     pub dials_fail: bool,
     pub killed: BTreeSet<usize>,
@@ -114,6 +119,7 @@ impl Mesh {
             paused: BTreeSet::new(),
             blocks_udp: false,
             is_lossless: false,
+            probe: Probe::default(),
             dials_fail: false,
             killed: BTreeSet::new(),
             overloaded: BTreeSet::new(),
@@ -226,7 +232,8 @@ impl Mesh {
         let outer = Delivery { from: endpoint(from), access, unsent: 0, frame: frame.clone() };
         let envelope = frame.open().unwrap();
         let lacks_quic = self.blocks_udp && from % CLIENT % 3 != to % CLIENT % 3;
-        let quality = crate::transport::Quality { lacks_quic, is_lossless: self.is_lossless };
+        let quality =
+            Quality { lacks_quic, is_lossless: self.is_lossless, first_window: FIRST_WINDOW };
         self.at(to, |paths, cx| {
             if from != CLIENT {
                 paths.heard(cx, outer.from, envelope.sender, quality);
@@ -240,7 +247,7 @@ impl Mesh {
 
     /// Gives a process one input, as a peer or a client would.
     pub fn at<T>(&mut self, at: usize, input: impl FnOnce(&mut Paths, &mut Cx) -> T) -> T {
-        let (probe, mut out) = (Probe::default(), Outputs::default());
+        let (probe, mut out) = (self.probe, Outputs::default());
         let (peer, bar) =
             ((at != CLIENT).then_some(PeerId(at as u32)), self.overloaded.contains(&at));
         let sender = Sender { peer, bar: bar.into(), ..Sender::default() };

@@ -1,6 +1,6 @@
 //! Frames between distant sites.
 
-use super::mesh::{CLIENT, Mesh, endpoint};
+use super::mesh::{CLIENT, FIRST_WINDOW, Mesh, endpoint};
 use crate::{Delivery, Notice, trunks};
 use alloc::{collections::BTreeSet, vec, vec::Vec};
 use selvedge_types::net::{Access, Endpoint, Lane, LinkEvent};
@@ -305,6 +305,7 @@ fn a_peer_whose_links_broke_finds_out_that_it_can_no_longer_be_dialled() {
 #[test]
 fn steady_small_frames_pass_the_trunk_by_only_while_it_is_lossless() {
     let Trunk { mut mesh, to, .. } = warm();
+    mesh.probe.scale.full_mesh = 0;
     let is_direct = |mesh: &mut Mesh, kind| {
         mesh.send(CLIENT, endpoint(to), kind, Bytes::new());
         let is_direct = mesh.run(100).direct.contains(&(CLIENT, to));
@@ -323,4 +324,27 @@ fn steady_small_frames_pass_the_trunk_by_only_while_it_is_lossless() {
     mesh.is_lossless = false;
     mesh.run(10_000);
     assert!(!is_direct(&mut mesh, witness()));
+}
+
+#[test]
+fn bodies_pass_a_lossless_trunk_by_only_as_far_as_they_fit_the_first_window() {
+    let Trunk { mut mesh, near, far, from, to } = warm();
+    let (own, trunk) = (chain(&[from, to]), chain(&[from, near[0], far[0], to]));
+    let links_of = |mesh: &mut Mesh, sizes: &[u32]| {
+        for &size in sizes {
+            mesh.send(from, endpoint(to), put(), vec![1; size as usize].into());
+        }
+        mesh.run(100).bodies
+    };
+    mesh.is_lossless = true;
+    mesh.send(to, endpoint(from), RequestKind::Ping, Bytes::new());
+    mesh.run(100);
+    let fits = FIRST_WINDOW * 2 / 3;
+    assert_eq!(links_of(&mut mesh, &[fits]), trunk, "the link has yet to be opened");
+    assert_eq!(links_of(&mut mesh, &[fits]), own);
+    assert_eq!(links_of(&mut mesh, &[FIRST_WINDOW]), trunk);
+    assert_eq!(links_of(&mut mesh, &[fits, fits]), &own | &trunk);
+    mesh.is_lossless = false;
+    mesh.run(10_000);
+    assert_eq!(links_of(&mut mesh, &[fits]), trunk);
 }
