@@ -90,19 +90,19 @@ pub struct Client {
 impl Client {
     /// Starts the client as a task of the current tokio runtime, and waits for its first view.
     pub async fn connect(options: Options) -> Result<Client> {
-        let (seeds, patience) = (options.seeds.clone(), options.connect_timeout);
+        let (seeds, timeout) = (options.seeds.clone(), options.connect_timeout);
         ensure!(!seeds.is_empty(), "give the address of at least one peer");
         let mut client = Client::start(options)?;
         let settled = client.connecting.wait_for(|connecting| {
             connecting.view.is_some()
                 || seeds.iter().all(|seed| connecting.rejections.contains_key(seed))
         });
-        drop(tokio::time::timeout(patience, settled).await);
+        drop(tokio::time::timeout(timeout, settled).await);
         let Connecting { view, rejections } = client.connecting.borrow().clone();
         match rejections.first_key_value() {
             _ if view.is_some() => Ok(client),
             Some((seed, cause)) => bail!("can't use the peer at {seed}: {cause}"),
-            None => bail!("no peer answered within {patience:?}; the first seed is {}", seeds[0]),
+            None => bail!("no peer answered within {timeout:?}; the first seed is {}", seeds[0]),
         }
     }
 

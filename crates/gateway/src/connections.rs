@@ -94,12 +94,12 @@ impl Open {
         }
     }
 
-    /// Closes the quietest connection that has been quiet for as long as `patience` says.
-    fn close_quietest(&mut self, patience: impl Fn(&Activity) -> Option<Duration>) -> bool {
+    /// Closes the quietest connection that has been quiet for as long as `timeout` says.
+    fn close_quietest(&mut self, timeout: impl Fn(&Activity) -> Option<Duration>) -> bool {
         let now = Instant::now();
         let overdue = self.connections.values().filter_map(|connection| {
             let activity = lock(&connection.activity);
-            (activity.moved + patience(&activity)? <= now)
+            (activity.moved + timeout(&activity)? <= now)
                 .then_some((activity.moved, connection.number))
         });
         overdue.min().map(|(_, number)| self.close(number)).is_some()
@@ -119,14 +119,14 @@ impl Connections {
             let stages = open.connections.values().map(|it| lock(&it.activity).stage);
             let unused = stages.filter(|stage| *stage == Stage::Unused).count();
             let is_crowd = unused > self.budgets.connections / 4;
-            let patience = |activity: &Activity| match activity.stage {
+            let timeout = |activity: &Activity| match activity.stage {
                 Stage::Unused => Some(UNUSED),
                 _ if is_crowd => None,
                 _ if activity.is_blocked => Some(UNREAD),
                 Stage::Idle if activity.reply_bytes == 0 => Some(IDLE),
                 Stage::Idle | Stage::Answering => Some(SILENT),
             };
-            open.close_quietest(patience).then_some(())?;
+            open.close_quietest(timeout).then_some(())?;
         }
         open.admitted += 1;
         let (stage, moved) = (Stage::Unused, Instant::now());

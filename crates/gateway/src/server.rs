@@ -75,10 +75,10 @@ impl Server {
         self.tls.send_replace(Some(tls));
     }
 
-    /// Takes no more requests, and waits up to `patience` for those under way.
-    pub async fn close(&self, patience: Duration) {
+    /// Takes no more requests, and waits up to `grace` for those under way.
+    pub async fn close(&self, grace: Duration) {
         self.closing.send_replace(());
-        let _ = timeout(patience, self.closing.closed()).await;
+        let _ = timeout(grace, self.closing.closed()).await;
     }
 }
 

@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 const TOTAL_BYTES: usize = 256 << 20;
 /// A body up to this size is not counted, so that large ones never keep calls out.
 const SMALL_BYTES: usize = 16 << 10;
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct Uploads(Semaphore);
 
@@ -138,8 +138,8 @@ async fn fill(
 }
 
 async fn patiently<T>(reading: impl Future<Output = T>) -> Result<T, Error> {
-    tokio::time::timeout(PATIENCE, reading).await.map_err(|_| {
-        let cause = format!("the body took over {PATIENCE:?}");
+    tokio::time::timeout(TIMEOUT, reading).await.map_err(|_| {
+        let cause = format!("the body took over {TIMEOUT:?}");
         Error::new(StatusCode::REQUEST_TIMEOUT, "too_slow", cause)
     })
 }

@@ -17,7 +17,7 @@ use tokio::io::{Interest, unix::AsyncFd};
 const SLACK: Duration = Duration::from_micros(500);
 /// An early ring costs a wake-up, which is far more than setting the alarm again. But a busy loop
 /// puts its deadline off in every round, so that is done at most this often.
-const PUT_OFF_GAP: Duration = Duration::from_micros(200);
+const PUT_OFF_INTERVAL: Duration = Duration::from_micros(200);
 
 pub struct Alarm {
     timer: AsyncFd<OwnedFd>,
@@ -44,7 +44,7 @@ impl Alarm {
         if until <= now {
             return Poll::Ready(());
         }
-        let is_early = |set| until > set + SLACK && now > self.set_at + PUT_OFF_GAP;
+        let is_early = |set| until > set + SLACK && now > self.set_at + PUT_OFF_INTERVAL;
         if self.set_for.is_none_or(|set| until + SLACK < set || is_early(set)) {
             let wait = Timespec::try_from(until - now + SLACK).expect("an instant is a timespec");
             let once = Itimerspec { it_value: wait, it_interval: Timespec::default() };

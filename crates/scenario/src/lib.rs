@@ -28,8 +28,8 @@ pub use file::{
 };
 pub use internet::{DOWNLOAD_ROUND_TRIP, Duplex, Gateway, Internet, Line};
 pub use load::{
-    Bodies, End, Errands, Findings, Kind, Mark, PATIENCE, Part, Reply, Request, SiteLoad,
-    SiteRecord, Source, Value, Weighted, Workload, nominal_len,
+    Bodies, End, Errands, Findings, Kind, Mark, Part, Reply, Request, SiteLoad, SiteRecord, Source,
+    TIMEOUT, Value, Weighted, Workload, nominal_len,
 };
 pub use placement::{Placement, PlacementLog};
 pub use report::{Hosts, KindReport, OverloadFigures, Report};

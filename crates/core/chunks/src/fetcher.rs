@@ -6,7 +6,7 @@ use crate::shared::{Shared, Ticket};
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
 use selvedge_net::flow::Class;
-use selvedge_store::{Pace, Presence};
+use selvedge_store::{Bandwidth, Presence};
 use selvedge_types::net::{Endpoint, Lane};
 use selvedge_types::{Backoff, Cx, Hash, SlotConfig, SlotId, Time, ViewVersion};
 
@@ -68,7 +68,7 @@ pub(crate) struct Fetcher {
     rotted: BTreeMap<Hash, ViewVersion>,
     /// The last holder that did not answer. It is asked last.
     silent: Option<Endpoint>,
-    pace: Pace,
+    bandwidth: Bandwidth,
 }
 
 impl Fetcher {
@@ -86,7 +86,7 @@ impl Fetcher {
             downloads_due: Time::NEVER,
             rotted: BTreeMap::new(),
             silent: None,
-            pace: Pace::default(),
+            bandwidth: Bandwidth::default(),
         }
     }
 
@@ -131,11 +131,11 @@ impl Fetcher {
         }
         let room_at = if self.searches.is_empty() {
             Time::NEVER
-        } else if self.pace.allows(cx.now) {
+        } else if self.bandwidth.allows(cx.now) {
             self.downloads.ask(cx);
             self.downloads.room_at(cx.now)
         } else {
-            self.pace.rested_at()
+            self.bandwidth.rested_at()
         };
         self.downloads_due = room_at.min(self.downloads.stalls_at(shared.tuning.timeout));
     }
@@ -146,8 +146,8 @@ impl Fetcher {
             (shared.tuning.window_bytes / self.downloads.usual_bytes.max(1)).clamp(2, WINDOW);
         if self.searches.len() as u64 > window / 2 {
             return Time::NEVER;
-        } else if !self.pace.allows(cx.now) || cx.now < self.paused_until {
-            return self.pace.rested_at().max(self.paused_until);
+        } else if !self.bandwidth.allows(cx.now) || cx.now < self.paused_until {
+            return self.bandwidth.rested_at().max(self.paused_until);
         } else if !shared.store.has_room(cx.now) {
             return cx.now + shared.tuning.pause;
         }
@@ -274,7 +274,7 @@ impl Fetcher {
     }
 
     pub fn on_part(&mut self, cx: &mut Cx, shared: &mut Shared, from: Endpoint, part: Part) {
-        shared.charge(&mut self.pace, cx.now, from, cx.probe.size_of(&part.body).into());
+        shared.charge(&mut self.bandwidth, cx.now, from, cx.probe.size_of(&part.body).into());
         self.silent.take_if(|silent| *silent == from);
         let name = part.name;
         let Some(body) = self.downloads.on_part(cx, from, part) else { return };

@@ -4,7 +4,7 @@ use crate::message::{Comparison, MOST_ASKED, PARTS, Probe, RepairMessage, Wanted
 use crate::shared::{Shared, Ticket};
 use alloc::{vec, vec::Vec};
 use selvedge_net::flow::{Recent, cut};
-use selvedge_store::Pace;
+use selvedge_store::Bandwidth;
 use selvedge_types::net::{Endpoint, Lane};
 use selvedge_types::{Bytes, Cx, Time};
 
@@ -22,7 +22,7 @@ const READS: usize = 512;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Server {
-    pace: Pace,
+    bandwidth: Bandwidth,
     reading: usize,
     recent: Recent,
 }
@@ -77,9 +77,11 @@ impl Server {
             let Wanted { name, offset, most } = part;
             match shared.store.size(&name) {
                 // Refusing a later part would waste the earlier ones.
-                Some(size) if self.reading < READS && (offset > 0 || self.pace.allows(cx.now)) => {
+                Some(size)
+                    if self.reading < READS && (offset > 0 || self.bandwidth.allows(cx.now)) =>
+                {
                     let bytes = size.saturating_sub(offset).min(most);
-                    shared.charge(&mut self.pace, cx.now, to, bytes.into());
+                    shared.charge(&mut self.bandwidth, cx.now, to, bytes.into());
                     if let Some(body) = self.recent.get(&name, offset) {
                         send_part(cx, to, part, body, cx.now);
                     } else {

@@ -5,7 +5,7 @@ use crate::{Notice, Tuning};
 use alloc::collections::{BTreeSet, VecDeque};
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_net::flow::{Destination, Place};
-use selvedge_store::{Pace, Segments};
+use selvedge_store::{Bandwidth, Segments};
 use selvedge_types::net::Endpoint;
 use selvedge_types::{Duration, PeerId, SlotConfig, SlotId, Time, TrustLevel, ViewVersion};
 use selvedge_view::{Condition, View};
@@ -156,10 +156,14 @@ impl Shared {
     }
 
     /// Counts bytes to or from `other` against the limit that applies now.
-    pub fn charge(&self, pace: &mut Pace, now: Time, other: Endpoint, bytes: u64) {
+    pub fn charge(&self, bandwidth: &mut Bandwidth, now: Time, other: Endpoint, bytes: u64) {
         let Tuning { repair_bytes_per_s: calm, busy_repair_bytes_per_s: busy, .. } = self.tuning;
         let limit = if self.is_busy(now) { busy } else { calm };
-        pace.charge(now, bytes + PER_BODY, self.share_of_line(other).unwrap_or(limit).min(limit));
+        bandwidth.charge(
+            now,
+            bytes + PER_BODY,
+            self.share_of_line(other).unwrap_or(limit).min(limit),
+        );
     }
 
     /// This peer's equal share of the operator's limit for its site, if `other` is elsewhere.

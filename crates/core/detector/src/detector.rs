@@ -57,7 +57,7 @@ struct Listed {
     proof_cache: ProofCache,
     confirmer: Confirmer,
     /// The prover and the proof cache for others' confirmations.
-    notary: (Prover, ProofCache),
+    confirmations: (Prover, ProofCache),
     sleep: Sleep,
     observer: Observer,
     rejoin: RejoinPolicy,
@@ -197,7 +197,7 @@ impl Detector {
             listed.aggregator.poll().or_else(|| listed.observer.poll().map(Notice::Unanswered));
         let notice = notice.or_else(|| mem::take(&mut listed.new_proof).then_some(Notice::Proof));
         notice.or_else(|| {
-            mem::take(&mut listed.notary.0.awaits_decision).then_some(Notice::Undecided)
+            mem::take(&mut listed.confirmations.0.awaits_decision).then_some(Notice::Undecided)
         })
     }
 
@@ -244,7 +244,7 @@ impl Listed {
             poller: Poller::default(),
             proof_cache: ProofCache::default(),
             confirmer: Confirmer::default(),
-            notary: (Prover::default(), ProofCache::of(Grade::Confirmation)),
+            confirmations: (Prover::default(), ProofCache::of(Grade::Confirmation)),
             sleep: Sleep::default(),
             observer: Observer::default(),
             rejoin: RejoinPolicy::default(),
@@ -274,7 +274,7 @@ impl Listed {
             self.renewer.discount(cx.now, span);
             self.prover.discount(cx.now, span);
             self.confirmer.discount(cx.now, span);
-            self.notary.0.discount(cx.now, span);
+            self.confirmations.0.discount(cx.now, span);
             self.site_monitors.iter_mut().for_each(|site_monitor| site_monitor.discount(span));
         }
         input(self, cx);
@@ -285,7 +285,7 @@ impl Listed {
         }
         let proofs =
             self.renewer.deadline().min(self.prover.deadline()).min(self.poller.deadline());
-        let proofs = proofs.min(self.confirmer.deadline()).min(self.notary.0.deadline());
+        let proofs = proofs.min(self.confirmer.deadline()).min(self.confirmations.0.deadline());
         let others =
             proofs.min(self.observer.deadline()).min(self.prober.deadline()).min(self.warm.1);
         self.deadline = self
@@ -310,8 +310,8 @@ impl Listed {
         assert!(old.version() <= dcx.view.version(), "views never go back");
         dcx.newest = dcx.newest.max(dcx.view.version());
         self.new_proof |= self.confirmer.on_view(dcx, &old, cx.now);
-        self.notary.1.on_view(dcx);
-        self.notary.0.on_view(cx, dcx, &mut self.notary.1, &old);
+        self.confirmations.1.on_view(dcx);
+        self.confirmations.0.on_view(cx, dcx, &mut self.confirmations.1, &old);
         self.proof_cache.on_view(dcx);
         self.prover.on_view(cx, dcx, &mut self.proof_cache, &old);
         let duties = Duties::of(dcx);
@@ -386,7 +386,7 @@ impl Listed {
                 self.prober.on_pong(cx, dcx, peer, asked);
                 self.poller.on_pong(cx, dcx, vote, asked);
                 self.prover.on_pong(cx, dcx, &mut self.proof_cache, vote, asked);
-                self.notary.0.on_pong(cx, dcx, &mut self.notary.1, vote, asked);
+                self.confirmations.0.on_pong(cx, dcx, &mut self.confirmations.1, vote, asked);
                 for site_monitor in &mut self.site_monitors {
                     if dcx.view.member(peer).is_some_and(|member| member.site == site_monitor.site)
                     {
@@ -408,7 +408,7 @@ impl Listed {
                 }
             }
             DetectorMessage::Confirm(stamp) => {
-                let (prover, proof_cache) = &mut self.notary;
+                let (prover, proof_cache) = &mut self.confirmations;
                 prover.on_prove(cx, dcx, proof_cache, question(stamp, Duration::ZERO));
             }
             DetectorMessage::Confirmed { stamp, roster, newest } => {
@@ -427,7 +427,14 @@ impl Listed {
                 let vote = |peer| Vote { peer, voted: voted(newest, ahead.contains(&peer)) };
                 let (votes, timing) = (|| peers.iter().copied().map(vote), Timing { asked, lead });
                 self.prover.on_counted(cx, dcx, &mut self.proof_cache, peer, timing, votes());
-                self.notary.0.on_counted(cx, dcx, &mut self.notary.1, peer, timing, votes());
+                self.confirmations.0.on_counted(
+                    cx,
+                    dcx,
+                    &mut self.confirmations.1,
+                    peer,
+                    timing,
+                    votes(),
+                );
             }
             DetectorMessage::Suspect(suspected) => {
                 let is_last = self.observer.is_last(dcx);
@@ -440,11 +447,11 @@ impl Listed {
             DetectorMessage::SuspectSite { site, as_of } => {
                 self.aggregator.on_suspect_site(cx, dcx, peer, site, as_of);
             }
-            DetectorMessage::Testify { target, stamp } => {
-                self.prober.on_testify(cx, dcx, peer, target, stamp)
+            DetectorMessage::RequestProbe { target, stamp } => {
+                self.prober.on_request_probe(cx, dcx, peer, target, stamp)
             }
-            DetectorMessage::Testified { target, stamp, probe_result } => {
-                self.prober.on_testified(cx, dcx, peer, target, stamp, probe_result);
+            DetectorMessage::ProbeReport { target, stamp, probe_result } => {
+                self.prober.on_probe_report(cx, dcx, peer, target, stamp, probe_result);
             }
             DetectorMessage::SuspectMachine { peer: suspected, since } => {
                 if !self.prober.is_spared(now, &dcx.view, suspected) {
@@ -479,7 +486,7 @@ impl Listed {
         self.renewer.tick(cx, dcx, self.observer.neighbours());
         self.prover.tick(cx, dcx, &mut self.proof_cache, self.renewer.lenience(dcx));
         self.confirmer.tick(cx, dcx, self.renewer.has_majority(cx.now));
-        self.notary.0.tick(cx, dcx, &mut self.notary.1, self.renewer.lenience(dcx));
+        self.confirmations.0.tick(cx, dcx, &mut self.confirmations.1, self.renewer.lenience(dcx));
         self.poller.tick(cx, dcx);
         self.observer.tick(cx, dcx, self.renewer.has_majority(cx.now));
         self.prober.tick(cx, dcx);

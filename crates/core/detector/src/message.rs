@@ -66,9 +66,9 @@ pub enum DetectorMessage {
     SuspectSite { site: SiteId, as_of: ViewVersion },
     /// To a helper or a bystander: the target's kernel has stopped acknowledging its monitor's
     /// probes.
-    Testify { target: PeerId, stamp: Stamp },
+    RequestProbe { target: PeerId, stamp: Stamp },
     /// What the helper found.
-    Testified { target: PeerId, stamp: Stamp, probe_result: ProbeResult },
+    ProbeReport { target: PeerId, stamp: Stamp, probe_result: ProbeResult },
     /// To an aggregator: this peer's machine acknowledges neither the sender nor its helpers.
     SuspectMachine { peer: PeerId, since: ViewVersion },
     /// To the sender's monitor: its machine is overloaded, and may drop probes.

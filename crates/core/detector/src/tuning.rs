@@ -24,7 +24,7 @@ pub struct Tuning {
     /// How often a monitor probes its target's kernel.
     pub probe: Duration,
     /// How long past its round trip a challenged site may stay silent.
-    pub site_patience: Duration,
+    pub site_timeout: Duration,
     /// The age at which a peer asks for a new proof.
     pub renew: Duration,
     /// The oldest proof that will do as the new one.
@@ -51,7 +51,7 @@ impl Default for Tuning {
             sizeable_site: 8,
             site_ping: ms(100),
             probe: ms(200),
-            site_patience: ms(150),
+            site_timeout: ms(150),
             renew: ms(1400),
             proof_reuse: ms(800),
             poll_reuse: ms(500),
@@ -73,7 +73,7 @@ impl Tuning {
             keep_warm: rng.between(ms(2000), ms(20_000)),
             sizeable_site: rng.pick(&[2, 4, 8, 8, 1000]),
             site_ping: rng.between(ms(80), ms(500)),
-            site_patience: rng.between(ms(80), ms(1500)),
+            site_timeout: rng.between(ms(80), ms(1500)),
             renew: rng.between(ms(1100), ms(1700)),
             proof_reuse: rng.between(ms(300), ms(900)),
             poll_reuse: rng.between(ms(0), ms(600)),

@@ -6,9 +6,9 @@ use selvedge_types::{Duration, Rng};
 #[derive(Clone, Debug)]
 pub struct Tuning {
     /// How long a peer may take to acknowledge a submission before the next in rank is tried.
-    pub patience: Duration,
+    pub timeout: Duration,
     /// How long a delegate may take before another is tried as well.
-    pub delegate_patience: Duration,
+    pub delegate_timeout: Duration,
     /// How many delegates of each group get a call at first.
     pub delegates: usize,
     /// How long a delegate holds votes while it expects more.
@@ -30,7 +30,7 @@ pub struct Tuning {
     /// How long a listed process may be silent before one at another address takes its place.
     pub duplicate_check: Duration,
     /// How long an orderly stop waits for a view that shows it.
-    pub stop_patience: Duration,
+    pub stop_timeout: Duration,
     /// The journal is rewritten once it is this much larger than two snapshots.
     pub compact_bytes: u64,
     /// Past this backlog of unwritten bytes the peer stops recording views, and so stops voting.
@@ -47,8 +47,8 @@ impl Default for Tuning {
     fn default() -> Tuning {
         let ms = Duration::from_millis;
         Tuning {
-            patience: ms(450),
-            delegate_patience: ms(300),
+            timeout: ms(450),
+            delegate_timeout: ms(300),
             delegates: 2,
             gather_votes: ms(4),
             direct_roster: 32,
@@ -59,7 +59,7 @@ impl Default for Tuning {
             conviction_life: ms(2000),
             stuck_after: ms(2000),
             duplicate_check: ms(5000),
-            stop_patience: ms(1500),
+            stop_timeout: ms(1500),
             compact_bytes: 256 << 10,
             backlog_bytes: 4 << 20,
             journal: Default::default(),
@@ -74,8 +74,8 @@ impl Tuning {
     pub fn draw(rng: &mut Rng) -> Tuning {
         let mut ms = |choices: &[u64]| Duration::from_millis(rng.pick(choices));
         Tuning {
-            patience: ms(&[150, 450, 700]),
-            delegate_patience: ms(&[80, 300, 500]),
+            timeout: ms(&[150, 450, 700]),
+            delegate_timeout: ms(&[80, 300, 500]),
             gather_votes: ms(&[0, 4, 30]),
             batch_lull: ms(&[0, 25, 100]),
             batch_limit: ms(&[100, 800]),

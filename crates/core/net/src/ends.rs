@@ -31,8 +31,8 @@ const SILENCE_COUNTS_FOR: Duration = Duration::from_secs(4);
 enum Watch {
     #[default]
     Idle,
-    /// It has been given a frame, and is pinged unless it is heard within `patience`.
-    Listening { patience: Duration },
+    /// It has been given a frame, and is pinged unless it is heard within `timeout`.
+    Listening { timeout: Duration },
     /// It has been pinged. `is_excused` once this process's own timer has been late.
     Pinged { is_excused: bool },
 }
@@ -103,7 +103,7 @@ impl Ends {
             Watch::Listening { .. } if end.has_taken(end.given) => {
                 self.set(peer, Watch::Idle, Time::NEVER)
             }
-            watch @ Watch::Listening { patience } => self.set(peer, watch, now + patience),
+            watch @ Watch::Listening { timeout } => self.set(peer, watch, now + timeout),
             _ => {}
         }
     }
@@ -173,8 +173,8 @@ impl Ends {
         let is_near = end.rtt.min().is_some_and(|min| min < WIDE_AREA);
         let is_fresh = is_near && end.heard.is_some_and(|heard| now - heard < FRESH);
         if matches!(end.watch, Watch::Idle) && !is_fresh {
-            let patience = round_trip.or(end.rtt.min()).unwrap_or_default() + FRESH;
-            self.set(peer, Watch::Listening { patience }, now + patience);
+            let timeout = round_trip.or(end.rtt.min()).unwrap_or_default() + FRESH;
+            self.set(peer, Watch::Listening { timeout }, now + timeout);
         }
     }
 

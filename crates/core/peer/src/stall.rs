@@ -2,7 +2,7 @@
 
 use selvedge_types::{Duration, Time};
 
-/// The peer looks this often while a write is out, so a longer gap than `PAUSE` was its own.
+/// The peer looks this often while a write is out, so a longer silence than `PAUSE` was its own.
 const LOOK: Duration = Duration::from_millis(800);
 const PAUSE: Duration = Duration::from_millis(1200);
 

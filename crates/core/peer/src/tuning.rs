@@ -45,12 +45,12 @@ impl Tuning {
 #[derive(Clone, Copy, Debug)]
 pub struct DataPlaneTuning {
     /// How long a request waits for a view, a proof or an activation before it is refused.
-    pub patience: Duration,
+    pub timeout: Duration,
     /// How long a seal, an append or an anti-entropy question waits before it is sent again.
     pub resend: Duration,
     /// The time between one fellow holder's round of anti-entropy and the next, where nothing waits
     /// for it.
-    pub question_gap: Duration,
+    pub question_interval: Duration,
     /// How long the source of a role's log may be silent before another may take over.
     pub pull_timeout: Duration,
     /// How long after a write its slot is compared with the other holders' copies.
@@ -83,9 +83,9 @@ pub struct DataPlaneTuning {
 impl Default for DataPlaneTuning {
     fn default() -> DataPlaneTuning {
         DataPlaneTuning {
-            patience: Duration::from_secs(1),
+            timeout: Duration::from_secs(1),
             resend: Duration::from_millis(400),
-            question_gap: Duration::from_millis(20),
+            question_interval: Duration::from_millis(20),
             pull_timeout: Duration::from_secs(3),
             audit_after: Duration::from_secs(20),
             yield_after: Duration::from_secs(8),
@@ -108,9 +108,9 @@ impl DataPlaneTuning {
         let usual = DataPlaneTuning::default();
         let ms = Duration::from_millis;
         DataPlaneTuning {
-            patience: rng.between(ms(300), ms(1500)),
+            timeout: rng.between(ms(300), ms(1500)),
             resend: rng.between(ms(150), ms(600)),
-            question_gap: rng.pick(&[ms(0), ms(20), ms(100)]),
+            question_interval: rng.pick(&[ms(0), ms(20), ms(100)]),
             audit_after: rng.between(ms(500), ms(10_000)),
             tail_bytes: rng.pick(&[0, 1 << 10, usual.tail_bytes]),
             page_bytes: rng.pick(&[2 << 10, 16 << 10, usual.page_bytes]),

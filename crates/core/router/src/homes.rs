@@ -37,7 +37,7 @@ const FILE_READS: u8 = 3;
 
 /// How much longer such a reader waits for a peer of its own site. Many of them keep that peer busy,
 /// and passing it over costs the site's line about as long.
-pub(crate) const FILE_PATIENCE: Duration = Duration::from_millis(80);
+pub(crate) const FILE_TIMEOUT: Duration = Duration::from_millis(80);
 
 /// A peer's claim to be a chunk's home. It depends on no view, and no two peers tie.
 pub(crate) fn score(hash: &Hash, peer: PeerId) -> u64 {

@@ -36,7 +36,7 @@ impl Failures {
 
     /// Whether a run of failed reads has lasted so long that it may never end.
     pub fn is_hopeless(&self, now: Time) -> bool {
-        self.since().is_some_and(|since| now - since >= crate::READ_PATIENCE)
+        self.since().is_some_and(|since| now - since >= crate::READ_TIMEOUT)
     }
 
     pub fn is_failing(&self) -> bool {

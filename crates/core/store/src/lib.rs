@@ -7,18 +7,18 @@
 
 extern crate alloc;
 
+mod bandwidth;
 mod block;
 mod failures;
 mod journal;
-mod pace;
 mod segments;
 mod space;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod tuning;
 
+pub use bandwidth::Bandwidth;
 pub use journal::{Journal, JournalEnd, JournalNotice, Lsn};
-pub use pace::Pace;
 pub use segments::{Extent, Presence, SegmentNotice, Segments, Span, Stats, Summary, has_segment};
 pub use space::Space;
 pub use tuning::Tuning;
@@ -46,7 +46,7 @@ pub const PLANTED: &[&str] = &[
 const READ_TRIES: u8 = 3;
 
 /// How long a start tries to read a file at least, before it may go on without it.
-const READ_PATIENCE: Duration = Duration::from_secs(120);
+const READ_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Why a file operation did not give what was asked for.
 fn cause(result: Result<DiskReply, DiskError>) -> String {

@@ -30,7 +30,7 @@ pub struct Tuning {
     /// The most moves that one view starts.
     pub moves_per_view: u32,
     /// How long a move waits for a holder that is down.
-    pub move_patience: Duration,
+    pub down_holder_timeout: Duration,
     /// How long any move may take.
     pub move_timeout: Duration,
     /// How many of the latest takedowns a view lists. A cache that has missed more empties itself.
@@ -52,7 +52,7 @@ impl Default for Tuning {
             quiet: Duration::from_secs(2),
             moves_per_peer: 16,
             moves_per_view: 1 << 16,
-            move_patience: Duration::from_secs(30),
+            down_holder_timeout: Duration::from_secs(30),
             move_timeout: Duration::from_secs(6 * 3600),
             listed_takedowns: 1024,
         }
@@ -77,7 +77,7 @@ impl Tuning {
             quiet: rng.between(ms(0), ms(2000)),
             moves_per_peer: rng.pick(&[1, 4, 16, 1024]),
             moves_per_view: rng.pick(&[64, 1 << 16]),
-            move_patience: rng.between(ms(100), ms(10_000)),
+            down_holder_timeout: rng.between(ms(100), ms(10_000)),
             move_timeout: rng.between(ms(20_000), ms(120_000)),
             listed_takedowns: (history as u64 / 16).min(3),
         }

@@ -10,7 +10,7 @@ use selvedge_types::operation::{Done, Operation, Topic};
 use serde_json::{Map, Value, json};
 
 /// How long a survey waits for each peer.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The event loop turns.
 pub async fn alive(gateway: &Gateway) -> Answer {
@@ -39,7 +39,7 @@ pub async fn sites(gateway: &Gateway) -> Answer {
     let view = gateway.view().await?;
     let kind = async |&peer: &_| {
         let asked = gateway.peer.execute(Operation::Inspect { peer, topic: Topic::Status });
-        let Ok(Ok(Done::Report(json))) = tokio::time::timeout(PATIENCE, asked).await else {
+        let Ok(Ok(Done::Report(json))) = tokio::time::timeout(TIMEOUT, asked).await else {
             return None;
         };
         Some((peer, serde_json::from_slice::<Value>(&json).ok()?))

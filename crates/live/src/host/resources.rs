@@ -39,11 +39,11 @@ impl Resources {
             let mut answer = tokio::task::spawn_blocking(move || resource.apply(&effect));
             let mut waited = Duration::ZERO;
             loop {
-                let patience = waited.max(SLOW);
-                if let Ok(answer) = tokio::time::timeout(patience, &mut answer).await {
+                let timeout = waited.max(SLOW);
+                if let Ok(answer) = tokio::time::timeout(timeout, &mut answer).await {
                     return answer.unwrap_or_else(|panic| Err(panic.to_string()));
                 }
-                waited += patience;
+                waited += timeout;
                 tracing::warn!("the resource {name:?} has kept {role} waiting for {waited:?}");
             }
         }

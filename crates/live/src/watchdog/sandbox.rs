@@ -13,7 +13,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 /// How long the event loop waits for a read that has begun.
-const PATIENCE: Duration = Duration::from_millis(40);
+const TIMEOUT: Duration = Duration::from_millis(40);
 const STACK_BYTES: usize = 8 << 20;
 /// With so many threads left behind, no more reads are tried.
 const MOST_LEFT: usize = 8;
@@ -34,9 +34,9 @@ pub fn run(role: &RoleId, read: Read) -> Option<Result<Bytes, RoleError>> {
         let _ = end.send(crash::within(Place::Sandbox, read));
     });
     let (thread, id) = (thread.ok()?, begun.recv().ok()?);
-    let Ok(result) = ended.recv_timeout(PATIENCE) else {
+    let Ok(result) = ended.recv_timeout(TIMEOUT) else {
         let _ = rustix::process::setpriority_process(Some(id), LOWEST_PRIORITY);
-        tracing::warn!("a read of {role} took over {PATIENCE:?} here, and is left to its owner");
+        tracing::warn!("a read of {role} took over {TIMEOUT:?} here, and is left to its owner");
         LEFT.with_borrow_mut(|left| left.push((role.clone(), thread)));
         return None;
     };

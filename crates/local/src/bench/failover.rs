@@ -15,7 +15,7 @@ use std::time::Instant;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-const GAP: Duration = Duration::from_millis(10);
+const INTERVAL: Duration = Duration::from_millis(10);
 
 /// The times from `kill -9` of a peer.
 #[derive(Clone, Debug, Serialize)]
@@ -50,7 +50,7 @@ pub fn measure(rig: &mut Rig, via: Via) -> Result<Resumption> {
             let survivor = index + 1 + count % 2;
             let mut frontend = Frontend::open(via, &client, &rig.fleet.folder, survivor).await?;
             updates.spawn(async move { frontend.list(role, "append", value(role, 1)).await });
-            let Ok(Some(ended)) = timeout(GAP, updates.join_next()).await else { continue };
+            let Ok(Some(ended)) = timeout(INTERVAL, updates.join_next()).await else { continue };
             ended??;
             let (first_s, roles) = (killed.elapsed().as_secs_f64(), owned.len());
             let owned = owned.clone();

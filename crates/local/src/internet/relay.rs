@@ -148,9 +148,9 @@ impl Outbound {
         let (relay, mut buffer) = (self.relay.clone(), vec![0; SITE_MTU]);
         let (mut events, mut readable) = (Events::with_capacity(256), Vec::new());
         while !relay.is_stopped.load(Relaxed) {
-            let patience = if readable.is_empty() { LONGEST_SLEEP } else { Duration::ZERO };
+            let timeout = if readable.is_empty() { LONGEST_SLEEP } else { Duration::ZERO };
             // It fails only when a signal interrupts it.
-            _ = poll.poll(&mut events, Some(patience));
+            _ = poll.poll(&mut events, Some(timeout));
             readable.extend(events.iter().map(|event| event.token().0));
             readable.sort_unstable();
             readable.dedup();

@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 /// Every host reads the same few peers, so that one is likely to have answered them all.
 const REFERENCES: usize = 3;
 const SAMPLES: usize = 5;
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 const MILLISECOND: i64 = 1_000_000;
 
 /// A peer's clock less this host's, in nanoseconds. The bounds hold however the delay was split
@@ -36,7 +36,7 @@ pub async fn read_clocks(client: &Client) -> Vec<Reading> {
                     readings.extend(read(&client, peer).await);
                 }
             };
-            _ = tokio::time::timeout(PATIENCE, sample).await;
+            _ = tokio::time::timeout(TIMEOUT, sample).await;
             readings.into_iter().min_by_key(|reading| reading.most - reading.least)
         });
     }

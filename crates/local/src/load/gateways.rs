@@ -8,7 +8,7 @@ use hyper::{Request, Response, StatusCode};
 use hyper_util::client::legacy::{Client, connect::HttpConnector};
 use hyper_util::rt::TokioExecutor;
 use parking_lot::Mutex;
-use selvedge_scenario::PATIENCE;
+use selvedge_scenario::TIMEOUT;
 use selvedge_types::net::SocketAddr;
 use selvedge_types::operation::{Done, Failure, Invocation, Operation, Outcome};
 use selvedge_types::{Bytes, Duration, Generation, Time};
@@ -101,7 +101,7 @@ impl Gateways {
     pub async fn execute(&self, operation: Operation) -> Outcome {
         let series = matches!(operation, Operation::Call { .. }).then(|| self.take_series());
         let key = series.as_ref().map(|it| format!("selvedge-series:{}:{}", it.name, it.number));
-        let (deadline, addresses) = (now() + PATIENCE, &self.options.addresses);
+        let (deadline, addresses) = (now() + TIMEOUT, &self.options.addresses);
         let mut error = String::from("no gateway is in service");
         while now() < deadline {
             let Some(gateway) = self.choose() else {

@@ -26,7 +26,7 @@ use workers::Workers;
 const TICK: Duration = Duration::from_millis(5);
 
 /// A fabric that has come no closer to serving for this long never will.
-const FOUNDING_PATIENCE: Duration = Duration::from_secs(60);
+const FOUNDING_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// From the end of the preload to the load, so that every worker has its cue in time.
 const LEAD: Duration = Duration::from_millis(500);
@@ -135,7 +135,7 @@ impl Run {
             let (fleet, founders) = (&self.stage.fleet, self.workload.topology().founders());
             let awaited = fleet.awaited();
             let (has_lost_one, is_stuck) =
-                (fleet.running().count() < founders, now() - progress.1 > FOUNDING_PATIENCE);
+                (fleet.running().count() < founders, now() - progress.1 > FOUNDING_TIMEOUT);
             if has_lost_one || is_stuck {
                 let awaited = awaited.unwrap_or("no client got a view".into());
                 return Ok(Err(format!("the fabric never served: {awaited}")));

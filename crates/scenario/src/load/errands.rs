@@ -3,7 +3,7 @@
 use super::bodies::Chunk;
 use super::list::{self, Page};
 use super::site::put_chunk;
-use super::{Findings, Mark, PATIENCE, Part, SiteRecord, Source, Value, Workload};
+use super::{Findings, Mark, Part, SiteRecord, Source, TIMEOUT, Value, Workload};
 use selvedge_types::operation::{Done, Operation, Outcome};
 use selvedge_types::{Duration, Hash, OpId, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -125,7 +125,7 @@ impl Errands {
 
     /// When nothing has succeeded for this long, the fabric is not coming back.
     fn hopeless_at(&self) -> Time {
-        self.last_success.map_or(Time(0), |at| at + self.persistence + PATIENCE * 3)
+        self.last_success.map_or(Time(0), |at| at + self.persistence + TIMEOUT * 3)
     }
 
     fn abandon(&mut self, cause: &str) {

@@ -18,7 +18,7 @@ use selvedge_types::operation::{Operation, Outcome};
 use selvedge_types::{Duration, OpId, Time};
 
 /// How long a client retries, and the latency that a failed request counts as.
-pub const PATIENCE: Duration = Duration::from_secs(10);
+pub const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The operations of one site's client in one stage of a run. The stages use different ids.
 pub trait Source: Send {

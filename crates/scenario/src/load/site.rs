@@ -2,7 +2,7 @@
 
 use super::bodies::Chunk;
 use super::list::{self, Page};
-use super::{End, Kind, Mark, PATIENCE, Part, Reply, Request, SiteRecord, Source, Value, Workload};
+use super::{End, Kind, Mark, Part, Reply, Request, SiteRecord, Source, TIMEOUT, Value, Workload};
 use crate::stream;
 use selvedge_types::operation::{Done, Failure, Operation, Outcome};
 use selvedge_types::{Duration, Hash, OpId, Rng, Table, Time};
@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 const RECENT: Duration = Duration::from_secs(1);
 
-/// How long after its patience a client that has said nothing is given up on.
+/// How long after its timeout a client that has said nothing is given up on.
 const OVERDUE: Duration = Duration::from_secs(5);
 
 const MOST_CAUSES: usize = 32;
@@ -206,7 +206,7 @@ impl Source for SiteLoad {
                 (role as u32, list::append(workload.roles[role].clone(), workload.salt, value.0))
             }
         };
-        let (lag_us, latency_us) = (micros(now.0 - due.0), PATIENCE.as_micros() as u32);
+        let (lag_us, latency_us) = (micros(now.0 - due.0), TIMEOUT.as_micros() as u32);
         self.record.requests.push(Request { due, lag_us, latency_us, key, kind, end: End::Open });
         self.open += 1;
         self.give_up = self.give_up.max(now);
@@ -239,7 +239,7 @@ impl Source for SiteLoad {
     fn deadline(&self) -> Time {
         match (self.next_due, self.open) {
             (Time::NEVER, 0) => self.give_up,
-            (Time::NEVER, _) => self.give_up + PATIENCE + OVERDUE,
+            (Time::NEVER, _) => self.give_up + TIMEOUT + OVERDUE,
             (due, _) => due,
         }
     }

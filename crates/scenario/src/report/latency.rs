@@ -1,6 +1,6 @@
 //! Counts and exact percentiles of requests.
 
-use crate::{End, PATIENCE, Request};
+use crate::{End, Request, TIMEOUT};
 use serde::Serialize;
 
 /// The requests of one kind.
@@ -25,7 +25,7 @@ pub(super) struct Sample {
 impl Sample {
     pub fn add(&mut self, request: &Request) {
         let is_ok = request.end == End::Ok;
-        self.micros.push(if is_ok { request.latency_us } else { PATIENCE.as_micros() as u32 });
+        self.micros.push(if is_ok { request.latency_us } else { TIMEOUT.as_micros() as u32 });
         self.ok += u64::from(is_ok);
     }
 

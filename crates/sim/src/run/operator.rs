@@ -9,7 +9,7 @@ use selvedge_types::OpId;
 use selvedge_types::operation::{Operation, Order};
 
 /// Between two looks. The order is given when two in a row show the fabric waiting.
-const PATIENCE: Nanos = 5 * SECOND;
+const TIMEOUT: Nanos = 5 * SECOND;
 
 /// How many peers are told, since a fabric that can't agree on views passes little on.
 const PEERS_TOLD: usize = 3;
@@ -42,8 +42,7 @@ impl Runner<'_> {
         let mut statuses = (0..world.shared.net.peers).filter_map(|peer| world.status(peer));
         let is_waiting = statuses.any(|status| waits_for(&status, name));
         let is_stuck = is_waiting && operator.was_waiting;
-        (operator.next_look, operator.was_waiting) =
-            (world.now + PATIENCE, is_waiting && !is_stuck);
+        (operator.next_look, operator.was_waiting) = (world.now + TIMEOUT, is_waiting && !is_stuck);
         // An order would hide a wait that the fabric must end by itself.
         let unaided = || Outlook { has_operator: false, ..self.outlook() };
         if is_stuck && !unaided().is_whole(self.checkers.chain.newest()) {

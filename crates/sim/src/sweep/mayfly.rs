@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// How many of a run's sites call them.
 const BUSY_SITES: u32 = 2;
 /// How long after the faults a timer may still be late.
-const PATIENCE: Duration = Duration::from_secs(90);
+const TIMEOUT: Duration = Duration::from_secs(90);
 
 const NOTES: Map<u64, ()> = Map::new("notes");
 
@@ -150,7 +150,7 @@ impl Workload for Mayflies {
     }
 
     async fn check(&self, user: User, diaries: Vec<Diary>) -> Verdict {
-        let give_up = user.now() + PATIENCE;
+        let give_up = user.now() + TIMEOUT;
         for Diary { lives, mut witness, alarms } in
             diaries.into_iter().filter(|it| !it.lives.is_empty())
         {

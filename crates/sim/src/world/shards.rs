@@ -15,7 +15,7 @@ use std::sync::{Mutex, PoisonError, TryLockError};
 
 /// How often a thread looks at its own shard before it runs the one that holds it up. This is some
 /// tens of microseconds, after which the other shard's thread is likely not to have a core.
-const PATIENCE: u32 = 300;
+const TIMEOUT: u32 = 300;
 
 struct Shard {
     site: usize,
@@ -50,7 +50,7 @@ impl Shards {
         while own.reached() != NEVER {
             let slowest = self.slowest_besides(own);
             let helps = slowest.reached().saturating_add(LOCAL_LATENCY) <= own.reached();
-            if helps && !is_alone && waited < PATIENCE {
+            if helps && !is_alone && waited < TIMEOUT {
                 waited += 1;
                 std::hint::spin_loop();
                 continue;

@@ -7,7 +7,7 @@ use selvedge::{CallError, Duration, Failure};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// How long messages and audits that are still under way get to end.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) async fn check(user: &User, mesh: Mesh, records: Vec<Record>) -> Verdict {
     let mut all = Record::default();
@@ -16,7 +16,7 @@ pub(super) async fn check(user: &User, mesh: Mesh, records: Vec<Record>) -> Verd
         merge(&mut all.requested, record.requested);
         merge(&mut all.completed, record.completed);
     }
-    let deadline = user.now() + PATIENCE;
+    let deadline = user.now() + TIMEOUT;
     let datasets = all.published.iter().map(|(dataset, published)| {
         by(user, deadline, move || check_dataset(user, mesh, dataset, published))
     });

@@ -73,12 +73,12 @@ impl Confirmer {
         }
         self.wanted.take_if(|wanted| now - *wanted > PROOF_LIFE);
         // The delegate may wait for its own turn to ask, and so may each group's.
-        let patience = dcx.hedge() * 4;
-        self.next_ask = now + if has_majority { patience + dcx.spacing() } else { dcx.hedge() };
+        let timeout = dcx.hedge() * 4;
+        self.next_ask = now + if has_majority { timeout + dcx.spacing() } else { dcx.hedge() };
         if self.wanted.is_some() && has_majority {
             self.asked = Some(now);
             self.fresh_limit.started(now, dcx);
-            for delegate in choose_provers(cx, dcx, &self.delegates, true, patience) {
+            for delegate in choose_provers(cx, dcx, &self.delegates, true, timeout) {
                 self.delegates.asked(cx, delegate);
                 dcx.send(cx, delegate, DetectorMessage::Confirm(dcx.stamp(now)));
             }

@@ -30,7 +30,7 @@ impl Lenders {
         dcx: &DetectorCx,
         neighbours: impl Iterator<Item = PeerId>,
         waited: Duration,
-        patience: Duration,
+        timeout: Duration,
         has_proof: bool,
     ) -> Vec<PeerId> {
         let (hedge, mut chosen) = (dcx.hedge(), Vec::new());
@@ -39,7 +39,7 @@ impl Lenders {
             self.next_neighbours = cx.now + rest;
             chosen.extend(neighbours.chain(self.helper));
         }
-        if waited >= patience + hedge && self.next_others <= cx.now {
+        if waited >= timeout + hedge && self.next_others <= cx.now {
             self.next_others = cx.now + rest;
             chosen.extend(mates(dcx, 2));
             self.in_vain = if has_proof { 0 } else { self.in_vain.wrapping_add(1) };
@@ -50,7 +50,7 @@ impl Lenders {
                 chosen.push(cx.rng.pick(dcx.view.succession()));
             }
         }
-        if has_proof && waited >= patience + hedge * 2 && self.next_last_call <= cx.now {
+        if has_proof && waited >= timeout + hedge * 2 && self.next_last_call <= cx.now {
             // The proof is about to lapse. The poller is busy, but its link is open.
             self.next_last_call = cx.now + PROOF_LIFE;
             chosen.extend(

@@ -253,7 +253,7 @@ impl Prover {
         let usual = self.delegates.usual_delay(dcx, cx.now);
         let is_slow = usual * 2 > hedge;
         let answer = (usual * 3).min(hedge * MOST_HEDGES).max(hedge - hedge / 16) + lenience;
-        let patience = match is_slow || !lenience.is_zero() {
+        let timeout = match is_slow || !lenience.is_zero() {
             true => DelegateTimeouts::wary(dcx, answer),
             false => DelegateTimeouts::brisk(answer, if self.stalls > 1 { 3 } else { 1 }),
         };
@@ -268,7 +268,7 @@ impl Prover {
             let candidates = delegates(&view, group).filter(|it| may_serve(it) && !is_spent(it));
             // While rounds succeed without a group, trying all its members would only open links.
             let most = if dcx.is_large() && retries == 0 { WINDOW } else { usize::MAX };
-            for delegate in self.delegates.choose(cx, dcx, candidates.take(most), patience) {
+            for delegate in self.delegates.choose(cx, dcx, candidates.take(most), timeout) {
                 if retries == 0 || !self.delegates.was_asked(delegate, began) {
                     self.delegates.asked(cx, delegate);
                     dcx.send(cx, delegate, DetectorMessage::Count { stamp, max_lead });

@@ -10,7 +10,7 @@ use alloc::vec::Vec;
 use selvedge_types::{Cx, Duration, PeerId, Time};
 use selvedge_view::View;
 
-/// What a peer of a large fabric adds to its patience until its first proof. Haste is for keeping a
+/// What a peer of a large fabric adds to its timeout until its first proof. Haste is for keeping a
 /// proof, and at a founding further delegates would only add their links to the load.
 const FIRST_LENIENCE: Duration = Duration::from_secs(3);
 /// How many other groups' provers a peer turns to.
@@ -110,13 +110,13 @@ impl Renewer {
         }
         let waited = now - *self.trying.get_or_insert(now);
         // A renewal gives the delegate time to get round a late group, as lenders bridge the wait.
-        let patience = hedge * if wanted.is_some() { 1 } else { 2 } + self.lenience(dcx);
+        let timeout = hedge * if wanted.is_some() { 1 } else { 2 } + self.lenience(dcx);
         let since_wanted = now - wanted.unwrap_or_default();
 
         let max_lead = since_wanted.min(dcx.tuning.proof_reuse);
-        let pressed = wanted.is_some() || waited > patience;
-        let patience_left = if pressed { hedge + self.lenience(dcx) } else { patience };
-        for delegate in choose_provers(cx, dcx, &self.delegates, pressed, patience_left) {
+        let pressed = wanted.is_some() || waited > timeout;
+        let timeout_left = if pressed { hedge + self.lenience(dcx) } else { timeout };
+        for delegate in choose_provers(cx, dcx, &self.delegates, pressed, timeout_left) {
             self.delegates.asked(cx, delegate);
             dcx.send(cx, delegate, DetectorMessage::Prove { stamp, max_lead });
         }
@@ -125,7 +125,7 @@ impl Renewer {
         let better = age.min(PROOF_LIFE).saturating_sub(dcx.tuning.hedge * 2);
         let max_lead = if age < dcx.tuning.renew { since_wanted.min(better) } else { better };
         let has_proof = self.has_majority(now);
-        for lender in self.lenders.choose(cx, dcx, neighbours, waited, patience, has_proof) {
+        for lender in self.lenders.choose(cx, dcx, neighbours, waited, timeout, has_proof) {
             cx.mark("watch-proof-borrowed");
             dcx.send(cx, lender, DetectorMessage::Borrow { stamp, max_lead });
         }
@@ -185,14 +185,14 @@ pub(super) fn choose_provers(
     dcx: &DetectorCx,
     delegates: &Delegates,
     pressed: bool,
-    patience: Duration,
+    timeout: Duration,
 ) -> Vec<PeerId> {
     let DetectorCx { view, tuning, me, .. } = dcx;
     let most = if pressed { tuning.direct_fresh_roster } else { 0 }.max(tuning.direct_roster);
     if view.roster_len() <= most || cx.rare("watch-own-relay") {
         return [*me].into();
     }
-    delegates.choose(cx, dcx, provers(view, *me), DelegateTimeouts::wary(dcx, patience))
+    delegates.choose(cx, dcx, provers(view, *me), DelegateTimeouts::wary(dcx, timeout))
 }
 
 /// A group's first delegate polls it, so the second makes its proofs, which halves the load.

@@ -99,7 +99,7 @@ impl Investigation {
         let stamp = dcx.stamp(cx.now);
         let bystanders = targets::bystanders(&dcx.view, self.target, dcx.me);
         for &peer in self.awaited.iter().chain(&bystanders) {
-            dcx.send(cx, peer, DetectorMessage::Testify { target: self.target, stamp });
+            dcx.send(cx, peer, DetectorMessage::RequestProbe { target: self.target, stamp });
         }
         renewer.want(dcx, cx.now);
         // Opening the links now keeps the handshakes out of the time to a conviction.

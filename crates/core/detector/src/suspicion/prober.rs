@@ -4,7 +4,7 @@
 //! backlog, and data would close its window, and both would then look like silence.
 
 use super::investigation::Investigation;
-use super::targets::{self, Duty};
+use super::targets::{self, ProbeDuty};
 use crate::context::DetectorCx;
 use crate::quorum_check::Renewer;
 use crate::{DetectorMessage, ProbeResult, Stamp};
@@ -16,7 +16,7 @@ use selvedge_view::{Cause, State, View};
 /// The time between probes while a target's silence is in question.
 const STEP: Duration = Duration::from_millis(25);
 /// A helper probes for this much longer than one and a half round trips, in at least so many steps.
-const HEARING: Duration = Duration::from_millis(125);
+const HELPER_PROBE_TIME: Duration = Duration::from_millis(125);
 const LEAST_MISSES: u32 = 4;
 /// How often a helper uses its link, which also keeps a NAT from forgetting it.
 const STANDBY: Duration = Duration::from_secs(4);
@@ -49,7 +49,7 @@ impl ProbeRequest {
         dcx.send(
             cx,
             self.monitor,
-            DetectorMessage::Testified { target, stamp: self.stamp, probe_result },
+            DetectorMessage::ProbeReport { target, stamp: self.stamp, probe_result },
         );
     }
 }
@@ -58,7 +58,7 @@ impl ProbeRequest {
 struct Target {
     address: SocketAddr,
     since: ViewVersion,
-    duty: Duty,
+    duty: ProbeDuty,
     /// From when its silence counts as evidence. Never while it has no link.
     steady_from: Time,
     exempt_until: Time,
@@ -66,7 +66,7 @@ struct Target {
     next_probe: Time,
     redial_after: Duration,
     investigation: Option<Investigation>,
-    hearing: Option<ProbeRequest>,
+    request: Option<ProbeRequest>,
 }
 
 impl Target {
@@ -75,7 +75,7 @@ impl Target {
     }
 
     fn is_in_question(&self) -> bool {
-        self.investigation.is_some() || self.hearing.is_some()
+        self.investigation.is_some() || self.request.is_some()
     }
 
     fn end_investigation(&mut self, cx: &mut Cx) {
@@ -92,22 +92,22 @@ impl Target {
         target: PeerId,
         probe_result: ProbeResult,
     ) {
-        if let Some(hearing) = self.hearing.take() {
-            hearing.answer(cx, dcx, target, probe_result);
+        if let Some(request) = self.request.take() {
+            request.answer(cx, dcx, target, probe_result);
         }
     }
 
     fn hear(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, target: PeerId, ack: Ack) {
-        let Some(hearing) = &mut self.hearing else { return };
-        hearing.probes += 1;
-        let length = HEARING + self.round_trip * 3 / 2 + dcx.timeout_slack();
+        let Some(request) = &mut self.request else { return };
+        request.probes += 1;
+        let length = HELPER_PROBE_TIME + self.round_trip * 3 / 2 + dcx.timeout_slack();
         match ack {
             // This is about the time before the question.
-            Ack::Seen { .. } if hearing.probes == 1 => {}
+            Ack::Seen { .. } if request.probes == 1 => {}
             Ack::Seen { .. } | Ack::Unlinked => {
                 self.testify(cx, dcx, target, ProbeResult::Objection)
             }
-            Ack::Missing if hearing.probes > LEAST_MISSES && cx.now - hearing.began >= length => {
+            Ack::Missing if request.probes > LEAST_MISSES && cx.now - request.began >= length => {
                 self.testify(cx, dcx, target, ProbeResult::Silent)
             }
             Ack::Missing => {}
@@ -162,7 +162,7 @@ impl Prober {
                 next_probe: cx.now,
                 redial_after: Duration::ZERO,
                 investigation: None,
-                hearing: None,
+                request: None,
             });
             if core::mem::replace(&mut target.duty, duty) != duty {
                 target.next_probe = cx.now;
@@ -236,7 +236,7 @@ impl Prober {
         let is_spared = ack == Ack::Missing && self.is_spared(cx.now, &dcx.view, peer);
         let Some(target) = self.targets.get_mut(&peer) else { return };
         target.hear(cx, dcx, peer, ack);
-        let mut rest = if target.duty == Duty::Monitor { Duration::ZERO } else { STANDBY };
+        let mut rest = if target.duty == ProbeDuty::Monitor { Duration::ZERO } else { STANDBY };
         match ack {
             Ack::Seen { round_trip } => {
                 target.end_investigation(cx);
@@ -249,7 +249,7 @@ impl Prober {
                 target.redial_after = (rest * 2).clamp(STEP * 4, LONGEST_REDIAL);
             }
             Ack::Missing => {
-                if target.duty == Duty::Monitor
+                if target.duty == ProbeDuty::Monitor
                     && target.is_steady(cx.now)
                     && !is_spared
                     && !is_swamped(cx, dcx)
@@ -266,7 +266,7 @@ impl Prober {
                 {
                     target.end_investigation(cx);
                     // A helper's link stays good for the question that may follow.
-                    if target.duty == Duty::Monitor {
+                    if target.duty == ProbeDuty::Monitor {
                         target.steady_from = Time::NEVER;
                     }
                 }
@@ -279,7 +279,7 @@ impl Prober {
     }
 
     /// A monitor asks what this peer finds.
-    pub fn on_testify(
+    pub fn on_request_probe(
         &mut self,
         cx: &mut Cx,
         dcx: &mut DetectorCx,
@@ -288,36 +288,36 @@ impl Prober {
         stamp: Stamp,
     ) {
         let is_spared = self.is_spared(cx.now, &dcx.view, target);
-        let hearing = ProbeRequest { monitor, stamp, began: cx.now, probes: 0 };
+        let request = ProbeRequest { monitor, stamp, began: cx.now, probes: 0 };
         let probe_result = match self.targets.get_mut(&target) {
             _ if is_spared => ProbeResult::Objection,
             _ if is_swamped(cx, dcx) => ProbeResult::Unsure,
             Some(target) if target.is_steady(cx.now) && !target.is_in_question() => {
-                target.hearing = Some(hearing);
+                target.request = Some(request);
                 return cx.out.kernel_probes.push(KernelProbe::Send(target.address));
             }
             _ => {
-                self.pinged.retain(|_, hearing| cx.now - hearing.began < WARY);
+                self.pinged.retain(|_, request| cx.now - request.began < WARY);
                 if dcx.view.is_up(target) {
-                    self.pinged.insert(target, hearing);
+                    self.pinged.insert(target, request);
                     dcx.ping(cx, [target]);
                 }
                 ProbeResult::Unsure
             }
         };
-        hearing.answer(cx, dcx, target, probe_result);
+        request.answer(cx, dcx, target, probe_result);
     }
 
     /// `target` has answered the ping that was sent at `asked`.
     pub fn on_pong(&mut self, cx: &mut Cx, dcx: &mut DetectorCx, target: PeerId, asked: Time) {
-        if self.pinged.get(&target).is_some_and(|hearing| hearing.began <= asked)
-            && let Some(hearing) = self.pinged.remove(&target)
+        if self.pinged.get(&target).is_some_and(|request| request.began <= asked)
+            && let Some(request) = self.pinged.remove(&target)
         {
-            hearing.answer(cx, dcx, target, ProbeResult::Objection);
+            request.answer(cx, dcx, target, ProbeResult::Objection);
         }
     }
 
-    pub fn on_testified(
+    pub fn on_probe_report(
         &mut self,
         cx: &mut Cx,
         dcx: &DetectorCx,

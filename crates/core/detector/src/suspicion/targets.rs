@@ -16,7 +16,7 @@ const DISTANT_HELPERS: usize = 2;
 const BYSTANDERS: usize = 12;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Duty {
+pub(super) enum ProbeDuty {
     Monitor,
     Helper,
 }
@@ -91,7 +91,7 @@ fn circle(view: &View, peer: PeerId) -> impl Iterator<Item = PeerId> + use<> {
 }
 
 /// This peer's targets. With under three peers up there is no helper, and so no target.
-pub(super) fn targets(dcx: &DetectorCx) -> BTreeMap<PeerId, Duty> {
+pub(super) fn targets(dcx: &DetectorCx) -> BTreeMap<PeerId, ProbeDuty> {
     let (view, me) = (&*dcx.view, dcx.me);
     if !view.is_up(me) || view.up_count() < 3 {
         return BTreeMap::new();
@@ -100,6 +100,6 @@ pub(super) fn targets(dcx: &DetectorCx) -> BTreeMap<PeerId, Duty> {
     let helped = circle(view, me).flat_map(|by| {
         monitored(by).filter(move |&target| helpers(view, target, by).contains(&me))
     });
-    let duties = helped.map(|target| (target, Duty::Helper));
-    duties.chain(monitored(me).map(|target| (target, Duty::Monitor))).collect()
+    let duties = helped.map(|target| (target, ProbeDuty::Helper));
+    duties.chain(monitored(me).map(|target| (target, ProbeDuty::Monitor))).collect()
 }

@@ -166,8 +166,8 @@ fn detection() {
 #[ignore = "a measurement"]
 fn choices() {
     let usual = Tuning::default;
-    for patience in [0, 50, 150, 500, 1500] {
-        let tuning = || Tuning { site_patience: ms(patience), ..usual() };
+    for timeout in [0, 50, 150, 500, 1500] {
+        let tuning = || Tuning { site_timeout: ms(timeout), ..usual() };
         let (mut times, mut wrong) = (Vec::new(), [0; 2]);
         for seed in 0..20 {
             let mut fabric = Fabric::tuned(&sites(200, 20, 15), seed, tuning());
@@ -182,9 +182,7 @@ fn choices() {
             }
         }
         let times = millis(times);
-        println!(
-            "patience {patience} ms: {times}; of 20 runs stuttering 40%, 70%: {wrong:?} wrong"
-        );
+        println!("timeout {timeout} ms: {times}; of 20 runs stuttering 40%, 70%: {wrong:?} wrong");
     }
     let storms = |shape: &[usize], tuning: Tuning, jitter| {
         let wrong = (0..20).filter(|&seed| {

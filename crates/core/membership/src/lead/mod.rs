@@ -226,9 +226,9 @@ impl Lead {
 
     fn retry(&mut self, cx: &mut Cx, pcx: &mut ProposerCx) {
         self.has_retried |= self.fanout.as_ref().is_none_or(|fanout| !fanout.is_unfolding());
-        let patience = Backoff::new(pcx.tuning.conviction_life / 2, 5).wait(self.withdrawals);
+        let timeout = Backoff::new(pcx.tuning.conviction_life / 2, 5).wait(self.withdrawals);
         let is_offering = self.proposer.as_ref().is_some_and(|p| p.call().phase == Phase::Accept);
-        if is_offering && self.has_convictions && cx.now - self.called_at > patience {
+        if is_offering && self.has_convictions && cx.now - self.called_at > timeout {
             // Convictions that find no quorum were probably reached on the wrong side of a cut, and
             // must not be the first thing that the fabric decides when it heals.
             cx.mark("member-verdicts-withdrawn");

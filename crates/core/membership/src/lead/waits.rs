@@ -44,11 +44,10 @@ impl Lead {
 
     /// How long one phase of a rival's ballot may take.
     pub(super) fn grace(&self, pcx: &ProposerCx) -> Duration {
-        let Tuning { patience, delegate_patience, .. } = *pcx.tuning;
+        let Tuning { timeout, delegate_timeout, .. } = *pcx.tuning;
         // A vote may wait for one write and then need its own, and the other disks may be as slow.
         let voting = (pcx.disk_time * 4).min(LONGEST_DISK_GRACE);
-        let usual = Backoff::new(patience + delegate_patience, MOST_DOUBLINGS)
-            .wait(self.losses / 2)
+        let usual = Backoff::new(timeout + delegate_timeout, MOST_DOUBLINGS).wait(self.losses / 2)
             + voting
             + pcx.timeout_slack;
         // Thousands of overloaded voters may need any time, so it grows with the contest.
@@ -65,7 +64,7 @@ impl Lead {
         let room = room_for_joiners(pcx.view, alive);
         // A restarted member matters more, and a long wait would let its duplicate check lapse.
         let may_linger = room == 0 && !pcx.pending.has_restarts();
-        let limit = if may_linger { pcx.tuning.stuck_after } else { pcx.tuning.delegate_patience };
+        let limit = if may_linger { pcx.tuning.stuck_after } else { pcx.tuning.delegate_timeout };
         alive < pcx.view.up_count()
             && room < self.joiners
             && now - self.called_at < limit

@@ -203,7 +203,7 @@ impl Membership {
             pass_on(cx, view, id, version, &change);
         }
         // If this peer is overloaded, its delegate may find that the answer is views late.
-        if hop != Hop::Delegated || self.detector.timeout_slack() > self.tuning.patience {
+        if hop != Hop::Delegated || self.detector.timeout_slack() > self.tuning.timeout {
             Message::Spread { version }.send(cx, from);
         }
     }

@@ -54,7 +54,7 @@ impl Membership {
             Message::Hello.send(cx, seeds[*sent % seeds.len()]);
             *sent += 1;
             let is_early = self.view.is_none() && *sent < GREETINGS_BEFORE_WARNING;
-            *next = cx.now + if is_early { self.tuning.patience / 2 } else { self.tuning.repeat };
+            *next = cx.now + if is_early { self.tuning.timeout / 2 } else { self.tuning.repeat };
             if self.view.is_none() && !is_early && sent.is_power_of_two() {
                 cx.warn(format!("still waiting for a view from the seeds {seeds:?}"));
             }

@@ -187,7 +187,7 @@ impl Membership {
             self.proven.insert(delegate);
         }
         let Some(view) = &self.view else { return };
-        let is_fresh = cx.now - self.adopted_at.unwrap_or_default() < self.tuning.patience;
+        let is_fresh = cx.now - self.adopted_at.unwrap_or_default() < self.tuning.timeout;
         let behind = view.version().0.saturating_sub(version.0);
         if behind > SPREADS as u64 {
             self.laggard_at = Some(cx.now);
@@ -198,7 +198,7 @@ impl Membership {
         if let Some(planner) = &mut self.planner {
             cx.mark("planner-waits-for-laggard");
             planner.on_laggard(cx.now);
-        } else if cx.now - self.reported_at >= self.tuning.patience
+        } else if cx.now - self.reported_at >= self.tuning.timeout
             && let Some(proposer) = view.proposer().and_then(|peer| view.member(peer))
         {
             self.reported_at = cx.now;

@@ -51,7 +51,7 @@ impl Membership {
         if !matches!(self.presence.ending, Ending::Asked(_)) {
             self.confirm_removal_at = Time::NEVER;
         } else if self.confirm_removal_at <= cx.now {
-            self.confirm_removal_at = cx.now + self.tuning.patience;
+            self.confirm_removal_at = cx.now + self.tuning.timeout;
             for _ in 0..ASKED_AT_ONCE {
                 let member = view.member(cx.rng.pick(view.succession()));
                 member.inspect(|member| Message::ConfirmRemoval.send(cx, member.address));

@@ -11,7 +11,7 @@ impl Membership {
     pub fn stop(&mut self, cx: &mut Cx) {
         self.end_removal(cx);
         if self.presence.ending == Ending::No {
-            let wait = self.me().map(|_| self.tuning.stop_patience).unwrap_or_default();
+            let wait = self.me().map(|_| self.tuning.stop_timeout).unwrap_or_default();
             self.presence.ending = Ending::Asked(cx.now + wait);
             self.drop_own(|request| {
                 matches!(request, ChangeRequest::Admit { .. } | ChangeRequest::Up { .. })
@@ -28,7 +28,7 @@ impl Membership {
             if self.view_log.is_open() && !self.is_halted {
                 self.view_log.close(self.me().map(|_| self.presence.token));
             }
-            self.presence.ending = Ending::Closing(cx.now + self.tuning.stop_patience);
+            self.presence.ending = Ending::Closing(cx.now + self.tuning.stop_timeout);
             self.work_at = Time(0);
         }
     }

@@ -129,7 +129,7 @@ impl Membership {
             return Time::NEVER;
         };
         if self.return_at <= cx.now {
-            self.return_at = cx.now + self.tuning.patience / 4;
+            self.return_at = cx.now + self.tuning.timeout / 4;
             if self.detector.may_return(cx.now) {
                 let incarnation = self.presence.incarnation;
                 self.request(cx, ChangeRequest::Up { peer, incarnation }, Origin::Own);

@@ -141,7 +141,7 @@ impl PendingRequests {
             (Origin::Own, _) => Time::NEVER,
             (_, ChangeRequest::Down { .. }) => now + tuning.conviction_life,
             (_, request) if request.is_for_planner() => now + tuning.repeat * 3 * PLANNER_SLOWDOWN,
-            _ => now + (tuning.repeat * 3 + tuning.patience * 2),
+            _ => now + (tuning.repeat * 3 + tuning.timeout * 2),
         };
         let held = self.entries.get(&key);
         let is_own = held.is_some_and(|held| held.expires == Time::NEVER);

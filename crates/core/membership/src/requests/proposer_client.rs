@@ -14,8 +14,9 @@ use selvedge_view::View;
 const REQUESTS_PER_SUBMISSION: usize = 4096;
 
 /// Every rank that is tried costs a handshake, and in a large roster silence mostly means overload.
-/// So patience doubles with each silence, up to this much for each member, and this often at most.
-const PATIENCE_PER_MEMBER: Duration = Duration::from_millis(8);
+/// So the timeout doubles with each silence, up to this much for each member, and this often at
+/// most.
+const TIMEOUT_PER_MEMBER: Duration = Duration::from_millis(8);
 const MOST_DOUBLINGS: u32 = 3;
 
 /// An overloaded host still takes a dial, so only those that did not let more ranks be tried at
@@ -278,16 +279,16 @@ impl ProposerClient {
         self.submissions += 1;
         let (id, requests) = (self.submissions, pending.take_fresh(REQUESTS_PER_SUBMISSION));
         MembershipMessage::Submit { id, help: false, requests }.send(cx, to);
-        let deadline = cx.now + self.patience(is_urgent, ranks.len(), tuning) + timeout_slack;
+        let deadline = cx.now + self.timeout(is_urgent, ranks.len(), tuning) + timeout_slack;
         self.unacknowledged =
             Some(Unacknowledged { id, to, greeted, deadline, is_urgent, is_refused: false });
     }
 
     /// How long a rank may take to answer.
-    fn patience(&self, is_urgent: bool, roster: usize, tuning: &Tuning) -> Duration {
-        let most = if is_urgent { Duration::ZERO } else { PATIENCE_PER_MEMBER * roster as u32 };
-        let doubled = Backoff::new(2 * tuning.patience, MOST_DOUBLINGS - 1).wait(self.silences);
-        doubled.min(most).max(tuning.patience)
+    fn timeout(&self, is_urgent: bool, roster: usize, tuning: &Tuning) -> Duration {
+        let most = if is_urgent { Duration::ZERO } else { TIMEOUT_PER_MEMBER * roster as u32 };
+        let doubled = Backoff::new(2 * tuning.timeout, MOST_DOUBLINGS - 1).wait(self.silences);
+        doubled.min(most).max(tuning.timeout)
     }
 
     /// How many ranks are tried at once.

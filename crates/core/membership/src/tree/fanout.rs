@@ -187,7 +187,7 @@ impl Fanout {
         } else {
             (1 + self.rounds / 4).min(3)
         };
-        let pause = on.tuning.delegate_patience * slowdown;
+        let pause = on.tuning.delegate_timeout * slowdown;
         let pause = self.pace.filter(|_| self.rounds <= QUICK_ROUNDS).unwrap_or(pause).min(pause);
         let pause = pause + self.carriage() + on.timeout_slack;
         self.retry_at = if is_last { Time::NEVER } else { cx.now + pause };

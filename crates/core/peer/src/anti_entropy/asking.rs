@@ -22,12 +22,12 @@ const STEP: Duration = Duration::from_millis(2);
 const RECOVERY_SLOWDOWN: u32 = 10;
 /// With fewer members than this the turns are closer together. Each fellow then shares thousands
 /// of slots, and the questions of many steps in one message would hold up the requests behind it.
-const FULL_GAP_ROSTER: u32 = 32;
+const FULL_INTERVAL_ROSTER: u32 = 32;
 
 /// The time between one fellow's turn and the next.
-pub(super) fn gap(store: &LocalStore) -> Duration {
-    let members = (store.view.roster_len() as u32).min(FULL_GAP_ROSTER);
-    store.tuning.question_gap * members / FULL_GAP_ROSTER
+pub(super) fn interval(store: &LocalStore) -> Duration {
+    let members = (store.view.roster_len() as u32).min(FULL_INTERVAL_ROSTER);
+    store.tuning.question_interval * members / FULL_INTERVAL_ROSTER
 }
 
 impl AntiEntropy {
@@ -114,8 +114,8 @@ impl AntiEntropy {
         }
     }
 
-    pub(super) fn ask_all(&mut self, cx: &Cx, fellow: PeerId, gap: Duration) {
-        for slot in self.queue.take(cx.now, gap, fellow) {
+    pub(super) fn ask_all(&mut self, cx: &Cx, fellow: PeerId, interval: Duration) {
+        for slot in self.queue.take(cx.now, interval, fellow) {
             self.flow.add(cx.now, fellow, slot, false);
         }
     }
@@ -144,9 +144,9 @@ impl AntiEntropy {
             ((store.view.roster_len() / cx.probe.scale.members_per_slowdown) as u32).max(1);
         let slowdown =
             if is_recovering { RECOVERY_SLOWDOWN } else { ingress_pacer.min(RECOVERY_SLOWDOWN) };
-        let gap = gap(store) * slowdown;
+        let interval = interval(store) * slowdown;
         while let Some(fellow) = self.queue.turn(cx.now, store.me().unwrap_or(PeerId(0))) {
-            self.ask_all(cx, fellow, gap);
+            self.ask_all(cx, fellow, interval);
         }
     }
 

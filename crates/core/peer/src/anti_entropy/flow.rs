@@ -77,11 +77,11 @@ impl Flow {
         self.lines.get(&fellow).is_some_and(|line| line.is_silent)
     }
 
-    /// Has an empty batch sent, if the fellow owes an answer and has been quiet for `patience`.
-    pub fn probe(&mut self, now: Time, fellow: PeerId, patience: Duration) {
+    /// Has an empty batch sent, if the fellow owes an answer and has been quiet for `timeout`.
+    pub fn probe(&mut self, now: Time, fellow: PeerId, timeout: Duration) {
         if let Some(line) = self.lines.get_mut(&fellow)
             && !line.unanswered.is_empty()
-            && now - line.active_at >= patience
+            && now - line.active_at >= timeout
         {
             (line.active_at, line.wants_probe, line.is_silent) = (now, true, true);
             self.stirred.insert(fellow);
@@ -165,7 +165,7 @@ mod tests {
     use super::*;
 
     const FELLOW: PeerId = PeerId(1);
-    const PATIENCE: Duration = Duration::from_secs(1);
+    const TIMEOUT: Duration = Duration::from_secs(1);
 
     fn batches(flow: &mut Flow, now: Time) -> Vec<(BatchNumber, Vec<SlotId>)> {
         let all = core::iter::from_fn(|| flow.next(now, |_, slot, _| Some(slot)));
@@ -174,13 +174,13 @@ mod tests {
 
     #[test]
     fn a_silent_fellow_gets_one_window_and_then_only_probes_whose_answer_shows_the_loss() {
-        let (mut flow, now) = (Flow::default(), Time(0) + PATIENCE);
+        let (mut flow, now) = (Flow::default(), Time(0) + TIMEOUT);
         (0..65_536).for_each(|slot| flow.add(Time(0), FELLOW, SlotId(slot), slot == 60_000));
         let sent: Vec<_> = batches(&mut flow, Time(0)).into_iter().flat_map(|it| it.1).collect();
         assert_eq!((sent.len(), sent[0]), (2048, SlotId(60_000)));
 
-        flow.probe(now, FELLOW, PATIENCE);
-        flow.probe(now, FELLOW, PATIENCE);
+        flow.probe(now, FELLOW, TIMEOUT);
+        flow.probe(now, FELLOW, TIMEOUT);
         let [(probe, slots)] = &batches(&mut flow, now)[..] else { panic!("one probe is due") };
         assert!(slots.is_empty() && flow.is_silent(FELLOW) && flow.is_awaited(FELLOW, 1));
         assert_eq!(flow.on_answer(now, FELLOW, *probe), sent);

@@ -14,7 +14,7 @@ const LONGEST_SPAN: Duration = Duration::from_secs(60);
 pub struct InitialRounds {
     /// The next is the last.
     slots: Vec<SlotId>,
-    gap: Duration,
+    interval: Duration,
     next_at: Time,
 }
 
@@ -32,8 +32,12 @@ impl InitialRounds {
         cx.rng.shuffle(&mut slots);
         slots.sort_by_key(|&slot| store.view.declared_in(slot).next().is_some());
         let span = SPAN_PER_MEMBER.saturating_mul(members as u32).min(LONGEST_SPAN);
-        let gap = span.checked_div(slots.len() as u32)?;
-        Some(InitialRounds { slots, gap, next_at: cx.now + cx.rng.between(gap / 2, gap) })
+        let interval = span.checked_div(slots.len() as u32)?;
+        Some(InitialRounds {
+            slots,
+            interval,
+            next_at: cx.now + cx.rng.between(interval / 2, interval),
+        })
     }
 
     /// The next slot to compare, unless the processors have more pressing work.
@@ -41,7 +45,11 @@ impl InitialRounds {
         if now < self.next_at {
             return None;
         }
-        let wait = if is_recovering { self.gap.max(Duration::from_millis(500)) } else { self.gap };
+        let wait = if is_recovering {
+            self.interval.max(Duration::from_millis(500))
+        } else {
+            self.interval
+        };
         self.next_at = now + wait;
         self.slots.pop_if(|_| !is_recovering)
     }

@@ -231,7 +231,7 @@ impl AntiEntropy {
                     }
                 }
                 // The link is open now, and the questions share a packet with the answers.
-                self.ask_all(cx, from, asking::gap(store));
+                self.ask_all(cx, from, asking::interval(store));
             }
             AntiEntropyMessage::Tell(reports, number) => {
                 for report in reports {

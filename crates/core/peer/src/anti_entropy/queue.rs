@@ -26,10 +26,11 @@ impl QuestionQueue {
         self.slots.entry(fellow).or_default().insert(slot);
     }
 
-    /// What there is to ask of `fellow`, in its turn or out of it. That puts the next off by `gap`.
-    pub fn take(&mut self, now: Time, gap: Duration, fellow: PeerId) -> BTreeSet<SlotId> {
+    /// What there is to ask of `fellow`, in its turn or out of it. That puts the next off by
+    /// `interval`.
+    pub fn take(&mut self, now: Time, interval: Duration, fellow: PeerId) -> BTreeSet<SlotId> {
         let Some(slots) = self.slots.remove(&fellow) else { return BTreeSet::new() };
-        self.turns.charge(now.before(gap * BURST), gap);
+        self.turns.charge(now.before(interval * BURST), interval);
         slots
     }
 
@@ -59,33 +60,36 @@ mod tests {
     use alloc::vec::Vec;
 
     #[test]
-    fn after_a_burst_fellows_are_asked_a_gap_apart_and_none_is_starved() {
-        let (mut queue, gap) = (QuestionQueue::default(), Duration::from_millis(10));
+    fn after_a_burst_fellows_are_asked_an_interval_apart_and_none_is_starved() {
+        let (mut queue, interval) = (QuestionQueue::default(), Duration::from_millis(10));
         (0..20).for_each(|fellow| queue.add(PeerId(fellow), SlotId(fellow)));
         let (start, mut turns) = (Time(1_000_000_000), Vec::new());
         while turns.len() < 20 {
             let now = queue.next_turn().max(start);
             let fellow = queue.turn(now, PeerId(15)).unwrap();
-            assert_eq!(queue.take(now, gap, fellow).len(), 1);
+            assert_eq!(queue.take(now, interval, fellow).len(), 1);
             queue.add(PeerId(15), SlotId(15));
             turns.push((fellow.0, now - start));
         }
         assert!(turns.iter().map(|turn| turn.0).eq((15..20).chain(0..15)));
-        assert_eq!((turns[8].1, turns[9].1, turns[19].1), (Duration::ZERO, gap, gap * 11));
+        assert_eq!(
+            (turns[8].1, turns[9].1, turns[19].1),
+            (Duration::ZERO, interval, interval * 11)
+        );
     }
 
     #[test]
     fn a_peer_that_wakes_only_for_turns_shares_its_wakes_and_keeps_the_pace() {
-        let (mut queue, gap) = (QuestionQueue::default(), Duration::from_millis(20));
+        let (mut queue, interval) = (QuestionQueue::default(), Duration::from_millis(20));
         (0..109).for_each(|fellow| queue.add(PeerId(fellow), SlotId(fellow)));
         let (start, mut wakes) = (Time(1_000_000_000), Vec::new());
         while queue.deadline() != Time::NEVER {
             let now = queue.deadline().max(start);
             while let Some(fellow) = queue.turn(now, PeerId(0)) {
-                queue.take(now, gap, fellow);
+                queue.take(now, interval, fellow);
             }
             wakes.push(now - start);
         }
-        assert_eq!((wakes.len(), wakes[20]), (21, gap * 100));
+        assert_eq!((wakes.len(), wakes[20]), (21, interval * 100));
     }
 }

@@ -45,7 +45,7 @@ pub use verdict::{Condition, Trouble, Verdict};
 const LOOK: Duration = Duration::from_secs(1);
 
 /// How long a disk must have been full or failing to be called so, since one failed write is neither.
-const DISK_PATIENCE: Duration = Duration::from_secs(1);
+const DISK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The messages of [`Protocol::Health`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -187,5 +187,5 @@ pub fn disk_cause(now: Time, store: &LocalStore) -> Option<Cause> {
         DiskState::Full => Cause::DiskFull,
         DiskState::Failing(_) => Cause::DiskFailing,
     };
-    (now - health.since >= DISK_PATIENCE).then_some(cause)
+    (now - health.since >= DISK_TIMEOUT).then_some(cause)
 }

@@ -8,7 +8,7 @@ use selvedge_types::{Cx, Duration, SlotId, Time, TrustLevel};
 use serde::{Deserialize, Serialize};
 
 /// Listing the trusted slots visits them all, so it is done at most this often.
-const SURVEY_GAP: Duration = Duration::from_millis(50);
+const SURVEY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What changes with a sync.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,7 +76,7 @@ impl Trust {
                 |trust_level| trust_level == TrustLevel::Trusted || cx.bug("record-trusts-all");
             let trusted = slots.iter().filter(|(_, slot)| is_taken(slot.trust_level));
             self.next = Some((journal.last(), trusted.map(|(id, _)| id).collect()));
-            (self.may_have_grown, self.survey_at) = (false, cx.now + SURVEY_GAP);
+            (self.may_have_grown, self.survey_at) = (false, cx.now + SURVEY_INTERVAL);
         }
         if let Some((_, next)) = self.next.take_if(|(lsn, _)| *lsn <= journal.durable())
             && next != self.durable

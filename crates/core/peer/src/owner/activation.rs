@@ -407,7 +407,7 @@ impl Activation {
     /// An owner that must first copy much of the role leaves it to the others, if they are a quorum.
     fn yield_if_far_behind(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {
         let store = &*ocx.store;
-        let is_long = |since| cx.now - since > store.tuning.patience;
+        let is_long = |since| cx.now - since > store.tuning.timeout;
         let is_spare = |config: &SlotConfig| config.is_quorum(|peer| Some(peer) != store.me());
         if !self.has_yielded
             && ocx.pulls.copying_since(&self.role).is_some_and(is_long)

@@ -105,7 +105,7 @@ impl Activation {
             return caller.refuse(cx, store.epoch(self.slot), refusal);
         }
         if self.phase != Phase::Running {
-            return self.queued.push_back((cx.now + store.tuning.patience, caller, work));
+            return self.queued.push_back((cx.now + store.tuning.timeout, caller, work));
         }
         let Work { invocation: Invocation { method, args, .. }, id, round_trips } = work;
         let Some(id) = id else {

@@ -27,7 +27,7 @@ impl PeerState {
         if !rests_on_view {
             return None;
         }
-        let arrived = Time(arrival.until.0 - self.tuning.data_plane.patience.as_nanos() as u64);
+        let arrived = Time(arrival.until.0 - self.tuning.data_plane.timeout.as_nanos() as u64);
         // Membership may have views that the local store has yet to be told of.
         let is_told = self.membership.view().is_some_and(|it| it.version() == store.view.version());
         if is_told && self.membership.current_at() >= Some(arrived) {

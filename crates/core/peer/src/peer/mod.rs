@@ -32,7 +32,7 @@ use selvedge_view::{View, Views};
 const CLOSE_LIMIT: Duration = Duration::from_secs(2);
 const MOVED_INTERVAL: Duration = Duration::from_millis(250);
 /// At most one warning about bad frames is logged in this time.
-const WARNING_GAP: Duration = Duration::from_secs(5);
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What a peer is started with.
 #[derive(Clone)]
@@ -265,7 +265,7 @@ impl PeerState {
                 if let (Access::Peer, Ok(envelope)) = (access, frame.open()) {
                     self.paths.heard(cx, from, envelope.sender, quality);
                 }
-                let until = cx.now + self.tuning.data_plane.patience;
+                let until = cx.now + self.tuning.data_plane.timeout;
                 self.on_arrival(cx, Arrival { from, link: from, access, frame, until, unsent });
             }
             Input::Link { to, event } => self.paths.on_link(cx, to, event),
@@ -363,7 +363,7 @@ impl PeerState {
 
     fn warn(&mut self, cx: &mut Cx, text: String) {
         if cx.now >= self.quiet_until {
-            self.quiet_until = cx.now + WARNING_GAP;
+            self.quiet_until = cx.now + WARNING_INTERVAL;
             cx.warn(text);
         }
     }

@@ -51,7 +51,7 @@ impl PeerState {
             checked = cx.out.sends.len();
             for send in looped {
                 busy = true;
-                let until = cx.now + self.tuning.data_plane.patience;
+                let until = cx.now + self.tuning.data_plane.timeout;
                 self.on_arrival(
                     cx,
                     Arrival {

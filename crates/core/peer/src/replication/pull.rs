@@ -29,7 +29,7 @@ struct Pull {
     probe_at: Time,
     /// After this much silence another source may take over. It doubles each time that one does,
     /// since the silence may be this peer's own slow line.
-    patience: Duration,
+    timeout: Duration,
     /// Whether it is counted in `Pulls::silent`.
     is_silent: bool,
 }
@@ -163,14 +163,14 @@ impl Pulls {
             return;
         }
         let is_heard =
-            |pull: &Pull| pull.stream.flights.is_empty() || cx.now - pull.heard_at < pull.patience;
+            |pull: &Pull| pull.stream.flights.is_empty() || cx.now - pull.heard_at < pull.timeout;
         match self.running.get_mut(role) {
             Some(pull) if pull.source == source => return pull.goal = pull.goal.max(goal),
             Some(pull) if store.view.is_up(pull.source) && is_heard(pull) => return,
             _ => {}
         }
         let pull = match self.stop(role) {
-            Some(pull) => Pull { source, goal, patience: pull.patience.saturating_mul(2), ..pull },
+            Some(pull) => Pull { source, goal, timeout: pull.timeout.saturating_mul(2), ..pull },
             None => Pull {
                 source,
                 goal,
@@ -179,7 +179,7 @@ impl Pulls {
                 stream: Stream::default(),
                 heard_at: cx.now,
                 probe_at: cx.now,
-                patience: store.tuning.pull_timeout,
+                timeout: store.tuning.pull_timeout,
                 is_silent: false,
             },
         };

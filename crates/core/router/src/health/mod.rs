@@ -130,7 +130,7 @@ impl Health {
     }
 
     /// How long a healthy peer of this site may take over a quick request.
-    pub fn patience(&self, site: SiteId, least_slack: Duration) -> Duration {
+    pub fn timeout(&self, site: SiteId, least_slack: Duration) -> Duration {
         let round_trip = self.round_trip(site).unwrap_or(UNMEASURED);
         round_trip + round_trip / 8 + least_slack.max(self.lateness.limit())
     }

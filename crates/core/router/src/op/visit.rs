@@ -3,7 +3,7 @@
 
 use super::Run;
 use super::contacts::Heard;
-use crate::homes::{FILE_PATIENCE, ranked, score};
+use crate::homes::{FILE_TIMEOUT, ranked, score};
 use selvedge_net::WIDE_AREA;
 use selvedge_types::request::{Refusal, RequestKind};
 use selvedge_types::{
@@ -120,7 +120,7 @@ impl Visit {
         // Many readers of one chunk fill a home's link, and the question passes that queue.
         if self.is_sending && !run.is_awaited(self.home) {
             self.is_sending = false;
-            run.remind(self.home, RequestKind::AwaitCached(hash), FILE_PATIENCE);
+            run.remind(self.home, RequestKind::AwaitCached(hash), FILE_TIMEOUT);
             return true;
         }
         run.is_queued |= self.polls > 0 && self.next_poll.is_some();

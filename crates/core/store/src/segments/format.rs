@@ -22,12 +22,12 @@ pub(super) fn cost_of_pins(pins: &Pins) -> u64 {
 
 /// Where a body lies in its segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Extent {
+pub(crate) struct BodyRange {
     pub offset: u32,
     pub len: u32,
 }
 
-impl Extent {
+impl BodyRange {
     fn is_legal(self) -> bool {
         self.offset < 2 * LIMIT && self.len as usize <= MAX_CHUNK_BYTES
     }
@@ -37,7 +37,7 @@ impl Extent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Place {
     pub segment: u32,
-    pub body: Option<Extent>,
+    pub body: Option<BodyRange>,
 }
 
 impl Place {
@@ -51,7 +51,7 @@ impl Place {
 #[derive(Clone, Debug)]
 pub(super) struct Listed {
     pub name: Hash,
-    pub body: Option<Extent>,
+    pub body: Option<BodyRange>,
     pub pins: Pins,
 }
 
@@ -96,10 +96,10 @@ fn encode<'a>(list: &impl Serialize, pins: impl ExactSizeIterator<Item = &'a Pin
     bytes.expect("lists have only encodable fields").into()
 }
 
-/// What [`encode`] wrote. `extent` says where each body lies.
+/// What [`encode`] wrote. `range` says where each body lies.
 fn decode<Body: DeserializeOwned>(
     bytes: &[u8],
-    mut extent: impl FnMut(Body) -> Option<Extent>,
+    mut range: impl FnMut(Body) -> Option<BodyRange>,
 ) -> Option<Vec<Listed>> {
     let (list, rest): (Vec<(Hash, Option<Body>)>, _) = postcard::take_from_bytes(bytes).ok()?;
     let runs: Vec<(u32, Pins)> = match rest {
@@ -111,7 +111,7 @@ fn decode<Body: DeserializeOwned>(
     let mut listed = Vec::with_capacity(list.len());
     for (name, body) in list {
         let body = match body {
-            Some(body) => Some(extent(body).filter(|it| it.is_legal())?),
+            Some(body) => Some(range(body).filter(|it| it.is_legal())?),
             None => None,
         };
         listed.push(Listed { name, body, pins: pins.next()? });
@@ -146,8 +146,8 @@ impl Batch {
         parts.extend([header.encode(File::Data.location(segment, offset.into())), list]);
         parts.extend(records.iter().filter_map(|it| it.body.cloned()));
         let mut place = |body: &Bytes| {
-            let extent = lay_out(&mut end, body.len() as u32).filter(|it| it.is_legal());
-            extent.expect("batches and segments are bounded")
+            let range = lay_out(&mut end, body.len() as u32).filter(|it| it.is_legal());
+            range.expect("batches and segments are bounded")
         };
         let list = |Record { name, body, pins }| Listed { name, body: body.map(&mut place), pins };
         Batch { parts, listed: records.into_iter().map(list).collect(), end }
@@ -161,8 +161,8 @@ impl Batch {
 }
 
 /// Places a body at `end`, and moves that past it.
-fn lay_out(end: &mut u32, len: u32) -> Option<Extent> {
-    Some(Extent { offset: core::mem::replace(end, end.checked_add(len)?), len })
+fn lay_out(end: &mut u32, len: u32) -> Option<BodyRange> {
+    Some(BodyRange { offset: core::mem::replace(end, end.checked_add(len)?), len })
 }
 
 /// The contents of a segment's index file.

@@ -6,7 +6,7 @@ use super::reading::Purpose;
 use super::scrub::Scrub;
 use super::writing::Write;
 use super::{Job, SegmentNotice, Segments};
-use crate::Pace;
+use crate::Bandwidth;
 use alloc::{collections::BTreeSet, vec::Vec};
 use core::ops::Bound;
 use selvedge_types::disk::DiskOp;
@@ -54,7 +54,7 @@ pub(super) struct Upkeep {
     /// Whether the disk has no request to serve, so that compaction may take more of its time.
     pub is_quiet: bool,
     pass: Pass,
-    pace: Pace,
+    bandwidth: Bandwidth,
     copy_reads: usize,
     copy_bytes: u64,
     pub scrub: Scrub,
@@ -69,7 +69,7 @@ impl Upkeep {
             stirred: false,
             is_quiet: false,
             pass: Pass::Idle,
-            pace: Pace::default(),
+            bandwidth: Bandwidth::default(),
             copy_reads: 0,
             copy_bytes: 0,
             scrub: Scrub::new(),
@@ -265,8 +265,8 @@ impl<T> Segments<T> {
                 *cursor = self.holdings.salvage.range((from, Bound::Unbounded)).next().copied();
                 *cursor
             }
-            Pass::Compact(..) if !upkeep.pace.allows(now) => {
-                upkeep.resume_at = upkeep.pace.rested_at();
+            Pass::Compact(..) if !upkeep.bandwidth.allows(now) => {
+                upkeep.resume_at = upkeep.bandwidth.rested_at();
                 return None;
             }
             Pass::Compact(cursor, victims) => {
@@ -276,7 +276,11 @@ impl<T> Segments<T> {
                 let found = stride.find_map(|it| Some((it.name, index.place_in(it, victims)?)));
                 if let Some((_, place)) = found {
                     let haste = if upkeep.is_quiet { self.tuning.quiet_haste } else { 1 };
-                    upkeep.pace.charge(now, place.cost(), self.tuning.upkeep_bytes_per_s * haste);
+                    upkeep.bandwidth.charge(
+                        now,
+                        place.cost(),
+                        self.tuning.upkeep_bytes_per_s * haste,
+                    );
                 } else if entries.next().is_some() {
                     upkeep.resume_at = now + BREATH;
                     return None;

@@ -280,7 +280,7 @@ impl Load {
 
 /// A move narrows the slot's quorum, so one that can't end is given up.
 fn is_stuck(round: &mut Round, roster: &Roster, row: &Row) -> bool {
-    let (view, patience) = (round.view, round.tuning.move_patience);
+    let (view, timeout) = (round.view, round.tuning.down_holder_timeout);
     let sources = row.holders().iter().filter(|&&peer| view.is_up(peer)).count();
     let needed = |peer: &PeerId| {
         sources * 2 <= row.holders().len() || row.next().is_some_and(|next| next.contains(peer))
@@ -288,6 +288,6 @@ fn is_stuck(round: &mut Round, roster: &Roster, row: &Row) -> bool {
     row.incoming().and_then(|peer| view.member(peer)).is_some_and(|m| !m.can_write())
         || row.holders().iter().filter(|peer| needed(peer)).any(|&peer| {
             let down_since = roster.down_since(view, peer);
-            is_gone(view, peer) || down_since.is_some_and(|since| round.reached(since + patience))
+            is_gone(view, peer) || down_since.is_some_and(|since| round.reached(since + timeout))
         })
 }

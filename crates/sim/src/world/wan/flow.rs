@@ -178,13 +178,13 @@ impl Flow {
         }
         if lost > 0 {
             let is_revealed = arrived > 0 && !is_tail_lost;
-            let due = if is_revealed { revealed_at } else { sent_at + self.patience() };
+            let due = if is_revealed { revealed_at } else { sent_at + self.timeout() };
             self.unnoticed.push(Hole { piece, bytes: lost.into(), sent_at, due, is_revealed });
         }
     }
 
     /// How long the sender waits for an answer before it sends again.
-    fn patience(&self) -> Nanos {
+    fn timeout(&self) -> Nanos {
         let first = match self.timeouts {
             _ if self.handshakes > 1 => FIRST_REDIAL,
             _ if self.transport.has_streams() => 3 * self.round_trip / 2 + QUIC_ACK_DELAY,

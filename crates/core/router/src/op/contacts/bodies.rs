@@ -349,14 +349,14 @@ impl Run<'_, '_> {
         self.postpone(peer, op, until);
     }
 
-    /// Asks `peer` how the request that it is working on stands, and waits `patience` for a word.
-    pub fn remind(&mut self, peer: PeerId, kind: RequestKind, patience: Duration) {
+    /// Asks `peer` how the request that it is working on stands, and waits `timeout` for a word.
+    pub fn remind(&mut self, peer: PeerId, kind: RequestKind, timeout: Duration) {
         let Some(((op, _), member)) = self.progress(peer).zip(self.view.member(peer)) else {
             return;
         };
         let (now, request) =
             (self.cx.now, Request { priority: u16::MAX, ..Request::new(op, kind) });
-        let overdue = now + patience + self.health.patience(member.site, self.tuning.hedge_slack);
+        let overdue = now + timeout + self.health.timeout(member.site, self.tuning.hedge_slack);
         self.health.expect(now, peer, member, overdue);
         self.postpone(peer, op, overdue);
         self.send(peer, now, Lane::Data, &request, Bytes::new());

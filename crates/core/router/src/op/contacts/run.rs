@@ -24,7 +24,7 @@ pub(super) const WORK: Duration = Duration::from_millis(250);
 const CONFIRMATION: Duration = Duration::from_millis(1000);
 
 /// How much longer a request is waited for when it is known to be in a queue.
-const QUEUE_PATIENCE: Duration = Duration::from_millis(750);
+const QUEUE_TIMEOUT: Duration = Duration::from_millis(750);
 
 /// An operation that may not ask yet looks again within this time, and longer for each other
 /// operation that the router has, so that a backlog does not keep the caller busy.
@@ -149,7 +149,7 @@ impl Run<'_, '_> {
             return true;
         };
         let site = self.view.member(last.peer).map(|member| member.site);
-        let (sent, limit) = (last.sent, last.overdue + QUEUE_PATIENCE);
+        let (sent, limit) = (last.sent, last.overdue + QUEUE_TIMEOUT);
         !site.is_some_and(|site| self.health.is_queueing(self.cx.now, last.peer, site, sent))
             || self.reached(limit)
             || self.health.hedge_budget.try_take()
@@ -268,15 +268,15 @@ impl Run<'_, '_> {
         let is_near_file = matches!(kind, RequestKind::Get(_) | RequestKind::GetCached { .. })
             && self.homes.reads_files()
             && self.spares_line(peer);
-        let work = if is_near_file { crate::homes::FILE_PATIENCE } else { work };
+        let work = if is_near_file { crate::homes::FILE_TIMEOUT } else { work };
         let work = if matches!(kind, RequestKind::Gather { .. }) { WORK + GATHERING } else { work };
         // An overloaded peer is slow, not gone, and hedges and pings would only make it slower.
-        let work = if self.health.was_overloaded(now, peer) { work + QUEUE_PATIENCE } else { work };
+        let work = if self.health.was_overloaded(now, peer) { work + QUEUE_TIMEOUT } else { work };
         // A chunk fills packets by itself.
         let sent = if body.is_empty() { self.departure(peer, &kind) } else { now };
         // A crowded peer is often a little late, and a hedge would crowd the next one too.
         let work = work + self.health.send_interval(now, peer);
-        let overdue = sent + (self.health.patience(member.site, self.tuning.hedge_slack) + work);
+        let overdue = sent + (self.health.timeout(member.site, self.tuning.hedge_slack) + work);
         let (op, overdue, mut progress) = (self.op(attempt), overdue.max(patient_until), None);
         if matches!(
             kind,

@@ -1,7 +1,7 @@
 //! One name in the index.
 
 use super::LabelId;
-use crate::segments::format::{Extent, Place};
+use crate::segments::format::{BodyRange, Place};
 use selvedge_types::Hash;
 
 /// A name, its place and its label, in 46 bytes.
@@ -18,7 +18,7 @@ const NO_BODY: u32 = (1 << 23) - 1;
 
 impl Entry {
     pub fn new(name: Hash, place: Place, label: LabelId) -> Entry {
-        let Extent { offset, len } = place.body.unwrap_or(Extent { offset: 0, len: NO_BODY });
+        let BodyRange { offset, len } = place.body.unwrap_or(BodyRange { offset: 0, len: NO_BODY });
         let bits = u128::from(place.segment) << 52 | u128::from(offset) << 23 | u128::from(len);
         let [packed @ .., _, _, _, _, _, _] = bits.to_le_bytes();
         Entry { name, packed, label: label.0.to_le_bytes() }
@@ -29,7 +29,7 @@ impl Entry {
         bits[..10].copy_from_slice(&self.packed);
         let bits = u128::from_le_bytes(bits);
         let body =
-            Extent { offset: (bits >> 23) as u32 & ((1 << 29) - 1), len: bits as u32 & NO_BODY };
+            BodyRange { offset: (bits >> 23) as u32 & ((1 << 29) - 1), len: bits as u32 & NO_BODY };
         Place { segment: (bits >> 52) as u32, body: (body.len != NO_BODY).then_some(body) }
     }
 

@@ -7,9 +7,9 @@ const BURST: Duration = Duration::from_millis(100);
 
 /// A limit on bytes a second.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Pace(RateLimit);
+pub struct Bandwidth(RateLimit);
 
-impl Pace {
+impl Bandwidth {
     /// Whether more work may start.
     pub fn allows(&self, now: Time) -> bool {
         self.0.debt(now) <= BURST
