@@ -2,7 +2,7 @@
 //!
 //! Any frame from such a peer shows that it runs, so one that is in steady use is never pinged.
 
-use crate::{PathMessage, RttEstimator, WIDE_AREA};
+use crate::{Lateness, PathMessage, RttEstimator, WIDE_AREA};
 use alloc::collections::BTreeSet;
 use selvedge_types::net::{Lane, Sender};
 use selvedge_types::{Cx, Duration, PeerId, SiteId, Table, Time};
@@ -72,6 +72,8 @@ impl End {
 pub struct Ends {
     ends: Table<PeerId, End>,
     timers: BTreeSet<(Time, PeerId)>,
+    /// How late all ends answer. Where machines are short of CPU, the next end would be as late.
+    lateness: Lateness,
 }
 
 impl Ends {
@@ -195,6 +197,7 @@ impl Ends {
         end.pinged = Some(cx.now);
         // TCP's handshake and TLS's take a round trip each.
         let wait = end.time_for(if end.rtt.min().is_some() { 1 } else { 3 });
+        let wait = wait + self.lateness.limit();
         let wait = if cx.rare("trunk-end-seems-late") { Duration::ZERO } else { wait };
         self.set(peer, Watch::Pinged { is_excused: false }, cx.now + wait);
         cx.send(to, Lane::Control, &PathMessage::Ping { stamp: cx.now.0, trunk });
@@ -206,6 +209,9 @@ impl Ends {
             return false;
         };
         let is_first = end.rtt.min().is_none();
+        if let Some(min) = end.rtt.min() {
+            self.lateness.update((now - sent).saturating_sub(min));
+        }
         // One pause must not make the next take long to notice.
         end.rtt.update((now - sent).min(end.time_for(3)));
         end.is_silent = false;

@@ -23,8 +23,9 @@ pub enum PathMessage {
     Echo,
     /// Asks a trunk's end whether it is running, and to keep its trunk to a site warm.
     Ping { stamp: u64, trunk: Option<SiteId> },
-    /// Returns the stamp, and the shortest round trip to that site if it is known.
-    Pong { stamp: u64, trunk: Option<(SiteId, Duration)> },
+    /// Returns the stamp. If a site was named, it has the shortest round trips that are known to
+    /// that one and to far ones.
+    Pong { stamp: u64, distances: Vec<(SiteId, Duration)> },
     /// From a trunk's end to a sender: the trunk to this site has only TCP, so send bodies on
     /// your own links.
     TrunkClosed(SiteId),

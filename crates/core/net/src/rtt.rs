@@ -47,12 +47,14 @@ pub struct BaseRtt {
     /// When the first answer came, for as long as every timed request was sent before then. Those
     /// waited for a handshake, and a site that seems far for that reason would not be asked again.
     rough_since: Option<Time>,
+    /// Whether somebody else keeps measuring it.
+    is_told: bool,
 }
 
 impl BaseRtt {
     /// Before any measurement.
     pub const UNKNOWN: BaseRtt =
-        BaseRtt { estimate: None, measured: Time(0), rough_since: Some(Time::NEVER) };
+        BaseRtt { estimate: None, measured: Time(0), rough_since: Some(Time::NEVER), is_told: false };
     const STALE: Duration = Duration::from_secs(10);
 
     /// Takes one measurement, and gives how much longer it is than the estimate.
@@ -67,6 +69,12 @@ impl BaseRtt {
         sample - known
     }
 
+    /// Takes the shortest round trip that the path table has seen.
+    pub fn tell(&mut self, shortest: Duration) {
+        self.estimate = Some(self.estimate.map_or(shortest, |it| it.min(shortest)));
+        self.is_told = true;
+    }
+
     /// The estimate, once there is one.
     pub fn get(&self) -> Option<Duration> {
         self.estimate
@@ -74,7 +82,7 @@ impl BaseRtt {
 
     /// Whether it should be measured again.
     pub fn is_unsure(&self, now: Time) -> bool {
-        self.rough_since.is_some() || now - self.measured > Self::STALE
+        !self.is_told && (self.rough_since.is_some() || now - self.measured > Self::STALE)
     }
 }
 

@@ -20,8 +20,12 @@ impl SlowStart {
         let is_back = |member: &selvedge_view::Member| {
             member.is_up() && !member.settled && member.since > old.version()
         };
-        let mut sites: Vec<_> =
-            view.members().filter(|(_, it)| is_back(it)).map(|(_, it)| it.site).collect();
+        let is_next = old.version().0 + 1 == view.version().0;
+        let site_of = |peer| view.member(peer).filter(|it| is_back(it)).map(|it| it.site);
+        let mut sites: Vec<_> = match view.changed_members().filter(|_| is_next) {
+            Some(changed) => changed.iter().filter_map(|&peer| site_of(peer)).collect(),
+            None => view.members().filter_map(|(peer, _)| site_of(peer)).collect(),
+        };
         sites.sort_unstable();
         sites.dedup();
         for site in sites {

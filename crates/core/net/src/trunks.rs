@@ -12,6 +12,9 @@ pub const WIDE_AREA: Duration = Duration::from_millis(5);
 /// early ones measure it, and the later ones keep the spare's link open.
 const UPKEEP: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(25)];
 
+/// A busy machine can make a near site seem a little way off, but not this far.
+const SURELY_FAR: Duration = WIDE_AREA.saturating_mul(2);
+
 /// For how long a sender keeps its bodies off a trunk that has only TCP.
 const CLOSED_FOR: Duration = Duration::from_secs(30);
 
@@ -49,11 +52,14 @@ pub struct Trunks {
     /// A site with fewer peers has no ends.
     least_peers: usize,
     trunks: Vec<Trunk>,
+    /// The sites whose distances have been learnt or have fallen, until the router takes them.
+    pub measured: Vec<SiteId>,
 }
 
 impl Trunks {
     pub fn new(rng: &mut Rng, least_peers: usize) -> Trunks {
-        Trunks { home: None, stand_in: SiteId(rng.u64() as u16), least_peers, trunks: Vec::new() }
+        let (stand_in, trunks, measured) = (SiteId(rng.u64() as u16), Vec::new(), Vec::new());
+        Trunks { home: None, stand_in, least_peers, trunks, measured }
     }
 
     fn trunk(&mut self, site: SiteId) -> &mut Trunk {
@@ -116,18 +122,34 @@ impl Trunks {
 
     pub fn measure(&mut self, site: SiteId, round_trip: Duration) {
         let known = &mut self.trunk(site).distance;
-        *known = Some(known.map_or(round_trip, |known| known.min(round_trip)));
+        if known.is_none_or(|known| round_trip < known) {
+            *known = Some(round_trip);
+            if !self.measured.contains(&site) {
+                self.measured.push(site);
+            }
+        }
+    }
+
+    /// What to tell a fellow who asks about `site`. With the far sites too, it need not ask about
+    /// each. Near ones are left out, so that old word can't keep a site without its trunk.
+    pub fn distances(&self, site: SiteId) -> Vec<(SiteId, Duration)> {
+        let known = (0..=u16::MAX).map(SiteId).zip(&self.trunks);
+        let known = known.filter_map(|(site, trunk)| Some((site, trunk.distance?)));
+        known.filter(|&(other, distance)| other == site || distance > SURELY_FAR).collect()
+    }
+
+    /// Whether `site` is known to be far enough for a trunk.
+    pub fn is_surely_far(&self, site: SiteId) -> bool {
+        self.distance(site) > Some(SURELY_FAR)
     }
 
     /// Whether it is time to ping the ends on one side. If so, that counts as done.
     pub fn take_upkeep(&mut self, now: Time, site: SiteId, side: Side) -> bool {
-        let trunk = self.trunk(site);
-        let (due, interval) = &mut trunk.upkeep[side as usize];
+        let is_settled = side == Side::Local && self.is_surely_far(site);
+        let (due, interval) = &mut self.trunk(site).upkeep[side as usize];
         if now < *due {
             return false;
         }
-        // A busy machine can make a near site seem a little way off, but not far.
-        let is_settled = side == Side::Local && trunk.distance > Some(2 * WIDE_AREA);
         *interval =
             if is_settled { UPKEEP[1] } else { (2 * *interval).clamp(UPKEEP[0], UPKEEP[1]) };
         *due = now + *interval;
@@ -135,9 +157,26 @@ impl Trunks {
     }
 }
 
-/// The ends in `site` of its trunk to `other`, by rendezvous hashing over the peers that are up.
+/// The ends in `site` of its trunk to `other`: the peer that was dealt it, and then the others by
+/// rendezvous hashing. Only those that are up count.
 pub fn ends(view: &View, site: SiteId, other: SiteId) -> Pair {
-    rendezvous(view.site_members(site), other.0.into(), |peer| view.is_up(peer))
+    let peers = view.site_members(site);
+    let dealt = dealt(peers, other).filter(|&peer| view.is_up(peer));
+    let spares = rendezvous(peers, other.0.into(), |peer| view.is_up(peer) && Some(peer) != dealt);
+    dealt.into_iter().chain(spares).take(2).collect()
+}
+
+/// Deals trunks out in strides of the golden ratio. No peer gets a second before each has one, and
+/// runs of peers, which often share a machine, get even shares.
+fn dealt(peers: &[PeerId], other: SiteId) -> Option<PeerId> {
+    // The newest few get none, so that most joins move no trunk.
+    let step = 1 << peers.len().checked_ilog2()?.saturating_sub(3);
+    let count = peers.len() / step * step;
+    let is_coprime = |stride: &usize| {
+        (2..=*stride).all(|factor| !stride.is_multiple_of(factor) || !count.is_multiple_of(factor))
+    };
+    let stride = (count * 382 / 1000 + 1..).find(is_coprime)?;
+    Some(peers[usize::from(other.0) * stride % count])
 }
 
 /// The two of `peers` that are fit and score highest for `key`.

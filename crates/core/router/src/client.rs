@@ -228,6 +228,7 @@ impl Core {
             self.first_seed += self.asks;
             (self.asks, self.asked) = (0, None);
             self.paths.on_view(cx, &view);
+            self.router.spare(self.paths.slow_start());
             self.router.on_view(cx, view);
         }
     }

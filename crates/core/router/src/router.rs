@@ -9,8 +9,8 @@ use crate::op::{ATTEMPT_BITS, Contacts, Op, Run, Task, weigh};
 use alloc::collections::{BinaryHeap, VecDeque};
 use alloc::{boxed::Box, sync::Arc, vec::Vec};
 use core::cmp::Reverse;
-use selvedge_net::Paths;
 use selvedge_net::throttle::RetryBudget;
+use selvedge_net::{Paths, SlowStart};
 use selvedge_types::net::{Endpoint, LinkEvent, Sender};
 use selvedge_types::operation::{Failure, Operation, Outcome};
 use selvedge_types::request::{Answer, CallId, GATHERED, Response, is_gathered};
@@ -322,9 +322,14 @@ impl Router {
         }
     }
 
-    /// Tells the path table what the router has learnt of its paths.
+    /// Takes the path table's word on which sites are coming back. That changes only with the view.
+    pub fn spare(&mut self, slow_start: &SlowStart) {
+        self.health.slow_start.clone_from(slow_start);
+    }
+
+    /// Trades what it has learnt of paths with the path table.
     pub fn advise(&mut self, cx: &mut Cx, paths: &mut Paths) {
-        self.health.slow_start.clone_from(paths.slow_start());
+        paths.take_distances().for_each(|(site, distance)| self.health.tell(site, distance));
         self.health.unanswered.drain(..).for_each(|peer| paths.on_unanswered(cx, peer));
     }
 

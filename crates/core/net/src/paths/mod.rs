@@ -133,6 +133,14 @@ impl Paths {
         &self.slow_start
     }
 
+    /// A peer's news of how far other sites are. A client may be far from the site that it names.
+    pub fn take_distances(&mut self) -> impl Iterator<Item = (SiteId, Duration)> {
+        core::iter::from_fn(|| {
+            let site = self.me.and_then(|_| self.trunks.measured.pop())?;
+            Some((site, self.trunks.distance(site)?))
+        })
+    }
+
     /// This peer is at `address` from now on, and has lost its links.
     pub fn set_address(&mut self, now: Time, address: SocketAddr) {
         self.own = Endpoint::Peer(address);

@@ -76,14 +76,17 @@ impl Paths {
                 self.bypass(cx.now, &view, link);
                 self.detours.on_direct_echo(cx, from);
             }
-            (PathMessage::Pong { stamp, trunk }, Endpoint::Peer(_)) => {
+            (PathMessage::Pong { stamp, distances }, Endpoint::Peer(_)) => {
                 let (peer, site) = member_at(&view, link)?;
-                if self.ends.on_pong(cx.now, peer, Time(stamp)) {
-                    self.ends.ping(cx, &view, peer, trunk.map(|(site, _)| site));
+                // The first may have waited for a handshake, which matters only far away.
+                if self.ends.on_pong(cx.now, peer, Time(stamp))
+                    && (self.me.is_none() || Some(site) != self.trunks.home)
+                {
+                    self.ends.ping(cx, &view, peer, None);
                 }
                 self.relays.iter_mut().for_each(|relays| relays.on_pong(cx.now, peer));
                 let own = self.ends.distance(peer).map(|distance| (site, distance));
-                for (site, distance) in own.into_iter().chain(trunk) {
+                for (site, distance) in own.into_iter().chain(distances) {
                     if usize::from(site.0) < view.site_count() {
                         self.trunks.measure(site, distance);
                     }
@@ -121,8 +124,8 @@ impl Paths {
         let site = to.filter(|&it| usize::from(it.0) < view.site_count());
         let site = site.filter(|&it| Some(it) != self.trunks.home);
         site.into_iter().for_each(|site| self.keep_warm(cx, view, site, Side::Remote));
-        let trunk = site.and_then(|site| Some((site, self.trunks.distance(site)?)));
-        cx.send(from, Lane::Control, &PathMessage::Pong { stamp, trunk });
+        let distances = site.map(|site| self.trunks.distances(site)).unwrap_or_default();
+        cx.send(from, Lane::Control, &PathMessage::Pong { stamp, distances });
     }
 
     /// Takes what a forwarder says to the sender of a frame, by whatever way that has come.

@@ -181,10 +181,19 @@ impl Paths {
     }
 
     /// Pings a trunk's end and its spare on one side, if that has not been done lately.
+    ///
+    /// Within a site a link is quick to open, so a peer pings there only to learn how long the
+    /// trunk is. The end alone tells its spare to keep warm too.
     pub(super) fn keep_warm(&mut self, cx: &mut Cx, view: &View, site: SiteId, side: Side) {
         if self.trunks.take_upkeep(cx.now, site, side) {
             let pair = self.pair(cx.now, view, site, side);
-            for &end in &pair {
+            let is_sender =
+                side == Side::Local && self.me.is_some_and(|me| pair.first() != Some(&me));
+            let pinged = match is_sender {
+                true => usize::from(!self.trunks.is_surely_far(site)),
+                false => pair.len(),
+            };
+            for (place, &end) in pair.iter().enumerate() {
                 if Some(end) != self.me {
                     let (guess, fellow) = match side {
                         Side::Local => (Some(WIDE_AREA), None),
@@ -194,7 +203,9 @@ impl Paths {
                         }
                     };
                     self.ends.expect(end, guess, fellow);
-                    self.ends.ping(cx, view, end, (side == Side::Local).then_some(site));
+                    if place < pinged {
+                        self.ends.ping(cx, view, end, (side == Side::Local).then_some(site));
+                    }
                 } else if side == Side::Local {
                     self.keep_warm(cx, view, site, Side::Remote);
                 }
@@ -220,6 +231,7 @@ impl Paths {
                 (Leg::ToTrunk, half.max(WIDE_AREA))
             }
             Side::Remote => {
+                self.keep_warm(cx, view, site, Side::Local);
                 self.keep_warm(cx, view, site, side);
                 (Leg::Trunk, Duration::MAX)
             }

@@ -155,6 +155,7 @@ impl PeerState {
                 self.orders.on_view(cx, &view);
                 self.paths.on_view(cx, &view);
                 self.ask_to_leave(cx);
+                self.router.spare(self.paths.slow_start());
                 self.router.on_view(cx, view);
                 self.refresh_quorum_check(cx);
                 self.unpark(cx);

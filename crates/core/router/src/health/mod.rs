@@ -80,6 +80,8 @@ pub(crate) struct Health {
     peers: Table<PeerId, Peer>,
     pub hedge_budget: HedgeBudget,
     lateness: Lateness,
+    /// When a peer may next ping in order to measure a site. Its fellows tell it of most.
+    next_survey: Time,
     /// No peer's admission threshold counts after this.
     thresholds_until: Time,
     /// No peer's send interval counts after this.
@@ -120,6 +122,13 @@ impl Health {
 
     pub fn round_trip(&self, site: SiteId) -> Option<Duration> {
         self.sites.get(usize::from(site.0))?.round_trip.get()
+    }
+
+    /// Takes the path table's distance to `site`. A near site's may be mostly a handshake's.
+    pub fn tell(&mut self, site: SiteId, distance: Duration) {
+        if self.home != Some(site) && distance >= WIDE_AREA {
+            self.site(site).round_trip.tell(distance);
+        }
     }
 
     /// The measured site with the shortest round trip, unless the caller has named its own.
@@ -180,6 +189,7 @@ impl Health {
         let reached = linked || self.has_trunk(member.site);
         let pingable = member.is_up() && record.is_none_or(|record| record.next_ping <= now);
         let lag = if self.slow_start.covers(now, member.site) { lag.max(UNMEASURED) } else { lag };
+        let may_survey = cx.sender.peer.is_none() || self.next_survey <= now;
         let site = self.site(member.site);
         let site_silent = site.second_due <= now;
         let unsure = site_silent || site.round_trip.is_unsure(now);
@@ -187,8 +197,12 @@ impl Health {
         let trips = if reached { 1 } else { 1 + HANDSHAKE_ROUND_TRIPS };
         let time = site.round_trip.get().unwrap_or(guess) * trips + lag;
         let rank = (!member.is_up(), silent || site_silent, time);
-        if pingable && if unsure { site.next_ping <= now } else { silent || !reached } {
+        let is_due = site.next_ping <= now && (site_silent || may_survey);
+        if pingable && if unsure { is_due } else { silent || !reached } {
             site.next_ping = now + SITE_PING_INTERVAL;
+            if unsure && !site_silent {
+                self.next_survey = now + SITE_PING_INTERVAL;
+            }
             self.ping(cx, peer, member);
         }
         rank
