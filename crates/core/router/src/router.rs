@@ -114,6 +114,10 @@ impl Router {
         if self.health.home.is_none() {
             self.health.home = self.site.as_ref().and_then(|site| view.find_site(site));
         }
+        if self.health.home.is_some_and(|home| self.health.slow_start.covers(cx.now, home)) {
+            // Its machines are busy starting, which passes and is no overload.
+            self.flows.backlog_until = cx.now + self.tuning.budget;
+        }
         self.view = Some(view);
         self.drive_all(cx, |_| true);
     }

@@ -42,6 +42,8 @@ pub(crate) struct ProposerCx<'a> {
     pub adopted_at: Option<Time>,
     /// Whether some peer has lately been several views behind.
     pub has_laggard: bool,
+    /// How long a quorum took when this peer last called all groups at once.
+    pub brisk_time: Option<Duration>,
     pub pending: &'a mut PendingRequests,
     pub proposer_client: &'a ProposerClient,
     pub duplicate_checks: &'a mut DuplicateChecks,
@@ -65,7 +67,7 @@ impl ProposerCx<'_> {
 
     /// Whether a view costs much, and no role waits for the next. With more than a tenth of the
     /// members down, many slots need them for a quorum.
-    fn is_at_leisure(&self) -> bool {
+    pub(super) fn is_at_leisure(&self) -> bool {
         let roster = self.view.roster_len();
         roster > self.pending.scale.patient
             && roster - self.view.up_count() <= roster / 10
@@ -97,7 +99,9 @@ impl ProposerCx<'_> {
                 peer,
             )
         };
-        let leisure = if self.is_at_leisure() { self.spacing() * 2 } else { Duration::ZERO };
+        // Where votes that all came at once were quick, they share no disk that needs sparing.
+        let span = self.spacing().min(self.brisk_time.unwrap_or(Duration::MAX)) * 2;
+        let leisure = if self.is_at_leisure() { span } else { Duration::ZERO };
         act(&FanoutCx {
             tuning: self.tuning,
             proven: self.proven,

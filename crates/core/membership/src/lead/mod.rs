@@ -26,6 +26,8 @@ pub(crate) struct Lead {
     /// Set while the proposer's call is out.
     pub fanout: Option<Fanout>,
     called_at: Time,
+    /// Whether the call went to all groups at once.
+    is_brisk: bool,
     /// Whether the value on offer marks peers down.
     has_convictions: bool,
     /// Whether any call has gone without a quorum for a while.
@@ -91,6 +93,11 @@ impl Lead {
     /// Since when the call that is out has had no quorum.
     pub fn unanswered_since(&self) -> Option<Time> {
         self.fanout.as_ref().map(|_| self.called_at)
+    }
+
+    /// For how long the call has been out, if it went to all groups at once.
+    pub fn brisk_time(&self, now: Time) -> Option<Duration> {
+        self.is_brisk.then(|| now - self.called_at)
     }
 
     /// Moves the bid on, and returns the change once it is chosen.
@@ -254,7 +261,7 @@ impl Lead {
         let has_margin = pcx.view.up_count() * 4 >= pcx.view.roster_len() * 3;
         let to_all = self.has_retried || !has_margin || pcx.me.is_none();
         let news = News::Call { topic: Topic { version, ballot, phase }, to_all };
-        self.called_at = cx.now;
+        (self.called_at, self.is_brisk) = (cx.now, !pcx.is_at_leisure());
         self.fanout =
             Some(pcx.with_fanout_cx(|on| Fanout::start(cx, pcx.view.clone(), news, value, on)));
     }

@@ -63,6 +63,8 @@ pub struct Membership {
     escalated_at: Time,
     /// When this peer last heard of one that is several views behind.
     laggard_at: Option<Time>,
+    /// How long a quorum took when this peer last called all groups at once.
+    brisk_time: Option<Duration>,
     greetings: Greetings,
     nudged_at: Time,
     /// When this peer last told the proposer of a member that is views behind.
@@ -113,6 +115,7 @@ impl Membership {
             help_until: Time(0),
             escalated_at: Time(0),
             laggard_at: None,
+            brisk_time: None,
             greetings: Greetings::NOT_BEGUN,
             nudged_at: Time(0),
             reported_at: Time(0),

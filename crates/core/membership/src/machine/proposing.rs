@@ -44,6 +44,7 @@ impl Membership {
             timeout_slack: self.detector.timeout_slack(),
             adopted_at: self.adopted_at,
             has_laggard: self.laggard_at.is_some_and(|at| cx.now - at < LAGGARD_LIFE),
+            brisk_time: self.brisk_time,
             pending: &mut self.pending,
             proposer_client: &self.proposer_client,
             duplicate_checks: &mut self.duplicate_checks,
@@ -51,6 +52,7 @@ impl Membership {
             addresses: &self.addresses,
         };
         if let Some(change) = self.lead.run(cx, &mut pcx) {
+            self.brisk_time = self.lead.brisk_time(cx.now).or(self.brisk_time);
             self.decide(cx, view, change);
             return Time::NEVER;
         }
