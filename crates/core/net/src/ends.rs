@@ -2,7 +2,7 @@
 //!
 //! Any frame from such a peer shows that it runs, so one that is in steady use is never pinged.
 
-use crate::{Lateness, PathMessage, RttEstimator, WIDE_AREA};
+use crate::{CommonDelay, PathMessage, RttEstimator, WIDE_AREA};
 use alloc::collections::BTreeSet;
 use selvedge_types::net::{Lane, Sender};
 use selvedge_types::{Cx, Duration, PeerId, SiteId, Table, Time};
@@ -72,8 +72,8 @@ impl End {
 pub struct Ends {
     ends: Table<PeerId, End>,
     timers: BTreeSet<(Time, PeerId)>,
-    /// How late all ends answer. Where machines are short of CPU, the next end would be as late.
-    lateness: Lateness,
+    /// How late near ends answer. Where machines are short of CPU, the next end would be as late.
+    pub delay: CommonDelay,
 }
 
 impl Ends {
@@ -146,6 +146,11 @@ impl Ends {
         self.ends.get(&peer).is_some_and(|end| end.is_silent)
     }
 
+    /// Whether `peer` answers, but has lately said that it is overloaded.
+    pub fn is_overloaded(&self, now: Time, peer: PeerId) -> bool {
+        self.ends.get(&peer).is_some_and(|end| !end.is_silent && now < end.spared_until)
+    }
+
     /// Whether `peer` has left a recent ping unanswered.
     pub fn is_lately_silent(&self, now: Time, peer: PeerId) -> bool {
         let is_recent = |at| now - at < SILENCE_COUNTS_FOR;
@@ -173,9 +178,10 @@ impl Ends {
         let end = self.ends.entry(peer).or_default();
         end.given = now;
         let is_near = end.rtt.min().is_some_and(|min| min < WIDE_AREA);
-        let is_fresh = is_near && end.heard.is_some_and(|heard| now - heard < FRESH);
+        let fresh = FRESH + self.delay.get(now);
+        let is_fresh = is_near && end.heard.is_some_and(|heard| now - heard < fresh);
         if matches!(end.watch, Watch::Idle) && !is_fresh {
-            let timeout = round_trip.or(end.rtt.min()).unwrap_or_default() + FRESH;
+            let timeout = round_trip.or(end.rtt.min()).unwrap_or_default() + fresh;
             self.set(peer, Watch::Listening { timeout }, now + timeout);
         }
     }
@@ -197,7 +203,7 @@ impl Ends {
         end.pinged = Some(cx.now);
         // TCP's handshake and TLS's take a round trip each.
         let wait = end.time_for(if end.rtt.min().is_some() { 1 } else { 3 });
-        let wait = wait + self.lateness.limit();
+        let wait = wait + self.delay.get(cx.now);
         let wait = if cx.rare("trunk-end-seems-late") { Duration::ZERO } else { wait };
         self.set(peer, Watch::Pinged { is_excused: false }, cx.now + wait);
         cx.send(to, Lane::Control, &PathMessage::Ping { stamp: cx.now.0, trunk });
@@ -209,8 +215,9 @@ impl Ends {
             return false;
         };
         let is_first = end.rtt.min().is_none();
-        if let Some(min) = end.rtt.min() {
-            self.lateness.update((now - sent).saturating_sub(min));
+        // A far end's pong may have waited for the line, or for a lost packet.
+        if end.guess == Some(WIDE_AREA) && end.rtt.min().is_none_or(|min| min < WIDE_AREA) {
+            self.delay.update(now, peer, now - sent);
         }
         // One pause must not make the next take long to notice.
         end.rtt.update((now - sent).min(end.time_for(3)));

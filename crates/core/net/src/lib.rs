@@ -27,7 +27,7 @@ pub use links::LINK_LIFE;
 pub use message::{Cause, Forward, Leg, PathMessage};
 pub use nat::Listing;
 pub use paths::{Delivery, Notice, Paths, Reach};
-pub use rtt::{BaseRtt, Lateness, RttEstimator};
+pub use rtt::{BaseRtt, CommonDelay, Lateness, RttEstimator};
 pub use slow_start::SlowStart;
 pub use trunks::WIDE_AREA;
 

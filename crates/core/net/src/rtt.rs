@@ -1,6 +1,6 @@
 //! How long an answer takes on one path.
 
-use selvedge_types::{Duration, Time};
+use selvedge_types::{Duration, PeerId, Time};
 
 /// The smoothed round trip, its variation and its minimum, as in RFC 9002.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -53,8 +53,12 @@ pub struct BaseRtt {
 
 impl BaseRtt {
     /// Before any measurement.
-    pub const UNKNOWN: BaseRtt =
-        BaseRtt { estimate: None, measured: Time(0), rough_since: Some(Time::NEVER), is_told: false };
+    pub const UNKNOWN: BaseRtt = BaseRtt {
+        estimate: None,
+        measured: Time(0),
+        rough_since: Some(Time::NEVER),
+        is_told: false,
+    };
     const STALE: Duration = Duration::from_secs(10);
 
     /// Takes one measurement, and gives how much longer it is than the estimate.
@@ -86,6 +90,33 @@ impl BaseRtt {
     }
 }
 
+/// A delay that several peers show alike, and so is no single one's pause. It rises with two
+/// answers, since a process that gets few must not take a busy site for a dead one meanwhile.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CommonDelay {
+    last: Option<(PeerId, Duration)>,
+    delay: Duration,
+    measured: Time,
+}
+
+impl CommonDelay {
+    const LONGEST: Duration = Duration::from_millis(500);
+    const HALF_LIFE_MS: u128 = 1000;
+
+    /// Takes how long `peer` took to answer.
+    pub fn update(&mut self, now: Time, peer: PeerId, sample: Duration) {
+        if let Some((_, other)) = self.last.replace((peer, sample)).filter(|last| last.0 != peer) {
+            let common = (3 * sample.min(other)).min(Self::LONGEST);
+            (self.delay, self.measured) = (common.max(self.get(now) * 7 / 8), now);
+        }
+    }
+
+    /// What to allow for it.
+    pub fn get(&self, now: Time) -> Duration {
+        self.delay / (1 << ((now - self.measured).as_millis() / Self::HALF_LIFE_MS).min(16))
+    }
+}
+
 /// How much longer than their [`BaseRtt`] answers take. Under load that rises, so that hedges don't
 /// add to the load.
 #[derive(Clone, Copy, Debug, Default)]
@@ -101,6 +132,11 @@ impl Lateness {
         self.deviation = (31 * self.deviation + sample.abs_diff(self.mean)) / 32;
         self.mean = (31 * self.mean + sample) / 32;
         sample
+    }
+
+    /// The usual lateness.
+    pub fn mean(&self) -> Duration {
+        self.mean
     }
 
     /// What few answers exceed.

@@ -50,6 +50,10 @@ impl Shortcuts {
         self.lossless_until.insert(site, now + BELIEVED_FOR);
     }
 
+    pub fn is_lossless(&self, now: Time, site: SiteId) -> bool {
+        self.lossless_until.get(&site).is_some_and(|&until| now < until)
+    }
+
     pub fn find(
         &mut self,
         now: Time,
@@ -57,7 +61,7 @@ impl Shortcuts {
         site: SiteId,
         Outgoing { to, frame, .. }: &Outgoing,
     ) -> Option<Shortcut> {
-        self.lossless_until.get(&site).filter(|&&until| now < until)?;
+        self.is_lossless(now, site).then_some(())?;
         if now >= self.prune_at {
             self.prune_at = now + STEADY_GAP / 4;
             self.uses.retain(|_, it| now - it.last < STEADY_GAP);

@@ -334,6 +334,8 @@ impl Router {
     /// Trades what it has learnt of paths with the path table.
     pub fn advise(&mut self, cx: &mut Cx, paths: &mut Paths) {
         paths.take_distances().for_each(|(site, distance)| self.health.tell(site, distance));
+        self.health.path_delay = paths.delay(cx.now);
+        paths.is_home_busy = self.health.home_overload(cx.now) > 0;
         self.health.unanswered.drain(..).for_each(|peer| paths.on_unanswered(cx, peer));
     }
 

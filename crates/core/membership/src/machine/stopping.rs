@@ -6,12 +6,19 @@ use crate::presence::Ending;
 use crate::requests::ChangeRequest;
 use selvedge_types::{Cx, Time};
 
+/// How many times as long a stop waits in a large fabric. Views are batched there, and a proposer
+/// that left unannounced would be waited for far longer. The peer serves meanwhile.
+const LARGE_STOP_FACTOR: u32 = 3;
+
 impl Membership {
     /// Begins an orderly stop. [`Notice::MayStop`] follows.
     pub fn stop(&mut self, cx: &mut Cx) {
         self.end_removal(cx);
         if self.presence.ending == Ending::No {
-            let wait = self.me().map(|_| self.tuning.stop_timeout).unwrap_or_default();
+            let members = self.view.as_ref().map_or(0, |view| view.roster_len());
+            let is_large = members > cx.probe.scale.patient && self.has_majority(cx.now);
+            let wait = self.tuning.stop_timeout * if is_large { LARGE_STOP_FACTOR } else { 1 };
+            let wait = self.me().map(|_| wait).unwrap_or_default();
             self.presence.ending = Ending::Asked(cx.now + wait);
             self.drop_own(|request| {
                 matches!(request, ChangeRequest::Admit { .. } | ChangeRequest::Up { .. })

@@ -56,6 +56,8 @@ pub struct Paths {
     shortcuts: Shortcuts,
     /// Whether the last frame came from another site, on a link that loses nothing.
     is_last_link_lossless: bool,
+    /// Whether the peers of this process's site are short of CPU, as its router has found.
+    pub is_home_busy: bool,
     custody: Custody,
     slow_start: SlowStart,
     pub(crate) detours: Detours,
@@ -92,6 +94,7 @@ impl Paths {
             trunks: Trunks::new(rng, least_trunk_peers),
             shortcuts: Shortcuts::default(),
             is_last_link_lossless: false,
+            is_home_busy: false,
             custody: Custody::default(),
             slow_start: SlowStart::default(),
             detours: Detours::new(own),
@@ -131,6 +134,11 @@ impl Paths {
     /// The sites that are coming back.
     pub fn slow_start(&self) -> &SlowStart {
         &self.slow_start
+    }
+
+    /// What the peers of this site have lately been adding to an exchange.
+    pub fn delay(&self, now: Time) -> Duration {
+        self.ends.delay.get(now)
     }
 
     /// A peer's news of how far other sites are. A client may be far from the site that it names.

@@ -227,7 +227,9 @@ impl Paths {
         let envelope = frame.open().ok()?;
         if envelope.protocol != Protocol::Path {
             // An overloaded peer counts on each caller's packets coming on that caller's own link.
-            if envelope.sender.is_overloaded() {
+            if envelope.sender.is_overloaded()
+                && view.peer_at(from).is_some_and(|peer| self.is_link_cheap(cx, view, peer))
+            {
                 self.bypass(cx.now, view, from);
             }
             if let (Endpoint::Peer(from), true) = (from, is_detour) {

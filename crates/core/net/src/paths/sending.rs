@@ -99,7 +99,7 @@ impl Paths {
             || distance.is_some_and(|distance| distance < WIDE_AREA)
             || !view.is_up(peer)
             // Forwarding costs the fabric more packets than it can spare under overload.
-            || cx.sender.is_overloaded()
+            || cx.sender.is_overloaded() && self.is_link_cheap(cx, view, peer)
             || self.links.is_bypassed(cx.now, peer)
             || !send.frame.body.is_empty() && self.trunks.is_closed(cx.now, site)
             || self.trunks.ends(view, site, Side::Remote).is_empty()
@@ -119,6 +119,11 @@ impl Paths {
             Some(distance) => !self.takes_shortcut(cx, view, peer, site, distance, send),
             None => !self.links.is_open(cx.now, peer),
         }
+    }
+
+    /// Whether a link to `peer` is open, or would be used often enough to pay for its handshake.
+    pub(super) fn is_link_cheap(&self, cx: &Cx, view: &View, peer: PeerId) -> bool {
+        view.roster_len() <= cx.probe.scale.sparse_links || self.links.is_open(cx.now, peer)
     }
 
     /// Whether `send` is as well off on this process's own link. Opens those that it would use.
@@ -168,7 +173,9 @@ impl Paths {
     fn pair(&mut self, now: Time, view: &View, site: SiteId, side: Side) -> Pair {
         // A client has reached the far ends by itself while its site was down, and goes on doing so.
         let is_starting = self.trunks.home.is_some_and(|home| self.slow_start.covers(now, home));
-        if side == Side::Local && self.me.is_none() && is_starting {
+        // It spares a busy site too, where a link of its own is as fast as the trunk.
+        let is_busy = self.is_home_busy && self.shortcuts.is_lossless(now, site);
+        if side == Side::Local && self.me.is_none() && (is_starting || is_busy) {
             return Pair::new();
         }
         let mut ends = self.trunks.ends(view, site, side);
@@ -243,7 +250,12 @@ impl Paths {
         }
         let is_fit =
             |&end: &PeerId| Some(end) == self.me || self.ends.is_fit(cx, view, end, nearer);
-        let end = ends.into_iter().find(is_fit).filter(|&end| Some(end) != self.me);
+        let fit = ends.iter().copied().find(is_fit);
+        // Even an overloaded end costs less than a handshake for each frame.
+        let will_do = |&end: &PeerId| {
+            self.ends.is_overloaded(cx.now, end) && !self.is_link_cheap(cx, view, peer)
+        };
+        let end = fit.or_else(|| ends.into_iter().find(will_do)).filter(|&it| Some(it) != self.me);
         if side == Side::Remote
             && end.is_some_and(|end| self.ends.is_tcp_only(end))
             && !(body.is_empty() && self.trunks.fits_tcp(cx.now, site, forward.head.len()))

@@ -28,6 +28,12 @@ const SITE_PING_INTERVAL: Duration = Duration::from_micros(62_500);
 /// For how long one slow answer counts against a peer.
 const PENALTY_LIFE: Duration = Duration::from_secs(1);
 
+/// A site whose peers answer its own callers later than this is short of CPU.
+const BUSY_HOME: Duration = Duration::from_millis(12);
+
+/// Even then its cache takes some chunks, and the most read ones soonest.
+const MOST_SPARED_PERCENT: u64 = 90;
+
 /// What a first request to a peer costs on top, for TCP's handshake and TLS's.
 const HANDSHAKE_ROUND_TRIPS: u32 = 2;
 
@@ -80,6 +86,10 @@ pub(crate) struct Health {
     peers: Table<PeerId, Peer>,
     pub hedge_budget: HedgeBudget,
     lateness: Lateness,
+    /// The same for the peers of its own site, and when one last answered.
+    home_lateness: (Lateness, Time),
+    /// What the path table has seen those add to an exchange.
+    pub path_delay: Duration,
     /// When a peer may next ping in order to measure a site. Its fellows tell it of most.
     next_survey: Time,
     /// No peer's admission threshold counts after this.
@@ -141,7 +151,14 @@ impl Health {
     /// How long a healthy peer of this site may take over a quick request.
     pub fn timeout(&self, site: SiteId, least_slack: Duration) -> Duration {
         let round_trip = self.round_trip(site).unwrap_or(UNMEASURED);
-        round_trip + round_trip / 8 + least_slack.max(self.lateness.limit())
+        round_trip + round_trip / 8 + least_slack.max(self.lateness.limit()).max(self.path_delay)
+    }
+
+    /// For how many reads in a hundred the caller's own site is too short of CPU to fetch a chunk.
+    pub fn home_overload(&self, now: Time) -> u64 {
+        let (lateness, measured) = self.home_lateness;
+        let excess = lateness.mean().saturating_sub(BUSY_HOME).as_millis() as u64;
+        if now - measured < PENALTY_LIFE { (3 * excess).min(MOST_SPARED_PERCENT) } else { 0 }
     }
 
     /// Whether the peers of `site` are reached without a handshake each.
@@ -255,6 +272,10 @@ impl Health {
         let was_linked = now < core::mem::replace(&mut record.linked_until, now + LINK_LIFE);
         // A peer that wakes answers all the pings of its pause, which says nothing about load.
         if let Some(lag) = lag.filter(|_| was_linked && !is_pong) {
+            if self.home == Some(member.site) {
+                self.home_lateness.0.update(lag);
+                self.home_lateness.1 = now;
+            }
             let lag = self.lateness.update(lag);
             let record = self.peer(peer, member);
             (record.lag, record.measured) = ((3 * record.lag + lag) / 4, now);

@@ -97,7 +97,7 @@ impl Visit {
     pub fn begin(&self, run: &mut Run, hash: Hash) {
         run.counters.cached_reads += 1;
         // Downloads fill the caller's queues by themselves, and gain most from a shared fetch.
-        let may_fetch = !run.is_full() || run.homes.reads_files();
+        let may_fetch = !(run.is_full() || spares_home(run, hash)) || run.homes.reads_files();
         let kind = RequestKind::GetCached { hash, homes: self.spread, may_fetch };
         run.ask(self.home, ViewVersion(0), kind, Bytes::new());
     }
@@ -170,6 +170,19 @@ impl Visit {
         (self.next_poll, self.retry_at) = (None, None);
         (self.is_sending, self.is_over) = (false, true);
     }
+}
+
+/// Whether a miss should go round the cache, since the site's CPU is scarcer than its line.
+fn spares_home(run: &mut Run, hash: Hash) -> bool {
+    let percent = run.health.home_overload(run.cx.now);
+    let holders = || run.view.slot(hash.slot(run.view.slot_count())).up;
+    let spares = percent > 0
+        && !holders().iter().any(|&peer| run.is_line_congested(peer))
+        && run.cx.rng.below(100) < percent;
+    if spares {
+        run.cx.mark("router-spares-busy-cache");
+    }
+    spares
 }
 
 fn is_worth_a_hop(run: &mut Run, hash: Hash, site: SiteId, config: &SlotConfig) -> bool {
