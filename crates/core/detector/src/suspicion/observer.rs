@@ -248,7 +248,8 @@ impl Observer {
             }
             conviction_near |= subject.suspicions == 0 && subject.due(dcx) < self.next_beat;
         }
-        if conviction_near && has_majority {
+        // To a starved peer all neighbours seem late, and it can least afford the handshakes.
+        if conviction_near && has_majority && dcx.local_health.lag().is_zero() {
             // Opening the links now keeps the handshakes out of the time to a conviction.
             let aggregators = aggregators(&dcx.view, 0, cx.rng);
             dcx.ping(cx, aggregators);

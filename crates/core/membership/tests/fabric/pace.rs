@@ -6,15 +6,19 @@ use selvedge_types::operation::Order;
 use selvedge_types::{Duration, PeerId};
 use std::ops::Range;
 
-/// 200 peers that pace their views as 4,000 do, of which the last 20 are marked down.
-fn with_a_tenth_down() -> World {
+/// 200 peers that pace their views as 4,000 do, of which the last 20 are marked down. The votes for
+/// that wait for their disks for `disk_delay`.
+fn with_a_tenth_down(disk_delay: Duration) -> World {
     let mut world = World::founded(9, 200, 10);
     world.tuning.spacing_per_member = ms(4);
     (0..200).for_each(|host| world.start(host));
     world.converge(ms(10_000));
     world.run(ms(3000));
     (180..200).for_each(|host| world.kill(host));
-    world.converge(ms(10_000));
+    let usual = world.hosts[0].disk_delay;
+    world.hosts.iter_mut().for_each(|host| host.disk_delay = usual + disk_delay);
+    world.converge(ms(20_000));
+    world.hosts.iter_mut().for_each(|host| host.disk_delay = usual);
     world.run(ms(3000));
     world
 }
@@ -30,8 +34,8 @@ fn stalled(world: &World) -> usize {
 }
 
 /// How long the view takes that brings a peer back, if an order follows after half a second or not.
-fn return_takes(has_order: bool) -> Duration {
-    let mut world = with_a_tenth_down();
+fn return_takes(disk_delay: Duration, has_order: bool) -> Duration {
+    let mut world = with_a_tenth_down(disk_delay);
     let proposer = world.proposer(0);
     world.start(180);
     world.run(ms(500));
@@ -44,8 +48,13 @@ fn return_takes(has_order: bool) -> Duration {
 
 #[test]
 fn the_vote_on_a_return_is_spread_out_until_something_is_urgent() {
-    let (alone, hurried) = (return_takes(false), return_takes(true));
+    let (alone, hurried) = (return_takes(ms(800), false), return_takes(ms(800), true));
     assert!(alone > ms(800) && hurried < ms(700), "{alone:?} and {hurried:?}");
+}
+
+#[test]
+fn the_vote_on_a_return_is_quick_where_the_last_vote_was() {
+    assert_eq!(return_takes(Duration::ZERO, false), ms(500));
 }
 
 /// A stall of `hosts` that ends after `brief` changes no view. One that lasts is in a view by `limit`.

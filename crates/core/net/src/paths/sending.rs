@@ -198,6 +198,8 @@ impl Paths {
                 side == Side::Local && self.me.is_some_and(|me| pair.first() != Some(&me));
             let pinged = match is_sender {
                 true => usize::from(!self.trunks.is_surely_far(site)),
+                // A spare's handshakes can wait until an overload is over.
+                false if self.detours.is_thrifty(cx, view) => 1,
                 false => pair.len(),
             };
             for (place, &end) in pair.iter().enumerate() {

@@ -135,7 +135,8 @@ impl View {
     /// The whole roster in the order in which its members step in to propose: the proposer, the
     /// others that are up, then those that are down. Neighbours are in different sites where
     /// they can be, so that the loss of a site costs one step. Sites with a member down go after
-    /// the others, or an overloaded one would be given the first ranks' work again and again.
+    /// the others, and those that have been quiet for longest go first. Otherwise an overloaded
+    /// one would be given the first ranks' work, and the links for it, again and again.
     pub fn succession(&self) -> &[PeerId] {
         self.succession.get_or_init(|| {
             let mut ranked = Vec::with_capacity(self.roster_len());
@@ -151,9 +152,10 @@ impl View {
                 };
                 let mut site: Vec<_> = peers.iter().filter_map(rank).collect();
                 site.sort_unstable();
-                let is_troubled = site.last().is_some_and(|((is_down, ..), ..)| *is_down);
+                let has_down = site.last().is_some_and(|((is_down, ..), ..)| *is_down);
+                let trouble = (has_down, site.iter().map(|(_, since, ..)| *since).max());
                 for (turn, (class, _, _, peer, away)) in site.into_iter().enumerate() {
-                    ranked.push((class, turn, is_troubled, away, peers.len(), peer));
+                    ranked.push((class, turn, trouble, away, peers.len(), peer));
                 }
             }
             ranked.sort_unstable();
