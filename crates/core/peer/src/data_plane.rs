@@ -388,7 +388,7 @@ impl DataPlane {
 
     /// Gives up every role and slot, for an orderly stop.
     pub fn close(&mut self, cx: &mut Cx) {
-        self.store.close();
+        self.store.close(cx.now);
         self.enter(cx, &[], false);
     }
 }

@@ -89,12 +89,15 @@ pub struct LocalStore {
 impl LocalStore {
     pub fn open(cx: &mut Cx, view: Arc<View>, tuning: &Tuning) -> LocalStore {
         let journal = Journal::open(cx, Area::Roles, "roles", tuning.journal.clone());
+        let mut chunks = Chunks::open(cx, view.slot_count(), tuning.chunks.clone());
+        // Until an admission spends the stop token, the next start may check the same list of them.
+        chunks.store_mut().keep_segments(cx.now, true);
         LocalStore {
             tuning: tuning.data_plane,
             me: None,
             slots: Slots::default(),
             replicas: Replicas::new(journal, view.slot_count(), tuning.data_plane),
-            chunks: Chunks::open(cx, view.slot_count(), tuning.chunks.clone()),
+            chunks,
             view,
             gauge: Gauge::default(),
             cache: Default::default(),
@@ -213,6 +216,7 @@ impl LocalStore {
             trust_level = TrustLevel::Trusted;
         }
         self.me = Some(me);
+        self.chunks.store_mut().keep_segments(cx.now, false);
         self.slots.found(self.replicas.slots.keys().copied().chain(self.chunks.occupied()));
         let closed = core::mem::take(&mut self.recovery).left_trusted(admitted.stopped_by);
         let remembered = remembered.filter(|_| trust_level != TrustLevel::Blank);
@@ -329,13 +333,14 @@ impl LocalStore {
     }
 
     /// Records which slots the next start may trust. Nothing may change them afterwards.
-    pub fn close(&mut self) {
+    pub fn close(&mut self, now: Time) {
         let complete = |(id, slot): (SlotId, &Slot)| {
             (slot.trust_level == TrustLevel::Trusted && self.chunks.is_filled(id)).then_some(id)
         };
         let mut trusted: Vec<SlotId> = self.slots.iter().filter_map(complete).collect();
         trusted.sort_unstable();
         self.closing = true;
+        self.chunks.store_mut().keep_segments(now, true);
         if let Some(by) = self.me.take().and_then(|me| self.view.member(me)?.incarnation) {
             self.replicas.write(&Entry::Segments(self.chunks.store().segments().collect()));
             self.replicas.write(&Entry::Closed { by, trusted });

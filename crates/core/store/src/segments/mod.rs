@@ -141,6 +141,7 @@ pub struct Segments<T> {
     found: Vec<Extent>,
     /// No file is finalised or removed while it may be the only evidence of damage.
     keeps_evidence: bool,
+    keeps_segments: bool,
     holdings: Holdings,
     writer: Writer<T>,
     upkeep: Upkeep,
@@ -167,6 +168,7 @@ impl<T> Segments<T> {
             torn: Vec::new(),
             found: Vec::new(),
             keeps_evidence: false,
+            keeps_segments: false,
             holdings: Holdings::default(),
             writer: Writer::new(),
             upkeep: Upkeep::new(),
@@ -266,6 +268,12 @@ impl<T> Segments<T> {
         if core::mem::take(&mut self.keeps_evidence) {
             self.upkeep.review_by(cx.now);
         }
+    }
+
+    /// Stops or resumes reclaiming space, for as long as a record elsewhere lists the segments.
+    pub fn keep_segments(&mut self, now: Time, keeps: bool) {
+        self.keeps_segments = keeps;
+        self.upkeep.review_by(now);
     }
 
     /// What is known of `name`.

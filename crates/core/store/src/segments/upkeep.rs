@@ -128,7 +128,7 @@ impl<T> Segments<T> {
     /// Decides what each segment needs.
     fn review(&mut self, cx: &mut Cx) {
         self.upkeep.review_at = Time::NEVER;
-        if self.keeps_evidence {
+        if self.keeps_evidence || self.keeps_segments {
             return;
         }
         let salvaged: BTreeSet<u32> =
