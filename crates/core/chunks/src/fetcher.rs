@@ -191,7 +191,7 @@ impl Fetcher {
             let mut sources = shared.sources(&config);
             cx.rng.shuffle(&mut sources);
             sources.sort_by_key(|&source| Some(source) != self.silent);
-            let is_final = all_can_answer(&config) && shared.awaited(slot, &config).is_empty();
+            let is_final = all_can_answer(&config) && !shared.awaits_copy(&name, &config);
             let search = Search {
                 sources,
                 hopeless_in: is_final.then_some(config.epoch),

@@ -19,7 +19,7 @@ pub use message::{Comparison, Probe, RepairMessage, Wanted};
 pub use selvedge_store::{Extent, Presence, Span, Stats, Summary};
 pub use tuning::Tuning;
 
-use alloc::{sync::Arc, vec, vec::Vec};
+use alloc::{collections::BTreeSet, sync::Arc, vec, vec::Vec};
 use downloads::Part;
 use fetcher::{Fetcher, Miss};
 use reconciler::Reconciler;
@@ -218,7 +218,7 @@ impl Chunks {
 
     /// Says that the slot is filled and trusted, so that whatever it comes to want was never here.
     pub fn mark_intact(&mut self, slot: SlotId) {
-        self.shared.intact.insert(slot);
+        self.shared.intact.insert(slot, BTreeSet::new());
     }
 
     /// The holders that are down or failing, without whom the slot can't be filled.
@@ -361,7 +361,9 @@ impl Chunks {
                 self.drop_late_writes(cx, slot)
             }
             SegmentNotice::Rotten(name) => {
-                self.shared.intact.remove(&name.slot(self.shared.slots));
+                if let Some(gone_bad) = self.shared.intact.get_mut(&name.slot(self.shared.slots)) {
+                    gone_bad.insert(name);
+                }
                 self.fetcher.on_rotten(cx.now, &self.shared, name);
             }
             _ => {}

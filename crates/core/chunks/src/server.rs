@@ -91,8 +91,7 @@ impl Server {
                 }
                 None if !shared.store.is_writing(&name) => {
                     let slot = name.slot(shared.slots);
-                    let config =
-                        shared.config(slot).filter(|it| shared.awaited(slot, it).is_empty());
+                    let config = shared.config(slot).filter(|it| !shared.awaits_copy(&name, it));
                     unserved.push((name, config.map(|config| config.epoch)));
                 }
                 _ => unserved.push((name, None)),

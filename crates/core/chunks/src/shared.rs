@@ -2,12 +2,12 @@
 
 use crate::message::Wanted;
 use crate::{Notice, Tuning};
-use alloc::collections::{BTreeSet, VecDeque};
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_net::flow::{Destination, Place};
-use selvedge_store::{Bandwidth, Segments};
+use selvedge_store::{Bandwidth, Presence, Segments};
 use selvedge_types::net::Endpoint;
-use selvedge_types::{Duration, PeerId, SlotConfig, SlotId, Time, TrustLevel, ViewVersion};
+use selvedge_types::{Duration, Hash, PeerId, SlotConfig, SlotId, Time, TrustLevel, ViewVersion};
 use selvedge_view::{Condition, View};
 
 /// What a body costs against the bandwidth limit besides its bytes.
@@ -31,8 +31,9 @@ pub(crate) struct Shared {
     pub store: Segments<Ticket>,
     /// While the view lists this very process.
     pub seat: Option<(Arc<View>, PeerId)>,
-    /// The slots of which this process is known to have every body that the peer acknowledged.
-    pub intact: BTreeSet<SlotId>,
+    /// The slots of which this process is known to have every body that the peer acknowledged, each
+    /// with the exceptions: those that have gone bad since.
+    pub intact: BTreeMap<SlotId, BTreeSet<Hash>>,
     /// The peer's incomplete slots, as of the last view in which they were asked for.
     incomplete: (ViewVersion, Vec<SlotId>),
     /// Repair goes slowly until then.
@@ -69,13 +70,42 @@ impl Shared {
         })
     }
 
-    /// The holders that are down or failing, and may have the only copy of an acknowledged chunk, because the
-    /// other copy may have been here. While there are any, no wanted name may be given up.
+    /// Whether the peer may have acknowledged a body that it lacks now.
+    fn may_have_lost(&self, name: &Hash) -> bool {
+        self.intact.get(&name.slot(self.slots)).is_none_or(|gone_bad| gone_bad.contains(name))
+    }
+
+    /// Whether it is so with any body that is wanted in the slot.
+    fn may_have_lost_any(&self, slot: SlotId) -> bool {
+        let is_wanted = |name| self.store.lookup(name) == Presence::Wanted;
+        self.intact.get(&slot).is_none_or(|gone_bad| gone_bad.iter().any(is_wanted))
+    }
+
+    /// Whether the other copy of a chunk that was acknowledged here may be out of reach. Its name
+    /// may then not be given up.
+    pub fn awaits_copy(&self, name: &Hash, config: &SlotConfig) -> bool {
+        self.may_have_lost(name) && !self.fellows_away(config).is_empty()
+    }
+
+    /// The holders that are down or failing, without whom a slot that wants bodies can't be filled.
     pub fn awaited(&self, slot: SlotId, config: &SlotConfig) -> Vec<PeerId> {
         let Some((view, me)) = &self.seat else { return Vec::new() };
+        if config.missing.is_empty() {
+            let away = self.fellows_away(config);
+            return if away.is_empty() || self.may_have_lost_any(slot) { away } else { Vec::new() };
+        }
+        let blocks = |peer: &PeerId| {
+            let is_kept = |source| !self.may_pass_over(slot, source);
+            peer != me && is_failing(view, *peer) && view.endpoint(*peer).is_some_and(is_kept)
+        };
+        config.up.iter().copied().filter(blocks).collect()
+    }
+
+    /// The holders that are down or failing, and may have made a quorum with this one.
+    fn fellows_away(&self, config: &SlotConfig) -> Vec<PeerId> {
+        let Some((view, me)) = &self.seat else { return Vec::new() };
         // An incomplete slot calls nothing absent, and gets its missing holders back by itself.
-        if self.intact.contains(&slot) || !config.holders.contains(me) || !config.missing.is_empty()
-        {
+        if !config.holders.contains(me) || !config.missing.is_empty() {
             return Vec::new();
         }
         config

@@ -320,6 +320,28 @@ fn a_holder_that_may_have_lost_a_body_waits_for_one_that_is_being_replaced() {
 }
 
 #[test]
+fn rot_makes_a_holder_unsure_of_that_chunk_alone() {
+    let mut net = Net::new(1, 1, Tuning::default());
+    net.put(0, 1..2);
+    net.put(2, 0..1);
+    net.rot(2, 0);
+    net.silent = Some(1);
+    (0..2).for_each(|at| net.nodes[at].chunks.mark_intact(SlotId(0)));
+    assert!(net.learn(0, 2));
+    net.edit(Edit::Down { peer: PeerId(2), incarnation: Incarnation(1), cause: Cause::Silent });
+    let next = [PeerId(0), PeerId(1)].into_iter().collect();
+    net.edit(Edit::StartMove { slot: SlotId(0), next });
+    net.rot(0, 1);
+    net.recheck(0, 1);
+    net.silent = Some(2);
+    (0..2).for_each(|at| net.adopt(at));
+    net.run(60 * SECOND);
+    assert_eq!(net.count(0, 0..1, Presence::Absent), 1);
+    assert_eq!(net.count(0, 1..2, Presence::Wanted), 1);
+    assert_eq!(net.nodes[0].chunks.waits_for(SlotId(0)), [PeerId(2)]);
+}
+
+#[test]
 fn fetching_keeps_to_its_limit_and_yields_to_requests() {
     let fetched = |busy: bool| {
         let (repair_bytes_per_s, busy_repair_bytes_per_s) = (400 * 1088, 100 * 1088);

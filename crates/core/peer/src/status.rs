@@ -394,9 +394,10 @@ fn waits_for(data_plane: &DataPlane, slot: SlotId) -> Vec<SmolStr> {
     let mut peers = store.view.slot(slot).missing.to_vec();
     if store.trusted_slot(slot).is_none() {
         peers.extend(data_plane.anti_entropy.waiting_for(store, slot));
-    } else {
-        peers.extend(store.chunks.waits_for(slot));
     }
+    let unnamed: Vec<_> =
+        store.chunks.waits_for(slot).into_iter().filter(|peer| !peers.contains(peer)).collect();
+    peers.extend(unnamed);
     names(&store.view, peers)
 }
 
