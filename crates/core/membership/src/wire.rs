@@ -69,6 +69,8 @@ pub enum MembershipMessage {
     RemovalAck,
     /// The sender has left the proposing to the receiver, which need not wait for this ballot.
     Ceded { version: ViewVersion, ballot: Ballot },
+    /// The sender is waiting for this ballot. If the receiver does not press it, it cedes it.
+    Deferring { version: ViewVersion, ballot: Ballot },
     /// Where members are that the view lists elsewhere. Unless it is a reply, it asks for one.
     Addresses { sightings: Vec<Sighting>, is_reply: bool },
 }

@@ -4,9 +4,10 @@ use super::LONGEST_GRACE;
 use crate::Tuning;
 use crate::addresses::Addresses;
 use crate::paxos::{Ballot, PeerSet};
-use crate::requests::{AddressBook, Arrivals, DuplicateChecks, PendingRequests, ProposerClient};
+use crate::requests::{AddressBook, Arrivals, ChangeRequest, DuplicateChecks, PendingRequests, ProposerClient};
 use crate::tree::FanoutCx;
 use alloc::sync::Arc;
+use selvedge_types::net::SocketAddr;
 use selvedge_types::{Duration, Incarnation, PeerId, Time};
 use selvedge_view::View;
 
@@ -54,6 +55,19 @@ pub(crate) struct ProposerCx<'a> {
 impl ProposerCx<'_> {
     fn members(&self) -> u32 {
         u32::try_from(self.view.roster_len()).unwrap_or(u32::MAX)
+    }
+
+    /// Where a process is or was, if the view lists it or it has asked to be admitted.
+    pub(super) fn address_of(&self, process: Incarnation) -> Option<SocketAddr> {
+        let listed = self.view.members().find(|(_, member)| member.incarnation == Some(process));
+        listed.and_then(|(peer, _)| self.addresses.of(self.view, peer)).or_else(|| {
+            self.pending.for_views().find_map(|dated| match &dated.request {
+                ChangeRequest::Admit { applicant, incarnation, .. } if *incarnation == process => {
+                    Some(applicant.address)
+                }
+                _ => None,
+            })
+        })
     }
 
     pub(super) fn reserve(&self) -> Duration {

@@ -42,6 +42,11 @@ pub(crate) struct Lead {
     losses: u32,
     highest_round: u32,
     not_before: Time,
+    /// The ballot that this peer last gave way to, and when.
+    outbid_by: Option<Ballot>,
+    outbid_at: Time,
+    /// When it last asked a rival whether that still proposes.
+    inquired_at: Time,
     /// The highest ballot that a rival is known to have given up.
     ceded: Option<Ballot>,
     /// Since when this peer has had the task of proposing.
@@ -226,6 +231,7 @@ impl Lead {
         let wait = if self.losses == 0 { Duration::ZERO } else { self.grace(pcx) };
         self.not_before = cx.now + cx.rng.between(wait / 2, wait);
         self.highest_round = self.highest_round.max(ballot.round.min(HIGHEST_ROUND_HEARD));
+        (self.outbid_by, self.outbid_at) = (Some(ballot), cx.now);
         self.losses += 1;
         self.fanout = None;
         pcx.pending.reconsider(cx.now);

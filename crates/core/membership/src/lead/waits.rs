@@ -3,8 +3,9 @@
 use super::compose::room_for_joiners;
 use super::{Lead, ProposerCx};
 use crate::Tuning;
-use crate::paxos::Votes;
-use selvedge_types::{Backoff, Duration, Time};
+use crate::paxos::{Ballot, Votes};
+use crate::wire::MembershipMessage;
+use selvedge_types::{Backoff, Cx, Duration, Time, ViewVersion};
 
 /// The wait after being outbid doubles this often at most.
 const MOST_DOUBLINGS: u32 = 2;
@@ -32,7 +33,9 @@ impl Lead {
             && pcx.promised.is_some_and(|ballot| ballot.owner != pcx.incarnation);
         let defers = has_rival && (pcx.is_helper || self.losses > 0);
         let quiet = pcx.called_at.filter(|_| defers).map(|at| at + self.grace(pcx));
-        let due = due.max(self.not_before).max(pcx.rest_end()).max(quiet.unwrap_or_default());
+        // The grace is shorter once a peer is lost, and that may be the rival.
+        let not_before = self.not_before.min(self.outbid_at + self.grace(pcx));
+        let due = due.max(not_before).max(pcx.rest_end()).max(quiet.unwrap_or_default());
         if due == Time::NEVER || pcx.is_first_in_rank || !pcx.pending.is_patient(pcx.view) {
             return due;
         }
@@ -40,6 +43,26 @@ impl Lead {
         let began_proposing = self.proposing_since.filter(|_| !pcx.is_helper);
         let stirred = began_proposing.max(pcx.called_at.filter(|_| has_rival));
         due.max(stirred.unwrap_or_default() + pcx.reserve())
+    }
+
+    /// Asks a rival that is being given long whether it still proposes, since its word that it has
+    /// stopped may have been lost. Returns when to look again.
+    pub fn inquire(&mut self, cx: &mut Cx, pcx: &ProposerCx) -> Time {
+        let (due, every) = (self.deadline(pcx), pcx.tuning.stuck_after);
+        let is_long = self.fanout.is_none() && due != Time::NEVER && due > cx.now + every;
+        let is_rivals = |ballot: &Ballot| ballot.owner != pcx.incarnation;
+        let highest = self.outbid_by.max(pcx.promised).filter(is_rivals);
+        let Some(ballot) = highest.filter(|_| is_long && highest > self.ceded) else {
+            return Time::NEVER;
+        };
+        if cx.now >= self.inquired_at + every {
+            self.inquired_at = cx.now;
+            let version = ViewVersion(pcx.view.version().0 + 1);
+            if let Some(rival) = pcx.address_of(ballot.owner) {
+                MembershipMessage::Deferring { version, ballot }.send(cx, rival);
+            }
+        }
+        self.inquired_at + every
     }
 
     /// How long one phase of a rival's ballot may take.

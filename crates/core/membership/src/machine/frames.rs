@@ -109,7 +109,13 @@ impl Membership {
             Message::Ceded { version, ballot } if version == self.next_version() => {
                 self.lead.on_ceded(ballot);
             }
-            Message::Nudge | Message::Ceded { .. } => {}
+            Message::Deferring { version, ballot } if version == self.next_version() => {
+                if ballot.owner != self.presence.incarnation || self.lead.waiting_since.is_none() {
+                    cx.mark("member-cedes-when-asked");
+                    Message::Ceded { version, ballot }.send(cx, from);
+                }
+            }
+            Message::Nudge | Message::Ceded { .. } | Message::Deferring { .. } => {}
             Message::Addresses { sightings, is_reply } => {
                 if !is_reply {
                     self.addresses.share(cx, from, true);

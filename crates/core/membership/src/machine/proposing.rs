@@ -56,7 +56,7 @@ impl Membership {
             self.decide(cx, view, change);
             return Time::NEVER;
         }
-        due = due.min(self.lead.deadline(&pcx));
+        due = due.min(self.lead.deadline(&pcx)).min(self.lead.inquire(cx, &pcx));
         // The process that this one would replace may be where only members reach it, as behind NAT.
         let would_displace = self.presence.me().is_none()
             && view
