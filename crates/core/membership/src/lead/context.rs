@@ -4,7 +4,9 @@ use super::LONGEST_GRACE;
 use crate::Tuning;
 use crate::addresses::Addresses;
 use crate::paxos::{Ballot, PeerSet};
-use crate::requests::{AddressBook, Arrivals, ChangeRequest, DuplicateChecks, PendingRequests, ProposerClient};
+use crate::requests::{
+    AddressBook, Arrivals, ChangeRequest, DuplicateChecks, PendingRequests, ProposerClient,
+};
 use crate::tree::FanoutCx;
 use alloc::sync::Arc;
 use selvedge_types::net::SocketAddr;

@@ -27,7 +27,7 @@ impl Survivors {
     pub fn on_view(
         &mut self,
         cx: &mut Cx,
-        store: &LocalStore,
+        store: &mut LocalStore,
         entered: &[SlotId],
         skipped: bool,
         mut request_edit: impl FnMut(MemberRequest),
@@ -39,9 +39,12 @@ impl Survivors {
         let mut rotten = None;
         let mut rotten = || *rotten.get_or_insert_with(|| store.chunks.stats().rotten);
         for &slot in entered {
-            let held = store.slots.get(slot).expect("a slot that the peer enters is its own");
+            let held = store.slots.get_mut(slot).expect("a slot that the peer enters is its own");
+            // Only the refill's own view counts. A peer that returns enters the same epoch again,
+            // and by then it may be filled only because it gave up what the missing holders have.
+            let outlived = core::mem::take(&mut held.outlived);
             let config = &held.config;
-            let is_refilled = held.outlived == config.epoch
+            let is_refilled = outlived == config.epoch
                 || !config.missing.is_empty()
                     && !self.0.contains_key(&slot)
                     && cx.bug("any-survivor-excuses");

@@ -38,6 +38,7 @@ impl<T> Segments<T> {
         for &(name, place) in &lost {
             self.holdings.lose(name, place);
             self.holdings.salvage.insert((name, Place { body: None, ..place }));
+            self.rotten += u64::from(place.body.is_some());
             self.notices.extend(place.body.map(|_| SegmentNotice::Rotten(name)));
         }
         for number in &gone {
