@@ -103,6 +103,9 @@ fn a_failure_ends_without_another_put() {
     let mut rig = filled(1, Tuning::default());
     rig.bench.disk.failing_syncs = u32::MAX;
     assert!(!rig.keep(40));
+    rig.store.try_again(&mut rig.bench.cx());
+    assert!(rig.store.is_idle(), "a trial follows a failure only after a rest");
+    rig.wait(MINUTE);
     for is_failing in [true, false] {
         rig.store.try_again(&mut rig.bench.cx());
         rig.wait(MINUTE);

@@ -89,7 +89,7 @@ pub struct Stats {
     pub bytes: u64,
     /// Chunks wanted.
     pub wanted: u64,
-    /// Bad bodies found since the start.
+    /// Bodies found bad or deleted since the start.
     pub rotten: u64,
     /// How many segments there are.
     pub segments: u64,
@@ -213,7 +213,9 @@ impl<T> Segments<T> {
     /// Tries an empty write or a read if those fail, since no other may come to end the failure.
     pub fn try_again(&mut self, cx: &mut Cx) {
         self.try_reading(cx);
-        if self.is_failing() && self.is_idle() && self.space.for_copies > 0 {
+        // A failed trial frees its segment, which has the disk surveyed and this called at once.
+        let has_rested = cx.now >= self.writer.backoff.until;
+        if self.is_failing() && has_rested && self.is_idle() && self.space.for_copies > 0 {
             self.writer.push(Write::Trial);
         }
     }
