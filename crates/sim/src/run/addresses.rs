@@ -1,7 +1,7 @@
 //! Seeds, and peers whose addresses change.
 
 use super::Runner;
-use crate::world::{Conditions, Nanos, NodeId, SECOND, node_at};
+use crate::world::{Conditions, Life, Nanos, NodeId, SECOND, node_at};
 use selvedge_peer::Input;
 use selvedge_types::Rng;
 use selvedge_types::net::{LinkEvent, SocketAddr};
@@ -28,6 +28,14 @@ pub fn seeds(net: &Conditions, view: &View, me: NodeId, rng: &mut Rng) -> Vec<So
     let members = roster.iter().filter_map(|&peer| other(peer));
     let spare = members.filter(|node| is_open(node) && !seeds.contains(node));
     seeds.extend(Vec::from_iter(spare.take(lacking)));
+    // An operator sees to it that one of them answers, if any peer does.
+    let answers = |node: &NodeId| {
+        let is_cut = net.is_cut(me, *node) || net.is_cut(*node, me);
+        is_open(node) && net.host(*node).life == Life::Running && !is_cut
+    };
+    if !seeds.iter().any(answers) {
+        seeds.extend(roster.iter().filter_map(|&peer| other(peer)).find(answers));
+    }
     seeds.into_iter().map(|node| net.address(node)).collect()
 }
 
