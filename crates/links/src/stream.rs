@@ -3,6 +3,7 @@
 use crate::trust::tls::ANY_PEER;
 use crate::wire::Outbox;
 use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
+use selvedge_net::transport::{DISTANT, MOST_SOCKET_BYTES, socket_bytes};
 use selvedge_types::net::KEEPALIVE;
 use socket2::{SockRef, TcpKeepalive};
 use std::io::{self, ErrorKind, IoSlice, Write};
@@ -13,10 +14,6 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-
-/// The most that is encrypted ahead of the socket, and the most that the kernel holds unsent.
-/// Together they bound what an urgent frame waits behind.
-const WRITE_BYTES: usize = 256 << 10;
 
 /// A link whose bytes go unacknowledged for this long breaks, so that a new one is dialled
 /// instead of waiting out TCP's backoff. It is longer than the pauses that a fabric rides out.
@@ -45,6 +42,9 @@ pub struct Stream {
     pub round_trip: Duration,
     /// In bytes. TCP goes back to it whenever the connection has been idle.
     pub first_window: u32,
+    /// The most that is encrypted ahead of the socket, and the most that the kernel holds unsent.
+    /// Together they bound what an urgent frame waits behind.
+    write_bytes: usize,
     is_unread: bool,
 }
 
@@ -65,12 +65,12 @@ impl Stream {
         options.set_tcp_keepalive(
             &TcpKeepalive::new().with_time(KEEPALIVE).with_interval(UNACKNOWLEDGED),
         )?;
-        options.set_tcp_notsent_lowat(WRITE_BYTES as u32)?;
+        options.set_tcp_notsent_lowat(MOST_SOCKET_BYTES as u32)?;
         tls.set_buffer_limit(None);
         let info = crate::socket::tcp_info(&socket)?;
         let round_trip = crate::socket::round_trip_of(&info);
         let first_window = info.tcpi_snd_cwnd.saturating_mul(info.tcpi_snd_mss);
-        Ok(Stream { socket, tls, round_trip, first_window, is_unread: true })
+        Ok(Stream { socket, tls, round_trip, first_window, write_bytes: MOST_SOCKET_BYTES, is_unread: true })
     }
 
     /// Whether the other end has dialled this as a probe link. Ask before each read.
@@ -132,14 +132,27 @@ impl Stream {
         if self.tls.is_handshaking() {
             return Poll::Pending;
         }
+        if self.round_trip >= DISTANT && outbox.bytes() > socket_bytes(0) {
+            self.follow_window()?;
+        }
         let mut result = Ok(0);
-        let taken = outbox.cut(only_signals, WRITE_BYTES, stage, |first, second| {
+        let taken = outbox.cut(only_signals, self.write_bytes, stage, |first, second| {
             if result.is_ok() {
                 result = self.tls.writer().write_vectored(&[first, second].map(IoSlice::new));
             }
         });
         result?;
         self.drain(cx).map_ok(|()| taken)
+    }
+
+    /// Lets about as much wait in the socket as TCP sends in a round trip.
+    fn follow_window(&mut self) -> io::Result<()> {
+        let info = crate::socket::tcp_info(&self.socket)?;
+        let bytes = socket_bytes(info.tcpi_snd_cwnd as usize * info.tcpi_snd_mss as usize);
+        if std::mem::replace(&mut self.write_bytes, bytes) != bytes {
+            SockRef::from(&self.socket).set_tcp_notsent_lowat(bytes as u32)?;
+        }
+        Ok(())
     }
 
     /// Writes what has been encrypted.

@@ -15,6 +15,16 @@ const STEADY_FRAMES: u8 = 8;
 /// under 1% of requests, even by TCP.
 pub const LOSSLESS_PACKETS: u32 = 2000;
 
+/// The most that a TCP socket is given at a time, and that the kernel holds unsent.
+pub const MOST_SOCKET_BYTES: usize = 256 << 10;
+const LEAST_SOCKET_BYTES: usize = 4 << 10;
+
+/// The same for a distant link whose congestion `window` has so many bytes. No lane passes what the
+/// socket has taken, so on a lossy path a fixed amount would hold heartbeats up for many seconds.
+pub fn socket_bytes(window: usize) -> usize {
+    window.clamp(LEAST_SOCKET_BYTES, MOST_SOCKET_BYTES).next_power_of_two()
+}
+
 /// What the port knows of the link that a frame came by.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Quality {

@@ -4,9 +4,11 @@ use super::{LANES, LENGTHS_BYTES, SIGNAL_LANE, Signal};
 use selvedge_types::net::{Frame, Lane};
 use std::collections::VecDeque;
 
-/// The most of one frame that is sent before the lanes are looked at again. The odd
-/// kilobyte keeps the head of a 256 KiB chunk from costing a write and a packet of its own.
-const PIECE_BYTES: usize = 257 << 10;
+/// The most of one frame that is sent before the lanes are looked at again.
+const PIECE_BYTES: usize = 256 << 10;
+
+/// A piece may be this much longer, so that a chunk's head costs no write and packet of its own.
+const SLACK_BYTES: usize = 1 << 10;
 
 /// A piece's bytes are copied beside their header below this size, and passed on by reference
 /// from it up.
@@ -88,7 +90,7 @@ impl Outbox {
         stage: &mut Vec<u8>,
         mut write: impl FnMut(&[u8], &[u8]),
     ) -> usize {
-        let mut total = 0;
+        let (mut total, piece) = (0, budget.min(PIECE_BYTES) + SLACK_BYTES);
         stage.clear();
         for (lane, queue) in self.lanes.iter_mut().enumerate() {
             let may_begin = lane == SIGNAL_LANE || !only_signals;
@@ -96,7 +98,7 @@ impl Outbox {
                 && total < budget
                 && (may_begin || queue.sent > 0)
             {
-                let (from, to) = (queue.sent, frame.size().min(queue.sent + PIECE_BYTES));
+                let (from, to) = (queue.sent, frame.size().min(queue.sent + piece));
                 let length = to - from + if from == 0 { LENGTHS_BYTES } else { 0 };
                 stage.extend(((lane << 24 | length) as u32).to_le_bytes());
                 if from == 0 {

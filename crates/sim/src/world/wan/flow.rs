@@ -9,13 +9,11 @@ use crate::world::conditions::{Conditions, NodeId};
 use crate::world::links::{FIRST_REDIAL, FIRST_RETRANSMISSION, STALL_TIMEOUT, Wire};
 use crate::world::mailer::Happening;
 use selvedge_net::congestion::Congestion;
-use selvedge_net::transport::DISTANT;
+use selvedge_net::transport::{DISTANT, MOST_SOCKET_BYTES, socket_bytes};
 use selvedge_scenario::Share;
 use selvedge_types::{Table, Time};
 use std::{collections::VecDeque, slice};
 
-/// What the live adapter lets wait in a socket, where no lane can pass it.
-const SOCKET_BYTES: u64 = 256 << 10;
 /// What a round trip of a handshake carries.
 const HANDSHAKE_BYTES: u64 = 700;
 const QUIC_ACK_DELAY: Nanos = 10 * MILLISECOND;
@@ -108,7 +106,19 @@ impl Flow {
 
     /// The bytes that the socket has had no room for.
     pub fn unsent(&self) -> u64 {
-        self.unsent.saturating_sub(if self.transport.has_streams() { 0 } else { SOCKET_BYTES })
+        self.unsent.saturating_sub(if self.transport.has_streams() {
+            0
+        } else {
+            self.socket_bytes()
+        })
+    }
+
+    /// What the live adapter lets wait in a socket, where no lane can pass it. That is a batch in
+    /// the kernel, and on average half of the next, which has been encrypted.
+    fn socket_bytes(&self) -> u64 {
+        let window = usize::try_from(self.transport.window()).unwrap_or(usize::MAX);
+        let is_distant = self.round_trip >= nanos(DISTANT);
+        (if is_distant { socket_bytes(window) } else { MOST_SOCKET_BYTES }) as u64 * 3 / 2
     }
 
     pub fn arrives_at(&self) -> Nanos {
@@ -264,7 +274,7 @@ impl Flow {
     fn next_piece(&mut self, now: Nanos, most: u64) -> (u64, Content) {
         let has_streams = self.transport.has_streams();
         if !has_streams && !self.is_moving(now) {
-            let mut room = (most + SOCKET_BYTES)
+            let mut room = (most + self.socket_bytes())
                 .saturating_sub(self.socket.iter().map(|part| part.bytes).sum::<u64>());
             while let Some(part) = self.lanes.iter_mut().find_map(|lane| take(lane, room)) {
                 room -= part.bytes;
