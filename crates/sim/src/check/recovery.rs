@@ -3,7 +3,7 @@
 use super::Checkers;
 use super::chain::node_of;
 use crate::world::{NodeId, World};
-use selvedge_types::{PeerId, SlotConfig, SlotId, Standing};
+use selvedge_types::{PeerId, SlotConfig, SlotId, TrustLevel};
 use selvedge_view::{Condition, View};
 
 /// The state in which the faults have left each peer. All lists are sorted.
@@ -74,7 +74,7 @@ impl Outlook {
         };
         let mut missing = config.missing.iter().filter_map(member);
         let awaits_disk = config.holders.iter().any(is_failing)
-            && missing.any(|it| it.standing != Standing::Trusted);
+            && missing.any(|it| it.trust_level != TrustLevel::Trusted);
         let is_incomplete = is_incomplete || awaits_disk;
         let intact = !is_incomplete && (lost == 0 || holders().filter(doubted).count() == 0);
         lost * 2 < config.holders.len() && (intact || self.has_operator)
