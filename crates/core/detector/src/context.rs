@@ -2,11 +2,12 @@
 
 use crate::local_health::LocalHealth;
 use crate::startup_grace::StartupGrace;
+use crate::suspicion::Convictions;
 use crate::{DetectorMessage, Stamp, Tuning};
 use alloc::{collections::VecDeque, sync::Arc};
 use selvedge_types::net::{Endpoint, Lane};
 use selvedge_types::{Cx, Duration, PeerId, Scale, Time, ViewVersion};
-use selvedge_view::View;
+use selvedge_view::{Cause, View};
 
 /// This process's place in its view.
 #[derive(Clone)]
@@ -17,6 +18,7 @@ pub(crate) struct DetectorCx {
     pub scale: Scale,
     pub local_health: LocalHealth,
     pub startup_grace: Option<StartupGrace>,
+    pub convictions: Convictions,
     /// The newest view that it has, or that any peer it has heard from or heard of in a count had.
     pub newest: ViewVersion,
     /// The newest version that this process has voted for.
@@ -41,6 +43,7 @@ impl DetectorCx {
             scale,
             local_health,
             startup_grace,
+            convictions: Convictions::default(),
             newest,
             voted,
             loopback,
@@ -54,6 +57,12 @@ impl DetectorCx {
             self.startup_grace
                 .map_or(Duration::ZERO, |startup_grace| startup_grace.timeout_slack()),
         )
+    }
+
+    /// Whether the present process of a peer that is up has lately been marked down for `cause`.
+    pub fn was_wrongly_convicted(&self, now: Time, peer: PeerId, cause: Cause) -> bool {
+        let process = self.view.member(peer).and_then(|member| member.incarnation);
+        process.is_some_and(|process| self.convictions.has_recent(now, process, cause))
     }
 
     /// Whether every new delegate costs so many links that they must be taken on sparingly.

@@ -320,6 +320,7 @@ impl Listed {
             self.observer.neighbours().any(|old| !duties.neighbours.contains(&old));
         self.rejoin.on_view(cx, dcx, &mut self.renewer, lost_neighbour);
         self.observer.on_view(cx, dcx, &duties.neighbours);
+        dcx.convictions.on_view(cx.now, &dcx.view);
         self.prober.on_view(cx, dcx);
 
         let mut former = mem::take(&mut self.site_monitors);
@@ -454,7 +455,7 @@ impl Listed {
                 self.prober.on_probe_report(cx, dcx, peer, target, stamp, probe_result);
             }
             DetectorMessage::SuspectMachine { peer: suspected, since } => {
-                if !self.prober.is_spared(now, &dcx.view, suspected) {
+                if !dcx.was_wrongly_convicted(now, suspected, Cause::Unacknowledged) {
                     self.aggregator.on_suspect_machine(cx, dcx, peer, suspected, since);
                 }
             }

@@ -13,6 +13,9 @@ const RESTATE: Duration = Duration::from_millis(500);
 /// Everyone who watches a peer sees it crash at once. Refusals that fewer than this many see may
 /// come from a firewall, so each reporter short of it gives the others one repeat to find a detour.
 const CRASH_OBSERVERS: usize = 3;
+/// A process that has outlived a conviction for refusals is behind a firewall, so all its reporters
+/// get this long to find a detour.
+const DETOUR_SEARCH: Duration = Duration::from_secs(2);
 const MAX_REPORTERS: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,6 +70,8 @@ impl Aggregator {
             _ => 0,
         };
         let wait = (dcx.tuning.repeat * short as u32).saturating_sub(dcx.tuning.repeat / 4);
+        let was_hidden = cause == Cause::Refused && dcx.was_wrongly_convicted(cx.now, peer, cause);
+        let wait = if was_hidden { wait.max(DETOUR_SEARCH) } else { wait };
         let reporters = case.iter().filter(|each| each.at - each.first >= wait).count();
         let proven = reporters >= 2 || (by == dcx.me && (is_last || view.up_count() <= 2));
         if proven {

@@ -11,6 +11,7 @@
 //! are gone" from "I am cut off, deaf or overloaded".
 
 mod aggregator;
+mod convictions;
 mod duties;
 mod investigation;
 mod observer;
@@ -20,6 +21,7 @@ mod site_monitor;
 mod targets;
 
 pub(crate) use aggregator::Aggregator;
+pub(crate) use convictions::Convictions;
 pub(crate) use duties::{Duties, aggregators};
 pub(crate) use observer::Observer;
 pub(crate) use prober::Prober;

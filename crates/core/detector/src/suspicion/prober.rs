@@ -10,8 +10,8 @@ use crate::quorum_check::Renewer;
 use crate::{DetectorMessage, ProbeResult, Stamp};
 use alloc::collections::BTreeMap;
 use selvedge_types::net::{Ack, KernelProbe, SocketAddr};
-use selvedge_types::{Cx, Duration, Incarnation, PeerId, Time, ViewVersion};
-use selvedge_view::{Cause, State, View};
+use selvedge_types::{Cx, Duration, PeerId, Time, ViewVersion};
+use selvedge_view::Cause;
 
 /// The time between probes while a target's silence is in question.
 const STEP: Duration = Duration::from_millis(25);
@@ -27,8 +27,6 @@ const STEADY: Duration = Duration::from_secs(1);
 /// And not this soon after a false alarm, or after the target has said that it is swamped.
 const WARY: Duration = Duration::from_secs(10);
 const SWAMPED_EVERY: Duration = Duration::from_secs(2);
-/// A process that outlives such a conviction is spared another for this long.
-const SPARED: Duration = Duration::from_secs(300);
 
 /// Whether this machine is so busy that it may drop packets, and should take on no more work.
 fn is_swamped(cx: &Cx, dcx: &DetectorCx) -> bool {
@@ -121,8 +119,6 @@ pub(crate) struct Prober {
     next_round: Time,
     /// Set while any target is in question.
     next_step: Option<Time>,
-    /// The processes that had a conviction by probe, and when.
-    convicted: BTreeMap<Incarnation, Time>,
     next_swamped: Time,
     /// The peers that it has pinged for their monitors, having no probe link to them.
     pinged: BTreeMap<PeerId, ProbeRequest>,
@@ -136,10 +132,6 @@ impl Prober {
 
     pub fn on_view(&mut self, cx: &mut Cx, dcx: &DetectorCx) {
         let view = &*dcx.view;
-        match view.changed_members() {
-            Some(changed) => self.note_convictions(cx.now, view, changed.iter().copied()),
-            None => self.note_convictions(cx.now, view, view.members().map(|(peer, _)| peer)),
-        }
         if self.targets.is_empty() {
             self.next_round = cx.now + cx.rng.between(STEP, dcx.tuning.probe.max(STEP));
         }
@@ -168,19 +160,6 @@ impl Prober {
                 target.next_probe = cx.now;
             }
         }
-    }
-
-    fn note_convictions(&mut self, now: Time, view: &View, peers: impl Iterator<Item = PeerId>) {
-        self.convicted.retain(|_, at| now - *at < SPARED);
-        let members = peers.filter_map(|peer| view.member(peer));
-        let convicted = members.filter(|it| it.state == State::Down(Cause::Unacknowledged));
-        self.convicted.extend(convicted.filter_map(|member| Some((member.incarnation?, now))));
-    }
-
-    /// Whether the peer's present process has lately outlived a conviction by probe.
-    pub fn is_spared(&self, now: Time, view: &View, peer: PeerId) -> bool {
-        let conviction = view.member(peer).and_then(|it| self.convicted.get(&it.incarnation?));
-        conviction.is_some_and(|&at| now - at < SPARED)
     }
 
     pub fn tick(&mut self, cx: &mut Cx, dcx: &mut DetectorCx) {
@@ -233,7 +212,8 @@ impl Prober {
         else {
             return;
         };
-        let is_spared = ack == Ack::Missing && self.is_spared(cx.now, &dcx.view, peer);
+        let is_spared =
+            ack == Ack::Missing && dcx.was_wrongly_convicted(cx.now, peer, Cause::Unacknowledged);
         let Some(target) = self.targets.get_mut(&peer) else { return };
         target.hear(cx, dcx, peer, ack);
         let mut rest = if target.duty == ProbeDuty::Monitor { Duration::ZERO } else { STANDBY };
@@ -287,7 +267,7 @@ impl Prober {
         target: PeerId,
         stamp: Stamp,
     ) {
-        let is_spared = self.is_spared(cx.now, &dcx.view, target);
+        let is_spared = dcx.was_wrongly_convicted(cx.now, target, Cause::Unacknowledged);
         let request = ProbeRequest { monitor, stamp, began: cx.now, probes: 0 };
         let probe_result = match self.targets.get_mut(&target) {
             _ if is_spared => ProbeResult::Objection,
