@@ -39,10 +39,10 @@ impl Survivors {
         let mut rotten = None;
         let mut rotten = || *rotten.get_or_insert_with(|| store.chunks.stats().rotten);
         for &slot in entered {
-            let held = store.slots.get_mut(slot).expect("a slot that the peer enters is its own");
             // Only the refill's own view counts. A peer that returns enters the same epoch again,
             // and by then it may be filled only because it gave up what the missing holders have.
-            let outlived = core::mem::take(&mut held.outlived);
+            let outlived = store.slots.take_outlived(slot);
+            let held = store.slots.get(slot).expect("a slot that the peer enters is its own");
             let config = &held.config;
             let is_refilled = outlived == config.epoch
                 || !config.missing.is_empty()

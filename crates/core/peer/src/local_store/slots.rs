@@ -105,6 +105,11 @@ impl Slots {
         held.merged = held.config.epoch;
     }
 
+    /// Gives [`Slot::outlived`], once.
+    pub fn take_outlived(&mut self, slot: SlotId) -> ViewVersion {
+        self.get_mut(slot).map(|held| core::mem::take(&mut held.outlived)).unwrap_or_default()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (SlotId, &Slot)> {
         self.ids.iter().copied().zip(&self.held)
     }
