@@ -70,7 +70,14 @@ impl Stream {
         let info = crate::socket::tcp_info(&socket)?;
         let round_trip = crate::socket::round_trip_of(&info);
         let first_window = info.tcpi_snd_cwnd.saturating_mul(info.tcpi_snd_mss);
-        Ok(Stream { socket, tls, round_trip, first_window, write_bytes: MOST_SOCKET_BYTES, is_unread: true })
+        Ok(Stream {
+            socket,
+            tls,
+            round_trip,
+            first_window,
+            write_bytes: MOST_SOCKET_BYTES,
+            is_unread: true,
+        })
     }
 
     /// Whether the other end has dialled this as a probe link. Ask before each read.
