@@ -268,11 +268,6 @@ impl Chunks {
         self.shared.store.accept_damage(cx);
     }
 
-    /// When the group commit in flight began.
-    pub fn stalled_since(&self) -> Option<Time> {
-        self.shared.store.stalled_since()
-    }
-
     /// Why the last write failed, if it did.
     pub fn failure(&self) -> Option<&DiskError> {
         self.shared.store.failure()

@@ -123,13 +123,6 @@ impl Detector {
         }
     }
 
-    /// Probes `peer` now, and watches it until it answers.
-    pub fn check_on(&mut self, cx: &mut Cx, peer: PeerId) {
-        if let Some(listed) = &mut self.listed {
-            listed.step(cx, |listed, cx| listed.observer.check_on(cx, &mut listed.dcx, peer));
-        }
-    }
-
     /// Asks for a proof that begins now or later. Calls close together share one.
     pub fn want_proof(&mut self, cx: &mut Cx) {
         if let Some(listed) = &mut self.listed {

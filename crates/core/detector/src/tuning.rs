@@ -44,8 +44,8 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
-            beat: ms(750),
-            longest_pause: ms(4350),
+            beat: Tuning::BEAT,
+            longest_pause: Tuning::LONGEST_PAUSE,
             repeat: ms(400),
             keep_warm: ms(8000),
             sizeable_site: 8,
@@ -64,6 +64,11 @@ impl Default for Tuning {
 }
 
 impl Tuning {
+    const BEAT: Duration = Duration::from_millis(750);
+    const LONGEST_PAUSE: Duration = Duration::from_millis(4350);
+    /// How long a peer may be silent before it is suspected, by default.
+    pub const LONGEST_SILENCE: Duration = Tuning::BEAT.saturating_add(Tuning::LONGEST_PAUSE);
+
     /// Legal but odd settings. Some give hasty convictions, which the fabric must survive.
     pub fn draw(rng: &mut Rng) -> Tuning {
         let drawn = Tuning {

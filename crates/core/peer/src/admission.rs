@@ -20,6 +20,19 @@ const LEAST_READS: u32 = 64;
 const ALL: i64 = 1 << 16;
 const LEAST_SHARE: i64 = ALL / 256;
 
+// The gains, in millionths of the share. Callers take a round trip to obey, and higher gains than
+// these make the threshold swing.
+const MILLION: i64 = 1_000_000;
+/// Each period, the share rises by this for every period in a row that had next to no queue.
+const RISE_PER_CLEAR_PERIOD: i64 = 1_200;
+/// Each period, it falls by one for every so many microseconds that the wait is over its target.
+const EXCESS_MICROS_PER_FALL: i64 = 10;
+/// It also falls by this for every microsecond that the wait has grown.
+const FALL_PER_MICRO_OF_GROWTH: i64 = 2;
+/// The fall with which shedding begins, once the queue has grown for so many periods.
+const FIRST_FALL: i64 = 500_000;
+const PERIODS_BEFORE_SHEDDING: u8 = 3;
+
 /// What the adapter knows of the queues around a frame.
 #[derive(Clone, Copy, Debug)]
 pub struct Pressure {
@@ -144,21 +157,25 @@ impl Admission {
             if self.wait < target_wait / 4 { self.clear.saturating_add(periods) } else { 0 };
         let micros = |span: Duration| span.min(SILENCE * 60).as_micros() as i64;
         let per_million = if self.share < ALL {
-            // Callers take a round trip to obey, and higher gains than these make the bar swing.
             let growth = micros(self.wait) - micros(self.last_wait);
             let excess = micros(self.wait) - micros(target_wait);
-            (1_200 * i64::from(self.clear) - excess / 10) * i64::from(periods) - 2 * growth
-        } else if self.crowded >= 3 && self.wait > longest_wait && now >= self.excused_until {
-            -500_000
+            let rise = RISE_PER_CLEAR_PERIOD * i64::from(self.clear);
+            (rise - excess / EXCESS_MICROS_PER_FALL) * i64::from(periods)
+                - FALL_PER_MICRO_OF_GROWTH * growth
+        } else if self.crowded >= PERIODS_BEFORE_SHEDDING
+            && self.wait > longest_wait
+            && now >= self.excused_until
+        {
+            -FIRST_FALL
         } else {
             return;
         };
         // Dividing on the way down makes equal rises and falls of the wait cancel out.
-        let factor = 1_000_000 + per_million.abs().min(1_000_000);
+        let factor = MILLION + per_million.abs().min(MILLION);
         let share = if per_million < 0 {
-            self.share * 1_000_000 / factor
+            self.share * MILLION / factor
         } else {
-            self.share * factor / 1_000_000
+            self.share * factor / MILLION
         };
         self.share = share.clamp(LEAST_SHARE, ALL);
     }

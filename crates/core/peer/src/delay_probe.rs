@@ -15,8 +15,6 @@ const PEERS: usize = 5;
 const CANDIDATES: u64 = 10;
 /// Each is replaced within this time, since it may have stopped or its route may have changed.
 const LIFE: Duration = Duration::from_secs(20);
-/// Marks the ids of these pings. The other bits are the time at which one was sent.
-const DELAY_PROBE: u64 = 7 << 61;
 
 /// A peer that is pinged, one ping at a time.
 struct Pinged {
@@ -33,11 +31,6 @@ struct Pinged {
 pub struct DelayProbe(ArrayVec<Pinged, PEERS>);
 
 impl DelayProbe {
-    /// Whether this is the id of one of these pings.
-    pub fn is_delay_probe(op: OpId) -> bool {
-        op.0 & DELAY_PROBE == DELAY_PROBE
-    }
-
     /// Pings each of the peers that has answered its last ping.
     pub fn ping(&mut self, cx: &mut Cx, view: &View) {
         let now = cx.now;
@@ -60,7 +53,7 @@ impl DelayProbe {
                 });
             }
         }
-        let ping = Request::new(OpId(DELAY_PROBE | now.0), RequestKind::Ping);
+        let ping = Request::new(OpId::delay_probe(now), RequestKind::Ping);
         for pinged in self.0.iter_mut().filter(|pinged| pinged.sent.is_none()) {
             pinged.sent = Some(now);
             cx.send(pinged.to, Lane::Control, &ping);
@@ -69,7 +62,7 @@ impl DelayProbe {
 
     pub fn on_pong(&mut self, now: Time, from: Endpoint, op: OpId) {
         if let Some(pinged) = self.0.iter_mut().find(|pinged| pinged.to == from)
-            && let Some(sent) = pinged.sent.take_if(|sent| DELAY_PROBE | sent.0 == op.0)
+            && let Some(sent) = pinged.sent.take_if(|sent| OpId::delay_probe(*sent) == op)
         {
             let shortest = pinged.shortest.map_or(now - sent, |it| it.min(now - sent));
             (pinged.shortest, pinged.delay) = (Some(shortest), now - sent - shortest);

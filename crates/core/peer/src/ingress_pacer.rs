@@ -8,7 +8,7 @@
 use crate::delay_probe::DelayProbe;
 use arrayvec::ArrayVec;
 use selvedge_types::net::{Endpoint, LONGEST_GAP};
-use selvedge_types::{Cx, Duration, Time};
+use selvedge_types::{Cx, Duration, Time, is_shorter};
 use selvedge_view::View;
 
 /// The gap is adjusted this often.
@@ -25,8 +25,19 @@ const STEP: Duration = Duration::from_millis(8);
 const LEAST_GAP: Duration = Duration::from_millis(40);
 /// A long delay raises it at once, but no further than this.
 const LONGEST_LEAP: Duration = Duration::from_millis(600);
+const _: () = assert!(is_shorter(LEAST_GAP, LONGEST_LEAP) && is_shorter(LONGEST_LEAP, LONGEST_GAP));
 /// A peer whose frames wait this long, or that runs this seldom, is starved or was paused.
 const STARVED: Duration = Duration::from_millis(200);
+
+/// Each period without a delay takes off one part in this many for every such period in a row,
+/// and a fixed amount besides.
+const DECAY_PARTS: u32 = 8000;
+const LEAST_DECAY: Duration = Duration::from_micros(100);
+/// The most such periods that count, while the crowd lasts and after it.
+const MOST_CLEAR_IN_CROWD: u32 = 60;
+const MOST_CLEAR: u32 = 400;
+/// Near the longest, a period adds one part in this many of what is left.
+const APPROACH_PARTS: u32 = 32;
 
 /// So many packets from gatherers in one period show that a role is still hot, for a while.
 const GATHERED_PACKETS: u32 = 8;
@@ -133,7 +144,8 @@ impl IngressPacer {
             // A queue that is shrinking needs no more help.
             if delay >= before - before / 8 {
                 // Callers refuse at the longest gap, so the last of the way takes a few seconds.
-                let step = (self.gap / 10 + STEP).min((LONGEST_GAP - self.gap) / 32 + STEP / 4);
+                let step = (self.gap / 10 + STEP)
+                    .min((LONGEST_GAP - self.gap) / APPROACH_PARTS + STEP / 4);
                 self.gap = (self.gap + step * periods.min(8))
                     .clamp(lasting.min(LONGEST_LEAP), LONGEST_GAP);
             }
@@ -142,8 +154,9 @@ impl IngressPacer {
             self.gap = (self.gap - self.gap / 8).max(LEAST_GAP);
         } else {
             // Slowly while the crowd lasts, since a machine tips over soon after it is first late.
-            self.clear = (self.clear + periods).min(if self.is_crowded { 60 } else { 400 });
-            let step = self.gap * self.clear / 8000 + Duration::from_micros(100);
+            let most = if self.is_crowded { MOST_CLEAR_IN_CROWD } else { MOST_CLEAR };
+            self.clear = (self.clear + periods).min(most);
+            let step = self.gap * self.clear / DECAY_PARTS + LEAST_DECAY;
             self.gap = self.gap.saturating_sub(step * periods);
         }
     }

@@ -1,7 +1,10 @@
 //! Timeouts and limits. No promise depends on any of them.
 
 use crate::AdmissionTuning;
-use selvedge_types::{Duration, Rng};
+use selvedge_types::{Duration, Rng, is_shorter};
+
+const YIELD_AFTER: Duration = Duration::from_secs(8);
+const _: () = assert!(is_shorter(selvedge_detector::Tuning::LONGEST_SILENCE, YIELD_AFTER));
 
 /// Those of every machine in a peer.
 #[derive(Clone, Debug, Default)]
@@ -88,7 +91,7 @@ impl Default for DataPlaneTuning {
             question_interval: Duration::from_millis(20),
             pull_timeout: Duration::from_secs(3),
             audit_after: Duration::from_secs(20),
-            yield_after: Duration::from_secs(8),
+            yield_after: YIELD_AFTER,
             stall_limit: Duration::from_secs(3),
             tail_bytes: 16 << 10,
             page_bytes: 1 << 20,

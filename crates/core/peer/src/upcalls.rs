@@ -5,9 +5,6 @@ use selvedge_types::operation::Operation;
 use selvedge_types::{Bytes, OpId, PeerId, PinId, SlotId, Time};
 use selvedge_view::MemberRequest;
 
-/// Operations from this number up are the peer's own.
-pub const FIRST_OWN_OP: u64 = 1 << 63;
-
 /// What is known about reaching a majority of the fabric.
 #[derive(Clone, Copy, Default)]
 pub struct QuorumCheck {
@@ -42,7 +39,7 @@ pub struct Upcalls {
 impl Upcalls {
     pub fn new_op(&mut self) -> OpId {
         self.ops += 1;
-        OpId(FIRST_OWN_OP + self.ops)
+        OpId::own(self.ops)
     }
 
     pub fn submit(&mut self, operation: Operation) -> OpId {

@@ -3,9 +3,9 @@
 use crate::Tuning;
 use crate::flows::{Claims, Flows};
 use crate::gathering::{Consignment, Gatherer, Known, Read};
-use crate::health::{Health, PING};
+use crate::health::Health;
 use crate::homes::Homes;
-use crate::op::{ATTEMPT_BITS, Contacts, Op, Run, Task, weigh};
+use crate::op::{Contacts, Op, Run, Task, weigh};
 use alloc::collections::{BinaryHeap, VecDeque};
 use alloc::{boxed::Box, sync::Arc, vec::Vec};
 use core::cmp::Reverse;
@@ -13,9 +13,9 @@ use selvedge_net::throttle::RetryBudget;
 use selvedge_net::{Paths, SlowStart};
 use selvedge_types::net::{Endpoint, LinkEvent, Sender};
 use selvedge_types::operation::{Failure, Operation, Outcome};
-use selvedge_types::request::{Answer, CallId, GATHERED, Response, is_gathered};
+use selvedge_types::request::{Answer, CallId, Response};
 use selvedge_types::{
-    Bytes, Cx, Duration, OpId, PeerId, PinId, Rng, SmolStr, Table, Time, ViewVersion,
+    Bytes, Cx, Duration, OpId, PeerId, PinId, Rng, SmolStr, Table, Time, ViewVersion, op_id,
 };
 use selvedge_view::View;
 
@@ -87,7 +87,7 @@ impl Router {
             site,
             view: None,
             session,
-            next_id: rng.u64() >> (ATTEMPT_BITS + 3),
+            next_id: op_id::first_number(rng),
             ops: Table::default(),
             bytes: 0,
             lingering_bytes: 0,
@@ -172,7 +172,7 @@ impl Router {
     fn start(&mut self, cx: &mut Cx, id: u64, op: OpId, task: Task, bytes: usize) {
         self.bytes += bytes;
         let mut contacts = Contacts::new(id, cx.now);
-        if is_gathered(OpId(id << ATTEMPT_BITS)) {
+        if OpId::request(id, 0).is_gathered() {
             // It answers many readers for the price of one.
             contacts.claim.priority = u16::MAX;
         }
@@ -202,9 +202,9 @@ impl Router {
             return;
         };
         let new_id = || {
-            let id = self.next_id | GATHERED >> ATTEMPT_BITS;
+            let id = op_id::gathered(self.next_id);
             self.next_id += 1;
-            (id, OpId(id << ATTEMPT_BITS))
+            (id, OpId::request(id, 0))
         };
         let departed = self.gatherer.depart(cx, Known { view, health: &self.health }, new_id);
         self.health.unanswered.extend(departed.unanswered);
@@ -245,9 +245,9 @@ impl Router {
 
     fn measure(&mut self, now: Time, peer: PeerId, answer: &Answer, size: u32) {
         let Some(view) = &self.view else { return };
-        let id = answer.op.0 >> ATTEMPT_BITS;
+        let id = answer.op.number();
         let sent = match answer.response {
-            Response::Pong => Some(Time(answer.op.0 & !PING)).filter(|&sent| sent <= now),
+            Response::Pong => Some(answer.op.ping_sent()).filter(|&sent| sent <= now),
             // The time that a large body takes is its window's concern.
             _ if !self.flows.down.is_small(size) => None,
             Response::Chunk
@@ -274,9 +274,9 @@ impl Router {
 
     fn hear(&mut self, cx: &mut Cx, peer: PeerId, sender: Sender, answer: Answer, body: Bytes) {
         self.health.set_send_interval(cx.now, peer, sender.gap_ms);
-        let id = answer.op.0 >> ATTEMPT_BITS;
+        let id = answer.op.number();
         if let Some(view) = &self.view
-            && is_gathered(answer.op)
+            && answer.op.is_gathered()
             && !self.ops.contains_key(&id)
         {
             return self.gatherer.on_said(
@@ -492,7 +492,7 @@ impl Router {
             self.flows.recount(&mut op.claims, Claims::default());
             match op.caller {
                 Some(caller) => {
-                    match self.view.as_ref().filter(|_| is_gathered(OpId(id << ATTEMPT_BITS))) {
+                    match self.view.as_ref().filter(|_| OpId::request(id, 0).is_gathered()) {
                         Some(view) => self.gatherer.on_read(
                             cx,
                             Known { view, health: &self.health },

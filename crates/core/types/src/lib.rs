@@ -15,6 +15,7 @@ mod event;
 pub mod file;
 mod ids;
 pub mod net;
+pub mod op_id;
 pub mod operation;
 pub mod pin;
 mod pos;
@@ -43,13 +44,14 @@ pub use rng::Rng;
 pub use scale::Scale;
 pub use slot::{Holders, SlotConfig, TrustLevel};
 pub use smol_str::SmolStr;
-pub use time::{Duration, Now, Time};
+pub use time::{Duration, Now, Time, is_shorter};
 
 /// The largest chunk.
 pub const MAX_CHUNK_BYTES: usize = 4 << 20;
 
 /// The largest argument or reply of a role's method.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
+const _: () = assert!(MAX_CHUNK_BYTES + MAX_MESSAGE_BYTES < net::MAX_FRAME_BYTES);
 
 /// A hash table with a fixed hasher. Its order replays, but depends on its history, so nothing
 /// that peers must agree on may follow that order.

@@ -54,14 +54,6 @@ pub fn check_key(key: &str) -> Result<(), String> {
 /// a replica hand over the reply, where that is sooner than waiting for its acknowledgement.
 pub type RoundTrips = ArrayVec<(PeerId, u16), 4>;
 
-/// Marks the ids of the requests that a gatherer sends for its callers.
-pub const GATHERED: u64 = 1 << 62;
-
-/// Whether a gatherer made the request with this id. Pings have ids with higher bits set.
-pub fn is_gathered(op: OpId) -> bool {
-    op.0 >> 62 == GATHERED >> 62
-}
-
 /// A larger argument fills packets by itself, so it goes straight to the owner.
 pub const LARGEST_GATHERED_ARGUMENT: usize = 4 << 10;
 

@@ -36,6 +36,11 @@ impl Sub for Time {
     }
 }
 
+/// Compares two spans where `<` can't be used, as in an assertion about constants.
+pub const fn is_shorter(span: Duration, than: Duration) -> bool {
+    span.as_nanos() < than.as_nanos()
+}
+
 /// Both clocks at one moment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Now {

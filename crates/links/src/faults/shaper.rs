@@ -6,7 +6,7 @@
 use super::{Cut, Faults};
 use crate::pool::Arrival;
 use selvedge_types::net::{Endpoint, Outgoing};
-use selvedge_types::{Duration, Rng, SmolStr};
+use selvedge_types::{Backoff, Duration, Rng, SmolStr};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
@@ -98,7 +98,7 @@ impl Shaper {
             if !lost() {
                 return Fate::Delayed(delay);
             }
-            delay += (RETRANSMIT + 2 * path.one_way) * (1 << retry);
+            delay += Backoff::new(RETRANSMIT + 2 * path.one_way, MOST_RETRIES).wait(retry);
         }
         Fate::Reset
     }

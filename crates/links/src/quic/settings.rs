@@ -5,14 +5,14 @@ use super::streams::STREAMS;
 use quinn_proto::{AckFrequencyConfig, MtuDiscoveryConfig, TransportConfig, VarInt};
 use selvedge_net::congestion::{FIRST_ROUND_TRIP, LARGEST_WINDOW};
 use selvedge_net::fec::HEADER_BYTES;
+use selvedge_types::net::KEEPALIVE;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// What fits a packet of 1,500 bytes, behind IPv6's and UDP's headers.
 const LARGEST_DATAGRAM: u16 = 1452;
-/// The dialler sends something this often, since a NAT may forget a mapping within 20 s.
-const KEEPALIVE: Duration = Duration::from_secs(10);
 const IDLE_MS: u32 = 60_000;
+const _: () = assert!(2 * KEEPALIVE.as_millis() < IDLE_MS as u128, "one keepalive may be lost");
 /// An acknowledgement costs as much CPU as any packet, so one waits for so many, or so long.
 const PACKETS_PER_ACK: u32 = 12;
 const ACK_DELAY: Duration = Duration::from_millis(10);

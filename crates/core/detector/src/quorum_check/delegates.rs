@@ -18,6 +18,8 @@ const CANDIDATES: usize = 12;
 const RETRY_MS: u64 = 4000;
 /// The same in a small fabric, when none of a group gives a sign of life.
 const QUICK_RETRY_MS: u64 = 800;
+/// How far apart the turns of delegates with neighbouring ids begin. It is prime, so few coincide.
+const STAGGER_MS: u64 = 617;
 /// How long an unused delegate is remembered.
 const MEMORY: Duration = Duration::from_secs(60);
 
@@ -172,8 +174,9 @@ impl Delegates {
         }
         // Each delegate's turns begin at its own moment, or all groups would try theirs together.
         let period = if is_dead && !dcx.is_large() { QUICK_RETRY_MS } else { RETRY_MS };
-        let turn =
-            |delegate: PeerId, ms: u64| ms.wrapping_add(u64::from(delegate.0) * 617) / period;
+        let turn = |delegate: PeerId, ms: u64| {
+            ms.wrapping_add(u64::from(delegate.0) * STAGGER_MS) / period
+        };
         for (delegate, asked_ms) in passed {
             if turn(delegate, asked_ms) != turn(delegate, cx.wall_ms) && !chosen.contains(&delegate)
             {

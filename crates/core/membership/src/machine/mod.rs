@@ -202,13 +202,6 @@ impl Membership {
         }
     }
 
-    /// Hints that `peer` may have failed.
-    pub fn check_on(&mut self, cx: &mut Cx, peer: PeerId) {
-        if !self.is_halted {
-            self.detector.check_on(cx, peer);
-        }
-    }
-
     /// The last process that left a stop token. A peer that is trusted without one, and is not
     /// resumed, has never been admitted before.
     pub fn stopped_by(&self) -> Option<Incarnation> {

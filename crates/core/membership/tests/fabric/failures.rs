@@ -1,8 +1,9 @@
 //! Peers and proposers that die, pause or are cut off.
 
-use crate::world::{World, ms};
+use crate::world::{World, address, ms};
 use selvedge_membership::MemberRequest;
 use selvedge_types::PeerId;
+use selvedge_types::net::{Endpoint, LinkEvent};
 use selvedge_types::operation::Order;
 
 #[test]
@@ -12,9 +13,10 @@ fn a_killed_peer_is_down_everywhere_at_once_even_if_it_proposed() {
             let mut world = World::running(1, peers, sites);
             let victim = (world.proposer(0) + offset) % peers;
             world.kill(victim);
-            // Stands in for the link event that a real port gives without waiting for a beat.
+            // A real port gives this link event without waiting for a beat.
+            let gone = Endpoint::Peer(address(victim));
             for host in (0..peers).filter(|&host| host != victim) {
-                world.with(host, |machine, cx| machine.check_on(cx, PeerId(victim as u32)));
+                world.with(host, |machine, cx| machine.on_link(cx, gone, LinkEvent::Broken));
             }
             let took = world.converge(ms(limit));
             println!("{peers} peers, {sites} sites, proposer + {offset}: {took:?}");

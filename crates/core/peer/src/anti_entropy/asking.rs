@@ -10,7 +10,7 @@ use crate::upcalls::Upcalls;
 use alloc::{boxed::Box, collections::BTreeMap, vec::Vec};
 use arrayvec::ArrayVec;
 use selvedge_types::net::Lane;
-use selvedge_types::{Cx, Duration, PeerId, SlotId, Time};
+use selvedge_types::{Backoff, Cx, Duration, PeerId, SlotId, Time};
 
 /// Rounds that no request waits for begin in steps, of this many for each member of the roster. In
 /// a small fabric one view changes every slot, and comparing them all at once would hold up the
@@ -28,6 +28,11 @@ const FULL_INTERVAL_ROSTER: u32 = 32;
 pub(super) fn interval(store: &LocalStore) -> Duration {
     let members = (store.view.roster_len() as u32).min(FULL_INTERVAL_ROSTER);
     store.tuning.question_interval * members / FULL_INTERVAL_ROSTER
+}
+
+/// How long a round waits for answers, after this many retries.
+fn retry_wait(store: &LocalStore, retries: u32) -> Duration {
+    Backoff::new(2 * store.tuning.resend, 2).wait(retries)
 }
 
 impl AntiEntropy {
@@ -90,7 +95,7 @@ impl AntiEntropy {
                 return None;
             };
             *progress = Progress::Asked(number);
-            round.retry_at = now + store.tuning.resend * (2 << round.retries.min(2));
+            round.retry_at = now + retry_wait(store, round.retries);
             self.retry_at = self.retry_at.min(round.retry_at);
             let after = round.paged.get(&fellow).map(|(role, _)| role.clone());
             Some(Question::about(store, slot, held, after))
@@ -198,7 +203,7 @@ impl AntiEntropy {
         }
         let is_listed = |(_, progress): &(_, Progress)| matches!(progress, Progress::Listed);
         round.retries += u32::from(!round.sources.iter().any(is_listed));
-        round.retry_at = cx.now + store.tuning.resend * (2 << round.retries.min(2));
+        round.retry_at = cx.now + retry_wait(store, round.retries);
         // If every answer is in and they aren't enough, only different answers can help.
         let stuck =
             round.sources.iter().all(|(_, progress)| matches!(progress, Progress::Taken(_)));

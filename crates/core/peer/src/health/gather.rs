@@ -9,7 +9,7 @@ use super::summary::{Cause, Finding, Losses, Summary};
 use crate::local_store::LocalStore;
 use alloc::{collections::BTreeMap, vec, vec::Vec};
 use selvedge_types::net::Lane;
-use selvedge_types::{Cx, Duration, PeerId, ViewVersion};
+use selvedge_types::{Cx, Duration, PeerId, ViewVersion, is_shorter};
 use selvedge_view::View;
 
 /// The most peers in a group.
@@ -17,9 +17,11 @@ const GROUP: usize = 128;
 
 /// How long a report stands for its peers. That outlasts a pause which marks nobody down.
 const REPORT_LIFE: Duration = Duration::from_secs(7);
+const _: () = assert!(is_shorter(selvedge_detector::Tuning::LONGEST_SILENCE, REPORT_LIFE));
 
 /// How long a report counts in a verdict, however long it took to go up the tree and come down.
 const NEWS_LIFE: Duration = Duration::from_millis(7500);
+const _: () = assert!(is_shorter(REPORT_LIFE, NEWS_LIFE));
 
 /// After this many reports in a row with no answer, the link is taken to be cut.
 const UNANSWERED: u32 = 5;

@@ -5,7 +5,7 @@ use super::limits::{LARGEST_PROBE, check_limits};
 use crate::ReplicationMessage;
 use crate::anti_entropy;
 use crate::caller::Caller;
-use crate::delay_probe::DelayProbe;
+
 use crate::health::HealthMessage;
 use crate::parking::Arrival;
 use alloc::format;
@@ -17,7 +17,6 @@ use selvedge_types::net::{Access, Envelope, Lane, Protocol, WireError};
 use selvedge_types::operation::Order;
 use selvedge_types::request::{
     Answer, CallId, LARGEST_GATHERED_ARGUMENT, Portion, Refusal, Request, RequestKind, Response,
-    is_gathered,
 };
 use selvedge_types::{Cx, ViewVersion};
 
@@ -88,13 +87,13 @@ impl PeerState {
                     return Ok(Taken::Yes);
                 }
                 self.ingress_pacer.on_request(from);
-                if is_gathered(request.op) && arrival.access == Access::Peer {
+                if request.op.is_gathered() && arrival.access == Access::Peer {
                     self.ingress_pacer.on_gathered(from);
                 }
                 return Ok(self.on_request(cx, arrival, request, may_wait));
             }
             Protocol::Answer => match envelope.message::<Answer>()? {
-                answer if DelayProbe::is_delay_probe(answer.op) => {
+                answer if answer.op.is_delay_probe() => {
                     self.ingress_pacer.delay_probe.on_pong(cx.now, from, answer.op)
                 }
                 answer => {
@@ -193,7 +192,7 @@ impl PeerState {
             }
             (RequestKind::Ping, _) => {
                 // A ping that measures the two machines' queues must meet no third one's.
-                let lane = if DelayProbe::is_delay_probe(op) { Lane::Control } else { Lane::Data };
+                let lane = if op.is_delay_probe() { Lane::Control } else { Lane::Data };
                 cx.send(
                     caller.to,
                     lane,

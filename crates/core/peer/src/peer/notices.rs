@@ -4,7 +4,7 @@ use super::{CLOSE_LIMIT, PeerState, Stage};
 use crate::data_plane::DataPlane;
 use crate::local_store::Admitted;
 use crate::parking::Arrival;
-use crate::upcalls::{FIRST_OWN_OP, Spread};
+use crate::upcalls::Spread;
 use alloc::{sync::Arc, vec::Vec};
 use selvedge_membership::Notice;
 use selvedge_net::Notice as PathNotice;
@@ -30,7 +30,7 @@ impl PeerState {
             }
             while let Some((op, outcome)) = self.router.poll() {
                 busy = true;
-                if op.0 < FIRST_OWN_OP {
+                if !op.is_own() {
                     self.submitted -= 1;
                     cx.out.outcomes.push((op, outcome));
                 } else if let Some(data_plane) = &mut self.data_plane {

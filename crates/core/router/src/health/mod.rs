@@ -16,9 +16,6 @@ use selvedge_types::{
 };
 use selvedge_view::{Member, View};
 
-/// Marks the id of a ping. The other bits are the time at which it was sent.
-pub(crate) const PING: u64 = 1 << 63;
-
 /// The round trip assumed for a site until one is measured.
 const UNMEASURED: Duration = Duration::from_millis(100);
 
@@ -229,7 +226,7 @@ impl Health {
         let record = self.peer(peer, member);
         record.next_ping =
             cx.now + record.breaker.trial_interval(cx.now, record.interval.get(cx.now));
-        let ping = Request::new(OpId(PING | cx.now.0), RequestKind::Ping);
+        let ping = Request::new(OpId::ping(cx.now), RequestKind::Ping);
         cx.send(selvedge_types::net::Endpoint::Peer(member.address), Lane::Data, &ping);
     }
 

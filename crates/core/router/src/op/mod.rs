@@ -16,7 +16,7 @@ mod put;
 mod query;
 mod visit;
 
-pub(crate) use contacts::{ATTEMPT_BITS, Contacts, Run};
+pub(crate) use contacts::{Contacts, Run};
 
 use crate::flows::Claims;
 use alloc::format;

@@ -8,7 +8,7 @@
 //!
 //! A replica may say these in two answers, so the read ends even while writes go on.
 
-use super::{ATTEMPT_BITS, Heard, Run};
+use super::{Heard, Run};
 use arrayvec::ArrayVec;
 use selvedge_types::operation::{Done, Invocation, RoleError};
 use selvedge_types::request::{Ahead, Progress, RequestKind};
@@ -104,7 +104,7 @@ impl Poll {
         let Candidate { result, .. } = self.candidate.take_if(|_| is_proven)?;
         run.cx.mark("router-reads-without-owner");
         if run.cx.probe.marks {
-            let (op, role) = (OpId(run.id << ATTEMPT_BITS), role.clone());
+            let (op, role) = (OpId::request(run.id, 0), role.clone());
             run.cx.emit(Event::Polled { op, role, epoch: self.epoch, record });
         }
         Some(Done::Reply { generation: record.generation, result })

@@ -2,7 +2,7 @@
 
 use super::{Heard, Run};
 use selvedge_types::operation::Invocation;
-use selvedge_types::request::{CallId, LARGEST_GATHERED_ARGUMENT, RequestKind, is_gathered};
+use selvedge_types::request::{CallId, LARGEST_GATHERED_ARGUMENT, RequestKind};
 use selvedge_types::{Bytes, Duration, OpId, PeerId, RoleId, SlotConfig, Time};
 
 /// The least time between a caller's packets to a gatherer.
@@ -13,7 +13,7 @@ pub(super) const GATHERING: Duration = Duration::from_millis(250);
 impl Run<'_, '_> {
     /// Whether this operation is a gatherer's own query.
     pub fn is_gathered(&self) -> bool {
-        is_gathered(OpId(self.id << super::ATTEMPT_BITS))
+        OpId::request(self.id, 0).is_gathered()
     }
 
     /// When a small request for `peer` leaves. A gatherer's must leave with the rest of its batch.

@@ -13,13 +13,12 @@ use crate::Tuning;
 use alloc::boxed::Box;
 use arrayvec::ArrayVec;
 use bodies::{Download, Progress};
+use selvedge_types::op_id::ATTEMPT_BITS;
 use selvedge_types::{Backoff, Duration, Generation, OpId, PeerId, Time, ViewVersion};
-
-/// The low bits of a request's id count the operation's requests.
-pub(crate) const ATTEMPT_BITS: u32 = 7;
 
 /// Every request from this one on shares its number, so none of them can be ruled out.
 const LAST_ATTEMPT: u8 = (1 << ATTEMPT_BITS) - 1;
+const _: () = assert!((LAST_ATTEMPT as u32) < u128::BITS, "`may_have_run` has a bit for each");
 
 /// Enough to ask every holder several times.
 const MOVING_ATTEMPTS: u8 = 32;

@@ -1,7 +1,7 @@
 //! Whom an operation may ask now, and how its request is sent.
 
 use super::consigning::GATHERING;
-use super::{ATTEMPT_BITS, Contact, Contacts, FRESH, Heard, LAST_ATTEMPT, Progress, attempt_of};
+use super::{Contact, Contacts, FRESH, Heard, LAST_ATTEMPT, Progress, attempt_of};
 use crate::flows::Flows;
 use crate::health::{Health, Rank};
 use crate::op::Obstacle;
@@ -229,7 +229,7 @@ impl Run<'_, '_> {
     }
 
     pub(super) fn op(&self, attempt: u8) -> OpId {
-        OpId(self.id << ATTEMPT_BITS | u64::from(attempt))
+        OpId::request(self.id, attempt)
     }
 
     pub(super) fn next_op(&self) -> OpId {
