@@ -1,4 +1,4 @@
-//! How a Selvedge peer keeps, compares and mends its chunks.
+//! How a Selvedge peer keeps, compares and repairs its chunks.
 //!
 //! Names and bodies travel apart. Learning makes another holder's names known here, which is
 //! all that a correct "not found" needs, and takes a few round trips. The bodies of names that
@@ -15,7 +15,7 @@ mod server;
 mod shared;
 mod tuning;
 
-pub use message::{Comparison, Probe, RepairMessage, Wanted};
+pub use message::{Comparison, RangeDigest, RepairMessage, Wanted};
 pub use selvedge_store::{Extent, Presence, Span, Stats, Summary};
 pub use tuning::Tuning;
 
@@ -108,8 +108,8 @@ impl Chunks {
     ) -> Result<(), WireError> {
         let shared = &mut self.shared;
         match envelope.message()? {
-            RepairMessage::Compare { round, probes } => {
-                server::compare(cx, shared, from, round, &probes)
+            RepairMessage::Compare { round, digests } => {
+                server::compare(cx, shared, from, round, &digests)
             }
             RepairMessage::Compared { round, comparisons } => {
                 self.reconciler.on_compared(cx, shared, from, round, comparisons);

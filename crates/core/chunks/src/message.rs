@@ -17,8 +17,8 @@ pub(crate) const MOST_ASKED: usize = 1024;
 #[allow(missing_docs)]
 pub enum RepairMessage {
     /// Asks what the receiver has in some ranges that the sender may lack.
-    Compare { round: u64, probes: Vec<Probe> },
-    /// One comparison for each probe.
+    Compare { round: u64, digests: Vec<RangeDigest> },
+    /// One comparison for each digest.
     Compared { round: u64, comparisons: Vec<Comparison> },
     /// Asks for bodies, or parts of them.
     Fetch(Vec<Wanted>),
@@ -44,7 +44,7 @@ pub struct Wanted {
 
 /// One range to compare.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Probe {
+pub struct RangeDigest {
     /// The slot that it is in.
     pub slot: SlotId,
     /// The epoch in which the slot must be.

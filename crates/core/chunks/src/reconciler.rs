@@ -1,7 +1,7 @@
 //! Learning the names that another holder has, by narrowing the ranges whose digests differ.
 
 use crate::Notice;
-use crate::message::{Comparison, MOST_ASKED, PARTS, Probe, RepairMessage};
+use crate::message::{Comparison, MOST_ASKED, PARTS, RangeDigest, RepairMessage};
 use crate::shared::{Shared, Ticket};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
@@ -133,10 +133,10 @@ impl Reconciler {
                     let (slot, span) = (range.learn.0, range.span);
                     let epoch = self.learns.get(&range.learn)?.epoch;
                     let summary = shared.store.summary(span.unwrap_or(shared.store.span(slot)));
-                    Some((range, Probe { slot, epoch, span, summary }))
+                    Some((range, RangeDigest { slot, epoch, span, summary }))
                 };
-                let count = source.queue.len().min(source.width).min(shared.tuning.probes);
-                let (ranges, probes): (Vec<_>, _) =
+                let count = source.queue.len().min(source.width).min(shared.tuning.digests);
+                let (ranges, digests): (Vec<_>, _) =
                     source.queue.drain(..count).filter_map(ask).unzip();
                 if !ranges.is_empty() {
                     self.counter += 1;
@@ -146,7 +146,7 @@ impl Reconciler {
                     cx.send(
                         to,
                         Lane::Data,
-                        &RepairMessage::Compare { round: self.counter, probes },
+                        &RepairMessage::Compare { round: self.counter, digests },
                     );
                 }
             }

@@ -1,6 +1,6 @@
 //! Answering other holders.
 
-use crate::message::{Comparison, MOST_ASKED, PARTS, Probe, RepairMessage, Wanted};
+use crate::message::{Comparison, MOST_ASKED, PARTS, RangeDigest, RepairMessage, Wanted};
 use crate::shared::{Shared, Ticket};
 use alloc::{vec, vec::Vec};
 use selvedge_net::flow::{Recent, cut};
@@ -28,26 +28,33 @@ pub(crate) struct Server {
 }
 
 /// Says how each range differs.
-pub(crate) fn compare(cx: &mut Cx, shared: &Shared, to: Endpoint, round: u64, probes: &[Probe]) {
+pub(crate) fn compare(
+    cx: &mut Cx,
+    shared: &Shared,
+    to: Endpoint,
+    round: u64,
+    digests: &[RangeDigest],
+) {
     let mut room = ANSWER_NAMES;
-    let comparisons = probes.iter().take(MOST_ASKED).map(|probe| judge(shared, probe, &mut room));
+    let comparisons =
+        digests.iter().take(MOST_ASKED).map(|digest| judge(shared, digest, &mut room));
     let comparisons = comparisons.collect();
     cx.send(to, Lane::Data, &RepairMessage::Compared { round, comparisons });
 }
 
-fn judge(shared: &Shared, probe: &Probe, room: &mut u64) -> Comparison {
-    match shared.config(probe.slot).map(|config| config.epoch) {
-        Some(epoch) if epoch == probe.epoch => {}
-        Some(epoch) if epoch > probe.epoch => return Comparison::Stale,
+fn judge(shared: &Shared, digest: &RangeDigest, room: &mut u64) -> Comparison {
+    match shared.config(digest.slot).map(|config| config.epoch) {
+        Some(epoch) if epoch == digest.epoch => {}
+        Some(epoch) if epoch > digest.epoch => return Comparison::Stale,
         _ => return Comparison::Later,
     }
-    let span = probe.span.unwrap_or(shared.store.span(probe.slot));
+    let span = digest.span.unwrap_or(shared.store.span(digest.slot));
     let mine = shared.store.summary(span);
-    if mine.count == 0 || mine == probe.summary {
+    if mine.count == 0 || mine == digest.summary {
         return Comparison::Level;
     }
     // Splitting would save nothing when the asker lacks a good share of the names anyway.
-    let lacks_many = mine.count.saturating_sub(probe.summary.count) * 8 >= mine.count;
+    let lacks_many = mine.count.saturating_sub(digest.summary.count) * 8 >= mine.count;
     if mine.count <= shared.tuning.leaf_names
         || span.first == span.last
         || (lacks_many && mine.count <= RANGE_NAMES)

@@ -9,7 +9,7 @@ pub struct Tuning {
     /// The segment store's.
     pub store: selvedge_store::Tuning,
     /// How many ranges one message compares. At most 1,024.
-    pub probes: usize,
+    pub digests: usize,
     /// A range with no more names than this is listed, not split.
     pub leaf_names: u64,
     /// How long another holder may take to answer.
@@ -34,7 +34,7 @@ impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
             store: selvedge_store::Tuning::default(),
-            probes: 1024,
+            digests: 1024,
             leaf_names: 16,
             timeout: Duration::from_secs(3),
             pause: Duration::from_millis(50),
@@ -53,7 +53,7 @@ impl Tuning {
     pub fn draw(rng: &mut Rng) -> Tuning {
         Tuning {
             store: selvedge_store::Tuning::draw(rng),
-            probes: rng.pick(&[8, 64, 1024]),
+            digests: rng.pick(&[8, 64, 1024]),
             leaf_names: rng.pick(&[1, 4, 16]),
             timeout: Duration::from_millis(rng.pick(&[1500, 3000])),
             pause: Duration::from_millis(rng.pick(&[20, 50])),

@@ -1,7 +1,7 @@
 //! Three holders of the same slots learn and fetch from each other over a lossy network.
 
 use selvedge_chunks::{
-    Chunks, Comparison, Notice, Presence, Probe, RepairMessage, Span, Tuning, Wanted,
+    Chunks, Comparison, Notice, Presence, RangeDigest, RepairMessage, Span, Tuning, Wanted,
 };
 use selvedge_store::testing::Bench;
 use selvedge_types::net::{Endpoint, Frame, Outgoing, Sender};
@@ -376,7 +376,7 @@ fn mangled_messages_never_panic() {
         chunks.flush(&mut bench.cx());
         let asked =
             bench.out.sends.drain(..).find_map(|send| match send.frame.open().ok()?.message() {
-                Ok(RepairMessage::Compare { round, probes }) => Some((round, probes.len())),
+                Ok(RepairMessage::Compare { round, digests }) => Some((round, digests.len())),
                 _ => None,
             });
         let (round, count) = asked.unwrap_or_default();
@@ -389,7 +389,10 @@ fn mangled_messages_never_panic() {
             Comparison::Level,
         ]);
         let message = rng.pick(&[
-            RepairMessage::Compare { round, probes: vec![Probe { slot, epoch, span, summary }] },
+            RepairMessage::Compare {
+                round,
+                digests: vec![RangeDigest { slot, epoch, span, summary }],
+            },
             RepairMessage::Compared { round, comparisons: vec![comparison; count] },
             RepairMessage::Fetch(vec![Wanted { name, offset: 1, most: 7 }; 3]),
             RepairMessage::Body { name, offset: 1, total: 9, held_us: 5 },

@@ -44,7 +44,7 @@ pub struct Detector {
     tuning: Tuning,
     /// Present while the view lists this process, up or down.
     listed: Option<Box<Listed>>,
-    /// The strain until then.
+    /// Its local health until then.
     local_health: LocalHealth,
 }
 

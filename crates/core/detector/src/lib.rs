@@ -23,7 +23,7 @@ mod suspicion;
 mod tuning;
 
 pub use detector::{Detector, Notice};
-pub use message::{DetectorMessage, ProbeResult, Roster, Stamp, Unreachable};
+pub use message::{DetectorMessage, ProbeResult, RosterId, Stamp, Unreachable};
 pub use tuning::Tuning;
 
 /// The bugs that a build with the `planted` feature can switch on.

@@ -13,15 +13,15 @@ pub struct Stamp(#[serde(with = "postcard::fixint::le")] pub(crate) u64);
 /// Which roster a majority was counted in. Ids are never reused, so along the chain of views
 /// these two numbers name the roster and order it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Roster {
+pub struct RosterId {
     joined: u32,
     removed: u32,
 }
 
-impl Roster {
-    pub(crate) fn of(view: &View) -> Roster {
+impl RosterId {
+    pub(crate) fn of(view: &View) -> RosterId {
         let joined = view.id_limit() as u32;
-        Roster { joined, removed: joined - view.roster_len() as u32 }
+        RosterId { joined, removed: joined - view.roster_len() as u32 }
     }
 }
 
@@ -42,11 +42,11 @@ pub enum DetectorMessage {
     /// Asks any peer for such a proof, when it has one. It does no work to get one.
     Borrow { stamp: Stamp, max_lead: Duration },
     /// More than half of `roster` answered a challenge.
-    Proven { stamp: Stamp, lead: Duration, roster: Roster },
+    Proven { stamp: Stamp, lead: Duration, roster: RosterId },
     /// Asks a delegate for a proof of which every answer is given after this question arrives.
     Confirm(Stamp),
     /// More than half of `roster` have since said that they have voted for no view after `newest`.
-    Confirmed { stamp: Stamp, roster: Roster, newest: ViewVersion },
+    Confirmed { stamp: Stamp, roster: RosterId, newest: ViewVersion },
     /// The delegate is running, but has no such proof yet.
     Unproven,
     /// Asks a delegate who in its group answers.

@@ -25,7 +25,7 @@ pub struct Readers(Arc<(Mutex<Queue>, Condvar)>);
 impl Readers {
     /// Makes sure of a thread for one more job. It fails only if there is none, and none can start.
     /// The job must be given to the result.
-    pub fn reserve(&self) -> io::Result<Turn<'_>> {
+    pub fn reserve(&self) -> io::Result<QueuePlace<'_>> {
         let mut queue = self.queue();
         if queue.jobs.len() >= queue.idle && queue.threads < MOST_THREADS {
             let readers = self.clone();
@@ -35,7 +35,7 @@ impl Readers {
                 Err(_) => {}
             }
         }
-        Ok(Turn(queue, &self.0.1))
+        Ok(QueuePlace(queue, &self.0.1))
     }
 
     fn queue(&self) -> MutexGuard<'_, Queue> {
@@ -61,11 +61,11 @@ impl Readers {
 }
 
 /// A place in the queue.
-pub struct Turn<'a>(MutexGuard<'a, Queue>, &'a Condvar);
+pub struct QueuePlace<'a>(MutexGuard<'a, Queue>, &'a Condvar);
 
-impl Turn<'_> {
+impl QueuePlace<'_> {
     pub fn run(self, job: impl FnOnce() + Send + 'static) {
-        let Turn(mut queue, has_jobs) = self;
+        let QueuePlace(mut queue, has_jobs) = self;
         queue.jobs.push_back(Box::new(job));
         drop(queue);
         has_jobs.notify_one();

@@ -8,7 +8,7 @@ use super::delegates::Delegates;
 use super::fresh_limit::FreshLimit;
 use super::renewer::choose_provers;
 use crate::context::DetectorCx;
-use crate::{DetectorMessage, Roster};
+use crate::{DetectorMessage, RosterId};
 use selvedge_types::{Cx, Duration, PeerId, Time, ViewVersion};
 use selvedge_view::View;
 
@@ -16,7 +16,7 @@ use selvedge_view::View;
 #[derive(Clone, Copy)]
 struct Early {
     asked: Time,
-    roster: Roster,
+    roster: RosterId,
     newest: ViewVersion,
 }
 
@@ -92,7 +92,7 @@ impl Confirmer {
         dcx: &DetectorCx,
         from: PeerId,
         asked: Time,
-        roster: Roster,
+        roster: RosterId,
         newest: ViewVersion,
     ) -> bool {
         self.delegates.heard(now, from, Some(asked));
@@ -107,7 +107,7 @@ impl Confirmer {
             return false;
         };
         // A majority of one roster may miss all who decided a view in another.
-        if early.roster != Roster::of(&dcx.view) {
+        if early.roster != RosterId::of(&dcx.view) {
             self.next_ask = self.next_ask.min(self.fresh_limit.next());
             return false;
         }

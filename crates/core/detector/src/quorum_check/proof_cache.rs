@@ -2,7 +2,7 @@
 
 use super::{Grade, MAX_WAITING, PROOF_LIFE, Question};
 use crate::context::DetectorCx;
-use crate::{DetectorMessage, Roster};
+use crate::{DetectorMessage, RosterId};
 use alloc::{collections::BTreeSet, collections::VecDeque};
 use selvedge_types::{Cx, Time};
 
@@ -12,7 +12,7 @@ struct Proof {
     /// When the evidence began.
     since: Time,
     /// The roster that it was counted in.
-    roster: Roster,
+    roster: RosterId,
 }
 
 #[derive(Clone, Default)]
@@ -31,7 +31,7 @@ impl ProofCache {
 
     /// A majority of one roster need not be a majority of the next.
     pub fn on_view(&mut self, dcx: &DetectorCx) {
-        self.best.take_if(|best| best.roster < Roster::of(&dcx.view));
+        self.best.take_if(|best| best.roster < RosterId::of(&dcx.view));
     }
 
     pub fn since(&self) -> Option<Time> {
@@ -63,12 +63,12 @@ impl ProofCache {
         cx: &mut Cx,
         dcx: &mut DetectorCx,
         since: Time,
-        roster: Roster,
+        roster: RosterId,
     ) -> bool {
         if self.since() >= Some(since) {
             return false;
         }
-        assert!(roster >= Roster::of(&dcx.view), "a proof of an old roster is never offered");
+        assert!(roster >= RosterId::of(&dcx.view), "a proof of an old roster is never offered");
         self.best = Some(Proof { since, roster });
         // An asker's last question dates the proof best, so its earlier ones need no answer.
         let mut answered = BTreeSet::new();

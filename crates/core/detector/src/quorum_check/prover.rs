@@ -6,7 +6,7 @@ use super::renewer::prover_of;
 use super::tally::Tally;
 use super::{Grade, PROOF_LIFE, ProofCache, Question, Timing, Vote, evidence};
 use crate::context::{DetectorCx, delegates, group};
-use crate::{DetectorMessage, Roster};
+use crate::{DetectorMessage, RosterId};
 use selvedge_types::{Cx, Duration, PeerId, Time};
 use selvedge_view::View;
 
@@ -75,7 +75,7 @@ impl Prover {
             *self = Prover::default();
         }
         self.delegates.on_view(cx.now, old, &dcx.view);
-        if self.round.is_some() && Roster::of(old) != Roster::of(&dcx.view) {
+        if self.round.is_some() && RosterId::of(old) != RosterId::of(&dcx.view) {
             self.tally.recount(&dcx.view);
             self.publish(cx, dcx, proof_cache);
         } else if self.tally.held_since.is_some() {
@@ -175,7 +175,7 @@ impl Prover {
         self.tally.release(&dcx.view, dcx.newest);
         let roster = dcx.view.roster_len() >> u32::from(cx.bug("watch-count-twice"));
         if let Some(since) = self.tally.advance(roster)
-            && proof_cache.offer(cx, dcx, since, Roster::of(&dcx.view))
+            && proof_cache.offer(cx, dcx, since, RosterId::of(&dcx.view))
         {
             self.stalls = 0;
         }

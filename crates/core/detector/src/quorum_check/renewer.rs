@@ -5,7 +5,7 @@ use super::fresh_limit::FreshLimit;
 use super::lenders::Lenders;
 use super::{PROOF_LIFE, ProofCache, Timing, evidence};
 use crate::context::{DetectorCx, delegates, golden_stride, group};
-use crate::{DetectorMessage, Roster};
+use crate::{DetectorMessage, RosterId};
 use alloc::vec::Vec;
 use selvedge_types::{Cx, Duration, PeerId, Time};
 use selvedge_view::View;
@@ -144,11 +144,11 @@ impl Renewer {
         proof_cache: &mut ProofCache,
         from: PeerId,
         Timing { asked, lead }: Timing,
-        roster: Roster,
+        roster: RosterId,
     ) -> bool {
         let now = cx.now;
         self.delegates.heard(now, from, Some(asked));
-        if roster < Roster::of(&dcx.view) {
+        if roster < RosterId::of(&dcx.view) {
             cx.mark("watch-proof-of-old-roster");
             return false;
         }

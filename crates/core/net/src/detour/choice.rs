@@ -20,7 +20,7 @@ pub struct Origin {
 
 /// How far a search has come.
 #[derive(Clone, Copy)]
-pub struct Turn {
+pub struct SearchStep {
     /// From 1.
     pub step: u8,
     /// Whether more than silence speaks for a cut.
@@ -51,7 +51,7 @@ impl Choice {
         Origin { me, home }: Origin,
         target: PeerId,
         known: [Option<PeerId>; 2],
-        Turn { step, is_sure, is_strained, is_sparse }: Turn,
+        SearchStep { step, is_sure, is_strained, is_sparse }: SearchStep,
         rng: &mut Rng,
     ) -> ArrayVec<PeerId, 4> {
         let is_fit = |peer: &PeerId| Some(*peer) != me && *peer != target && view.is_up(*peer);

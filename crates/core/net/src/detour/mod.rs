@@ -9,7 +9,7 @@ mod choice;
 use crate::{Forward, Leg, PathMessage};
 use alloc::collections::{BTreeMap, VecDeque};
 pub use choice::Origin;
-use choice::{Choice, Turn};
+use choice::{Choice, SearchStep};
 use selvedge_types::net::{Endpoint, Frame, Lane, LinkEvent, SocketAddr};
 use selvedge_types::{Backoff, Bytes, Cx, Duration, PeerId, Time};
 use selvedge_view::View;
@@ -248,7 +248,7 @@ impl Detours {
             } else {
                 let is_sure = path.failures > 0 || path.is_refused || path.via.is_some();
                 let is_sparse = view.roster_len() > cx.probe.scale.sparse_links;
-                let turn = Turn {
+                let turn = SearchStep {
                     step: search.steps,
                     is_sure,
                     is_strained: is_sparing || timeout_slack > STEP,

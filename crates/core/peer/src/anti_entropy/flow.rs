@@ -25,7 +25,7 @@ struct Batch {
 }
 
 /// The questions for one fellow.
-struct Line {
+struct FellowQueue {
     window: Window,
     /// The slots to ask about, with `false` for the urgent ones, so that they come first.
     waiting: BTreeSet<(bool, SlotId)>,
@@ -40,7 +40,7 @@ struct Line {
 #[derive(Default)]
 pub struct Flow {
     /// Only the fellows that have questions waiting or unanswered.
-    lines: BTreeMap<PeerId, Line>,
+    lines: BTreeMap<PeerId, FellowQueue>,
     /// Those that may have something to send.
     stirred: BTreeSet<PeerId>,
     batches: BatchNumber,
@@ -55,7 +55,7 @@ impl Flow {
     }
 
     pub fn add(&mut self, now: Time, fellow: PeerId, slot: SlotId, is_urgent: bool) {
-        let line = self.lines.entry(fellow).or_insert_with(|| Line {
+        let line = self.lines.entry(fellow).or_insert_with(|| FellowQueue {
             window: Window::new(now, QUESTIONS_PER_BATCH * QUESTION_BYTES),
             waiting: BTreeSet::new(),
             unanswered: VecDeque::new(),
@@ -134,7 +134,7 @@ impl Flow {
     }
 }
 
-impl Line {
+impl FellowQueue {
     fn next<Q>(
         &mut self,
         now: Time,

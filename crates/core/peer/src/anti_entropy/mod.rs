@@ -386,8 +386,8 @@ impl AntiEntropy {
             let mut down = config.holders.iter().filter(|peer| !config.up.contains(peer));
             // A blank slot's last body may come after the epoch has changed, when it is not caught
             // up.
-            let is_mended = store.replicas.is_blank(slot) && held.caught_up_in > ViewVersion(0);
-            if is_mended {
+            let is_repaired = store.replicas.is_blank(slot) && held.caught_up_in > ViewVersion(0);
+            if is_repaired {
                 store.replicas.record_caught_up(slot, held.caught_up_in, store.chunks.extent());
             } else if held.is_caught_up() && down.any(newly_down) {
                 let (chunks, members) = (store.chunks.extent(), store.view.roster_len());

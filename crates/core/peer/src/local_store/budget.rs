@@ -1,4 +1,4 @@
-//! How a disk's free space is shared out, so that what mends a full fabric is refused last.
+//! How a disk's free space is shared out, so that what repairs a full fabric is refused last.
 //!
 //! As a disk fills, it refuses new chunks, then calls that make a role larger, then other role
 //! records. What is left is for seals and votes.
