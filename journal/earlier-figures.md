@@ -180,7 +180,7 @@ $ sudo bench/one_machine_run.py /tmp/pauses --scenario scenarios/pause-storm.tom
 
 Four times, 5 s apart, a fifth of the peers pause for 2 to 4 s. `--hogs` runs that many busy processes beside them, at
 the same priority. `--punctual` lets the runner go first. Without it the runner has stretched a pause to 4.6 s, which is
-[long enough for a verdict](../docs/detection.md#verdicts).
+[long enough for a verdict](../docs/detection.md#why-a-peer-is-down).
 
 | Requests a second, busy processes | 15,000, 32 | 15,000, 16 | 8,000, 32 |
 |---|---|---|---|
