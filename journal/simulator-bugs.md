@@ -224,11 +224,24 @@ A router test passed if answers of two epochs were counted. With all four narrow
 
 **Open:**
 
-- Seed 1079632: repair moves 2 KiB a round trip for minutes. A freeze stops the clock while parts are under way, so a round trip of 280 ms seems far shorter, and
-  `Baseline` takes all later ones for queued. Having a later round trip confirm each fall was not enough, since a path's first samples can be the frozen ones.
 - Seed 1093903 does not finish its preload. Its two peers have 2% loss, only TCP, and downloads that fill queues of 200 ms. They keep losing their proof of a majority.
 - Seed 1081914 left a holder waiting for a peer that was gone for good, after all its own reads had failed for 2 s. Seed 1056985 left roles of an incomplete slot
   without an owner for 30 s. Unrelated changes have since made both pass, and neither cause was found.
+
+## Roles without an owner, and health
+
+Every role that waited over 30 s was in an incomplete slot, which takes its holders back in up to three moves. Whatever slowed a move showed there.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| Repair moves 2 KiB a round trip for minutes. | A freeze stopped the clock while parts were under way, so the path seemed short, and every later part queued. | A time is kept past 16 s only if four round trips in a row bear it out (`freeze-shortens-a-path`). One confirmation had failed, since freezes repeat and a path's first samples can be the frozen ones. |
+| A role waits for such a repair. | It yielded to a download on its line. After the fix above it still crawled for 16 s in each of two moves. | A peer fetches in the foreground while an incomplete slot lacks bodies (`refill-yields-to-a-download`). |
+| Moves that take a second begin 10 s apart. | The proposer rested 3 s for a laggard, and the planner took that for a slow view and waited five times as long. | A view is timed from its bid (`rest-is-taken-for-overload`). |
+| A mended copy counts as behind for ever. | The only holder of the newer record was rolled back. | A lag ends when its source leaves the slot or restarts (`lag-behind-a-lost-record`). |
+| Nobody names a holder that lacks a chunk. | The next holder in the ring could not read its own copy, and so waited for no receipt. | It waits all the same (`watcher-cannot-read-its-chunk`). |
+| The same. | The one holder that waited for the receipt left with a move. | Holders compare as soon as a move ends (`watcher-leaves-with-a-move`). |
+
+Two refused read-backs were the simulator's own: a client's only seed outside NAT left before it was dialled, and every peer that was left was behind NAT.
 
 ## False alarms
 
@@ -265,6 +278,4 @@ Seeds 2,000,000 to 2,100,000 ran at `f71a584`, and 14 failed. 2061083 and 200091
 | Check | Seeds |
 |---|---|
 | A peer never catches up, or is never admitted | 2044743, 2059580, 2064193, 2025249 |
-| A role with a live quorum has no owner for over 30 s | 2059059, 2070969, 2084375, 2082025, 2097226 |
-| Health hides a missing copy, or reports one that is mended | 2001629, 2079015 |
-| The read-back was refused | 2075444 |
+| A role with a live quorum has no owner for over 30 s | 2059059 |
