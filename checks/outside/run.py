@@ -41,14 +41,15 @@ def run(plan: Plan, folder: Path, history: History) -> None:
         router = Router(plan.peers + 1, cleanup) if plan.namespaces else None
         hosts = router.hosts if router else loopback(plan.peers + 1)
         own_disks = WITH_DISKS.keys() & plan.faults
-        disks = make_disks(folder / "disks", len(hosts), cleanup) if own_disks else []
+        # Loop devices can all stall while the disk under them does not, so one more is watched.
+        disks = make_disks(folder / "disks", len(hosts) + 1, cleanup) if own_disks else []
         fabric = Fabric(plan.binary, folder, hosts, disks, history, couriers=plan.couriers)
         if router and plan.wan:
             router.spread(fabric.sites, plan.seed, cleanup)
         load = Load(fabric, history, plan.seed, plan.rate)
         probes = Probes(fabric, history, plan.seed)
         stage = Stage(fabric, router, probes, load, history, random.Random(f"{plan.seed}/faults"))
-        cleanup.enter_context(noting_stalls(folder, fabric.note))
+        cleanup.enter_context(noting_stalls(disks[-1].path if disks else folder, fabric.note))
         # These run last to first: once the peers are dead, no client waits for an answer.
         for step in (probes.client.close, load.finish, fabric.close, load.stop):
             cleanup.callback(step)
