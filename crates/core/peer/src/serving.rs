@@ -46,6 +46,9 @@ pub struct Serving {
     reads: ReadQueue,
     heat: Heat,
     recent: Recent,
+    /// Whether a body did not fit since the disk became full. It then takes no smaller ones either, so
+    /// that it can tell a writer in advance.
+    is_out_of_room: bool,
 }
 
 impl Serving {
@@ -134,16 +137,21 @@ impl Serving {
             Some(body) if Hash::of(body) != hash => {
                 return Err(Refusal::Invalid("the bytes don't match the hash".into()));
             }
+            _ if self.is_out_of_room && store.gauge.is_short && !store.holds(&hash) => {
+                return Err(Refusal::Disk);
+            }
             None if !store.holds(&hash) => return Err(Refusal::NeedBody),
             _ => {}
         }
         fence.iter().for_each(|fence| store.replicas.raise_fence(slot, fence));
         let ticket = self.ticket(Ticket { caller, hash, pin: Some(pin), fence, place: None })?;
         match body {
-            Some(body) => store
-                .chunks
-                .put(cx, hash, pin, body, ticket)
-                .inspect_err(|_| drop(self.tickets.remove(&ticket))),
+            Some(body) => {
+                let result = store.chunks.put(cx, hash, pin, body, ticket);
+                self.is_out_of_room =
+                    store.gauge.is_short && (self.is_out_of_room || result == Err(Refusal::Disk));
+                result.inspect_err(|_| drop(self.tickets.remove(&ticket)))
+            }
             None => {
                 store.chunks.ack(cx, hash, pin, ticket);
                 Ok(())

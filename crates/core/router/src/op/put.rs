@@ -25,6 +25,8 @@ pub(crate) enum Plan {
     },
     /// The holders are being asked whether they lack it.
     Asking,
+    /// The full holders are being asked whether they have room for it.
+    Sounding,
     /// This one is being sent the only copy.
     Through(PeerId),
     /// It has done what it could.
@@ -133,7 +135,7 @@ impl Put {
     }
 
     /// The write fails if `too_many` of the holders that are `full` refuse it. They may have the chunk already, or room
-    /// again, so they are asked, but alone: if they refuse, nobody has stored it.
+    /// again, so they are asked, but alone and at first without the body: if they refuse, nobody has stored it.
     fn try_full_holders(
         &mut self,
         run: &mut Run,
@@ -145,7 +147,12 @@ impl Put {
         if refusers < too_many {
             if run.may_write() {
                 config.up.retain(|peer| full.contains(peer) && !self.refusers.contains(peer));
-                self.plan = Plan::Direct { asks_first: None };
+                let is_open = |&peer: &PeerId| !self.needy.contains(&peer) && may_answer(run, peer);
+                let has_begun = matches!(self.plan, Plan::Direct { .. });
+                self.plan = match !has_begun && config.up.iter().any(is_open) {
+                    true => Plan::Sounding,
+                    false => Plan::Direct { asks_first: None },
+                };
                 self.send(run, &config);
             }
             return None;
@@ -186,6 +193,7 @@ impl Put {
                 hopeful.retain(|&mut it| !self.needy.contains(&it) && is_hopeful(run, config, it));
                 if config.is_quorum(|peer| hopeful.contains(&peer)) { Plan::Spread } else { direct }
             }
+            Plan::Sounding => direct,
             plan => plan,
         };
     }
@@ -213,6 +221,7 @@ impl Put {
                 && match self.plan {
                     Plan::Direct { asks_first } => is_needy || asks_first != Some(peer),
                     Plan::Through(via) if via == peer => true,
+                    Plan::Sounding => false,
                     _ => run.cx.sender.peer == Some(peer),
                 };
             if is_needy && !has_body && !has_acked || self.may_skip(run, config, peer) {
