@@ -12,7 +12,7 @@ use hyper::header::{CACHE_CONTROL, ETAG, HeaderValue, X_CONTENT_TYPE_OPTIONS};
 use hyper::http::request::Parts;
 use selvedge_live::PeerHandle;
 use selvedge_types::net::Access;
-use selvedge_types::operation::Operation;
+use selvedge_types::operation::{Operation, Outcome};
 use selvedge_types::{Bytes, Hash, MAX_CHUNK_BYTES, PinId};
 
 pub const OCTETS: &str = "application/octet-stream";
@@ -57,11 +57,13 @@ pub fn fetch(
     hash: Hash,
     read: Read,
 ) -> impl Future<Output = Result<Bytes, Error>> + use<> {
-    let read = peer.execute(read(hash));
-    async move {
-        let chunk = read.await?.into_chunk()?;
-        chunk.ok_or_else(|| Error::not_found(format!("the chunk {hash} is not in the fabric")))
-    }
+    found(hash, peer.execute(read(hash)))
+}
+
+/// The bytes that a read of `hash` ends with.
+pub async fn found(hash: Hash, read: impl Future<Output = Outcome>) -> Result<Bytes, Error> {
+    let chunk = read.await?.into_chunk()?;
+    chunk.ok_or_else(|| Error::not_found(format!("the chunk {hash} is not in the fabric")))
 }
 
 /// Marks a reply as cacheable for good, and as data that a browser must not run.

@@ -1,7 +1,7 @@
 //! Whole files, streamed to and from their chunk lists.
 
 use super::Answer;
-use super::chunks::{OCTETS, Read, created, fetch, immutable, store};
+use super::chunks::{OCTETS, Read, created, fetch, found, immutable, store};
 use super::conditions::{etag, unchanged};
 use crate::auth::Granted;
 use crate::error::Error;
@@ -47,7 +47,10 @@ pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash, read: Read) -> Ans
     reply.headers_mut().insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     reply.headers_mut().insert(CONTENT_LENGTH, (range.end - range.start).into());
     let peer = gateway.peer.clone();
-    let parts = file::read(&root, range, WINDOW, move |hash| fetch(&peer, hash, read));
+    let parts = file::read(&root, range, WINDOW, move |hash| {
+        let peer = peer.clone();
+        found(hash, file::persist(read(hash), move |it| peer.execute(it), tokio::time::sleep))
+    });
     // Once the head has gone, an error can only cut the body short of its stated length.
     let frames = parts.map_ok(Frame::data).map_err(move |error| {
         tracing::warn!(file = %hash, ?error, "a download failed");

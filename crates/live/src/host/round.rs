@@ -14,8 +14,8 @@ use std::task::Context;
 
 /// The most commands taken in one round, so that the gateway can't starve the links.
 const COMMANDS_PER_ROUND: usize = 1024;
-/// The most that is read from the page cache in one round.
-const READ_BYTES_PER_ROUND: u64 = 8 << 20;
+/// The most that is read from the page cache in one round. A call to a role waits for several rounds.
+const READ_BYTES_PER_ROUND: u64 = 2 << 20;
 /// After reading this much, it is sent while it is still in the processor's cache.
 const READ_BYTES_PER_WRITE: u64 = 512 << 10;
 

@@ -10,7 +10,7 @@ use futures_util::stream::{self, FuturesOrdered, Stream, StreamExt, TryStreamExt
 
 /// The most parts that a client has under way, which bounds the memory that a transfer takes.
 pub const WINDOW: usize = 64;
-/// How many are under way at first. The router's windows decide how fast they move.
+/// How many are under way at first, or a quarter of a smaller window. The router's windows decide how fast they move.
 const FIRST_WINDOW: usize = 8;
 
 /// A chunk that has failed so often ends the transfer. Each try is itself retried for a while.
@@ -107,7 +107,7 @@ fn overlap<T, E, Job: Future<Output = Result<T, E>>>(
     most: usize,
 ) -> impl Stream<Item = Result<T, E>> + Unpin {
     let (mut jobs, mut under_way, mut window) =
-        (Box::pin(jobs.fuse()), FuturesOrdered::new(), FIRST_WINDOW.min(most).max(1));
+        (Box::pin(jobs.fuse()), FuturesOrdered::new(), (most / 4).clamp(1, FIRST_WINDOW));
     stream::poll_fn(move |cx| {
         while under_way.len() < window
             && let Poll::Ready(Some(job)) = jobs.poll_next_unpin(cx)
