@@ -28,6 +28,8 @@ const GLANCE: Duration = Duration::from_millis(500);
 const STARE: Duration = Duration::from_millis(50);
 /// After so many glances with no method run, it sleeps until the next begins.
 const GLANCES_TO_SLEEP: u32 = 10;
+/// A method that has held the event loop for the whole limit need only be to blame for one part in this many.
+const STARVED_SHARE: u32 = 5;
 /// How long the other holders are given to confirm the report.
 const LAST_WORDS: Duration = Duration::from_millis(1500);
 
@@ -95,7 +97,7 @@ fn guard(role: &RoleId, method: &str, code: &mut dyn FnMut()) -> Result<(), Stri
 }
 
 fn watch(mut meter: Meter, limit: Duration, peer: &str) -> Runaway {
-    let (mut last_run, mut spent) = (None, Duration::ZERO);
+    let (mut last_run, mut spent, mut watched_for) = (None, Duration::ZERO, Duration::ZERO);
     let (mut runs, mut quiet) = (0, 0);
     loop {
         match last_run {
@@ -116,10 +118,15 @@ fn watch(mut meter: Meter, limit: Duration, peer: &str) -> Runaway {
             continue;
         };
         let more = meter.read(STARE);
-        spent = if last_run.replace(run) == Some(run) { spent + more } else { Duration::ZERO };
+        (spent, watched_for) = match last_run.replace(run) == Some(run) {
+            true => (spent + more, watched_for + STARE),
+            false => Default::default(),
+        };
+        // On a crowded machine the role would move on before a loop had used up the whole limit.
+        let is_runaway = spent > limit || watched_for > limit && spent > limit / STARVED_SHARE;
         let cause = match crash {
             Some(crash) => format!("it {crash} on {peer}"),
-            None if spent > limit => format!("it ran for over {limit:?} on {peer}"),
+            None if is_runaway => format!("it ran for over {limit:?} on {peer}"),
             None => continue,
         };
         return Runaway { id: selvedge_links::random() | 1, role, method, cause };
