@@ -163,8 +163,8 @@ impl Disk {
     pub fn submit(&mut self, request: DiskRequest) -> Option<DiskDone> {
         if let DiskOp::Read { file, offset, len } = &request.op
             && self.delay.is_zero()
-            && let Some(file) = self.shared.handles.find(file)
-            && let Some(bytes) = self.cached.read(&file, *offset, *len as usize)
+            && let Some(bytes) =
+                self.cached.read(&self.shared.handles, file, *offset, *len as usize)
         {
             return Some(DiskDone { tag: request.tag, result: Ok(DiskReply::Data(bytes)) });
         }

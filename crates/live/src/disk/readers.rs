@@ -17,6 +17,18 @@ struct Queue {
     jobs: VecDeque<Job>,
     threads: usize,
     idle: usize,
+    /// Whether an idle thread has been told to wake, and has yet to look at the jobs.
+    is_waking: bool,
+}
+
+/// Wakes one thread at a time, and that one wakes the next. So the event loop pays for one wake-up,
+/// however many reads a round has.
+fn wake_one(mut queue: MutexGuard<Queue>, has_jobs: &Condvar) {
+    if !queue.jobs.is_empty() && queue.idle > 0 && !queue.is_waking {
+        queue.is_waking = true;
+        drop(queue);
+        has_jobs.notify_one();
+    }
 }
 
 #[derive(Clone, Default)]
@@ -51,11 +63,15 @@ impl Readers {
     fn next_job(&self) -> Option<Job> {
         let mut queue = self.queue();
         queue.idle += 1;
-        let waited = self.0.1.wait_timeout_while(queue, IDLE_LIFE, |queue| queue.jobs.is_empty());
+        let waited = self.0.1.wait_timeout_while(queue, IDLE_LIFE, |queue| {
+            queue.is_waking = false;
+            queue.jobs.is_empty()
+        });
         let (mut queue, _) = waited.unwrap_or_else(PoisonError::into_inner);
         let job = queue.jobs.pop_front();
         queue.idle -= 1;
         queue.threads -= usize::from(job.is_none());
+        wake_one(queue, &self.0.1);
         job
     }
 }
@@ -67,7 +83,6 @@ impl QueuePlace<'_> {
     pub fn run(self, job: impl FnOnce() + Send + 'static) {
         let QueuePlace(mut queue, has_jobs) = self;
         queue.jobs.push_back(Box::new(job));
-        drop(queue);
-        has_jobs.notify_one();
+        wake_one(queue, has_jobs);
     }
 }
