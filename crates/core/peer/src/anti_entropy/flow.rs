@@ -14,6 +14,8 @@ use selvedge_view::View;
 const QUESTION_BYTES: u64 = 32;
 /// The most questions in one batch. The window holds sixteen such at most.
 const QUESTIONS_PER_BATCH: u64 = 2048;
+/// On a short path questions queue for the fellow's processor, and every call waits behind them.
+const QUEUE: Duration = Duration::from_millis(5);
 
 /// Counts a peer's batches from 1.
 pub type BatchNumber = u64;
@@ -56,7 +58,7 @@ impl Flow {
 
     pub fn add(&mut self, now: Time, fellow: PeerId, slot: SlotId, is_urgent: bool) {
         let line = self.lines.entry(fellow).or_insert_with(|| FellowQueue {
-            window: Window::new(now, QUESTIONS_PER_BATCH * QUESTION_BYTES),
+            window: Window::new(now, QUESTIONS_PER_BATCH * QUESTION_BYTES).with_queue(QUEUE),
             waiting: BTreeSet::new(),
             unanswered: VecDeque::new(),
             active_at: now,

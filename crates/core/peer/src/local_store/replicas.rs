@@ -3,12 +3,12 @@
 //! A change shows in memory at once. Whoever acknowledges it first waits for its [`Lsn`].
 
 use super::digest::Sum;
-use super::entry::Entry;
+use super::entry::{Entry, Heeded};
 use super::log::{Log, page_of};
 use super::record::{Pos, Record};
 use crate::DataPlaneTuning;
 use alloc::borrow::Cow;
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
 use core::ops::Bound;
 use selvedge_role::State;
@@ -19,6 +19,8 @@ use selvedge_types::{Cx, Fence, Generation, PeerId, RoleId, SlotId, Table, ViewV
 const PINNED_PAGES: u64 = 32;
 /// And at least this many bytes, so that a few of the largest records fit.
 const LEAST_PINNED_BYTES: u64 = 16 << 20;
+/// At most so many roles are left out of their slots' sums, since a failover sums them all up at once.
+const MOST_TAKEN_OUT: usize = 16_384;
 
 #[derive(Default)]
 pub struct Replica {
@@ -56,12 +58,13 @@ pub struct Replicas {
     pub(super) wiped: ViewVersion,
     /// What was durable of the open segment when a slot's catching up was last recorded.
     pub(super) caught_up_chunks: Extent,
-    /// How many of the fabric's first takedowns the segments are known to heed.
-    pub(super) takedowns: u64,
+    pub(super) takedowns: Heeded,
     /// The size of every role's state together.
     pub(super) state_bytes: u64,
     /// The same for their recent records.
     pub(super) tail_bytes: u64,
+    /// The slots of the roles that were last taken out of their sums, oldest first.
+    taken_out: VecDeque<SlotId>,
     /// Every role, in order.
     names: BTreeSet<RoleId>,
     /// Those that have work, so that no view has to look at the others.
@@ -82,9 +85,10 @@ impl Replicas {
             blank: false,
             wiped: ViewVersion(0),
             caught_up_chunks: Extent::default(),
-            takedowns: 0,
+            takedowns: Heeded::default(),
             state_bytes: 0,
             tail_bytes: 0,
+            taken_out: VecDeque::new(),
             names: BTreeSet::new(),
             working: BTreeSet::new(),
             pins: BTreeMap::new(),
@@ -136,6 +140,11 @@ impl Replicas {
     }
 
     pub(super) fn replica(&mut self, role: &RoleId) -> &mut Replica {
+        if self.taken_out.len() > MOST_TAKEN_OUT
+            && let Some(slot) = self.taken_out.pop_front()
+        {
+            self.sum_up(slot);
+        }
         let (slots, names, slot_count) = (&mut self.slots, &mut self.names, self.slot_count);
         let replica = self.roles.entry(role.clone()).or_insert_with(|| {
             slots.entry(role.slot(slot_count)).or_default().roles.push(role.clone());
@@ -143,7 +152,9 @@ impl Replicas {
             Replica::default()
         });
         if !core::mem::replace(&mut replica.is_changed, true) {
-            slots.entry(role.slot(slot_count)).or_default().sum.take_out(role, replica);
+            let slot = role.slot(slot_count);
+            slots.entry(slot).or_default().sum.take_out(role, replica);
+            self.taken_out.push_back(slot);
         }
         replica
     }
@@ -298,13 +309,13 @@ impl Replicas {
         Entry::CaughtUp { slot, epoch, chunks }
     }
 
-    pub fn takedowns(&self) -> u64 {
+    pub fn takedowns(&self) -> Heeded {
         self.takedowns
     }
 
-    pub fn record_takedowns(&mut self, count: u64, chunks: Extent) {
-        (self.takedowns, self.caught_up_chunks) = (count, chunks);
-        self.write(&Entry::Takedowns { count, chunks });
+    pub fn record_takedowns(&mut self, heeded: Heeded, chunks: Extent) {
+        (self.takedowns, self.caught_up_chunks) = (heeded, chunks);
+        self.write(&Entry::Takedowns { heeded, chunks });
     }
 
     /// Records that no slot has caught up. With `blank`, the disk lost data, and a restart must not
@@ -323,7 +334,7 @@ impl Replicas {
         caught_up_in: Vec<(SlotId, ViewVersion)>,
         chunks: Extent,
     ) {
-        (self.blank, self.caught_up_chunks, self.takedowns) = (blank, chunks, 0);
+        (self.blank, self.caught_up_chunks, self.takedowns) = (blank, chunks, Heeded::default());
         self.slots.values_mut().for_each(|contents| contents.caught_up_in = ViewVersion(0));
         for (slot, epoch) in caught_up_in {
             self.slots.entry(slot).or_default().caught_up_in = epoch;

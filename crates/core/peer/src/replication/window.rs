@@ -33,6 +33,7 @@ pub struct Flight {
 
 pub struct Window {
     page_bytes: u64,
+    least_queue: Duration,
     size: u64,
     in_flight: u64,
     /// The shortest since the path was last emptied.
@@ -43,7 +44,19 @@ pub struct Window {
 impl Window {
     pub fn new(now: Time, page_bytes: u64) -> Window {
         let (round_trip, drain_at) = (Duration::MAX, now + DRAIN_INTERVAL);
-        Window { page_bytes, size: FIRST, in_flight: 0, round_trip, drain_at }
+        Window {
+            page_bytes,
+            least_queue: LEAST_QUEUE,
+            size: FIRST,
+            in_flight: 0,
+            round_trip,
+            drain_at,
+        }
+    }
+
+    /// Allows only this queue on a short path.
+    pub fn with_queue(self, least_queue: Duration) -> Window {
+        Window { least_queue, ..self }
     }
 
     fn is_idle(&self) -> bool {
@@ -86,8 +99,8 @@ impl Window {
         if received == 0 || received < flight.bytes {
             return;
         }
-        let target =
-            (self.round_trip + self.round_trip.clamp(LEAST_QUEUE, MOST_QUEUE)).min(LONGEST_TARGET);
+        let target = (self.round_trip + self.round_trip.clamp(self.least_queue, MOST_QUEUE))
+            .min(LONGEST_TARGET);
         let fits = (u128::from(flight.total) * target.as_nanos() / taken.as_nanos().max(1))
             .min(u128::from(2 * flight.total)) as u64;
         // A window that was not full says nothing against its size, unless it was slow even so.
