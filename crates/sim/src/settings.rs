@@ -37,6 +37,8 @@ pub struct Settings {
     pub couriers: u32,
     /// Whether users publish releases under pins, drop old ones and take chunks down.
     pub publishers: bool,
+    /// How many of the latest takedowns a view lists, whatever the tuning.
+    pub listed_takedowns: Option<u32>,
     /// Whether a test role migrates to a second version, which peers get when they restart.
     pub upgrade: bool,
     /// Whether test roles that are not declared are suspended, deleted and left idle.
@@ -144,6 +146,7 @@ impl Default for Settings {
             flaky_reads: false,
             couriers: 0,
             publishers: false,
+            listed_takedowns: None,
             upgrade: false,
             mayflies: false,
             hoard_kb: 0,

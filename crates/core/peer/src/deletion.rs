@@ -4,7 +4,7 @@
 //! of a slot until it has compared that slot with its other holders.
 
 use crate::home::Home;
-use crate::local_store::LocalStore;
+use crate::local_store::{Heeded, LocalStore};
 use alloc::collections::BTreeSet;
 use selvedge_chunks::Presence;
 use selvedge_types::request::Refusal;
@@ -49,10 +49,13 @@ impl Deletion {
             self.unrecorded.insert(hash);
         }
         self.retry_at = cx.now;
-        let has_missed = known.max(replicas.takedowns()) < view.forgotten_takedowns();
+        let Heeded { recorded, erased } = replicas.takedowns();
+        if known.max(erased) < view.forgotten_takedowns() {
+            chunks.store_mut().erase_all_dead(cx);
+        }
+        let has_missed = known.max(recorded) < view.forgotten_takedowns();
         if has_missed {
             cx.mark("holder-missed-takedowns");
-            chunks.store_mut().erase_all_dead(cx);
             slots.suspect_all();
         }
         has_missed
@@ -91,10 +94,15 @@ impl Deletion {
                 self.unrecorded.iter().for_each(|hash| chunks.erase(cx, *hash));
             }
             let is_recorded = self.unrecorded.is_empty() && !slots.has_suspects();
-            if replicas.takedowns() < self.store
-                && (is_recorded || cx.bug("holder-forgets-missed-takedowns"))
-            {
-                replicas.record_takedowns(self.store, chunks.extent());
+            let mut heeded = replicas.takedowns();
+            if is_recorded {
+                heeded.recorded = heeded.recorded.max(self.store);
+            }
+            if heeded.erased < self.store && is_recorded && !chunks.store().is_erasing() {
+                heeded.erased = self.store;
+            }
+            if heeded != replicas.takedowns() {
+                replicas.record_takedowns(heeded, chunks.extent());
             }
         }
         // Safety does not rest on this wait. It spares a holder that has missed a chunk's new pin

@@ -121,6 +121,9 @@ impl Fleet {
         if let Some(kib) = settings.cache_kib {
             tuning.data_plane.cache_bytes = u64::from(kib) << 10;
         }
+        if let Some(listed) = settings.listed_takedowns {
+            tuning.membership.view.listed_takedowns = listed.into();
+        }
         let scale = Scale::divided_by(settings.scale as usize);
         let rare = settings.rare.map(u64::from);
         let probe = Probe { marks: true, rare, bug, scale, stand_ins: true };

@@ -38,6 +38,10 @@ pub fn draw(seed: u64) -> Scenario {
     if coincidence_rng.one_in(40) {
         return super::coincidences::draw(coincidence_rng, seed);
     }
+    let takedown_rng = &mut Rng::new(seed.rotate_left(24) ^ 0x7461_6b65);
+    if takedown_rng.one_in(50) {
+        return super::takedowns::draw(takedown_rng, seed);
+    }
     let fabric = fabric(rng);
     let mut settings = settings(rng, seed);
     let mut scenario = Scenario {

@@ -14,6 +14,7 @@ mod set_pieces;
 mod shortfall;
 mod shrink;
 mod sizes;
+mod takedowns;
 mod upgrades;
 
 pub(crate) use courier::{Courier, Couriers};

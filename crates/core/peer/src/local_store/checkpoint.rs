@@ -156,7 +156,7 @@ fn write_slots(replicas: &mut Replicas) -> Vec<RoleId> {
     for entry in [marks].iter().chain(&fences) {
         replicas.write(entry);
     }
-    if replicas.takedowns > 0 {
+    if replicas.takedowns != Default::default() {
         replicas.record_takedowns(replicas.takedowns, replicas.caught_up_chunks);
     }
     roles

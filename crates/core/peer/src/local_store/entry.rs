@@ -34,9 +34,17 @@ pub enum Entry<'a> {
     Segments(Vec<u32>),
     /// Part of a checkpoint's copy of a role, which may change between one part and the next.
     Copy { role: RoleId, page: Page },
-    /// The segments record those of the first `count` takedowns that are in the peer's slots, if `chunks`
-    /// is intact. A later `Marks` ends it.
-    Takedowns { count: u64, chunks: Extent },
+    /// It holds if `chunks` is intact, and until the next `Marks`.
+    Takedowns { heeded: Heeded, chunks: Extent },
+}
+
+/// How many of the fabric's first takedowns the segments are known to heed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heeded {
+    /// Those that are in the peer's slots have their records.
+    pub recorded: u64,
+    /// No segment has their bytes.
+    pub erased: u64,
 }
 
 impl Entry<'_> {

@@ -22,6 +22,7 @@ use alloc::collections::VecDeque;
 use alloc::{sync::Arc, vec::Vec};
 use checkpoint::Checkpoint;
 use entry::Entry;
+pub use entry::Heeded;
 pub use gated::Gated;
 use gauge::Gauge;
 pub use log::{Log, LogSummary};

@@ -97,8 +97,8 @@ impl Recovery {
             Entry::Closed { by, trusted } => {
                 (self.closed, self.segments) = (Some((by, trusted.into_iter().collect())), segments)
             }
-            Entry::Takedowns { count, chunks } => {
-                (replicas.takedowns, replicas.caught_up_chunks) = (count, chunks)
+            Entry::Takedowns { heeded, chunks } => {
+                (replicas.takedowns, replicas.caught_up_chunks) = (heeded, chunks)
             }
             Entry::Segments(segments) => self.segments = segments,
         }

@@ -1,9 +1,9 @@
 //! Forgetting the pins that have been dropped, and the chunks that have no other.
 
-use super::Segments;
 use super::holdings::fingerprint;
 use super::index::{Entry, LabelId};
 use super::upkeep::{BREATH, STRIDE};
+use super::{Job, Segments};
 use alloc::{collections::BTreeMap, vec::Vec};
 use selvedge_types::pin::{Dropped, PinUse};
 use selvedge_types::{Cx, Hash, PinId, Pins, SlotId, Time};
@@ -93,6 +93,13 @@ impl<T> Segments<T> {
             segment.is_condemned |= segment.has_unlisted_bytes || !segment.dead.is_empty();
         }
         self.upkeep.review_by(cx.now);
+    }
+
+    /// Whether some file may still have bytes that [`erase`](Segments::erase) was called for.
+    pub fn is_erasing(&self) -> bool {
+        !self.holdings.erasing.is_empty()
+            || self.holdings.counts.segments.values().any(|segment| segment.is_condemned)
+            || self.jobs.running.values().any(|job| matches!(job, Job::Remove(_)))
     }
 
     /// Marks the segments that the takedowns since the last call concern.
