@@ -3,7 +3,7 @@
 use crate::Tuning;
 use crate::anti_entropy::{AntiEntropy, AntiEntropyMessage};
 use crate::caller::Caller;
-use crate::deletion::Deletion;
+use crate::deletion::{self, Deletion};
 use crate::disk_report::DiskReport;
 use crate::health::Health;
 use crate::home::{Home, Reader};
@@ -109,6 +109,7 @@ impl DataPlane {
         if self.store.me().is_some() && self.deletion.tell_store(cx, &mut self.store) {
             self.anti_entropy.compare_all(cx, &self.store);
         }
+        deletion::suspect_refills(cx, &mut self.store, slots);
         self.anti_entropy.on_view(cx, &mut self.store, &mut self.upcalls, slots, skipped);
         self.anti_entropy.take_trusted();
         let (owners, mut ocx) = self.owners();

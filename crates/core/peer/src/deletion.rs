@@ -73,7 +73,8 @@ impl Deletion {
         let held = store.slots.get(slot);
         let is_new =
             held.is_some_and(|it| it.trust_level == TrustLevel::Blank && !it.has_gathered());
-        let may_be_stale = store.me().is_none() || is_new || store.slots.is_suspect(slot);
+        let is_unchecked = store.me().is_none() && !is_known_clean(store, slot);
+        let may_be_stale = is_unchecked || is_new || store.slots.is_suspect(slot);
         if may_be_stale && !cx.bug("holder-serves-missed-takedowns") {
             cx.mark("read-awaits-takedowns");
             return Err(Refusal::CatchingUp);
@@ -112,5 +113,31 @@ impl Deletion {
             me.is_some() && is_whole && !slots.must_catch_up(slot)
         };
         chunks.store_mut().free(cx, may_free);
+    }
+}
+
+/// Whether the journal shows that no segment has the bytes of a takedown that the view no longer lists.
+fn is_known_clean(store: &LocalStore, slot: SlotId) -> bool {
+    let config = store.view.slot(slot);
+    store.is_open()
+        && store.replicas.takedowns().erased >= store.view.forgotten_takedowns()
+        && config.next.is_none()
+        && config.missing.is_empty()
+}
+
+/// A slot that is refilled while holders are missing may get bodies that only those knew to be taken down.
+pub fn suspect_refills(cx: &mut Cx, store: &mut LocalStore, entered: &[SlotId]) {
+    let LocalStore { view, chunks, slots, replicas, .. } = store;
+    for &slot in entered.iter().filter(|_| view.takedowns() > 0) {
+        let is_refill = slots.get(slot).is_some_and(|held| {
+            held.trust_level == TrustLevel::Blank && !held.config.missing.is_empty()
+        });
+        if is_refill {
+            cx.mark("refill-may-lack-takedowns");
+            slots.suspect(slot);
+            if replicas.takedowns() != Heeded::default() {
+                replicas.record_takedowns(Heeded::default(), chunks.extent());
+            }
+        }
     }
 }

@@ -137,7 +137,7 @@ impl Serving {
             Some(body) if Hash::of(body) != hash => {
                 return Err(Refusal::Invalid("the bytes don't match the hash".into()));
             }
-            _ if self.is_out_of_room && store.gauge.is_short && !store.holds(&hash) => {
+            _ if self.is_out_of_room && store.is_short_of_space() && !store.holds(&hash) => {
                 return Err(Refusal::Disk);
             }
             None if !store.holds(&hash) => return Err(Refusal::NeedBody),
@@ -148,8 +148,8 @@ impl Serving {
         match body {
             Some(body) => {
                 let result = store.chunks.put(cx, hash, pin, body, ticket);
-                self.is_out_of_room =
-                    store.gauge.is_short && (self.is_out_of_room || result == Err(Refusal::Disk));
+                self.is_out_of_room = store.is_short_of_space()
+                    && (self.is_out_of_room || result == Err(Refusal::Disk));
                 result.inspect_err(|_| drop(self.tickets.remove(&ticket)))
             }
             None => {

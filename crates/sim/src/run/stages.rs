@@ -215,9 +215,10 @@ impl Runner<'_> {
         // Holders that can't rule out a missed takedown refuse, in a slot that may wait for an operator.
         let (view, outlook) = (self.checkers.chain.newest(), self.outlook());
         let may_wait = |(hash, cause): &(Hash, String)| {
+            let config = view.slot(hash.slot(view.slot_count()));
             view.forgotten_takedowns() > 0
                 && cause.ends_with(&Refusal::CatchingUp.to_string())
-                && !outlook.must_work(view, &view.slot(hash.slot(view.slot_count())))
+                && !(outlook.can_agree(view) && outlook.must_work(view, &config))
         };
         for findings in &mut self.evidence.findings {
             findings.unread_chunks.retain(|unread| !may_wait(unread));

@@ -361,7 +361,8 @@ impl AntiEntropy {
             store.slots.mark_merged(slot);
             self.settle(cx, store, slot);
         }
-        if heard_all && store.slots.get(slot).is_some_and(Slot::has_gathered) {
+        let is_whole = |held: &Slot| held.is_caught_up() && held.config.missing.is_empty();
+        if heard_all && store.slots.get(slot).is_some_and(is_whole) {
             store.slots.clear_suspect(slot);
         }
         if heard_all && is_fresh {

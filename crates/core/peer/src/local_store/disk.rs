@@ -30,6 +30,11 @@ impl LocalStore {
         &self.gauge.health
     }
 
+    /// Whether chunks have come up to the reserve.
+    pub fn is_short_of_space(&self) -> bool {
+        self.gauge.is_short
+    }
+
     /// Since when the disk has kept this peer from running roles.
     pub fn stalled_since(&self) -> Option<Time> {
         let journal = self.replicas.journal.stalled_since();

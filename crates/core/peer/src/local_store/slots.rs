@@ -131,7 +131,7 @@ impl Slots {
             let calm = config.next.is_none() && config.up.len() == config.holders.len();
             !held.has_gathered() && (held.trust_level != TrustLevel::Trusted || !calm)
                 || self.is_behind(slot)
-                || self.is_suspect(slot)
+                || self.is_suspect(slot) && config.missing.is_empty()
         })
     }
 
@@ -143,6 +143,10 @@ impl Slots {
     /// The peer has missed takedowns that no view lists any more.
     pub fn suspect_all(&mut self) {
         self.suspect = self.ids.iter().chain(&self.leftover).copied().collect();
+    }
+
+    pub fn suspect(&mut self, slot: SlotId) {
+        self.suspect.insert(slot);
     }
 
     pub fn is_suspect(&self, slot: SlotId) -> bool {
