@@ -42,9 +42,10 @@ def main() -> None:
     # It ends by `abort`, as a crash would.
     fill = ["fill", str(peer.data), f"--count={args.count}", f"--size={args.size}"]
     subprocess.run([args.examples / "measure", *fill], check=False)
-    segments = [path for path in peer.data.glob("*.seg") if path.stat().st_size >= args.size]
     read = [args.dir / "write.toml", peer.links, str(args.count), str(args.size)]
     for _ in range(3):
+        # A peer may have compacted some since the last round.
+        segments = [path for path in peer.data.glob("*.seg") if path.stat().st_size >= args.size]
         peer.drop_cached_pages()
         print("fio:", fio(peer, segments, args.size), flush=True)
         for program in programs:
