@@ -54,7 +54,7 @@ pub(crate) struct Downloads {
     issued: u64,
     /// The downloads that ended while their source owed a part, and how far each had asked.
     abandoned: BTreeMap<(Hash, PeerId), u32>,
-    asks: BTreeMap<Endpoint, Vec<Wanted>>,
+    asks: BTreeMap<(Endpoint, Destination), Vec<Wanted>>,
     /// Sizes are not known in advance, so a first part counts as a moving average.
     pub usual_bytes: u64,
     /// No source has owed a part since before this.
@@ -92,7 +92,7 @@ impl Downloads {
         let asked_before = self.abandoned.remove(&(name, source.peer)).unwrap_or(0);
         self.by_name
             .insert(name, Download { id, source, parts, next: 0, owed: (0, now), asked_before });
-        self.flow.enqueue(source.way, Stage::Bulk, (id, now));
+        self.flow.enqueue(now, source.way, Stage::Bulk, (id, now));
     }
 
     pub fn class(&self) -> Class {
@@ -142,18 +142,25 @@ impl Downloads {
             let likely =
                 if download.parts.is_some() { most } else { most.min(self.usual_bytes as u32) };
             self.flow.launch(now, (id, peer, offset), (way, Stage::Bulk), likely + PER_BODY as u32);
-            self.asks.entry(link).or_default().push(Wanted { name, offset, most });
+            self.asks.entry((link, way)).or_default().push(Wanted { name, offset, most });
             let (parts, since) = download.owed;
             (download.next, download.owed) =
                 (offset + most, (parts + 1, if parts > 0 { since } else { now }));
             self.owed_since = self.owed_since.min(now);
             if download.parts.is_some() {
-                self.flow.enqueue(way, Stage::Bulk, (id, now));
+                self.flow.enqueue(now, way, Stage::Bulk, (id, now));
             }
         }
-        while let Some((to, parts)) = self.asks.pop_first() {
+        while let Some(((to, way), parts)) = self.asks.pop_first() {
+            if self.flow.take_probe(now, way) {
+                cx.send(to, Lane::Data, &RepairMessage::Ping(now.0));
+            }
             cx.send(to, Lane::Data, &RepairMessage::Fetch(parts));
         }
+    }
+
+    pub fn on_pong(&mut self, now: Time, way: Destination, sent: Time) {
+        self.flow.on_probe(now, way, sent);
     }
 
     /// Gives the body, unchecked, once it is whole. One that comes late in one piece is still taken.
@@ -182,7 +189,7 @@ impl Downloads {
         let parts = download.parts.get_or_insert(Assembly::new(total)?);
         parts.add(cx.probe, offset, &body);
         download.owed = (download.owed.0.saturating_sub(1), now);
-        self.flow.enqueue(download.source.way, Stage::Bulk, (download.id, now));
+        self.flow.enqueue(now, download.source.way, Stage::Bulk, (download.id, now));
         let whole = parts.whole(cx.probe)?;
         (download.parts, download.owed.0) = (None, 1);
         Some(whole)
@@ -263,8 +270,13 @@ mod tests {
             downloads.ask(cx);
             (cx.now, trips) = (cx.now + ROUND_TRIP, trips + 1);
             for sent in core::mem::take(&mut cx.out.sends) {
-                let Ok(RepairMessage::Fetch(parts)) = sent.frame.open().unwrap().message() else {
-                    panic!("it only asks for parts")
+                let parts = match sent.frame.open().unwrap().message() {
+                    Ok(RepairMessage::Fetch(parts)) => parts,
+                    Ok(RepairMessage::Ping(sent)) => {
+                        downloads.on_pong(cx.now, source().way, Time(sent));
+                        continue;
+                    }
+                    _ => panic!("it only asks for parts"),
                 };
                 for Wanted { name, offset, most } in parts {
                     let body = alloc::vec![0; most.min(size - offset) as usize].into();

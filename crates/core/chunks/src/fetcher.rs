@@ -245,6 +245,13 @@ impl Fetcher {
         Some(search)
     }
 
+    pub fn on_pong(&mut self, now: Time, shared: &Shared, from: Endpoint, sent: Time) {
+        shared
+            .way_from(from)
+            .into_iter()
+            .for_each(|(_, way)| self.downloads.on_pong(now, way, sent));
+    }
+
     pub fn on_unserved(&mut self, cx: &mut Cx, shared: &mut Shared, name: Hash, miss: Miss) {
         let Miss { source: from, view, lacks_in } = miss;
         if view.is_some() {

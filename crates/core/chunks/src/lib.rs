@@ -25,7 +25,7 @@ use fetcher::{Fetcher, Miss};
 use reconciler::Reconciler;
 use selvedge_store::{SegmentNotice, Segments};
 use selvedge_types::disk::{DiskDone, DiskError};
-use selvedge_types::net::{Endpoint, Envelope, WireError};
+use selvedge_types::net::{Endpoint, Envelope, Lane, WireError};
 use selvedge_types::request::Refusal;
 use selvedge_types::{Bytes, Cx, Duration, Hash, PeerId, PinId, Pins, SlotId, Time, ViewVersion};
 use selvedge_view::View;
@@ -126,6 +126,8 @@ impl Chunks {
                 }
             }
             RepairMessage::Rotten(name) => shared.store.recheck(cx, name),
+            RepairMessage::Ping(sent) => cx.send(from, Lane::Data, &RepairMessage::Pong(sent)),
+            RepairMessage::Pong(sent) => self.fetcher.on_pong(cx.now, shared, from, Time(sent)),
         }
         self.drain(cx);
         Ok(())

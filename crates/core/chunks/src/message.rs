@@ -29,6 +29,10 @@ pub enum RepairMessage {
     Unserved(Vec<(Hash, Option<ViewVersion>)>),
     /// The body that the receiver sent does not match this name.
     Rotten(Hash),
+    /// Asks for a `Pong` with the same time, to see whether the way has a queue.
+    Ping(u64),
+    /// Its answer.
+    Pong(u64),
 }
 
 /// A part of a body.

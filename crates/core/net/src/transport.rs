@@ -1,5 +1,8 @@
-//! Which links add a QUIC connection to their TCP one, and what is known of a link's path.
+//! Which links add a QUIC connection to their TCP one, what they drop from a standing queue, and
+//! what is known of a link's path.
 
+use crate::PathMessage;
+use crate::flow::LONGEST_STALL;
 use selvedge_types::Duration;
 use selvedge_types::net::{Frame, Protocol};
 
@@ -23,6 +26,28 @@ const LEAST_SOCKET_BYTES: usize = 4 << 10;
 /// socket has taken, so on a lossy path a fixed amount would hold heartbeats up for many seconds.
 pub fn socket_bytes(window: usize) -> usize {
     window.clamp(LEAST_SOCKET_BYTES, MOST_SOCKET_BYTES).next_power_of_two()
+}
+
+/// A part that has waited this long for a distant link is about to be given up by its sender.
+const LONGEST_SOJOURN: Duration = LONGEST_STALL.saturating_sub(Duration::from_secs(1));
+/// So much is never dropped, since one sender's first window takes that long on a very slow line.
+const KEPT_BYTES: usize = 320 << 10;
+
+/// Whether a distant link drops the `frame` at the head of its bulk lane, with bytes `behind` it.
+///
+/// A trunk carries the chunks of any number of senders, each with a window of its own. Only here can
+/// their sum be bounded, so that a part which its sender gives up for lost is not still on its way.
+pub fn is_stale(frame: &Frame, sojourn: Duration, behind: usize) -> bool {
+    let protocol = || match frame.open().ok()? {
+        envelope if envelope.protocol != Protocol::Path => Some(envelope.protocol),
+        envelope => match envelope.message().ok()? {
+            PathMessage::Forward(forward) => forward.innermost().protocol(),
+            _ => None,
+        },
+    };
+    sojourn > LONGEST_SOJOURN
+        && behind > KEPT_BYTES
+        && matches!(protocol(), Some(Protocol::Request | Protocol::Answer | Protocol::Repair))
 }
 
 /// What the port knows of the link that a frame came by.

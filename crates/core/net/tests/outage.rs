@@ -13,7 +13,7 @@ fn after_an_outage_fresh_transfers_go_first_and_those_left_over_still_go() {
     fill(&mut flow, cut, 0);
     assert!((1..4).all(|id| !flow.admit(cut, to, Stage::Opening, (id, cut))));
 
-    flow.resume(4);
+    assert!(flow.on_heard(healed, to));
     assert_eq!(flow.wait(healed, to), Duration::ZERO, "the backlog refuses nothing");
     assert!(flow.admit(healed, to, Stage::Opening, (4, healed)));
     fill(&mut flow, healed, 4);

@@ -1,13 +1,8 @@
 //! The windows and queues of a router's chunks, in both directions.
 
-use selvedge_net::flow::{Arrival, Class, Flow, Laggards};
+use selvedge_net::flow::{Arrival, Class, Destination, Flow, Laggards};
 use selvedge_types::request::{Answer, Response};
 use selvedge_types::{Duration, PeerId, Table, Time};
-
-/// No answer of any kind for this long, while chunks wait, is an outage and no queue.
-const OUTAGE: Duration = Duration::from_secs(3);
-/// A line may have been back for this long before a link is, since TCP repeats a dial no sooner.
-const REDIAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Flows {
@@ -18,18 +13,10 @@ pub(crate) struct Flows {
     pub usual_bytes: u32,
     /// How many operations wait for room in a window.
     pub waiting: usize,
-    /// Until when more reads are refused, since some have waited too long.
-    pub overflows_until: Time,
     /// The size of all the chunks that are being written.
     pub unstored_bytes: u64,
     /// How many of those each holder is to spread.
     spreads: Table<PeerId, u32>,
-    /// When an answer last came, or an operation began with none waiting.
-    quiet_since: Time,
-    /// Until when the queues may be long only because of an outage.
-    pub backlog_until: Time,
-    /// The first operation of the last second but one, and of the last, with when that began.
-    recent: (u64, u64, Time),
 }
 
 /// What one operation adds to those counts.
@@ -49,37 +36,18 @@ impl Flows {
             laggards: Laggards::default(),
             usual_bytes: 2 * unit,
             waiting: 0,
-            overflows_until: Time(0),
             unstored_bytes: 0,
             spreads: Table::default(),
-            quiet_since: Time(0),
-            backlog_until: Time(0),
-            recent: (0, 0, Time(0)),
         }
     }
 
-    /// Notes a new operation. An idle caller has had no answers because it asked nothing.
-    pub fn on_begin(&mut self, now: Time, id: u64) {
-        let (_, newer, since) = self.recent;
-        if now - since >= REDIAL {
-            self.recent = (newer, id, now);
+    /// Notes an answer of any kind from the peer that `from` gives. Returns whether it ends an outage.
+    pub fn on_heard(&mut self, now: Time, from: impl FnOnce() -> Destination) -> bool {
+        if self.down.is_idle() && self.up.is_idle() {
+            return false;
         }
-        if self.waiting == 0 {
-            self.quiet_since = now;
-        }
-    }
-
-    /// Notes an answer of any kind. Returns whether it ends an outage.
-    pub fn ends_outage(&mut self, now: Time) -> bool {
-        now - core::mem::replace(&mut self.quiet_since, now) > OUTAGE && self.waiting > 0
-    }
-
-    /// An outage has ended. Its backlog is no overload, and goes after the recent operations.
-    pub fn resume(&mut self, backlog_until: Time) {
-        let (first_fresh, ..) = self.recent;
-        self.down.resume(first_fresh);
-        self.up.resume(first_fresh);
-        (self.overflows_until, self.backlog_until) = (Time(0), backlog_until);
+        let from = from();
+        self.down.on_heard(now, from) | self.up.on_heard(now, from)
     }
 
     /// Accounts for an answer with a body of `size`, whether or not its operation has ended.

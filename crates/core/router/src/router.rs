@@ -9,6 +9,7 @@ use crate::op::{Contacts, Op, Run, Task, weigh};
 use alloc::collections::{BinaryHeap, VecDeque};
 use alloc::{boxed::Box, sync::Arc, vec::Vec};
 use core::cmp::Reverse;
+use selvedge_net::flow::Place;
 use selvedge_net::throttle::RetryBudget;
 use selvedge_net::{Paths, SlowStart};
 use selvedge_types::net::{Endpoint, LinkEvent, Sender};
@@ -116,7 +117,7 @@ impl Router {
         }
         if self.health.home.is_some_and(|home| self.health.slow_start.covers(cx.now, home)) {
             // Its machines are busy starting, which passes and is no overload.
-            self.flows.backlog_until = cx.now + self.tuning.budget;
+            self.flows.down.expect_backlog(cx.now);
         }
         self.view = Some(view);
         self.drive_all(cx, |_| true);
@@ -165,7 +166,6 @@ impl Router {
         }
         let id = self.next_id;
         self.next_id += 1;
-        self.flows.on_begin(cx.now, id);
         self.start(cx, id, op, task(id), bytes);
     }
 
@@ -226,9 +226,11 @@ impl Router {
         if let Some(peer) = self.identify(from, sender) {
             self.measure(cx.now, peer, &answer, cx.probe.size_of(&body));
             self.health.set_threshold(cx.now, peer, sender.bar);
-            if self.flows.ends_outage(cx.now) {
+            let place = Place { me: cx.sender.peer, home: self.health.home };
+            if let Some(view) = &self.view
+                && self.flows.on_heard(cx.now, || place.reading_from(view, peer))
+            {
                 cx.mark("router-resumes");
-                self.flows.resume(cx.now + self.tuning.budget);
             }
             if sender.is_overloaded() || cx.sender.is_overloaded() {
                 self.flows.disregard(peer, &answer);
@@ -440,6 +442,7 @@ impl Router {
                 kept_back: &mut self.kept_back,
                 retry_budget: &mut self.retry_budget,
                 crowd,
+                was_queued: op.claims.waits,
                 id,
                 stores: matches!(op.task, Task::Put(_)),
                 wake,

@@ -1,8 +1,10 @@
 //! Frames waiting to be sent, and how they are cut into pieces.
 
 use super::{LANES, LENGTHS_BYTES, SIGNAL_LANE, Signal};
+use selvedge_net::transport::is_stale;
 use selvedge_types::net::{Frame, Lane};
 use std::collections::VecDeque;
+use std::time::Instant;
 
 /// The most of one frame that is sent before the lanes are looked at again.
 const PIECE_BYTES: usize = 256 << 10;
@@ -24,7 +26,8 @@ pub fn lengths(frame: &Frame) -> [u8; LENGTHS_BYTES] {
 
 #[derive(Default)]
 struct Queue {
-    frames: VecDeque<Frame>,
+    /// In the bulk lane, with when each was queued.
+    frames: VecDeque<(Frame, Option<Instant>)>,
     /// How much of the first frame's head and body has gone.
     sent: usize,
     bytes: usize,
@@ -39,17 +42,17 @@ pub struct Outbox {
 impl Outbox {
     /// Queues a frame.
     pub fn push(&mut self, lane: Lane, frame: Frame) {
-        self.push_to(lane as usize + 1, frame);
+        self.push_to(lane as usize + 1, frame, (lane == Lane::Bulk).then(Instant::now));
     }
 
     /// Queues a signal, ahead of every frame.
     pub fn signal(&mut self, signal: &Signal) {
-        self.push_to(SIGNAL_LANE, signal.encode());
+        self.push_to(SIGNAL_LANE, signal.encode(), None);
     }
 
-    fn push_to(&mut self, lane: usize, frame: Frame) {
+    fn push_to(&mut self, lane: usize, frame: Frame, queued: Option<Instant>) {
         self.lanes[lane].bytes += frame.size() + FRAME_OVERHEAD_BYTES;
-        self.lanes[lane].frames.push_back(frame);
+        self.lanes[lane].frames.push_back((frame, queued));
     }
 
     /// Takes over the frames of a link that has sent none. This one must have none either.
@@ -57,12 +60,16 @@ impl Outbox {
         self.lanes[1..].swap_with_slice(&mut other.lanes[1..]);
     }
 
-    /// Takes the first frame of `lane` that has not begun to go.
+    /// Takes the first frame of `lane` that has not begun to go, and drops stale ones before it.
     pub fn pop(&mut self, lane: Lane) -> Option<Frame> {
         let queue = &mut self.lanes[lane as usize + 1];
-        let frame = queue.frames.remove((queue.sent > 0).into())?;
-        queue.bytes -= frame.size() + FRAME_OVERHEAD_BYTES;
-        Some(frame)
+        loop {
+            let (frame, queued) = queue.frames.remove((queue.sent > 0).into())?;
+            queue.bytes -= frame.size() + FRAME_OVERHEAD_BYTES;
+            if !queued.is_some_and(|at| is_stale(&frame, at.elapsed(), queue.bytes)) {
+                return Some(frame);
+            }
+        }
     }
 
     /// The memory that `lane` holds.
@@ -94,7 +101,7 @@ impl Outbox {
         stage.clear();
         for (lane, queue) in self.lanes.iter_mut().enumerate() {
             let may_begin = lane == SIGNAL_LANE || !only_signals;
-            while let Some(frame) = queue.frames.front()
+            while let Some((frame, _)) = queue.frames.front()
                 && total < budget
                 && (may_begin || queue.sent > 0)
             {

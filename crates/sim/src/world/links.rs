@@ -370,12 +370,12 @@ impl Link {
         if wire.wan.is_some() {
             self.usage.note(&frame);
         }
-        let frame = Happening::Frame { from: me, boot: wire.boot, toll, parcel: frame.into() };
         if let Some(flow) = self.flow(wire, to, u64::from(is_new) * HANDSHAKE_ROUND_TRIPS) {
-            flow.push(wire, if is_bulk { Lane::Bulk as usize } else { lane }, size, frame);
+            flow.push(wire, if is_bulk { Lane::Bulk as usize } else { lane }, size, frame, toll);
             self.used_at = wire.now;
             return;
         }
+        let frame = Happening::Frame { from: me, boot: wire.boot, toll, parcel: frame.into() };
         let mut sent = wire.now.max(self.free_at[lane]) + self.slow_start(wire, 2 * latency, size);
         if net.host(me).site != net.host(to).site {
             sent += size * WIDE_AREA_NANOS_PER_KB / 1000;

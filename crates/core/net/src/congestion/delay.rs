@@ -32,6 +32,14 @@ pub(super) struct Delay {
     jitter: Duration,
     /// The present round trip's longest sample, and the deepest fall since that.
     swing: (Duration, Duration),
+    /// The usual steepest rise of a round trip, beyond what the sender's own packets explain. A queue
+    /// that paced packets feed has none.
+    leap: Duration,
+    /// The present round trip's, and when the last sample's packet was sent.
+    steepest: Duration,
+    last_sent: Time,
+    /// The shortest sample of the last round trip, and of the present one.
+    floor: [Duration; 2],
     /// Until when the sender holds back, to see the path without its own queue.
     draining_until: Option<Time>,
 }
@@ -45,12 +53,21 @@ impl Delay {
             recent,
             jitter: Duration::ZERO,
             swing: Default::default(),
+            leap: Duration::ZERO,
+            steepest: Duration::ZERO,
+            last_sent: now,
+            floor: [Duration::MAX; 2],
             draining_until: None,
         }
     }
 
-    pub fn on_sample(&mut self, now: Time, sent: Time) {
+    /// Takes an acknowledgement of packets that take about `crossing` on the path's slowest line.
+    pub fn on_sample(&mut self, now: Time, sent: Time, crossing: Duration) {
         let round_trip = (now - sent).max(Duration::from_micros(1));
+        let explained = (sent - core::mem::replace(&mut self.last_sent, sent)) + 2 * crossing;
+        let rise = round_trip.saturating_sub(self.recent[0]);
+        self.steepest = self.steepest.max(rise.saturating_sub(explained));
+        self.floor[1] = self.floor[1].min(round_trip);
         self.recent.rotate_right(1);
         self.recent[0] = round_trip;
         let peak = self.swing.0.max(round_trip);
@@ -69,15 +86,25 @@ impl Delay {
     /// Ends a round trip. Its swing counts only if the sender `was_steady`.
     pub fn end_round(&mut self, was_steady: bool) {
         let (_, fall) = core::mem::take(&mut self.swing);
-        if was_steady && !self.is_draining() {
-            // One stall of the other process is not jitter.
-            self.jitter = (3 * self.jitter + fall.min(2 * self.jitter + 2 * LEAST_TARGET)) / 4;
+        // One stall of the other process is not jitter.
+        let follow = |usual, new: Duration| (3 * usual + new.min(2 * usual + 2 * LEAST_TARGET)) / 4;
+        self.leap = follow(self.leap, core::mem::take(&mut self.steepest));
+        self.floor = [self.floor[1], Duration::MAX];
+        if (was_steady || self.is_erratic()) && !self.is_draining() {
+            self.jitter = follow(self.jitter, fall);
         }
     }
 
     /// Notes that a queue has overflowed, so the swings were a queue's after all.
     pub fn forget_jitter(&mut self) {
-        self.jitter = Duration::ZERO;
+        if !self.is_erratic() {
+            self.jitter = Duration::ZERO;
+        }
+    }
+
+    /// Whether the delay leaps about. Then only what lasts a whole round trip is a queue.
+    fn is_erratic(&self) -> bool {
+        self.leap > LEAST_TARGET
     }
 
     fn base(&self) -> Duration {
@@ -93,8 +120,15 @@ impl Delay {
         self.queue() > LEAST_QUEUE
     }
 
+    /// Whether it has one, or could hide one.
+    pub fn may_have_queue(&self) -> bool {
+        self.has_queue() || self.is_erratic()
+    }
+
     pub fn queue(&self) -> Duration {
-        self.current().saturating_sub(self.base()).saturating_sub(self.jitter * 5 / 4)
+        let floor =
+            if self.is_erratic() { self.floor[0].min(self.floor[1]) } else { Duration::MAX };
+        self.current().min(floor).saturating_sub(self.base()).saturating_sub(self.jitter * 5 / 4)
     }
 
     pub fn target(&self, window: u64) -> Duration {

@@ -169,7 +169,7 @@ impl Congestion {
 
     /// Takes one acknowledgement, of `packets` with `bytes`, of which the last was sent at `sent`.
     pub fn on_ack(&mut self, now: Time, sent: Time, packets: u64, bytes: u64) {
-        self.delay.on_sample(now, sent);
+        self.delay.on_sample(now, sent, self.time_to_send(bytes));
         if sent >= self.round.began {
             self.end_round(now);
         }
@@ -182,7 +182,7 @@ impl Congestion {
         let target = self.rivals.target(now, self.delay.target(self.window));
         self.round.queued |= queue > target / 2;
         self.round.congested |= self.delay.has_queue();
-        self.loss.on_delivered(packets, self.delay.has_queue());
+        self.loss.on_delivered(packets, self.delay.may_have_queue());
         if queue <= target {
             self.rivals.on_short_queue();
         }
@@ -210,12 +210,12 @@ impl Congestion {
 
     /// Takes the loss of `bytes`, of which the last were sent at `sent`. Repaired packets count.
     pub fn on_loss(&mut self, now: Time, sent: Time, bytes: u64) {
-        let is_excessive = self.loss.is_excessive(bytes, self.window, self.delay.has_queue());
+        let is_excessive = self.loss.is_excessive(bytes, self.window, self.delay.may_have_queue());
         self.round.congested |= is_excessive;
         if is_excessive && sent > self.backed_off {
             self.back_off(now, rivals::BETA);
             self.delay.forget_jitter();
-            if self.delay.has_queue() {
+            if self.delay.may_have_queue() {
                 self.rivals.on_overflow(now, self.window);
             }
         }

@@ -14,6 +14,15 @@ pub enum Destination {
     Site(SiteId),
 }
 
+pub(super) const FAR: usize = 1;
+
+impl Destination {
+    /// Which of the process's two lines leads to it: the local one, or the far one.
+    pub(super) fn line(self) -> usize {
+        if matches!(self, Destination::Local(_)) { 0 } else { FAR }
+    }
+}
+
 /// Where a process is.
 #[derive(Clone, Copy, Debug)]
 pub struct Place {

@@ -5,8 +5,10 @@
 //! under way, and each part shows that the transfer is moving.
 
 mod assembly;
+mod backlog;
 mod baseline;
 mod bottleneck;
+mod cross_traffic;
 mod destination;
 mod laggards;
 mod queues;
@@ -14,8 +16,10 @@ mod recent;
 mod window;
 
 pub use assembly::{Assembly, cut};
+pub use backlog::Waiter;
 pub use destination::{Destination, Place};
 pub use laggards::Laggards;
+pub(crate) use queues::LONGEST_STALL;
 pub use queues::{Arrival, Flow, PartId, Stage};
 pub use recent::Recent;
 pub use window::Class;

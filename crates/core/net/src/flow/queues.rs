@@ -3,16 +3,19 @@
 //! The far destinations share one more window, for the site's line, and the local ones another.
 //! Those shrink when all their destinations are slow at once.
 
-use super::Destination;
+use super::backlog::{Backlog, Waiter};
 use super::baseline::Baseline;
 use super::bottleneck::Bottleneck;
+use super::cross_traffic::CrossTraffic;
+use super::destination::{Destination, FAR};
 use super::window::{Class, Sample, Window};
 use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::{boxed::Box, vec::Vec};
 use selvedge_types::{Duration, PeerId, Table, Time};
 
 /// A part is given up for lost after this, and four times what parts have lately taken.
 const LEAST_STALL: Duration = Duration::from_millis(500);
-const LONGEST_STALL: Duration = Duration::from_secs(5);
+pub(crate) const LONGEST_STALL: Duration = Duration::from_secs(5);
 /// Until a path is measured, it is given the time that 1 Mbit/s needs.
 const SLOWEST_BYTE: Duration = Duration::from_micros(8);
 /// Unless a small chunk is announced, so much of its time is put down to its disk.
@@ -59,6 +62,8 @@ struct Flight {
     sent: Time,
     /// What was under way then, to the destination and on the line.
     totals: [u64; 2],
+    /// What its line had delivered by then.
+    delivered: u64,
     /// Until when it counts against each of those windows, while it does.
     charged: [Option<Time>; 2],
     /// Whether it is known to be on its way, so that it is not late while those before it arrive.
@@ -78,10 +83,10 @@ impl Account {
         self.in_flight[0] + self.in_flight[1]
     }
 
-    fn has_room(&self, now: Time, stage: Stage) -> bool {
+    fn has_room(&self, now: Time, stage: Stage, is_overloaded: bool) -> bool {
         let size = match stage {
-            Stage::Opening => self.window.size(),
-            Stage::Bulk => self.window.size_for_bulk(now),
+            Stage::Opening if !is_overloaded => self.window.size(),
+            _ => self.window.size_for_bulk(now),
         };
         let is_shared = self.window.size() > self.window.part();
         now >= self.window.rests_until()
@@ -106,6 +111,8 @@ struct Path {
     last_taken: Duration,
     jitter: Duration,
     fast_until: Time,
+    /// Once background work has probed it.
+    cross_traffic: Option<Box<CrossTraffic>>,
 }
 
 /// The bodies that one process moves in one direction.
@@ -116,14 +123,17 @@ pub struct Flow {
     /// For the local destinations, and for the far ones.
     lines: [Account; 2],
     bottlenecks: [Bottleneck; 2],
+    /// The bytes that each has ever delivered.
+    delivered: [u64; 2],
+    /// When a part last arrived, and when the latest that has arrived was sent.
     line_moved: Time,
+    latest_arrived: Time,
     paths: Table<Destination, Path>,
     /// The destinations that have a queue.
     queued: BTreeSet<Destination>,
     flights: BTreeMap<PartId, Flight>,
     review_at: Time,
-    /// Transfers with lower ids are left over from an outage, and go after all others.
-    first_fresh: u64,
+    backlog: Backlog,
 }
 
 impl Flow {
@@ -137,12 +147,14 @@ impl Flow {
             unit,
             lines: [line.clone(), line],
             bottlenecks: Default::default(),
+            delivered: [0; 2],
             line_moved,
+            latest_arrived: Time(0),
             paths,
             queued,
             flights,
             review_at,
-            first_fresh: 0,
+            backlog: Backlog::default(),
         }
     }
 
@@ -154,7 +166,7 @@ impl Flow {
     fn path(&mut self, to: Destination) -> &mut Path {
         self.paths.entry(to).or_insert_with(|| Path {
             account: Account {
-                window: self.lines[line_of(to)].window.for_new_path(),
+                window: self.lines[to.line()].window.for_new_path(),
                 in_flight: [0; 2],
             },
             baseline: Baseline::new(self.class),
@@ -165,36 +177,67 @@ impl Flow {
             last_taken: Duration::ZERO,
             jitter: Duration::ZERO,
             fast_until: Time(0),
+            cross_traffic: None,
         })
     }
 
     fn accounts(&self, to: Destination) -> impl Iterator<Item = &Account> {
-        self.paths.get(&to).map(|path| &path.account).into_iter().chain([&self.lines[line_of(to)]])
+        self.paths.get(&to).map(|path| &path.account).into_iter().chain([&self.lines[to.line()]])
+    }
+
+    fn has_room(&self, now: Time, to: Destination, stage: Stage) -> bool {
+        self.accounts(to).all(|it| it.has_room(now, stage, self.backlog.is_overloaded(now)))
     }
 
     /// Whether transfer `id`, which has waited since then, may send a part now. If not, it is queued, and
     /// [`Flow::poll`] gives its id when it is its turn. Lower ids go first.
     pub fn admit(&mut self, now: Time, to: Destination, stage: Stage, turn: (u64, Time)) -> bool {
         self.review(now);
-        let (has_room, id) = (self.accounts(to).all(|it| it.has_room(now, stage)), turn.0);
-        let fresh = self.first_fresh;
-        let has_room = has_room && (id >= fresh || self.has_spare(stage));
+        let (id, fresh) = (turn.0, self.backlog.first_fresh);
+        let has_room = self.has_room(now, to, stage) && self.may_pass(now, to, stage, id);
         let waiting = &mut self.path(to).waiting[stage as usize];
-        if has_room && head(waiting, fresh).is_none_or(|head| head >= (id < fresh, id)) {
+        let is_admitted =
+            has_room && head(waiting, fresh).is_none_or(|head| head >= (id < fresh, id));
+        if is_admitted {
             waiting.remove(&id);
-            return true;
+        } else {
+            self.enqueue(now, to, stage, turn);
         }
-        self.enqueue(to, stage, turn);
-        false
+        if stage == Stage::Opening {
+            self.backlog.on_opening(now, id, is_admitted);
+        }
+        is_admitted
     }
 
-    /// Whether a transfer that is left over may go on. It begins only on a line that is mostly idle.
-    fn has_spare(&self, stage: Stage) -> bool {
-        stage == Stage::Bulk || self.lines[FAR].total() < self.lines[FAR].window.size() / 4
+    /// Whether transfer `id` may take room that others might want. One that is left over begins only
+    /// on a line that is mostly idle. First parts are small, so in an overload more transfers would
+    /// begin than ever end, unless the older ones went first.
+    fn may_pass(&self, now: Time, to: Destination, stage: Stage, id: u64) -> bool {
+        let (far, fresh) = (&self.lines[FAR], self.backlog.first_fresh);
+        let has_older = |other: &Destination| {
+            let path = &self.paths[other];
+            (*other == to || path.account.has_room(now, Stage::Bulk, true))
+                && now - path.arrived < DELAY_COUNTS_FOR
+                && path.waiting[Stage::Bulk as usize]
+                    .range(fresh..id)
+                    .next()
+                    .is_some_and(|(_, &since)| self.backlog.goes_first(now, since))
+        };
+        match stage {
+            Stage::Bulk => true,
+            Stage::Opening if id < fresh => far.total() < far.window.size() / 4,
+            Stage::Opening => {
+                !self.backlog.is_full(now)
+                    || !self.queued.iter().filter(|it| it.line() == to.line()).any(has_older)
+            }
+        }
     }
 
     /// Queues a transfer whether or not there is room.
-    pub fn enqueue(&mut self, to: Destination, stage: Stage, (id, began): (u64, Time)) {
+    pub fn enqueue(&mut self, now: Time, to: Destination, stage: Stage, (id, began): (u64, Time)) {
+        if !self.has_queue(to.line()) {
+            self.backlog.on_queue(now, to.line());
+        }
         self.path(to).waiting[stage as usize].insert(id, began);
         self.queued.insert(to);
     }
@@ -206,28 +249,62 @@ impl Flow {
         self.queued.retain(|to| paths[to].waiting.iter().any(|it| !it.is_empty()));
         let turns = self.queued.iter().flat_map(|&to| [(to, Stage::Opening), (to, Stage::Bulk)]);
         let ((_, id), to, stage) = turns
-            .filter(|&(to, stage)| self.accounts(to).all(|it| it.has_room(now, stage)))
+            .filter(|&(to, stage)| self.has_room(now, to, stage))
             .filter_map(|(to, stage)| {
-                Some((head(&paths[&to].waiting[stage as usize], self.first_fresh)?, to, stage))
+                Some((
+                    head(&paths[&to].waiting[stage as usize], self.backlog.first_fresh)?,
+                    to,
+                    stage,
+                ))
             })
-            .filter(|&((is_left_over, _), _, stage)| !is_left_over || self.has_spare(stage))
+            .filter(|&((_, id), to, stage)| self.may_pass(now, to, stage, id))
             .min()?;
         self.path(to).waiting[stage as usize].remove(&id);
         Some(id)
     }
 
-    /// The line is back after an outage. What was under way is lost, and the transfers before
-    /// `first_fresh` are late already, so they must not make the later ones late too.
-    pub fn resume(&mut self, first_fresh: u64) {
-        self.first_fresh = first_fresh;
-        while let Some(&id) = self.flights.keys().next() {
-            self.forget(id);
+    /// Notes an answer of any kind from `from`. Returns whether it ends an outage. What was under way
+    /// is then lost, and the transfers that are late already must not make the later ones late too.
+    pub fn on_heard(&mut self, now: Time, from: Destination) -> bool {
+        let ends_outage = self.has_queue(from.line()) && self.backlog.on_heard(now, from.line());
+        if ends_outage {
+            let is_lost = |it: &Flight| it.to.line() == from.line();
+            let lost = self.flights.iter().filter(|(_, it)| is_lost(it)).map(|(&id, _)| id);
+            for id in lost.collect::<Vec<_>>() {
+                let flight = self.forget(id).expect("it was just listed");
+                self.flights.insert(id, Flight { charged: [None; 2], held: None, ..flight });
+            }
         }
+        ends_outage
     }
 
-    /// Whether transfer `id` began before the last outage ended.
-    pub fn is_left_over(&self, id: u64) -> bool {
-        id < self.first_fresh
+    /// Queues are about to be long for a reason that passes, so nothing is refused for a while.
+    pub fn expect_backlog(&mut self, now: Time) {
+        self.backlog.expect(now);
+    }
+
+    /// Whether no transfer waits.
+    pub fn is_idle(&self) -> bool {
+        self.queued.is_empty()
+    }
+
+    fn has_queue(&self, line: usize) -> bool {
+        self.queued.iter().any(|to| to.line() == line)
+    }
+
+    /// Whether to refuse `waiter`, because `others` wait too, more than `limit` of them for too long.
+    pub fn sheds(&mut self, now: Time, waiter: Waiter, others: usize, limit: usize) -> bool {
+        let queued = || (0..self.lines.len()).filter(|&line| self.has_queue(line));
+        let is_still = |line| self.backlog.is_still(now, line);
+        // The two lines begin as one, so the queue of either may be what holds up the other.
+        let is_full = |line| !is_still(line) && self.lines[line].window.is_congested(now);
+        if queued().any(is_still) && !queued().any(is_full) {
+            return false;
+        }
+        if others >= limit {
+            self.backlog.on_full(now, self.bulk_wait(now));
+        }
+        self.backlog.sheds(now, waiter, others, limit)
     }
 
     /// Takes transfer `id` out of every queue.
@@ -274,10 +351,11 @@ impl Flow {
     ) {
         self.forget(id);
         let bytes = u64::from(bytes);
-        let totals =
-            [self.path(to).account.total() + bytes, self.lines[line_of(to)].total() + bytes];
+        let totals = [self.path(to).account.total() + bytes, self.lines[to.line()].total() + bytes];
         let (charged, held) = ([Some(overdue); 2], Some(Duration::ZERO));
-        let flight = Flight { to, stage, bytes, sent: now, totals, charged, is_sure: false, held };
+        let (sent, delivered) = (now, self.delivered[to.line()]);
+        let flight =
+            Flight { to, stage, bytes, sent, totals, delivered, charged, is_sure: false, held };
         self.enter(id, flight);
     }
 
@@ -308,7 +386,7 @@ impl Flow {
         // A peer that has stopped must not hold up the others for as long.
         let on_line = now
             + LEAST_STALL / 2
-            + 2 * self.lines[line_of(flight.to)].window.taken().unwrap_or(LEAST_STALL / 4);
+            + 2 * self.lines[flight.to.line()].window.taken().unwrap_or(LEAST_STALL / 4);
         flight.charged = [Some(overdue), Some(on_line.min(overdue))];
         self.enter(id, flight);
         overdue
@@ -316,7 +394,7 @@ impl Flow {
 
     fn enter(&mut self, id: PartId, flight: Flight) {
         self.path(flight.to).account.in_flight[flight.stage as usize] += flight.bytes;
-        self.lines[line_of(flight.to)].in_flight[flight.stage as usize] += flight.bytes;
+        self.lines[flight.to.line()].in_flight[flight.stage as usize] += flight.bytes;
         self.review_at = flight.charged.into_iter().flatten().fold(self.review_at, Time::min);
         self.flights.insert(id, flight);
     }
@@ -325,24 +403,28 @@ impl Flow {
         let flight = self.flights.remove(&id)?;
         let [on_path, on_line] = flight.charged.map(|it| it.map_or(0, |_| flight.bytes));
         self.path(flight.to).account.in_flight[flight.stage as usize] -= on_path;
-        self.lines[line_of(flight.to)].in_flight[flight.stage as usize] -= on_line;
+        self.lines[flight.to.line()].in_flight[flight.stage as usize] -= on_line;
         Some(flight)
     }
 
     /// A part has arrived.
     pub fn on_arrived(&mut self, now: Time, id: PartId, arrival: Arrival) {
-        let Some(Flight { to, sent, totals, held, bytes: charged, is_sure, .. }) = self.forget(id)
-        else {
-            return;
-        };
-        self.line_moved = now;
+        let Some(flight) = self.forget(id) else { return };
+        let Flight { to, sent, totals, delivered, held, bytes: charged, is_sure, .. } = flight;
+        (self.line_moved, self.latest_arrived) = (now, self.latest_arrived.max(sent));
         self.path(to).arrived = now;
-        let Some(held) = held else { return };
         let size = match arrival {
             Arrival::Part => charged,
             Arrival::Whole(size) | Arrival::AmongSmall(size) => size.into(),
         };
+        self.delivered[to.line()] += size;
+        let Some(held) = held else { return };
         let [total, on_line] = totals.map(|total| total - charged + size);
+        // Parts pass each other on a line, so what was under way flatters it. That lets a window
+        // open quickly, but would keep a standing queue long.
+        let delivered = self.delivered[to.line()] - delivered;
+        let on_line =
+            if self.backlog.is_full(now) { delivered } else { on_line.min(2 * delivered) };
         let is_telling = match arrival {
             Arrival::Part => size >= self.unit || self.class == Class::Background,
             Arrival::Whole(size) => !self.is_small(size),
@@ -361,13 +443,31 @@ impl Flow {
         path.jitter = (7 * path.jitter + fall) / 8;
         let sample = Sample { sent, taken, total, base, jitter: path.jitter, bytes: size };
         path.account.window.update(now, sample);
+        path.cross_traffic.iter().for_each(|it| path.account.window.limit(it.limit(now)));
         if base < crate::WIDE_AREA
             && total as f64 >= FAST_RATE * taken.max(2 * crate::WIDE_AREA).as_secs_f64()
         {
             path.fast_until = now + FAST_FOR;
         }
-        if self.bottlenecks[line_of(to)].is_shared(now, to, taken - base) {
-            self.lines[line_of(to)].window.update(now, Sample { total: on_line, ..sample });
+        if self.bottlenecks[to.line()].is_shared(now, to, taken - base) {
+            self.lines[to.line()].window.update(now, Sample { total: on_line, ..sample });
+        }
+    }
+
+    /// Whether background work, which has more for `to` than there is room for, should probe it now.
+    pub fn take_probe(&mut self, now: Time, to: Destination) -> bool {
+        let is_wanted = self.class == Class::Background && to.line() == FAR;
+        let path = self.paths.get_mut(&to).filter(|_| is_wanted && self.queued.contains(&to));
+        path.is_some_and(|it| {
+            it.cross_traffic.get_or_insert_with(|| CrossTraffic::new().into()).take_probe(now)
+        })
+    }
+
+    /// A probe that was `sent` then has been answered.
+    pub fn on_probe(&mut self, now: Time, from: Destination, sent: Time) {
+        if let Some(Path { cross_traffic: Some(it), account, .. }) = self.paths.get_mut(&from) {
+            it.on_probe(now, sent, account.window.size());
+            account.window.limit(it.limit(now));
         }
     }
 
@@ -409,14 +509,27 @@ impl Flow {
             let (stall, is_old) =
                 (stall(&path.account.window, 0), now - flight.sent > FORGOTTEN_AFTER);
             let is_queued = flight.is_sure && flight.sent + stall >= path.moved.1;
-            let moving_until = if is_queued { path.moved.0 + stall } else { now };
+            // An announcement may be in the same queue, so long as only earlier parts arrive.
+            let is_behind = (path.moved.1..path.moved.0).contains(&flight.sent);
+            let moving_until = match path.account.window.taken() {
+                _ if is_queued => path.moved.0 + stall,
+                Some(taken) if is_behind && path.account.window.is_congested(now) => {
+                    path.moved.0 + taken
+                }
+                _ => now,
+            };
             // While nothing at all arrives, more parts would only lengthen the line's queue.
             let is_still =
                 flight.is_sure && self.line_moved <= flight.sent && flight.charged[0].is_some();
             let is_line_late = now - self.line_moved > stall;
+            // Nor is a request lost that nothing has overtaken.
+            let is_still = is_still
+                || !flight.is_sure
+                    && self.latest_arrived <= flight.sent
+                    && now - self.line_moved.max(flight.sent) <= LEAST_STALL;
             let accounts = [
                 (&mut path.account, false, true),
-                (&mut self.lines[line_of(flight.to)], is_still, is_line_late),
+                (&mut self.lines[flight.to.line()], is_still, is_line_late),
             ];
             for (until, (account, is_kept, is_blamed)) in flight.charged.iter_mut().zip(accounts) {
                 let least = if is_kept { moving_until.max(now + REVIEW) } else { moving_until };
@@ -444,21 +557,25 @@ impl Flow {
     pub fn wait(&self, now: Time, to: Destination) -> Duration {
         let waiting = self.paths.get(&to).into_iter().flat_map(|path| &path.waiting);
         waiting
-            .filter_map(|it| Some(now - *it.range(self.first_fresh..).next()?.1))
+            .filter_map(|it| Some(now - *it.range(self.backlog.first_fresh..).next()?.1))
             .max()
             .unwrap_or_default()
     }
 
-    /// The same of those that have begun, while they move.
-    pub fn bulk_wait(&self, now: Time, to: Destination) -> Duration {
-        let path = self.paths.get(&to).filter(|path| now - path.arrived < DELAY_COUNTS_FOR);
-        let oldest = path.and_then(|path| path.waiting[Stage::Bulk as usize].first_key_value());
-        oldest.map_or(Duration::ZERO, |(_, &since)| now - since)
+    /// The age of the oldest transfer that has begun, and waits in a queue that moves.
+    fn bulk_wait(&self, now: Time) -> Duration {
+        let paths = self.queued.iter().map(|to| &self.paths[to]);
+        let moving = paths.filter(|path| now - path.arrived < DELAY_COUNTS_FOR);
+        let oldest = moving.filter_map(|it| it.waiting[Stage::Bulk as usize].first_key_value());
+        oldest.map(|(_, &since)| now - since).max().unwrap_or_default()
     }
 
     /// When the queue that a transfer to `to` waits in last moved.
     pub fn moved(&self, now: Time, to: Destination, stage: Stage) -> Time {
-        let full = self.paths.get(&to).filter(|path| !path.account.has_room(now, stage));
+        let full = self
+            .paths
+            .get(&to)
+            .filter(|path| !path.account.has_room(now, stage, self.backlog.is_overloaded(now)));
         full.map_or(self.line_moved, |path| path.arrived)
     }
 
@@ -471,12 +588,17 @@ impl Flow {
     /// line, since they may only be queued.
     pub fn is_half_full(&self, to: Destination) -> bool {
         self.accounts(to).any(|it| it.total() > it.window.size() / 2)
-            || self.flights.len() as u64 * self.unit > self.lines[line_of(to)].window.size() / 2
+            || self.flights.len() as u64 * self.unit > self.lines[to.line()].window.size() / 2
+    }
+
+    /// How many parts have yet to arrive, overdue or not.
+    pub fn parts_under_way(&self) -> usize {
+        self.flights.len()
     }
 
     /// Whether anything is known of the speed of the line to `to`.
     pub fn is_measured(&self, to: Destination) -> bool {
-        self.lines[line_of(to)].window.taken().is_some()
+        self.lines[to.line()].window.taken().is_some()
     }
 
     /// Whether `to` is so near and fast that bytes cost less than messages about them.
@@ -488,7 +610,7 @@ impl Flow {
     pub fn is_slow(&self, now: Time, to: Destination) -> bool {
         let window = self.paths.get(&to).map(|path| &path.account.window);
         window.is_some_and(|it| {
-            it.is_congested(now) && it.size() < self.lines[line_of(to)].window.size() / 4
+            it.is_congested(now) && it.size() < self.lines[to.line()].window.size() / 4
         })
     }
 
@@ -508,12 +630,6 @@ impl Flow {
 fn head(waiting: &BTreeMap<u64, Time>, first_fresh: u64) -> Option<(bool, u64)> {
     let (&id, _) = waiting.range(first_fresh..).next().or(waiting.first_key_value())?;
     Some((id < first_fresh, id))
-}
-
-const FAR: usize = 1;
-
-fn line_of(to: Destination) -> usize {
-    if matches!(to, Destination::Local(_)) { 0 } else { FAR }
 }
 
 /// How long nothing may arrive before a part that had `total` bytes ahead of it is overdue.

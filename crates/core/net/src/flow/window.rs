@@ -92,7 +92,7 @@ impl Window {
         self.size
     }
 
-    /// The same for long transfers, which leave the path time to drain.
+    /// The same for long transfers and standing queues, which leave the path time to drain.
     pub fn size_for_bulk(&self, now: Time) -> u64 {
         let phase = Duration::from_nanos(now.0 % DRAIN_INTERVAL.as_nanos() as u64);
         self.size / if self.is_congested(now) && phase < self.target { 4 } else { 1 }
@@ -126,6 +126,11 @@ impl Window {
             self.taken = Some(self.taken.unwrap_or_default().max((now - sent) / 2));
             self.shrunk = Some(now);
         }
+    }
+
+    /// Cuts the window to `most`, or to the least that background work keeps.
+    pub fn limit(&mut self, most: u64) {
+        self.size = self.size.min(most.max(LEAST_BACKGROUND_BYTES));
     }
 
     /// Follows the path.

@@ -70,9 +70,11 @@ fn a_latecomer_gets_its_share() {
 #[test]
 fn cubic_is_neither_starved_nor_starves_us() {
     let lines = [(2, 50), (10, 50), (10, 200), (50, 50), (100, 50), (100, 10)];
-    all(lines.map(|(mbit, buffer)| {
+    let jittery = Line { jitter: Duration::from_millis(100), ..line(20, 100, 50, 0) };
+    let lines = lines.map(|(mbit, buffer)| line(mbit, 100, buffer, 0));
+    all(lines.into_iter().chain([jittery]).map(|line| {
         let senders = vec![Sender::cubic(), Sender::ours(ENDLESS)];
-        let mut network = Network::new(line(mbit, 100, buffer, 0), senders);
+        let mut network = Network::new(line, senders);
         network.run(20);
         let shares = network.run(60);
         (shares[0] > 0.3 && shares[1] > 0.05, format!("{:?}: {shares:.2?}", network.line))
@@ -161,7 +163,7 @@ fn bursts_on_several_links_share_a_thin_line() {
 
 #[test]
 fn jitter_is_not_taken_for_a_queue() {
-    all([(20, 10), (20, 40), (100, 10), (100, 30)].map(|(mbit, jitter)| {
+    all([(20, 10), (20, 40), (20, 100), (100, 10), (100, 30), (100, 100)].map(|(mbit, jitter)| {
         let line = Line { jitter: Duration::from_millis(jitter), ..line(mbit, 100, 50, 5_000) };
         let share = Network::new(line, vec![Sender::ours(ENDLESS)]).run(20)[0];
         (share > 0.6, format!("{mbit} Mbit/s with {jitter} ms of jitter: {share:.2}"))

@@ -15,8 +15,6 @@ const FIRST_WAIT: Duration = Duration::from_millis(40);
 
 /// A queue of writes is standing when its oldest is this old.
 const LONGEST_BACKLOG: Duration = Duration::from_secs(1);
-/// A read that has waited this long for a window is in a standing queue, and no burst.
-const LONGEST_QUEUEING: Duration = Duration::from_secs(2);
 
 /// One operation's place among those that compete for overloaded peers.
 #[derive(Clone, Debug, Default)]
@@ -32,9 +30,8 @@ pub(crate) struct Claim {
     pub is_consigned: bool,
     /// Whether it has had a place in a window or its queue.
     pub is_in_line: bool,
-    /// Whether it may wait for a window however many do: its queue has stood still, which is an
-    /// outage and no overload, or it is a file's part that waits for a peer of its own site.
-    pub keeps_place: bool,
+    /// Whether it is a file's part that waits for a peer of its own site, however many others do.
+    pub awaits_own_site: bool,
 }
 
 impl Claim {
@@ -97,20 +94,8 @@ fn shed(run: &mut Run, cause: String) -> Failure {
 }
 
 /// Refuses a read that has just been left waiting for a window, if too many wait for too long.
-/// Once one has, those that come later are refused at once, until the queue is short again.
 pub(super) fn limit_queue(task: &Task, run: &mut Run) -> Result<(), Failure> {
-    let is_over_limit = run.flows.waiting > run.tuning.max_kept_back;
-    let Some(waited) = run.time_in_moving_queue().filter(|_| is_over_limit) else { return Ok(()) };
-    let now = run.cx.now;
-    if waited > LONGEST_QUEUEING || waited.is_zero() && now < run.flows.overflows_until {
-        if now >= run.flows.backlog_until {
-            run.flows.overflows_until = now + LONGEST_QUEUEING;
-        } else if !run.flows.down.is_left_over(run.id) {
-            return Ok(());
-        }
-        return Err(shed_backlog(task, run));
-    }
-    Ok(())
+    if run.is_shed_by_queue() { Err(shed_backlog(task, run)) } else { Ok(()) }
 }
 
 fn shed_backlog(task: &Task, run: &mut Run) -> Failure {

@@ -1,6 +1,7 @@
 //! Chunks that are too large for one window.
 
 use crate::caller::{Caller, Sent};
+use selvedge_router::Tuning;
 use selvedge_types::operation::{Done, Failure, Operation};
 use selvedge_types::request::{Hints, Portion, ReadPart, Refusal, RequestKind, Response};
 use selvedge_types::*;
@@ -193,4 +194,21 @@ fn a_late_word_that_the_chunk_is_spread_ends_the_other_copies() {
     caller.wait(2000);
     let asked = caller.drain();
     assert!(!asked.is_empty() && asked[..2].iter().all(|it| it.body.is_empty()));
+}
+
+#[test]
+fn reads_are_refused_early_while_one_holders_queue_stands_still_and_the_others_move() {
+    let (mut caller, chunk) = (Caller::new(3, 3, 1), chunk().slice(..32 << 10));
+    let (began, limit) = (caller.now, Tuning::default().max_kept_back);
+    (0..1000).for_each(|_| caller.submit(Operation::Get(Hash::of(&chunk))));
+    let (mut asked, mut outcomes) = (VecDeque::new(), Vec::new());
+    while caller.now - began < Duration::from_secs(5) {
+        caller.wait((chunk.len() / BYTES_PER_MS) as u64);
+        asked.extend(caller.drain().into_iter().filter(|it| it.to != PeerId(1)));
+        caller.answer_with(&asked.pop_front().unwrap(), Response::Chunk, chunk.clone());
+        outcomes.extend(std::iter::from_fn(|| caller.outcome()));
+    }
+    let refused = outcomes.iter().filter(|it| matches!(it, Err(Failure::Refused { .. }))).count();
+    assert!((1000 - 3 * limit..=1000 - limit).contains(&refused), "{refused}");
+    assert!(outcomes.len() - refused >= 15);
 }

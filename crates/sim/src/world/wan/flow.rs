@@ -9,9 +9,10 @@ use crate::world::conditions::{Conditions, NodeId};
 use crate::world::links::{FIRST_REDIAL, FIRST_RETRANSMISSION, STALL_TIMEOUT, Wire};
 use crate::world::mailer::Happening;
 use selvedge_net::congestion::Congestion;
-use selvedge_net::transport::{DISTANT, MOST_SOCKET_BYTES, socket_bytes};
+use selvedge_net::transport::{DISTANT, MOST_SOCKET_BYTES, is_stale, socket_bytes};
 use selvedge_scenario::Share;
-use selvedge_types::{Table, Time};
+use selvedge_types::net::{Frame, Lane};
+use selvedge_types::{Duration, Table, Time};
 use std::{collections::VecDeque, slice};
 
 /// What a round trip of a handshake carries.
@@ -23,6 +24,8 @@ struct Part {
     bytes: u64,
     /// The frame, if this is its end.
     frame: Option<Happening>,
+    /// A frame of the bulk lane and when it was queued, until it begins to go.
+    waiting: Option<(Frame, Nanos)>,
 }
 
 /// Lost bytes of a piece.
@@ -73,8 +76,22 @@ fn take(parts: &mut VecDeque<Part>, most: u64) -> Option<Part> {
     if first.bytes <= most {
         return parts.pop_front();
     }
-    first.bytes -= most;
-    Some(Part { bytes: most, frame: None })
+    (first.bytes, first.waiting) = (first.bytes - most, None);
+    Some(Part { bytes: most, frame: None, waiting: None })
+}
+
+/// Drops the stale frames at the front of a lane, and gives their size.
+fn drop_stale(parts: &mut VecDeque<Part>, now: Nanos) -> u64 {
+    let mut dropped = 0;
+    while let Some(Part { bytes, waiting: Some((frame, since)), .. }) = parts.front()
+        && let sojourn = Duration::from_nanos(now.saturating_sub(*since))
+        && is_stale(frame, sojourn, usize::MAX)
+        && is_stale(frame, sojourn, parts.iter().skip(1).map(|it| it.bytes as usize).sum())
+    {
+        dropped += bytes;
+        parts.pop_front();
+    }
+    dropped
 }
 
 impl Flow {
@@ -149,13 +166,15 @@ impl Flow {
     }
 
     /// Queues a frame of `bytes`. Those of one batch leave together.
-    pub fn push(&mut self, wire: &mut Wire, lane: usize, bytes: u64, frame: Happening) {
+    pub fn push(&mut self, wire: &mut Wire, lane: usize, bytes: u64, frame: Frame, toll: u32) {
+        let waiting = (lane == Lane::Bulk as usize).then(|| (frame.clone(), wire.now));
+        let frame = Happening::Frame { from: wire.me, boot: wire.boot, toll, parcel: frame.into() };
         if self.unsent + self.in_flight == 0 && self.noticed.is_empty() {
             let idle = wire.now.saturating_sub(self.progress_at);
             self.transport.resume(idle, FIRST_RETRANSMISSION + self.round_trip);
             self.progress_at += idle;
         }
-        self.lanes[lane].push_back(Part { bytes, frame: Some(frame) });
+        self.lanes[lane].push_back(Part { bytes, frame: Some(frame), waiting });
         self.unsent += bytes;
         self.pump_by(wire, wire.now);
     }
@@ -285,7 +304,10 @@ impl Flow {
         let sources =
             if has_streams { &mut self.lanes[..] } else { slice::from_mut(&mut self.socket) };
         for (stream, parts) in sources.iter_mut().enumerate() {
-            while let Some(part) = take(parts, most - bytes) {
+            while let Some(part) = {
+                self.unsent -= if has_streams { drop_stale(parts, now) } else { 0 };
+                take(parts, most - bytes)
+            } {
                 bytes += part.bytes;
                 content.streams |= 1 << stream;
                 content.frames.extend(part.frame);

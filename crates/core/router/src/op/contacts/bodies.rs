@@ -2,7 +2,7 @@
 
 use super::{Contacts, Heard, LAST_ATTEMPT, Run, attempt_of};
 use selvedge_net::WIDE_AREA;
-use selvedge_net::flow::{Assembly, Destination, Flow, Place, Stage, cut};
+use selvedge_net::flow::{Assembly, Destination, Flow, Place, Stage, Waiter, cut};
 use selvedge_types::net::Lane;
 use selvedge_types::request::{Portion, ReadPart, Request, RequestKind, WritePart};
 use selvedge_types::{Bytes, Duration, Hash, OpId, PeerId, Time, ViewVersion};
@@ -11,8 +11,6 @@ use selvedge_types::{Bytes, Duration, Hash, OpId, PeerId, Time, ViewVersion};
 const STORING: Duration = Duration::from_secs(5);
 /// An operation that waits for room looks this often whether the queue is moving.
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
-/// While a caller has all the waiting reads that it may, no more begin behind a queue this old.
-const LONGEST_BULK_WAIT: Duration = Duration::from_secs(1);
 
 /// How far one request has got with a body that moves in parts.
 #[derive(Clone, Copy, Debug)]
@@ -91,12 +89,16 @@ impl Run<'_, '_> {
         if flow.is_congested(now, to) { flow.wait(now, to) } else { Duration::ZERO }
     }
 
-    /// For how long the operation has had nothing but a place in a queue that moves, if it is so.
-    pub fn time_in_moving_queue(&self) -> Option<Duration> {
+    /// Whether the read has nothing but a place in a queue that is too long.
+    pub fn is_shed_by_queue(&mut self) -> bool {
         let Contacts { claim, list, queued_since, .. } = &*self.contacts;
         let is_idle = list.iter().all(|it| it.heard != Heard::Nothing);
         let is_waiting = self.is_queued && is_idle && !self.contacts.is_under_way();
-        queued_since.filter(|_| is_waiting && !claim.keeps_place).map(|since| self.cx.now - since)
+        queued_since.filter(|_| is_waiting && !claim.awaits_own_site).is_some_and(|since| {
+            let waiter = Waiter { id: self.id, since, is_patient: self.homes.reads_files() };
+            let others = self.flows.waiting - usize::from(self.was_queued);
+            self.flows.down.sheds(self.cx.now, waiter, others, self.tuning.max_kept_back)
+        })
     }
 
     /// Whether as many operations wait for lines as may.
@@ -117,8 +119,7 @@ impl Run<'_, '_> {
         self.is_queued = true;
         self.wake = self.wake.min(now + LOOK_AGAIN);
         let moved = self.flow().moved(now, to, stage);
-        self.contacts.claim.keeps_place |= now - moved.max(turn.1) >= LOOK_AGAIN
-            || self.homes.reads_files() && self.spares_line(peer);
+        self.contacts.claim.awaits_own_site |= self.homes.reads_files() && self.spares_line(peer);
         // Its turn comes nearer while the queue moves, unless it only keeps going to the back.
         if self.contacts.of(peer).is_none_or(|contact| contact.tries <= 1) {
             self.contacts.wait_in_queue(now, moved);
@@ -127,22 +128,13 @@ impl Run<'_, '_> {
     }
 
     /// Whether a read may be sent to `peer` now. Small chunks from nearby wait only for a line that
-    /// they have filled.
+    /// they have filled, or may be about to.
     pub fn may_read(&mut self, peer: PeerId) -> bool {
-        let (down, now) = (&self.flows.down, self.cx.now);
-        // First parts are small, so more reads could begin than ever end.
-        if self.is_full()
-            && down.bulk_wait(now, self.destination(peer)) > LONGEST_BULK_WAIT
-            && !self.contacts.is_under_way()
-            && !(self.homes.reads_files() && self.spares_line(peer))
-        {
-            self.contacts.queued_since.get_or_insert(now);
-            (self.is_queued, self.wake) = (true, self.wake.min(now + LOOK_AGAIN / 4));
-            return false;
-        }
+        let (down, now, to) = (&self.flows.down, self.cx.now, self.destination(peer));
         down.is_small(self.flows.usual_bytes)
             && !self.is_far(peer)
-            && !down.is_congested(self.cx.now, self.destination(peer))
+            && !down.is_congested(now, to)
+            && (down.parts_under_way() < self.tuning.max_kept_back || down.is_fast(now, to))
             || self.has_room(peer, Stage::Opening)
     }
 

@@ -52,6 +52,8 @@ pub(crate) struct Run<'a, 'b> {
     pub stores: bool,
     /// Whether it waits for room in a window.
     pub is_queued: bool,
+    /// Whether it did so before this pass.
+    pub was_queued: bool,
     /// Its outcome, if it has one and still has a copy to send.
     pub settled: Option<Outcome>,
     /// When the operation wants its next pass.
