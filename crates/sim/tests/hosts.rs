@@ -63,6 +63,24 @@ fn a_role_whose_packets_would_drown_its_hosts_is_served_in_fewer() {
 }
 
 #[test]
+fn misses_go_round_the_cache_only_while_its_site_is_short_of_cpu() {
+    let on = |megabyte_us| {
+        let text = format!(
+            r#"
+            name = "cold"
+            duration = "2s"
+            fabric = {{ peers = 40, sites = 8, roles = 8, slots = 256, wan_rtt = ["20ms", "40ms"] }}
+            load = {{ rate = 1500, preload_chunks = 2000, chunk_skew = 0.9, chunk_sizes = {{ 64KiB = 1 }} }}
+            expect = {{ failed = 0 }}
+            sim = {{ stand_ins = true, host = {{ peers = 5, megabyte_us = {megabyte_us} }} }}
+            "#
+        );
+        run(&Scenario::parse(&text).unwrap(), 1).marks.contains_key("router-spares-busy-cache")
+    };
+    assert!(on(40_000) && !on(1000));
+}
+
+#[test]
 fn a_host_that_cannot_be_is_refused_by_name() {
     for (host, key) in [("cores = 0", "host.cores"), ("slowness_percent = [200, 100]", "[1]")] {
         let error = Settings::of(&scenario("peers = 3, sites = 1", host)).unwrap_err();

@@ -1,11 +1,11 @@
 //! Frames between distant sites.
 
 use super::mesh::{CLIENT, FIRST_WINDOW, Mesh, endpoint};
-use crate::{Delivery, Notice, trunks};
+use crate::{CommonDelay, Delivery, Notice, trunks};
 use alloc::{collections::BTreeSet, vec, vec::Vec};
 use selvedge_types::net::{Access, Endpoint, Lane, LinkEvent};
 use selvedge_types::request::RequestKind;
-use selvedge_types::{Bytes, Hash, SiteId, Time};
+use selvedge_types::{Bytes, Duration, Hash, PeerId, SiteId, Time};
 
 const BODY: Bytes = Bytes::from_static(b"a body");
 
@@ -259,7 +259,7 @@ fn a_forwarders_refused_dial_reaches_the_sender_in_one_round_trip() {
 fn a_client_whose_link_is_cut_goes_round_until_it_heals() {
     let mut mesh = Mesh::new(3, 1);
     mesh.cut(CLIENT, 1);
-    mesh.at(CLIENT, |paths, cx| paths.on_unanswered(cx, selvedge_types::PeerId(1)));
+    mesh.at(CLIENT, |paths, cx| paths.on_unanswered(cx, PeerId(1)));
     mesh.run(400);
     assert_eq!(mesh.notices, [(CLIENT, Notice::Found(endpoint(1)))]);
     mesh.send(CLIENT, endpoint(1), RequestKind::Ping, BODY);
@@ -286,6 +286,36 @@ fn ends_are_spread_over_a_site_and_only_those_of_a_lost_peer_move() {
     for (before, after) in before.iter().zip(firsts(&mesh)) {
         assert_eq!(after[0], before[usize::from(before[0] == lost)]);
     }
+}
+
+#[test]
+fn no_peer_is_dealt_a_second_trunk_before_each_has_one() {
+    let mesh = Mesh::wide(60);
+    assert_eq!(BTreeSet::from_iter((1..21).map(|other| ends(&mesh, 0, other)[0])).len(), 20);
+}
+
+#[test]
+fn a_peer_learns_of_all_the_far_sites_that_an_end_knows() {
+    let Trunk { mut mesh, near, from, to, .. } = warm();
+    mesh.send(near[0], endpoint(2), RequestKind::Ping, BODY);
+    mesh.run(500);
+    mesh.send(near[0], endpoint(2), RequestKind::Ping, BODY);
+    mesh.run(500);
+    let newcomer = (0..).step_by(3).find(|it| *it != from && !near.contains(it)).unwrap();
+    mesh.send(newcomer, endpoint(to), RequestKind::Ping, BODY);
+    mesh.run(10);
+    let sites = BTreeSet::from_iter(mesh.peers[newcomer].take_distances().map(|(site, _)| site));
+    assert!(sites.is_superset(&[SiteId(1), SiteId(2)].into()), "{sites:?}");
+}
+
+#[test]
+fn a_delay_counts_once_two_peers_show_it_and_then_wears_off() {
+    let (mut delay, late) = (CommonDelay::default(), Duration::from_millis(50));
+    (0..3).for_each(|_| delay.update(Time(0), PeerId(1), late));
+    assert_eq!(delay.get(Time(0)), Duration::ZERO);
+    delay.update(Time(0), PeerId(2), late);
+    assert!(delay.get(Time(0)) > late);
+    assert!(delay.get(Time(0) + Duration::from_secs(8)) < late / 50);
 }
 
 #[test]
