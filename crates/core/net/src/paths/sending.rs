@@ -123,7 +123,8 @@ impl Paths {
 
     /// Whether a link to `peer` is open, or would be used often enough to pay for its handshake.
     pub(super) fn is_link_cheap(&self, cx: &Cx, view: &View, peer: PeerId) -> bool {
-        view.roster_len() <= cx.probe.scale.sparse_links || self.links.is_open(cx.now, peer)
+        // A link to every second member is enough, as it spares each frame up to two hops.
+        view.roster_len() / 2 <= cx.probe.scale.sparse_links || self.links.is_open(cx.now, peer)
     }
 
     /// Whether `send` is as well off on this process's own link. Opens those that it would use.
