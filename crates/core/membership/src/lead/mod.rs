@@ -95,6 +95,12 @@ impl Lead {
         }
     }
 
+    /// Since when a value has been on offer, if one is.
+    pub fn offering_since(&self) -> Option<Time> {
+        let is_offering = self.proposer.as_ref().is_some_and(|it| it.call().phase == Phase::Accept);
+        self.unanswered_since().filter(|_| is_offering)
+    }
+
     /// Since when the call that is out has had no quorum.
     pub fn unanswered_since(&self) -> Option<Time> {
         self.fanout.as_ref().map(|_| self.called_at)

@@ -85,7 +85,7 @@ impl Membership {
             Message::Submit { id, help, requests } => self.on_submit(cx, from, id, help, requests),
             Message::Taken { id, missing } => {
                 self.proposer_client.on_answer(from);
-                self.proposer_client.on_taken(id, missing);
+                self.proposer_client.on_taken(cx.now, id, missing);
             }
             Message::Call { topic, hop } => {
                 // If a rival has an earlier rank, it should have this peer's requests.

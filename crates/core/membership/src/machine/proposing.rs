@@ -22,14 +22,17 @@ impl Membership {
     pub(super) fn propose(&mut self, cx: &mut Cx, view: &Arc<View>) -> Time {
         let id = self.presence.voter(view).map(|(id, _)| id);
         let is_first = self.planner.is_some() || self.proposer_client.leads();
-        let Some(id) = id.filter(|_| is_first || cx.now < self.help_until) else {
+        // An offer is seen through even if no request is left, or the next would only begin again.
+        let offered = self.lead.offering_since().filter(|_| self.pending.is_empty());
+        let until = self.help_until.max(offered.map_or(Time(0), |at| at + self.tuning.stuck_after));
+        let Some(id) = id.filter(|_| is_first || cx.now < until) else {
             let heir = self.proposer_client.leader().and_then(|peer| self.addresses.of(view, peer));
             if let Some((ballot, heir)) = self.lead.stop_proposing().zip(heir) {
                 Message::Ceded { version: self.next_version(), ballot }.send(cx, heir);
             }
             return Time::NEVER;
         };
-        let mut due = if is_first { self.plan(cx, view) } else { self.help_until };
+        let mut due = if is_first { self.plan(cx, view) } else { until };
         let mut pcx = ProposerCx {
             view,
             tuning: &self.tuning,

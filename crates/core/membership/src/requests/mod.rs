@@ -4,6 +4,7 @@
 //! succession who answers, and proposes it itself if nobody before it does.
 
 mod duplicate_check;
+mod lateness;
 mod pending;
 mod proposer_client;
 mod stalls;

@@ -1,6 +1,7 @@
 //! Finds the first peer in the succession that answers, and hands it the pending requests.
 
 use super::PendingRequests;
+use super::lateness::{Lateness, Sent};
 use super::pending::PLANNER_SLOWDOWN;
 use crate::Tuning;
 use crate::addresses::Addresses;
@@ -40,8 +41,7 @@ pub(crate) struct AddressBook<'a> {
 
 /// A submission that has not been acknowledged.
 struct Unacknowledged {
-    id: u64,
-    to: SocketAddr,
+    sent: Sent,
     /// Later ranks that were greeted at the same time, and have not answered.
     greeted: Vec<SocketAddr>,
     deadline: Time,
@@ -59,6 +59,7 @@ pub(crate) struct ProposerClient {
     dark: usize,
     unacknowledged: Option<Unacknowledged>,
     submissions: u64,
+    lateness: Lateness,
     /// Picks the gatherer of a peer that has no id yet.
     draw: usize,
     /// Who had the first rank among those not suspected, when that was last worked out.
@@ -82,6 +83,7 @@ impl ProposerClient {
             dark: 0,
             unacknowledged: None,
             submissions: 0,
+            lateness: Lateness::default(),
             leader: None,
             is_stale: false,
             leads: false,
@@ -146,10 +148,11 @@ impl ProposerClient {
         }
     }
 
-    pub fn on_taken(&mut self, id: u64, missing: Vec<PeerId>) {
+    pub fn on_taken(&mut self, now: Time, id: u64, missing: Vec<PeerId>) {
+        self.lateness.on_acknowledged(now, id);
         // Even a late answer shows that ranks are slow and not dead, so no more are tried at once.
         (self.silences, self.dark) = (self.silences.min(MOST_DOUBLINGS), 0);
-        if self.unacknowledged.take_if(|unacknowledged| unacknowledged.id == id).is_some() {
+        if self.unacknowledged.take_if(|unacknowledged| unacknowledged.sent.id == id).is_some() {
             (self.silences, self.leads, self.missing) = (0, false, missing);
         }
     }
@@ -162,7 +165,7 @@ impl ProposerClient {
                 .is_some_and(|unacknowledged| unacknowledged.greeted.contains(&address));
         self.dark = self.dark.saturating_add(usize::from(was_tried && event == LinkEvent::Broken));
         if let Some(unacknowledged) =
-            self.unacknowledged.as_mut().filter(|unacknowledged| unacknowledged.to == address)
+            self.unacknowledged.as_mut().filter(|unacknowledged| unacknowledged.sent.to == address)
             && (event == LinkEvent::Refused || unacknowledged.is_urgent)
         {
             unacknowledged.greeted.clear();
@@ -185,6 +188,7 @@ impl ProposerClient {
             if self.repeat_at != Time::NEVER {
                 *self = ProposerClient {
                     submissions: self.submissions,
+                    lateness: self.lateness,
                     ..ProposerClient::new(self.draw)
                 };
             }
@@ -194,7 +198,8 @@ impl ProposerClient {
             self.unacknowledged.take_if(|unacknowledged| unacknowledged.deadline <= cx.now)
         {
             cx.mark("member-petition-unanswered");
-            self.silent.extend(unacknowledged.greeted.into_iter().chain([unacknowledged.to]));
+            self.silent.extend(unacknowledged.greeted.into_iter().chain([unacknowledged.sent.to]));
+            self.lateness.on_timeout(unacknowledged.sent);
             self.silences += u32::from(!unacknowledged.is_refused);
             pending.refresh_all();
         }
@@ -279,9 +284,11 @@ impl ProposerClient {
         self.submissions += 1;
         let (id, requests) = (self.submissions, pending.take_fresh(REQUESTS_PER_SUBMISSION));
         MembershipMessage::Submit { id, help: false, requests }.send(cx, to);
-        let deadline = cx.now + self.timeout(is_urgent, ranks.len(), tuning) + timeout_slack;
+        let timeout = self.timeout(is_urgent, ranks.len(), tuning) + timeout_slack;
+        let deadline = cx.now + timeout.max(self.lateness.least_timeout(cx.now, to));
+        let sent = Sent { id, to, at: cx.now };
         self.unacknowledged =
-            Some(Unacknowledged { id, to, greeted, deadline, is_urgent, is_refused: false });
+            Some(Unacknowledged { sent, greeted, deadline, is_urgent, is_refused: false });
     }
 
     /// How long a rank may take to answer.

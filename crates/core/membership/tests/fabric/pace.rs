@@ -100,3 +100,24 @@ fn stalls_that_begin_together_in_many_sites_change_no_view() {
     world.run(ms(10_000));
     assert_eq!(world.newest(), before);
 }
+
+#[test]
+fn a_peer_learns_that_the_proposer_is_further_away_than_its_timeout() {
+    let frames = |timeout| {
+        let mut world = World::founded(3, 3, 3);
+        world.tuning.timeout = timeout;
+        (0..3).for_each(|host| world.start(host));
+        world.converge(ms(30_000));
+        let second = world.view(0).succession()[1].0 as usize;
+        let mut ask = |is_stalled| {
+            let before = world.frames;
+            report(&mut world, second..second + 1, is_stalled);
+            world.run(ms(3000));
+            assert_eq!(stalled(&world), usize::from(is_stalled));
+            world.frames - before
+        };
+        ask(true);
+        ask(false)
+    };
+    assert_eq!(frames(ms(5)), frames(ms(450)));
+}
