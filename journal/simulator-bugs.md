@@ -206,9 +206,6 @@ Each has a file in `scenarios/regressions`, except where a test is named.
 | A restarted peer is never admitted. | A patient proposer waits a minute for helpers, and called a voter only on a cut link. | It calls through relays (`patient-proposer-is-cut-from-a-voter`). |
 | Health does not name a holder that lacks a chunk. | The one holder that knew went down; or the peer's own finding had yet to come back from the root. | `uncompared`, and own findings count at once (`watcher-stops-before-naming`, `own-finding-comes-back-late`). |
 
-**Open:** a refill can still wait on a survivor's dead disk for the body of a write that was never acknowledged, if one of the others has restarted out of order. Nobody is then sure
-that it was not acknowledged. Declaring the survivor lost should end the wait, but `status` names the missing holders.
-
 Four checks had become too lenient. A freeze anywhere restarted the minority's 3 s for everyone. Any pause excused a peer's verdict, and one bad disk excused all other troubles.
 A router test passed if answers of two epochs were counted. With all four narrowed, 6,000 seeds showed no failure that they had hidden.
 
@@ -222,11 +219,25 @@ A router test passed if answers of two epochs were counted. With all four narrow
 | A peer stays on an old view. | It was down, and cut from all but a peer behind NAT, which had no reason to dial it. | Those dial members that are down (`down-peer-reaches-only-nat`). |
 | A peer keeps the bytes of a chunk that is taken down. | Its name had rotted in the cache's index, so the takedown did not find them. | Index entries have a checksum, and a segment with a bad one is rewritten (`cached-name-rots`). |
 
-**Open:**
+Seed 1056985 left roles of an incomplete slot without an owner for 30 s. Unrelated changes made it pass, and its cause was not found.
 
-- Seed 1093903 does not finish its preload. Its two peers have 2% loss, only TCP, and downloads that fill queues of 200 ms. They keep losing their proof of a majority.
-- Seed 1081914 left a holder waiting for a peer that was gone for good, after all its own reads had failed for 2 s. Seed 1056985 left roles of an incomplete slot
-  without an owner for 30 s. Unrelated changes have since made both pass, and neither cause was found.
+## Peers that never catch up, or are never admitted
+
+Each has a file in `scenarios/regressions`, except where a test is named.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| **Acknowledged chunks are lost, and called absent** (3027306). | A survivor with a full disk knew them only by name, and gave the names up after the refill. When its disk had room it entered the same epoch again, now "filled", and excused the one holder that had them. | Only the refill's own view judges a survivor (`survivor-enters-a-refill-twice`). Deleted files count as rot for it too, which I found by reading. |
+| A move off a dead peer never ends (2064193 and four more; 1081914 looks the same). | One failed read made a holder unsure of the whole slot, so it kept a name whose write had never finished. | It is unsure of that chunk alone (`rot-of-another-chunk-holds-a-move`). |
+| Two holders take their disks for damaged (2059580). | A process that was never admitted compacted its segments, and passed on the stop token with the old list of them. | No segment is removed before admission, or after the list is written (`unadmitted-process-compacts`). |
+| A refill waits for ever (40041620). | It rightly waits for the survivor's dead disk if a missing holder has restarted, but `status` named only the missing holders. | It names the survivor too, and the check allows that wait (`refill-needs-a-dead-disk`). |
+| No view for 35 s after a cut (2059059). | A proposer gives a rival as long as the contest has lasted. The rival had stopped, and had told nobody who could hear. | The proposer asks it every 2 s (`rival-cedes-behind-a-cut`). |
+| A restarted peer is never admitted (2025249). | A peer was further from the proposer than its timeout, so it bid every time, and dropped each ballot half way. The proposer deferred to all of them. | A late acknowledgement lengthens the timeout, and an offer is seen through (`membership/tests/fabric/pace.rs`). |
+| Two peers keep losing their majority (1093903). | With only TCP, at 2% loss, heartbeats waited up to 11 s behind the 256 KiB that a socket had taken. | A distant socket takes about one congestion window. Only the simulator has measured this, on that seed. |
+| A disk whose syncs fail is written 2,400 times a second (3056460). | A failed trial write freed a segment, which brought a survey, which brought a trial. | Trials heed the backoff (`store/tests/bad_disks.rs`). |
+| Behind refusing firewalls, a role has no owner for 5 s. | Two holders were marked down again as they returned, and a relapse waits. | Refusals by a process that has outlived one such verdict must last 2 s. In `sim/tests/holes.rs`, the longest gap of 36 seeds fell from 5.0 s to 2.5 s. |
+
+In seed 3013333 every open seed of a joiner was cut off for good, which nothing could mend. A simulated process now gets one seed that answers.
 
 ## Roles without an owner, and health
 
@@ -270,12 +281,3 @@ Two refused read-backs were the simulator's own: a client's only seed outside NA
   that is never admitted. It now demands the admission, and no seed has failed for that.
 - Two holders crashed before they had synced a new generation's fence, and later took the old owner's chunk. Neither had answered the new owner, but the check
   counted a vouch when it was queued. It now counts each when it leaves, and as late if its holder has vouched for a later generation (`fence-is-lost-before-any-vouch.toml`).
-
-## The last sweep
-
-Seeds 2,000,000 to 2,100,000 ran at `f71a584`, and 14 failed. 2061083 and 2000916 are dealt with above. These have not been examined:
-
-| Check | Seeds |
-|---|---|
-| A peer never catches up, or is never admitted | 2044743, 2059580, 2064193, 2025249 |
-| A role with a live quorum has no owner for over 30 s | 2059059 |
