@@ -41,10 +41,12 @@ Refusing from the view alone would save that round trip, but would also refuse a
 | Two holders with room are enough, as beside any other full disk | All 20 filling seeds of the first sweep ended with chunks on two copies, since a full fabric never makes the third. One full holder now refuses a write. Live, that cost under a point of the 93% |
 | A peer that starts above its size needs 1 MiB to vote | Live, 83 MiB under a size of 64 lost half its slots and freed nothing until it went out, since it had no room to compact a segment |
 | A peer that is out can judge whether its share fits | Its figure for a slot's size dates from when it went out, so no deletion would bring it back. It now goes by the peers that are in |
+| A full holder refuses every chunk | It reports itself full with a margin left, so one took a small chunk that another refused. A minute after five peers were full, 27% of writes still ended as unknown. Full holders are now asked without the body first, and one that has refused a body takes no smaller one |
 
 ## Results
 
-The planted bug `size-forgets-old-files` is caught by seed 199.
+The planted bug `size-forgets-old-files` is caught by seed 199. The checkers once excused a full disk from a quarter or half of its size. They now work out the stated reserve from its files,
+and catch `size-full-early`, which says full at two thirds, in 3 of 40 filling seeds.
 
 Eight live peers of 64 to 1,280 MiB, on a busy machine, in four runs of `bench/fill.py`: the first write failed at 91.1 to 92.1%, and later ones were refused in 2 to 20 ms.
 Every chunk could be read. Writes resumed 3 to 5 s after half the data was dropped, and no folder took over 99.2% of its size.

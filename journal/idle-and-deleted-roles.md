@@ -18,6 +18,11 @@ Three live peers on a busy machine, one run each. The figure is the longest wait
 I had guessed that activation was the whole cost. Levelling also looked at every role four times, to compare slots. A third run of the last row, under a load of 240
 and with a disk that stalled for seconds, took 17 s.
 
+A profile of a peer that stayed up then showed two causes of the 169 ms. Its first failover summed up every role that had changed since the last comparison, and questions were
+allowed to queue for 100 ms in front of calls. Now at most 16,384 roles are left out of the sums, and questions queue for 5 ms on a short path. That peer's longest busy stretch fell
+from 127 to 30 ms of CPU, and is now a view's pass over its slots. The waits did not show it: at a load average of 150, `bench/bystanders.py` gave 121 to 264 ms with no idle roles, and 257 to 581 with them.
+The restarted peer was not profiled.
+
 Declared roles start at most 512 at a time. `declare list 1200000` had stopped every call. Now none fails, and under a load of 100 on 32 cores
 their median was 30 ms. A view still visits every active role: with 200,000 on a peer that took up to 1.9 s on that machine.
 
