@@ -53,10 +53,9 @@ impl DetectorCx {
 
     /// What overload may add to an exchange.
     pub fn timeout_slack(&self) -> Duration {
-        self.local_health.timeout_slack().max(
-            self.startup_grace
-                .map_or(Duration::ZERO, |startup_grace| startup_grace.timeout_slack()),
-        )
+        self.local_health
+            .timeout_slack()
+            .max(self.startup_grace.map_or(Duration::ZERO, |it| it.timeout_slack()))
     }
 
     /// Whether the present process of a peer that is up has lately been marked down for `cause`.

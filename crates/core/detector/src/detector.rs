@@ -373,9 +373,7 @@ impl Listed {
             DetectorMessage::Pong { stamp, has_voted } => {
                 let vote = Vote { peer, voted: voted(view, has_voted) };
                 let Some(asked) = dcx.read(stamp, now) else { return };
-                dcx.startup_grace
-                    .iter_mut()
-                    .for_each(|startup_grace| startup_grace.on_answer(now - asked));
+                dcx.startup_grace.iter_mut().for_each(|it| it.on_answer(now - asked));
                 self.observer.on_pong(peer, now);
                 self.prober.on_pong(cx, dcx, peer, asked);
                 self.poller.on_pong(cx, dcx, vote, asked);

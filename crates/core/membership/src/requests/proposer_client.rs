@@ -94,10 +94,7 @@ impl ProposerClient {
     }
 
     pub fn deadline(&self) -> Time {
-        self.unacknowledged
-            .as_ref()
-            .map_or(Time::NEVER, |unacknowledged| unacknowledged.deadline)
-            .min(self.repeat_at)
+        self.unacknowledged.as_ref().map_or(Time::NEVER, |it| it.deadline).min(self.repeat_at)
     }
 
     /// Whether this peer is to propose its pending requests.
@@ -152,20 +149,17 @@ impl ProposerClient {
         self.lateness.on_acknowledged(now, id);
         // Even a late answer shows that ranks are slow and not dead, so no more are tried at once.
         (self.silences, self.dark) = (self.silences.min(MOST_DOUBLINGS), 0);
-        if self.unacknowledged.take_if(|unacknowledged| unacknowledged.sent.id == id).is_some() {
+        if self.unacknowledged.take_if(|it| it.sent.id == id).is_some() {
             (self.silences, self.leads, self.missing) = (0, false, missing);
         }
     }
 
     pub fn on_unreachable(&mut self, now: Time, address: SocketAddr, event: LinkEvent) {
         let was_tried = self.silent.contains(&address)
-            || self
-                .unacknowledged
-                .as_ref()
-                .is_some_and(|unacknowledged| unacknowledged.greeted.contains(&address));
+            || self.unacknowledged.as_ref().is_some_and(|it| it.greeted.contains(&address));
         self.dark = self.dark.saturating_add(usize::from(was_tried && event == LinkEvent::Broken));
         if let Some(unacknowledged) =
-            self.unacknowledged.as_mut().filter(|unacknowledged| unacknowledged.sent.to == address)
+            self.unacknowledged.as_mut().filter(|it| it.sent.to == address)
             && (event == LinkEvent::Refused || unacknowledged.is_urgent)
         {
             unacknowledged.greeted.clear();
@@ -194,9 +188,7 @@ impl ProposerClient {
             }
             return;
         }
-        if let Some(unacknowledged) =
-            self.unacknowledged.take_if(|unacknowledged| unacknowledged.deadline <= cx.now)
-        {
+        if let Some(unacknowledged) = self.unacknowledged.take_if(|it| it.deadline <= cx.now) {
             cx.mark("member-petition-unanswered");
             self.silent.extend(unacknowledged.greeted.into_iter().chain([unacknowledged.sent.to]));
             self.lateness.on_timeout(unacknowledged.sent);
@@ -244,9 +236,7 @@ impl ProposerClient {
         };
         // A conviction must not wait behind a submission that is in no hurry.
         let is_urgent = pending.is_urgent();
-        if is_urgent
-            && self.unacknowledged.as_ref().is_some_and(|unacknowledged| !unacknowledged.is_urgent)
-        {
+        if is_urgent && self.unacknowledged.as_ref().is_some_and(|it| !it.is_urgent) {
             self.unacknowledged = None;
             pending.refresh_all();
         }

@@ -101,7 +101,7 @@ impl AntiEntropy {
             Some(Question::about(store, slot, held, after))
         };
         while let Some((fellow, number, batch)) = self.flow.next(now, &mut question) {
-            store.send(cx, fellow, Lane::Data, &AntiEntropyMessage::RequestKind(batch, number));
+            store.send(cx, fellow, Lane::Data, &AntiEntropyMessage::Questions(batch, number));
         }
     }
 
@@ -145,10 +145,10 @@ impl AntiEntropy {
             }
             self.initial_rounds.take_if(|initial_rounds| initial_rounds.is_over());
         }
-        let ingress_pacer =
+        let for_size =
             ((store.view.roster_len() / cx.probe.scale.members_per_slowdown) as u32).max(1);
         let slowdown =
-            if is_recovering { RECOVERY_SLOWDOWN } else { ingress_pacer.min(RECOVERY_SLOWDOWN) };
+            if is_recovering { RECOVERY_SLOWDOWN } else { for_size.min(RECOVERY_SLOWDOWN) };
         let interval = interval(store) * slowdown;
         while let Some(fellow) = self.queue.turn(cx.now, store.me().unwrap_or(PeerId(0))) {
             self.ask_all(cx, fellow, interval);

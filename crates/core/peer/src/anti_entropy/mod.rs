@@ -216,7 +216,7 @@ impl AntiEntropy {
         message: AntiEntropyMessage,
     ) {
         match message {
-            AntiEntropyMessage::RequestKind(questions, number) => {
+            AntiEntropyMessage::Questions(questions, number) => {
                 for (slot, same) in report::answer(cx, store, from, &questions, number) {
                     if same {
                         self.written.forget(slot);
@@ -233,7 +233,7 @@ impl AntiEntropy {
                 // The link is open now, and the questions share a packet with the answers.
                 self.ask_all(cx, from, asking::interval(store));
             }
-            AntiEntropyMessage::Tell(reports, number) => {
+            AntiEntropyMessage::Reports(reports, number) => {
                 for report in reports {
                     self.take(cx, store, pulls, from, report);
                 }

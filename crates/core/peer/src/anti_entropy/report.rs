@@ -18,10 +18,10 @@ const ROLE_BYTES: u64 = 256;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AntiEntropyMessage {
     /// What do you have of these slots?
-    RequestKind(Vec<Question>, BatchNumber),
+    Questions(Vec<Question>, BatchNumber),
     /// Answers for those that are in the same epoch here. The last message of an answer has the
     /// batch's number.
-    Tell(Vec<Report>, Option<BatchNumber>),
+    Reports(Vec<Report>, Option<BatchNumber>),
 }
 
 impl Message for AntiEntropyMessage {
@@ -120,19 +120,19 @@ pub fn answer(
                 cx,
                 from,
                 Lane::Data,
-                &AntiEntropyMessage::Tell(core::mem::take(&mut reports), None),
+                &AntiEntropyMessage::Reports(core::mem::take(&mut reports), None),
             );
             items = 0;
         }
     }
-    store.send(cx, from, Lane::Data, &AntiEntropyMessage::Tell(reports, Some(number)));
+    store.send(cx, from, Lane::Data, &AntiEntropyMessage::Reports(reports, Some(number)));
     compared
 }
 
 /// Answers for a process that can't open its disk and was declared lost, as for an empty disk. It
 /// is up, so the others would otherwise wait for it whatever an operator says.
 pub fn disclaim(cx: &mut Cx, store: &LocalStore, from: PeerId, message: AntiEntropyMessage) {
-    let AntiEntropyMessage::RequestKind(questions, number) = message else { return };
+    let AntiEntropyMessage::Questions(questions, number) = message else { return };
     let view = &store.view;
     let is_current =
         |it: &Question| it.slot.0 < view.slot_count() && view.slot(it.slot).epoch == it.epoch;
@@ -142,5 +142,5 @@ pub fn disclaim(cx: &mut Cx, store: &LocalStore, from: PeerId, message: AntiEntr
         Report { slot, epoch, copy, same_chunks: true, logs, fences, after, until: None }
     };
     let reports = questions.into_iter().filter(is_current).map(report).collect();
-    store.send(cx, from, Lane::Data, &AntiEntropyMessage::Tell(reports, Some(number)));
+    store.send(cx, from, Lane::Data, &AntiEntropyMessage::Reports(reports, Some(number)));
 }

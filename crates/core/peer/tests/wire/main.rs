@@ -109,7 +109,7 @@ fn temptations() -> impl Iterator<Item = Frame> {
     };
     let gather = |id| RequestKind::Gather { invocation: invocation.clone(), id: Some(id) };
     let letter = CallId::Message { from: from.clone(), seq: 1, backlog: Default::default() };
-    let upcalls = [
+    let kinds = [
         RequestKind::Put { hash, pin: Default::default(), fence: None, has_body: true },
         RequestKind::Put {
             hash,
@@ -130,7 +130,7 @@ fn temptations() -> impl Iterator<Item = Frame> {
         RequestKind::Rotten(Hash::of(&[1; 40])),
     ];
     let sender = Sender { peer: Some(PeerId(0)), view: ViewVersion(2), ..Sender::default() };
-    upcalls.into_iter().flat_map(move |kind| {
+    kinds.into_iter().flat_map(move |kind| {
         let request = Request { priority: u16::MAX, ..Request::new(OpId(1), kind) };
         let frame = Frame::new(sender, &request, Bytes::from_static(b"loot"));
         let letter = Letter { from: CLIENT, to: 0, frame };

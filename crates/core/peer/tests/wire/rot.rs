@@ -10,7 +10,7 @@ use selvedge_types::{Bytes, Hash};
 fn is_news(letter: &Letter) -> bool {
     let envelope = letter.frame.open().unwrap();
     match envelope.protocol {
-        Protocol::AntiEntropy => matches!(envelope.message(), Ok(AntiEntropyMessage::Tell(..))),
+        Protocol::AntiEntropy => matches!(envelope.message(), Ok(AntiEntropyMessage::Reports(..))),
         protocol => protocol == Protocol::Request,
     }
 }

@@ -39,7 +39,7 @@ pub(super) struct Segment {
     /// The names whose place or pins are here, and the space that they take.
     pub names: u64,
     pub live: u64,
-    pub finalise: Finalising,
+    pub finalising: Finalising,
     /// The names that may have left bytes here which nothing points at.
     pub dead: Vec<Fingerprint>,
     /// Whether a torn or failed write may have left bytes of any name at all.

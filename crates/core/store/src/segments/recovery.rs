@@ -179,7 +179,7 @@ impl Recovery {
         mut scan: Scan,
         result: Result<DiskReply, DiskError>,
     ) {
-        let finalise = match result {
+        let finalising = match result {
             Ok(DiskReply::Data(bytes)) if scan.index_size.is_some() => {
                 let header = Header::decode(&bytes, File::Index.location(scan.segment, 0));
                 if header.is_some_and(|header| header.is_foreign(cx, &scan.file())) {
@@ -225,7 +225,7 @@ impl Recovery {
                 Finalising::Unreadable
             }
         };
-        self.keep(cx, jobs, scan, finalise);
+        self.keep(cx, jobs, scan, finalising);
     }
 
     fn without_index<T>(&mut self, cx: &mut Cx, jobs: &mut Jobs<T>, scan: Scan) {
@@ -238,7 +238,7 @@ impl Recovery {
         }
     }
 
-    fn keep<T>(&mut self, cx: &mut Cx, jobs: &mut Jobs<T>, scan: Scan, finalise: Finalising) {
+    fn keep<T>(&mut self, cx: &mut Cx, jobs: &mut Jobs<T>, scan: Scan, finalising: Finalising) {
         let has_unlisted_bytes = scan.has_unlisted_bytes || scan.gap;
         let Scan { segment, data_size, index_size, proven, last, gap, sound, .. } = scan;
         let place = |body: Option<_>| Place { segment, body: body.filter(|_| data_size.is_some()) };
@@ -251,11 +251,11 @@ impl Recovery {
             self.torn.push(Extent { segment, size: sound });
         }
         let size = data_size.unwrap_or(0);
-        let is_indexed = index_size.is_some() && matches!(finalise, Finalising::Done) && !gap;
+        let is_indexed = index_size.is_some() && matches!(finalising, Finalising::Done) && !gap;
         let sound = if is_indexed { u32::MAX } else { sound.min(size) as u32 };
         self.segments.insert(
             segment,
-            Segment { size, sound, finalise, has_unlisted_bytes, ..Segment::default() },
+            Segment { size, sound, finalising, has_unlisted_bytes, ..Segment::default() },
         );
         self.running -= 1;
         self.start_more(cx, jobs);

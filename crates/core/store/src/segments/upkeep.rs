@@ -152,7 +152,7 @@ impl<T> Segments<T> {
                 self.writer.roll();
             }
             if salvaged.contains(&number)
-                || matches!(segment.finalise, Finalising::Writing(_) | Finalising::Unreadable)
+                || matches!(segment.finalising, Finalising::Writing(_) | Finalising::Unreadable)
             {
                 return true;
             }
@@ -165,7 +165,7 @@ impl<T> Segments<T> {
                 self.jobs.start(cx, Job::Remove(number), DiskOp::Remove { file });
                 return false;
             }
-            if let Finalising::Due(listed) = &mut segment.finalise {
+            if let Finalising::Due(listed) = &mut segment.finalising {
                 let (file, parts) = (
                     File::Index.name(number),
                     format::index_file(number, listed, segment.has_unlisted_bytes),
@@ -176,7 +176,7 @@ impl<T> Segments<T> {
                     Job::Finalising(number),
                     DiskOp::Append { file, parts, sync: true },
                 );
-                segment.finalise = Finalising::Writing(core::mem::take(listed));
+                segment.finalising = Finalising::Writing(core::mem::take(listed));
             }
             if is_sparse {
                 sparse.push((segment.live, number));
@@ -214,8 +214,9 @@ impl<T> Segments<T> {
 
     pub(super) fn on_finalised(&mut self, cx: &mut Cx, number: u32, ok: bool) {
         let Some(segment) = self.holdings.counts.segments.get_mut(&number) else { return };
-        if let (Finalising::Writing(listed), false) = (core::mem::take(&mut segment.finalise), ok) {
-            segment.finalise = Finalising::Due(listed);
+        if let (Finalising::Writing(listed), false) = (core::mem::take(&mut segment.finalising), ok)
+        {
+            segment.finalising = Finalising::Due(listed);
         }
         // Reviews have passed it over meanwhile.
         if !ok

@@ -44,8 +44,8 @@ impl<T> Segments<T> {
         for number in &gone {
             if let Some(segment) = self.holdings.counts.segments.get_mut(number) {
                 segment.size = 0;
-                if !matches!(segment.finalise, Finalising::Writing(_)) {
-                    segment.finalise = Finalising::Done;
+                if !matches!(segment.finalising, Finalising::Writing(_)) {
+                    segment.finalising = Finalising::Done;
                 }
             }
         }

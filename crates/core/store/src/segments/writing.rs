@@ -168,7 +168,7 @@ impl<T> Segments<T> {
         let listed = core::mem::take(&mut self.writer.listed);
         let segment = self.holdings.counts.segments.entry(number).or_default();
         if self.writer.size == 0 {
-            segment.finalise = Finalising::Due(Vec::new());
+            segment.finalising = Finalising::Due(Vec::new());
         }
         segment.size = self.writer.end.into();
         segment.has_unlisted_bytes |= !ok;
@@ -179,7 +179,7 @@ impl<T> Segments<T> {
         let mut ends = !ok
             || u64::from(self.writer.size)
                 >= self.space.segment_bytes.min(self.tuning.segment_bytes.into());
-        if let (true, Finalising::Due(all)) = (ok, &mut segment.finalise) {
+        if let (true, Finalising::Due(all)) = (ok, &mut segment.finalising) {
             all.extend_from_slice(&listed);
             ends |= all.len() >= self.tuning.segment_names;
         }
