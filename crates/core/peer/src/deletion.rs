@@ -69,13 +69,7 @@ impl Deletion {
         } else if self.unrecorded.contains(hash) {
             return Err(Refusal::TakenDown);
         }
-        let slot = hash.slot(store.view.slot_count());
-        let held = store.slots.get(slot);
-        let is_new =
-            held.is_some_and(|it| it.trust_level == TrustLevel::Blank && !it.has_gathered());
-        let is_unchecked = store.me().is_none() && !is_known_clean(store, slot);
-        let may_be_stale = is_unchecked || is_new || store.slots.is_suspect(slot);
-        if may_be_stale && !cx.bug("holder-serves-missed-takedowns") {
+        if may_be_stale(store, hash) && !cx.bug("holder-serves-missed-takedowns") {
             cx.mark("read-awaits-takedowns");
             return Err(Refusal::CatchingUp);
         }
@@ -114,6 +108,15 @@ impl Deletion {
         };
         chunks.store_mut().free(cx, may_free);
     }
+}
+
+/// Whether the peer may have missed a takedown of the chunk, if views have forgotten any.
+pub fn may_be_stale(store: &LocalStore, hash: &Hash) -> bool {
+    let slot = hash.slot(store.view.slot_count());
+    let held = store.slots.get(slot);
+    let is_new = held.is_some_and(|it| it.trust_level == TrustLevel::Blank && !it.has_gathered());
+    let is_unchecked = store.me().is_none() && !is_known_clean(store, slot);
+    is_unchecked || is_new || store.slots.is_suspect(slot)
 }
 
 /// Whether the journal shows that no segment has the bytes of a takedown that the view no longer lists.

@@ -6,8 +6,7 @@ use crate::check::{Outlook, Promise, copies, health, settling, unplaced, unrecov
 use crate::trace::seconds;
 use crate::users::{Stage, Traffic, User};
 use crate::world::{MILLISECOND, Nanos, NodeId, SECOND, nanos};
-use selvedge_scenario::{Director, Errands, SiteLoad};
-use selvedge_types::request::Refusal;
+use selvedge_scenario::{Director, Errands, Findings, SiteLoad};
 use selvedge_types::{Hash, Time};
 use std::sync::PoisonError;
 
@@ -203,27 +202,42 @@ impl Runner<'_> {
     fn read_back(&mut self) -> Result<(), Halted> {
         self.begin("read-back");
         let sites = self.reading_sites();
-        let errands = Errands::read_back(&self.workload, &self.evidence.records, sites.len());
-        for (&site, errands) in sites.iter().zip(errands) {
-            self.put_to_work(site, Traffic::Errands(errands.into()));
-        }
+        self.deal_reads(&sites, |errands| errands);
         // A workload's invariants may concern any role, so they need all of them to serve.
         if self.outlook().is_whole(self.checkers.chain.newest()) {
             self.spawn(sites[0], Stage::Check);
         }
         self.finish_stage()?;
-        // Holders that can't rule out a missed takedown refuse, in a slot that may wait for an operator.
-        let (view, outlook) = (self.checkers.chain.newest(), self.outlook());
-        let may_wait = |(hash, cause): &(Hash, String)| {
-            let config = view.slot(hash.slot(view.slot_count()));
-            view.forgotten_takedowns() > 0
-                && cause.ends_with(&Refusal::CatchingUp.to_string())
-                && !(outlook.can_agree(view) && outlook.must_work(view, &config))
-        };
-        for findings in &mut self.evidence.findings {
-            findings.unread_chunks.retain(|unread| !may_wait(unread));
+        if self.excuse_withheld_chunks() {
+            // Reads that had to wait may have kept the others from their turn.
+            let unread =
+                self.evidence.findings.iter_mut().flat_map(|it| it.unread_chunks.drain(..));
+            let earlier = Findings { unread_chunks: unread.collect(), ..Findings::default() };
+            self.deal_reads(&sites, |errands| errands.left_over(&earlier));
+            self.finish_stage()?;
         }
         Ok(())
+    }
+
+    fn deal_reads(&mut self, sites: &[usize], narrow: impl Fn(Errands) -> Errands) {
+        let errands = Errands::read_back(&self.workload, &self.evidence.records, sites.len());
+        for (&site, errands) in sites.iter().zip(errands) {
+            self.put_to_work(site, Traffic::Errands(narrow(errands).into()));
+        }
+    }
+
+    /// Holders that can't rule out a missed takedown refuse, in a slot that may wait for an
+    /// operator. Says whether any chunk went unread for that.
+    fn excuse_withheld_chunks(&mut self) -> bool {
+        let (view, outlook) = (self.checkers.chain.newest(), self.outlook());
+        let peers = || outlook.connected.iter().filter_map(|&node| self.world.node(node).peer());
+        let may_wait = |(hash, _): &mut (Hash, String)| {
+            let config = view.slot(hash.slot(view.slot_count()));
+            peers().any(|peer| peer.withholds(hash))
+                && !(outlook.can_agree(view) && outlook.must_work(view, &config))
+        };
+        let findings = self.evidence.findings.iter_mut();
+        findings.flat_map(|it| it.unread_chunks.extract_if(.., &may_wait)).count() > 0
     }
 
     /// Waits for every move to end and every acknowledged chunk to be on all its holders.
