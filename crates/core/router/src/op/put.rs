@@ -5,12 +5,14 @@
 
 use super::{Heard, Run};
 use arrayvec::ArrayVec;
+use selvedge_types::file::{FIRST_WINDOW, PART_BYTES};
 use selvedge_types::operation::{Done, Failure, Outcome};
 use selvedge_types::request::RequestKind;
 use selvedge_types::{Bytes, Duration, Fence, Hash, Holders, PeerId, PinId, SlotConfig};
 use selvedge_view::{Condition, Member};
 
 /// A quorum needs this many copies. If they would queue for the writer's line, one is quicker.
+/// So it always is for a file, which has as many parts under way as it takes to fill the line.
 const FAR_COPIES: u64 = 2;
 
 const FULL: &str = "the fabric is full: the peers that would hold this chunk have no room. \
@@ -170,8 +172,11 @@ impl Put {
         let (direct, me) = (Plan::Direct { asks_first: None }, run.cx.sender.peer);
         self.plan = match self.plan {
             Plan::Undecided => {
+                let unstored = run.flows.unstored_bytes;
+                let is_file = run.cx.probe.size_of(&self.bytes) as usize >= PART_BYTES
+                    && unstored >= (FIRST_WINDOW * PART_BYTES) as u64;
                 let is_dear = !run.is_small(&self.bytes)
-                    && !run.flows.up.line_carries(FAR_COPIES * run.flows.unstored_bytes)
+                    && (is_file || !run.flows.up.line_carries(FAR_COPIES * unstored))
                     && !config.is_quorum(|peer| run.is_cheap_to_write_to(peer));
                 // A fenced chunk is stored only by holders that have checked its fence.
                 if is_dear && self.fence.is_none() { Plan::Asking } else { direct }

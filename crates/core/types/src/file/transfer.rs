@@ -11,7 +11,7 @@ use futures_util::stream::{self, FuturesOrdered, Stream, StreamExt, TryStreamExt
 /// The most parts that a client has under way, which bounds the memory that a transfer takes.
 pub const WINDOW: usize = 64;
 /// How many are under way at first, or a quarter of a smaller window. The router's windows decide how fast they move.
-const FIRST_WINDOW: usize = 8;
+pub const FIRST_WINDOW: usize = 8;
 
 /// A chunk that has failed so often ends the transfer. Each try is itself retried for a while.
 const TRIES: usize = 3;
