@@ -16,7 +16,7 @@ const BELIEVED_FOR: Duration = Duration::from_secs(10);
 /// A handshake costs about as much as the extra hops of so many frames.
 pub const WORTH_A_LINK: u8 = 4;
 /// Frames that are further apart than this are not counted together.
-const STEADY_GAP: Duration = Duration::from_secs(10);
+const STEADY_INTERVAL: Duration = Duration::from_secs(10);
 /// Small frames follow a large one by the trunk for this long, so as not to overtake it.
 const IN_ORDER_FOR: Duration = Duration::from_secs(1);
 /// Half of the links that a process keeps open.
@@ -63,8 +63,8 @@ impl Shortcuts {
     ) -> Option<Shortcut> {
         self.is_lossless(now, site).then_some(())?;
         if now >= self.prune_at {
-            self.prune_at = now + STEADY_GAP / 4;
-            self.uses.retain(|_, it| now - it.last < STEADY_GAP);
+            self.prune_at = now + STEADY_INTERVAL / 4;
+            self.uses.retain(|_, it| now - it.last < STEADY_INTERVAL);
             self.trunked_until.retain(|_, until| now < *until);
         }
         let (envelope, mut peers) = (frame.open().ok()?, ArrayVec::from_iter([peer]));

@@ -1,13 +1,13 @@
 //! Decides how much of the offered load the peer takes, from how long its frames have waited.
 //!
 //! Refusing a small request costs about half as much as serving it, so at twice its capacity a
-//! peer that only refused would do nothing else. It therefore publishes a bar on every frame, and
+//! peer that only refused would do nothing else. It therefore publishes a threshold on every frame, and
 //! callers keep back the requests whose priority is below it.
 
 use selvedge_types::request::RequestKind;
 use selvedge_types::{Duration, Time};
 
-/// The bar is adjusted this often, by the shortest wait since the last time. A burst that is gone
+/// The threshold is adjusted this often, by the shortest wait since the last time. A burst that is gone
 /// within the period therefore counts for nothing.
 const PERIOD: Duration = Duration::from_millis(40);
 /// A running peer has ticks and heartbeats far more often, so it was paused.
@@ -47,9 +47,9 @@ pub struct Pressure {
 /// When a peer counts as overloaded.
 #[derive(Clone, Copy, Debug)]
 pub struct AdmissionTuning {
-    /// The bar is raised once every frame waits this long, and the wait is not shrinking.
+    /// The threshold is raised once every frame waits this long, and the wait is not shrinking.
     pub longest_wait: Duration,
-    /// The wait that the bar then steers for. It keeps the processor busy between bursts.
+    /// The wait that the threshold then steers for. It keeps the processor busy between bursts.
     pub target_wait: Duration,
     /// No chunk is read for a link on which this much waits to be sent.
     pub link_bytes: usize,
@@ -97,7 +97,7 @@ impl Admission {
     }
 
     /// The least priority that is served. It is 0 unless the peer is overloaded.
-    pub fn bar(&self) -> u16 {
+    pub fn shed_below(&self) -> u16 {
         (ALL - self.share) as u16
     }
 
@@ -115,7 +115,7 @@ impl Admission {
             | RequestKind::Call { .. }
             | RequestKind::Gather { .. }
             | RequestKind::QueryReplica { .. }
-            | RequestKind::Query { .. } => priority >= self.bar(),
+            | RequestKind::Query { .. } => priority >= self.shed_below(),
             // These cost no more than a refusal, or are how an operator deals with the overload.
             RequestKind::Witness(_)
             | RequestKind::AwaitCached(_)
@@ -215,35 +215,35 @@ impl ReadQueue {
 mod tests {
     use super::*;
 
-    /// A queue in front of a processor, with callers who obey the bar 100 ms late.
+    /// A queue in front of a processor, with callers who obey the threshold 100 ms late.
     struct Plant {
         admission: Admission,
         now_ms: u64,
         queued_us: i64,
-        bars: [u16; 100],
+        thresholds: [u16; 100],
     }
 
     impl Plant {
         fn new() -> Plant {
             let admission = Admission::new(Time(0), AdmissionTuning::default());
-            Plant { admission, now_ms: 0, queued_us: 0, bars: [0; 100] }
+            Plant { admission, now_ms: 0, queued_us: 0, thresholds: [0; 100] }
         }
 
-        /// Offers `percent` of the capacity. Returns the idle milliseconds and the highest bar.
+        /// Offers `percent` of the capacity. Returns the idle milliseconds and the highest threshold.
         fn run(&mut self, ms: u64, percent: i64) -> (u64, u16) {
             let (mut idle, mut highest) = (0, 0);
             for _ in 0..ms {
                 self.now_ms += 1;
-                let bar = &mut self.bars[self.now_ms as usize % 100];
-                self.queued_us += 10 * percent * (ALL - i64::from(*bar)) / ALL - 1000;
+                let threshold = &mut self.thresholds[self.now_ms as usize % 100];
+                self.queued_us += 10 * percent * (ALL - i64::from(*threshold)) / ALL - 1000;
                 idle += u64::from(self.queued_us < 0);
                 self.queued_us = self.queued_us.max(0);
                 let now = self.now_ms * 1_000_000;
                 let arrived = now.saturating_sub(self.queued_us as u64 * 1000);
                 self.admission.on_step(Time(now));
                 self.admission.on_frame(Time(now), Time(now) - Time(arrived));
-                *bar = self.admission.bar();
-                highest = highest.max(*bar);
+                *threshold = self.admission.shed_below();
+                highest = highest.max(*threshold);
             }
             (idle, highest)
         }
@@ -257,7 +257,7 @@ mod tests {
             let (idle, _) = plant.run(10_000, percent);
             assert!(idle < 500 && plant.queued_us < 100_000, "{percent}: {idle} ms idle");
             plant.run(4000, 50);
-            assert_eq!(plant.admission.bar(), 0);
+            assert_eq!(plant.admission.shed_below(), 0);
         }
     }
 

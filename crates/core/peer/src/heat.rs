@@ -29,7 +29,7 @@ impl Heat {
         let served = self.bytes.entry(hash).or_default();
         // A first read is no sign of more, however large the chunk.
         let earlier = core::mem::replace(served, *served + bytes as u64 + READ_BYTES);
-        let is_overloaded = cx.sender.bar > 0 || cx.sender.gap_ms > 0;
+        let is_overloaded = cx.sender.shed_below > 0 || cx.sender.send_interval_ms > 0;
         let share = if is_overloaded { OVERLOADED_SHARE } else { SHARE };
         (1 + earlier * u64::from(sharers) / share).try_into().unwrap_or(u8::MAX)
     }

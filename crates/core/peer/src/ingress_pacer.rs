@@ -7,7 +7,7 @@
 
 use crate::delay_probe::DelayProbe;
 use arrayvec::ArrayVec;
-use selvedge_types::net::{Endpoint, LONGEST_GAP};
+use selvedge_types::net::{Endpoint, LONGEST_SEND_INTERVAL};
 use selvedge_types::{Cx, Duration, Time, is_shorter};
 use selvedge_view::View;
 
@@ -25,7 +25,8 @@ const STEP: Duration = Duration::from_millis(8);
 const LEAST_GAP: Duration = Duration::from_millis(40);
 /// A long delay raises it at once, but no further than this.
 const LONGEST_LEAP: Duration = Duration::from_millis(600);
-const _: () = assert!(is_shorter(LEAST_GAP, LONGEST_LEAP) && is_shorter(LONGEST_LEAP, LONGEST_GAP));
+const _: () =
+    assert!(is_shorter(LEAST_GAP, LONGEST_LEAP) && is_shorter(LONGEST_LEAP, LONGEST_SEND_INTERVAL));
 /// A peer whose frames wait this long, or that runs this seldom, is starved or was paused.
 const STARVED: Duration = Duration::from_millis(200);
 
@@ -83,7 +84,7 @@ impl IngressPacer {
 
     /// How long frames wait, if the longest gap has not been enough.
     pub fn stubborn_delay(&self) -> Duration {
-        if self.gap == LONGEST_GAP { self.delay } else { Duration::ZERO }
+        if self.gap == LONGEST_SEND_INTERVAL { self.delay } else { Duration::ZERO }
     }
 
     pub fn on_request(&mut self, from: Endpoint) {
@@ -145,9 +146,9 @@ impl IngressPacer {
             if delay >= before - before / 8 {
                 // Callers refuse at the longest gap, so the last of the way takes a few seconds.
                 let step = (self.gap / 10 + STEP)
-                    .min((LONGEST_GAP - self.gap) / APPROACH_PARTS + STEP / 4);
+                    .min((LONGEST_SEND_INTERVAL - self.gap) / APPROACH_PARTS + STEP / 4);
                 self.gap = (self.gap + step * periods.min(8))
-                    .clamp(lasting.min(LONGEST_LEAP), LONGEST_GAP);
+                    .clamp(lasting.min(LONGEST_LEAP), LONGEST_SEND_INTERVAL);
             }
         } else if self.gathered_periods > 0 && !self.gap.is_zero() {
             // The gap was for callers that have since left, and would be back without one.
@@ -182,7 +183,7 @@ mod tests {
         assert_eq!(run(&mut ingress_pacer, 0.05, 500) + run(&mut ingress_pacer, 1.0, 5), 0);
         assert!((200..500).contains(&run(&mut ingress_pacer, 1.0, 50)));
         assert_eq!(ingress_pacer.stubborn_delay(), Duration::ZERO);
-        assert_eq!(run(&mut ingress_pacer, 4.0, 50), LONGEST_GAP.as_millis());
+        assert_eq!(run(&mut ingress_pacer, 4.0, 50), LONGEST_SEND_INTERVAL.as_millis());
         assert_eq!(ingress_pacer.stubborn_delay(), Duration::from_millis(50));
         assert_eq!(run(&mut ingress_pacer, 25.0, 0), 0);
     }

@@ -12,13 +12,13 @@ use selvedge_types::{Cx, Duration, Event, Now, OpId, Outputs, Probe, Rng, SmolSt
 use selvedge_view::{Followed, Follower, View, Views};
 
 /// How often a busy client renews its request for the next view, in case it was lost.
-const CALM_GAP: Duration = Duration::from_secs(2);
+const CALM_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The same while an operation may be waiting for that view. Each renewal draws another peer.
-const WORRIED_GAP: Duration = Duration::from_millis(200);
+const WORRIED_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The first wait for a seed's snapshot before the next seed is asked. It grows to eight times this.
-const SEED_GAP: Duration = Duration::from_millis(250);
+const SEED_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What a client starts with.
 #[derive(Clone)]
@@ -239,9 +239,9 @@ impl Core {
         let has_view = self.follower.view().is_some();
         let worried = self.router.is_waiting_for_view(cx.now);
         let gap = match (has_view, worried) {
-            (false, _) => SEED_GAP * self.asks.clamp(1, 8) as u32,
-            (true, true) => WORRIED_GAP,
-            (true, false) if self.router.in_flight() > 0 => CALM_GAP,
+            (false, _) => SEED_INTERVAL * self.asks.clamp(1, 8) as u32,
+            (true, true) => WORRIED_INTERVAL,
+            (true, false) if self.router.in_flight() > 0 => CALM_INTERVAL,
             (true, false) => return Time::NEVER,
         };
         if let Some(due) = self.asked.map(|asked| asked + gap).filter(|&due| due > cx.now) {

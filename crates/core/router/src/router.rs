@@ -21,10 +21,10 @@ use selvedge_types::{
 use selvedge_view::View;
 
 /// Failed links come in bursts, and each look through the operations serves a whole burst.
-const SWEEP_GAP: Duration = Duration::from_millis(2);
+const SWEEP_INTERVAL: Duration = Duration::from_millis(2);
 
 /// How often an operation that may be waiting for a view says so again.
-const WORRY_GAP: Duration = Duration::from_millis(250);
+const WORRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The most that writes which have had their outcomes may hold, to send their last copies.
 const LINGERING_BYTES: usize = 64 << 20;
@@ -61,7 +61,7 @@ pub struct Router {
     moving: Vec<(OpId, Time)>,
     flows: Flows,
     /// How many of the operations have had to wait for an overloaded peer.
-    kept_back: usize,
+    queued_for_peers: usize,
     /// An entry is live if it equals its operation's `wake`. The first always is.
     timers: BinaryHeap<Reverse<(Time, u64)>>,
     broken: Vec<PeerId>,
@@ -94,7 +94,7 @@ impl Router {
             lingering_bytes: 0,
             moving: Vec::new(),
             flows: Flows::new(tuning.unit),
-            kept_back: 0,
+            queued_for_peers: 0,
             timers: BinaryHeap::new(),
             broken: Vec::new(),
             next_sweep: Time(0),
@@ -224,8 +224,7 @@ impl Router {
         body: Bytes,
     ) {
         if let Some(peer) = self.identify(from, sender) {
-            self.measure(cx.now, peer, &answer, cx.probe.size_of(&body));
-            self.health.set_threshold(cx.now, peer, sender.bar);
+            self.measure(cx.now, peer, sender, &answer, cx.probe.size_of(&body));
             let place = Place { me: cx.sender.peer, home: self.health.home };
             if let Some(view) = &self.view
                 && self.flows.on_heard(cx.now, || place.reading_from(view, peer))
@@ -245,7 +244,7 @@ impl Router {
         sender.peer.or_else(|| view.peer_at(from))
     }
 
-    fn measure(&mut self, now: Time, peer: PeerId, answer: &Answer, size: u32) {
+    fn measure(&mut self, now: Time, peer: PeerId, sender: Sender, answer: &Answer, size: u32) {
         let Some(view) = &self.view else { return };
         let id = answer.op.number();
         let sent = match answer.response {
@@ -268,6 +267,7 @@ impl Router {
                 now,
                 peer,
                 member,
+                sender,
                 sent.map(|sent| now - sent),
                 answer.response == Response::Pong,
             );
@@ -275,7 +275,6 @@ impl Router {
     }
 
     fn hear(&mut self, cx: &mut Cx, peer: PeerId, sender: Sender, answer: Answer, body: Bytes) {
-        self.health.set_send_interval(cx.now, peer, sender.gap_ms);
         let id = answer.op.number();
         if let Some(view) = &self.view
             && answer.op.is_gathered()
@@ -343,11 +342,11 @@ impl Router {
 
     /// Hedges, resends and gives up where it is time to.
     pub fn tick(&mut self, cx: &mut Cx) {
-        self.health.release(cx);
+        self.health.send_queue.release(cx);
         self.send_gathered(cx);
         if !self.broken.is_empty() && self.next_sweep <= cx.now {
             let (broken, now, tuning) = (core::mem::take(&mut self.broken), cx.now, self.tuning);
-            self.next_sweep = now + SWEEP_GAP;
+            self.next_sweep = now + SWEEP_INTERVAL;
             self.drive_all(cx, |op| op.contacts.on_broken(now, &broken, &tuning));
         }
         while let Some(&Reverse((wake, id))) = self.timers.peek().filter(|top| top.0.0 <= cx.now) {
@@ -369,7 +368,7 @@ impl Router {
     pub fn deadline(&self) -> Time {
         let sweep = if self.broken.is_empty() { Time::NEVER } else { self.next_sweep };
         let upkeep = sweep
-            .min(self.health.next_departure())
+            .min(self.health.send_queue.deadline())
             .min(self.flows.deadline())
             .min(self.gatherer.deadline());
         self.timers.peek().map_or(upkeep, |top| upkeep.min(top.0.0))
@@ -439,7 +438,7 @@ impl Router {
                 settled: None,
                 counters: &mut self.counters,
                 contacts: &mut op.contacts,
-                kept_back: &mut self.kept_back,
+                queued_for_peers: &mut self.queued_for_peers,
                 retry_budget: &mut self.retry_budget,
                 crowd,
                 was_queued: op.claims.waits,
@@ -473,8 +472,8 @@ impl Router {
                 op.contacts.waited_until = None;
             }
             if worried {
-                wake = wake.min(cx.now + WORRY_GAP);
-                self.worried_until = cx.now + 2 * WORRY_GAP;
+                wake = wake.min(cx.now + WORRY_INTERVAL);
+                self.worried_until = cx.now + 2 * WORRY_INTERVAL;
             }
         }
         // Waking early is harmless, and cheaper than moving a timer after every answer.
@@ -490,7 +489,7 @@ impl Router {
             if outcome.is_ok() {
                 self.retry_budget.give_back(op.contacts.taken);
             }
-            self.kept_back -= usize::from(op.contacts.claim.waits > 0);
+            self.queued_for_peers -= usize::from(op.contacts.claim.waits > 0);
             self.flows.leave(id);
             self.flows.recount(&mut op.claims, Claims::default());
             match op.caller {

@@ -13,7 +13,7 @@ pub struct Tuning {
     /// How many bytes of chunks and arguments they may hold.
     pub max_bytes: usize,
     /// How many operations may wait for overloaded peers. More are refused at once.
-    pub max_kept_back: usize,
+    pub max_queued: usize,
     /// The smallest part in which a chunk moves.
     pub unit: u32,
     /// The least that an answer may be later than the round trip before another peer is asked.
@@ -37,7 +37,7 @@ impl Default for Tuning {
             budget: Duration::from_secs(10),
             max_operations: 1 << 17,
             max_bytes: 1 << 30,
-            max_kept_back: 128,
+            max_queued: 128,
             unit: UNIT_BYTES,
             hedge_slack: Duration::from_millis(8),
             resend: Duration::from_secs(1),

@@ -154,21 +154,21 @@ pub struct Sender {
     /// The newest view that the sender has adopted, or 0.
     pub view: ViewVersion,
     /// The least priority of a request that the sender serves. It is 0 unless it is overloaded.
-    pub bar: u16,
+    pub shed_below: u16,
     /// The time that a caller should leave between its packets to the sender. It is 0 unless the
     /// sender's machine is overloaded.
-    pub gap_ms: u16,
+    pub send_interval_ms: u16,
 }
 
 impl Sender {
     /// Whether it is refusing requests, or asking for them to be spaced.
     pub fn is_overloaded(&self) -> bool {
-        self.bar > 0 || self.gap_ms > 0
+        self.shed_below > 0 || self.send_interval_ms > 0
     }
 }
 
-/// The most that a peer asks for as [`Sender::gap_ms`].
-pub const LONGEST_GAP: Duration = Duration::from_millis(800);
+/// The most that a peer asks for as [`Sender::send_interval_ms`].
+pub const LONGEST_SEND_INTERVAL: Duration = Duration::from_millis(800);
 
 /// Why a frame can't be read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

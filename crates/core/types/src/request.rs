@@ -83,7 +83,7 @@ pub struct Request {
     pub op: OpId,
     /// The slot's epoch in the caller's view; for a request to an owner, that view's version.
     pub epoch: ViewVersion,
-    /// An overloaded peer refuses the request if this is below its bar.
+    /// An overloaded peer refuses the request if this is below its `shed_below`.
     pub priority: u16,
     /// For a read of a chunk: how many takedowns the caller's view no longer lists. A peer that has heard
     /// of fewer may not serve it.

@@ -248,9 +248,9 @@ impl Mesh {
     /// Gives a process one input, as a peer or a client would.
     pub fn at<T>(&mut self, at: usize, input: impl FnOnce(&mut Paths, &mut Cx) -> T) -> T {
         let (probe, mut out) = (self.probe, Outputs::default());
-        let (peer, bar) =
+        let (peer, shed_below) =
             ((at != CLIENT).then_some(PeerId(at as u32)), self.overloaded.contains(&at));
-        let sender = Sender { peer, bar: bar.into(), ..Sender::default() };
+        let sender = Sender { peer, shed_below: shed_below.into(), ..Sender::default() };
         let (now, rng, index) = (self.now, &mut self.rng, at.min(self.peers.len() - 1));
         let cx = &mut Cx { now, wall_ms: 0, sender, rng, probe: &probe, out: &mut out };
         let paths = &mut self.peers[index];

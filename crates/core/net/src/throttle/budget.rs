@@ -1,4 +1,4 @@
-//! Limits on the requests that a caller sends beyond each operation's first.
+//! The limit on the requests that a caller sends beyond each operation's first.
 
 use selvedge_types::{Duration, RateLimit, Time};
 
@@ -7,9 +7,8 @@ const RETRY_BURST: u32 = 256;
 /// One more is allowed this often.
 const REFILL: Duration = Duration::from_millis(5);
 
-/// A queue is hedged against for at most one read in so many, after a burst of `HEDGE_BURST`.
-const READS_PER_HEDGE: u32 = 32;
-const HEDGE_BURST: u32 = 16;
+/// A hedge against a queue lengthens that queue, so it costs as much as this many retries.
+const HEDGE_COST: u32 = 8;
 
 /// Limits the requests that are repeated, or sent for operations that have waited long.
 ///
@@ -30,29 +29,16 @@ impl RetryBudget {
         self.0.charge(now, REFILL);
     }
 
+    /// Takes a hedge against a queue, and says whether there was one. Those are not given back, and
+    /// leave half of the budget to retries.
+    pub fn try_hedge(&mut self, now: Time) -> bool {
+        let has_one = self.0.debt(now) < REFILL * RETRY_BURST / 2;
+        self.0.charge(now, REFILL * HEDGE_COST * has_one.into());
+        has_one
+    }
+
     /// An operation that has `taken` so many has succeeded.
     pub fn give_back(&mut self, taken: u8) {
         self.0.refund(REFILL * taken.into());
-    }
-}
-
-/// Limits hedges against queues to a share of the reads.
-#[derive(Clone, Debug, Default)]
-pub struct HedgeBudget {
-    /// In reads.
-    debt: u32,
-}
-
-impl HedgeBudget {
-    /// Counts a read.
-    pub fn on_read(&mut self) {
-        self.debt = self.debt.saturating_sub(1);
-    }
-
-    /// Takes one hedge, and says whether there was one.
-    pub fn try_take(&mut self) -> bool {
-        let allowed = self.debt < HEDGE_BURST * READS_PER_HEDGE;
-        self.debt += u32::from(allowed) * READS_PER_HEDGE;
-        allowed
     }
 }

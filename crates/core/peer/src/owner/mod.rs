@@ -235,7 +235,8 @@ impl Owners {
             return;
         }
         // A crowded peer spares its replicas and itself packets, as its callers do.
-        self.next_batch = cx.now + Duration::from_millis(cx.sender.gap_ms.into()) / BATCHES_PER_GAP;
+        self.next_batch =
+            cx.now + Duration::from_millis(cx.sender.send_interval_ms.into()) / BATCHES_PER_GAP;
         while let Some(role) = self.shared.unsent.pop() {
             self.with(cx, ocx, &role, Activation::replicate);
         }

@@ -323,7 +323,7 @@ impl Activation {
             known.map(|(_, ms)| Duration::from_millis(u64::from(*ms)) / 2)
         };
         // A crowded owner can't spare the packets.
-        let is_worth_it = pos.index > self.gate.commit && cx.sender.gap_ms == 0;
+        let is_worth_it = pos.index > self.gate.commit && cx.sender.send_interval_ms == 0;
         let Some(direct) = to_caller(me).filter(|_| is_worth_it) else {
             return pos;
         };

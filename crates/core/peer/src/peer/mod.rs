@@ -320,28 +320,30 @@ impl PeerState {
         }
     }
 
-    /// Sets the gap and the bar that go out on every frame.
+    /// Sets the send interval and `shed_below` that go out on every frame.
     fn publish_load(&mut self, cx: &mut Cx, arrived: Time) {
         if let Some(view) = self.membership.view() {
             self.ingress_pacer.on_frame(cx, view, arrived);
         }
         let wait = (cx.now - arrived).max(self.ingress_pacer.stubborn_delay());
         self.admission.on_frame(cx.now, wait);
-        let (bar, gap_ms) =
-            (self.admission.bar(), self.ingress_pacer.gap(cx.now - arrived).as_millis() as u16);
-        if bar > 0 && cx.sender.bar == 0 {
+        let (shed_below, send_interval_ms) = (
+            self.admission.shed_below(),
+            self.ingress_pacer.gap(cx.now - arrived).as_millis() as u16,
+        );
+        if shed_below > 0 && cx.sender.shed_below == 0 {
             let waited = wait.as_millis();
             self.warn(
                 cx,
                 format!("overloaded: frames wait {waited} ms, so some requests are refused"),
             );
-        } else if gap_ms > 0 && cx.sender.gap_ms == 0 {
+        } else if send_interval_ms > 0 && cx.sender.send_interval_ms == 0 {
             self.warn(
                 cx,
                 "overloaded by many callers, who are asked to space their packets".into(),
             );
         }
-        cx.sender = Sender { bar, gap_ms, ..cx.sender };
+        cx.sender = Sender { shed_below, send_interval_ms, ..cx.sender };
     }
 
     /// Puts the frames from index `first` on their paths.

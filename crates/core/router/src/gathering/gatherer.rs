@@ -8,7 +8,7 @@ use super::choice::{batch_interval, count};
 use crate::health::{CUT_AFTER, Health};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
-use selvedge_types::net::{Endpoint, LONGEST_GAP, Lane};
+use selvedge_types::net::{Endpoint, LONGEST_SEND_INTERVAL, Lane};
 use selvedge_types::operation::{Done, Invocation, Outcome};
 use selvedge_types::request::{
     Answer, CallId, Refusal, Request, RequestKind, Response, RoundTrips,
@@ -25,7 +25,7 @@ const LONGEST_QUEUE: Duration = Duration::from_secs(4);
 /// A call that has had no answer in this time may have been lost, so a repeat of it is passed on.
 const CALL_LIFE: Duration = Duration::from_secs(3);
 /// Holders that are late in spite of their gatherers get this many batches in each of their gaps.
-const BATCHES_PER_GAP: u32 = 4;
+const BATCHES_PER_INTERVAL: u32 = 4;
 /// After so long without an answer, batches slow down and callers are told to be patient.
 const STALL: Duration = Duration::from_millis(250);
 const BUSY: Response = Response::Refused(Refusal::Busy { retry_after_ms: 50 });
@@ -181,8 +181,8 @@ impl Gatherer {
                 let gap = known.gap(cx.now, &name);
                 departed.unanswered.extend(role.owner.filter(|_| silence > CUT_AFTER + 4 * gap));
                 let wait = batch_interval(known.view)
-                    .max(gap / BATCHES_PER_GAP)
-                    .max(silence.saturating_sub(STALL).min(LONGEST_GAP));
+                    .max(gap / BATCHES_PER_INTERVAL)
+                    .max(silence.saturating_sub(STALL).min(LONGEST_SEND_INTERVAL));
                 self.departures.entry(cx.now + wait).or_default().push(name.clone());
                 self.roles.insert(name, role);
             }
@@ -218,7 +218,7 @@ impl Gatherer {
         let Some((owner, to)) = role.owner.and_then(|it| Some((it, view.endpoint(it)?))) else {
             return;
         };
-        let admitted = usize::from(u16::MAX - health.threshold(cx.now, owner));
+        let admitted = usize::from(u16::MAX - health.shed_below(cx.now, owner));
         let window = (WINDOW / count(view) * admitted).div_ceil(u16::MAX.into()).max(1);
         while let Some((_, work)) = role.calls.pop_front_if(|_| role.sent.len() < window) {
             let ((key, op), (invocation, Some(id))) = (new_id(), work.clone()) else { continue };

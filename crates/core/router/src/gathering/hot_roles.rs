@@ -11,7 +11,7 @@ const MEMORY: Duration = Duration::from_secs(2);
 /// Or for this long after a gatherer has denied it, since the holders may not have noticed yet.
 const BENEFIT_OF_DOUBT: Duration = Duration::from_millis(300);
 /// Requests further apart than this are not counted together.
-const STREAK_GAP: Duration = Duration::from_secs(1);
+const STREAK_INTERVAL: Duration = Duration::from_secs(1);
 /// The gatherers are chosen again this often, as the caller learns how far away they are.
 const CHOICE_LIFE: Duration = Duration::from_secs(1);
 
@@ -40,7 +40,8 @@ impl HotRoles {
         let record = self.roles.entry(role.clone()).or_default();
         let (newest, at) = record.newest;
         if id > newest {
-            record.streak = if now - at < STREAK_GAP { record.streak.saturating_add(1) } else { 1 };
+            record.streak =
+                if now - at < STREAK_INTERVAL { record.streak.saturating_add(1) } else { 1 };
             record.newest = (id, now);
             if record.streak >= STREAK {
                 record.hot_until = now + MEMORY;
@@ -62,7 +63,7 @@ impl HotRoles {
         }
         if now >= self.next_sweep {
             self.next_sweep = now + MEMORY;
-            self.roles.retain(|_, it| now < it.hot_until.max(it.newest.1 + STREAK_GAP));
+            self.roles.retain(|_, it| now < it.hot_until.max(it.newest.1 + STREAK_INTERVAL));
         }
         self.roles.get(role).is_some_and(|record| now < record.hot_until)
     }

@@ -3,13 +3,13 @@
 //! There are no timers. A peer is silent while it owes an answer that is overdue, and a site is
 //! while two of its peers are and none has been heard since. Any answer ends that.
 
-mod spacing;
+mod throttling;
 
 use crate::gathering::{Chooser, HotRoles, Pair};
 use alloc::vec::Vec;
-use selvedge_net::throttle::{AdmissionThreshold, CircuitBreaker, HedgeBudget, SendInterval};
+use selvedge_net::throttle::{CircuitBreaker, SendQueue, Throttle};
 use selvedge_net::{BaseRtt, LINK_LIFE, Lateness, WIDE_AREA};
-use selvedge_types::net::Lane;
+use selvedge_types::net::{Lane, Sender};
 use selvedge_types::request::{Request, RequestKind};
 use selvedge_types::{
     Cx, Duration, OpId, PeerId, RoleId, SiteId, SlotConfig, Table, Time, ViewVersion,
@@ -59,14 +59,11 @@ struct Peer {
     since: ViewVersion,
     /// Until when the path to it is probably open.
     linked_until: Time,
-    heard: Time,
     next_ping: Time,
     /// How much longer than its site's round trip its answers have been taking.
     lag: Duration,
     measured: Time,
-    breaker: CircuitBreaker,
-    threshold: AdmissionThreshold,
-    interval: SendInterval,
+    throttle: Throttle,
 }
 
 /// Lower is better: down, then silent, then the expected time to an answer.
@@ -81,7 +78,6 @@ pub(crate) struct Health {
     pub hot_roles: HotRoles,
     sites: Vec<Site>,
     peers: Table<PeerId, Peer>,
-    pub hedge_budget: HedgeBudget,
     lateness: Lateness,
     /// The same for the peers of its own site, and when one last answered.
     home_lateness: (Lateness, Time),
@@ -89,13 +85,10 @@ pub(crate) struct Health {
     pub path_delay: Duration,
     /// When a peer may next ping in order to measure a site. Its fellows tell it of most.
     next_survey: Time,
-    /// No peer's admission threshold counts after this.
-    thresholds_until: Time,
-    /// No peer's send interval counts after this.
-    intervals_until: Time,
-    held: spacing::Held,
-    /// No peer's circuit breaker is open after this.
-    breakers_until: Time,
+    /// No peer's `shed_below` counts after the first, and no throttle at all after the second.
+    shedding_until: Time,
+    throttled_until: Time,
+    pub send_queue: SendQueue,
 }
 
 impl Health {
@@ -112,13 +105,10 @@ impl Health {
         let fresh = Peer {
             since,
             linked_until: Time(0),
-            heard: Time(0),
             next_ping: Time(0),
             lag: Duration::ZERO,
             measured: Time(0),
-            breaker: CircuitBreaker::CLOSED,
-            threshold: AdmissionThreshold::default(),
-            interval: SendInterval::default(),
+            throttle: Throttle::NONE,
         };
         let record = self.peers.entry(peer).or_insert_with(|| fresh.clone());
         if record.since != since {
@@ -165,9 +155,9 @@ impl Health {
 
     /// Whether `peer` owes an answer that is overdue.
     pub fn is_overdue(&self, now: Time, peer: PeerId) -> bool {
-        self.peers
-            .get(&peer)
-            .is_some_and(|it| it.breaker.is_silent(now) && !it.breaker.is_link_broken())
+        self.peers.get(&peer).is_some_and(|it| {
+            it.throttle.breaker.is_silent(now) && !it.throttle.breaker.is_link_broken()
+        })
     }
 
     /// This caller's gatherers for a hot role.
@@ -185,7 +175,9 @@ impl Health {
     /// Asks for another path to `peer`, if its own may be cut.
     pub fn check_path(&mut self, now: Time, peer: PeerId) {
         // Probes would only bring a crowded peer more packets.
-        let is_silent = |it: &Peer| it.breaker.silence(now) > CUT_AFTER + 4 * it.interval.get(now);
+        let is_silent = |it: &Peer| {
+            it.throttle.breaker.silence(now) > CUT_AFTER + 4 * it.throttle.send_interval(now)
+        };
         if self.peers.get(&peer).is_some_and(is_silent) {
             self.unanswered.push(peer);
         }
@@ -196,7 +188,7 @@ impl Health {
         let Some(member) = view.member(peer) else { return (true, true, Duration::MAX) };
         let (now, at_home) = (cx.now, self.home == Some(member.site));
         let record = self.peers.get(&peer).filter(|record| record.since == member.since);
-        let silent = record.is_some_and(|record| record.breaker.is_silent(now));
+        let silent = record.is_some_and(|record| record.throttle.breaker.is_silent(now));
         let lag =
             record.filter(|r| now - r.measured < PENALTY_LIFE).map_or(Duration::ZERO, |r| r.lag);
         let linked = record.is_some_and(|record| now < record.linked_until);
@@ -224,8 +216,7 @@ impl Health {
 
     fn ping(&mut self, cx: &mut Cx, peer: PeerId, member: &Member) {
         let record = self.peer(peer, member);
-        record.next_ping =
-            cx.now + record.breaker.trial_interval(cx.now, record.interval.get(cx.now));
+        record.next_ping = cx.now + record.throttle.trial_interval(cx.now);
         let ping = Request::new(OpId::ping(cx.now), RequestKind::Ping);
         cx.send(selvedge_types::net::Endpoint::Peer(member.address), Lane::Data, &ping);
     }
@@ -236,10 +227,10 @@ impl Health {
         let handshake = self.round_trip(member.site).unwrap_or(UNMEASURED) * HANDSHAKE_ROUND_TRIPS;
         let record = self.peer(peer, member);
         let due = if has_trunk || due < record.linked_until { due } else { due + handshake };
-        if let Some(next_trial) = record.breaker.on_sent(now, due, record.interval.get(now)) {
+        if let Some(next_trial) = record.throttle.on_sent(now, due) {
             // The request does a ping's work.
             record.next_ping = next_trial + CircuitBreaker::SHORTEST_OPEN;
-            self.breakers_until = now + CircuitBreaker::LONGEST_OPEN;
+            self.throttled_until = self.throttled_until.max(now + CircuitBreaker::LONGEST_OPEN);
         }
         let site = self.site(member.site);
         let (first, first_peer) = site.first_due;
@@ -257,6 +248,7 @@ impl Health {
         now: Time,
         peer: PeerId,
         member: &Member,
+        sender: Sender,
         took: Option<Duration>,
         is_pong: bool,
     ) {
@@ -264,9 +256,13 @@ impl Health {
         (site.first_due.0, site.second_due) = (Time::NEVER, Time::NEVER);
         let lag = took.map(|took| site.round_trip.update(now, took));
         let record = self.peer(peer, member);
-        (record.breaker, record.heard) = (CircuitBreaker::CLOSED, now);
-        record.interval.renew(now);
+        record.throttle.on_answer(now, sender);
+        let sheds_until = record.throttle.sheds_until().unwrap_or_default();
         let was_linked = now < core::mem::replace(&mut record.linked_until, now + LINK_LIFE);
+        if sender.is_overloaded() {
+            self.shedding_until = self.shedding_until.max(sheds_until);
+            self.throttled_until = now + Throttle::LIFE;
+        }
         // A peer that wakes answers all the pings of its pause, which says nothing about load.
         if let Some(lag) = lag.filter(|_| was_linked && !is_pong) {
             if self.home == Some(member.site) {
@@ -279,61 +275,22 @@ impl Health {
         }
     }
 
-    /// Notes the admission threshold on an answer from `peer`.
-    pub fn set_threshold(&mut self, now: Time, peer: PeerId, least_priority: u16) {
-        let threshold = AdmissionThreshold::new(now, least_priority, self.send_interval(now, peer));
-        if threshold.was_raised() {
-            self.thresholds_until = self.thresholds_until.max(threshold.expires());
-        }
-        if self.knows_of_overload(now)
-            && let Some(record) = self.peers.get_mut(&peer)
-        {
-            record.threshold = threshold;
-        }
-    }
-
     /// Whether a request sent to `peer` at `sent` is probably in a queue, rather than lost.
     pub fn is_queueing(&self, now: Time, peer: PeerId, site: SiteId, sent: Time) -> bool {
         let expected = sent + self.round_trip(site).unwrap_or(UNMEASURED) * 9 / 8;
-        self.knows_of_overload(now) || self.peers.get(&peer).is_some_and(|it| it.heard > expected)
-    }
-
-    /// Whether the last answer from `peer` had an admission threshold, while some peer still has one.
-    pub fn was_overloaded(&self, now: Time, peer: PeerId) -> bool {
         self.knows_of_overload(now)
-            && self.peers.get(&peer).is_some_and(|it| it.threshold.was_raised())
-    }
-
-    pub fn knows_of_overload(&self, now: Time) -> bool {
-        now < self.thresholds_until
-    }
-
-    /// The least priority that `peer` serves, as far as is known.
-    pub fn threshold(&self, now: Time, peer: PeerId) -> u16 {
-        self.peers.get(&peer).map_or(0, |it| it.threshold.get(now))
-    }
-
-    /// Whether `peer` has lately said that it refuses requests of this priority.
-    pub fn sheds(&self, now: Time, peer: PeerId, priority: u16) -> bool {
-        self.knows_of_overload(now) && priority < self.threshold(now, peer)
+            || self.peers.get(&peer).is_some_and(|it| it.throttle.heard() > expected)
     }
 
     /// Notes that the link to `peer` failed. Returns whether this router has ever used it.
     pub fn broke(&mut self, now: Time, peer: PeerId) -> bool {
         let Some(record) = self.peers.get_mut(&peer) else { return false };
-        record.breaker.on_link_broken(now);
+        record.throttle.breaker.on_link_broken(now);
         true
     }
 
     /// Notes that `peer` has a new path, which may be tried at once.
     pub fn rerouted(&mut self, peer: PeerId) -> bool {
-        self.peers.get_mut(&peer).map(|record| record.breaker.on_rerouted()).is_some()
-    }
-
-    /// Whether `peer`'s circuit breaker keeps a request back. A chunk to be `stored` waits only for
-    /// a link, so that a peer that has paused does not miss its copy.
-    pub fn is_breaker_open(&self, now: Time, peer: PeerId, stored: bool) -> bool {
-        let waits = |it: &Peer| it.breaker.is_open(now) && (it.breaker.is_link_broken() || !stored);
-        now < self.breakers_until && self.peers.get(&peer).is_some_and(waits)
+        self.peers.get_mut(&peer).map(|record| record.throttle.breaker.on_rerouted()).is_some()
     }
 }

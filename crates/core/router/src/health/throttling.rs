@@ -1,60 +1,47 @@
-//! Holds requests until their peer's send interval lets a packet go.
+//! Looks up the peers' throttles. Most of the time none is in force, and that takes no look-up.
 
 use super::Health;
-use alloc::{collections::BTreeMap, vec::Vec};
-use selvedge_net::throttle::SendInterval;
-use selvedge_types::net::Outgoing;
-use selvedge_types::{Cx, Duration, PeerId, Time};
-
-/// Requests that wait for their packets, by when those leave.
-pub(super) type Held = BTreeMap<Time, Vec<Outgoing>>;
+use selvedge_net::throttle::Throttle;
+use selvedge_types::{Duration, PeerId, Time};
 
 impl Health {
-    /// Notes the send interval on an answer from `peer`.
-    pub fn set_send_interval(&mut self, now: Time, peer: PeerId, millis: u16) {
-        if millis > 0 {
-            self.intervals_until = now + SendInterval::LIFE;
-        }
-        if now < self.intervals_until
-            && let Some(record) = self.peers.get_mut(&peer)
-        {
-            record.interval.set(Duration::from_millis(millis.into()));
-        }
+    fn throttle(&self, now: Time, peer: PeerId) -> &Throttle {
+        let record = (now < self.throttled_until).then(|| self.peers.get(&peer)).flatten();
+        record.map_or(&Throttle::NONE, |it| &it.throttle)
     }
 
     /// The time that `peer` has asked callers to leave between their packets.
     pub fn send_interval(&self, now: Time, peer: PeerId) -> Duration {
-        let record = (now < self.intervals_until).then(|| self.peers.get(&peer)).flatten();
-        record.map_or(Duration::ZERO, |record| record.interval.get(now))
+        self.throttle(now, peer).send_interval(now)
+    }
+
+    /// The least priority that `peer` serves, as far as is known.
+    pub fn shed_below(&self, now: Time, peer: PeerId) -> u16 {
+        self.throttle(now, peer).shed_below(now)
+    }
+
+    /// Whether any peer has lately said that it refuses requests.
+    pub fn knows_of_overload(&self, now: Time) -> bool {
+        now < self.shedding_until
+    }
+
+    /// Whether the last answer from `peer` said so, while some peer still does.
+    pub fn was_overloaded(&self, now: Time, peer: PeerId) -> bool {
+        self.knows_of_overload(now) && self.throttle(now, peer).sheds_until().is_some()
+    }
+
+    /// Whether `peer`'s circuit breaker keeps a request back. A chunk to be `stored` waits only for
+    /// a link, so that a peer that has paused does not miss its copy.
+    pub fn is_breaker_open(&self, now: Time, peer: PeerId, stored: bool) -> bool {
+        let breaker = &self.throttle(now, peer).breaker;
+        breaker.is_open(now) && (breaker.is_link_broken() || !stored)
     }
 
     /// Takes a place in the next packet for `peer`, and returns when that leaves. Packets are at
     /// `least` so far apart.
     pub fn book(&mut self, now: Time, peer: PeerId, least: Duration) -> Time {
-        let is_spaced = now < self.intervals_until || !least.is_zero();
+        let is_spaced = !least.is_zero() || !self.send_interval(now, peer).is_zero();
         let record = is_spaced.then(|| self.peers.get_mut(&peer)).flatten();
-        record.map_or(now, |record| record.interval.book(now, least))
-    }
-
-    /// Sends a request at its `departure`.
-    pub fn dispatch(&mut self, cx: &mut Cx, departure: Time, request: Outgoing) {
-        self.release(cx);
-        if departure > cx.now {
-            cx.mark("router-holds-for-packet");
-            self.held.entry(departure).or_default().push(request);
-        } else {
-            cx.out.sends.push(request);
-        }
-    }
-
-    /// Sends the requests whose time has come.
-    pub fn release(&mut self, cx: &mut Cx) {
-        while let Some(packet) = self.held.first_entry().filter(|it| *it.key() <= cx.now) {
-            cx.out.sends.extend(packet.remove());
-        }
-    }
-
-    pub fn next_departure(&self) -> Time {
-        self.held.first_key_value().map_or(Time::NEVER, |(&at, _)| at)
+        record.map_or(now, |record| record.throttle.book(now, least))
     }
 }

@@ -58,7 +58,6 @@ impl Get {
         let first = run.contacts.is_untried();
         self.lacked.take_if(|epoch| *epoch != config.epoch);
         if first {
-            run.health.hedge_budget.on_read();
             if let Some(visit) = &self.visit {
                 if run.may_read(visit.home) {
                     visit.begin(run, self.hash);

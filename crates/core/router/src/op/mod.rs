@@ -163,7 +163,7 @@ impl Task {
         if let Err(refusal) = self.check_not_deleted(run) {
             return Some(Err(Failure::Gone(format!("{refusal}"))));
         }
-        // This comes first, since a read that has a home does not depend on its holders' bars.
+        // This comes first, since a read that has a home does not depend on its holders' load.
         if let Task::Get(get) = self
             && run.contacts.is_untried()
         {

@@ -5,7 +5,7 @@
 
 use super::{Heard, Obstacle, Run, Task};
 use alloc::string::String;
-use selvedge_types::net::LONGEST_GAP;
+use selvedge_types::net::LONGEST_SEND_INTERVAL;
 use selvedge_types::operation::Failure;
 use selvedge_types::request::Refusal;
 use selvedge_types::{Backoff, Duration, Time};
@@ -69,13 +69,13 @@ pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
     let is_hopeless = task
         .role()
         .and_then(|role| run.view.owner(role))
-        .is_some_and(|owner| run.health.send_interval(run.cx.now, owner) == LONGEST_GAP);
+        .is_some_and(|owner| run.health.send_interval(run.cx.now, owner) == LONGEST_SEND_INTERVAL);
     let claim = &mut run.contacts.claim;
     if claim.waits == 0 {
-        if *run.kept_back >= run.tuning.max_kept_back || is_hopeless {
+        if *run.queued_for_peers >= run.tuning.max_queued || is_hopeless {
             return Err(shed(run, task.blame(run.view, &refusal)));
         }
-        *run.kept_back += 1;
+        *run.queued_for_peers += 1;
     }
     let wait = Backoff::new(FIRST_WAIT, 3).wait(claim.waits);
     claim.held_until = run.cx.now + run.cx.rng.between(wait / 2, wait);

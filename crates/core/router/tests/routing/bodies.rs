@@ -199,7 +199,7 @@ fn a_late_word_that_the_chunk_is_spread_ends_the_other_copies() {
 #[test]
 fn reads_are_refused_early_while_one_holders_queue_stands_still_and_the_others_move() {
     let (mut caller, chunk) = (Caller::new(3, 3, 1), chunk().slice(..32 << 10));
-    let (began, limit) = (caller.now, Tuning::default().max_kept_back);
+    let (began, limit) = (caller.now, Tuning::default().max_queued);
     (0..1000).for_each(|_| caller.submit(Operation::Get(Hash::of(&chunk))));
     let (mut asked, mut outcomes) = (VecDeque::new(), Vec::new());
     while caller.now - began < Duration::from_secs(5) {

@@ -20,8 +20,8 @@ pub struct Caller {
     pub view: Arc<View>,
     pub now: Time,
     /// What every answer says of its sender's load.
-    pub bar: u16,
-    pub gap_ms: u16,
+    pub shed_below: u16,
+    pub send_interval_ms: u16,
     rng: Rng,
     out: Outputs,
 }
@@ -51,8 +51,15 @@ impl Caller {
         let founding = Founding { fabric: FabricId(1), slots, members, declared: vec![], grace };
         let (view, mut rng) = (Arc::new(View::found(founding).unwrap()), Rng::new(1));
         let router = Router::new(&mut rng, Some("s0".into()), Tuning::default());
-        let mut caller =
-            Caller { router, view, now: Time(1), bar: 0, gap_ms: 0, rng, out: Outputs::default() };
+        let mut caller = Caller {
+            router,
+            view,
+            now: Time(1),
+            shed_below: 0,
+            send_interval_ms: 0,
+            rng,
+            out: Outputs::default(),
+        };
         caller.edit((0..peers).map(admit).collect());
         caller
     }
@@ -141,8 +148,8 @@ impl Caller {
         let sender = Sender {
             peer: Some(sent.to),
             view: self.view.version(),
-            bar: self.bar,
-            gap_ms: self.gap_ms,
+            shed_below: self.shed_below,
+            send_interval_ms: self.send_interval_ms,
         };
         let answer = Answer { op: sent.request.op, epoch: sent.request.epoch, response };
         self.act(|router, cx| router.on_answer(cx, from, sender, answer, body));

@@ -42,13 +42,13 @@ fn answer_read(gatherer: &mut Caller, sent: &[Sent]) {
 /// A caller whose last few calls have met an owner with a gap, and its first call to a gatherer.
 fn turned_to_gatherer() -> (Caller, Sent) {
     let mut caller = Caller::warm(30, 3, 1);
-    caller.gap_ms = 40;
+    caller.send_interval_ms = 40;
     for _ in 0..5 {
         caller.submit(call());
         caller.wait(40);
         let [sent] = caller.sent();
         if matches!(sent.request.kind, RequestKind::Gather { .. }) {
-            caller.gap_ms = 0;
+            caller.send_interval_ms = 0;
             return (caller, sent);
         }
         caller.answer(&sent, reply());
@@ -89,7 +89,7 @@ fn a_call_is_passed_on_once_and_the_owners_word_is_passed_back() {
     consign(&mut gatherer, 3, "a", Some("one"));
     gatherer.wait(100);
     gatherer.sent::<0>();
-    gatherer.gap_ms = 40;
+    gatherer.send_interval_ms = 40;
     gatherer.answer(&one, reply());
     let refused = Response::Refused(Refusal::Disk);
     gatherer.answer(&two, refused.clone());

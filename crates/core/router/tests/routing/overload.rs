@@ -3,7 +3,7 @@
 use crate::caller::Caller;
 use crate::roles::call;
 use selvedge_router::Tuning;
-use selvedge_types::net::{LONGEST_GAP, LinkEvent};
+use selvedge_types::net::{LONGEST_SEND_INTERVAL, LinkEvent};
 use selvedge_types::operation::{Done, Failure, Operation};
 use selvedge_types::request::{RequestKind, Response};
 use selvedge_types::{Bytes, Duration, Generation, Hash, PeerId};
@@ -12,10 +12,10 @@ fn put(number: usize) -> Operation {
     Operation::Put { bytes: Bytes::copy_from_slice(&number.to_le_bytes()), fence: None }
 }
 
-/// Has all three peers answer once, with this bar.
-fn told(bar: u16) -> Caller {
+/// Has all three peers answer once, with `shed_below`.
+fn told(shed_below: u16) -> Caller {
     let mut caller = Caller::warm(3, 3, 1);
-    caller.bar = bar;
+    caller.shed_below = shed_below;
     caller.submit(put(0));
     caller.sent::<3>().iter().for_each(|sent| caller.answer(sent, Response::Stored));
     assert!(matches!(caller.outcome(), Some(Ok(Done::Stored(_)))));
@@ -24,7 +24,7 @@ fn told(bar: u16) -> Caller {
 
 #[test]
 fn requests_below_the_bar_wait_while_few_do_and_are_otherwise_refused_unsent() {
-    let (mut caller, room) = (told(3 << 14), Tuning::default().max_kept_back);
+    let (mut caller, room) = (told(3 << 14), Tuning::default().max_queued);
     (1..=1000).for_each(|number| caller.submit(put(number)));
     let sent = caller.drain();
     assert!(sent.iter().all(|sent| sent.request.priority >= 3 << 14));
@@ -72,7 +72,7 @@ fn one_request_tries_a_failed_link_and_the_rest_follow_its_answer() {
 #[test]
 fn a_chunk_whose_holders_refuse_everything_is_read_through_a_cache() {
     let mut caller = Caller::warm(90, 3, 1);
-    caller.bar = u16::MAX;
+    caller.shed_below = u16::MAX;
     caller.submit(put(0));
     caller.sent::<3>().iter().for_each(|sent| caller.answer(sent, Response::Stored));
     (0..10).for_each(|_| caller.submit(Operation::Get(Hash::of(b"popular"))));
@@ -83,10 +83,10 @@ fn a_chunk_whose_holders_refuse_everything_is_read_through_a_cache() {
     );
 }
 
-/// Has the owner answer one call, with this gap and bar.
-fn spaced(gap: Duration, bar: u16) -> Caller {
+/// Has the owner answer one call, with this send interval and `shed_below`.
+fn spaced(gap: Duration, shed_below: u16) -> Caller {
     let mut caller = Caller::warm(3, 3, 1);
-    (caller.gap_ms, caller.bar) = (gap.as_millis() as u16, bar);
+    (caller.send_interval_ms, caller.shed_below) = (gap.as_millis() as u16, shed_below);
     caller.submit(call());
     let [sent] = caller.sent();
     caller.answer(&sent, Response::Reply { generation: Generation(1), result: Ok(Bytes::new()) });
@@ -119,7 +119,7 @@ fn at_the_longest_gap_a_call_below_the_bar_is_refused_at_once() {
         caller.submit(call());
         matches!(caller.outcome(), Some(Err(Failure::Refused { .. })))
     };
-    assert!(refused(LONGEST_GAP) && !refused(LONGEST_GAP / 2));
+    assert!(refused(LONGEST_SEND_INTERVAL) && !refused(LONGEST_SEND_INTERVAL / 2));
 }
 
 #[test]

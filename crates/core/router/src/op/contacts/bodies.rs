@@ -97,13 +97,13 @@ impl Run<'_, '_> {
         queued_since.filter(|_| is_waiting && !claim.awaits_own_site).is_some_and(|since| {
             let waiter = Waiter { id: self.id, since, is_patient: self.homes.reads_files() };
             let others = self.flows.waiting - usize::from(self.was_queued);
-            self.flows.down.sheds(self.cx.now, waiter, others, self.tuning.max_kept_back)
+            self.flows.down.sheds(self.cx.now, waiter, others, self.tuning.max_queued)
         })
     }
 
     /// Whether as many operations wait for lines as may.
     pub fn is_full(&self) -> bool {
-        self.flows.waiting >= self.tuning.max_kept_back
+        self.flows.waiting >= self.tuning.max_queued
     }
 
     /// Whether there is room for a part. If not, the operation gets a pass when there is.
@@ -134,7 +134,7 @@ impl Run<'_, '_> {
         down.is_small(self.flows.usual_bytes)
             && !self.is_far(peer)
             && !down.is_congested(now, to)
-            && (down.parts_under_way() < self.tuning.max_kept_back || down.is_fast(now, to))
+            && (down.parts_under_way() < self.tuning.max_queued || down.is_fast(now, to))
             || self.has_room(peer, Stage::Opening)
     }
 

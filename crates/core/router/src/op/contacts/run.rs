@@ -8,7 +8,7 @@ use crate::op::Obstacle;
 use crate::{Counters, Tuning};
 use arrayvec::ArrayVec;
 use selvedge_net::WIDE_AREA;
-use selvedge_net::throttle::{AdmissionThreshold, RetryBudget};
+use selvedge_net::throttle::{RetryBudget, Throttle};
 use selvedge_types::net::{Frame, Lane, Outgoing};
 use selvedge_types::operation::Outcome;
 use selvedge_types::request::{Portion, Refusal, Request, RequestKind, RoundTrips};
@@ -43,7 +43,7 @@ pub(crate) struct Run<'a, 'b> {
     pub counters: &'a mut Counters,
     pub contacts: &'a mut Contacts,
     /// How many of the router's operations have had to wait for an overloaded peer.
-    pub kept_back: &'a mut usize,
+    pub queued_for_peers: &'a mut usize,
     pub retry_budget: &'a mut RetryBudget,
     /// How many operations the router has.
     pub crowd: usize,
@@ -119,12 +119,10 @@ impl Run<'_, '_> {
         match self.contacts.of(peer) {
             Some(contact) if contact.heard == Heard::Nothing => false,
             // The refusal lapses, or waiting for a silent peer would keep this one from being asked.
-            Some(contact)
-                if contact.busy && self.cx.now < contact.again + AdmissionThreshold::LIFE =>
-            {
+            Some(contact) if contact.busy && self.cx.now < contact.again + Throttle::SHEDS_FOR => {
                 true
             }
-            _ => self.health.sheds(self.cx.now, peer, self.contacts.claim.priority),
+            _ => self.contacts.claim.priority < self.health.shed_below(self.cx.now, peer),
         }
     }
 
@@ -145,7 +143,7 @@ impl Run<'_, '_> {
     }
 
     /// Whether to ask one more peer, now that every request on its way is overdue. A hedge gets
-    /// round a silent peer, but it lengthens a queue, so those against queues are rationed.
+    /// round a silent peer, but it lengthens a queue, so those against queues need the retry budget.
     pub fn may_hedge(&mut self) -> bool {
         let Some(last) = self.contacts.list.last().filter(|it| it.heard == Heard::Nothing) else {
             return true;
@@ -154,7 +152,7 @@ impl Run<'_, '_> {
         let (sent, limit) = (last.sent, last.overdue + QUEUE_TIMEOUT);
         !site.is_some_and(|site| self.health.is_queueing(self.cx.now, last.peer, site, sent))
             || self.reached(limit)
-            || self.health.hedge_budget.try_take()
+            || self.retry_budget.try_hedge(self.cx.now)
     }
 
     /// Whether to ask `peer` now about a slot that is in `epoch`.
@@ -340,7 +338,7 @@ impl Run<'_, '_> {
     ) {
         let Some(to) = self.view.endpoint(peer) else { return };
         let frame = Frame::new(self.cx.sender, request, body);
-        self.health.dispatch(self.cx, at, Outgoing { to, lane, frame });
+        self.health.send_queue.push(self.cx, at, Outgoing { to, lane, frame });
     }
 
     /// Records an answer that counts towards a quorum.
