@@ -90,9 +90,6 @@ impl Lead {
     /// Notes that the owner of `ballot` has stopped proposing.
     pub fn on_ceded(&mut self, ballot: Ballot) {
         self.ceded = self.ceded.max(Some(ballot));
-        if ballot.round >= self.highest_round {
-            self.not_before = Time(0);
-        }
     }
 
     /// Since when a value has been on offer, if one is.

@@ -35,6 +35,7 @@ impl Lead {
         let quiet = pcx.called_at.filter(|_| defers).map(|at| at + self.grace(pcx));
         // The grace is shorter once a peer is lost, and that may be the rival.
         let not_before = self.not_before.min(self.outbid_at + self.grace(pcx));
+        let not_before = if self.outbid_by > self.ceded { not_before } else { Time(0) };
         let due = due.max(not_before).max(pcx.rest_end()).max(quiet.unwrap_or_default());
         if due == Time::NEVER || pcx.is_first_in_rank || !pcx.pending.is_patient(pcx.view) {
             return due;
