@@ -231,7 +231,7 @@ Each has a file in `scenarios/regressions`, except where a test is named.
 | A move off a dead peer never ends (2064193 and four more; 1081914 looks the same). | One failed read made a holder unsure of the whole slot, so it kept a name whose write had never finished. | It is unsure of that chunk alone (`rot-of-another-chunk-holds-a-move`). |
 | Two holders take their disks for damaged (2059580). | A process that was never admitted compacted its segments, and passed on the stop token with the old list of them. | No segment is removed before admission, or after the list is written (`unadmitted-process-compacts`). |
 | A refill waits for ever (40041620). | It rightly waits for the survivor's dead disk if a missing holder has restarted, but `status` named only the missing holders. | It names the survivor too, and the check allows that wait (`refill-needs-a-dead-disk`). |
-| No view for 35 s after a cut (2059059). | A proposer gives a rival as long as the contest has lasted. The rival had stopped, and had told nobody who could hear. | The proposer asks it every 2 s (`rival-cedes-behind-a-cut`). |
+| No view for 35 s after a cut (2059059). | A proposer gives a rival as long as the contest has lasted. The rival had stopped, and had told nobody who could hear. | The proposer asks it every 2 s (`rival-cedes-behind-a-cut`). A recovery limit cut to a fifth then showed that word which came before the outbidding was ignored too (`outbid-by-a-ceded-ballot`). |
 | A restarted peer is never admitted (2025249). | A peer was further from the proposer than its timeout, so it bid every time, and dropped each ballot half way. The proposer deferred to all of them. | A late acknowledgement lengthens the timeout, and an offer is seen through (`membership/tests/fabric/pace.rs`). |
 | Two peers keep losing their majority (1093903). | With only TCP, at 2% loss, heartbeats waited up to 11 s behind the 256 KiB that a socket had taken. | A distant socket takes about one congestion window. Only the simulator has measured this, on that seed. |
 | A disk whose syncs fail is written 2,400 times a second (3056460). | A failed trial write freed a segment, which brought a survey, which brought a trial. | Trials heed the backoff (`store/tests/bad_disks.rs`). |
