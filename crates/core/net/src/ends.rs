@@ -186,6 +186,11 @@ impl Ends {
         }
     }
 
+    /// Whether `peer` will be pinged unless it is heard soon.
+    pub fn is_listened_for(&self, peer: PeerId) -> bool {
+        self.ends.get(&peer).is_some_and(|end| matches!(end.watch, Watch::Listening { .. }))
+    }
+
     /// Notes that `peer` has been given a body.
     pub fn on_body(&mut self, now: Time, peer: PeerId, bytes: usize) {
         let end = self.ends.entry(peer).or_default();

@@ -281,11 +281,17 @@ impl Paths {
             *via = end;
         }
         forward.leg = leg;
+        let is_last_word = side == Side::Local
+            && matches!(forward.protocol(), Some(Protocol::Answer | Protocol::Health));
         self.ends.on_body(cx.now, end, cx.probe.size_of(&body) as usize);
         let held = Held { sent: cx.now, end, forward: forward.clone(), body: body.clone() };
         self.custody.hold(&self.ends, held);
         cx.out.sends.push(forward.by(cx.sender, link, leg, body));
         self.ends.watch(cx.now, end, self.trunks.distance(site));
+        // No answer will show that the end runs. A ping in the same packet wakes it only once.
+        if is_last_word && self.ends.is_listened_for(end) {
+            self.ends.ping(cx, view, end, None);
+        }
     }
 
     /// Sends a frame to its receiver, or to the peer that has the link to it.
