@@ -18,6 +18,9 @@ use selvedge_types::{Backoff, Cx, Duration, PeerId, SlotId, Time};
 /// take fewer.
 const ROUNDS_PER_MEMBER: usize = 40;
 const STEP: Duration = Duration::from_millis(2);
+/// A turn also asks up to so many others of a distant fellow's site, and puts the next off for each.
+/// Their questions and answers then wake the trunk's ends once, and not once each.
+const MATES_PER_TURN: usize = 7;
 /// How many times further apart the turns are while the peer recovers.
 const RECOVERY_SLOWDOWN: u32 = 10;
 /// With fewer members than this the turns are closer together. Each fellow then shares thousands
@@ -152,6 +155,13 @@ impl AntiEntropy {
         let interval = interval(store) * slowdown;
         while let Some(fellow) = self.queue.turn(cx.now, store.me().unwrap_or(PeerId(0))) {
             self.ask_all(cx, fellow, interval);
+            let site_of = |peer| store.view.member(peer).map(|member| member.site);
+            if site_of(fellow) != store.me().and_then(site_of) {
+                let mates = self.queue.fellows().filter(|&it| site_of(it) == site_of(fellow));
+                for mate in Vec::from_iter(mates.take(MATES_PER_TURN)) {
+                    self.ask_all(cx, mate, interval);
+                }
+            }
         }
     }
 

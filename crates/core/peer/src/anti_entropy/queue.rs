@@ -1,4 +1,4 @@
-//! Questions that no request waits for, let out to one fellow holder at a time.
+//! Questions that no request waits for, let out to a few fellow holders at a time.
 //!
 //! A peer shares slots with hundreds of others, and one view may give every peer something to ask
 //! of all of them. Asked at once, that takes the processors from the requests and the failovers.
@@ -43,6 +43,11 @@ impl QuestionQueue {
         let (&fellow, _) = later.or(self.slots.first_key_value())?;
         self.next = Some(PeerId(fellow.0.wrapping_add(1)));
         Some(fellow)
+    }
+
+    /// The fellows for which there are questions.
+    pub fn fellows(&self) -> impl Iterator<Item = PeerId> {
+        self.slots.keys().copied()
     }
 
     pub fn next_turn(&self) -> Time {
