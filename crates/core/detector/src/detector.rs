@@ -175,6 +175,11 @@ impl Detector {
 
     /// Ends a batch of inputs by starting the work that they called for.
     pub fn flush(&mut self, cx: &mut Cx) {
+        if let Some(listed) = &mut self.listed
+            && listed.prober.advance_round(cx.now, &listed.dcx)
+        {
+            listed.step(cx, |listed, cx| listed.prober.tick(cx, &mut listed.dcx));
+        }
         self.tick(cx);
     }
 

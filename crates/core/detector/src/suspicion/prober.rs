@@ -18,6 +18,8 @@ const STEP: Duration = Duration::from_millis(25);
 /// A helper probes for this much longer than one and a half round trips, in at least so many steps.
 const HELPER_PROBE_TIME: Duration = Duration::from_millis(125);
 const LEAST_MISSES: u32 = 4;
+/// A round may come early by one part in so many of its interval, to spare a wake-up.
+const EARLY_PARTS: u32 = 6;
 /// How often a helper uses its link, which also keeps a NAT from forgetting it.
 const STANDBY: Duration = Duration::from_secs(4);
 /// The longest wait before a target that can't be reached is dialled again.
@@ -160,6 +162,20 @@ impl Prober {
                 target.next_probe = cx.now;
             }
         }
+    }
+
+    /// Makes the next round due if it nearly is, since the process is awake anyway. A distant
+    /// target needs the whole interval to acknowledge its last probe.
+    pub fn advance_round(&mut self, now: Time, dcx: &DetectorCx) -> bool {
+        let interval = dcx.tuning.probe;
+        let is_near = |it: &Target| it.duty != ProbeDuty::Monitor || it.round_trip < interval / 2;
+        let is_advanced = now < self.next_round
+            && self.next_round - now <= interval / EARLY_PARTS
+            && self.targets.values().all(is_near);
+        if is_advanced {
+            self.next_round = now;
+        }
+        is_advanced
     }
 
     pub fn tick(&mut self, cx: &mut Cx, dcx: &mut DetectorCx) {

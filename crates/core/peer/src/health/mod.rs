@@ -43,6 +43,8 @@ pub use verdict::{Condition, Trouble, Verdict};
 
 /// How often a peer looks at its own copies.
 const LOOK: Duration = Duration::from_secs(1);
+/// It looks up to this much sooner if it is awake anyway.
+const LOOK_EARLY: Duration = Duration::from_millis(100);
 
 /// How long a disk must have been full or failing to be called so, since one failed write is neither.
 const DISK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -105,11 +107,11 @@ impl Health {
         anti_entropy: &AntiEntropy,
         upcalls: &mut Upcalls,
     ) {
-        if cx.now < self.look_at {
+        if cx.now + LOOK_EARLY < self.look_at {
             return;
         }
         let missed = ((cx.now - self.look_at).as_millis() / LOOK.as_millis()) as u32;
-        self.look_at = cx.now + cx.rng.between(LOOK * 9 / 10, LOOK);
+        self.look_at = cx.now + LOOK;
         let Some(me) = store.me() else { return };
         let (refilling, lacking) = self.backlog.look(cx, store);
         let disk = disk_cause(cx.now, store).filter(|_| !cx.bug("health-ignores-disk"));

@@ -11,6 +11,8 @@ use selvedge_types::{Cx, Duration, Time};
 /// How often a disk is measured while it is sound, and while it is not.
 const SURVEY_EVERY: Duration = Duration::from_secs(4);
 const UNSOUND_SURVEY_EVERY: Duration = Duration::from_millis(500);
+/// It is measured up to this much sooner if the peer is awake anyway.
+const SURVEY_EARLY: Duration = Duration::from_millis(100);
 
 /// No journal's operation has this tag.
 pub const SURVEY: DiskTag = DiskTag { area: Area::Roles, id: u64::MAX };
@@ -71,7 +73,7 @@ impl Gauge {
 
     /// Brings the budget up to date, and starts a survey if the last is old or much has changed.
     pub fn reckon(&mut self, cx: &mut Cx, journal: &Journal, traffic: Traffic) {
-        let mut is_due = cx.now >= self.deadline();
+        let mut is_due = cx.now + SURVEY_EARLY >= self.deadline();
         if let Some((Baseline { traffic: then, journal_size }, free)) = self.surveyed {
             let chunks = traffic.chunk_bytes - then.chunk_bytes;
             let written = chunks + traffic.journal_bytes - then.journal_bytes;

@@ -381,6 +381,7 @@ impl PeerState {
             data_plane.store.set_views_failure(self.membership.disk_failure().cloned());
             data_plane.store.set_size_exceeded(self.quota.as_ref().is_some_and(Quota::is_exceeded));
             data_plane.store.judge_unreadable(self.membership.me());
+            data_plane.tick_health(cx);
             data_plane.flush(cx);
         }
         if let Stage::Closing(limit) = self.stage {
@@ -414,7 +415,6 @@ impl PeerState {
         }
         if let Some(data_plane) = &mut self.data_plane {
             data_plane.tick(cx);
-            data_plane.tick_health(cx);
         }
         while let Some(arrival) = self.parking.take_overdue(cx.now) {
             self.on_arrival(cx, arrival);
