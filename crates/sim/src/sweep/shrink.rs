@@ -7,6 +7,8 @@ use selvedge_types::Duration;
 
 /// Any change shifts the schedule, so each smaller scenario gets a few seeds to fail on.
 const SEEDS_PER_TRY: u64 = 8;
+/// One fault less helps a reader most, so it gets more.
+const SEEDS_PER_FAULT: u64 = 32;
 const MOST_PASSES: usize = 4;
 
 type Change<T> = fn(&mut T);
@@ -100,7 +102,9 @@ pub fn shrink(simulator: &Simulator, scenario: &Scenario, seed: u64) -> Result<S
         }
         // A change may make the scenario invalid, and then it simply does not fail.
         let fails = |&seed: &u64| broken(&smaller, seed).is_ok_and(|first| first == Some(promise));
-        let seeds = (0..SEEDS_PER_TRY).into_par_iter().map(|offset| seed.wrapping_add(offset));
+        let has_fewer_faults = smaller.faults.len() < best.faults.len();
+        let tries = if has_fewer_faults { SEEDS_PER_FAULT } else { SEEDS_PER_TRY };
+        let seeds = (0..tries).into_par_iter().map(|offset| seed.wrapping_add(offset));
         seeds.find_first(fails).map(|failing| (*best, seed) = (smaller, failing)).is_some()
     };
     for _ in 0..MOST_PASSES {
