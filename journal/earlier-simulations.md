@@ -15,7 +15,7 @@ Each figure is of the build that it names, or of the one that brought the mechan
 | Full power cut: without an owner | 1.7 s | 31 to 35 s | 16.8 s | 4.3 to 5.7 s | 4.2 s |
 | Failed requests | | 96,000 to 101,000 | 31,000 | 82 to 1,303 | 194 |
 
-`lanternway-shared-hosts.toml` mirrors [1,000 machines](earlier-cluster-runs.md#on-1000-machines), with dearer packets and `queue_ms`. Those two were not fitted. It has 60 clients where the live run had 317, which makes [gaps](../docs/overload.md#crowds) work better. These are seed 1, cut to 35 s of load.
+`lanternway-shared-hosts.toml`, as it was then, mirrors [1,000 machines](earlier-cluster-runs.md#on-1000-machines), with dearer packets and `queue_ms`. Those two were not fitted. It has 60 clients where the live run had 317, which makes [gaps](../docs/overload.md#crowds) work better. These are seed 1, cut to 35 s of load.
 
 | | Live, `56a546a` | Simulated, `e46daae` | Simulated with gaps, `82a49dd`; not run live |
 |---|---|---|---|

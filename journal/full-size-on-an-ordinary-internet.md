@@ -33,7 +33,7 @@ The first run had slow start, and still nearly every request of the returning si
 - **Late requests stood ahead of fresh ones.** After an outage, a caller's queue of chunks held ten seconds of them, and new reads were refused as if the line were full.
   Fresh ones now go first. In a simulated cut of a thin line, failures fell from 463 to 2 (`216ed5f`).
 
-We have not found out why one view takes 7 s. The simulator, with the default hosts, takes under one.
+[Later work](starved-hosts.md#one-view-after-a-sites-return) explains part of the 7 s to one view.
 
 ## Where the simulator disagreed
 
@@ -58,4 +58,4 @@ We guessed that overloaded peers made it worse by leaving their trunks, since di
 | And give each end 150 ms more | 42,984 | 15.1 s |
 | And seek no detours, and spare no overloaded end | 147,780 | 72 s |
 
-So a miss must get cheaper first. [The cost of forwarding](cost-of-forwarding.md) has what was tried.
+We concluded that a miss must get cheaper first. [The cause was elsewhere](starved-hosts.md), and the run now passes.

@@ -82,7 +82,7 @@ took 50 s to reach one view, and with free handshakes 0.6 s. One host opened abo
 The searches are sparing from 33 members. With 129 as the threshold, `housekeeping-outruns-a-host.toml`, which has 116, missed its 30 s in 4 of 32 seeds. Now none of 256 seeds misses it: the slowest takes 29.8 s, and the next 19.1 s.
 
 Without the rest between views, the median was 8 s longer. Sparing searches at all times raised the p99 of `partial-cuts.toml` from 0.16 s to 3.8 s, hence the last row.
-Leaving out an overloaded peer's pings of trunk ends changed nothing, and was dropped. **The limit of 30 s is still missed by four of the six.** The largest part left is the links to judges and relays.
+Leaving out an overloaded peer's pings of trunk ends changed nothing, and was dropped. **The limit of 30 s is still missed by four of the six.** The largest part left is the links to judges and relays. [Later changes](starved-hosts.md#seed-24885546) took that to two.
 
 ## What is left
 
