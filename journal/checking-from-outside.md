@@ -183,3 +183,7 @@ The counts include the read-back, and a courier's append counts also as the put 
 
 In the one that failed, a peer that was told to leave had not left after 60 s (`replace`, seed 310, five peers). No answer was wrong and no write was lost.
 The record shows no starvation, but [a window of repair that stayed shut](flow-control.md#a-window-that-never-opened-again).
+
+With the episodes of budgets and NAT, 20 of 21 fabrics passed with `couriers` and seed 4. In the other, all five peers' syncs on loop devices took seconds for 25 s, and one owed write timed out.
+With seed 5, half of the fabrics ran, and 10 of 11 passed. In the other, bytes that had been taken down stayed in a cache's file, though none was served.
+`bad-caches` had cut a file short under its peer, so later chunks lay elsewhere than the index said, and eviction copied the bytes forward under a neighbour's name. It now checks what it copies.

@@ -173,3 +173,15 @@ fn erasing_a_chunk_keeps_its_neighbours() {
     home.rest();
     assert_eq!(home.hits(0..100), 99);
 }
+
+/// A file that is cut short while it is written leaves bytes where the index has another chunk.
+#[test]
+fn erased_bytes_are_not_copied_under_a_neighbours_name() {
+    let (mut home, (hash, body)) = (Home::new(1, 2000), chunk(0));
+    home.hits(0..10);
+    home.cache.insert(home.bench.now, chunk(10).0, body.clone());
+    home.rest();
+    home.cache.erase(hash);
+    home.rest();
+    assert!(!home.has_on_disk(&body[..32]));
+}
