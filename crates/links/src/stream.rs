@@ -34,6 +34,12 @@ pub fn dial(address: SocketAddr) -> Dial {
     })
 }
 
+pub struct Segments {
+    /// The size of a full one.
+    pub bytes: u32,
+    pub retransmitted: u32,
+}
+
 /// An open connection.
 pub struct Stream {
     socket: TcpStream,
@@ -90,9 +96,10 @@ impl Stream {
         Poll::Ready(Ok(first == [crate::probes::PROBE]))
     }
 
-    /// How many packets TCP has sent again.
-    pub fn retransmitted(&self) -> io::Result<u32> {
-        Ok(crate::socket::tcp_info(&self.socket)?.tcpi_total_retrans)
+    /// What TCP has found of the path so far.
+    pub fn segments(&self) -> io::Result<Segments> {
+        let info = crate::socket::tcp_info(&self.socket)?;
+        Ok(Segments { bytes: info.tcpi_snd_mss, retransmitted: info.tcpi_total_retrans })
     }
 
     /// The bare socket, which the runtime no longer watches.

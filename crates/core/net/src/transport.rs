@@ -18,6 +18,21 @@ const STEADY_FRAMES: u8 = 8;
 /// under 1% of requests, even by TCP.
 pub const LOSSLESS_PACKETS: u32 = 2000;
 
+/// A TCP segment of this size is a jumbo frame.
+const JUMBO_BYTES: u32 = 8000;
+/// So few losses say nothing of a path.
+const CHANCE_LOSSES: u32 = 16;
+
+/// Whether a distant link is better left on TCP, which has sent `retransmitted` of its segments
+/// again, while carrying what would fill so many ordinary `packets`.
+///
+/// QUIC's packets never pass 1,500 bytes. Where TCP's are far larger, its first window is large too,
+/// and it takes a fraction of the CPU.
+pub fn suits_tcp(segment_bytes: u32, retransmitted: u32, packets: u64) -> bool {
+    let losses = u64::from(retransmitted.saturating_sub(CHANCE_LOSSES));
+    segment_bytes >= JUMBO_BYTES && losses * u64::from(LOSSLESS_PACKETS) <= packets
+}
+
 /// The most that a TCP socket is given at a time, and that the kernel holds unsent.
 pub const MOST_SOCKET_BYTES: usize = 256 << 10;
 const LEAST_SOCKET_BYTES: usize = 4 << 10;
@@ -81,5 +96,18 @@ impl Usage {
     /// carry upkeep, for which nobody waits.
     pub fn is_worth_quic(self) -> bool {
         self.0 >= STEADY_FRAMES
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_path_with_jumbo_frames_and_little_loss_stays_on_tcp() {
+        assert!(!suits_tcp(1448, 0, 1_000_000));
+        assert!(suits_tcp(8948, 0, 0) && suits_tcp(8948, CHANCE_LOSSES, 0));
+        assert!(suits_tcp(8948, 400, 1_000_000));
+        assert!(!suits_tcp(8948, 600, 1_000_000));
     }
 }

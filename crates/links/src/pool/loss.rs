@@ -1,8 +1,9 @@
 //! Whether a link loses packets.
 
 use super::link::{Link, Socket};
+use crate::stream::Segments;
 use selvedge_net::congestion::PACKET_BYTES;
-use selvedge_net::transport::LOSSLESS_PACKETS;
+use selvedge_net::transport::{LOSSLESS_PACKETS, suits_tcp};
 use std::time::{Duration, Instant};
 
 /// The losses are looked at after so many packets. A trunk that is passed by carries few.
@@ -18,12 +19,23 @@ pub struct LossCheck {
     clean: u32,
     /// How many TCP had sent again by the last check.
     retransmitted: u32,
+    /// About how many packets had been sent by then.
+    checked: u64,
     lossless_until: Option<Instant>,
+    /// Whether the link has no use for QUIC.
+    pub suits_tcp: bool,
 }
 
 impl LossCheck {
     pub fn is_lossless(&self, now: Instant) -> bool {
         self.lossless_until.is_some_and(|until| now < until)
+    }
+
+    /// Takes TCP's account of the path, and says whether nothing was lost since the last.
+    pub fn on_segments(&mut self, Segments { bytes, retransmitted }: Segments) -> bool {
+        self.checked += u64::from(self.unchecked);
+        self.suits_tcp = suits_tcp(bytes, retransmitted, self.checked);
+        retransmitted == std::mem::replace(&mut self.retransmitted, retransmitted)
     }
 
     fn on_checked(&mut self, now: Instant, is_clean: bool) {
@@ -40,9 +52,9 @@ impl Link {
         if self.loss.unchecked >= CHECK_PACKETS && self.outbox.bytes() == 0 {
             let is_clean = match (self.quic.as_ref().filter(|it| it.is_ready()), &self.socket) {
                 (Some(quic), _) => quic.random_loss() * f64::from(LOSSLESS_PACKETS) < 1.0,
-                (None, Socket::Open(stream)) => stream.retransmitted().is_ok_and(|total| {
-                    total == std::mem::replace(&mut self.loss.retransmitted, total)
-                }),
+                (None, Socket::Open(stream)) => {
+                    stream.segments().is_ok_and(|segments| self.loss.on_segments(segments))
+                }
                 _ => false,
             };
             self.loss.on_checked(now, is_clean && self.emulated.path.loss_ppm == 0);

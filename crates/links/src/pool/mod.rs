@@ -57,8 +57,8 @@ pub struct Limits {
     pub lane_bytes: usize,
     /// The most that may wait in all links. Beyond that only short queues take frames.
     pub queued_bytes: usize,
-    /// A link with at least this round trip adds a QUIC connection once it has a use for one.
-    pub quic_from: Duration,
+    /// Whether even links that TCP suits add QUIC, as tests on loopback need.
+    pub quic_everywhere: bool,
 }
 
 impl Limits {
@@ -81,7 +81,7 @@ impl Default for Limits {
             idle: Duration::from_secs(600),
             lane_bytes: 128 << 20,
             queued_bytes: 512 << 20,
-            quic_from: selvedge_net::transport::DISTANT,
+            quic_everywhere: false,
         }
     }
 }

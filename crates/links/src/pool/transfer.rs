@@ -110,8 +110,10 @@ impl Links {
                 Ok(None) => {}
                 Ok(Some(Received::Frame(frame))) => self.deliver(key, frame)?,
                 Ok(Some(Received::Signal(Signal::Hello(hello)))) => {
-                    self.links[key].is_distant = stream.round_trip >= self.limits.quic_from;
+                    self.links[key].is_distant = self.limits.quic_everywhere
+                        || stream.round_trip >= selvedge_net::transport::DISTANT;
                     self.links[key].first_window = stream.first_window;
+                    self.links[key].loss.on_segments(stream.segments()?);
                     self.greet(key, &stream.tls, hello)
                 }
                 Ok(Some(Received::Signal(Signal::Removed(by)))) => {

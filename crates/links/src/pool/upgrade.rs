@@ -1,8 +1,8 @@
 //! Adding a QUIC connection to a link, and moving frames through it.
 
-use super::Links;
 use super::link::{Link, Phase};
 use super::transfer::THROTTLE_BYTES;
+use super::{Limits, Links};
 use crate::quic::{Connection, Owners};
 use crate::wake::Key;
 use crate::wire::{Signal, Ticket};
@@ -29,13 +29,21 @@ impl Owners for SlotMap<Key, Box<Link>> {
     }
 }
 
+impl Link {
+    fn wants_quic(&self, limits: &Limits) -> bool {
+        self.is_distant
+            && self.usage.is_worth_quic()
+            && (limits.quic_everywhere || !self.loss.suits_tcp)
+    }
+}
+
 impl Links {
     /// What is known of the link to `to`.
     pub fn quality(&self, to: Endpoint) -> Quality {
         let link = self.routes.get(&to).and_then(|&key| self.links.get(key));
         link.map_or_else(Quality::default, |link| {
             let has_quic = link.quic.as_ref().is_some_and(|quic| quic.is_ready());
-            let lacks_quic = link.is_distant && link.usage.is_worth_quic() && !has_quic;
+            let lacks_quic = link.wants_quic(&self.limits) && !has_quic;
             let is_lossless = link.loss.is_lossless(self.now);
             Quality { lacks_quic, is_lossless, first_window: link.first_window }
         })
@@ -91,7 +99,7 @@ impl Links {
         let link = &mut self.links[key];
         if let Some(Endpoint::Peer(to)) = link.endpoint
             && link.dialled
-            && link.usage.is_worth_quic()
+            && link.wants_quic(&self.limits)
             && link.phase == Phase::InUse
             && link.quic.is_none()
             && let Some(ticket) = link.ticket.take()

@@ -6,7 +6,6 @@ use selvedge_types::Rng;
 use selvedge_types::net::{LinkEvent, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 
 const ALL: u64 = 100;
@@ -47,7 +46,7 @@ async fn proxy(target: SocketAddr, percent: Arc<AtomicU64>) -> SocketAddr {
 /// Two peers that take each other for distant, and the second one's own address.
 async fn distant_pair(percent: &Arc<AtomicU64>) -> (End, End, SocketAddr) {
     let (authority, limits) =
-        (Authority::generate().unwrap(), Limits { quic_from: Duration::ZERO, ..Limits::default() });
+        (Authority::generate().unwrap(), Limits { quic_everywhere: true, ..Limits::default() });
     let (listener, _) = bind().await;
     let hidden = listener.local_addr().unwrap();
     let address = proxy(hidden, percent.clone()).await;
