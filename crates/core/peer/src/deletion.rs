@@ -4,7 +4,7 @@
 //! of a slot until it has compared that slot with its other holders.
 
 use crate::home::Home;
-use crate::local_store::{Heeded, LocalStore};
+use crate::local_store::{Heeded, LocalStore, Slot};
 use alloc::collections::BTreeSet;
 use selvedge_chunks::Presence;
 use selvedge_types::request::Refusal;
@@ -130,17 +130,12 @@ fn is_known_clean(store: &LocalStore, slot: SlotId) -> bool {
 
 /// A slot that is refilled while holders are missing may get bodies that only those knew to be taken down.
 pub fn suspect_refills(cx: &mut Cx, store: &mut LocalStore, entered: &[SlotId]) {
-    let LocalStore { view, chunks, slots, replicas, .. } = store;
-    for &slot in entered.iter().filter(|_| view.takedowns() > 0) {
-        let is_refill = slots.get(slot).is_some_and(|held| {
-            held.trust_level == TrustLevel::Blank && !held.config.missing.is_empty()
-        });
-        if is_refill {
+    for &slot in entered {
+        let is_refill =
+            |held: &Slot| held.trust_level == TrustLevel::Blank && !held.config.missing.is_empty();
+        if store.view.takedowns() > 0 && store.slots.get(slot).is_some_and(is_refill) {
             cx.mark("refill-may-lack-takedowns");
-            slots.suspect(slot);
-            if replicas.takedowns() != Heeded::default() {
-                replicas.record_takedowns(Heeded::default(), chunks.extent());
-            }
+            store.suspect(slot);
         }
     }
 }

@@ -252,7 +252,8 @@ impl AntiEntropy {
         from: PeerId,
         report: Report,
     ) {
-        let Report { slot, epoch, copy, same_chunks, logs, fences, after, until } = report;
+        let Report { slot, epoch, copy, same_chunks, is_suspect, logs, fences, after, until } =
+            report;
         let current = store.slots.get(slot).is_some_and(|held| held.config.epoch == epoch);
         // This answers an earlier question. The present one will now never be asked, and it might
         // have shown the member that it lacks something.
@@ -271,6 +272,10 @@ impl AntiEntropy {
             *peer == from && matches!(progress, Progress::Asked(_) | Progress::Listed)
         };
         let Some((_, progress)) = round.sources.iter_mut().find(asked) else { return };
+        // This disk may have lost the very record that would keep such a chunk out.
+        if is_suspect && !same_chunks && store.trusted_slot(slot).is_none() {
+            store.suspect(slot);
+        }
         for fence in &fences {
             store.replicas.raise_fence(slot, fence);
         }

@@ -46,6 +46,8 @@ pub struct Report {
     pub epoch: ViewVersion,
     pub copy: CopyState,
     pub same_chunks: bool,
+    /// Whether the member may have chunks whose takedowns it has missed.
+    pub is_suspect: bool,
     /// Each role's seal and last place.
     pub logs: Vec<(RoleId, Generation, Pos)>,
     pub fences: Vec<Fence>,
@@ -106,8 +108,9 @@ pub fn answer(
         let (copy, same_chunks) =
             (CopyState::own(store, slot, held), store.chunks.summary(slot) == chunks);
         let (logs, fences, after) = (Vec::new(), Vec::new(), after.clone());
+        let is_suspect = store.slots.is_suspect(slot);
         let mut report =
-            Report { slot, epoch, copy, same_chunks, logs, fences, after, until: None };
+            Report { slot, epoch, copy, same_chunks, is_suspect, logs, fences, after, until: None };
         let same_roles = store.replicas.digest(slot) == roles;
         if !same_roles {
             list(store, &mut report);
@@ -139,7 +142,17 @@ pub fn disclaim(cx: &mut Cx, store: &LocalStore, from: PeerId, message: AntiEntr
     let copy = CopyState { trust_level: TrustLevel::Blank, caught_up_in: ViewVersion(0) };
     let report = |Question { slot, epoch, after, .. }| {
         let (logs, fences) = (Vec::new(), Vec::new());
-        Report { slot, epoch, copy, same_chunks: true, logs, fences, after, until: None }
+        Report {
+            slot,
+            epoch,
+            copy,
+            same_chunks: true,
+            is_suspect: false,
+            logs,
+            fences,
+            after,
+            until: None,
+        }
     };
     let reports = questions.into_iter().filter(is_current).map(report).collect();
     store.send(cx, from, Lane::Data, &AntiEntropyMessage::Reports(reports, Some(number)));

@@ -263,6 +263,14 @@ impl LocalStore {
         self.slots.get(slot).map_or_else(|| self.view.slot(slot).epoch, |held| held.config.epoch)
     }
 
+    /// The slot may get bodies that have been taken down, which a restart must not forget.
+    pub fn suspect(&mut self, slot: SlotId) {
+        self.slots.suspect(slot);
+        if self.replicas.takedowns() != Heeded::default() {
+            self.replicas.record_takedowns(Heeded::default(), self.chunks.extent());
+        }
+    }
+
     pub fn holds(&self, hash: &Hash) -> bool {
         self.chunks.lookup(hash) == Presence::Held
     }
