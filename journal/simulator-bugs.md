@@ -219,7 +219,7 @@ A router test passed if answers of two epochs were counted. With all four narrow
 | A peer stays on an old view. | It was down, and cut from all but a peer behind NAT, which had no reason to dial it. | Those dial members that are down (`down-peer-reaches-only-nat`). |
 | A peer keeps the bytes of a chunk that is taken down. | Its name had rotted in the cache's index, so the takedown did not find them. | Index entries have a checksum, and a segment with a bad one is rewritten (`cached-name-rots`). |
 
-Seed 1056985 left roles of an incomplete slot without an owner for 30 s. Unrelated changes made it pass, and its cause was not found.
+Seed 1056985 left roles of an incomplete slot without an owner for 30 s, and unrelated changes made it pass. It has the marks of [the slow moves below](#roles-without-an-owner-and-health), but that was not confirmed.
 
 ## Peers that never catch up, or are never admitted
 
@@ -249,7 +249,7 @@ Every role that waited over 30 s was in an incomplete slot, which takes its hold
 | A role waits for such a repair. | It yielded to a download on its line. After the fix above it still crawled for 16 s in each of two moves. | A peer fetches in the foreground while an incomplete slot lacks bodies (`refill-yields-to-a-download`). |
 | Moves that take a second begin 10 s apart. | The proposer rested 3 s for a laggard, and the planner took that for a slow view and waited five times as long. | A view is timed from its bid (`rest-is-taken-for-overload`). |
 | A mended copy counts as behind for ever. | The only holder of the newer record was rolled back. | A lag ends when its source leaves the slot or restarts (`lag-behind-a-lost-record`). |
-| Nobody names a holder that lacks a chunk. | The next holder in the ring could not read its own copy, and so waited for no receipt. | It waits all the same (`watcher-cannot-read-its-chunk`). |
+| Nobody names a holder that lacks a chunk. | The next holder in the ring could not read its own copy, and so waited for no receipt. | It waits all the same (`watcher-cannot-read-its-chunk`). At first it also did for a pin that every disk had refused, and so for ever (`receipt-for-a-refused-pin`). |
 | The same. | The one holder that waited for the receipt left with a move. | Holders compare as soon as a move ends (`watcher-leaves-with-a-move`). |
 
 Two refused read-backs were the simulator's own: a client's only seed outside NAT left before it was dialled, and every peer that was left was behind NAT.
