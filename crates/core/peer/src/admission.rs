@@ -262,7 +262,7 @@ mod tests {
     }
 
     #[test]
-    fn the_backlog_of_a_pause_raises_no_bar() {
+    fn the_backlog_of_a_pause_raises_no_threshold() {
         let mut plant = Plant::new();
         plant.run(1000, 80);
         (plant.now_ms, plant.queued_us) = (5000, 3_200_000);

@@ -1,9 +1,9 @@
 //! Keeps a crowd of callers from sending more packets than the peer's machine can pay for.
 //!
 //! A machine pays for a packet before the peer can refuse what is in it, and pays little more for
-//! one with several requests. So the peer publishes a gap on every frame, and each caller leaves
-//! that much time between its packets. Those who ask one role often turn to gatherers instead, and
-//! the least gap then stays for as long as they are needed.
+//! one with several requests. So the peer publishes a send interval on every frame, and each caller
+//! leaves that much time between its packets. Those who ask one role often turn to gatherers
+//! instead, and the least interval then stays for as long as they are needed.
 
 use crate::delay_probe::DelayProbe;
 use arrayvec::ArrayVec;
@@ -11,22 +11,23 @@ use selvedge_types::net::{Endpoint, LONGEST_SEND_INTERVAL};
 use selvedge_types::{Cx, Duration, Time, is_shorter};
 use selvedge_view::View;
 
-/// The gap is adjusted this often.
+/// The interval is adjusted this often.
 const PERIOD: Duration = Duration::from_millis(50);
 /// This many callers are no crowd, since a busy one's requests share packets anyway.
 const FEW: usize = 16;
 /// Packets that come less often than this are not what makes a machine late.
 const HARMLESS_SPACING: Duration = Duration::from_millis(3);
-/// The gap widens while frames wait longer than this.
+/// The interval widens while frames wait longer than this.
 const LONGEST_DELAY: Duration = Duration::from_millis(20);
 /// What each period adds to it then, besides a tenth.
 const STEP: Duration = Duration::from_millis(8);
 /// A shorter one is not published, so that a brief delay changes nothing.
-const LEAST_GAP: Duration = Duration::from_millis(40);
+const LEAST_INTERVAL: Duration = Duration::from_millis(40);
 /// A long delay raises it at once, but no further than this.
 const LONGEST_LEAP: Duration = Duration::from_millis(600);
-const _: () =
-    assert!(is_shorter(LEAST_GAP, LONGEST_LEAP) && is_shorter(LONGEST_LEAP, LONGEST_SEND_INTERVAL));
+const _: () = assert!(
+    is_shorter(LEAST_INTERVAL, LONGEST_LEAP) && is_shorter(LONGEST_LEAP, LONGEST_SEND_INTERVAL)
+);
 /// A peer whose frames wait this long, or that runs this seldom, is starved or was paused.
 const STARVED: Duration = Duration::from_millis(200);
 
@@ -70,21 +71,22 @@ pub struct IngressPacer {
     delay: Duration,
     /// Periods in a row without a delay.
     clear: u32,
-    gap: Duration,
+    interval: Duration,
 }
 
 impl IngressPacer {
     /// The time that callers leave between packets. It is zero unless the machine is overloaded.
     /// A starved peer adjusts it seldom, so a frame that has `waited` long raises it meanwhile.
-    pub fn gap(&self, waited: Duration) -> Duration {
+    pub fn send_interval(&self, waited: Duration) -> Duration {
         let is_starved = self.is_crowded && waited > STARVED;
-        let gap = if is_starved { self.gap.max(waited.min(LONGEST_LEAP)) } else { self.gap };
-        if gap < LEAST_GAP { Duration::ZERO } else { gap }
+        let interval =
+            if is_starved { self.interval.max(waited.min(LONGEST_LEAP)) } else { self.interval };
+        if interval < LEAST_INTERVAL { Duration::ZERO } else { interval }
     }
 
-    /// How long frames wait, if the longest gap has not been enough.
+    /// How long frames wait, if the longest interval has not been enough.
     pub fn stubborn_delay(&self) -> Duration {
-        if self.gap == LONGEST_SEND_INTERVAL { self.delay } else { Duration::ZERO }
+        if self.interval == LONGEST_SEND_INTERVAL { self.delay } else { Duration::ZERO }
     }
 
     pub fn on_request(&mut self, from: Endpoint) {
@@ -118,11 +120,12 @@ impl IngressPacer {
         if core::mem::take(&mut self.gathered_packets) >= GATHERED_PACKETS {
             self.gathered_periods = (GATHERED_FOR.as_millis() / PERIOD.as_millis()) as u32;
             if gathered_requests >= GATHERED_FLOOD && passed < 2 * PERIOD {
-                self.gap = self.gap.max(LEAST_GAP);
+                self.interval = self.interval.max(LEAST_INTERVAL);
             }
         }
         if cx.rare("crowd-without-cause") {
-            (self.is_crowded, self.gap) = (true, cx.rng.between(Duration::ZERO, 3 * LEAST_GAP));
+            (self.is_crowded, self.interval) =
+                (true, cx.rng.between(Duration::ZERO, 3 * LEAST_INTERVAL));
         }
         // Old pongs, and those that waited for a pause of this peer, say nothing about the queue.
         if passed > STARVED || !self.is_crowded {
@@ -144,21 +147,22 @@ impl IngressPacer {
             self.clear = 0;
             // A queue that is shrinking needs no more help.
             if delay >= before - before / 8 {
-                // Callers refuse at the longest gap, so the last of the way takes a few seconds.
-                let step = (self.gap / 10 + STEP)
-                    .min((LONGEST_SEND_INTERVAL - self.gap) / APPROACH_PARTS + STEP / 4);
-                self.gap = (self.gap + step * periods.min(8))
+                // Callers refuse at the longest interval, so the last of the way takes a few
+                // seconds.
+                let step = (self.interval / 10 + STEP)
+                    .min((LONGEST_SEND_INTERVAL - self.interval) / APPROACH_PARTS + STEP / 4);
+                self.interval = (self.interval + step * periods.min(8))
                     .clamp(lasting.min(LONGEST_LEAP), LONGEST_SEND_INTERVAL);
             }
-        } else if self.gathered_periods > 0 && !self.gap.is_zero() {
-            // The gap was for callers that have since left, and would be back without one.
-            self.gap = (self.gap - self.gap / 8).max(LEAST_GAP);
+        } else if self.gathered_periods > 0 && !self.interval.is_zero() {
+            // The interval was for callers that have since left, and would be back without one.
+            self.interval = (self.interval - self.interval / 8).max(LEAST_INTERVAL);
         } else {
             // Slowly while the crowd lasts, since a machine tips over soon after it is first late.
             let most = if self.is_crowded { MOST_CLEAR_IN_CROWD } else { MOST_CLEAR };
             self.clear = (self.clear + periods).min(most);
-            let step = self.gap * self.clear / DECAY_PARTS + LEAST_DECAY;
-            self.gap = self.gap.saturating_sub(step * periods);
+            let step = self.interval * self.clear / DECAY_PARTS + LEAST_DECAY;
+            self.interval = self.interval.saturating_sub(step * periods);
         }
     }
 }
@@ -167,15 +171,15 @@ impl IngressPacer {
 mod tests {
     use super::*;
 
-    /// Runs for `seconds` with this delay, and returns the gap in milliseconds.
+    /// Runs for `seconds` with this delay, and returns the interval in milliseconds.
     fn run(ingress_pacer: &mut IngressPacer, seconds: f32, delay_ms: u64) -> u128 {
         (0..(seconds * 20.0) as u32)
             .for_each(|_| ingress_pacer.adjust(Duration::from_millis(delay_ms), 1));
-        ingress_pacer.gap(Duration::ZERO).as_millis()
+        ingress_pacer.send_interval(Duration::ZERO).as_millis()
     }
 
     #[test]
-    fn only_a_lasting_delay_under_a_crowd_makes_a_gap_and_it_wears_off() {
+    fn only_a_lasting_delay_under_a_crowd_makes_a_send_interval_and_it_wears_off() {
         let mut ingress_pacer = IngressPacer::default();
         assert_eq!(run(&mut ingress_pacer, 5.0, 500), 0);
         assert_eq!(run(&mut ingress_pacer, 1.0, 0), 0);

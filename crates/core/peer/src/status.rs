@@ -301,7 +301,7 @@ impl PeerState {
             behind_nat: reach.is_behind_nat,
             relays,
             peers_behind_nat: reach.peers_behind_nat,
-            gap_ms: self.ingress_pacer.gap(Duration::ZERO).as_millis() as u32,
+            gap_ms: self.ingress_pacer.send_interval(Duration::ZERO).as_millis() as u32,
             shedding_percent: (u32::from(self.admission.shed_below()) * 100).div_ceil(1 << 16),
             counters: self.counters,
             not_ready_because: Some(NO_MAJORITY.into()),

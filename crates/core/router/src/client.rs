@@ -237,18 +237,18 @@ impl Core {
     /// soon as it has reached this site. Returns when to ask again.
     fn subscribe(&mut self, cx: &mut Cx) -> Time {
         let has_view = self.follower.view().is_some();
-        let worried = self.router.is_waiting_for_view(cx.now);
-        let gap = match (has_view, worried) {
+        let wants_newer_view = self.router.is_waiting_for_view(cx.now);
+        let interval = match (has_view, wants_newer_view) {
             (false, _) => SEED_INTERVAL * self.asks.clamp(1, 8) as u32,
             (true, true) => WORRIED_INTERVAL,
             (true, false) if self.router.in_flight() > 0 => CALM_INTERVAL,
             (true, false) => return Time::NEVER,
         };
-        if let Some(due) = self.asked.map(|asked| asked + gap).filter(|&due| due > cx.now) {
+        if let Some(due) = self.asked.map(|asked| asked + interval).filter(|&due| due > cx.now) {
             return due;
         }
         // A view may be so old that only the seeds are left of it.
-        let peer = if !has_view || (worried && self.asks % 4 == 3) {
+        let peer = if !has_view || (wants_newer_view && self.asks % 4 == 3) {
             let turn = self.first_seed + if has_view { self.asks / 4 } else { self.asks };
             turn.checked_rem(self.seeds.len()).map(|index| Endpoint::Peer(self.seeds[index]))
         } else {
@@ -258,6 +258,6 @@ impl Core {
             self.follower.ask(cx, peer);
         }
         (self.asks, self.asked) = (self.asks + 1, Some(cx.now));
-        cx.now + gap
+        cx.now + interval
     }
 }

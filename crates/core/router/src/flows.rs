@@ -21,7 +21,7 @@ pub(crate) struct Flows {
 
 /// What one operation adds to those counts.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Claims {
+pub(crate) struct Reservations {
     pub waits: bool,
     pub unstored: u32,
     pub via: Option<PeerId>,
@@ -101,13 +101,13 @@ impl Flows {
     }
 
     /// Brings what one operation `counted` for up to date.
-    pub fn recount(&mut self, counted: &mut Claims, claims: Claims) {
-        let old = core::mem::replace(counted, claims);
-        self.waiting = self.waiting + usize::from(claims.waits) - usize::from(old.waits);
+    pub fn recount(&mut self, counted: &mut Reservations, reservations: Reservations) {
+        let old = core::mem::replace(counted, reservations);
+        self.waiting = self.waiting + usize::from(reservations.waits) - usize::from(old.waits);
         self.unstored_bytes =
-            self.unstored_bytes + u64::from(claims.unstored) - u64::from(old.unstored);
-        if old.via != claims.via {
-            claims.via.into_iter().for_each(|via| *self.spreads.entry(via).or_default() += 1);
+            self.unstored_bytes + u64::from(reservations.unstored) - u64::from(old.unstored);
+        if old.via != reservations.via {
+            reservations.via.into_iter().for_each(|via| *self.spreads.entry(via).or_default() += 1);
             old.via.into_iter().for_each(|via| *self.spreads.entry(via).or_insert(1) -= 1);
             self.spreads.retain(|_, count| *count > 0);
         }

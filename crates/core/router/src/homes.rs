@@ -39,7 +39,7 @@ const FILE_READS: u8 = 3;
 /// and passing it over costs the site's line about as long.
 pub(crate) const FILE_TIMEOUT: Duration = Duration::from_millis(80);
 
-/// A peer's claim to be a chunk's home. It depends on no view, and no two peers tie.
+/// A peer's score as a chunk's home. It depends on no view, and no two peers tie.
 pub(crate) fn score(hash: &Hash, peer: PeerId) -> u64 {
     let key = u64::from_le_bytes(hash.0.as_chunks().0[3]);
     let mixed = (key ^ u64::from(peer.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15);

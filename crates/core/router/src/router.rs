@@ -1,7 +1,7 @@
 //! The table of unfinished operations, and their timers.
 
 use crate::Tuning;
-use crate::flows::{Claims, Flows};
+use crate::flows::{Flows, Reservations};
 use crate::gathering::{Consignment, Gatherer, Known, Read};
 use crate::health::Health;
 use crate::homes::Homes;
@@ -66,7 +66,7 @@ pub struct Router {
     timers: BinaryHeap<Reverse<(Time, u64)>>,
     broken: Vec<PeerId>,
     next_sweep: Time,
-    worried_until: Time,
+    wants_view_until: Time,
     majority: bool,
     /// The newest view in which one of its orders was found. Its own may be older.
     ordered: ViewVersion,
@@ -98,7 +98,7 @@ impl Router {
             timers: BinaryHeap::new(),
             broken: Vec::new(),
             next_sweep: Time(0),
-            worried_until: Time(0),
+            wants_view_until: Time(0),
             majority: true,
             ordered: ViewVersion(0),
             health,
@@ -174,12 +174,12 @@ impl Router {
         let mut contacts = Contacts::new(id, cx.now);
         if OpId::request(id, 0).is_gathered() {
             // It answers many readers for the price of one.
-            contacts.claim.priority = u16::MAX;
+            contacts.precedence.priority = u16::MAX;
         }
 
-        let (caller, wake, claims) = (Some(op), Time::NEVER, Claims::default());
-        let mut op = Box::new(Op { caller, claims, wake, bytes, task, contacts });
-        self.flows.recount(&mut op.claims, op.task.claims(cx.probe, false));
+        let (caller, wake, reservations) = (Some(op), Time::NEVER, Reservations::default());
+        let mut op = Box::new(Op { caller, reservations, wake, bytes, task, contacts });
+        self.flows.recount(&mut op.reservations, op.task.reservations(cx.probe, false));
         self.ops.insert(id, op);
         self.step(cx, id, Task::drive);
     }
@@ -386,7 +386,7 @@ impl Router {
 
     /// Whether an operation is overdue, refused or without an owner, so that a newer view may help.
     pub fn is_waiting_for_view(&self, now: Time) -> bool {
-        now < self.worried_until && !self.ops.is_empty()
+        now < self.wants_view_until && !self.ops.is_empty()
     }
 
     /// What this router has done.
@@ -441,18 +441,18 @@ impl Router {
                 queued_for_peers: &mut self.queued_for_peers,
                 retry_budget: &mut self.retry_budget,
                 crowd,
-                was_queued: op.claims.waits,
+                was_queued: op.reservations.waits,
                 id,
                 stores: matches!(op.task, Task::Put(_)),
                 wake,
-                worried: false,
+                wants_newer_view: false,
                 majority: self.majority,
                 ordered: &mut self.ordered,
             };
             if let Some(outcome) = pass(&mut op.task, &mut run) {
                 return self.finish(cx, id, outcome);
             }
-            let Run { is_queued, settled, worried, .. } = run;
+            let Run { is_queued, settled, wants_newer_view, .. } = run;
             wake = run.wake;
             if op.contacts.moved > moved && op.task.is_on_behalf() {
                 self.moving.extend(op.caller.map(|caller| (caller, op.contacts.moved)));
@@ -465,15 +465,15 @@ impl Router {
                 self.lingering_bytes += op.bytes;
                 self.outcomes.extend(op.caller.take().map(|caller| (caller, outcome)));
             }
-            let claims = op.caller.map(|_| op.task.claims(cx.probe, is_queued));
-            self.flows.recount(&mut op.claims, claims.unwrap_or_default());
+            let reservations = op.caller.map(|_| op.task.reservations(cx.probe, is_queued));
+            self.flows.recount(&mut op.reservations, reservations.unwrap_or_default());
             if !is_queued {
                 self.flows.leave(id);
                 op.contacts.waited_until = None;
             }
-            if worried {
+            if wants_newer_view {
                 wake = wake.min(cx.now + WORRY_INTERVAL);
-                self.worried_until = cx.now + 2 * WORRY_INTERVAL;
+                self.wants_view_until = cx.now + 2 * WORRY_INTERVAL;
             }
         }
         // Waking early is harmless, and cheaper than moving a timer after every answer.
@@ -489,9 +489,9 @@ impl Router {
             if outcome.is_ok() {
                 self.retry_budget.give_back(op.contacts.taken);
             }
-            self.queued_for_peers -= usize::from(op.contacts.claim.waits > 0);
+            self.queued_for_peers -= usize::from(op.contacts.precedence.waits > 0);
             self.flows.leave(id);
-            self.flows.recount(&mut op.claims, Claims::default());
+            self.flows.recount(&mut op.reservations, Reservations::default());
             match op.caller {
                 Some(caller) => {
                     match self.view.as_ref().filter(|_| OpId::request(id, 0).is_gathered()) {

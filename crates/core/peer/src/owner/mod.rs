@@ -28,8 +28,8 @@ use selvedge_types::{
 };
 pub use turns::Work;
 
-/// How often records are sent in the gap that callers leave between their packets.
-const BATCHES_PER_GAP: u32 = 8;
+/// How often records are sent in the interval that callers leave between their packets.
+const BATCHES_PER_INTERVAL: u32 = 8;
 
 /// The rest of the peer, as an owner needs it.
 pub struct OwnerCx<'a> {
@@ -235,8 +235,8 @@ impl Owners {
             return;
         }
         // A crowded peer spares its replicas and itself packets, as its callers do.
-        self.next_batch =
-            cx.now + Duration::from_millis(cx.sender.send_interval_ms.into()) / BATCHES_PER_GAP;
+        self.next_batch = cx.now
+            + Duration::from_millis(cx.sender.send_interval_ms.into()) / BATCHES_PER_INTERVAL;
         while let Some(role) = self.shared.unsent.pop() {
             self.with(cx, ocx, &role, Activation::replicate);
         }

@@ -329,7 +329,7 @@ impl PeerState {
         self.admission.on_frame(cx.now, wait);
         let (shed_below, send_interval_ms) = (
             self.admission.shed_below(),
-            self.ingress_pacer.gap(cx.now - arrived).as_millis() as u16,
+            self.ingress_pacer.send_interval(cx.now - arrived).as_millis() as u16,
         );
         if shed_below > 0 && cx.sender.shed_below == 0 {
             let waited = wait.as_millis();

@@ -18,13 +18,15 @@ use selvedge_view::View;
 
 /// The most requests that may wait here, for their batch or for an answer.
 const MOST_WAITING: usize = 1 << 14;
-/// The most calls that a role's gatherers together have on their way. The owner's bar shrinks it.
+/// The most calls that a role's gatherers together have on their way. The owner's threshold shrinks
+/// it.
 const WINDOW: usize = 1 << 14;
 /// A call that has had no room in the window for this long is refused.
 const LONGEST_QUEUE: Duration = Duration::from_secs(4);
 /// A call that has had no answer in this time may have been lost, so a repeat of it is passed on.
 const CALL_LIFE: Duration = Duration::from_secs(3);
-/// Holders that are late in spite of their gatherers get this many batches in each of their gaps.
+/// Holders that are late in spite of their gatherers get this many batches in each of their send
+/// intervals.
 const BATCHES_PER_INTERVAL: u32 = 4;
 /// After so long without an answer, batches slow down and callers are told to be patient.
 const STALL: Duration = Duration::from_millis(250);
@@ -75,8 +77,8 @@ pub struct Known<'a> {
 }
 
 impl Known<'_> {
-    /// The longest gap that the role's holders have asked for.
-    fn gap(self, now: Time, role: &RoleId) -> Duration {
+    /// The longest interval that the role's holders have asked for.
+    fn send_interval(self, now: Time, role: &RoleId) -> Duration {
         let holders = self.view.slot(role.slot(self.view.slot_count())).up;
         holders
             .into_iter()
@@ -178,10 +180,12 @@ impl Gatherer {
                     departed.reads.push(Read { id, invocation: work.0.clone() });
                     self.passed.insert(id, (work, callers.unwrap_or_default()));
                 }
-                let gap = known.gap(cx.now, &name);
-                departed.unanswered.extend(role.owner.filter(|_| silence > CUT_AFTER + 4 * gap));
+                let interval = known.send_interval(cx.now, &name);
+                departed
+                    .unanswered
+                    .extend(role.owner.filter(|_| silence > CUT_AFTER + 4 * interval));
                 let wait = batch_interval(known.view)
-                    .max(gap / BATCHES_PER_INTERVAL)
+                    .max(interval / BATCHES_PER_INTERVAL)
                     .max(silence.saturating_sub(STALL).min(LONGEST_SEND_INTERVAL));
                 self.departures.entry(cx.now + wait).or_default().push(name.clone());
                 self.roles.insert(name, role);
@@ -243,7 +247,7 @@ impl Gatherer {
         }
         let response = match response {
             Response::Reply { generation, result } => {
-                let is_hot = !known.gap(cx.now, &work.0.role).is_zero();
+                let is_hot = !known.send_interval(cx.now, &work.0.role).is_zero();
                 Response::Gathered { generation, result, is_hot }
             }
             refused @ Response::Refused(_) => refused,

@@ -4,7 +4,7 @@ use super::choice::{Chooser, Pair, choose};
 use selvedge_types::{Duration, RoleId, SiteId, SlotConfig, Table, Time, ViewVersion};
 use selvedge_view::View;
 
-/// A role is hot once this many of a caller's requests have found its holders strained.
+/// A role is hot once this many of a caller's requests have found its holders overloaded.
 const STREAK: u8 = 3;
 /// It stays so for this long after the last sign of that.
 const MEMORY: Duration = Duration::from_secs(2);
@@ -35,8 +35,8 @@ pub struct HotRoles {
 }
 
 impl HotRoles {
-    /// Notes that operation `id` has found the role's holders strained.
-    pub fn on_strain(&mut self, now: Time, role: &RoleId, id: u64) {
+    /// Notes that operation `id` has found the role's holders overloaded.
+    pub fn on_overload(&mut self, now: Time, role: &RoleId, id: u64) {
         let record = self.roles.entry(role.clone()).or_default();
         let (newest, at) = record.newest;
         if id > newest {

@@ -34,7 +34,7 @@ impl Op {
         let Some(Obstacle { refusal, peer }) = &self.contacts.obstacle else {
             let cause = if self.contacts.has_moved() {
                 "the chunk stopped moving on its way"
-            } else if self.claims.waits {
+            } else if self.reservations.waits {
                 "nothing is moving on the line to its holders"
             } else {
                 "too few of the peers that it needs answered in time"

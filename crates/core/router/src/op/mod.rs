@@ -18,7 +18,7 @@ mod visit;
 
 pub(crate) use contacts::{Contacts, Run};
 
-use crate::flows::Claims;
+use crate::flows::Reservations;
 use alloc::format;
 use cause::Obstacle;
 use contacts::Heard;
@@ -47,7 +47,7 @@ pub(crate) enum Task {
 pub(crate) struct Op {
     /// `None` once it has had its outcome, while a write sends its last copy.
     pub caller: Option<OpId>,
-    pub claims: Claims,
+    pub reservations: Reservations,
     /// The time of its live entry in the router's timers.
     pub wake: Time,
     pub bytes: usize,
@@ -121,10 +121,10 @@ impl Task {
     }
 
     /// What it counts for among the router's bodies, until it has its outcome.
-    pub fn claims(&self, probe: &Probe, waits: bool) -> Claims {
-        let Task::Put(put) = self else { return Claims { waits, ..Claims::default() } };
+    pub fn reservations(&self, probe: &Probe, waits: bool) -> Reservations {
+        let Task::Put(put) = self else { return Reservations { waits, ..Reservations::default() } };
         let via = if let put::Plan::Through(via) = put.plan { Some(via) } else { None };
-        Claims { waits, unstored: probe.size_of(&put.bytes), via }
+        Reservations { waits, unstored: probe.size_of(&put.bytes), via }
     }
 
     /// Whether it works for another process's operation, which must hear that it is moving.

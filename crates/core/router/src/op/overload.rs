@@ -18,7 +18,7 @@ const LONGEST_BACKLOG: Duration = Duration::from_secs(1);
 
 /// One operation's place among those that compete for overloaded peers.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Claim {
+pub(crate) struct Precedence {
     /// The same at every peer, so that they all turn away the same operations.
     pub priority: u16,
     /// How often it has been kept back.
@@ -34,12 +34,12 @@ pub(crate) struct Claim {
     pub awaits_own_site: bool,
 }
 
-impl Claim {
+impl Precedence {
     /// Multiples of the golden ratio spread any run of ids evenly over the priorities.
-    pub fn new(id: u64) -> Claim {
-        Claim {
+    pub fn new(id: u64) -> Precedence {
+        Precedence {
             priority: (id.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16,
-            ..Claim::default()
+            ..Precedence::default()
         }
     }
 }
@@ -48,19 +48,19 @@ impl Claim {
 pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
     if run.contacts.is_under_way() {
         // Giving up now would waste what has been done, and might leave the outcome unknown.
-        run.contacts.claim.priority = u16::MAX;
+        run.contacts.precedence.priority = u16::MAX;
         run.contacts.forget_busy();
         return Ok(true);
     }
-    if !run.reached(run.contacts.claim.held_until) {
+    if !run.reached(run.contacts.precedence.held_until) {
         return Ok(false);
     }
-    if run.is_full() && !run.contacts.claim.is_in_line && is_backlogged(task, run) {
+    if run.is_full() && !run.contacts.precedence.is_in_line && is_backlogged(task, run) {
         return Err(shed_backlog(task, run));
     }
-    let suspect = run.contacts.claim.met_busy || run.health.knows_of_overload(run.cx.now);
+    let suspect = run.contacts.precedence.met_busy || run.health.knows_of_overload(run.cx.now);
     // Without a retry it could not even learn that the other holders are busy too.
-    let is_stranded = run.contacts.claim.met_busy && run.is_out_of_retries();
+    let is_stranded = run.contacts.precedence.met_busy && run.is_out_of_retries();
     if !suspect || !is_stranded && !is_shut_out(task, run) {
         return Ok(true);
     }
@@ -70,20 +70,20 @@ pub(super) fn admit(task: &Task, run: &mut Run) -> Result<bool, Failure> {
         .role()
         .and_then(|role| run.view.owner(role))
         .is_some_and(|owner| run.health.send_interval(run.cx.now, owner) == LONGEST_SEND_INTERVAL);
-    let claim = &mut run.contacts.claim;
-    if claim.waits == 0 {
+    let precedence = &mut run.contacts.precedence;
+    if precedence.waits == 0 {
         if *run.queued_for_peers >= run.tuning.max_queued || is_hopeless {
             return Err(shed(run, task.blame(run.view, &refusal)));
         }
         *run.queued_for_peers += 1;
     }
-    let wait = Backoff::new(FIRST_WAIT, 3).wait(claim.waits);
-    claim.held_until = run.cx.now + run.cx.rng.between(wait / 2, wait);
-    claim.waits = claim.waits.saturating_add(1);
-    claim.priority += (u16::MAX - claim.priority) / 2;
+    let wait = Backoff::new(FIRST_WAIT, 3).wait(precedence.waits);
+    precedence.held_until = run.cx.now + run.cx.rng.between(wait / 2, wait);
+    precedence.waits = precedence.waits.saturating_add(1);
+    precedence.priority += (u16::MAX - precedence.priority) / 2;
     run.contacts.obstacle = Some(Obstacle { refusal, peer: None });
     run.contacts.forget_busy();
-    run.reached(run.contacts.claim.held_until);
+    run.reached(run.contacts.precedence.held_until);
     Ok(false)
 }
 

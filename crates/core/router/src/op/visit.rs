@@ -65,7 +65,7 @@ impl Visit {
         Some(Visit::to(run, home, spread))
     }
 
-    /// The same for a home's own fetch. It asks only a home with a better claim, so that a site
+    /// The same for a home's own fetch. It asks only a home with a better score, so that a site
     /// fetches a chunk once, and no two homes wait for each other.
     pub fn for_fill(run: &mut Run, hash: Hash) -> Option<Visit> {
         let (site, own) = (run.health.home?, score(&hash, run.cx.sender.peer?));

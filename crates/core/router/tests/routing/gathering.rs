@@ -39,7 +39,8 @@ fn answer_read(gatherer: &mut Caller, sent: &[Sent]) {
     }
 }
 
-/// A caller whose last few calls have met an owner with a gap, and its first call to a gatherer.
+/// A caller whose last few calls have met an owner with a send interval, and its first call to a
+/// gatherer.
 fn turned_to_gatherer() -> (Caller, Sent) {
     let mut caller = Caller::warm(30, 3, 1);
     caller.send_interval_ms = 40;

@@ -23,7 +23,7 @@ fn told(shed_below: u16) -> Caller {
 }
 
 #[test]
-fn requests_below_the_bar_wait_while_few_do_and_are_otherwise_refused_unsent() {
+fn requests_below_the_threshold_wait_while_few_do_and_are_otherwise_refused_unsent() {
     let (mut caller, room) = (told(3 << 14), Tuning::default().max_queued);
     (1..=1000).for_each(|number| caller.submit(put(number)));
     let sent = caller.drain();
@@ -84,9 +84,9 @@ fn a_chunk_whose_holders_refuse_everything_is_read_through_a_cache() {
 }
 
 /// Has the owner answer one call, with this send interval and `shed_below`.
-fn spaced(gap: Duration, shed_below: u16) -> Caller {
+fn spaced(interval: Duration, shed_below: u16) -> Caller {
     let mut caller = Caller::warm(3, 3, 1);
-    (caller.send_interval_ms, caller.shed_below) = (gap.as_millis() as u16, shed_below);
+    (caller.send_interval_ms, caller.shed_below) = (interval.as_millis() as u16, shed_below);
     caller.submit(call());
     let [sent] = caller.sent();
     caller.answer(&sent, Response::Reply { generation: Generation(1), result: Ok(Bytes::new()) });
@@ -95,7 +95,7 @@ fn spaced(gap: Duration, shed_below: u16) -> Caller {
 }
 
 #[test]
-fn requests_within_a_gap_leave_together_at_its_end_but_a_chunk_does_not_wait() {
+fn requests_within_a_send_interval_leave_together_at_its_end_but_a_chunk_does_not_wait() {
     let mut caller = spaced(Duration::from_millis(100), 0);
     caller.wait(100);
     caller.submit(call());
@@ -113,9 +113,9 @@ fn requests_within_a_gap_leave_together_at_its_end_but_a_chunk_does_not_wait() {
 }
 
 #[test]
-fn at_the_longest_gap_a_call_below_the_bar_is_refused_at_once() {
-    let refused = |gap| {
-        let mut caller = spaced(gap, u16::MAX);
+fn at_the_longest_send_interval_a_call_below_the_threshold_is_refused_at_once() {
+    let refused = |interval| {
+        let mut caller = spaced(interval, u16::MAX);
         caller.submit(call());
         matches!(caller.outcome(), Some(Err(Failure::Refused { .. })))
     };

@@ -91,10 +91,10 @@ impl Run<'_, '_> {
 
     /// Whether the read has nothing but a place in a queue that is too long.
     pub fn is_shed_by_queue(&mut self) -> bool {
-        let Contacts { claim, list, queued_since, .. } = &*self.contacts;
+        let Contacts { precedence, list, queued_since, .. } = &*self.contacts;
         let is_idle = list.iter().all(|it| it.heard != Heard::Nothing);
         let is_waiting = self.is_queued && is_idle && !self.contacts.is_under_way();
-        queued_since.filter(|_| is_waiting && !claim.awaits_own_site).is_some_and(|since| {
+        queued_since.filter(|_| is_waiting && !precedence.awaits_own_site).is_some_and(|since| {
             let waiter = Waiter { id: self.id, since, is_patient: self.homes.reads_files() };
             let others = self.flows.waiting - usize::from(self.was_queued);
             self.flows.down.sheds(self.cx.now, waiter, others, self.tuning.max_queued)
@@ -110,7 +110,7 @@ impl Run<'_, '_> {
     fn has_room(&mut self, peer: PeerId, stage: Stage) -> bool {
         let (now, to) = (self.cx.now, self.destination(peer));
         let turn = (self.id, *self.contacts.queued_since.get_or_insert(now));
-        self.contacts.claim.is_in_line = true;
+        self.contacts.precedence.is_in_line = true;
         if self.flow().admit(now, to, stage, turn) {
             self.contacts.queued_since.take_if(|_| stage == Stage::Opening);
             return true;
@@ -119,7 +119,8 @@ impl Run<'_, '_> {
         self.is_queued = true;
         self.wake = self.wake.min(now + LOOK_AGAIN);
         let moved = self.flow().moved(now, to, stage);
-        self.contacts.claim.awaits_own_site |= self.homes.reads_files() && self.spares_line(peer);
+        self.contacts.precedence.awaits_own_site |=
+            self.homes.reads_files() && self.spares_line(peer);
         // Its turn comes nearer while the queue moves, unless it only keeps going to the back.
         if self.contacts.of(peer).is_none_or(|contact| contact.tries <= 1) {
             self.contacts.wait_in_queue(now, moved);

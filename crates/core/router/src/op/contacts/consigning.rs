@@ -47,7 +47,7 @@ impl Run<'_, '_> {
             || config.up.iter().any(|&peer| self.is_crowded(peer))
             || self.cx.rare("role-seems-hot")
         {
-            self.health.hot_roles.on_strain(now, role, self.id);
+            self.health.hot_roles.on_overload(now, role, self.id);
         }
         if !self.health.hot_roles.is_hot(now, role) {
             return false;
@@ -69,13 +69,13 @@ impl Run<'_, '_> {
                     is_running && !(is_repeat && self.is_resend_due(gatherer))
                 }
                 // A busy owner is no reason to go round its gatherer.
-                Some(_) => self.contacts.claim.met_busy,
+                Some(_) => self.contacts.precedence.met_busy,
                 None => self.is_fit_gatherer(gatherer),
             };
             if is_usable {
                 if self.may_ask(gatherer, config.epoch) {
                     self.cx.mark("router-asks-gatherer");
-                    self.contacts.claim.is_consigned = true;
+                    self.contacts.precedence.is_consigned = true;
                     let kind =
                         RequestKind::Gather { invocation: invocation.clone(), id: id.cloned() };
                     self.ask(gatherer, self.view.version(), kind, Bytes::new());
@@ -105,6 +105,7 @@ impl Run<'_, '_> {
 
     /// Whether a gatherer has just passed on that the owner is too busy for this operation.
     pub fn is_refused_through_gatherer(&self) -> bool {
-        self.contacts.claim.is_consigned && self.contacts.list.iter().any(|contact| contact.busy)
+        self.contacts.precedence.is_consigned
+            && self.contacts.list.iter().any(|contact| contact.busy)
     }
 }

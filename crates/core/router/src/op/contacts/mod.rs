@@ -8,7 +8,7 @@ mod run;
 pub(crate) use run::Run;
 
 use super::Obstacle;
-use super::overload::Claim;
+use super::overload::Precedence;
 use crate::Tuning;
 use alloc::boxed::Box;
 use arrayvec::ArrayVec;
@@ -68,7 +68,7 @@ pub(crate) struct Contacts {
     may_have_run: u128,
     /// The last obstacle, to name if time runs out.
     pub obstacle: Option<Obstacle>,
-    pub claim: Claim,
+    pub precedence: Precedence,
     /// When its body began to wait for a window. Time that it spent at a cache is no backlog.
     queued_since: Option<Time>,
     /// When its body last moved, or else when it began, plus its time in moving queues since.
@@ -92,7 +92,7 @@ impl Contacts {
     }
 
     pub fn new(id: u64, now: Time) -> Contacts {
-        Contacts { claim: Claim::new(id), moved: now, ..Contacts::default() }
+        Contacts { precedence: Precedence::new(id), moved: now, ..Contacts::default() }
     }
 
     /// A part of its body has arrived. That is no progress once it keeps beginning again.
@@ -131,7 +131,7 @@ impl Contacts {
     }
 
     pub fn note_busy(&mut self, peer: PeerId) {
-        self.claim.met_busy = true;
+        self.precedence.met_busy = true;
         self.of_mut(peer).into_iter().for_each(|contact| contact.busy = true);
     }
 

@@ -59,7 +59,7 @@ pub(crate) struct Run<'a, 'b> {
     /// When the operation wants its next pass.
     pub wake: Time,
     /// Whether a newer view might be what the operation is waiting for.
-    pub worried: bool,
+    pub wants_newer_view: bool,
     /// False if the caller is a peer that knows itself to be in a minority.
     pub majority: bool,
     /// The newest view in which one of the caller's orders was found.
@@ -107,7 +107,7 @@ impl Run<'_, '_> {
         let waiting = self.contacts.of(peer).filter(|contact| contact.heard == Heard::Nothing);
         let Some(overdue) = waiting.map(|contact| contact.overdue) else { return false };
         let late = self.reached(overdue);
-        self.worried |= late;
+        self.wants_newer_view |= late;
         if late {
             self.health.check_path(self.cx.now, peer);
         }
@@ -122,7 +122,7 @@ impl Run<'_, '_> {
             Some(contact) if contact.busy && self.cx.now < contact.again + Throttle::SHEDS_FOR => {
                 true
             }
-            _ => self.contacts.claim.priority < self.health.shed_below(self.cx.now, peer),
+            _ => self.contacts.precedence.priority < self.health.shed_below(self.cx.now, peer),
         }
     }
 
@@ -193,11 +193,11 @@ impl Run<'_, '_> {
             Heard::Failure => contact.view < self.view.version(),
             Heard::Acked { epoch: theirs, .. } if theirs < epoch => contact.view < epoch,
             Heard::Acked { epoch: theirs, .. } => {
-                self.worried |= theirs > epoch;
+                self.wants_newer_view |= theirs > epoch;
                 return false;
             }
         };
-        self.worried |= contact.heard == Heard::Failure;
+        self.wants_newer_view |= contact.heard == Heard::Failure;
         renewed || self.reached(again)
     }
 
@@ -220,7 +220,7 @@ impl Run<'_, '_> {
     /// Notes that only a newer view can help. Returns false.
     pub fn blocked(&mut self, why: Refusal) -> bool {
         self.contacts.obstacle = Some(Obstacle { refusal: why, peer: None });
-        self.worried = true;
+        self.wants_newer_view = true;
         false
     }
 
@@ -323,7 +323,7 @@ impl Run<'_, '_> {
             Portion::Write(_) => Lane::Bulk,
             _ => Lane::for_size(self.cx.probe.size_of(&body) as usize),
         };
-        let (priority, takedowns) = (self.contacts.claim.priority, self.view.must_heed(&kind));
+        let (priority, takedowns) = (self.contacts.precedence.priority, self.view.must_heed(&kind));
         let request = Request { op, epoch, priority, takedowns, kind, portion };
         self.send(peer, sent, lane, &request, body);
     }
