@@ -459,7 +459,7 @@ impl Flow {
         let is_wanted = self.class == Class::Background && to.line() == FAR;
         let path = self.paths.get_mut(&to).filter(|_| is_wanted && self.queued.contains(&to));
         path.is_some_and(|it| {
-            it.cross_traffic.get_or_insert_with(|| CrossTraffic::new().into()).take_probe(now)
+            it.cross_traffic.get_or_insert_with(|| CrossTraffic::new(now).into()).take_probe(now)
         })
     }
 

@@ -157,7 +157,9 @@ impl Window {
             // One late part may have met a loss or a pause. A queue makes them all late.
             let is_lone = self.timely.is_some_and(|at| now - at < taken / 2);
             let size = match (self.class, self.timely) {
-                (Class::Background, _) if !is_lone => fits.min(self.size / 2),
+                (Class::Background, _) if !is_lone && total >= self.size / GROWTH => {
+                    fits.min(self.size / 2)
+                }
                 (_, None) => fits,
                 _ => fits.max(self.size / 2),
             };

@@ -1,0 +1,51 @@
+//! Thin lines that are offered more than they carry.
+
+use selvedge_role::Registry;
+use selvedge_sim::{Run, Scenario, Simulator};
+
+fn run(text: &str) -> Run {
+    let run = Simulator::new(Registry::stock()).run(&Scenario::parse(text).unwrap(), 1).unwrap();
+    assert!(run.report.ok, "{}", run.report);
+    run
+}
+
+#[test]
+fn many_writers_share_one_thin_line() {
+    assert_eq!(run(include_str!("../../../scenarios/thin-writers.toml")).report.views, 0);
+}
+
+#[test]
+fn a_line_that_is_offered_twice_its_speed_stays_useful_and_refuses_the_rest_early() {
+    let report = run(include_str!("../../../scenarios/overload-line.toml")).report;
+    // Three lines carry 114 chunks a second, and 25 requests a second are for roles.
+    let chunks = report.strain.served_by_second[10..35].iter().sum::<u64>() / 25 - 25;
+    assert!(chunks > 114 * 85 / 100 && report.views == 0, "{chunks}: {report}");
+    assert!(report.strain.refused_p50_ms < Some(10.0), "{:?}", report.strain);
+    assert!(report.strain.served_p99_ms < Some(6000.0), "{:?}", report.strain);
+}
+
+/// The share of its line that a wiped site's repair takes.
+fn share_of_repair(network: &str) -> f64 {
+    let Run { report, load_began_s, .. } = run(&format!(
+        "name = 'x'
+        duration = '2s'
+        fabric = {{ peers = 3, sites = 3, roles = 0, slots = 256, wan_rtt = '40ms' }}
+        fault = [{{ at = '1s', kind = 'wipe', who = 'site:0', lasts = '100ms' }}]
+        network = {{ line = '20Mbit/s', {network} }}
+        sim = {{ stand_ins = true }}
+        [load]
+        rate = 1
+        preload_chunks = 80
+        mix = {{ chunk_get = 1 }}
+        chunk_sizes = {{ 1MiB = 1 }}"
+    ));
+    f64::from(80 << 23) / 20e6 / (report.simulated_s.unwrap() - load_began_s)
+}
+
+/// The run's own reading back shares the line, and takes about a quarter of that time.
+#[test]
+fn repair_yields_to_a_download_that_came_first_and_not_to_jitter() {
+    let beside = share_of_repair("site = [{ sites = [0], download = true }]");
+    let jittery = share_of_repair("jitter = '30ms'");
+    assert!(beside < 0.25 && jittery > 0.35, "{beside} and {jittery}");
+}
