@@ -33,7 +33,12 @@ Every figure below is from that model.
 
 The result fills 88 to 100% of lines from 2 to 1,000 Mbit/s. On a thin line shared by many links, transfers had a p99 of 131, 215 and 447 ms at 40, 60 and 80% load.
 
-**One case is not solved.** With jitter as long as the round trip, 100 ms, it gets about 8% of the line. We wrote a test for that case, failed it, and took it out; the manual lists the limit.
+With jitter as long as the round trip, 100 ms, that design got 24% of 20 Mbit/s and 6% of 100. One run of losses made it forget the jitter for five minutes.
+
+| Design | 20 and 100 Mbit/s | Cubic beside it |
+|---|---|---|
+| Know such a path by its leaps, which a queue of paced packets does not make. There, only delay that lasts a round trip is a queue | 78% and 71% | 8%, since the queue was now hidden |
+| **The same, and there any excess of loss counts as an overflow** | 75% and 70% | 59% |
 
 ## Parity
 

@@ -65,23 +65,6 @@ The writer also avoids a spreading holder at its own site while that site's line
 - Live, the thin profile misses its target. One run on a busy machine had a p99 under 1 s for every kind of request from second 5 until the lost site returned.
   For the next seven seconds 554 reads failed, probably that site's, with a backlog, a cold cache and repair on one line. The simulator does not show this.
   On a machine with about ten times more work than cores, both the thin and the ordinary profile collapsed, and many refusals blamed the line.
-- Windows belong to a process. Six sites that preload through one site's line of 20 Mbit/s still build a queue of over 10 s there, and a write fails in four seeds of five.
-  Small writes wait for a window only once it has shrunk, and the trunks hold seconds of them by then.
-- Live, on a line of 20 Mbit/s with no delay, a Cubic download keeps 98% of its speed if it begins after a repair, which then crawls at 0.3 Mbit/s. If it began before, it keeps
-  only 47 to 60%, probably because repair takes its queue for distance. Over 40 ms it keeps 43 to 48% beside a `get`.
-- A read keeps its place once any one of its holders' queues has stood still for a second, though the others move. So on a line of 1 Mbit/s, 1,000 reads at once all wait, and none is refused.
-
-## A window that never opened again
-
-Once, in the outside check, a peer took over 60 s to hand over 14 MB. The machine was busy, but requests had a p99 of 236 ms, and the two peers that were fetching
-received under 50 kB/s for half a minute at a time. That is one smallest part in each round trip.
-
-The first guesses were loss and starvation. But a refill over the same network ran at 10 MB/s, and at 5 MB/s beside six spinning processes on two cores.
-Traces of 30 drains amid faults showed the window falling to its floor after one late part, and opening again within 5 s.
-
-The code had one way to stay there. A body that was asked for a second time gave no samples at all, lest a late answer to the first request make the path seem short.
-That covered all its parts, and every body that its source had merely refused as busy. The oldest bodies go first, so these held the window wherever it was.
-Now only the parts that were really asked for twice are left out. In a unit test a repeated 4 MiB took 129 round trips, and a fresh one 12; now they are within two. The failure itself did not recur, before or after, so this cause fits the record but is not proven by it.
 
 ## When a cut heals
 
@@ -95,3 +78,62 @@ A caller that has been cut off holds ten seconds of late reads. Each row is a si
 | Late reads don't trip it | 7, 0 and 6 in three seeds. Some began after the heal, but before a link was back |
 | The last second or two count as fresh | 0, 0 and 77. Those had waited long enough to trip it themselves |
 | **And no fresh read is refused while the backlog drains** | 0 in six seeds |
+
+Outages were at first recognised twice: by a read whose queue stood still, which then kept its place for good, and by the router. Now `flow/backlog.rs` alone says why transfers wait.
+A line that brings no answer of any kind stands still, and refuses nothing. One holder's queue that stands still while others move is no excuse.
+
+## Many writers through one line
+
+In `thin-writers.toml` a write failed in four seeds of five. A count of the bytes in each trunk showed why. A write ends with two copies, so 55 writers and spreaders ran at the speed of
+the fast sites, and left their third copies in the trunks to the thin one: 60 MB in 3 s, where the line carries 7.5. Every window was within its limit. Parts then took 25 s, and were sent again.
+
+| Option | Result |
+|---|---|
+| Smaller windows, or one for each site | Not built. Any least window, times the number of writers, is too much for some line |
+| The trunk's end refuses new uploads | Not built. The first second's burst is in the queue before any queue is known to stand |
+| Judge a writer's own line by the median of five routes | No gain once links drop. Removed |
+| A distant link drops parts that have waited 2 s | No write fails, but a preload that fills lines of 100 Mbit/s took 12.6 to 16 s, not 8 to 9. A dropped part holds its upload up for 5 s |
+| **The same after 4 s,** just before the sender gives the part up | No write fails, and the preload takes 7.7 to 8.7 s |
+
+Only chunks, calls and repair are dropped, since each is asked for again by itself. The last 320 KiB are kept, which is one first window on a very slow line.
+
+## A line offered twice its speed
+
+Simulated, seed 1. Useful bytes are the chunks served from second 13 to 30, over what the clients' lines carry.
+
+| Design | `overload-line.toml`: useful, served p99 | The same with chunks of 8 KiB |
+|---|---|---|
+| 128 may wait | 92%, 8.6 s | 92%, 9.4 s, and 275 timed out |
+| Past 128, only as many as began in the last second | 92%, 11.2 s. New reads took half the window from those that had begun | 90%, 9.5 s |
+| Those that have begun go first, and a request counts while only earlier ones arrive | 95%, 5.0 s | 93%, 9.2 s, and 3,000 timed out |
+| The line's window follows what it delivered, not what was under way | 95%, 4.7 s | 93%, 3.9 s. But a cold start in `pause-busy.toml` refused 1,127 reads |
+| **That only in an overload, and otherwise at most twice as much** | 95%, 5.0 s | 93%, 3.9 s |
+
+The median refusal is immediate. The p99 that is left is the overload's beginning: 128 reads of 64 KiB take 3.4 s at 20 Mbit/s, and a program that keeps to 128 is promised that none is refused.
+The price is a slower cold start in `pause-busy.toml`, whose reads have a p99 of 1.6 to 2.1 s in the first seconds, where they had 1.5 to 1.6. We did not find out which change does that.
+
+## Repair beside a download
+
+A Cubic download that began first kept 40% of a line of 20 Mbit/s. Most of its queue was in repair's baseline, and the allowance for the jitter of parts covered the rest.
+What gives it away is that its queue swells for seconds and drops. Small probes now go with repair's requests, and a limit that follows them caps the window (`flow/cross_traffic.rs`).
+
+Simulated seconds to refill 80 MiB over 20 Mbit/s, which the line carries in 34, beside the run's own reading back. Next to a download, longer is better.
+
+| Design | Alone, 24 peers | With 30 ms of jitter | Beside a download |
+|---|---|---|---|
+| Parts alone | 51 | 51 | 70 |
+| Halve the window when a queue stands, and keep a sixteenth if it stays (`3ac9a55`) | 65 | 113 | 1,510. Live, at 50 Mbit/s over 100 ms, it missed the download, which kept 15% |
+| A limit that falls when the average of 4 probes is late | 53 | 220 | 838 |
+| When 5 probes in a row are | 54 | 67 | 78 |
+| **When the average of 16 is** | 52 | 75 | 387 |
+
+## A file at 1 Gbit/s
+
+We suspected socket buffers and parity. A count of the bytes showed that `put` sent the file twice: the line's window was so wide that three copies of each part seemed to fit.
+A file's parts now always go as one copy, and 1.12 times the file is sent.
+
+## One throttle
+
+A peer's `shed_below`, its send interval and its circuit breaker were three records with three clocks, and hedges had a budget beside the retries'. They are now one `Throttle` and one `RetryBudget`.
+`hot-owner`, `hot-crowd`, `hot-flood`, `overload`, `partial-cuts` and `cold-links` served the same within 1%, and no p99 rose by 1%.
+The queue for overloaded peers and the queue for windows still have a limit each. With one, a burst of reads would get role calls refused.
