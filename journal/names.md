@@ -40,4 +40,5 @@ method `post` had been renamed with a struct of that name, and a method's name i
 - **`MemberRequest` is not merged into `ChangeRequest`,** since that would change the wire and is no rename.
 - **Plain words in their plain sense,** such as lender, errand and source. *Verdict* still names health's and a checker's conclusion,
   and *probe* both a kernel probe and the simulator's hook.
-- **Tuples behind a named alias:** a role's `Write` and `Reply`, which the engine returns too.
+- **Tuples behind a named alias:** a role's `Write` and `Reply`, which the engine returns too, and the map key `PartId`.
+- **The journal still takes the roster's size** for its lazy records. The wait is one of the store's tuning values, and moving it would change what each seed draws.

@@ -92,7 +92,7 @@ impl Downloads {
         let asked_before = self.abandoned.remove(&(name, source.peer)).unwrap_or(0);
         self.by_name
             .insert(name, Download { id, source, parts, next: 0, owed: (0, now), asked_before });
-        self.flow.enqueue(now, source.way, Stage::Bulk, (id, now));
+        self.flow.enqueue(now, source.way, Stage::Bulk, id, now);
     }
 
     pub fn class(&self) -> Class {
@@ -141,14 +141,14 @@ impl Downloads {
                 (gap.start, self.flow.part(way, Stage::Bulk).min(gap.end - gap.start));
             let likely =
                 if download.parts.is_some() { most } else { most.min(self.usual_bytes as u32) };
-            self.flow.launch(now, (id, peer, offset), (way, Stage::Bulk), likely + PER_BODY as u32);
+            self.flow.launch(now, (id, peer, offset), way, Stage::Bulk, likely + PER_BODY as u32);
             self.asks.entry((link, way)).or_default().push(Wanted { name, offset, most });
             let (parts, since) = download.owed;
             (download.next, download.owed) =
                 (offset + most, (parts + 1, if parts > 0 { since } else { now }));
             self.owed_since = self.owed_since.min(now);
             if download.parts.is_some() {
-                self.flow.enqueue(now, way, Stage::Bulk, (id, now));
+                self.flow.enqueue(now, way, Stage::Bulk, id, now);
             }
         }
         while let Some(((to, way), parts)) = self.asks.pop_first() {
@@ -189,7 +189,7 @@ impl Downloads {
         let parts = download.parts.get_or_insert(Assembly::new(total)?);
         parts.add(cx.probe, offset, &body);
         download.owed = (download.owed.0.saturating_sub(1), now);
-        self.flow.enqueue(now, download.source.way, Stage::Bulk, (download.id, now));
+        self.flow.enqueue(now, download.source.way, Stage::Bulk, download.id, now);
         let whole = parts.whole(cx.probe)?;
         (download.parts, download.owed.0) = (None, 1);
         Some(whole)

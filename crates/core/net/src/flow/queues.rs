@@ -189,11 +189,18 @@ impl Flow {
         self.accounts(to).all(|it| it.has_room(now, stage, self.backlog.is_overloaded(now)))
     }
 
-    /// Whether transfer `id`, which has waited since then, may send a part now. If not, it is queued, and
+    /// Whether transfer `id`, which has waited since `began`, may send a part now. If not, it is queued, and
     /// [`Flow::poll`] gives its id when it is its turn. Lower ids go first.
-    pub fn admit(&mut self, now: Time, to: Destination, stage: Stage, turn: (u64, Time)) -> bool {
+    pub fn admit(
+        &mut self,
+        now: Time,
+        to: Destination,
+        stage: Stage,
+        id: u64,
+        began: Time,
+    ) -> bool {
         self.review(now);
-        let (id, fresh) = (turn.0, self.backlog.first_fresh);
+        let fresh = self.backlog.first_fresh;
         let has_room = self.has_room(now, to, stage) && self.may_pass(now, to, stage, id);
         let waiting = &mut self.path(to).waiting[stage as usize];
         let is_admitted =
@@ -201,7 +208,7 @@ impl Flow {
         if is_admitted {
             waiting.remove(&id);
         } else {
-            self.enqueue(now, to, stage, turn);
+            self.enqueue(now, to, stage, id, began);
         }
         if stage == Stage::Opening {
             self.backlog.on_opening(now, id, is_admitted);
@@ -234,7 +241,7 @@ impl Flow {
     }
 
     /// Queues a transfer whether or not there is room.
-    pub fn enqueue(&mut self, now: Time, to: Destination, stage: Stage, (id, began): (u64, Time)) {
+    pub fn enqueue(&mut self, now: Time, to: Destination, stage: Stage, id: u64, began: Time) {
         if !self.has_queue(to.line()) {
             self.backlog.on_queue(now, to.line());
         }
@@ -346,8 +353,10 @@ impl Flow {
         &mut self,
         now: Time,
         id: PartId,
-        (to, stage): (Destination, Stage),
-        (bytes, overdue): (u32, Time),
+        to: Destination,
+        stage: Stage,
+        bytes: u32,
+        overdue: Time,
     ) {
         self.forget(id);
         let bytes = u64::from(bytes);
@@ -360,8 +369,15 @@ impl Flow {
     }
 
     /// Notes a part that is certain to travel. Returns when it is overdue.
-    pub fn launch(&mut self, now: Time, id: PartId, way: (Destination, Stage), bytes: u32) -> Time {
-        self.ask(now, id, way, (bytes, now));
+    pub fn launch(
+        &mut self,
+        now: Time,
+        id: PartId,
+        to: Destination,
+        stage: Stage,
+        bytes: u32,
+    ) -> Time {
+        self.ask(now, id, to, stage, bytes, now);
         self.assure(now, id, bytes, Duration::ZERO)
     }
 

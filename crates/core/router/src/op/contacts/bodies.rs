@@ -109,9 +109,9 @@ impl Run<'_, '_> {
     /// Whether there is room for a part. If not, the operation gets a pass when there is.
     fn has_room(&mut self, peer: PeerId, stage: Stage) -> bool {
         let (now, to) = (self.cx.now, self.destination(peer));
-        let turn = (self.id, *self.contacts.queued_since.get_or_insert(now));
+        let (id, began) = (self.id, *self.contacts.queued_since.get_or_insert(now));
         self.contacts.precedence.is_in_line = true;
-        if self.flow().admit(now, to, stage, turn) {
+        if self.flow().admit(now, to, stage, id, began) {
             self.contacts.queued_since.take_if(|_| stage == Stage::Opening);
             return true;
         }
@@ -152,7 +152,7 @@ impl Run<'_, '_> {
             if is_probe { 2 * self.tuning.unit } else { self.flows.down.part(to, Stage::Opening) };
         let most = most.min(left);
         let bytes = if gap.is_some() { most } else { most.min(self.flows.usual_bytes) };
-        self.flows.down.ask(now, (op.0, peer, offset), (to, Stage::Opening), (bytes, overdue));
+        self.flows.down.ask(now, (op.0, peer, offset), to, Stage::Opening, bytes, overdue);
         let down = &self.flows.down;
         // Among calls, small chunks that queue would hold those up, and would seem lost.
         let may_queue = down.is_congested(now, to) || self.is_far(peer) && down.is_half_full(to);
@@ -198,7 +198,7 @@ impl Run<'_, '_> {
             }
             let (now, to) = (self.cx.now, self.destination(peer));
             let (offset, most) = (gap.start, self.part_size(to, gap.end - gap.start));
-            self.flows.down.launch(now, (op.0, peer, offset), (to, Stage::Bulk), most);
+            self.flows.down.launch(now, (op.0, peer, offset), to, Stage::Bulk, most);
             self.set_progress(peer, Progress { next: offset + most, ..progress });
             let kind = if progress.is_indirect {
                 RequestKind::GetCached { hash, homes: 1, may_fetch: true }
@@ -238,7 +238,7 @@ impl Run<'_, '_> {
                     return false;
                 }
                 let bytes = self.cx.probe.size_of(body);
-                self.flows.up.launch(now, (request, peer, 0), (to, Stage::Opening), bytes);
+                self.flows.up.launch(now, (request, peer, 0), to, Stage::Opening, bytes);
             }
             self.flows.laggards.on_sent(now, peer, request);
             self.ask(peer, epoch, kind, body.clone());
@@ -264,7 +264,7 @@ impl Run<'_, '_> {
             self.cx.mark("router-resumes-upload");
         }
         let id = (self.next_op().0, peer, offset);
-        let overdue = self.flows.up.launch(now, id, (to, stage), next - offset);
+        let overdue = self.flows.up.launch(now, id, to, stage, next - offset);
         let overdue = if start.is_indirect { overdue.max(now + STORING) } else { overdue };
         self.ask_for(peer, epoch, kind, portion, cut(self.cx.probe, body, offset..next), overdue);
         self.set_progress(peer, Progress { next, ..start });
@@ -309,7 +309,7 @@ impl Run<'_, '_> {
             }
             let (to, offset) = (self.destination(peer), progress.next);
             let next = offset + self.part_size(to, total - offset);
-            self.flows.up.launch(now, (op.0, peer, offset), (to, Stage::Bulk), next - offset);
+            self.flows.up.launch(now, (op.0, peer, offset), to, Stage::Bulk, next - offset);
             self.set_progress(peer, Progress { next, ..progress });
             let portion = progress.next_part(total);
             let request =
