@@ -58,4 +58,4 @@ We guessed that overloaded peers made it worse by leaving their trunks, since di
 | And give each end 150 ms more | 42,984 | 15.1 s |
 | And seek no detours, and spare no overloaded end | 147,780 | 72 s |
 
-We concluded that a miss must get cheaper first. [The cause was elsewhere](starved-hosts.md), and the run now passes.
+We concluded that a miss must get cheaper first. [The cause was elsewhere](starved-hosts.md).

@@ -34,6 +34,21 @@ uses each link often. We have not measured where the two ways meet.
 With 1,100 peers on three-core hosts and an ordinary internet, offered 1.5 and then 4 times the load from cold, failures fell from 68,659 to 21,689, and the first three seconds served half as many again.
 But that run had six views, where the old build had none, and both were still working off their backlog 3 s after the load fell.
 
+At full size, with the loss of the largest site:
+
+| Scenario | Failed | Storm p99 | Without an owner | One view |
+|---|---|---|---|---|
+| `lanternway-shared-hosts.toml`, seed 1, cut to 46 s | 0 | 249 ms | 1.8 s | 1.6 s |
+| The same, seed 2, whole | 0 | 289 ms | **3.2 s** | 1.0 s |
+| `lanternway-ordinary-hosts.toml`, seed 1 | 0 | 202 ms | 1.2 s | 0.7 s |
+
+Seed 2 misses the 3 s. Its view took 1.8 s, while the proposer's host was overloaded, probably by the links of those who reported the loss. One role took 1.5 s more.
+On the same one-core hosts, a pause storm cut to 30 s failed no request and made no view. A minority's cut of 22 s broke no promise, and its longest gap was 5.5 s.
+
+**One machine with no room to spare still collapses.** We simulated `ordinary-internet.toml` on eight cores that its calm load keeps 80% busy. The cold start now passes, and failures fell from 21,428 to 9,561.
+But after the site's return the machine stays full to the end: anti-entropy takes a quarter or more of it, and reads that queue are refused. Slowing anti-entropy tenfold on starved peers
+took a later build from 7,718 failures to 5,678 without ending that, and was dropped.
+
 Not built: several trunks for a busy pair, and ends weighted by load. With trunks dealt evenly, the run passes without them.
 
 ## One view after a site's return
@@ -62,4 +77,4 @@ Over 100 peers dialled one peer of a starved host within seconds, because it had
 | The sites that have been quiet for longest go first | 29 s, 30 s |
 | A starved peer opens no links to aggregators ahead of need, and spares are not kept warm under overload | 27 s, 28 s |
 
-**Two of the six still miss the 30 s,** with 31 and 34 s. Late peers are still marked down and come back, and each such view costs a slow host half a second.
+**Two of the six still miss the 30 s,** with 31 and 34 s, and the seed itself has taken from 27 to 32 s on later builds. Late peers are still marked down and come back, and each such view costs a slow host half a second.
