@@ -304,10 +304,10 @@ impl Links {
         self.traffic.bytes_sent += frame.size() as u64;
         if link.leaves(&self.hello.site) {
             self.traffic.wan_bytes_sent += frame.size() as u64;
+            link.check_loss(frame.size(), self.now);
         }
         let before = link.outbox.bytes();
         link.note(&frame, self.now);
-        link.check_loss(frame.size(), self.now);
         link.outbox.push(lane, frame);
         self.traffic.queued_bytes += link.outbox.bytes() - before;
         self.touch(key);
