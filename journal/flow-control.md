@@ -130,7 +130,13 @@ Simulated seconds to refill 80 MiB over 20 Mbit/s, which the line carries in 34,
 ## A file at 1 Gbit/s
 
 We suspected socket buffers and parity. A count of the bytes showed that `put` sent the file twice: the line's window was so wide that three copies of each part seemed to fit.
-A file's parts now always go as one copy, and 1.12 times the file is sent.
+A file's parts now always go as one copy, and 1.12 times the file is sent. Letting later parts pass a late one gained nothing, and was dropped.
+On a busy machine a file of 8 s still gets only 33 to 38% up and 34 to 55% down, its start included. No thread of the product used over 35% of a core, and the relay's busiest used 78%.
+
+## A megabyte at 600 kbit/s
+
+That `get` took 54 s, and we looked at the windows. But with 1,024 slots it took 17 s. The line was full of views: a client asked for its first one again every second or so,
+and each copy had about 450 kB. A client now asks a seed again only after 10 s or a failed link, and a peer says when a large view is on its way.
 
 ## One throttle
 

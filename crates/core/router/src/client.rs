@@ -20,6 +20,10 @@ const WORRIED_INTERVAL: Duration = Duration::from_millis(200);
 /// The first wait for a seed's snapshot before the next seed is asked. It grows to eight times this.
 const SEED_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The wait for a snapshot that is probably on its way. On a thin line a second copy would take
+/// as long as the first, and hold up whatever the client came for.
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// What a client starts with.
 #[derive(Clone)]
 pub struct ClientConfig {
@@ -70,6 +74,8 @@ struct Core {
     seeds: Vec<SocketAddr>,
     /// How often a view was asked for since the last one came, and when last.
     asks: usize,
+    /// Whether a link has failed since then.
+    has_failed: bool,
     asked: Option<Time>,
     first_seed: usize,
 }
@@ -83,7 +89,16 @@ impl Client {
         tuning.keep_links.into_iter().for_each(|period| paths.keep_trunks(period));
         let router = Router::new(&mut rng, site, tuning);
         let follower = Follower::new(views, None, tuning.follow);
-        let core = Core { router, paths, follower, seeds, asks: 0, asked: None, first_seed: 0 };
+        let core = Core {
+            router,
+            paths,
+            follower,
+            seeds,
+            asks: 0,
+            asked: None,
+            has_failed: false,
+            first_seed: 0,
+        };
         let mut client = Client { rng, probe, core };
         client.flush(now, out);
         client
@@ -152,6 +167,8 @@ impl Core {
             // A seed that has failed is not waited for, until every seed has.
             ClientInput::Link { .. } if self.follower.view().is_none() => {
                 self.asked.take_if(|_| self.asks < self.seeds.len());
+                self.has_failed = true;
+                self.follower.forget_promise();
             }
             ClientInput::Link { to, event } => self.paths.on_link(cx, to, event),
             ClientInput::Seeds(seeds) => self.seeds = seeds,
@@ -238,7 +255,11 @@ impl Core {
     fn subscribe(&mut self, cx: &mut Cx) -> Time {
         let has_view = self.follower.view().is_some();
         let wants_newer_view = self.router.is_waiting_for_view(cx.now);
+        // Once every seed has been asked, asking again helps only if a link has failed since.
+        let is_coming =
+            self.follower.is_promised() || self.asks >= self.seeds.len() && !self.has_failed;
         let interval = match (has_view, wants_newer_view) {
+            (false, _) if is_coming => SNAPSHOT_TIMEOUT,
             (false, _) => SEED_INTERVAL * self.asks.clamp(1, 8) as u32,
             (true, true) => WORRIED_INTERVAL,
             (true, false) if self.router.in_flight() > 0 => CALM_INTERVAL,
@@ -257,7 +278,8 @@ impl Core {
         if let Some(peer) = peer {
             self.follower.ask(cx, peer);
         }
-        (self.asks, self.asked) = (self.asks + 1, Some(cx.now));
+        (self.asks, self.asked, self.has_failed) = (self.asks + 1, Some(cx.now), false);
+        self.follower.forget_promise();
         cx.now + interval
     }
 }

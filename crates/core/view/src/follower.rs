@@ -39,6 +39,8 @@ enum FollowKind {
     Snapshot(ViewVersion),
     /// The asker belongs to another fabric.
     Stranger,
+    /// A large snapshot follows.
+    Sending,
 }
 
 /// How much is asked for. A quick retry suits small changes, and would send large ones twice.
@@ -86,6 +88,8 @@ pub struct Follower {
     history: VecDeque<Bytes>,
     history_bytes: usize,
     fetch: Option<Fetch>,
+    /// Whether a peer has said that it is sending a large snapshot.
+    is_promised: bool,
     subscribers: BTreeSet<Endpoint>,
     notices: VecDeque<Followed>,
 }
@@ -101,6 +105,7 @@ impl Follower {
             history: VecDeque::new(),
             history_bytes: 0,
             fetch: None,
+            is_promised: false,
             subscribers: BTreeSet::new(),
             notices: VecDeque::new(),
         }
@@ -130,9 +135,20 @@ impl Follower {
     #[inline]
     pub fn heard(&mut self, cx: &mut Cx, from: Endpoint, sender: Sender) {
         // Clients can't be relied on to stay, and are not trusted to supply views.
-        if sender.view > self.version() && matches!(from, Endpoint::Peer(_)) {
+        if sender.view > self.version() && matches!(from, Endpoint::Peer(_)) && !self.is_promised()
+        {
             self.want(cx, from, sender.view);
         }
+    }
+
+    /// Whether a peer has said that the first view is on its way, and it has not come.
+    pub fn is_promised(&self) -> bool {
+        self.is_promised && self.view.is_none()
+    }
+
+    /// That view may have been lost.
+    pub fn forget_promise(&mut self) {
+        self.is_promised = false;
     }
 
     /// Asks `peer` once for anything newer, which it sends now or as soon as it has any.
@@ -190,6 +206,7 @@ impl Follower {
             FollowKind::Change(version) if from_peer && version.0 == self.version().0 + 1 => {
                 self.adopt(cx, body);
             }
+            FollowKind::Sending if from_peer && self.fabric.is_none() => self.is_promised = true,
             FollowKind::Large if from_peer => {
                 self.enlarge(cx, from, envelope.sender.view, Size::Large)
             }
@@ -265,12 +282,16 @@ impl Follower {
             return;
         };
         if size == Size::Snapshot {
+            let snapshot = view.snapshot();
+            if snapshot.len() > LARGE_BYTES && matches!(to, Endpoint::Client(_)) {
+                self.send(cx, to, FollowKind::Sending);
+            }
             return self.send_with(
                 cx,
                 to,
                 Lane::Bulk,
                 FollowKind::Snapshot(view.version()),
-                view.snapshot(),
+                snapshot,
             );
         }
         let Some(first) = (self.history.len() as u64).checked_sub(view.version().0 - have.0) else {

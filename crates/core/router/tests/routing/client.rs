@@ -180,3 +180,19 @@ fn an_idle_client_learns_of_a_kind_that_came_after_its_view() {
     bench.serve();
     assert!(bench.client.view().unwrap().runs_kind("new"));
 }
+
+#[test]
+fn a_seed_is_not_asked_for_a_second_snapshot_until_its_link_fails() {
+    let mut bench = Bench::new(&[0]);
+    bench.sent(Protocol::Follow);
+    let asks_in = |bench: &mut Bench, seconds| {
+        for _ in 0..seconds * 10 {
+            bench.now.time = bench.now.time + Duration::from_millis(100);
+            bench.input(ClientInput::Tick);
+        }
+        bench.sent(Protocol::Follow).len()
+    };
+    assert_eq!(asks_in(&mut bench, 8), 0);
+    bench.input(ClientInput::Link { to: Endpoint::Peer(address(0)), event: LinkEvent::Broken });
+    assert_eq!(asks_in(&mut bench, 1), 1);
+}
