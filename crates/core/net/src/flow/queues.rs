@@ -607,11 +607,6 @@ impl Flow {
             || self.flights.len() as u64 * self.unit > self.lines[to.line()].window.size() / 2
     }
 
-    /// How many parts have yet to arrive, overdue or not.
-    pub fn parts_under_way(&self) -> usize {
-        self.flights.len()
-    }
-
     /// Whether anything is known of the speed of the line to `to`.
     pub fn is_measured(&self, to: Destination) -> bool {
         self.lines[to.line()].window.taken().is_some()

@@ -199,6 +199,12 @@ fn a_late_word_that_the_chunk_is_spread_ends_the_other_copies() {
 #[test]
 fn reads_are_refused_early_while_one_holders_queue_stands_still_and_the_others_move() {
     let (mut caller, chunk) = (Caller::new(3, 3, 1), chunk().slice(..32 << 10));
+    // Until it has seen one, a caller takes chunks to be small, and asks for them all at once.
+    caller.submit(Operation::Get(Hash::of(&chunk)));
+    let [first] = caller.sent();
+    caller.wait((chunk.len() / BYTES_PER_MS) as u64);
+    caller.answer_with(&first, Response::Chunk, chunk.clone());
+    assert!(caller.outcome().is_some());
     let (began, limit) = (caller.now, Tuning::default().max_queued);
     (0..1000).for_each(|_| caller.submit(Operation::Get(Hash::of(&chunk))));
     let (mut asked, mut outcomes) = (VecDeque::new(), Vec::new());

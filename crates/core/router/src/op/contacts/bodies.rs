@@ -129,13 +129,10 @@ impl Run<'_, '_> {
     }
 
     /// Whether a read may be sent to `peer` now. Small chunks from nearby wait only for a line that
-    /// they have filled, or may be about to.
+    /// they have filled.
     pub fn may_read(&mut self, peer: PeerId) -> bool {
         let (down, now, to) = (&self.flows.down, self.cx.now, self.destination(peer));
-        down.is_small(self.flows.usual_bytes)
-            && !self.is_far(peer)
-            && !down.is_congested(now, to)
-            && (down.parts_under_way() < self.tuning.max_queued || down.is_fast(now, to))
+        down.is_small(self.flows.usual_bytes) && !self.is_far(peer) && !down.is_congested(now, to)
             || self.has_room(peer, Stage::Opening)
     }
 
