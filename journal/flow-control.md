@@ -111,6 +111,7 @@ Simulated, seed 1. Useful bytes are the chunks served from second 13 to 30, over
 
 The median refusal is immediate. The p99 that is left is the overload's beginning: 128 reads of 64 KiB take 3.4 s at 20 Mbit/s, and a program that keeps to 128 is promised that none is refused.
 The price is a slower cold start in `pause-busy.toml`, whose reads have a p99 of 1.6 to 2.1 s in the first seconds, where they had 1.5 to 1.6. We did not find out which change does that.
+A cap on the small reads that pass the windows was tried too. Reads that waited chose their homes again, and 100 downloads of one file crossed the line 2.7 times.
 
 ## Repair beside a download
 
@@ -127,6 +128,9 @@ Simulated seconds to refill 80 MiB over 20 Mbit/s, which the line carries in 34,
 | When 5 probes in a row are | 54 | 67 | 78 |
 | **When the average of 16 is** | 52 | 75 | 387 |
 
+Live, from 5 to 25 s after repair began, the download kept 94% of 20 Mbit/s with no delay, 80% over 40 ms, and 79% of 50 Mbit/s over 100 ms. The rebalance over 10 Mbit/s took 62 s, where it had taken 56.
+Each is one run on a busy machine. On 5 Mbit/s, the designs before the last left it only 37 to 45% in that time.
+
 ## A file at 1 Gbit/s
 
 We suspected socket buffers and parity. A count of the bytes showed that `put` sent the file twice: the line's window was so wide that three copies of each part seemed to fit.
@@ -136,7 +140,7 @@ On a busy machine a file of 8 s still gets only 33 to 38% up and 34 to 55% down,
 ## A megabyte at 600 kbit/s
 
 That `get` took 54 s, and we looked at the windows. But with 1,024 slots it took 17 s. The line was full of views: a client asked for its first one again every second or so,
-and each copy had about 450 kB. A client now asks a seed again only after 10 s or a failed link, and a peer says when a large view is on its way.
+and each copy had about 450 kB. A client now asks a seed again only after 10 s or a failed link, and a peer says when a large view is on its way. The `get` takes about 24 s, of which that one view takes 6.
 
 ## One throttle
 

@@ -9,7 +9,7 @@ the holder's own sends, and asking the holders to vouch. The writer never takes 
 | `ordinary-internet.toml`, simulated before the site cache: p99 of chunk writes | 207 ms | 260 ms, with one copy for chunks from 512 KiB |
 | `overload-links.toml`, simulated: writes a second | 355, the links' limit | About 680 |
 
-Neither wins everywhere, so both stay, in `router/op/put.rs`. A writer sends one copy when two copies of all that it is writing would not fit its line's window.
+Neither wins everywhere, so both stay, in `router/op/put.rs`. A writer sends one copy when two copies of all that it is writing would not fit its line's window, and always for a file.
 With that rule and the site cache, the second row is 126 ms. The first rule went by a chunk's size and by congestion. Among equal sites that saves nothing, since a holder's line is as thin as the writer's.
 
 The holder that is spreading the fewest of the writer's chunks gets the next, and says now and then that it is still at work. If it stands still for 5 s, the writer

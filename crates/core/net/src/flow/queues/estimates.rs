@@ -1,0 +1,54 @@
+//! What the windows say of the paths, for those who choose among them.
+
+use super::{DELAY_COUNTS_FOR, Flow};
+use crate::flow::destination::{Destination, FAR};
+use selvedge_types::{Duration, Time};
+
+impl Flow {
+    /// How much longer than a round trip a body may be expected to take.
+    pub fn delay(&self, now: Time, to: Destination) -> Duration {
+        let path = self.paths.get(&to).filter(|path| now - path.moved.0 < DELAY_COUNTS_FOR);
+        path.map_or(Duration::ZERO, |path| path.delay) + self.wait(now, to)
+    }
+
+    /// Whether the window of `to`, or of its line, has lately had to shrink.
+    pub fn is_congested(&self, now: Time, to: Destination) -> bool {
+        self.accounts(to).any(|it| it.window.is_congested(now))
+    }
+
+    /// Whether half of the window of `to`, or of its line, is in use. Overdue parts count for the
+    /// line, since they may only be queued.
+    pub fn is_half_full(&self, to: Destination) -> bool {
+        self.accounts(to).any(|it| it.total() > it.window.size() / 2)
+            || self.flights.len() as u64 * self.unit > self.lines[to.line()].window.size() / 2
+    }
+
+    /// Whether anything is known of the speed of the line to `to`.
+    pub fn is_measured(&self, to: Destination) -> bool {
+        self.lines[to.line()].window.taken().is_some()
+    }
+
+    /// Whether `to` is so near and fast that bytes cost less than messages about them.
+    pub fn is_fast(&self, now: Time, to: Destination) -> bool {
+        self.paths.get(&to).is_some_and(|path| now < path.fast_until)
+    }
+
+    /// Whether `to` is far slower than this process's own line.
+    pub fn is_slow(&self, now: Time, to: Destination) -> bool {
+        let window = self.paths.get(&to).map(|path| &path.account.window);
+        window.is_some_and(|it| {
+            it.is_congested(now) && it.size() < self.lines[to.line()].window.size() / 4
+        })
+    }
+
+    /// Whether the line to other sites is full, and far slower than the way to local peers.
+    pub fn is_line_slow(&self, now: Time) -> bool {
+        let [local, far] = self.lines.each_ref().map(|line| &line.window);
+        far.is_congested(now) && far.size() < local.size() / 2
+    }
+
+    /// Whether the line is known to take `bytes` without a queue.
+    pub fn line_carries(&self, bytes: u64) -> bool {
+        bytes <= self.lines[FAR].window.size()
+    }
+}
