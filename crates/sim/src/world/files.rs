@@ -204,7 +204,8 @@ impl Files {
     /// Whether `body` can be read from any file, the cache's included.
     pub fn has_anywhere(&self, body: &[u8]) -> bool {
         let mut parts = self.0.values().flat_map(|file| &file.parts);
-        parts.any(|(_, part)| memchr::memmem::find(part, body).is_some())
+        let finder = memchr::memmem::Finder::new(body);
+        parts.any(|(_, part)| finder.find(part).is_some())
     }
 
     /// Whether `body` was appended as one part and would survive a power cut.
