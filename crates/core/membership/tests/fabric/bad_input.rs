@@ -1,7 +1,8 @@
 //! Frames that are garbled, and a build that computes other views.
 
-use crate::world::{World, address, ms};
+use crate::world::World;
 use selvedge_membership::MemberRequest;
+use selvedge_testkit::{address, ms};
 use selvedge_types::net::{Endpoint, Frame, Protocol};
 use selvedge_types::operation::Order;
 use selvedge_types::{Bytes, Hash};
@@ -50,7 +51,7 @@ fn garbled_frames_panic_nobody() {
 
         // A fresh founder that is cut off takes them, so that what they claim can't spread.
         let mut world = World::founded(seed, 6, 2);
-        world.partition(&[0]);
+        world.net.partition(&[0]);
         for _ in 0..2000 {
             if world.hosts[0].machine.is_none() {
                 world.start(0);

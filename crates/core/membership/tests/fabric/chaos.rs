@@ -1,8 +1,9 @@
 //! Random faults on random fabrics. The world checks for forks throughout.
 
-use crate::world::{World, ms};
+use crate::world::World;
 use selvedge_membership::{MemberRequest, Membership, Tuning};
 use selvedge_store::testing::Disk;
+use selvedge_testkit::ms;
 use selvedge_types::Rng;
 use selvedge_types::operation::Order;
 
@@ -16,11 +17,11 @@ fn strike(world: &mut World, old_disk: &mut Disk, step: u32) {
         1 => world.cut_power(host),
         2 => {
             let span = world.rng.between(ms(100), ms(7000));
-            world.pause(host, span);
+            world.net.pause(host, span);
         }
-        3 => world.partition(&Vec::from_iter(host.min(other)..=host.max(other))),
-        4 => world.cuts.extend((0..other).filter(|&to| to != host).map(|to| (host, to))),
-        5 | 6 => world.cuts.clear(),
+        3 => world.net.partition(&Vec::from_iter(host.min(other)..=host.max(other))),
+        4 => world.net.cuts.extend((0..other).filter(|&to| to != host).map(|to| (host, to))),
+        5 | 6 => world.net.heal(),
         7 => world.with(host, Membership::stop),
         8 => world.hosts[host].disk_delay = world.rng.pick(&[ms(1), ms(300)]),
         9 => world.hosts[host].bench.disk.full ^= true,
@@ -46,7 +47,7 @@ fn survive(seed: u64) {
         let longest = rng.pick(&[5, 200, 2000]);
         world.run(rng.between(ms(0), ms(longest)));
     }
-    world.cuts.clear();
+    world.net.heal();
     for host in &mut world.hosts {
         (host.disk_delay, host.bench.disk.full) = (ms(1), false);
     }

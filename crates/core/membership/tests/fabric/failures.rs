@@ -1,7 +1,8 @@
 //! Peers and proposers that die, pause or are cut off.
 
-use crate::world::{World, address, ms};
+use crate::world::World;
 use selvedge_membership::MemberRequest;
+use selvedge_testkit::{address, ms};
 use selvedge_types::PeerId;
 use selvedge_types::net::{Endpoint, LinkEvent};
 use selvedge_types::operation::Order;
@@ -46,8 +47,8 @@ fn views_go_on_while_the_proposer_and_a_fifth_of_the_peers_pause() {
         let mut world = World::running(seed, 100, 10);
         let mut hosts: Vec<_> = (0..100).filter(|&host| host != world.proposer(0)).collect();
         world.rng.shuffle(&mut hosts);
-        world.pause(world.proposer(0), ms(4000));
-        hosts[1..20].iter().for_each(|&host| world.pause(host, ms(4000)));
+        world.net.pause(world.proposer(0), ms(4000));
+        hosts[1..20].iter().for_each(|&host| world.net.pause(host, ms(4000)));
         world.kill(hosts[0]);
         world.until(ms(3500), |world| world.is_known_down(hosts[0]));
         world.run(ms(4000));
@@ -58,7 +59,7 @@ fn views_go_on_while_the_proposer_and_a_fifth_of_the_peers_pause() {
 #[test]
 fn a_peer_that_was_wrongly_marked_down_comes_back_up() {
     let mut world = World::running(3, 9, 3);
-    world.pause(4, ms(9000));
+    world.net.pause(4, ms(9000));
     world.until(ms(7000), |world| world.is_known_down(4));
     world.converge(ms(8000));
     assert!(world.hosts[4].fatal.is_none());
@@ -70,9 +71,9 @@ fn a_cut_off_proposer_takes_nobody_down_when_the_cut_heals() {
         let mut world = World::running(4, 60, 5);
         let proposer = world.proposer(0);
         let site: Vec<_> = (proposer % 5..60).step_by(5).collect();
-        world.partition(&site);
+        world.net.partition(&site);
         world.run(ms(cut));
-        world.cuts.clear();
+        world.net.heal();
         world.run(ms(1000));
         world.converge(ms(4000));
         let view = world.view(0);
@@ -85,7 +86,7 @@ fn a_cut_off_proposer_takes_nobody_down_when_the_cut_heals() {
 fn a_proposer_that_reaches_only_a_minority_gets_help() {
     let mut world = World::running(5, 9, 3);
     let ranks: Vec<_> = world.view(0).succession().iter().map(|peer| peer.0 as usize).collect();
-    world.cuts.extend(ranks[4..].iter().map(|&far| (ranks[0], far)));
+    world.net.cuts.extend(ranks[4..].iter().map(|&far| (ranks[0], far)));
     let order = Order::DeclareRoles { kind: "k".into(), count: 1 };
     world.with(ranks[1], |machine, cx| {
         machine.request_edit(cx, MemberRequest::Order(order.clone()))
@@ -111,11 +112,11 @@ fn a_proposer_does_not_wait_for_a_rival_that_has_given_up() {
     ranks[1..].iter().for_each(|&host| world.hosts[host].disk_delay = ms(1000));
 
     // Nobody hears it until the second rank has outbid it. That one then hands its order over.
-    world.cuts.extend(ranks[1..].iter().map(|&other| (ranks[0], other)));
+    world.net.cuts.extend(ranks[1..].iter().map(|&other| (ranks[0], other)));
     order(&mut world, 1, 0);
     order(&mut world, 2, 1);
     world.run(ms(600));
-    world.cuts.clear();
+    world.net.heal();
     world.until(ms(8000), |world| has(world, 1) && has(world, 2));
 }
 
@@ -147,7 +148,8 @@ fn wait_for_operator(direct_roster: usize) {
     (1..3).for_each(|host| world.start(host));
     world.run(ms(10_000));
     assert_eq!(world.newest(), before);
-    let waits = |host: usize| world.hosts[host].machine.as_ref().unwrap().waiting_for(world.now);
+    let waits =
+        |host: usize| world.hosts[host].machine.as_ref().unwrap().waiting_for(world.net.now());
     assert_eq!([waits(1), waits(2)], [[PeerId(0)]; 2]);
     world.with(2, |machine, cx| {
         machine.request_edit(cx, MemberRequest::Order(Order::DeclareLost("p0".into())))
@@ -172,8 +174,8 @@ fn a_view_that_waits_keeps_naming_the_dead_voter_while_proposers_outbid_each_oth
         for _ in 0..300 {
             world.run(ms(100));
             for host in &world.hosts[1..] {
-                let waits_for = host.machine.as_ref().unwrap().waiting_for(world.now);
-                assert_eq!(waits_for, [PeerId(0)], "seed {seed}, at {:?}", world.now);
+                let waits_for = host.machine.as_ref().unwrap().waiting_for(world.net.now());
+                assert_eq!(waits_for, [PeerId(0)], "seed {seed}, at {:?}", world.net.now());
             }
         }
     }

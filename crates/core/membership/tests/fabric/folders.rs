@@ -1,8 +1,9 @@
 //! What a start makes of its data folder.
 
-use crate::world::{World, ms};
+use crate::world::World;
 use selvedge_membership::{MemberRequest, Membership};
 use selvedge_store::testing::Disk;
+use selvedge_testkit::ms;
 use selvedge_types::operation::Order;
 use selvedge_types::{FabricId, TrustLevel};
 
@@ -83,7 +84,7 @@ fn the_history_on_disk_stays_bounded() {
     world.converge(ms(2000));
     make_views(&mut world, 500);
     assert!(world.hosts[2].bench.disk.bytes() < 10_000);
-    world.partition(&[2]);
+    world.net.partition(&[2]);
     world.kill(2);
     world.start(2);
     world.run(ms(100));
@@ -114,7 +115,7 @@ fn slow_or_full_disks_at_the_proposer_and_a_voter_block_nothing() {
 fn a_value_accepted_before_a_power_cut_is_decided_after_it() {
     let mut world = World::running(6, 3, 1);
     let (proposer, before) = (world.proposer(0), world.newest());
-    world.cuts.extend((0..3).map(|voter| (voter, proposer)).filter(|(from, to)| from != to));
+    world.net.cuts.extend((0..3).map(|voter| (voter, proposer)).filter(|(from, to)| from != to));
     let order = Order::DeclareRoles { kind: "k".into(), count: 1 };
     world.with(proposer, |machine, cx| {
         machine.request_edit(cx, MemberRequest::Order(order.clone()))
@@ -122,7 +123,7 @@ fn a_value_accepted_before_a_power_cut_is_decided_after_it() {
     world.run(ms(100));
     assert_eq!(world.newest(), before);
     (0..3).for_each(|host| world.cut_power(host));
-    world.cuts.clear();
+    world.net.heal();
     (0..3).for_each(|host| world.start(host));
     world.converge(ms(2000));
     assert_eq!(world.view(0).has_order(&order), Ok(true));

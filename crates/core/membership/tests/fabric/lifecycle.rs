@@ -1,7 +1,8 @@
 //! Founding, joining, stopping and leaving.
 
-use crate::world::{Host, World, ms};
+use crate::world::{Host, World};
 use selvedge_membership::{MemberRequest, Membership};
+use selvedge_testkit::ms;
 use selvedge_types::{PeerId, TrustLevel};
 
 const SHAPES: [(usize, usize); 6] = [(1, 1), (2, 1), (3, 3), (7, 1), (40, 1), (90, 6)];
@@ -76,10 +77,10 @@ fn all_peers_can_stop_at_once_and_start_again() {
 #[test]
 fn a_stop_without_a_quorum_ends_and_is_doubted() {
     let mut world = World::running(6, 3, 1);
-    world.partition(&[2]);
+    world.net.partition(&[2]);
     world.with(2, Membership::stop);
     world.until(ms(2000), |world| world.hosts[2].machine.is_none());
-    world.cuts.clear();
+    world.net.heal();
     world.start(2);
     world.converge(ms(2000));
     assert_eq!(world.hosts[2].trust_level, Some(TrustLevel::Doubted));
@@ -122,7 +123,7 @@ fn a_peer_leaves_for_good() {
 #[test]
 fn a_peer_that_can_only_be_told_of_its_removal_ends() {
     let mut world = World::running(8, 5, 1);
-    world.partition(&[4]);
+    world.net.partition(&[4]);
     world.with(4, |machine, cx| machine.on_removed(cx));
     world.until(ms(5000), |world| world.hosts[4].machine.is_none());
     assert_eq!(world.hosts[4].fatal, None);
@@ -136,12 +137,13 @@ fn a_peer_that_can_only_be_told_of_its_removal_ends() {
 #[test]
 fn founders_that_hear_nothing_for_a_while_do_not_all_step_in() {
     let mut world = World::founded(9, 300, 10);
-    (0..300).for_each(|host| world.partition(&[host]));
+    (0..300).for_each(|host| world.net.partition(&[host]));
     (0..300).for_each(|host| world.start(host));
     world.run(ms(10_000));
-    let proposes = |host: &&Host| !host.machine.as_ref().unwrap().waiting_for(world.now).is_empty();
+    let proposes =
+        |host: &&Host| !host.machine.as_ref().unwrap().waiting_for(world.net.now()).is_empty();
     assert!(world.hosts.iter().filter(proposes).count() < 20);
-    world.cuts.clear();
+    world.net.heal();
     world.converge(ms(10_000));
 }
 

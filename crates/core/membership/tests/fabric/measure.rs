@@ -1,7 +1,8 @@
 //! How long a view takes from the proposer's decision to ask, in virtual time.
 
-use crate::world::{World, ms};
+use crate::world::World;
 use selvedge_membership::{MemberRequest, Membership};
+use selvedge_testkit::ms;
 use selvedge_types::operation::Order;
 
 const PEERS: usize = 1000;
@@ -24,7 +25,7 @@ fn time_to_every_running_peer() {
                 let (proposer, version) = (world.proposer(0), world.newest());
                 let mut hosts: Vec<_> = (0..PEERS).filter(|&host| host != proposer).collect();
                 world.rng.shuffle(&mut hosts);
-                hosts[..paused].iter().for_each(|&host| world.pause(host, ms(3000)));
+                hosts[..paused].iter().for_each(|&host| world.net.pause(host, ms(3000)));
                 let order = Order::DeclareRoles { kind: "k".into(), count: version as u32 };
                 world.with(proposer, |machine, cx| {
                     machine.request_edit(cx, MemberRequest::Order(order))

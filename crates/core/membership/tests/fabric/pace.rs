@@ -1,7 +1,8 @@
 //! Which asks a large roster spends a view on, and when.
 
-use crate::world::{World, ms};
+use crate::world::World;
 use selvedge_membership::MemberRequest;
+use selvedge_testkit::ms;
 use selvedge_types::operation::Order;
 use selvedge_types::{Duration, PeerId};
 use std::ops::Range;

@@ -1,9 +1,10 @@
 //! Schedules that broke an earlier design, and traps that other systems fell into.
 
-use crate::world::{World, address, ms};
+use crate::world::World;
 use selvedge_membership::paxos::{Acceptor, Ballot, Phase, Progress, Proposer, Quorum};
 use selvedge_membership::{Hop, MemberRequest, MembershipMessage, Topic};
 use selvedge_store::testing::Disk;
+use selvedge_testkit::{address, ms};
 use selvedge_types::net::{Endpoint, Frame, Sender};
 use selvedge_types::operation::Order;
 use selvedge_types::{Incarnation, PeerId, TrustLevel, ViewVersion};
@@ -32,7 +33,7 @@ fn schedule_1_a_full_power_cut_recovers_with_disks_at_different_versions() {
 #[test]
 fn schedule_1_a_member_that_is_down_still_votes() {
     let mut world = World::running(2, 3, 3);
-    world.pause(2, ms(8000));
+    world.net.pause(2, ms(8000));
     world.until(ms(7000), |world| world.is_known_down(2));
     world.kill(1);
     world.converge(ms(8000));
@@ -74,16 +75,16 @@ fn schedule_2_a_rolled_back_promise_does_not_fork_the_chain() {
 #[test]
 fn schedule_8_a_long_cut_does_not_shrink_the_roster() {
     let mut world = World::running(3, 20, 4);
-    world.partition(&Vec::from_iter(11..20));
+    world.net.partition(&Vec::from_iter(11..20));
     world.run(ms(1_300_000));
     assert_eq!((world.view(0).up_count(), world.view(0).roster_len()), (11, 20));
-    world.partition(&Vec::from_iter(0..6));
+    world.net.partition(&Vec::from_iter(0..6));
     world.run(ms(1000));
     let newest = world.newest();
     order(&mut world, 0, Order::DeclareRoles { kind: "k".into(), count: 1 });
     world.run(ms(30_000));
     assert_eq!(world.newest(), newest);
-    world.cuts.clear();
+    world.net.heal();
     world.converge(ms(5000));
 }
 
@@ -106,7 +107,7 @@ fn schedule_8_joiners_that_vanish_leave_the_founders_a_majority() {
 fn trap_6_a_minority_evicts_nobody_by_any_path() {
     let mut world = World::running(5, 5, 1);
     let side = [world.proposer(0), (world.proposer(0) + 1) % 5];
-    world.partition(&side);
+    world.net.partition(&side);
     let before = world.view(side[0]).version();
     for name in (0..5).filter(|host| !side.contains(host)).map(|host| format!("p{host}")) {
         order(&mut world, side[0], Order::Remove(name.as_str().into()));
@@ -121,7 +122,7 @@ fn trap_6_a_minority_evicts_nobody_by_any_path() {
 fn trap_7_a_replaced_process_that_still_runs_exits() {
     let mut world = World::running(6, 5, 2);
     let (old, new) = (world.proposer(0), world.add_host());
-    world.pause(old, ms(10_000));
+    world.net.pause(old, ms(10_000));
     world.hosts[new].identity.name = world.hosts[old].identity.name.clone();
     world.restart_from(new, world.hosts[old].bench.disk.clone());
     world.until(ms(9000), |world| world.hosts[new].trust_level.is_some());
@@ -137,7 +138,7 @@ fn trap_9_rival_proposers_never_publish_one_version_twice() {
         let ranks: Vec<_> = world.view(0).succession().iter().map(|peer| peer.0 as usize).collect();
         // The first three ranks can't hear each other, so each believes that it must propose.
         for &a in &ranks[..3] {
-            world.cuts.extend(ranks[..3].iter().filter(|&&b| b != a).map(|&b| (a, b)));
+            world.net.cuts.extend(ranks[..3].iter().filter(|&&b| b != a).map(|&b| (a, b)));
         }
         let declare = |n: usize| Order::DeclareRoles { kind: format!("k{n}").into(), count: 1 };
         for (n, &host) in ranks[..3].iter().enumerate().rev() {
@@ -154,7 +155,7 @@ fn trap_9_rival_proposers_never_publish_one_version_twice() {
 #[test]
 fn votes_that_a_proposer_left_behind_delay_a_confirmation_and_do_not_end_it() {
     let mut world = World::running(3, 5, 5);
-    let (view, asked) = (world.view(0), world.now);
+    let (view, asked) = (world.view(0), world.net.now());
     let (version, value) = (ViewVersion(view.version().0 + 1), view.prepare(Vec::new()).0.encode());
     let ballot = Ballot { round: 1, owner: Incarnation(1) };
     let call = MembershipMessage::Call {

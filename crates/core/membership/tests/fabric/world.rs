@@ -2,27 +2,20 @@
 
 use selvedge_membership::{Identity, Membership, Notice, Tuning, founding_files};
 use selvedge_store::testing::{Bench, Disk};
+use selvedge_testkit::{Input, Network, Nodes, Packet, address, ms, node_at};
 use selvedge_types::disk::DiskDone;
-use selvedge_types::net::{Endpoint, Frame, LinkEvent, Protocol, SocketAddr};
+use selvedge_types::net::{Endpoint, Frame, LinkEvent, Protocol};
 use selvedge_types::{
     Bytes, Cx, Duration, Event, FabricId, Hash, PeerId, Rng, Time, TrustLevel, ViewVersion,
 };
 use selvedge_view::{Founding, Grace, Unshared, View, Views};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub const FABRIC: FabricId = FabricId(7);
 
-pub fn ms(millis: u64) -> Duration {
-    Duration::from_millis(millis)
-}
-
-enum Input {
-    Frame(usize, Frame),
-    Link(usize),
-    Disk,
-    Tick,
-}
+/// A host's disk has done its next operation.
+pub struct DiskReady;
 
 /// An address, with its disk and the process that runs there, if any.
 pub struct Host {
@@ -32,17 +25,12 @@ pub struct Host {
     pub trust_level: Option<TrustLevel>,
     pub fatal: Option<String>,
     pub disk_delay: Duration,
-    /// Whether the host answers a connection with a refusal while no process runs.
-    refuses: bool,
     site: usize,
-    starts: u32,
-    paused_until: Time,
-    tick_at: Time,
     is_disk_busy: bool,
 }
 
 pub struct World {
-    pub now: Time,
+    pub net: Network<DiskReady>,
     pub hosts: Vec<Host>,
     pub rng: Rng,
     pub tuning: Tuning,
@@ -50,37 +38,26 @@ pub struct World {
     pub views: Arc<dyn Views>,
     /// While set, keeps every frame sent.
     pub captured: Option<Vec<Frame>>,
-    /// Frames from the first host to the second are lost.
-    pub cuts: BTreeSet<(usize, usize)>,
     /// Every version that any process has adopted, with its digest.
     pub chain: BTreeMap<ViewVersion, Hash>,
     /// The frames sent for joining, agreeing and fetching.
     pub frames: usize,
     sites: usize,
-    queue: BTreeMap<(Time, u64), (usize, u32, Input)>,
-    inputs: u64,
-}
-
-pub fn address(host: usize) -> SocketAddr {
-    SocketAddr::from(([127, 0, 0, 1], 1 + host as u16))
 }
 
 impl World {
     /// Founders that have their folders, and have not started.
     pub fn founded(seed: u64, peers: usize, sites: usize) -> World {
         let mut world = World {
-            now: Time(0),
+            net: Network::new(0, Time(0)),
             hosts: Vec::new(),
             rng: Rng::new(seed),
             tuning: Tuning::default(),
             views: Arc::new(Unshared),
             captured: None,
-            cuts: BTreeSet::new(),
             chain: BTreeMap::new(),
             frames: 0,
             sites,
-            queue: BTreeMap::new(),
-            inputs: 0,
         };
         for _ in 0..peers {
             world.add_host();
@@ -108,7 +85,7 @@ impl World {
 
     /// A host with an empty disk and a name of its own.
     pub fn add_host(&mut self) -> usize {
-        let (at, site) = (self.hosts.len(), self.hosts.len() % self.sites);
+        let (at, site) = (self.net.add_node(), self.hosts.len() % self.sites);
         let identity = Identity {
             fabric: FABRIC,
             name: format!("p{at}").into(),
@@ -125,11 +102,7 @@ impl World {
             trust_level: None,
             fatal: None,
             disk_delay: ms(1),
-            refuses: true,
             site,
-            starts: 0,
-            paused_until: Time(0),
-            tick_at: Time::NEVER,
             is_disk_busy: false,
         });
         at
@@ -138,9 +111,9 @@ impl World {
     pub fn start(&mut self, at: usize) {
         let host = &mut self.hosts[at];
         assert!(host.machine.is_none());
-        (host.starts, host.trust_level, host.fatal) = (host.starts + 1, None, None);
-        (host.paused_until, host.tick_at, host.is_disk_busy) = (Time(0), Time::NEVER, false);
-        (host.bench.now, host.bench.sender) = (self.now, Default::default());
+        self.net.start(at);
+        (host.trust_level, host.fatal, host.is_disk_busy) = (None, None, false);
+        (host.bench.now, host.bench.sender) = (self.net.now(), Default::default());
         let (identity, tuning) = (host.identity.clone(), self.tuning.clone());
         let cx = &mut host.bench.cx();
         host.machine = Some(Membership::boot(cx, identity, self.views.clone(), tuning));
@@ -148,14 +121,14 @@ impl World {
     }
 
     pub fn kill(&mut self, at: usize) {
-        let host = &mut self.hosts[at];
-        (host.machine, host.refuses) = (None, true);
-        host.bench.kill();
+        self.net.kill(at);
+        self.hosts[at].machine = None;
+        self.hosts[at].bench.kill();
     }
 
     pub fn cut_power(&mut self, at: usize) {
         self.kill(at);
-        self.hosts[at].refuses = false;
+        self.net.power_off(at);
         self.hosts[at].bench.disk.crash();
     }
 
@@ -163,17 +136,6 @@ impl World {
         self.kill(at);
         self.hosts[at].bench.disk = disk;
         self.start(at);
-    }
-
-    pub fn pause(&mut self, at: usize, span: Duration) {
-        self.hosts[at].paused_until = self.now + span;
-    }
-
-    /// Cuts `side` off from every other host, both ways.
-    pub fn partition(&mut self, side: &[usize]) {
-        for other in (0..self.hosts.len()).filter(|host| !side.contains(host)) {
-            self.cuts.extend(side.iter().flat_map(|&host| [(host, other), (other, host)]));
-        }
     }
 
     pub fn view(&self, at: usize) -> Arc<View> {
@@ -204,8 +166,8 @@ impl World {
 
     /// Whether every process that runs and is not paused has `peer` down.
     pub fn is_known_down(&self, peer: usize) -> bool {
-        let awake = self.hosts.iter().filter(|host| host.paused_until <= self.now);
-        let mut views = awake.filter_map(|host| host.machine.as_ref()?.view());
+        let awake = (0..self.hosts.len()).filter(|&at| self.net.is_awake(at));
+        let mut views = awake.filter_map(|at| self.hosts[at].machine.as_ref()?.view());
         views.all(|view| !view.is_up(PeerId(peer as u32)))
     }
 
@@ -217,12 +179,12 @@ impl World {
     /// Runs until `holds`, and says how long that took.
     #[track_caller]
     pub fn until(&mut self, limit: Duration, holds: impl Fn(&World) -> bool) -> Duration {
-        let began = self.now;
+        let began = self.net.now();
         while !holds(self) {
-            assert!(self.now - began < limit, "not within {limit:?}: {}", self.describe());
+            assert!(self.net.now() - began < limit, "not within {limit:?}: {}", self.describe());
             self.run(ms(2));
         }
-        self.now - began
+        self.net.now() - began
     }
 
     fn describe(&self) -> String {
@@ -236,54 +198,14 @@ impl World {
     }
 
     pub fn run(&mut self, span: Duration) {
-        let end = self.now + span;
-        while let Some(entry) = self.queue.first_entry().filter(|entry| entry.key().0 <= end) {
-            let ((time, _), (at, start, input)) = entry.remove_entry();
-            self.now = time;
-            self.deliver(at, start, input);
-        }
-        self.now = end;
-    }
-
-    fn deliver(&mut self, at: usize, start: u32, input: Input) {
-        let host = &mut self.hosts[at];
-        if host.machine.is_none() || host.starts != start {
-            if let (Input::Frame(from, _), true) = (input, host.machine.is_none() && host.refuses) {
-                self.transmit(at, from, Input::Link(at));
-            }
-            return;
-        }
-        if host.paused_until > self.now {
-            let until = host.paused_until;
-            return self.schedule(until, at, input);
-        }
-        match input {
-            Input::Frame(from, frame) => self.with(at, |machine, cx| {
-                let (from, envelope) = (Endpoint::Peer(address(from)), frame.open().unwrap());
-                machine.heard(cx, from, envelope.sender);
-                machine.on_frame(cx, from, envelope, Bytes::clone(&frame.body)).unwrap();
-            }),
-            Input::Link(to) => self.with(at, |machine, cx| {
-                machine.on_link(cx, Endpoint::Peer(address(to)), LinkEvent::Refused);
-            }),
-            Input::Disk => {
-                host.is_disk_busy = false;
-                let done: Option<DiskDone> = host.bench.step();
-                self.with(at, |machine, cx| machine.on_disk(cx, done.expect("one was waiting")));
-            }
-            Input::Tick if host.tick_at > self.now => {}
-            Input::Tick => {
-                host.tick_at = Time::NEVER;
-                self.with(at, Membership::tick);
-            }
-        }
+        self.run_until(self.net.now() + span);
     }
 
     /// Gives one input to the process at `at`, and acts on what comes out.
     pub fn with(&mut self, at: usize, input: impl FnOnce(&mut Membership, &mut Cx)) {
         let host = &mut self.hosts[at];
         let machine = host.machine.as_mut().expect("the process runs");
-        host.bench.now = self.now;
+        host.bench.now = self.net.now();
         let mut cx = host.bench.cx();
         input(machine, &mut cx);
         machine.flush(&mut cx);
@@ -309,21 +231,20 @@ impl World {
                 _ => {}
             }
         }
-        let (deadline, delay) = (machine.deadline().max(self.now), host.disk_delay);
+        let (deadline, delay) = (machine.deadline(), host.disk_delay);
         let sends = std::mem::take(&mut host.bench.out.sends);
-        let ticks = deadline < host.tick_at;
-        host.tick_at = host.tick_at.min(deadline);
         if !host.bench.out.disk.is_empty() && !std::mem::replace(&mut host.is_disk_busy, true) {
-            self.schedule(self.now + delay, at, Input::Disk);
+            self.net.schedule(delay, at, Input::Local(DiskReady));
         }
-        if ticks {
-            self.schedule(deadline, at, Input::Tick);
-        }
+        self.net.set_timer(at, deadline);
         for sent in sends {
             self.captured.iter_mut().for_each(|frames| frames.push(sent.frame.clone()));
             let Endpoint::Peer(to) = sent.to else { unreachable!("there are no clients") };
             self.frames += usize::from(sent.frame.open().unwrap().protocol != Protocol::Detector);
-            self.transmit(at, usize::from(to.port().wrapping_sub(1)), Input::Frame(at, sent.frame));
+            let to = node_at(to);
+            if to < self.hosts.len() {
+                self.net.send(Packet { from: at, to, frame: sent.frame }, self.delay(at, to));
+            }
         }
         if exits {
             self.kill(at);
@@ -331,17 +252,43 @@ impl World {
     }
 
     /// Round trips are 0.2 ms inside a site, and from 10 to 120 ms between sites.
-    fn transmit(&mut self, from: usize, to: usize, input: Input) {
-        if to < self.hosts.len() && !self.cuts.contains(&(from, to)) {
-            let (a, b) = (self.hosts[from].site as u64, self.hosts[to].site as u64);
-            let pair = a.min(b) << 32 | a.max(b);
-            let micros = if a == b { 100 } else { 5000 + Rng::new(pair).below(55_000) };
-            self.schedule(self.now + Duration::from_micros(micros), to, input);
+    fn delay(&self, from: usize, to: usize) -> Duration {
+        let (a, b) = (self.hosts[from].site as u64, self.hosts[to].site as u64);
+        let pair = a.min(b) << 32 | a.max(b);
+        Duration::from_micros(if a == b { 100 } else { 5000 + Rng::new(pair).below(55_000) })
+    }
+}
+
+impl Nodes for World {
+    type Local = DiskReady;
+
+    fn network(&mut self) -> &mut Network<DiskReady> {
+        &mut self.net
+    }
+
+    fn handle(&mut self, at: usize, input: Input<DiskReady>) {
+        match input {
+            Input::Packet(Packet { from, frame, .. }) => self.with(at, |machine, cx| {
+                let (from, envelope) = (Endpoint::Peer(address(from)), frame.open().unwrap());
+                machine.heard(cx, from, envelope.sender);
+                machine.on_frame(cx, from, envelope, Bytes::clone(&frame.body)).unwrap();
+            }),
+            Input::Link(to, event) => self.with(at, |machine, cx| {
+                machine.on_link(cx, Endpoint::Peer(address(to)), event);
+            }),
+            Input::Local(DiskReady) => {
+                let host = &mut self.hosts[at];
+                host.is_disk_busy = false;
+                let done: Option<DiskDone> = host.bench.step();
+                self.with(at, |machine, cx| machine.on_disk(cx, done.expect("one was waiting")));
+            }
+            Input::Tick => self.with(at, Membership::tick),
         }
     }
 
-    fn schedule(&mut self, time: Time, at: usize, input: Input) {
-        self.inputs += 1;
-        self.queue.insert((time, self.inputs), (at, self.hosts[at].starts, input));
+    fn on_refused(&mut self, Packet { from, to, .. }: Packet) {
+        if !self.net.is_cut(to, from) {
+            self.net.schedule(self.delay(to, from), from, Input::Link(to, LinkEvent::Refused));
+        }
     }
 }
