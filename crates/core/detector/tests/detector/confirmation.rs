@@ -1,7 +1,8 @@
 //! A view is confirmed only by a majority that answered after the question, and has not voted on.
 
-use crate::fabric::{Fabric, ms};
+use crate::fabric::Fabric;
 use selvedge_detector::{Detector, DetectorMessage, Tuning};
+use selvedge_testkit::ms;
 use selvedge_types::net::{Frame, Sender};
 use selvedge_types::{Bytes, Cx, Incarnation, Outputs, PeerId, Probe, Rng, Time, ViewVersion};
 use selvedge_view::{Cause, Edit};
@@ -31,7 +32,7 @@ fn a_side_that_was_just_cut_off_confirms_nothing_though_its_proofs_hold() {
         let mut fabric = Fabric::new(shape, 1);
         let side = fabric.site(0);
         assert_eq!(confirmed(&mut fabric, &side, 1000), side.len());
-        fabric.isolate(&side, true, true);
+        fabric.net.isolate(&side, true, true);
         assert!(side.iter().all(|&peer| fabric.has_majority(peer)));
         assert_eq!(confirmed(&mut fabric, &side, 3000), 0);
     }
@@ -43,10 +44,10 @@ fn delegates_whose_clocks_stood_still_confirm_nothing_from_before() {
         let mut fabric = Fabric::new(SHAPES[1], seed);
         let (all, side) = (fabric.some(100), fabric.site(0));
         confirmed(&mut fabric, &all, 100 + 20 * seed);
-        all.iter().for_each(|&peer| fabric.pause(peer, ms(10_000)));
+        all.iter().for_each(|&peer| fabric.net.pause(peer, ms(10_000)));
         fabric.run(ms(10_000));
         all.iter().for_each(|&peer| fabric.set_back(peer, ms(10_000)));
-        fabric.isolate(&side, true, true);
+        fabric.net.isolate(&side, true, true);
         fabric.nodes.iter_mut().for_each(|node| node.unconfirmed.clear());
         fabric.run(ms(1));
         assert_eq!(confirmed(&mut fabric, &side, 3000), 0, "seed {seed}");

@@ -1,7 +1,8 @@
 //! Damaged networks, on which every peer can still reach a majority.
 
-use crate::fabric::{Fabric, admission, ms};
+use crate::fabric::{Fabric, applicant};
 use crate::machines::PEERS_EACH;
+use selvedge_testkit::{admission, ms};
 use selvedge_types::{Duration, Incarnation, PeerId, Rng};
 use selvedge_view::{Cause, Edit};
 
@@ -61,15 +62,16 @@ impl Fabric {
     }
 
     fn also_cut(&mut self, parted: impl Fn(usize, usize) -> bool + 'static) {
-        let before = std::mem::replace(&mut self.cut, Box::new(|_, _| false));
-        self.cut = Box::new(move |from, to| before(from, to) || parted(from, to));
+        let before = std::mem::replace(&mut self.net.cut_rule, Box::new(|_, _| false));
+        self.net.cut_rule = Box::new(move |from, to| before(from, to) || parted(from, to));
     }
 
     fn change_view(&mut self, damage: Damage) {
         let mut any_site = || self.rng.below(self.view.site_count() as u64) as usize;
         match damage {
             Damage::Joins => {
-                let edit = admission(self.view.id_limit(), any_site());
+                // It is beyond the fabric's nodes, so it never answers.
+                let edit = admission(applicant(self.view.id_limit(), any_site()));
                 self.propose(edit);
             }
             Damage::SitesMarkedDown => {
@@ -138,7 +140,7 @@ impl Fabric {
                 starved.iter().filter(|&machine| (machine + tenth as usize).is_multiple_of(5))
             {
                 let on_it = (machine * PEERS_EACH..peers).take(PEERS_EACH);
-                on_it.for_each(|peer| self.pause(peer, ms(450)));
+                on_it.for_each(|peer| self.net.pause(peer, ms(450)));
             }
             if tenth % 3 == 0 {
                 damages.iter().for_each(|&damage| self.change_view(damage));

@@ -1,7 +1,8 @@
 //! Peers that can reach a majority keep their proofs, and the trouble brings no storm.
 
 use crate::damage::{Damage, Damage::*};
-use crate::fabric::{Fabric, ms, sites};
+use crate::fabric::{Fabric, sites};
+use selvedge_testkit::ms;
 
 /// Checks fabrics of few and of many groups. The messages may rise to `times` those of a calm one.
 #[track_caller]
@@ -76,7 +77,7 @@ fn a_peer_keeps_its_proof_whichever_majority_it_reaches() {
         let mut lost = fabric.some(48);
         let peer = lost.remove(0);
         let parted = move |a, b| a == peer && lost.contains(&b);
-        fabric.cut = Box::new(move |a, b| parted(a, b) || parted(b, a));
+        fabric.net.cut_rule = Box::new(move |a, b| parted(a, b) || parted(b, a));
         fabric.run(ms(8000));
         fabric.want_proof(peer, ms(0));
         fabric.run(ms(3000));
@@ -90,7 +91,7 @@ fn a_peer_cut_off_from_its_whole_site_keeps_its_proof() {
     fabric.machines.first_contact = ms(3000);
     let site = fabric.site(3);
     let parted = move |a, b| a == site[7] && site.contains(&b);
-    fabric.cut = Box::new(move |a, b| parted(a, b) || parted(b, a));
+    fabric.net.cut_rule = Box::new(move |a, b| parted(a, b) || parted(b, a));
     fabric.run(ms(15_000));
     assert_eq!(fabric.lapses, 0);
 }

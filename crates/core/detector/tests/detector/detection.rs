@@ -1,6 +1,7 @@
 //! Who gets a conviction, and how soon.
 
-use crate::fabric::{Fabric, ms, sites};
+use crate::fabric::{Fabric, sites};
+use selvedge_testkit::ms;
 use selvedge_types::PeerId;
 use selvedge_view::Cause;
 
@@ -15,7 +16,7 @@ fn a_killed_peer_gets_a_conviction_within_a_few_round_trips() {
         let mut fabric = Fabric::new(shape, seed);
         let proposer = fabric.view.proposer().unwrap().0 as usize;
         let anyone = fabric.rng.below(fabric.nodes.len() as u64) as usize;
-        let (victim, began) = (if seed == 0 { proposer } else { anyone }, fabric.now);
+        let (victim, began) = (if seed == 0 { proposer } else { anyone }, fabric.net.now());
         fabric.kill(victim);
         fabric.run(ms(6000));
         let limit = if shape.len() == 1 { ms(3) } else { ms(240) };
@@ -28,7 +29,8 @@ fn a_killed_peer_gets_a_conviction_within_a_few_round_trips() {
 fn a_silent_peer_gets_a_conviction_after_the_longest_pause() {
     for (shape, seed) in shapes().iter().flat_map(|shape| (0..8).map(move |seed| (shape, seed))) {
         let mut fabric = Fabric::new(shape, seed);
-        let (victim, began) = (fabric.rng.below(fabric.nodes.len() as u64) as usize, fabric.now);
+        let (victim, began) =
+            (fabric.rng.below(fabric.nodes.len() as u64) as usize, fabric.net.now());
         fabric.power_off(&[victim]);
         fabric.run(ms(8000));
         let time = fabric.conviction_time(&[victim], began);
@@ -42,7 +44,7 @@ fn a_silent_site_gets_a_conviction_in_about_half_a_second() {
     for shape in [sites(200, 20, 15), vec![10, 10, 10], vec![8, 9]] {
         for seed in 0..10 {
             let mut fabric = Fabric::new(&shape, seed);
-            let (site, began) = (fabric.site(0), fabric.now);
+            let (site, began) = (fabric.site(0), fabric.net.now());
             fabric.power_off(&site);
             fabric.run(ms(8000));
             let time = fabric.conviction_time(&site, began);
@@ -55,7 +57,7 @@ fn a_silent_site_gets_a_conviction_in_about_half_a_second() {
 #[test]
 fn four_thousand_peers_lose_their_largest_site() {
     let mut fabric = Fabric::new(&sites(4000, 60, 300), 1);
-    let (site, began) = (fabric.site(0), fabric.now);
+    let (site, began) = (fabric.site(0), fabric.net.now());
     fabric.power_off(&site);
     fabric.run(ms(6000));
     assert!(fabric.conviction_time(&site, began) < ms(650));
@@ -85,7 +87,7 @@ fn a_stall_of_the_whole_machine_brings_no_conviction() {
         let mut fabric = Fabric::new(&sites(200, 20, 15), stall);
         for peer in 0..200 {
             let span = fabric.rng.between(ms(stall), ms(stall + 100));
-            fabric.pause(peer, span);
+            fabric.net.pause(peer, span);
         }
         fabric.run(ms(stall + 7000));
         assert!(fabric.convictions.is_empty(), "{stall} {:?}", fabric.convictions);
@@ -97,7 +99,7 @@ fn a_conviction_arises_when_the_first_aggregators_are_among_the_dead() {
     let mut fabric = Fabric::new(&sites(200, 20, 15), 1);
     let dead: Vec<usize> = fabric.view.succession()[..40].iter().map(|p| p.0 as usize).collect();
     fabric.power_off(&dead);
-    let began = fabric.now;
+    let began = fabric.net.now();
     fabric.run(ms(25_000));
     fabric.conviction_time(&dead, began);
 }
@@ -112,15 +114,15 @@ fn only_the_minority_gets_convictions_whichever_way_it_is_cut() {
                 1 => (0..7).flat_map(|site| fabric.site(site)).collect(),
                 _ => fabric.some(30),
             };
-            let began = fabric.now;
-            fabric.isolate(&side, mute, deaf);
+            let began = fabric.net.now();
+            fabric.net.isolate(&side, mute, deaf);
             fabric.run(ms(20_000));
             fabric.conviction_time(&side, began);
             let settled = fabric.view.version();
             fabric.run(ms(15_000));
             assert_eq!(fabric.view.version(), settled, "the verdict must be stable");
 
-            fabric.heal();
+            fabric.net.heal();
             fabric.run(ms(4000));
             assert_eq!(fabric.view.up_count(), 200, "{mute} {deaf} {seed}");
             fabric.run(ms(7000));
@@ -134,9 +136,9 @@ fn a_cut_that_heals_never_brings_a_conviction_against_the_majority() {
     for seed in 0..30 {
         let mut fabric = Fabric::new(&sites(200, 20, 15), seed);
         let side: Vec<usize> = (5..12).flat_map(|site| fabric.site(site)).collect();
-        fabric.isolate(&side, true, true);
+        fabric.net.isolate(&side, true, true);
         fabric.run(ms(100 + seed * seed * 7));
-        fabric.heal();
+        fabric.net.heal();
         fabric.run(ms(8000));
         assert!(fabric.convictions.keys().all(|peer| side.contains(peer)), "{seed}");
         assert_eq!(fabric.view.up_count(), 200);
@@ -150,7 +152,7 @@ fn a_partial_cut_ends_in_a_stable_view() {
         let side = if seed % 2 == 0 { fabric.site(3) } else { fabric.some(3) };
         let lost = fabric.some(40);
         let parts = move |a, b| side.contains(&a) && !side.contains(&b) && lost.contains(&b);
-        fabric.cut = Box::new(move |a, b| parts(a, b) || parts(b, a));
+        fabric.net.cut_rule = Box::new(move |a, b| parts(a, b) || parts(b, a));
         fabric.run(ms(40_000));
         let settled = fabric.view.version();
         fabric.run(ms(30_000));
@@ -162,11 +164,11 @@ fn a_partial_cut_ends_in_a_stable_view() {
 #[test]
 fn the_last_up_peer_gives_convictions_alone() {
     let mut fabric = Fabric::new(&[1; 5], 1);
-    fabric.isolate(&[3, 4], true, true);
+    fabric.net.isolate(&[3, 4], true, true);
     fabric.run(ms(7000));
     fabric.power_off(&[0, 1]);
     fabric.run(ms(3000));
-    fabric.heal();
+    fabric.net.heal();
     fabric.run(ms(20_000));
     let up: Vec<u32> = (0..5).filter(|&peer| fabric.view.is_up(PeerId(peer))).collect();
     assert_eq!(up, [2, 3, 4]);

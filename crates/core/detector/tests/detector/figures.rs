@@ -2,9 +2,10 @@
 //! selvedge-detector -- --ignored --nocapture`.
 
 use crate::damage::{Damage, Damage::*, Outcome};
-use crate::fabric::{Fabric, ms, sites};
+use crate::fabric::{Fabric, sites};
 use rayon::prelude::*;
 use selvedge_detector::Tuning;
+use selvedge_testkit::ms;
 use selvedge_types::Duration;
 use std::fmt::Debug;
 
@@ -66,8 +67,8 @@ fn contact() {
 
         let side: Vec<usize> = (1..=shape.len() / 3).flat_map(|site| fabric.site(site)).collect();
         fabric.run(ms(5000));
-        fabric.isolate(&side, true, true);
-        let began = fabric.now;
+        fabric.net.isolate(&side, true, true);
+        let began = fabric.net.now();
         fabric.lapses = 0;
         fabric.run(ms(15_000));
         let held = millis(side.iter().map(|&peer| fabric.nodes[peer].last_majority - began));
@@ -145,13 +146,15 @@ fn detection() {
                     }
                     _ => fabric.site(0),
                 };
-                let began = fabric.now;
+                let began = fabric.net.now();
                 match fault {
                     "kill" => fabric.kill(victims[0]),
-                    "a third cut off" => fabric.isolate(&victims, true, true),
+                    "a third cut off" => fabric.net.isolate(&victims, true, true),
                     _ => fabric.power_off(&victims),
                 }
-                while fabric.convictions.len() < victims.len() && fabric.now - began < ms(30_000) {
+                while fabric.convictions.len() < victims.len()
+                    && fabric.net.now() - began < ms(30_000)
+                {
                     fabric.run(ms(100));
                 }
                 times.push(fabric.conviction_time(&victims, began));
@@ -171,7 +174,7 @@ fn choices() {
         let (mut times, mut wrong) = (Vec::new(), [0; 2]);
         for seed in 0..20 {
             let mut fabric = Fabric::tuned(&sites(200, 20, 15), seed, tuning());
-            let (site, began) = (fabric.site(0), fabric.now);
+            let (site, began) = (fabric.site(0), fabric.net.now());
             fabric.power_off(&site);
             fabric.run(ms(3000));
             times.push(fabric.conviction_time(&site, began));

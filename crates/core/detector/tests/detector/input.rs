@@ -1,7 +1,8 @@
 //! Messages that no healthy peer would send.
 
-use crate::fabric::{Fabric, ms};
+use crate::fabric::Fabric;
 use selvedge_detector::{DetectorMessage, RosterId, Stamp, Unreachable};
+use selvedge_testkit::ms;
 use selvedge_types::net::{Frame, Sender};
 use selvedge_types::{Bytes, Duration, PeerId, SiteId, ViewVersion};
 use selvedge_view::Cause;
@@ -9,10 +10,10 @@ use selvedge_view::Cause;
 #[test]
 fn nonsense_and_answers_to_another_process_prove_nothing() {
     let mut fabric = Fabric::new(&[3, 3, 3], 1);
-    fabric.isolate(&[0], true, true);
+    fabric.net.isolate(&[0], true, true);
     fabric.run(ms(3000));
     let roster: RosterId = postcard::from_bytes(&[9, 0]).unwrap();
-    for number in [0, 1, fabric.now.0, u64::MAX] {
+    for number in [0, 1, fabric.net.now().0, u64::MAX] {
         let stamp: Stamp = postcard::from_bytes(&number.to_le_bytes()).unwrap();
         let (peer, version) = (PeerId(number as u32), ViewVersion(number));
         for lead in [Duration::ZERO, Duration::MAX] {

@@ -1,6 +1,6 @@
 //! What shared machines and their tunnels add to a frame's delay.
 
-use crate::fabric::ms;
+use selvedge_testkit::ms;
 use selvedge_types::{Duration, Rng, Table, Time};
 
 /// Peers with consecutive ids share a machine.

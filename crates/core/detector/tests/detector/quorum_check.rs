@@ -1,7 +1,8 @@
 //! Who has a proof of majority contact, and how fresh.
 
-use crate::fabric::{Fabric, ms, sites};
+use crate::fabric::{Fabric, sites};
 use selvedge_detector::Tuning;
+use selvedge_testkit::ms;
 use selvedge_types::Rng;
 
 #[test]
@@ -21,15 +22,15 @@ fn a_minority_has_no_proof_three_seconds_after_the_cut() {
         let shape = &shapes[seed as usize % shapes.len()];
         let tuning = if seed < 30 { Tuning::default() } else { Tuning::draw(&mut Rng::new(seed)) };
         let mut fabric = Fabric::tuned(shape, seed, tuning);
-        let (side, began) = (fabric.some(50), fabric.now);
-        fabric.isolate(&side, seed % 3 != 0, seed % 3 != 1);
+        let (side, began) = (fabric.some(50), fabric.net.now());
+        fabric.net.isolate(&side, seed % 3 != 0, seed % 3 != 1);
         side.iter().for_each(|&peer| fabric.want_proof(peer, ms(0)));
         fabric.run(ms(12_000));
         for &peer in &side {
             assert!(fabric.nodes[peer].last_majority - began < ms(3000), "{seed} {peer}");
         }
         assert!(fabric.proof_times.is_empty(), "a proof called for after the cut must fail");
-        fabric.heal();
+        fabric.net.heal();
         fabric.run(ms(2500));
         assert!((0..fabric.nodes.len()).all(|peer| fabric.has_majority(peer)), "{seed}");
     }
@@ -41,8 +42,8 @@ fn the_majority_keeps_its_proof_when_a_third_is_cut_off() {
         let mut fabric = Fabric::new(&sites(200, 20, 15), seed);
         let whole_sites = (0..6).flat_map(|site| fabric.site(site)).collect();
         let side = if seed % 2 == 0 { whole_sites } else { fabric.some(33) };
-        let began = fabric.now;
-        fabric.isolate(&side, true, true);
+        let began = fabric.net.now();
+        fabric.net.isolate(&side, true, true);
         fabric.run(ms(15_000));
         for (peer, node) in fabric.nodes.iter().enumerate() {
             let is_cut_off = side.contains(&peer);
@@ -112,7 +113,7 @@ fn the_smallest_majority_soon_has_its_proofs_however_it_is_scattered() {
         let mut fabric = Fabric::new(shape, seed as u64);
         let mut side = fabric.some(100);
         side.truncate(side.len() / 2 + 1);
-        fabric.isolate(&side, true, true);
+        fabric.net.isolate(&side, true, true);
         fabric.run(ms(8000));
         for _ in 0..20 {
             fabric.run(ms(200));
