@@ -11,7 +11,7 @@ use selvedge_types::{Bytes, Rng, Time};
 fn with_a_detour(size: usize) -> Mesh {
     let mut mesh = Mesh::new(size, 1);
     mesh.talking = vec![(0, 1), (1, 0)];
-    mesh.cut(0, 1);
+    mesh.net.cut(0, 1);
     mesh.run(5000);
     assert_eq!(mesh.run(100).carried.len(), 2);
     mesh
@@ -57,7 +57,7 @@ fn a_forwarder_that_loses_either_leg_is_replaced() {
     for end in [0, 1] {
         let mut mesh = with_a_detour(5);
         let via = mesh.via((0, 1)).unwrap();
-        mesh.cut(via, end);
+        mesh.net.cut(via, end);
         mesh.run(3200);
         assert_eq!(mesh.run(100).carried.len(), 2);
         assert!(mesh.via((0, 1)) != Some(via) && mesh.via((1, 0)) != Some(via));
@@ -68,7 +68,7 @@ fn a_forwarder_that_loses_either_leg_is_replaced() {
 fn a_forwarder_that_is_marked_down_is_dropped_at_once() {
     let mut mesh = with_a_detour(5);
     let via = mesh.via((0, 1)).unwrap();
-    (0..5).for_each(|other| mesh.cut(via, other));
+    (0..5).for_each(|other| mesh.net.cut(via, other));
     mesh.mark_down(via);
     assert_eq!(mesh.via((0, 1)), None);
     mesh.run(1000);
@@ -79,7 +79,7 @@ fn a_forwarder_that_is_marked_down_is_dropped_at_once() {
 fn a_peer_that_is_marked_down_carries_frames_if_no_other_can() {
     let mut mesh = Mesh::new(5, 1);
     mesh.talking = vec![(0, 1), (1, 0)];
-    [(0, 1), (0, 2), (1, 3)].into_iter().for_each(|(one, other)| mesh.cut(one, other));
+    [(0, 1), (0, 2), (1, 3)].into_iter().for_each(|(one, other)| mesh.net.cut(one, other));
     mesh.mark_down(4);
     mesh.run(10_000);
     assert_eq!(mesh.run(100).carried.len(), 2);
@@ -92,8 +92,8 @@ fn a_detour_adopted_during_a_long_rest_is_checked_like_any_other() {
     for delay in (0..18_000).step_by(1000) {
         let mut mesh = Mesh::new(3, 1);
         mesh.talking = vec![(0, 1)];
-        mesh.cut(0, 1);
-        mesh.cut(2, 1);
+        mesh.net.cut(0, 1);
+        mesh.net.cut(2, 1);
         mesh.run(60_000 + delay);
         // Peer 1 has not been searching, so it finds the way that opens, and peer 0 adopts it.
         mesh.heal(2, 1);
@@ -110,7 +110,7 @@ fn a_detour_adopted_during_a_long_rest_is_checked_like_any_other() {
 fn a_peer_that_is_cut_off_from_all_searches_little_and_forgets_those_that_go_down() {
     let mut mesh = Mesh::new(41, 1);
     mesh.talking = (1..41).map(|other| (0, other)).collect();
-    (1..41).for_each(|other| mesh.cut(0, other));
+    (1..41).for_each(|other| mesh.net.cut(0, other));
     for _ in 0..600 {
         mesh.run(100);
         assert!(mesh.peers[0].detours.searches() <= MOST_SEARCHES);
@@ -152,7 +152,7 @@ fn any_run_of_cuts_is_bridged_while_it_can_be_and_forgotten_once_it_heals() {
             if rng.one_in(3) {
                 mesh.heal(one, other)
             } else {
-                mesh.cut(one, other)
+                mesh.net.cut(one, other)
             }
             mesh.run(rng.below(6000));
         }
@@ -161,7 +161,7 @@ fn any_run_of_cuts_is_bridged_while_it_can_be_and_forgotten_once_it_heals() {
         let traffic = mesh.run(100);
         let arrived = &traffic.direct | &traffic.carried;
         assert_eq!(arrived, BTreeSet::from_iter(mesh.talking.clone()), "seed {seed}");
-        mesh.heal_all();
+        mesh.net.heal();
         mesh.run(5000);
         assert!(is_calm(&mut mesh), "seed {seed}");
     }

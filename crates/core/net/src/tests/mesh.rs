@@ -2,12 +2,15 @@
 
 use crate::transport::Quality;
 use crate::{Delivery, Notice, Paths};
-use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
-use alloc::{boxed::Box, format, sync::Arc, vec, vec::Vec};
-use selvedge_types::net::{Access, Endpoint, Frame, Lane, LinkEvent, Protocol, Sender, SocketAddr};
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::{format, sync::Arc, vec, vec::Vec};
+use selvedge_testkit::{
+    Input, Network, Nodes, Packet, Pair, Power, address, node_at, running_view,
+};
+use selvedge_types::net::{Access, Endpoint, Frame, Lane, LinkEvent, Protocol, Sender};
 use selvedge_types::request::{Request, RequestKind};
 use selvedge_types::*;
-use selvedge_view::{Applicant, Cause, Edit, Founding, Grace, RULES, View};
+use selvedge_view::{Applicant, Cause, Edit, View};
 
 /// How long a frame takes between sites, or in a fabric of one site.
 const HOP: Duration = Duration::from_millis(20);
@@ -19,11 +22,8 @@ const GIVE_UP: Duration = Duration::from_secs(4);
 /// What an idle link sends in one round trip.
 pub const FIRST_WINDOW: u32 = 14_000;
 
-/// A sender and a receiver.
-pub type Pair = (usize, usize);
-
 pub struct Mesh {
-    now: Time,
+    pub net: Network<()>,
     rng: Rng,
     /// How often the clock moves, and how long a frame takes within a site.
     step: Duration,
@@ -31,21 +31,18 @@ pub struct Mesh {
     pub view: Arc<View>,
     /// The client is the last.
     pub peers: Vec<Paths>,
-    pub paused: BTreeSet<usize>,
     pub blocks_udp: bool,
     pub is_lossless: bool,
     pub probe: Probe,
     /// Whether a peer that is asked to dial another back finds that it can't.
     pub dials_fail: bool,
-    pub killed: BTreeSet<usize>,
     pub overloaded: BTreeSet<usize>,
     /// What has reached each process's protocols.
     pub delivered: Vec<(usize, Delivery)>,
     pub notices: Vec<(usize, Notice)>,
-    cut: BTreeSet<Pair>,
     /// When each link that has lost a frame is given up, unless it heals first.
     breaking: BTreeMap<Pair, Time>,
-    flying: VecDeque<(Time, Pair, Frame)>,
+    traffic: Traffic,
     /// Who sends whom a frame at every step.
     pub talking: Vec<Pair>,
 }
@@ -62,17 +59,13 @@ pub struct Traffic {
     pub bodies: BTreeSet<Pair>,
 }
 
-pub fn address(peer: usize) -> SocketAddr {
-    ([127, 0, 0, 1], peer as u16).into()
-}
-
 pub fn endpoint(node: usize) -> Endpoint {
     if node == CLIENT { Endpoint::Client(ClientId(7)) } else { Endpoint::Peer(address(node)) }
 }
 
 fn node(endpoint: Endpoint) -> usize {
     match endpoint {
-        Endpoint::Peer(address) => address.port().into(),
+        Endpoint::Peer(address) => node_at(address),
         _ => CLIENT,
     }
 }
@@ -94,40 +87,27 @@ impl Mesh {
             let (name, site) = (format!("p{peer}").into(), site(peer));
             Applicant { name, site, address: address(peer), weight: 1, kinds: Vec::new() }
         };
-        let (members, grace) = ((0..size).map(applicant).collect(), Grace::default());
-        let founding =
-            Founding { fabric: FabricId(1), slots: 64, members, declared: vec![], grace };
-        let admit = |peer| Edit::Admit {
-            applicant: Box::new(applicant(peer)),
-            incarnation: Incarnation(1),
-            predecessor: None,
-            trust_level: TrustLevel::Trusted,
-            rules: RULES,
-        };
         let mut rng = Rng::new(seed);
         let places =
             (0..size).map(|peer| (Some(address(peer)), site(peer))).chain([(None, site(0))]);
         let peers = places.map(|(at, site)| Paths::new(&mut rng, at, Some(site), 1)).collect();
-        let view = View::found(founding).unwrap().prepare((0..size).map(admit).collect()).1;
+        let view = running_view((0..size).map(applicant).collect(), 64);
         Mesh {
-            now: Time(1),
+            net: Network::new(CLIENT + 1, Time(1)),
             rng,
             step,
             sites,
             view: Arc::new(view),
             peers,
-            paused: BTreeSet::new(),
             blocks_udp: false,
             is_lossless: false,
             probe: Probe::default(),
             dials_fail: false,
-            killed: BTreeSet::new(),
             overloaded: BTreeSet::new(),
             delivered: Vec::new(),
             notices: Vec::new(),
-            cut: BTreeSet::new(),
             breaking: BTreeMap::new(),
-            flying: VecDeque::new(),
+            traffic: Traffic::default(),
             talking: Vec::new(),
         }
     }
@@ -141,16 +121,8 @@ impl Mesh {
         (0..self.peers.len() - 1).chain([CLIENT])
     }
 
-    pub fn cut(&mut self, one: usize, other: usize) {
-        self.cut.extend([(one, other), (other, one)]);
-    }
-
     pub fn heal(&mut self, one: usize, other: usize) {
-        self.cut.retain(|&link| link != (one, other) && link != (other, one));
-    }
-
-    pub fn heal_all(&mut self) {
-        self.cut.clear();
+        self.net.cuts.retain(|&link| link != (one, other) && link != (other, one));
     }
 
     pub fn mark_down(&mut self, peer: usize) {
@@ -169,27 +141,21 @@ impl Mesh {
 
     /// The forwarder that `from` uses for `to`.
     pub fn via(&self, (from, to): Pair) -> Option<usize> {
-        Some(self.peers[from].detours.via(address(to))?.port().into())
+        self.peers[from].detours.via(address(to)).map(node_at)
     }
 
     /// What `peer` gives as `detours` in its status.
     pub fn reported(&self, peer: usize) -> usize {
-        self.peers[peer].detours(self.now)
+        self.peers[peer].detours(self.net.now())
     }
 
     pub fn run(&mut self, millis: u64) -> Traffic {
-        let (end, mut traffic) = (self.now + Duration::from_millis(millis), Traffic::default());
-        while self.now < end {
-            self.now = self.now + self.step;
-            let now = self.now;
-            for (at, link, frame) in core::mem::take(&mut self.flying) {
-                if at > now || self.paused.contains(&link.1) {
-                    self.flying.push_back((at, link, frame));
-                } else {
-                    self.arrive(link, frame, &mut traffic);
-                }
-            }
-            self.breaking.retain(|link, _| self.cut.contains(link));
+        let end = self.net.now() + Duration::from_millis(millis);
+        while self.net.now() < end {
+            self.net.advance(self.step);
+            let now = self.net.now();
+            self.run_until(now);
+            self.breaking.retain(|&(from, to), _| self.net.is_cut(from, to));
             for ((from, to), _) in Vec::from_iter(self.breaking.extract_if(.., |_, at| *at <= now))
             {
                 self.at(from, |paths, cx| paths.on_link(cx, endpoint(to), LinkEvent::Broken));
@@ -198,12 +164,12 @@ impl Mesh {
                 self.send(from, endpoint(to), RequestKind::Ping, Bytes::new());
             }
             for node in self.nodes() {
-                if !self.paused.contains(&node) && !self.killed.contains(&node) {
+                if self.net.is_awake(node) {
                     self.at(node, |paths, cx| paths.tick(cx, Duration::ZERO));
                 }
             }
         }
-        traffic
+        core::mem::take(&mut self.traffic)
     }
 
     pub fn send(&mut self, from: usize, to: Endpoint, kind: RequestKind, body: Bytes) {
@@ -211,16 +177,16 @@ impl Mesh {
         self.at(from, |_, cx| cx.send_with(to, Lane::for_size(body.len()), &request, body));
     }
 
-    fn arrive(&mut self, (from, to): Pair, frame: Frame, traffic: &mut Traffic) {
+    fn arrive(&mut self, Packet { from, to, frame }: Packet) {
         let is_own = frame.open().unwrap().protocol == Protocol::Path;
-        traffic.overhead += usize::from(is_own);
-        traffic.bodies.extend((!frame.body.is_empty()).then_some((from, to)));
-        if self.cut.contains(&(from, to)) {
-            self.breaking.entry((from, to)).or_insert(self.now + GIVE_UP);
-        } else if self.killed.contains(&to) {
+        self.traffic.overhead += usize::from(is_own);
+        self.traffic.bodies.extend((!frame.body.is_empty()).then_some((from, to)));
+        if self.net.is_cut(from, to) {
+            self.breaking.entry((from, to)).or_insert(self.net.now() + GIVE_UP);
+        } else if self.net.power(to) == Power::Killed {
             self.at(from, |paths, cx| paths.on_link(cx, endpoint(to), LinkEvent::Refused));
         } else if let Some(delivery) = self.receive((from, to), frame) {
-            let way = if is_own { &mut traffic.carried } else { &mut traffic.direct };
+            let way = if is_own { &mut self.traffic.carried } else { &mut self.traffic.direct };
             way.insert((node(delivery.from), to));
             self.delivered.extend(self.talking.is_empty().then_some((to, delivery)));
         }
@@ -251,7 +217,7 @@ impl Mesh {
         let (peer, shed_below) =
             ((at != CLIENT).then_some(PeerId(at as u32)), self.overloaded.contains(&at));
         let sender = Sender { peer, shed_below: shed_below.into(), ..Sender::default() };
-        let (now, rng, index) = (self.now, &mut self.rng, at.min(self.peers.len() - 1));
+        let (now, rng, index) = (self.net.now(), &mut self.rng, at.min(self.peers.len() - 1));
         let cx = &mut Cx { now, wall_ms: 0, sender, rng, probe: &probe, out: &mut out };
         let paths = &mut self.peers[index];
         paths.on_view(cx, &self.view);
@@ -265,8 +231,26 @@ impl Mesh {
             assert!(!matches!(send.to, Endpoint::Relayed { .. }), "no port can send this");
             let (to, site) = (node(send.to), |node| node % CLIENT % self.sites);
             let takes = if site(at) == site(to) { self.step } else { HOP };
-            self.flying.push_back((now + takes, (at, to), send.frame));
+            // A cut takes a frame as it arrives, since that is when its link starts to break.
+            self.net.schedule(takes, to, Input::Packet(Packet { from: at, to, frame: send.frame }));
         }
         result
+    }
+}
+
+impl Nodes for Mesh {
+    type Local = ();
+
+    fn network(&mut self) -> &mut Network<()> {
+        &mut self.net
+    }
+
+    fn handle(&mut self, _: usize, input: Input<()>) {
+        let Input::Packet(packet) = input else { unreachable!("only frames are in flight") };
+        self.arrive(packet);
+    }
+
+    fn on_refused(&mut self, packet: Packet) {
+        self.arrive(packet);
     }
 }

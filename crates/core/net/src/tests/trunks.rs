@@ -103,7 +103,7 @@ fn a_client_keeps_its_own_access_and_any_peer_can_answer_it() {
         assert!(mesh.run(30).bodies.contains(&(near[0], CLIENT)));
         assert_eq!(only_delivery(&mut mesh, CLIENT).from, endpoint(peer));
     }
-    mesh.paused.insert(near[0]);
+    mesh.net.pause(near[0], Duration::MAX);
     mesh.send(to, client, RequestKind::Ping, BODY);
     assert!(mesh.run(150).bodies.contains(&(near[1], CLIENT)));
 }
@@ -138,16 +138,12 @@ fn what_a_paused_or_killed_end_swallows_is_soon_sent_another_way() {
             // Two distant ends that are both late may only be behind a full line.
             let doubt = !is_killed && far.iter().all(|end| stuck.contains(end));
             let limit = 25 + 150 * stuck.len() as u64 + 2100 * u64::from(doubt);
-            *(if is_killed { &mut mesh.killed } else { &mut mesh.paused }) = stuck;
+            for &end in &stuck {
+                if is_killed { mesh.net.kill(end) } else { mesh.net.pause(end, Duration::MAX) }
+            }
             mesh.send(from, endpoint(to), RequestKind::Ping, BODY);
             mesh.run(limit);
-            assert_eq!(
-                mesh.delivered.len(),
-                1,
-                "{near:?} {far:?} {:?} {:?}",
-                mesh.paused,
-                mesh.killed
-            );
+            assert_eq!(mesh.delivered.len(), 1, "{near:?} {far:?} {stuck:?} killed: {is_killed}");
             only_delivery(&mut mesh, to);
             mesh.send(from, endpoint(to), RequestKind::Ping, BODY);
             mesh.run(25);
@@ -160,11 +156,11 @@ fn what_a_paused_or_killed_end_swallows_is_soon_sent_another_way() {
 fn a_swallowed_write_is_reported_to_its_caller_and_never_sent_twice() {
     for side in 0..2 {
         let Trunk { mut mesh, near, far, to, .. } = warm();
-        mesh.paused.insert([near, far][side][0]);
+        mesh.net.pause([near, far][side][0], Duration::MAX);
         mesh.send(CLIENT, endpoint(to), put(), BODY);
         mesh.run(100);
         assert_eq!(mesh.notices, [(CLIENT, Notice::Lost(endpoint(to)))]);
-        mesh.paused.clear();
+        mesh.net.resume([near, far][side][0]);
         mesh.run(100);
         only_delivery(&mut mesh, to);
     }
@@ -188,7 +184,7 @@ fn an_overloaded_end_is_spared_until_it_has_recovered() {
 #[test]
 fn an_end_that_is_cut_from_the_receiver_goes_round() {
     let Trunk { mut mesh, far, from, to, .. } = warm();
-    mesh.cut(far[0], to);
+    mesh.net.cut(far[0], to);
     mesh.talking = vec![(from, to)];
     mesh.run(1200);
     assert_eq!(mesh.run(50).carried, chain(&[from, to]));
@@ -210,10 +206,10 @@ fn an_overloaded_receiver_is_sent_to_directly() {
 #[test]
 fn a_line_that_delays_both_ends_has_nothing_sent_again() {
     let Trunk { mut mesh, near, far, from, to } = warm();
-    mesh.paused.extend(far);
+    far.into_iter().for_each(|end| mesh.net.pause(end, Duration::MAX));
     mesh.send(from, endpoint(to), RequestKind::Ping, BODY);
     let mut bodies = mesh.run(900).bodies;
-    mesh.paused.clear();
+    far.into_iter().for_each(|end| mesh.net.resume(end));
     bodies.extend(mesh.run(2000).bodies);
     assert_eq!(bodies, chain(&[from, near[0], far[0], to]));
 }
@@ -246,7 +242,7 @@ fn a_trunk_that_gets_no_quic_takes_no_more_than_tcp_carries_through_loss() {
 #[test]
 fn a_forwarders_refused_dial_reaches_the_sender_in_one_round_trip() {
     let Trunk { mut mesh, from, to, .. } = warm();
-    mesh.killed.insert(to);
+    mesh.net.kill(to);
     for sender in [from, CLIENT] {
         mesh.send(sender, endpoint(to), put(), BODY);
         mesh.run(48);
@@ -258,7 +254,7 @@ fn a_forwarders_refused_dial_reaches_the_sender_in_one_round_trip() {
 #[test]
 fn a_client_whose_link_is_cut_goes_round_until_it_heals() {
     let mut mesh = Mesh::new(3, 1);
-    mesh.cut(CLIENT, 1);
+    mesh.net.cut(CLIENT, 1);
     mesh.at(CLIENT, |paths, cx| paths.on_unanswered(cx, PeerId(1)));
     mesh.run(400);
     assert_eq!(mesh.notices, [(CLIENT, Notice::Found(endpoint(1)))]);
@@ -269,7 +265,7 @@ fn a_client_whose_link_is_cut_goes_round_until_it_heals() {
     mesh.send(1, client, RequestKind::Ping, BODY);
     mesh.run(60);
     only_delivery(&mut mesh, CLIENT);
-    mesh.heal_all();
+    mesh.net.heal();
     mesh.talking = vec![(CLIENT, 1)];
     mesh.run(2300);
     assert_eq!(mesh.run(1000).overhead, 0);
