@@ -7,13 +7,14 @@ use crate::data_plane::DataPlane;
 use crate::local_store::{Admitted, Remembered};
 use crate::upcalls::QuorumCheck;
 use crate::{ReplicationMessage, Tuning};
-use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
+use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{boxed::Box, format, sync::Arc, vec, vec::Vec};
 use selvedge_role::{Context, Registry, Result, role};
 use selvedge_router::Router;
 use selvedge_store::testing::Disk;
+use selvedge_testkit::{Queue, address};
 use selvedge_types::disk::{Area, DiskRequest};
-use selvedge_types::net::{Endpoint, Frame, Protocol, Sender, SocketAddr};
+use selvedge_types::net::{Endpoint, Frame, Protocol, Sender};
 use selvedge_types::operation::{Order, OutsideEffect};
 use selvedge_types::request::{Request, RequestKind, Response};
 use selvedge_types::*;
@@ -67,14 +68,13 @@ struct Node {
 }
 
 pub struct World {
-    now: Time,
     rng: Rng,
     probe: Probe,
     view: Arc<View>,
     /// The roster id of each of the four peers.
     ids: Vec<PeerId>,
     nodes: Vec<Node>,
-    items: VecDeque<(Channel, Item)>,
+    items: Queue<(Channel, Item)>,
     /// Each held channel, and the step before which it is released.
     held: BTreeMap<Channel, usize>,
     ready: BTreeSet<usize>,
@@ -90,13 +90,9 @@ pub struct World {
     pub outside: Vec<OutsideEffect>,
 }
 
-fn address(id: PeerId) -> SocketAddr {
-    ([127, 0, 0, 1], 1000 + id.0 as u16).into()
-}
-
 fn applicant(id: PeerId) -> Applicant {
     let (name, kinds) = (SmolStr::from(format!("p{id}")), vec!["actor".into(), "list".into()]);
-    Applicant { site: name.clone(), name, address: address(id), weight: 1, kinds }
+    Applicant { site: name.clone(), name, address: address(id.0 as usize), weight: 1, kinds }
 }
 
 impl World {
@@ -123,13 +119,12 @@ impl World {
         let founding =
             Founding { fabric: FabricId(1), slots: 1, members, declared, grace: Grace::default() };
         let mut world = World {
-            now: Time(0),
             rng: Rng::new(1),
             probe: Probe { bug, ..Probe::default() },
             view: Arc::new(View::found(founding).unwrap()),
             ids: (0..4).map(PeerId).collect(),
             nodes: Vec::new(),
-            items: VecDeque::new(),
+            items: Queue::new(Time(0)),
             held: BTreeMap::new(),
             ready: BTreeSet::new(),
             step: 0,
@@ -160,7 +155,7 @@ impl World {
             } else {
                 let router = Router::new(&mut world.rng, None, Default::default());
                 world.nodes[node].machine = Machine::Client(Box::new(router));
-                world.items.push_back((Channel::Views(node), Item::View(world.view.clone())));
+                world.items.push((Channel::Views(node), Item::View(world.view.clone())));
             }
         }
         world.drain();
@@ -172,9 +167,9 @@ impl World {
         // The explorer may have delayed what a script's edit relies on.
         if self.view.check(&edit).is_ok() {
             self.view = Arc::new(self.view.prepare(vec![edit]).1);
-            let views = (0..self.nodes.len())
-                .map(|node| (Channel::Views(node), Item::View(self.view.clone())));
-            self.items.extend(views);
+            for node in 0..self.nodes.len() {
+                self.items.push((Channel::Views(node), Item::View(self.view.clone())));
+            }
         }
     }
 
@@ -199,11 +194,11 @@ impl World {
         self.nodes[node].parked.clear();
         self.nodes[node].disk.crash();
         self.ready.remove(&node);
-        self.items.retain(|(channel, _)| *channel != Channel::Disk(node));
+        self.items.extract(|_, (channel, _)| *channel == Channel::Disk(node)).for_each(drop);
     }
 
     fn boot(&mut self, node: usize, trust_level: TrustLevel, remembered: Option<Remembered>) {
-        self.items.retain(|(channel, _)| *channel != Channel::Views(node));
+        self.items.extract(|_, (channel, _)| *channel == Channel::Views(node)).for_each(drop);
         self.nodes[node].view = self.view.clone();
         let registry = match self.old_builds.contains(&node) {
             true => Registry::stock().with_role::<OldActor>(),
@@ -293,7 +288,7 @@ impl World {
         }
         for _ in 0..2 {
             self.drain();
-            self.now = self.now + Duration::from_millis(250);
+            self.items.advance(Duration::from_millis(250));
             for node in A..=Y {
                 self.run(node, |it, cx| match &mut it.machine {
                     Machine::Peer(data_plane, _) => data_plane.tick(cx),
@@ -307,16 +302,17 @@ impl World {
 
     fn drain(&mut self) {
         for _ in 0..100_000 {
-            let free = self.items.iter().position(|(channel, _)| !self.held.contains_key(channel));
-            let Some(index) = free else { return };
-            self.deliveries += 1;
-            match self.delays.iter().find(|(delivery, _)| *delivery == self.deliveries) {
-                Some((_, steps)) => _ = self.held.insert(self.items[index].0, self.step + steps),
-                None => {
-                    let (channel, item) = self.items.remove(index).unwrap();
-                    self.deliver(channel, item);
+            let is_next = |_, (channel, _): &(Channel, Item)| {
+                if self.held.contains_key(channel) {
+                    return false;
                 }
-            }
+                self.deliveries += 1;
+                let stall = self.delays.iter().find(|(delivery, _)| *delivery == self.deliveries);
+                self.held.extend(stall.map(|(_, steps)| (*channel, self.step + steps)));
+                stall.is_none()
+            };
+            let Some((channel, item)) = self.items.extract(is_next).next() else { return };
+            self.deliver(channel, item);
         }
         panic!("the protocols never fall quiet");
     }
@@ -360,9 +356,9 @@ impl World {
     }
 
     fn endpoint(&self, node: usize) -> Endpoint {
-        self.ids
-            .get(node)
-            .map_or(Endpoint::Client(ClientId(node as u64)), |&id| Endpoint::Peer(address(id)))
+        self.ids.get(node).map_or(Endpoint::Client(ClientId(node as u64)), |&id| {
+            Endpoint::Peer(address(id.0 as usize))
+        })
     }
 
     /// Gives a node an input, flushes it, and routes its outputs.
@@ -374,7 +370,7 @@ impl World {
             view: it.view.version(),
             ..Default::default()
         };
-        let (now, wall_ms) = (self.now, 1_000_000 + self.now.0 / 1_000_000);
+        let (now, wall_ms) = (self.items.now(), 1_000_000 + self.items.now().0 / 1_000_000);
         let cx =
             &mut Cx { now, wall_ms, sender, rng: &mut self.rng, probe: &self.probe, out: &mut out };
         input(it, cx);
@@ -399,10 +395,11 @@ impl World {
         }
         for send in out.sends {
             let to = (A..=Y).find(|&other| self.endpoint(other) == send.to).unwrap();
-            self.items.push_back((Channel::Link(node, to), Item::Frame(send.frame)));
+            self.items.push((Channel::Link(node, to), Item::Frame(send.frame)));
         }
-        self.items
-            .extend(out.disk.into_iter().map(|request| (Channel::Disk(node), Item::Disk(request))));
+        for request in out.disk {
+            self.items.push((Channel::Disk(node), Item::Disk(request)));
+        }
         self.outside.extend(out.outside.into_iter().map(|(_, effect)| effect));
         for member_request in member_requests {
             let MemberRequest::MoveReady { slot, placed } = member_request else { continue };

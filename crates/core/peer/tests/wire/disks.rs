@@ -100,13 +100,13 @@ fn segments_deleted_after_an_orderly_stop_never_make_a_chunk_absent() {
         fabric.disks[node].remove(&name);
     }
     // With no word from the other holders, only its own disk can make it trusted.
-    fabric.loses = Box::new(|letter| {
-        letter.frame.open().unwrap().protocol == selvedge_types::net::Protocol::AntiEntropy
+    fabric.net.loses = Box::new(|packet| {
+        packet.frame.open().unwrap().protocol == selvedge_types::net::Protocol::AntiEntropy
     });
     fabric.start(node);
     fabric.wait(3);
     assert!(!fabric.peers[node].as_ref().unwrap().status(fabric.now()).ready);
-    fabric.loses = Box::new(|_| false);
+    fabric.net.loses = Box::new(|_| false);
     fabric.wait(10);
     assert_eq!(copies(&fabric, &CHUNK), 3);
 }
@@ -148,8 +148,8 @@ fn the_lost_only_copy_of_an_unfinished_write_is_not_wanted_for_ever() {
     let (mut fabric, bytes) = (stocked(None), Bytes::from_static(b"only one holder gets this"));
     let (hash, view) = (Hash::of(&bytes), fabric.peers[0].as_ref().unwrap().view().unwrap());
     let node = view.slot(hash.slot(view.slot_count())).holders[0].0 as usize;
-    fabric.loses = Box::new(move |letter| {
-        letter.to != node && letter.frame.body.ends_with(b"only one holder gets this")
+    fabric.net.loses = Box::new(move |packet| {
+        packet.to != node && packet.frame.body.ends_with(b"only one holder gets this")
     });
     assert!(run(&mut fabric, Operation::Put { bytes: bytes.clone(), fence: None }).is_err());
     assert_eq!(copies(&fabric, &bytes), 1);

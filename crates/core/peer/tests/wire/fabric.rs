@@ -4,8 +4,9 @@ use selvedge_peer::{Config, Identity, Input, Peer, Pressure, Tuning, founding_fi
 use selvedge_role::Registry;
 use selvedge_router::{Client, ClientConfig, ClientInput};
 use selvedge_store::testing::Disk;
+use selvedge_testkit::{self as testkit, Network, Packet, address};
 use selvedge_types::disk::{Area, DiskRequest};
-use selvedge_types::net::{Access, Endpoint, Frame, SocketAddr};
+use selvedge_types::net::{Access, Endpoint, Frame};
 use selvedge_types::operation::{Invocation, Operation, Order, Outcome, Topic};
 use selvedge_types::*;
 use selvedge_view::{Founding, Grace, Unshared, View};
@@ -20,20 +21,13 @@ const STEP: Duration = Duration::from_millis(20);
 /// Bounds the work of a run, since lies may set peers arguing for ever on links with no delay.
 const MOST_DELIVERIES: usize = 40_000;
 
-pub struct Letter {
-    pub from: usize,
-    pub to: usize,
-    pub frame: Frame,
-}
-
 pub struct Fabric {
+    pub net: Network<()>,
     pub rng: Rng,
     pub peers: Vec<Option<Peer>>,
     pub outcomes: Vec<(OpId, Outcome)>,
     /// Why processes gave up.
     pub fatal: Vec<String>,
-    /// Whether the network loses a frame.
-    pub loses: Box<dyn Fn(&Letter) -> bool>,
     pub disks: Vec<Disk>,
     /// The machine whose role logs and chunks take for ever to read.
     pub loading: Option<usize>,
@@ -43,16 +37,10 @@ pub struct Fabric {
     renamed: Option<usize>,
     client: Option<Client>,
     deadlines: [Time; PEERS + 1],
-    letters: VecDeque<Letter>,
     requests: VecDeque<(usize, DiskRequest)>,
     pub tuning: Tuning,
-    time: Time,
     ops: u64,
     deliveries: usize,
-}
-
-fn address(node: usize) -> SocketAddr {
-    ([127, 0, 0, 1], 1000 + node as u16).into()
 }
 
 pub fn endpoint(node: usize) -> Endpoint {
@@ -92,15 +80,13 @@ impl Fabric {
             peers: (0..PEERS).map(|_| None).collect(),
             outcomes: Vec::new(),
             fatal: Vec::new(),
-            loses: Box::new(|_| false),
+            net: Network::new(CLIENT + 1, Time(1)),
             client: None,
             disks: vec![Disk::new(seed); PEERS],
             loading: None,
             unreadable: None,
             deadlines: [Time::NEVER; PEERS + 1],
-            letters: VecDeque::new(),
             requests: VecDeque::new(),
-            time: Time(1),
             ops: 0,
             deliveries: 0,
             renamed: None,
@@ -116,7 +102,7 @@ impl Fabric {
     }
 
     pub fn now(&self) -> Now {
-        Now { time: self.time, wall_ms: 1_900_000_000_000 + self.time.0 / 1_000_000 }
+        Now { time: self.net.now(), wall_ms: 1_900_000_000_000 + self.net.now().0 / 1_000_000 }
     }
 
     /// Starts a process, in place of any that runs there.
@@ -177,9 +163,9 @@ impl Fabric {
 
     fn carry_out(&mut self, from: usize, out: Outputs) {
         for send in out.sends {
-            let to = (0..=CLIENT).find(|&node| endpoint(node) == send.to);
-            let letter = to.map(|to| Letter { from, to, frame: send.frame });
-            self.letters.extend(letter.filter(|letter| !(self.loses)(letter)));
+            if let Some(to) = (0..=CLIENT).find(|&node| endpoint(node) == send.to) {
+                self.net.send(Packet { from, to, frame: send.frame }, Duration::ZERO);
+            }
         }
         let ends = |it: &DiskRequest| it.tag.area == Area::Views || self.loading != Some(from);
         self.requests.extend(out.disk.into_iter().filter(ends).map(|request| (from, request)));
@@ -194,7 +180,7 @@ impl Fabric {
         }
     }
 
-    pub fn deliver(&mut self, Letter { from, to, frame }: Letter) {
+    pub fn deliver(&mut self, Packet { from, to, frame }: Packet) {
         let access = if from < PEERS { Access::Peer } else { Access::Admin };
         self.receive(to, endpoint(from), access, frame);
     }
@@ -206,7 +192,7 @@ impl Fabric {
         access: Access,
         frame: Frame,
     ) -> Outputs {
-        let pressure = Pressure { arrived: self.time, unsent: 0, quality: Default::default() };
+        let pressure = Pressure { arrived: self.net.now(), unsent: 0, quality: Default::default() };
         self.give(node, Input::Frame { from, access, frame, pressure })
     }
 
@@ -217,10 +203,10 @@ impl Fabric {
     }
 
     /// Lets a moment pass. `tamper` sees each frame just before it arrives.
-    pub fn step(&mut self, tamper: &mut dyn FnMut(&mut Fabric, &Letter)) {
-        self.time = self.time + STEP;
+    pub fn step(&mut self, tamper: &mut dyn FnMut(&mut Fabric, &Packet)) {
+        self.net.advance(STEP);
         for node in 0..=CLIENT {
-            if self.deadlines[node] <= self.time {
+            if self.deadlines[node] <= self.net.now() {
                 self.give(node, Input::Tick);
             }
         }
@@ -229,10 +215,13 @@ impl Fabric {
                 self.disks[node].failing_reads = (self.unreadable == Some(request.tag.area)).into();
                 let done = self.disks[node].run(request);
                 self.give(node, Input::Disk(done));
-            } else if let Some(letter) = self.letters.pop_front() {
+            } else if let Some(event) = self.net.pop(self.net.now()) {
+                let testkit::Input::Packet(packet) = event.input else {
+                    unreachable!("only frames are in flight")
+                };
                 self.deliveries += 1;
-                tamper(self, &letter);
-                self.deliver(letter);
+                tamper(self, &packet);
+                self.deliver(packet);
             } else {
                 break;
             }
@@ -248,7 +237,7 @@ impl Fabric {
     }
 
     /// Ten seconds of requests, restarts and moves, in which every protocol has work to do.
-    pub fn live(&mut self, tamper: &mut dyn FnMut(&mut Fabric, &Letter)) {
+    pub fn live(&mut self, tamper: &mut dyn FnMut(&mut Fabric, &Packet)) {
         for step in 0..500 {
             let chunk = Bytes::from(vec![self.rng.below(64) as u8; 40]);
             match (step, self.rng.below(16)) {

@@ -14,9 +14,9 @@ const SCALE: usize = 512;
 fn each_holder_in_turn_is_refilled_with_more_roles_than_a_frame_can_list() {
     let (mut fabric, bytes) = (Fabric::new(1), Bytes::from_static(b"fenced"));
     fabric.tuning.data_plane.page_bytes = (1 << 20) / SCALE as u64;
-    fabric.loses = Box::new(|letter| {
-        letter.frame.open().unwrap().protocol == Protocol::AntiEntropy
-            && letter.frame.size() > MAX_FRAME_BYTES / SCALE
+    fabric.net.loses = Box::new(|packet| {
+        packet.frame.open().unwrap().protocol == Protocol::AntiEntropy
+            && packet.frame.size() > MAX_FRAME_BYTES / SCALE
     });
     for node in 0..PEERS {
         fabric.wait(2);

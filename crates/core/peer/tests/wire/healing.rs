@@ -18,7 +18,8 @@ fn replaced_holders_that_have_yet_to_hear_of_it_deny_no_chunk() {
     let [survivor, away @ ..] = [0, 1, 2].map(|place| holders[place].0 as usize);
 
     // The orders stand in for the grace time, after which the slot is refilled just the same.
-    fabric.loses = Box::new(move |letter| away.contains(&letter.from) != away.contains(&letter.to));
+    fabric.net.loses =
+        Box::new(move |packet| away.contains(&packet.from) != away.contains(&packet.to));
     fabric.wait(12);
     for node in away {
         fabric.submit(Operation::Order(Order::DeclareLost(format!("p{node}").into())));
@@ -28,17 +29,17 @@ fn replaced_holders_that_have_yet_to_hear_of_it_deny_no_chunk() {
     fabric.wait(2);
     assert_eq!(fabric.outcome(put), Some(&Ok(Done::Stored(hash))));
 
-    fabric.loses = Box::new(move |letter| {
-        let protocol = letter.frame.open().unwrap().protocol;
+    fabric.net.loses = Box::new(move |packet| {
+        let protocol = packet.frame.open().unwrap().protocol;
         let is_late =
-            matches!(protocol, Protocol::Follow | Protocol::Membership) || letter.from == survivor;
-        away.contains(&letter.to) && is_late
+            matches!(protocol, Protocol::Follow | Protocol::Membership) || packet.from == survivor;
+        away.contains(&packet.to) && is_late
     });
     fabric.wait(3);
     let get = OpId(1000);
     fabric.give(away[0], Input::Submit { op: get, operation: Operation::Get(hash) });
     fabric.wait(1);
-    fabric.loses = Box::new(|_| false);
+    fabric.net.loses = Box::new(|_| false);
     fabric.wait(9);
     assert_eq!(fabric.outcome(get), Some(&Ok(Done::Chunk(bytes))));
 }

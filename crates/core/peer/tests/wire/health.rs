@@ -1,9 +1,10 @@
 //! Every peer names the one that lacks a copy, and the cause, until that has been mended.
 
-use super::fabric::{Fabric, Letter, PEERS, list};
+use super::fabric::{Fabric, PEERS, list};
 use selvedge_chunks::RepairMessage;
 use selvedge_peer::{Cause, Condition, Status, Verdict};
 use selvedge_store::testing::Disk;
+use selvedge_testkit::Packet;
 use selvedge_types::net::Protocol;
 use selvedge_types::operation::{Operation, Order};
 use selvedge_types::{Bytes, Hash, SlotId};
@@ -36,13 +37,13 @@ fn replica(fabric: &Fabric, slot: impl Fn(u32) -> SlotId) -> usize {
     holders.find(|&peer| Some(peer) != owner).unwrap().0 as usize
 }
 
-fn is_for(letter: &Letter, node: usize, protocols: &[Protocol]) -> bool {
-    letter.to == node && protocols.contains(&letter.frame.open().unwrap().protocol)
+fn is_for(packet: &Packet, node: usize, protocols: &[Protocol]) -> bool {
+    packet.to == node && protocols.contains(&packet.frame.open().unwrap().protocol)
 }
 
-fn is_body(letter: &Letter, node: usize) -> bool {
-    is_for(letter, node, &[Protocol::Repair])
-        && matches!(letter.frame.open().unwrap().message(), Ok(RepairMessage::Body { .. }))
+fn is_body(packet: &Packet, node: usize) -> bool {
+    is_for(packet, node, &[Protocol::Repair])
+        && matches!(packet.frame.open().unwrap().message(), Ok(RepairMessage::Body { .. }))
 }
 
 #[track_caller]
@@ -61,7 +62,7 @@ fn assert_names(fabric: &Fabric, node: usize, cause: Cause) {
 }
 
 fn mend(fabric: &mut Fabric) {
-    fabric.loses = Box::new(|_| false);
+    fabric.net.loses = Box::new(|_| false);
     fabric.wait(40);
     assert_healthy(fabric);
 }
@@ -70,13 +71,14 @@ fn mend(fabric: &mut Fabric) {
 fn a_third_copy_that_never_came_is_reported_and_so_is_a_name_with_no_body() {
     let mut fabric = healthy_fabric();
     let node = replica(&fabric, |slots| Hash::of(&BODY).slot(slots));
-    fabric.loses =
+    fabric.net.loses =
         Box::new(move |it| is_for(it, node, &[Protocol::Request, Protocol::AntiEntropy]));
     fabric.submit(Operation::Put { bytes: BODY, fence: None });
     fabric.wait(8);
     assert_names(&fabric, node, Cause::Undelivered);
 
-    fabric.loses = Box::new(move |it| is_for(it, node, &[Protocol::Request]) || is_body(it, node));
+    fabric.net.loses =
+        Box::new(move |it| is_for(it, node, &[Protocol::Request]) || is_body(it, node));
     fabric.wait(30);
     assert_names(&fabric, node, Cause::MissingBodies);
     mend(&mut fabric);
@@ -87,7 +89,7 @@ fn a_roles_copy_that_is_behind_is_reported() {
     let mut fabric = healthy_fabric();
     let invocation = list("append", r#"{"value":1}"#);
     let node = replica(&fabric, |slots| invocation.role.slot(slots));
-    fabric.loses = Box::new(move |letter| is_for(letter, node, &[Protocol::Replication]));
+    fabric.net.loses = Box::new(move |packet| is_for(packet, node, &[Protocol::Replication]));
     fabric.submit(Operation::Call { invocation, key: None });
     fabric.wait(8);
     assert_names(&fabric, node, Cause::RoleBehind);
@@ -100,7 +102,7 @@ fn a_peer_is_not_ready_until_its_refill_is_on_its_disk() {
     let node = replica(&fabric, |slots| Hash::of(&BODY).slot(slots));
     fabric.submit(Operation::Put { bytes: BODY, fence: None });
     fabric.wait(1);
-    fabric.loses = Box::new(move |letter| is_body(letter, node));
+    fabric.net.loses = Box::new(move |packet| is_body(packet, node));
     fabric.disks[node] = Disk::new(0);
     fabric.start(node);
     for _ in 0..500 {
@@ -131,7 +133,7 @@ fn any_peer_that_is_down_is_named_even_the_one_that_gathers() {
 fn silence_is_not_health() {
     let mut fabric = healthy_fabric();
     let hidden = [Protocol::Health, Protocol::Path];
-    fabric.loses = Box::new(move |it| it.from == 3 && is_for(it, it.to, &hidden));
+    fabric.net.loses = Box::new(move |it| it.from == 3 && is_for(it, it.to, &hidden));
     fabric.wait(12);
     verdicts(&fabric).for_each(|it| assert_eq!(it.condition, Condition::Unknown, "{it:?}"));
     let named = verdicts(&fabric).next().unwrap().troubles;
@@ -147,7 +149,7 @@ fn a_drain_says_where_its_slots_are_going() {
     let node = replica(&fabric, |slots| Hash::of(&BODY).slot(slots));
     fabric.submit(Operation::Put { bytes: BODY, fence: None });
     fabric.wait(1);
-    fabric.loses = Box::new(|letter| is_body(letter, letter.to));
+    fabric.net.loses = Box::new(|packet| is_body(packet, packet.to));
     fabric.submit(Operation::Order(Order::Drain(format!("p{node}").into())));
     fabric.wait(15);
     let drains = verdicts(&fabric).next().unwrap().drains;
@@ -162,9 +164,9 @@ fn a_report_that_waited_in_a_link_is_not_taken_for_new() {
     let mut fabric = healthy_fabric();
     let held = Rc::new(RefCell::new(Vec::new()));
     let link = held.clone();
-    fabric.loses = Box::new(move |it| {
+    fabric.net.loses = Box::new(move |it| {
         if is_for(it, 3, &[Protocol::Health]) {
-            link.borrow_mut().push(Letter { from: it.from, to: 3, frame: it.frame.clone() });
+            link.borrow_mut().push(Packet { from: it.from, to: 3, frame: it.frame.clone() });
         }
         is_for(it, 3, &[Protocol::Health, Protocol::Path])
     });
@@ -184,7 +186,7 @@ fn a_missed_write_is_reported_whichever_holder_knew_of_it_and_went_down() {
         let holders = view.slot(Hash::of(&BODY).slot(view.slot_count())).holders;
         let fellow = holders.iter().map(|it| it.0 as usize).filter(|&it| it != node).nth(nth);
         let lost = [Protocol::Request, Protocol::AntiEntropy];
-        fabric.loses = Box::new(move |it| is_for(it, node, &lost));
+        fabric.net.loses = Box::new(move |it| is_for(it, node, &lost));
         fabric.submit(Operation::Put { bytes: BODY, fence: None });
         fabric.wait(8);
         fabric.peers[fellow.unwrap()] = None;
@@ -202,7 +204,7 @@ fn a_missed_write_is_reported_whichever_holder_knew_of_it_and_went_down() {
 fn a_peer_that_has_not_heard_of_a_loss_does_not_go_by_reports_that_leave_the_lost_peer_out() {
     let mut fabric = healthy_fabric();
     let views = [Protocol::Membership, Protocol::Follow, Protocol::Path];
-    fabric.loses = Box::new(move |it| is_for(it, 3, &views));
+    fabric.net.loses = Box::new(move |it| is_for(it, 3, &views));
     fabric.peers[1] = None;
     fabric.wait(12);
     let verdicts: Vec<_> = verdicts(&fabric).collect();

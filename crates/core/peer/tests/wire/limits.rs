@@ -104,7 +104,7 @@ fn only_a_clients_bare_probe_shares_the_lane_of_heartbeats() {
 #[test]
 fn a_reader_that_names_impossible_records_leaves_no_trace() {
     let mut fabric = running();
-    fabric.loses = Box::new(|letter| letter.from == 1);
+    fabric.net.loses = Box::new(|packet| packet.from == 1);
     for (node, number) in (0..PEERS).flat_map(|node| (0..8).map(move |number| (node, number))) {
         let last = Pos { generation: Generation(u64::MAX), index: u64::MAX };
         for peer in (0..4).map(PeerId) {
@@ -115,7 +115,7 @@ fn a_reader_that_names_impossible_records_leaves_no_trace() {
     }
     fabric.wait(5);
     fabric.peers.iter().flatten().for_each(|peer| drop(peer.status(fabric.now())));
-    fabric.loses = Box::new(|_| false);
+    fabric.net.loses = Box::new(|_| false);
     fabric.wait(40);
     for peer in fabric.peers.iter().flatten() {
         let status = peer.status(fabric.now());

@@ -13,10 +13,11 @@ mod rot;
 mod stops;
 mod transfers;
 
-use fabric::{CLIENT, Fabric, Letter, PEERS, endpoint, list};
+use fabric::{CLIENT, Fabric, PEERS, endpoint, list};
 use mutate::mutate;
 use selvedge_net::{Forward, Leg, PathMessage};
 use selvedge_peer::{Input, describe};
+use selvedge_testkit::Packet;
 use selvedge_types::net::{Access, Endpoint, Frame, Lane, Protocol, Sender};
 use selvedge_types::operation::{Done, Operation, Order};
 use selvedge_types::request::{Answer, CallId, Refusal, Request, RequestKind, Response};
@@ -32,12 +33,12 @@ const PROTOCOLS: usize = 10;
 struct Corpus([Vec<Frame>; PROTOCOLS]);
 
 impl Corpus {
-    fn add(&mut self, letter: &Letter) {
+    fn add(&mut self, packet: &Packet) {
         // A relay hands a damaged frame on unread.
-        if letter.frame.open().is_err() {
+        if packet.frame.open().is_err() {
             return;
         }
-        for frame in disguises(letter) {
+        for frame in disguises(packet) {
             self.0[frame.open().unwrap().protocol as usize].push(frame);
         }
     }
@@ -54,7 +55,7 @@ impl Corpus {
 
 /// A frame as it would be on one leg of a way through other peers, which so small a fabric seldom
 /// needs. It claims a peer's access.
-fn forwarded(Letter { from, to, frame }: &Letter, leg: Leg) -> Frame {
+fn forwarded(Packet { from, to, frame }: &Packet, leg: Leg) -> Frame {
     let to = if matches!(leg, Leg::Last | Leg::FromDetour | Leg::FromRelay) {
         *to
     } else {
@@ -66,10 +67,10 @@ fn forwarded(Letter { from, to, frame }: &Letter, leg: Leg) -> Frame {
 }
 
 /// A frame as it is, and on each leg.
-fn disguises(letter: &Letter) -> Vec<Frame> {
+fn disguises(packet: &Packet) -> Vec<Frame> {
     let legs = [Leg::ToTrunk, Leg::Trunk, Leg::Aside, Leg::Last, Leg::ToDetour, Leg::FromDetour];
     let legs = legs.into_iter().chain([Leg::ToLinked, Leg::ToRelay, Leg::FromRelay]);
-    legs.map(|leg| forwarded(letter, leg)).chain([letter.frame.clone()]).collect()
+    legs.map(|leg| forwarded(packet, leg)).chain([packet.frame.clone()]).collect()
 }
 
 /// Runs every seed, and names all that fail.
@@ -84,8 +85,8 @@ fn a_peer_lies(seed: u64) {
     // One early lie can end all useful work, so most seeds keep to one protocol, or lie seldom.
     let (only, one_in) =
         (fabric.rng.below(PROTOCOLS as u64 + 4) as usize, fabric.rng.pick(&[2, 10, 100]));
-    fabric.live(&mut |fabric, letter @ Letter { from, to, frame }| {
-        corpus.add(letter);
+    fabric.live(&mut |fabric, packet @ Packet { from, to, frame }| {
+        corpus.add(packet);
         let rng = &mut fabric.rng;
         let other = corpus.draw(rng);
         let (model, other) = if rng.one_in(4) { (&other, frame) } else { (frame, &other) };
@@ -93,7 +94,7 @@ fn a_peer_lies(seed: u64) {
         if *from < PEERS && (only >= PROTOCOLS || only == protocol) && rng.one_in(one_in) {
             let to = if rng.one_in(8) { rng.below(CLIENT as u64 + 1) as usize } else { *to };
             let frame = mutate(rng, model, other);
-            fabric.deliver(Letter { from: *from, to, frame });
+            fabric.deliver(Packet { from: *from, to, frame });
         }
     });
 }
@@ -108,7 +109,7 @@ fn temptations() -> impl Iterator<Item = Frame> {
         round_trips: Default::default(),
     };
     let gather = |id| RequestKind::Gather { invocation: invocation.clone(), id: Some(id) };
-    let letter = CallId::Message { from: from.clone(), seq: 1, backlog: Default::default() };
+    let packet = CallId::Message { from: from.clone(), seq: 1, backlog: Default::default() };
     let kinds = [
         RequestKind::Put { hash, pin: Default::default(), fence: None, has_body: true },
         RequestKind::Put {
@@ -118,9 +119,9 @@ fn temptations() -> impl Iterator<Item = Frame> {
             has_body: true,
         },
         call(CallId::Key("key".into())),
-        call(letter.clone()),
+        call(packet.clone()),
         gather(CallId::Key("key".into())),
-        gather(letter),
+        gather(packet),
         RequestKind::Query { invocation: invocation.clone(), round_trips: Default::default() },
         RequestKind::Order(Order::Remove("p3".into())),
         RequestKind::Order(Order::DeclareLost("p3".into())),
@@ -133,8 +134,8 @@ fn temptations() -> impl Iterator<Item = Frame> {
     kinds.into_iter().flat_map(move |kind| {
         let request = Request { priority: u16::MAX, ..Request::new(OpId(1), kind) };
         let frame = Frame::new(sender, &request, Bytes::from_static(b"loot"));
-        let letter = Letter { from: CLIENT, to: 0, frame };
-        disguises(&letter)
+        let packet = Packet { from: CLIENT, to: 0, frame };
+        disguises(&packet)
     })
 }
 
@@ -184,16 +185,16 @@ fn assert_inert(frame: &Frame, out: &Outputs) {
 fn a_client_tries_everything(access: Access, seed: u64) {
     let (mut fabric, mut corpus) = (Fabric::new(seed), Corpus::default());
     let temptations = Vec::from_iter(temptations());
-    fabric.live(&mut |fabric, letter| {
-        corpus.add(letter);
+    fabric.live(&mut |fabric, packet| {
+        corpus.add(packet);
         let rng = &mut fabric.rng;
         let (to, other) = (rng.below(PEERS as u64) as usize, corpus.draw(rng));
         let model = if rng.one_in(4) { rng.pick(&temptations) } else { corpus.draw(rng) };
         let frame = if rng.one_in(4) { model } else { mutate(rng, &model, &other) };
         // The best forgery is the very frame that the peer is waiting for.
         let forged =
-            Some(forwarded(letter, Leg::Last)).filter(|_| letter.to < PEERS && rng.one_in(2));
-        let (to, frame) = forged.map_or((to, frame), |forged| (letter.to, forged));
+            Some(forwarded(packet, Leg::Last)).filter(|_| packet.to < PEERS && rng.one_in(2));
+        let (to, frame) = forged.map_or((to, frame), |forged| (packet.to, forged));
         // Whatever was due anyway must not be taken for the frame's doing.
         fabric.give(to, Input::Tick);
         let out = fabric.receive(to, STRANGER, access, frame.clone());

@@ -11,10 +11,10 @@ fn a_peer_that_missed_an_order_does_not_call_its_reversal_done() {
     for (seed, client_gets_views) in (0..32).flat_map(|seed| [(seed, true), (seed, false)]) {
         let (mut fabric, behind) = (Fabric::new(seed), 3);
         fabric.wait(5);
-        fabric.loses = Box::new(move |letter| {
-            let is_view = letter.frame.open().unwrap().protocol == Protocol::Follow;
-            (letter.to == behind && letter.from < PEERS)
-                || (letter.to == CLIENT && is_view && !client_gets_views)
+        fabric.net.loses = Box::new(move |packet| {
+            let is_view = packet.frame.open().unwrap().protocol == Protocol::Follow;
+            (packet.to == behind && packet.from < PEERS)
+                || (packet.to == CLIENT && is_view && !client_gets_views)
         });
         // The count goes back to what the peer knows, once for each peer that may be asked first.
         for count in [3, 2, 4, 2, 5, 5, 2, 6, 2] {
@@ -36,7 +36,7 @@ fn a_peer_that_was_just_cut_off_does_not_answer_an_order_from_its_own_view() {
     let (mut fabric, behind) = (Fabric::new(1), 3);
     let declare = |count| Operation::Order(Order::DeclareRoles { kind: "list".into(), count });
     fabric.wait(5);
-    fabric.loses = Box::new(move |letter| (letter.to == behind) != (letter.from == behind));
+    fabric.net.loses = Box::new(move |packet| (packet.to == behind) != (packet.from == behind));
     let op = fabric.submit(declare(3));
     while fabric.outcome(op).is_none() {
         fabric.wait(1);
@@ -58,9 +58,9 @@ fn a_peer_that_hears_nothing_does_not_have_its_order_applied_again_after_a_rever
         |fabric: &Fabric| fabric.peers[0].as_ref().unwrap().view().unwrap().declared()[0].1;
     fabric.wait(5);
     // Its caller's request gets through, and so does all that it asks of the proposer.
-    fabric.loses = Box::new(move |letter| {
-        let is_request = letter.frame.open().unwrap().protocol == Protocol::Request;
-        letter.from != letter.to && (letter.to == deaf || letter.from == deaf && is_request)
+    fabric.net.loses = Box::new(move |packet| {
+        let is_request = packet.frame.open().unwrap().protocol == Protocol::Request;
+        packet.from != packet.to && (packet.to == deaf || packet.from == deaf && is_request)
     });
     fabric.give(deaf, Input::Submit { op: OpId(1000), operation: declare(3) });
     fabric.wait(12);

@@ -1,14 +1,15 @@
 //! Rot in a segment's last list looks like a torn write, but takes names that were durable.
 
-use super::fabric::{Fabric, Letter, PEERS};
+use super::fabric::{Fabric, PEERS};
 use selvedge_peer::{AntiEntropyMessage, Input};
+use selvedge_testkit::Packet;
 use selvedge_types::net::Protocol;
 use selvedge_types::operation::{Done, Operation};
 use selvedge_types::{Bytes, Hash};
 
 /// Whether it would tell a holder of a chunk.
-fn is_news(letter: &Letter) -> bool {
-    let envelope = letter.frame.open().unwrap();
+fn is_news(packet: &Packet) -> bool {
+    let envelope = packet.frame.open().unwrap();
     match envelope.protocol {
         Protocol::AntiEntropy => matches!(envelope.message(), Ok(AntiEntropyMessage::Reports(..))),
         protocol => protocol == Protocol::Request,
@@ -35,8 +36,8 @@ fn a_holder_that_has_lost_names_since_it_caught_up_excuses_nobody() {
         let view = fabric.peers[0].as_ref().unwrap().view().unwrap();
         let holders = view.slot(hash.slot(view.slot_count())).holders;
         let [rotten, behind, away] = [0, 1, 2].map(|place| holders[place].0 as usize);
-        let is_missed = move |letter: &Letter| letter.to == behind && is_news(letter);
-        let is_cut = move |letter: &Letter| (letter.from == away) != (letter.to == away);
+        let is_missed = move |packet: &Packet| packet.to == behind && is_news(packet);
+        let is_cut = move |packet: &Packet| (packet.from == away) != (packet.to == away);
         if also == Some(Also::Index) {
             // The chunk fills its segment, so another is open when the holder catches up.
             fabric.tuning.chunks.store.segment_bytes = 16;
@@ -44,14 +45,14 @@ fn a_holder_that_has_lost_names_since_it_caught_up_excuses_nobody() {
             fabric.wait(5);
         }
 
-        fabric.loses = Box::new(is_missed);
+        fabric.net.loses = Box::new(is_missed);
         let put = fabric.submit(Operation::Put { bytes: bytes.clone(), fence: None });
         fabric.wait(2);
         assert_eq!(fabric.outcome(put), Some(&Ok(Done::Stored(hash))));
         if also == Some(Also::Index) {
             fabric.disks[rotten].flip("chunks-000000001.idx", 5);
         }
-        fabric.loses = Box::new(move |letter| is_cut(letter) || is_missed(letter));
+        fabric.net.loses = Box::new(move |packet| is_cut(packet) || is_missed(packet));
         fabric.wait(15);
         if in_order {
             fabric.give(rotten, Input::Stop);
@@ -59,9 +60,9 @@ fn a_holder_that_has_lost_names_since_it_caught_up_excuses_nobody() {
         }
         fabric.disks[rotten].flip("chunks-000000001.seg", 45);
         if also == Some(Also::Journal) {
-            fabric.loses = Box::new(move |letter| {
-                let protocol = letter.frame.open().unwrap().protocol;
-                is_cut(letter) || matches!(protocol, Protocol::AntiEntropy | Protocol::Replication)
+            fabric.net.loses = Box::new(move |packet| {
+                let protocol = packet.frame.open().unwrap().protocol;
+                is_cut(packet) || matches!(protocol, Protocol::AntiEntropy | Protocol::Replication)
             });
         }
         for _ in 0..starts {
@@ -78,12 +79,12 @@ fn a_holder_that_has_lost_names_since_it_caught_up_excuses_nobody() {
             fabric.wait(3);
         }
 
-        fabric.loses = Box::new(is_cut);
+        fabric.net.loses = Box::new(is_cut);
         fabric.wait(5);
         let get = fabric.submit(Operation::Get(hash));
         fabric.wait(11);
         assert!(matches!(fabric.outcome(get), Some(Err(_))), "{:?}", fabric.outcome(get));
-        fabric.loses = Box::new(|_| false);
+        fabric.net.loses = Box::new(|_| false);
         fabric.wait(10);
         let get = fabric.submit(Operation::Get(hash));
         fabric.wait(2);

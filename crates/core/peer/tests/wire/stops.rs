@@ -26,23 +26,23 @@ fn the_append_survives(lose: impl Fn(&mut Fabric, usize, Disk)) {
     fabric.start(loser);
     fabric.wait(3);
 
-    fabric.loses = Box::new(move |letter| {
-        letter.to == behind && letter.frame.open().unwrap().protocol == Protocol::Replication
+    fabric.net.loses = Box::new(move |packet| {
+        packet.to == behind && packet.frame.open().unwrap().protocol == Protocol::Replication
     });
     let invocation = list("append", r#"{"value":7}"#);
     let append = fabric.submit(Operation::Call { invocation, key: None });
     fabric.wait(1);
     assert!(matches!(fabric.outcome(append), Some(Ok(Done::Reply { result: Ok(_), .. }))));
 
-    fabric.loses = Box::new(move |letter| {
-        letter.from == owner && letter.frame.open().unwrap().protocol == Protocol::Replication
+    fabric.net.loses = Box::new(move |packet| {
+        packet.from == owner && packet.frame.open().unwrap().protocol == Protocol::Replication
     });
     lose(&mut fabric, loser, earlier);
     fabric.start(loser);
     fabric.wait(2);
-    fabric.loses = Box::new(move |letter| (letter.from == owner) != (letter.to == owner));
+    fabric.net.loses = Box::new(move |packet| (packet.from == owner) != (packet.to == owner));
     fabric.wait(15);
-    fabric.loses = Box::new(|_| false);
+    fabric.net.loses = Box::new(|_| false);
     fabric.wait(15);
     let read = fabric.submit(Operation::Query(list("read", r#"{"from":0}"#)));
     fabric.wait(5);

@@ -1,10 +1,11 @@
 //! Copies of a role that take many slices, on a network that garbles or loses some.
 
-use crate::fabric::{Fabric, Letter, PEERS, list};
+use crate::fabric::{Fabric, PEERS, list};
 use crate::fuzz;
 use crate::mutate::mutate;
 use selvedge_peer::{ReplicationMessage, Step};
 use selvedge_store::testing::Disk;
+use selvedge_testkit::Packet;
 use selvedge_types::net::Protocol;
 use selvedge_types::operation::Operation;
 use std::cell::Cell;
@@ -13,8 +14,8 @@ use std::rc::Rc;
 const VALUES: usize = 40;
 const VALUE_BYTES: usize = 3000;
 
-fn step_of(letter: &Letter) -> Option<Step> {
-    let envelope = letter.frame.open().ok().filter(|it| it.protocol == Protocol::Replication)?;
+fn step_of(packet: &Packet) -> Option<Step> {
+    let envelope = packet.frame.open().ok().filter(|it| it.protocol == Protocol::Replication)?;
     envelope.message().ok().map(|message: ReplicationMessage| message.step)
 }
 
@@ -49,8 +50,8 @@ fn a_lost_slice_or_fetch_does_not_start_the_copy_again() {
         let (mut fabric, holders) = refilling(seed);
         let (frames, received) = (Cell::new(0), Rc::new(Cell::new(0)));
         let tally = received.clone();
-        fabric.loses = Box::new(move |letter| {
-            let Some(step @ (Step::Fetch(_) | Step::Slice(_))) = step_of(letter) else {
+        fabric.net.loses = Box::new(move |packet| {
+            let Some(step @ (Step::Fetch(_) | Step::Slice(_))) = step_of(packet) else {
                 return false;
             };
             let is_lost = frames.replace(frames.get() + 1) == 5 + seed;
@@ -75,22 +76,22 @@ fn a_source_or_puller_lies(seed: u64) {
         if fabric.rng.one_in(4) {
             append(&mut fabric, 10);
         }
-        fabric.step(&mut |fabric, letter| {
-            let Some(step) = step_of(letter) else { return };
+        fabric.step(&mut |fabric, packet| {
+            let Some(step) = step_of(packet) else { return };
             slices += usize::from(matches!(step, Step::Slice(_)));
-            earlier.push(letter.frame.clone());
+            earlier.push(packet.frame.clone());
             if fabric.rng.one_in(one_in) {
                 let other = fabric.rng.pick(&earlier);
-                let (from, to) = (letter.from, letter.to);
+                let (from, to) = (packet.from, packet.to);
                 // Sent back, a frame may tell an owner of its own generation's records.
                 let lie = match fabric.rng.one_in(4) {
-                    true => Letter {
+                    true => Packet {
                         from: to,
                         to: from,
-                        frame: mutate(&mut fabric.rng, &letter.frame, &other),
+                        frame: mutate(&mut fabric.rng, &packet.frame, &other),
                     },
                     false => {
-                        Letter { from, to, frame: mutate(&mut fabric.rng, &letter.frame, &other) }
+                        Packet { from, to, frame: mutate(&mut fabric.rng, &packet.frame, &other) }
                     }
                 };
                 fabric.deliver(lie);
