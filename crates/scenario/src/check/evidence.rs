@@ -181,8 +181,13 @@ impl<'a> Case<'a> {
             voters.len() - discarded.min(size - majority).min(voters.len()) >= majority;
         // A view admits a joiner only if those who are up stay a majority.
         let can_admit = voters.len() * 2 > size + 1;
+        // And only one that can dial a member.
+        let network = self.workload.scenario().network.as_ref();
+        let is_open = |site| !network.is_some_and(|it| it.is_behind_nat(site));
+        let sites: BTreeSet<_> = voters.iter().map(|(voter, _)| peers[**voter].site).collect();
         for (peer, connected) in self.connected.iter_mut().enumerate() {
-            *connected &= can_decide && (can_admit || roster.contains_key(&peer));
+            let can_dial = || sites.iter().any(|&it| it == peers[peer].site || is_open(it));
+            *connected &= can_decide && (roster.contains_key(&peer) || can_admit && can_dial());
         }
     }
 

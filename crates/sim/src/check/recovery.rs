@@ -93,12 +93,16 @@ pub fn unrecovered(world: &World, checkers: &Checkers, outlook: &Outlook) -> Opt
     for &node in &outlook.connected {
         let name = world.shared.names.of(node);
         let held = checkers.chain.held_by(node);
-        if held != version {
+        let is_joiner = view.find(name).is_none() && !view.was_removed(name);
+        // A joiner can't find a fabric whose members are all behind NAT.
+        let is_open = |&it: &NodeId| is_up(it) && world.shared.net.nat(it, node).is_none();
+        if is_joiner && !outlook.connected.iter().any(is_open) {
+            continue;
+        } else if held != version {
             return Some(format!("{name} holds view {held}, and the newest is {version}"));
         }
         // A view admits only as many joiners as leave the members that are up a majority.
         let roster = view.roster_len();
-        let is_joiner = view.find(name).is_none() && !view.was_removed(name);
         if is_joiner && roster > 1 && view.up_count() * 2 <= roster + 1 {
             continue;
         }

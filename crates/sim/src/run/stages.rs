@@ -188,10 +188,12 @@ impl Runner<'_> {
         outlook
     }
 
-    /// The connected sites, without those from which every peer that is left is behind NAT.
+    /// The connected sites, without those from which every member that is left is behind NAT.
     fn reading_sites(&self) -> Vec<usize> {
         let sites = self.director.as_ref().map(Director::connected_sites).unwrap_or_default();
-        let (net, peers) = (&self.world.shared.net, self.outlook().connected);
+        let (net, mut peers) = (&self.world.shared.net, self.outlook().connected);
+        let view = self.checkers.chain.newest();
+        peers.retain(|&peer| view.find(self.world.shared.names.of(peer)).is_some());
         let can_dial = |site: &usize| {
             peers.iter().any(|&peer| net.nat(peer, net.peers + *site as NodeId).is_none())
         };
