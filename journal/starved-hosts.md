@@ -38,8 +38,8 @@ At full size, with the loss of the largest site:
 
 | Scenario | Failed | Storm p99 | Without an owner | One view |
 |---|---|---|---|---|
-| `lanternway-shared-hosts.toml`, seed 1, cut to 46 s | 0 | 249 ms | 1.8 s | 1.6 s |
-| The same, seed 2, whole | 0 | 289 ms | **3.2 s** | 1.0 s |
+| `lanternway-shared-hosts.toml`, seed 1 | 0 | 243 ms | 1.3 s | 3.5 s |
+| The same, seed 2, on a slightly earlier build | 0 | 289 ms | **3.2 s** | 1.0 s |
 | `lanternway-ordinary-hosts.toml`, seed 1 | 0 | 202 ms | 1.2 s | 0.7 s |
 
 Seed 2 misses the 3 s. Its view took 1.8 s, while the proposer's host was overloaded, probably by the links of those who reported the loss. One role took 1.5 s more.
