@@ -252,7 +252,9 @@ Every role that waited over 30 s was in an incomplete slot, which takes its hold
 | Nobody names a holder that lacks a chunk. | The next holder in the ring could not read its own copy, and so waited for no receipt. | It waits all the same (`watcher-cannot-read-its-chunk`). At first it also did for a pin that every disk had refused, and so for ever (`receipt-for-a-refused-pin`). |
 | The same. | The one holder that waited for the receipt left with a move. | Holders compare as soon as a move ends (`watcher-leaves-with-a-move`). |
 
-Two refused read-backs were the simulator's own: a client's only seed outside NAT left before it was dialled, and every peer that was left was behind NAT.
+The rest were the simulator's own. A client's only seed outside NAT left before it was dialled. Every member that was left was behind NAT, for a client or a joiner.
+A chunk that its holders withheld for a missed takedown was excused by the last refusal, which may be anyone's. And a holder was given 60 s to fetch 7 MB over a TCP link with 2% loss
+(5085118). Fetching in the foreground whenever a fellow holder is down did not help, since the link then gave only about 50 kB/s, so the check now waits while bodies arrive.
 
 ## False alarms
 

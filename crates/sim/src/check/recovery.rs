@@ -19,6 +19,8 @@ pub struct Outlook {
     pub doubted: Vec<NodeId>,
     /// Those that are out of reach for good, or whose disks have lost data.
     pub lost: Vec<NodeId>,
+    /// Those that lack bodies, and have lately fetched some.
+    pub fetching: Vec<NodeId>,
     /// Whether the operator will have declared them lost, where that was needed.
     pub has_operator: bool,
 }
@@ -139,7 +141,9 @@ pub fn unrecovered(world: &World, checkers: &Checkers, outlook: &Outlook) -> Opt
                 "peer-{node} is running, and view {version} lists another process"
             ));
         }
-        let mut waiting = status.waiting.into_iter();
+        let is_trusted = status.slots.doubted + status.slots.blank == 0;
+        let is_excused = is_trusted && outlook.fetching.contains(&node);
+        let mut waiting = status.waiting.into_iter().filter(|_| !is_excused);
         let stuck = waiting.find(|waiting| outlook.must_work(view, &view.slot(waiting.slot)))?;
         Some(format!("peer-{node} has not caught up: {stuck:?}, {:?}", view.slot(stuck.slot)))
     })

@@ -133,15 +133,38 @@ impl Runner<'_> {
     }
 
     fn await_recovery(&mut self) -> Result<(), Halted> {
-        let obstacle = |run: &mut Self| unrecovered(&run.world, &run.checkers, &run.outlook());
-        let limit = RECOVERY_LIMIT + if self.operator.is_some() { RECOVERY_LIMIT } else { 0 };
-        if let Some(obstacle) = self.wait(limit, obstacle)?
+        if let Some(obstacle) = self.lasting_obstacle()?
             && !self.forget_stranded_views()
             && self.outlook().can_agree(self.checkers.chain.newest())
         {
             self.wreck(format!("the faults have ended, but {obstacle}"))?;
         }
         Ok(())
+    }
+
+    /// What has not recovered in time. A peer whose bodies keep arriving has as long as repair has.
+    fn lasting_obstacle(&mut self) -> Result<Option<String>, Halted> {
+        let obstacle = |run: &mut Self| unrecovered(&run.world, &run.checkers, &run.outlook());
+        let limit = RECOVERY_LIMIT + if self.operator.is_some() { RECOVERY_LIMIT } else { 0 };
+        let start = self.world.now;
+        loop {
+            let before = self.wanted_bodies();
+            let Some(left) = self.wait(limit, obstacle)? else { return Ok(None) };
+            let counts = (0..).zip(before).zip(self.wanted_bodies());
+            let fetching = counts.filter(|((_, before), now)| (1..*before).contains(now));
+            let fetching = fetching.map(|((node, _), _)| node).collect();
+            let lenient = Outlook { fetching, ..self.outlook() };
+            let other = unrecovered(&self.world, &self.checkers, &lenient);
+            if other.is_some() || self.world.now > start + STAGE_LIMIT {
+                return Ok(other.or(Some(left)));
+            }
+        }
+    }
+
+    /// How many bodies each peer has yet to fetch.
+    fn wanted_bodies(&self) -> Vec<u64> {
+        let wanted = |node| self.world.status(node).map_or(0, |status| status.chunks.wanted);
+        (0..self.world.shared.net.peers).map(wanted).collect()
     }
 
     /// All who knew the newest views may have crashed before recording them. If the view that they
