@@ -82,6 +82,7 @@ impl DataPlane {
         let entered = self.store.admit(cx, me, admitted);
         self.health.backlog.on_epoch(&self.store, &entered, !is_first);
         self.enter(cx, &entered, false);
+        self.review_roles(cx, false);
         if is_first {
             self.anti_entropy.begin_initial_rounds(cx, &self.store);
         } else {
@@ -99,6 +100,12 @@ impl DataPlane {
         let was_away = self.store.view.member(me).is_some_and(|it| it.since > previous.version());
         self.health.backlog.on_epoch(&self.store, &entered, was_away);
         self.enter(cx, &entered, skipped);
+        if !skipped && previous.placement_digest() == self.store.view.placement_digest() {
+            let (owners, mut ocx) = self.owners();
+            owners.on_same_placement(cx, &mut ocx);
+        } else {
+            self.review_roles(cx, skipped);
+        }
         if skipped || !previous.is_up(me) {
             self.anti_entropy.audit_now(cx);
         }
@@ -112,6 +119,9 @@ impl DataPlane {
         deletion::suspect_refills(cx, &mut self.store, slots);
         self.anti_entropy.on_view(cx, &mut self.store, &mut self.upcalls, slots, skipped);
         self.anti_entropy.take_trusted();
+    }
+
+    fn review_roles(&mut self, cx: &mut Cx, skipped: bool) {
         let (owners, mut ocx) = self.owners();
         owners.on_view(cx, &mut ocx, skipped);
     }
@@ -391,5 +401,6 @@ impl DataPlane {
     pub fn close(&mut self, cx: &mut Cx) {
         self.store.close(cx.now);
         self.enter(cx, &[], false);
+        self.review_roles(cx, false);
     }
 }

@@ -47,6 +47,8 @@ pub struct Activation {
     /// The time of this activation's entry in the owners' timers.
     pub armed: Time,
     pub is_declared: bool,
+    /// The view that `is_declared` was taken from.
+    pub declared_as_of: ViewVersion,
     /// When it is unloaded, if it has nothing to do then.
     pub unload_at: Time,
     /// The other members that have no memory for the role to grow.
@@ -76,6 +78,7 @@ impl Activation {
             timer_at: Time::NEVER,
             armed: Time::NEVER,
             is_declared: false,
+            declared_as_of: ViewVersion(0),
             unload_at: Time::NEVER,
             short_of_memory: Vec::new(),
             resend_at: Time::NEVER,
@@ -128,16 +131,7 @@ impl Activation {
 
     pub fn on_view(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared, skipped: bool) {
         self.check_seal(cx, ocx, shared);
-        if self.is_declared != ocx.store.view.is_declared(&self.role) {
-            self.is_declared = !self.is_declared;
-            // Many may cease to be declared at once.
-            let most = ocx.store.tuning.unload_after / 4;
-            self.keep_for(cx.now, cx.rng.between(Duration::ZERO, most));
-            if self.is_declared && self.phase == Phase::Running {
-                // Its next tick creates it again, if it was deleted.
-                self.timer_at = self.timer_at.min(cx.now);
-            }
-        }
+        self.follow_declarations(cx, ocx.store);
         let Some(config) = config(ocx.store, self.slot) else { return };
         if self.phase == Phase::Waiting {
             return;

@@ -104,6 +104,7 @@ impl Owners {
         let Some(activation) = self.active.get_mut(role) else { return };
         self.acting -= acts(activation);
         activation.check_seal(cx, ocx, &mut self.shared);
+        activation.follow_declarations(cx, ocx.store);
         input(activation, cx, ocx, &mut self.shared);
         self.acting += acts(activation);
         let deadline = activation.deadline();
@@ -150,9 +151,12 @@ impl Owners {
             roles.retain(|it| self.active.contains_key(it) && store.replicas.get(it).is_none());
             !roles.is_empty()
         });
-        self.shared.runaways.expire(cx.now);
-        self.wake_all(store);
-        self.take_wakeups(cx, ocx);
+        self.wake_all(cx, ocx, Vec::new());
+    }
+
+    /// Takes a view that changes no member and no slot, so that no role has to hear of it at once.
+    pub fn on_same_placement(&mut self, cx: &mut Cx, ocx: &mut OwnerCx) {
+        self.wake_all(cx, ocx, self.active.keys().cloned().collect());
     }
 
     pub fn on_request(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, caller: Caller, work: Work) {

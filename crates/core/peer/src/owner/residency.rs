@@ -29,6 +29,8 @@ pub struct Wakeups {
     slots: BTreeSet<SlotId>,
     declared: Vec<RoleId>,
     roles: BTreeSet<RoleId>,
+    /// Active roles that may not have seen the latest view.
+    untold: Vec<RoleId>,
     next_step: Time,
 }
 
@@ -38,18 +40,23 @@ impl Wakeups {
     }
 
     pub fn deadline(&self) -> Time {
-        if self.has_declared() || !self.roles.is_empty() { self.next_step } else { Time::NEVER }
+        let is_done = !self.has_declared() && self.roles.is_empty() && self.untold.is_empty();
+        if is_done { Time::NEVER } else { self.next_step }
     }
 }
 
 impl Owners {
     /// A view may have given the peer any of its roles.
-    pub(super) fn wake_all(&mut self, store: &LocalStore) {
+    pub(super) fn wake_all(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, untold: Vec<RoleId>) {
+        let store = &*ocx.store;
+        self.shared.runaways.expire(cx.now);
         let slots = store.slots.iter().map(|(slot, _)| slot);
         let slots = slots.filter(|_| store.me().is_some() && !store.view.declared().is_empty());
         (self.wakeups.slots, self.wakeups.declared) = (slots.collect(), Vec::new());
         self.wakeups.roles = store.replicas.working().clone();
         self.wakeups.roles.extend(self.shared.runaways.roles().cloned());
+        self.wakeups.untold = untold;
+        self.take_wakeups(cx, ocx);
     }
 
     /// Takes the role's activation further if it has one, and sees whether it needs one if not.
@@ -83,6 +90,8 @@ impl Owners {
                 break;
             } else if let Some(role) = wakeups.roles.pop_first() {
                 self.wake_working(cx, ocx, &role);
+            } else if let Some(role) = wakeups.untold.pop() {
+                self.with(cx, ocx, &role, Activation::advance);
             } else if let Some(role) = wakeups.declared.pop() {
                 self.wake_declared(cx, ocx, &role);
             } else if let Some(slot) = wakeups.slots.pop_first() {
@@ -139,6 +148,23 @@ impl Activation {
     /// Keeps the role active for `time` more, or for good if it is declared.
     pub fn keep_for(&mut self, now: Time, time: Duration) {
         self.unload_at = if self.is_declared { Time::NEVER } else { now + time };
+    }
+
+    /// Sees whether the role has become declared, or has ceased to be.
+    pub fn follow_declarations(&mut self, cx: &mut Cx, store: &LocalStore) {
+        let version = store.view.version();
+        if core::mem::replace(&mut self.declared_as_of, version) == version
+            || self.is_declared == store.view.is_declared(&self.role)
+        {
+            return;
+        }
+        self.is_declared = !self.is_declared;
+        // Many may cease to be declared at once.
+        self.keep_for(cx.now, cx.rng.between(Duration::ZERO, store.tuning.unload_after / 4));
+        if self.is_declared && self.phase == Phase::Running {
+            // Its next tick creates it again, if it was deleted.
+            self.timer_at = self.timer_at.min(cx.now);
+        }
     }
 
     fn is_idle(&self, store: &LocalStore) -> bool {

@@ -41,6 +41,7 @@ pub struct Fabric {
     pub tuning: Tuning,
     ops: u64,
     deliveries: usize,
+    pub most_deliveries: usize,
 }
 
 pub fn endpoint(node: usize) -> Endpoint {
@@ -89,6 +90,7 @@ impl Fabric {
             requests: VecDeque::new(),
             ops: 0,
             deliveries: 0,
+            most_deliveries: MOST_DELIVERIES,
             renamed: None,
         };
         for node in 0..FOUNDERS {
@@ -210,7 +212,7 @@ impl Fabric {
                 self.give(node, Input::Tick);
             }
         }
-        while self.deliveries < MOST_DELIVERIES {
+        while self.deliveries < self.most_deliveries {
             if let Some((node, request)) = self.requests.pop_front() {
                 self.disks[node].failing_reads = (self.unreadable == Some(request.tag.area)).into();
                 let done = self.disks[node].run(request);

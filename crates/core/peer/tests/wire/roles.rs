@@ -4,7 +4,7 @@ use crate::fabric::{Fabric, PEERS, list};
 use selvedge_peer::{Input, Status};
 use selvedge_role::Control;
 use selvedge_types::operation::{
-    Done, Failure, Invocation, Operation, Outcome, RoleError, Runaway,
+    Done, Failure, Invocation, Operation, Order, Outcome, RoleError, Runaway,
 };
 use selvedge_types::{Duration, RoleId};
 
@@ -50,6 +50,23 @@ fn idle_roles_are_unloaded_and_no_restart_activates_them() {
     assert_eq!(total(&fabric, active), 2);
     let reply = run(&mut fabric, call(role(100), "append", 1)).unwrap().into_reply().unwrap();
     assert_eq!(reply.1, Ok(r#"{"index":1}"#.into()));
+}
+
+#[test]
+fn more_roles_than_one_step_visits_all_follow_their_declaration() {
+    const MANY: u32 = 9000;
+    let mut fabric = Fabric::new(6);
+    fabric.most_deliveries += 10 * MANY as usize;
+    fabric.tuning.data_plane.unload_after = Duration::from_secs(8);
+    restart_all(&mut fabric);
+    let declare = |count| Operation::Order(Order::DeclareRoles { kind: "list".into(), count });
+    let acting = |status: Status| status.roles_acting;
+    run(&mut fabric, declare(MANY)).unwrap();
+    fabric.wait(5);
+    assert_eq!(total(&fabric, acting), MANY as usize);
+    run(&mut fabric, declare(2)).unwrap();
+    fabric.wait(5);
+    assert_eq!(total(&fabric, acting), 2);
 }
 
 #[test]
