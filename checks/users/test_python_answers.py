@@ -124,3 +124,13 @@ def test_retry_after_is_honoured(monkeypatch: pytest.MonkeyPatch) -> None:
     with proxy(busy) as client, pytest.raises(RefusedError):
         client.status()
     assert asked == [0, 5, 5]
+
+
+def test_a_refusal_that_needs_an_operator_is_final_if_nothing_may_have_run() -> None:
+    body = b'{"error": "refused", "cause": "suspended"}'
+    refusal: Answer = 503, {"Selvedge-Needs-Operator": "true"}, body
+    answers = iter([refusal, (504, {}, b""), refusal, (200, {}, b"{}")])
+    with proxy(lambda _: next(answers)) as client:
+        with pytest.raises(RefusedError, match="suspended"):
+            client.status()
+        assert client.status() == {}

@@ -8,6 +8,8 @@ use selvedge_types::file::FileError;
 use selvedge_types::operation::{Failure, RoleError};
 use serde_json::json;
 
+const NEEDS_OPERATOR: HeaderName = HeaderName::from_static("selvedge-needs-operator");
+
 /// A request that failed.
 #[derive(Debug)]
 pub struct Error {
@@ -47,6 +49,12 @@ impl Error {
         Error::new(StatusCode::SERVICE_UNAVAILABLE, "refused", cause).with(RETRY_AFTER, seconds)
     }
 
+    /// Certainly not done, and no peer will do it until an operator acts.
+    fn needs_operator(cause: impl ToString) -> Error {
+        Error::refused(cause, Failure::OPERATOR_WAIT)
+            .with(NEEDS_OPERATOR, HeaderValue::from_static("true"))
+    }
+
     pub fn wrong_method(allowed: &'static str) -> Error {
         let cause = format!("this path takes {allowed}");
         Error::new(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", cause)
@@ -69,6 +77,9 @@ impl Error {
 impl From<Failure> for Error {
     fn from(failure: Failure) -> Error {
         let (status, code) = match &failure {
+            Failure::Refused { cause, retry_after: Failure::OPERATOR_WAIT } => {
+                return Error::needs_operator(cause);
+            }
             Failure::Refused { cause, retry_after } => return Error::refused(cause, *retry_after),
             Failure::Unknown(_) => (StatusCode::GATEWAY_TIMEOUT, "unknown"),
             Failure::Invalid(cause) => return Error::invalid(cause),
@@ -96,7 +107,7 @@ impl From<RoleError> for Error {
             RoleError::Rejected(_) => (StatusCode::CONFLICT, "rejected"),
             RoleError::TooLarge(cause) => return Error::too_large(cause),
             RoleError::Crashed(_) => (StatusCode::INTERNAL_SERVER_ERROR, "role_failed"),
-            RoleError::Suspended(cause) => return Error::refused(cause, Duration::from_secs(10)),
+            RoleError::Suspended(cause) => return Error::needs_operator(cause),
             RoleError::KeyReused => (StatusCode::UNPROCESSABLE_ENTITY, "key_reused"),
         };
         Error::new(status, code, error)

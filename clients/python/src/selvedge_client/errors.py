@@ -16,7 +16,7 @@ class RequestError(SelvedgeError):
 
 
 class RefusedError(SelvedgeError):
-    """No peer took the request in time. It was certainly not done."""
+    """No peer took the request in time, or an operator must act. It was certainly not done."""
 
 
 class UnknownOutcomeError(SelvedgeError):

@@ -117,6 +117,8 @@ class Transport:
                         raise UnknownOutcomeError(cause, key) from error
                     raise error
                 may_have_run |= error.code != "refused"
+                if "Selvedge-Needs-Operator" in response.headers and not may_have_run:
+                    raise RefusedError(cause)
                 not_before[turn % len(self._peers)] = time.monotonic() + _retry_after(response)
             except HTTPError as broken:
                 cause = f"{peer}: {broken}"

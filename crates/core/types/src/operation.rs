@@ -262,6 +262,11 @@ pub enum Failure {
     Gone(String),
 }
 
+impl Failure {
+    /// The `retry_after` of a refusal that stands until an operator acts. All others are shorter.
+    pub const OPERATOR_WAIT: Duration = Duration::from_secs(10);
+}
+
 /// How an operation ended.
 pub type Outcome = Result<Done, Failure>;
 

@@ -21,10 +21,11 @@ async fn only_the_admin_token_suspends_and_deletes() {
     client.control("list/a".parse().unwrap(), Control::Delete).await.unwrap_err();
 
     assert_eq!(fabric.ask("POST /v1/roles/list/a/$suspend", "").await.status, 200);
-    fabric.ask(append, ONE).await.assert_error(503, "list/a is suspended");
-    let refusal = fabric.ask(read, "").await;
-    refusal.assert_error(503, "list/a is suspended");
-    assert!(refusal.headers.contains_key("retry-after"), "{refusal:?}");
+    for refusal in [fabric.ask(append, ONE).await, fabric.ask(read, "").await] {
+        refusal.assert_error(503, "list/a is suspended");
+        assert!(refusal.headers.contains_key("retry-after"), "{refusal:?}");
+        assert_eq!(refusal.headers["selvedge-needs-operator"], "true");
+    }
     assert_eq!(fabric.ask("POST /v1/roles/list/a/$resume", "").await.status, 200);
     assert_eq!(fabric.ask(read, "").await.json()["length"], 1);
     assert_eq!(fabric.ask("DELETE /v1/roles/list/a", "").await.status, 200);

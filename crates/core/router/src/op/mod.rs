@@ -354,7 +354,7 @@ impl Task {
             }
             (Task::Put(put), Refusal::Disk) => put.on_disk_refusal(peer),
             (_, Refusal::NeedsOperator(cause)) if certain => {
-                let (cause, retry_after) = (cause.clone(), Duration::from_secs(10));
+                let (cause, retry_after) = (cause.clone(), Failure::OPERATOR_WAIT);
                 return Some(Err(Failure::Refused { cause, retry_after }));
             }
             (Task::Call(_), Refusal::NoSuchMethod(why)) if certain => {
