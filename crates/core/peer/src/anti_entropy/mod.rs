@@ -387,8 +387,8 @@ impl AntiEntropy {
         let (config, is_filled) = (&held.config, store.chunks.is_filled(slot));
         if is_filled && held.trust_level == TrustLevel::Trusted {
             store.chunks.mark_intact(slot);
-            let recorded = store.replicas.caught_up_in(slot);
-            let newly_down = |&peer: &PeerId| !enough::is_excused(&store.view, peer, recorded);
+            let recorded = || store.replicas.caught_up_in(slot);
+            let newly_down = |&peer: &PeerId| !enough::is_excused(&store.view, peer, recorded());
             let mut down = config.holders.iter().filter(|peer| !config.up.contains(peer));
             // A blank slot's last body may come after the epoch has changed, when it is not caught
             // up.

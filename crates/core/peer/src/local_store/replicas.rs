@@ -135,8 +135,9 @@ impl Replicas {
 
     /// Whether the slot is known to have lost data that it has not got back.
     pub fn is_blank(&self, slot: SlotId) -> bool {
-        let caught_up_in = self.caught_up_in(slot);
-        caught_up_in < self.wiped || self.blank && caught_up_in == ViewVersion(0)
+        // A view may ask this of every slot, and most disks have never lost data.
+        self.wiped > ViewVersion(0) && self.caught_up_in(slot) < self.wiped
+            || self.blank && self.caught_up_in(slot) == ViewVersion(0)
     }
 
     pub(super) fn replica(&mut self, role: &RoleId) -> &mut Replica {
