@@ -22,6 +22,9 @@ const BACKGROUND_QUEUE: Duration = Duration::from_millis(15);
 const JITTER_FACTOR: u32 = 6;
 /// Repair moves at least this much in each round trip, whatever else fills the line.
 const LEAST_BACKGROUND_BYTES: u64 = 2 << 10;
+/// And this much a second on a line, unless the queue is longer than foreground work allows. Delay
+/// also comes from detours, jitter and downloads that never end, and a copy can't wait for those.
+const LEAST_BACKGROUND_RATE: f64 = 100e3;
 /// Several windows on one line take each other's queues for distance. This bounds their sum.
 const LONGEST_TARGET: Duration = Duration::from_secs(1);
 
@@ -48,6 +51,8 @@ pub struct Sample {
     pub taken: Duration,
     /// All that was under way when it was sent, itself included.
     pub total: u64,
+    /// The same for all of the line's paths.
+    pub on_line: u64,
     /// How long it would have taken with no queue.
     pub base: Duration,
     /// How far the path's delay usually falls from one part to the next.
@@ -62,6 +67,8 @@ pub struct Window {
     class: Class,
     unit: u64,
     size: u64,
+    /// Delay never cuts it below this.
+    least: u64,
     /// When a part was last on time, and when the window last shrank.
     timely: Option<Time>,
     shrunk: Option<Time>,
@@ -76,8 +83,19 @@ impl Window {
     /// `unit` is the size of the smallest part.
     pub fn new(class: Class, unit: u64) -> Window {
         let size = unit * if class == Class::Background { LEAST } else { FIRST };
+        let least = if class == Class::Background { LEAST_BACKGROUND_BYTES } else { unit * LEAST };
         let (target, rests_until) = (Duration::ZERO, Time(0));
-        Window { class, unit, size, timely: None, shrunk: None, taken: None, target, rests_until }
+        Window {
+            class,
+            unit,
+            size,
+            least,
+            timely: None,
+            shrunk: None,
+            taken: None,
+            target,
+            rests_until,
+        }
     }
 
     /// The first window of a path over the line that has this one. Most paths are seldom used, and
@@ -130,18 +148,26 @@ impl Window {
 
     /// Cuts the window to `most`, or to the least that background work keeps.
     pub fn limit(&mut self, most: u64) {
-        self.size = self.size.min(most.max(LEAST_BACKGROUND_BYTES));
+        self.size = self.size.min(most.max(self.least));
     }
 
     /// Follows the path.
     pub fn update(&mut self, now: Time, sample: Sample) {
-        let Sample { sent, taken, total, base, jitter, bytes } = sample;
-        let (queue, least) = match self.class {
-            Class::Foreground => (QUEUE + MENDING_TRIPS * base, self.unit * LEAST),
-            Class::Background => (
-                BACKGROUND_QUEUE + (JITTER_FACTOR * jitter).min(2 * (base + BACKGROUND_QUEUE)),
-                LEAST_BACKGROUND_BYTES,
-            ),
+        let Sample { sent, taken, total, on_line, base, jitter, bytes } = sample;
+        let longest_queue = QUEUE + MENDING_TRIPS * base;
+        let queue = match self.class {
+            Class::Foreground => longest_queue,
+            Class::Background => {
+                let has_room = taken <= (base + longest_queue).min(LONGEST_TARGET);
+                let share = total as f64 / on_line.max(total).max(1) as f64;
+                let due = (share * LEAST_BACKGROUND_RATE * taken.as_secs_f64()) as u64;
+                // It is approached slowly, since many peers may share the line.
+                let least =
+                    if has_room { due.min(self.least + bytes / 16) } else { self.least / 2 };
+                self.least = least.max(LEAST_BACKGROUND_BYTES);
+                self.size = self.size.max(self.least);
+                BACKGROUND_QUEUE + (JITTER_FACTOR * jitter).min(2 * (base + BACKGROUND_QUEUE))
+            }
         };
         self.target = (base + queue).min(LONGEST_TARGET);
         // A small body that is on time does not show that a large one would be.
@@ -164,7 +190,7 @@ impl Window {
                 _ => fits.max(self.size / 2),
             };
             if !is_lone || total >= self.size / 2 {
-                (self.size, self.shrunk) = (size.min(self.size).max(least).max(1), Some(now));
+                (self.size, self.shrunk) = (size.min(self.size).max(self.least).max(1), Some(now));
             }
         }
         if self.size < bytes.min(self.unit) {
