@@ -65,6 +65,8 @@ The writer also avoids a spreading holder at its own site while that site's line
 - Live, the thin profile misses its target. One run on a busy machine had a p99 under 1 s for every kind of request from second 5 until the lost site returned.
   For the next seven seconds 554 reads failed, probably that site's, with a backlog, a cold cache and repair on one line. The simulator does not show this.
   On a machine with about ten times more work than cores, both the thin and the ordinary profile collapsed, and many refusals blamed the line.
+  With everything below, on a machine with four times more work than cores, 620 reads failed, nearly all in the 15 s after the site's return. Its cause is not known.
+- About one live `put` in four at 2 Mbit/s sends 1.4 to 1.8 times the file, and gets 39 to 70% of the line. Before links dropped parts it was one in eight, of only eight runs.
 
 ## When a cut heals
 
@@ -110,7 +112,7 @@ Simulated, seed 1. Useful bytes are the chunks served from second 13 to 30, over
 | **That only in an overload, and otherwise at most twice as much** | 95%, 5.0 s | 93%, 3.9 s |
 
 The median refusal is immediate. The p99 that is left is the overload's beginning: 128 reads of 64 KiB take 3.4 s at 20 Mbit/s, and a program that keeps to 128 is promised that none is refused.
-The price is a slower cold start in `pause-busy.toml`, whose reads have a p99 of 1.6 to 2.1 s in the first seconds, where they had 1.5 to 1.6. We did not find out which change does that.
+The price was a slower cold start in `pause-busy.toml`, whose reads had a p99 of 1.6 to 2.1 s in the first seconds, where they had 1.5 to 1.6. We did not find out which change did that, and a later build had 0.2 s.
 A cap on the small reads that pass the windows was tried too. Reads that waited chose their homes again, and 100 downloads of one file crossed the line 2.7 times.
 
 ## Repair beside a download
@@ -129,7 +131,7 @@ Simulated seconds to refill 80 MiB over 20 Mbit/s, which the line carries in 34,
 | **When the average of 16 is** | 52 | 75 | 387 |
 
 Live, from 5 to 25 s after repair began, the download kept 94% of 20 Mbit/s with no delay, 80% over 40 ms, and 79% of 50 Mbit/s over 100 ms. The rebalance over 10 Mbit/s took 62 s, where it had taken 56.
-Each is one run on a busy machine. On 5 Mbit/s, the designs before the last left it only 37 to 45% in that time.
+Each is one run on a busy machine. Over 40 ms it kept 79% of 5 Mbit/s, but only 41% of 10, where repair took about 20 s to notice it.
 
 ## A file at 1 Gbit/s
 
