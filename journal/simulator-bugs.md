@@ -236,6 +236,7 @@ Each has a file in `scenarios/regressions`, except where a test is named.
 | Two peers keep losing their majority (1093903). | With only TCP, at 2% loss, heartbeats waited up to 11 s behind the 256 KiB that a socket had taken. | A distant socket takes about one congestion window. Only the simulator has measured this, on that seed. |
 | A disk whose syncs fail is written 2,400 times a second (3056460). | A failed trial write freed a segment, which brought a survey, which brought a trial. | Trials heed the backoff (`store/tests/bad_disks.rs`). |
 | A move takes over six minutes (5013853, 5033578, 5073321, 5084606). | Repair took a detour, jitter or an endless download for a queue to yield to, and stayed at its floor of 2 KiB a round trip. | The floor is 100 kB/s while foreground work would accept the queue (`repair-beside-an-endless-download`). The delay is still misread, so a slot of tens of megabytes can outlast the check. |
+| A disk keeps the bytes of a chunk that is taken down (62000664). | The disk was too full to record that, and then the slot moved away, which made the bytes dead after the search for them. | They are searched for once more (`takedown-in-a-slot-that-leaves`). |
 | Behind refusing firewalls, a role has no owner for 5 s. | Two holders were marked down again as they returned, and a relapse waits. | Refusals by a process that has outlived one such verdict must last 2 s. In `sim/tests/holes.rs`, the longest gap of 36 seeds fell from 5.0 s to 2.5 s. |
 
 In seed 3013333 every open seed of a joiner was cut off for good, which nothing could mend. A simulated process now gets one seed that answers.

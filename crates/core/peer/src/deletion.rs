@@ -82,11 +82,10 @@ impl Deletion {
         if me.is_some() && chunks.is_idle() && chunks.failure().is_none() {
             if !self.unrecorded.is_empty() && cx.now >= self.retry_at {
                 self.retry_at = cx.now + RETRY;
-                self.unrecorded.retain(|hash| {
-                    chunks.lookup(hash) != Presence::TakenDown
-                        && slots.keeps(hash.slot(view.slot_count()))
-                });
+                self.unrecorded.retain(|hash| chunks.lookup(hash) != Presence::TakenDown);
+                // A body that was still held last time has left dead bytes if its slot has gone.
                 self.unrecorded.iter().for_each(|hash| chunks.erase(cx, *hash));
+                self.unrecorded.retain(|hash| slots.keeps(hash.slot(view.slot_count())));
             }
             let is_recorded = self.unrecorded.is_empty() && !slots.has_suspects();
             let mut heeded = replicas.takedowns();
