@@ -92,3 +92,7 @@ resumed after 0.47 to 0.53 s. Trusted holders now begin their rounds in steps, a
 step of 128 slots was wrong for larger fabrics, where each step costs a message to every fellow holder:
 `chunk-writes.toml`, with 60 peers, went from 413,000 messages to 582,000. The step now grows with the
 roster. That left large fabrics unpaced, which [raised the tail on real machines](storm-tail.md).
+
+## The rules in detail
+
+- When a holder goes down, the two that are left catch up with each other. They begin within 0.1 s for each peer that is down, and 3 s at most, and then take up to 20 ms for each fellow holder, and 80 ms more. From 2,000 members, each fellow takes 20 ms for every 1,000, and 200 ms at most. If both lose power, their record of it may be up to 6 s behind.

@@ -105,3 +105,7 @@ at `da3a0d8` and 7 of 9 at `7157d52`, perhaps because its keeper now rests. The 
 - **A client with a hundredth of a core.** A site of one peer beside one of 190 gets such a client, whose handshakes take a second each.
 
 A peer that stayed views behind with 400 to 500 µs a packet was not reproduced. Every laggard that we traced was on a saturated host.
+
+## The rules in detail
+
+- With slow disks: Three simulated peers still decide at 4 s an operation.
