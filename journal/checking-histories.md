@@ -44,3 +44,11 @@ A paused owner counts as not acting. That puts a 4 s pause into `longest_role_ga
 The first live run of `lanternway-small.toml` shared its machine with builds and sweeps, at a load average of 250 on 32 cores. 12% of requests timed out, and the p99 was 26 s. None of 70,962 acknowledged writes was lost and no checker fired, but the report alone could not say whether the fabric or the machine was slow. `longest_send_lag_ms`, 6,365 there, is the sign to look for. Two more runs of the same seed, as the other work eased, failed 0.5% of requests and then none. The last, with the CPUs still 99% busy, had a calm p99 of 999 ms, a storm p99 of 847 ms and a longest role gap of 2.3 s. None of the three measures the fabric's own speed.
 
 The first `up` of 4,000 peers did not serve within 200 s. Its last peer started two minutes after its first, because the early ones used all the CPU looking for a majority, and 3,867 of them tried to propose view 2. `up` and `run` now hold each process until all exist. That is not enough: with it, on the busy machine, 484 of 500 peers served after 30 s. From reading the code, a peer that meets silence greets up to 64 further ranks every 450 ms, each with a TLS handshake, so overload feeds itself. That has not been profiled. Once that search backed off, 500 peers served after 12.4 s, on a machine that was still busy.
+
+## The rules in detail
+
+- `chunk_get`: With no preload it reads what its site has stored, and before that a hash that nobody has.
+- In `longest_role_gap_ms`: An owner that is paused or cut off does not count as acting.
+- The checkers see what clients sent and got, what was done to the peers, who held each slot, and peers' announcements of views and activations.
+- `minority`, on activations: One that began before the cut may still finish, and a frozen peer's waking excuses 3 s.
+- A wrong answer is never excused. Unavailable data is, if the faults exceed [what the promises cover](../docs/guarantees.md): the run ends with no majority, or two of a slot's holders were lost, or one was lost and another restarted within 30 s of that or stayed away past the grace time. Such writes still count in `acknowledged_lost`, so expecting 0 excuses none.

@@ -164,3 +164,16 @@ Hot chunks now go to caches sooner, which only the simulator has shown to help. 
 
 Three faults were our own. The site came back 6 s late, because commands were slow to reach the machines. We started the pause storm and the cut on a fixed schedule, so some events were gathered too late for their reports, and we did not keep the peers' events to run those reports again.
 And twice we loaded a fabric with 16 peers a core while it was still founding, which took up to 46 s there, and so measured the founding instead of the packet size.
+
+## The rules in detail
+
+What `load` and `report` do when something fails:
+
+| When | Then |
+|---|---|
+| No peer answers | `load` warns after 10 s, and tries until the load's end. Wrong credentials fail at once. |
+| The preload is unfinished at the start | The load starts on time. The other chunks count as `not_preloaded`, and may be called absent. |
+| The read-back can't read something | It counts as lost until `read-back` finds it. That updates the record, which is first saved as the load ends. Run it before the next load, whose values the check would not expect. |
+| A client leaves no record | `report` fails with `evidence`, and checks the rest. That client's preload counts as `not_preloaded`. |
+
+- Hosts need no synchronised clocks. Each reads three peers' clocks before and after the load, which bounds its offset. `report` fails unless one offset for each host, within those bounds, makes every list linearizable. `--clock-drift` (5 ms) is how far two hosts may drift apart during the load. `--clock-error` (0) is how far off the clocks may be that timed the faults and the peers' events, or that have no reading.

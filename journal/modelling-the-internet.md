@@ -41,3 +41,8 @@ The throwaway relay had one namespace for each site, and could only cut off a wh
 The kernel outlives an emulated loss of power, and would close the dead peer's connections as soon as the relay let it. The relay drops every segment of a connection from before the loss, except resets.
 
 The NAT filters and forgets, but rewrites no address. It can't show a program that trusts the address that it sees.
+
+## The rules in detail
+
+- Once a NAT has forgotten a connection, packets from outside are dropped, and those from inside are answered with a reset. It rewrites no address. Traffic within a site crosses no line but the clients'.
+- With a `[network]`, each peer gets a network namespace, and `run` forwards their real IP packets, with Cubic and an MTU of 1,500. This needs `ip` from iproute2, access to `/dev/net/tun`, and unprivileged user namespaces or root. It changes nothing in the machine's own network. Forwarding competes with the peers for cores, so a busy machine adds delay. A `one_way` cut loses acknowledgements too, so it soon stalls both directions.
