@@ -49,3 +49,11 @@ On whole simulated peers with failovers and a limit of 1,024, a role that should
 
 Naming what began a turn also showed a lost error: `on_start` and migrations were put off by the same limits, and nothing tried them again.
 They are now exempt.
+
+## The rules in detail
+
+A role with 65,536 effects waiting, or 16,384 async calls under way, tells clients to retry. Its timers are put off at four times that.
+Other roles' messages and calls wait only for what ends without them, so these limits can't deadlock a cycle of roles:
+
+- One that would add an effect waits while 262,144 are waiting, and that is at least 65,536 more than its sender has.
+- One to an async method waits while 65,536 calls are asleep.

@@ -113,3 +113,8 @@ Roles get four times the room that clients get, so that work already inside can 
 
 `drain --wait` hung in its first live test, though the drain had finished in 3 s. It watched the client's view, and an idle client is silent by design,
 so that view never changed. It now asks a peer in each round.
+
+## The rules in detail
+
+- A one-off timer whose method fails is tried again after 1 s, doubling to 256 s.
+- An outside resource's `Err` is retried after 0.4 s, doubling to 6.4 s. A call to it that takes 10 s is logged.

@@ -35,3 +35,18 @@ The price is a needless refusal when an edit gives one record exactly the conten
 At 5,000 seeds it found a needless refusal on the new build, in a set with elements of both builds. Elements are now paired in rounds.
 
 Two cases can't be seen at all: a copy that is stored in a later turn, and a new record written over an old one, which looks like an edit.
+
+## The rules in detail
+
+- Replies, effects and the arguments of `Call::untyped` are checked for the first three only, since their reader's type is not known. The check sees what `Serialize` shows it. So a `#[serde(skip)]` field starts each turn as its default, and of two untagged variants with the same contents the first is read.
+
+An old build keeps the fields that it does not know. It recognises a record by its field name or key, and in a list or set by its contents.
+Where it could lose such a field, it refuses the turn and names the field:
+
+- The turn changes such a record within a list, or removes one and adds another. Keep records that change in a map.
+- The turn moves such a record to another list, map or key, or gives it the contents that another record had.
+
+The same call succeeds on a build that has the field. To be rid of a field for good, raise `version` and drop it in `on_migrate`.
+A copy that the old build makes, in a message or to store in a later turn, has only the fields that it knows. A new record written over an old one counts as a change to it.
+
+- An integer beyond 64 bits appears in `value` as a float near it, and is exact again wherever the migration leaves or moves it.
