@@ -47,3 +47,14 @@ Two things grow. The busiest idle peer, which we take to be a relay, gets about 
 ## What broke was the simulator
 
 With a million roles, a tenth of its work fell on one thread, led by the search for a role without an owner, which ran again at every glance. That search uses all threads now, with the other changes in `simulator.md`. The full run is 111 million messages in 93 simulated seconds. It took 115 s on a quiet 32-core machine, and 18.9 GB, so it is outside the real time and 16 GB that the main job keeps to.
+
+## The rules in detail
+
+As a disk fills:
+
+1. It reports that it is full, fetches nothing, and soon refuses new chunks. Both kinds of compaction start earlier.
+2. It refuses calls that make a role larger, once the roles could no longer be compacted. Compaction needs a little over twice their size. Calls that shrink a role go on.
+3. It refuses other role records, and hands over its roles. At most 4 MiB is left, for seals and votes.
+
+Another program may take the reserve. So a running peer also holds 512 KiB in a file with no name, and gives it up when the
+disk has less than that free. A full fabric can then still decide views, admit peers and drain.

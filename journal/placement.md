@@ -111,3 +111,7 @@ In growth's seed 1 the roster doubled in each of 11 views and was complete 4.3 s
 started. The slots then took 90 s, of which 60 s went on opening the window from 16 moves, at one view in
 10 s. All joiners come at once there, and they are in the founders' three sites. A fabric that grows in
 waves moves a slot again in each wave, so it moves more than the difference between its first and last state.
+
+## The rules in detail
+
+- A view that has news of disks or sizes lists them after its slots, then its pins and latest takedowns if it has had any, and follows version 2 of the placement rules. A fabric goes from rules 1 to 2 once every peer that is up knows them, and a build that knows only rules 1 can't run it after that.
