@@ -146,7 +146,3 @@ patience, so each late answer doubled the ranks that a petitioner greeted: 16,67
 are not urgent now get the watch's allowance for overload. That scenario failed 9 of 24 seeds before, and fails none of 48.
 
 The rules of these three sections were later replaced by [one for patience and one for width](slow-fabrics.md#one-rule-for-patience-and-one-for-width).
-
-## The rules in detail
-
-- If all who had the newest view lose power before recording it, it is decided again from their votes, which takes a quorum of the roster before it.
