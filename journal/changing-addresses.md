@@ -41,3 +41,8 @@ Peers on one loaded machine were stopped in order and started again. All 30 role
 | 3 of 3 | 1.1 s |
 
 In the simulator, one running peer of 20 that moves costs one view, no generation change and no failed request.
+
+## The rules in detail
+
+- A peer without a majority looks its seeds up every 5 s, and tries each one's IPv4 and IPv6 addresses.
+- While no view can be decided, as when a third peer is gone, requests follow the gossip too. So `selvedge status` names the peers whose new addresses wait for a view, and `declare-lost` reaches them.

@@ -59,3 +59,7 @@ repeats. Outside effects were dropped alike, and a late reply could reach anothe
 | Put the owner's view in a number's upper half, and go on counting in the lower | Chosen. No new field, gaps still show, and a loss always takes a view. Numbers take five bytes more. |
 
 In the engine's test, 6 of 6 messages now arrive, where 4 did.
+
+## The rules in detail
+
+- A voter may be declared lost. While the lost peer stays down, the votes of all the others are then always enough.

@@ -149,3 +149,14 @@ and each copy had about 450 kB. A client now asks a seed again only after 10 s o
 A peer's `shed_below`, its send interval and its circuit breaker were three records with three clocks, and hedges had a budget beside the retries'. They are now one `Throttle` and one `RetryBudget`.
 `hot-owner`, `hot-crowd`, `hot-flood`, `overload`, `partial-cuts` and `cold-links` served the same within 1%, and no p99 rose by 1%.
 The queue for overloaded peers and the queue for windows still have a limit each. With one, a burst of reads would get role calls refused.
+
+## The rules in detail
+
+- A caller lets 128 operations wait. Once more than that have waited for a line, the caller keeps only a second's worth of reads, until they come no faster than it carries them. An outage's backlog is never refused. Each caller has a retry budget, and a circuit breaker for each peer, so an outage's backlog returns no faster than it is served.
+
+A read uses the holder with the shortest round trip and queue. Any holder can supply the rest of a chunk.
+- A writer of a file, or on a full line, sends one copy, to a holder that spreads it. Each holder still acknowledges for itself.
+- An upload that loses its path goes on from its first missing part.
+
+- A distant link drops parts that have waited 4 s in a long queue, and their senders slow down. A holder that is far behind gets its copies by repair.
+- Repair yields to other traffic, down to 100 kB/s a peer, or less if the line's queue is long. It can take 20 s to notice a download that had filled the line already. It takes an equal share for an incomplete slot, whose roles wait for it. `--site-repair` caps it, in equal shares for the site's peers.

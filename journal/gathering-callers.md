@@ -38,3 +38,11 @@ On the ordinary network, seed 1 has 263 ms, and the flood fails nothing.
 ## What is left
 
 The flood's first three seconds go to handshakes and to what callers sent before they knew. On a slightly earlier base its writes took over ten seconds to catch up, and up to 0.24% failed. The router's slow start came in between, but that cause was not isolated. Gatherers have not run on real machines.
+
+## The rules in detail
+
+Equal reads in a batch share one query.
+A role has up to 64 gatherers, so the packets that its holders get don't grow with its callers.
+
+Calls wait at the gatherer while the owner is behind, and are refused after 4 s. Callers pass over a silent gatherer, and go direct again when the load ends.
+Messages between roles, and arguments over 4 KiB, are never gathered. `counters.gathered` counts what a peer has taken.

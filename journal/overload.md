@@ -80,3 +80,18 @@ Four peers on one core of an idle EPYC VM, three runs, with the rows side by sid
 | **64,000, after** | 32,485, 35,107, 36,826 | 0.51, 0.48, 0.46 | 53 to 60%, 50 to 57% | 64 to 65 |
 
 The guess was that the refused reads cost throughput. They cost 1 to 3%, and what they did harm was latency and fairness.
+
+## The rules in detail
+
+A refusal comes with a time to retry of under a second.
+
+| Bottleneck | Response |
+|---|---|
+| A peer's processor | Once frames wait over 100 ms, the peer sheds a share of requests |
+| A machine, by the packets of many callers | The peer asks for [fewer packets](../docs/overload.md#crowds), and sheds only if that is not enough |
+| A site's processors | Its callers send most misses [round the cache](../docs/cache.md#how-a-read-uses-it), and on a lossless path round the trunk's near end |
+| A disk | The peer queues only the reads that it can finish in about 200 ms |
+| A link to a reader | The peer reads no more chunks for that link until it drains |
+| A site's line | Chunks queue at the caller, and then are refused: "the line to or from the chunk's holders is full" |
+
+- Each operation draws a random priority. A peer tells its callers the lowest priority that it takes, so they don't send what it would refuse. A read tries the other holders first, and a write that may have begun is carried through.

@@ -51,3 +51,7 @@ the replica's site that knows the caller. A gateway also learns its doors only f
 though its peer has standing links into most sites.
 
 Messages, bytes and CPU are totals of the whole run, founding and heartbeats included.
+
+## The rules in detail
+
+- A peer may be behind NAT. It finds that out by asking peers of other sites to dial it, and then keeps links to two nearby *relays*. Gossip tells everyone which those are. It answers a relayed frame by dialling the sender, and that link then serves both ways. An idle link carries a packet every 10 s, so that no NAT forgets it.

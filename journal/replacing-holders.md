@@ -61,3 +61,8 @@ These are from `eac64eb` or just before it, on a busy machine.
 | A move off a dead disk never ended | It had the only body of a write that was never acknowledged, and could say neither "here" nor "I lack it". A search now passes over one failing holder if both others are sure that they never had the chunk |
 | An acknowledged chunk was lost, in 1 of about 14,000 seeds | The first form of that rule. A holder that had been rolled back began its search before the view called the other failing, and so counted as sure. A disk's condition is no part of the epoch, so all answers must now come from one view |
 | A sound disk stayed out | The chunk store remembered its last failed write, and with no slots it never wrote again. It now makes trial writes |
+
+## The rules in detail
+
+- An incomplete slot waits for its old holders. A holder of such a slot that is replaced while down is waited for too. Holders that return are taken back even while over a third of the roster is down.
+- One of the two is enough if the survivor is known to have had everything: it caught up with the second holder after the first went down, had every chunk's bytes, and has not restarted, skipped a view or found rot since.

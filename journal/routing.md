@@ -109,3 +109,7 @@ includes encoding each request and the peer's decoding of it, with bodies of 4 b
 |---|---|---|---|---|
 | 3 | 0.8 µs | 1.5 µs | 0.8 µs | 1.5 µs |
 | 4,000 | 1.2 µs | 2.4 µs | 1.3 µs | 2.2 µs |
+
+## The rules in detail
+
+- A request is retried for 10 s, or while its chunk is moving. It then ends as refused if it certainly did nothing, and otherwise as unknown. A caller with 131,072 requests or 1 GiB unfinished refuses more at once.
