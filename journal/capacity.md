@@ -50,3 +50,17 @@ and catch `size-full-early`, which says full at two thirds, in 3 of 40 filling s
 
 Eight live peers of 64 to 1,280 MiB, on a busy machine, in four runs of `bench/fill.py`: the first write failed at 91.1 to 92.1%, and later ones were refused in 2 to 20 ms.
 Every chunk could be read. Writes resumed 3 to 5 s after half the data was dropped, and no folder took over 99.2% of its size.
+
+## The rules in detail
+
+How full the fabric is, as the bytes of all chunks' copies over the sum of the sizes:
+
+| Fabric | At the first full disk | Command |
+|---|---|---|
+| 4,000 peers of 10 to 200 GB, evenly spread | 93.9% | `cargo test -p selvedge-view --test views sizes -- --nocapture` |
+| Half of them 10 GB and half 200 GB | 95.8% | |
+| One in a hundred 10 GB, with two slots each, and the rest 200 GB | 95.4% | |
+| One in a hundred 200 GB, and the rest 10 GB | 90.3% | |
+| Live: 8 peers of 64 to 1,280 MiB, at the first failed write | 91 to 92% | `bench/fill.py selvedge 64 128 256 400 640 900 1100 1280` |
+
+The rows of 4,000 peers are computed from the real placement, with chunks of 4 MiB thrown at random slots.

@@ -22,3 +22,7 @@ forwarding, a writer on a thin line, is not in these figures. Such a writer can 
 a gateway over HTTP.
 
 Messages, bytes and CPU are totals of the whole run, founding and heartbeats included.
+
+## The rules in detail
+
+- `put` cuts a file into 1 MiB chunks and keeps up to 16 under way. It then stores a chunk list that names them; a file over 16 GiB gets a list of lists. The file's hash is that of its top list, not the BLAKE3 of its bytes. That list is stored last, so a hash that can be read names a whole file. Equal files get equal hashes. `get` checks every chunk against its hash. Both try a chunk three times, each until it has stood still for 10 s. `put` sends one copy, and nothing that is stored already. In Rust, use `Client::put_file` and `Client::get_file`.

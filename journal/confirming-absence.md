@@ -67,3 +67,8 @@ levels off, at 40 messages a second for each peer at the highest rate. No proof 
   answer. The simulator reads through the peer that woke.
 - Hiding votes passed 1,000 seeds, because the load hardly ever misses. With misses made as views are decided,
   and checked against the chain, seed 56 caught it.
+
+## The rules in detail
+
+- `declare-lost` never waits for a confirmation, since it is given when views are stuck.
+- A confirmation asks whether the others have voted for a newer view than the asker's own. Waiting requests share one such round.

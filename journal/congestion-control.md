@@ -55,3 +55,10 @@ Retransmission alone can't give less than about 230 ms here: a 256 KiB chunk has
 
 We expected encryption and packets to be QUIC's main cost. It was waking: a paced body wakes its receiver for every packet or two, 48,000 times a second over the fabric.
 Resting for 1 ms after a body's packet, and then reading a batch, took the whole run from 4.46 cores to 2.94 (`d5bde4c`), and the storm's p99 from 299 to 180 ms.
+
+## The rules in detail
+
+- Every link is a TCP connection with TLS 1.3. It says who is at the other end, and when that process has died. A link with a round trip of 3 ms or more adds a QUIC connection once it is in steady use, and its frames then go by QUIC. In practice those links are the [trunks](../docs/paths.md#trunks). A path with jumbo frames and little loss stays on TCP, whose larger packets take far less CPU.
+- The controller paces its packets, and backs off when a queue builds. Random loss of up to 4% does not slow it, and with jitter as long as the round trip it keeps 70% of the line. An idle link keeps its window for minutes, so a burst needs no slow start. Beside another flow that keeps the queue full, it competes as Cubic would. The simulator runs the same controller.
+- On a lossy path, each group of up to 32 packets is followed by up to four Reed-Solomon parity packets, so most losses cost no round trip. At 0.5% loss a full group gets two, and a lone small packet is sent twice. A clean or saturated link gets none. Restored packets still count as lost for congestion control.
+- `cargo test -p selvedge-net --test congestion -- --nocapture` prints the controller's figures on 50 modelled lines.

@@ -59,3 +59,7 @@ In `regressions/housekeeping-outruns-a-host.toml`, 40% of the peers lose power o
 I guessed that the bystanders' handshakes were the cause, but it failed as often without them. The collapse came from searches for detours to a host that is merely slow:
 it failed in none of 32 seeds when late answers began no search. Sparing peers that say they are overloaded did not help, and sparing links that had answered late left 2 failures.
 [Sparing searches](slow-fabrics.md) mended it.
+
+## The rules in detail
+
+- So a peer in the same site sends one byte about every 0.2 s to each peer's port, on a bare connection. A peer at another site does so too if the site has fewer than eight peers up, or if the two share one of its several machines. If those go unacknowledged, three more peers probe, mostly from other sites. Any sign of life ends the case.

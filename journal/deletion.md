@@ -73,3 +73,16 @@ so they refuse reads until the third is declared lost, as they do for roles. Ser
 
 - Once a fabric has had over 1,024 takedowns, a peer's cache is empty after each restart, since its files don't say which it has heeded.
 - Pins were not tried among 4,000 peers, where each view costs the most.
+
+## The rules in detail
+
+A segment with nothing left in it is removed at once. Others are copied forward:
+
+| The peer | Compacts a segment that is | Copies at most |
+|---|---|---|
+| Has had a chunk request in the last second | Half dead, or an eighth on a full disk | 16 MiB/s |
+| Has had none | A sixteenth dead | 512 MiB/s |
+
+So up to a sixteenth of a quiet peer's segments stays dead. Slots that move away are freed in the same way.
+
+- A peer that missed over 1,024 takedowns empties its cache, and serves chunks again once it has compared its slots with their other holders.

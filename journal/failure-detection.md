@@ -104,3 +104,7 @@ Simulated at commit `d14f698`, seeds 1 to 5, with no violation in any run:
 A few commits earlier, roles were back 5.35 to 5.50 s after the silent loss of one of 200 peers (five
 seeds). One live pause storm, with 200 peer processes on 32 cores that other work kept at a load
 average of 85 to 160, made no view either.
+
+## The rules in detail
+
+- A peer reports others only while it reaches a majority. It waits a few seconds longer when its own machine is overloaded, as in Lifeguard, or when much of a large fabric has just started.

@@ -109,3 +109,7 @@ first frame. Its known gaps:
 - A peer without power hangs with its sockets open. Its kernel still acknowledges bytes.
 - A slow disk delays results. It does not lower the disk's throughput.
 - A refusal from a peer with no link in the last minute comes without delay, as its site is unknown.
+
+## The rules in detail
+
+- Until its hello is accepted, a connection may send only link signals of at most 1 KiB, and it is closed after 10 s. A frame over 16 MiB or a malformed stream closes that link alone, and the other end is told why.

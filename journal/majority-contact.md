@@ -68,3 +68,12 @@ The first version renewed at an age of 1.5 s and waited 300 ms for each relay. W
 225 ms removed them, for 5% more messages.
 
 That version collapsed on 1,000 machines. [Lapsed proofs](lapsed-proofs.md) has why, and what replaced its hedging.
+
+## The rules in detail
+
+Taking over a role needs a fresh challenge, which costs about one wide-area round trip.
+
+The answers are counted by two delegates in each site and shared, so an ordinary peer's cost does not grow with the fabric. A peer keeps contact as long as it reaches
+one that has it. Counting takes three round trips, so writes stop if every round trip takes about a second.
+
+A peer's clock counts the time that its machine is suspended. If the wall clock jumps forward, the peer takes that for a sleep, and writes wait for one new challenge.

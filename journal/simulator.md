@@ -85,3 +85,7 @@ Many early failures were the checkers' own: about 150 of the first 5,000 seeds f
 - Bytes on a disk do not make its peer a source. They may linger from a dropped copy.
 - A slow disk kept an operation for 40 s after its fault had ended.
 - For a while the founding stage ended before any peer was up, because a flag's default excused everything. Faults then struck a fabric that had not been founded, and it rightly waited.
+
+## The rules in detail
+
+- A trace is text: the build, the seed and the scenario, then faults, views, activations and violations, with digests of every step. `selvedge trace` gets the details back by running the scenario again. It stops with a `determinism` violation if the replay departs from the file, and warns if the trace is from another build. `--steps` writes a line for each step. From a test, `Simulator::run_against` compares a run with a trace from another process.

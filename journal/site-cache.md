@@ -43,3 +43,19 @@ as they ended, so only the last says much. Its slow reads were in the second in 
 
 Real peers ran `uniform-reads` with and without the cache at the same time, on that loaded machine: 58.2 and 55.1 s of the peers' CPU, a p50 of 64 and 61 ms, and a p99 of 190 ms in both.
 An earlier pair ran one after the other under very different loads, and gave 80 and 25 s. It needs a quiet machine.
+
+## The rules in detail
+
+Each chunk has a *home* at the reader's site, chosen by rendezvous hashing over the peers that are up. The home sends the chunk if it has it.
+Otherwise it fetches it once, however many ask, and keeps it. A hot chunk gets several homes. A chunk with a holder at the site is read from there.
+
+| When | Then |
+|---|---|
+| The home is late | The reader asks the holders. |
+| The home's bytes are wrong | The reader checks every chunk against its hash, so it asks the holders. The home drops the chunk. |
+| The chunk is absent | Only holders say so. A read of an absent chunk takes one more round trip. |
+| The site is cut off | It serves what it has cached. |
+| The site's peers answer over 12 ms late, and its line has room | The site is short of CPU, so up to nine misses in ten go straight to the holders. |
+| Almost no read hits | Readers go straight to the holders for most chunks, until hits return. |
+
+- A new chunk is kept on trial, and stays only if it is among the most often read.
