@@ -42,12 +42,9 @@ We did not let a checkpoint replace a batch that is stuck on a full disk. Part o
 
 ## The rules in detail
 
-A peer tells the view when its disk has been full or failing for a second, and when it has been sound again for 5 s.
-That needs no write of its own. It gives up its roles at once, stays up, and serves what it can still read, to clients and to its successors.
-
-A peer with less free space than it holds also reports its capacity and the size of its slots. No move fills a disk past nine tenths.
-In a nearly full fabric a full peer therefore keeps the slots that fit nowhere, and they move as soon as a peer with room joins.
-
+- A peer tells the view when its disk has been full or failing for a second, and when it has been sound again for 5 s.
+  That needs no write of its own. It gives up its roles at once, stays up, and serves what it can still read, to clients and to its successors.
+- A peer with less free space than it holds also reports its capacity and the size of its slots. No move fills a disk past nine tenths.
+  In a nearly full fabric a full peer therefore keeps the slots that fit nowhere, and they move as soon as a peer with room joins.
 - A peer that was out takes slots again once its disk is sound, it has settled, and its whole share fits. A disk that is too small for its share stays out, and `selvedge peers` says so. It then gets only slots that fit nowhere else. Enlarge it, or restart it with a `--size`.
-
 - A vote counts once it is on disk, so a peer with a dead disk has none. A peer whose write takes over 3 s is *stalled*, and gives up its roles, unless so many disks stall together that they must have a shared cause.

@@ -63,4 +63,4 @@ How full the fabric is, as the bytes of all chunks' copies over the sum of the s
 | One in a hundred 200 GB, and the rest 10 GB | 90.3% | |
 | Live: 8 peers of 64 to 1,280 MiB, at the first failed write | 91 to 92% | `bench/fill.py selvedge 64 128 256 400 640 900 1100 1280` |
 
-The rows of 4,000 peers are computed from the real placement, with chunks of 4 MiB thrown at random slots.
+- The rows of 4,000 peers are computed from the real placement, with chunks of 4 MiB thrown at random slots.

@@ -61,11 +61,8 @@ On `ordinary` it failed 13,807 of 62,814 requests, and its calm median read took
 ## The rules in detail
 
 - A site deals its trunks out evenly among its peers. Each end has a spare, which takes over when the first is later than the site's other peers.
-
-Failure detection, views and health reports go direct. So does traffic between sites under 5 ms apart, to a site of fewer than five peers, or to or from an overloaded peer
-(above 1,024 peers, only if the link is open), and so do large bodies if the trunk has only TCP. For 5 s after most of a site comes back, callers avoid its trunks, holders and cache.
-
-Where a trunk loses under 1 packet in 2,000, a sender passes it by, which saves two hops. It opens links to up to 256 peers that it often asks, or in a fabric
-of up to 256 peers to any. Requests, small records and chunks that fit TCP's first window take those links. That window is about 14 kB on the internet.
-
+- Failure detection, views and health reports go direct. So does traffic between sites under 5 ms apart, to a site of fewer than five peers, or to or from an overloaded peer
+  (above 1,024 peers, only if the link is open), and so do large bodies if the trunk has only TCP. For 5 s after most of a site comes back, callers avoid its trunks, holders and cache.
+- Where a trunk loses under 1 packet in 2,000, a sender passes it by, which saves two hops. It opens links to up to 256 peers that it often asks, or in a fabric
+  of up to 256 peers to any. Requests, small records and chunks that fit TCP's first window take those links. That window is about 14 kB on the internet.
 - The distance to a site is the shortest round trip seen. Sites that move apart get a trunk only when their peers restart.

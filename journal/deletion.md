@@ -83,6 +83,5 @@ A segment with nothing left in it is removed at once. Others are copied forward:
 | Has had a chunk request in the last second | Half dead, or an eighth on a full disk | 16 MiB/s |
 | Has had none | A sixteenth dead | 512 MiB/s |
 
-So up to a sixteenth of a quiet peer's segments stays dead. Slots that move away are freed in the same way.
-
+- So up to a sixteenth of a quiet peer's segments stays dead. Slots that move away are freed in the same way.
 - A peer that missed over 1,024 takedowns empties its cache, and serves chunks again once it has compared its slots with their other holders.

@@ -95,6 +95,5 @@ detour adopted from the other end kept the rest that a failed search had set, so
 
 - A request finds such a *detour* in about a second, or a few seconds under overload. The direct link is tried again every 2 s.
 - An owner that no other holder answers for 8 s, by any way, gives the slot's roles up.
-
-A firewall that refuses connections looks like a crash. A peer that it hides from three of those that watch it is marked down once, for a second or two.
+- A firewall that refuses connections looks like a crash. A peer that it hides from three of those that watch it is marked down once, for a second or two.
 - A site that is cut off from two of the peers that watch it is marked down before a detour is found. Its roles fail over, and its peers then return.

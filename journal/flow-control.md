@@ -68,6 +68,18 @@ The writer also avoids a spreading holder at its own site while that site's line
   With everything below, on a machine with four times more work than cores, 620 reads failed, nearly all in the 15 s after the site's return. Its cause is not known.
 - About one live `put` in four at 2 Mbit/s sends 1.4 to 1.8 times the file, and gets 39 to 70% of the line. Before links dropped parts it was one in eight, of only eight runs.
 
+## A window that never opened again
+
+Once, in the outside check, a peer took over 60 s to hand over 14 MB. The machine was busy, but requests had a p99 of 236 ms, and the two peers that were fetching
+received under 50 kB/s for half a minute at a time. That is one smallest part in each round trip.
+
+The first guesses were loss and starvation. But a refill over the same network ran at 10 MB/s, and at 5 MB/s beside six spinning processes on two cores.
+Traces of 30 drains amid faults showed the window falling to its floor after one late part, and opening again within 5 s.
+
+The code had one way to stay there. A body that was asked for a second time gave no samples at all, lest a late answer to the first request make the path seem short.
+That covered all its parts, and every body that its source had merely refused as busy. The oldest bodies go first, so these held the window wherever it was.
+Now only the parts that were really asked for twice are left out. In a unit test a repeated 4 MiB took 129 round trips, and a fresh one 12; now they are within two. The failure itself did not recur, before or after, so this cause fits the record but is not proven by it.
+
 ## When a cut heals
 
 A caller that has been cut off holds ten seconds of late reads. Each row is a simulated cut of one site for 13 s, with 160 peers on lines of 100 Mbit/s.
@@ -153,10 +165,8 @@ The queue for overloaded peers and the queue for windows still have a limit each
 ## The rules in detail
 
 - A caller lets 128 operations wait. Once more than that have waited for a line, the caller keeps only a second's worth of reads, until they come no faster than it carries them. An outage's backlog is never refused. Each caller has a retry budget, and a circuit breaker for each peer, so an outage's backlog returns no faster than it is served.
-
-A read uses the holder with the shortest round trip and queue. Any holder can supply the rest of a chunk.
+- A read uses the holder with the shortest round trip and queue. Any holder can supply the rest of a chunk.
 - A writer of a file, or on a full line, sends one copy, to a holder that spreads it. Each holder still acknowledges for itself.
 - An upload that loses its path goes on from its first missing part.
-
 - A distant link drops parts that have waited 4 s in a long queue, and their senders slow down. A holder that is far behind gets its copies by repair.
 - Repair yields to other traffic, down to 100 kB/s a peer, or less if the line's queue is long. It can take 20 s to notice a download that had filled the line already. It takes an equal share for an incomplete slot, whose roles wait for it. `--site-repair` caps it, in equal shares for the site's peers.

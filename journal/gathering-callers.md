@@ -41,8 +41,7 @@ The flood's first three seconds go to handshakes and to what callers sent before
 
 ## The rules in detail
 
-Equal reads in a batch share one query.
-A role has up to 64 gatherers, so the packets that its holders get don't grow with its callers.
-
-Calls wait at the gatherer while the owner is behind, and are refused after 4 s. Callers pass over a silent gatherer, and go direct again when the load ends.
-Messages between roles, and arguments over 4 KiB, are never gathered. `counters.gathered` counts what a peer has taken.
+- Equal reads in a batch share one query.
+  A role has up to 64 gatherers, so the packets that its holders get don't grow with its callers.
+- Calls wait at the gatherer while the owner is behind, and are refused after 4 s. Callers pass over a silent gatherer, and go direct again when the load ends.
+  Messages between roles, and arguments over 4 KiB, are never gathered. `counters.gathered` counts what a peer has taken.

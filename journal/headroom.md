@@ -56,5 +56,5 @@ As a disk fills:
 2. It refuses calls that make a role larger, once the roles could no longer be compacted. Compaction needs a little over twice their size. Calls that shrink a role go on.
 3. It refuses other role records, and hands over its roles. At most 4 MiB is left, for seals and votes.
 
-Another program may take the reserve. So a running peer also holds 512 KiB in a file with no name, and gives it up when the
-disk has less than that free. A full fabric can then still decide views, admit peers and drain.
+- Another program may take the reserve. So a running peer also holds 512 KiB in a file with no name, and gives it up when the
+  disk has less than that free. A full fabric can then still decide views, admit peers and drain.

@@ -84,13 +84,11 @@ The check reads chunks from the simulated disks, but takes a role's place in its
 
 ## The rules in detail
 
-A write is done at two copies, so the holders confirm the third among themselves. A role's owner follows its replicas' answers.
-A chunk's holders send receipts round a ring, and ask for one that is late.
-
-Once a second, each peer reports to the first peer of its site that is up, and that one reports for the site to the first of them all.
-The answers carry the result back. In a fabric of over 256 peers, one with no news reports every two seconds.
-Reports are dated by a clock that the peers keep in step, and a verdict that would rest on one over 7.5 s old says `unreported` or `unknown`.
-In every run, the simulator fails a peer that says nothing of a copy
-which has been missing for 10 s at two looks in a row, or that does not say `healthy` once all is mended.
-
+- A write is done at two copies, so the holders confirm the third among themselves. A role's owner follows its replicas' answers.
+  A chunk's holders send receipts round a ring, and ask for one that is late.
+- Once a second, each peer reports to the first peer of its site that is up, and that one reports for the site to the first of them all.
+  The answers carry the result back. In a fabric of over 256 peers, one with no news reports every two seconds.
+  Reports are dated by a clock that the peers keep in step, and a verdict that would rest on one over 7.5 s old says `unreported` or `unknown`.
+  In every run, the simulator fails a peer that says nothing of a copy
+  which has been missing for 10 s at two looks in a row, or that does not say `healthy` once all is mended.
 - A holder that stores over 4,096 chunks a second follows a sample of them. The comparison within 20 s of each write finds the rest.

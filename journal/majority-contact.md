@@ -71,9 +71,7 @@ That version collapsed on 1,000 machines. [Lapsed proofs](lapsed-proofs.md) has 
 
 ## The rules in detail
 
-Taking over a role needs a fresh challenge, which costs about one wide-area round trip.
-
-The answers are counted by two delegates in each site and shared, so an ordinary peer's cost does not grow with the fabric. A peer keeps contact as long as it reaches
-one that has it. Counting takes three round trips, so writes stop if every round trip takes about a second.
-
-A peer's clock counts the time that its machine is suspended. If the wall clock jumps forward, the peer takes that for a sleep, and writes wait for one new challenge.
+- Taking over a role needs a fresh challenge, which costs about one wide-area round trip.
+- The answers are counted by two delegates in each site and shared, so an ordinary peer's cost does not grow with the fabric. A peer keeps contact as long as it reaches
+  one that has it. Counting takes three round trips, so writes stop if every round trip takes about a second.
+- A peer's clock counts the time that its machine is suspended. If the wall clock jumps forward, the peer takes that for a sleep, and writes wait for one new challenge.

@@ -35,9 +35,8 @@ gateway with the same builder as `selvedge put`, and serves curl too.
 
 ## The rules in detail
 
-The page asks its peer once a second, and fetches `/v1/overview` only when the view has changed. Views that follow each other within
-a second appear as one change, so a role that moves away and back in that time shows no handoff. An owner is the peer that the view names;
-`selvedge explain ROLE` says whether it is acting, and in which generation.
-
-The page follows the first 20,000 declared roles, and the tables list the first 100 matches. With 4,000 peers and 12,000 roles, a new view
-takes about 0.1 s to draw in headless Chromium. It needs a browser from mid-2024 or later.
+- The page asks its peer once a second, and fetches `/v1/overview` only when the view has changed. Views that follow each other within
+  a second appear as one change, so a role that moves away and back in that time shows no handoff. An owner is the peer that the view names;
+  `selvedge explain ROLE` says whether it is acting, and in which generation.
+- The page follows the first 20,000 declared roles, and the tables list the first 100 matches. With 4,000 peers and 12,000 roles, a new view
+  takes about 0.1 s to draw in headless Chromium. It needs a browser from mid-2024 or later.

@@ -83,7 +83,7 @@ The guess was that the refused reads cost throughput. They cost 1 to 3%, and wha
 
 ## The rules in detail
 
-A refusal comes with a time to retry of under a second.
+- A refusal comes with a time to retry of under a second.
 
 | Bottleneck | Response |
 |---|---|

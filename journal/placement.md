@@ -115,18 +115,13 @@ waves moves a slot again in each wave, so it moves more than the difference betw
 ## The rules in detail
 
 - A view that has news of disks or sizes lists them after its slots, then its pins and latest takedowns if it has had any, and follows version 2 of the placement rules. A fabric goes from rules 1 to 2 once every peer that is up knows them, and a build that knows only rules 1 can't run it after that.
-
 - A whole view must fit in one frame of 16 MiB, at 11 to 20 bytes a slot, so keep to half of the 1,048,576 slots that founding allows.
-
-A peer gets at most 1.1 times its share by weight, rounded up to a whole slot. Others take what a
+- A peer gets at most 1.1 times its share by weight, rounded up to a whole slot. Others take what a
   peer can't hold because its share is more than one copy of every slot.
 - With sizes, a peer gets about 1.02 times its share at most, rounded down. That is relaxed to 1.1 before any site gets two copies of a slot.
-
 - After joins, slots are rebalanced once the roster has rested for 2 s, or after 60 s at most.
 - A move changes one holder, and ends when the new holder has everything. Repairs go first. A move is cancelled if its new holder goes down or can't write, if another holder that it needs is down for 30 s, or if it takes over 6 hours, a limit that then doubles. A slot loses a holder with no replacement only if that holder is down and was removed or declared lost, or is leaving a fabric of two.
-
-The owner is the first of the slot's holders, in an order drawn from the role's name, that is up, runs the role's kind and is *settled*. Failing that, it is the one that has been up longest.
-A holder that has a bad disk, can't reach the others or is draining owns a role only if no other can.
-
-A peer that comes back settles once it has caught up and 20 s have passed, and then takes back its roles. Each failure before that doubles the wait, up to 640 s.
-Many peers that return together settle a few at a time.
+- The owner is the first of the slot's holders, in an order drawn from the role's name, that is up, runs the role's kind and is *settled*. Failing that, it is the one that has been up longest.
+  A holder that has a bad disk, can't reach the others or is draining owns a role only if no other can.
+- A peer that comes back settles once it has caught up and 20 s have passed, and then takes back its roles. Each failure before that doubles the wait, up to 640 s.
+  Many peers that return together settle a few at a time.

@@ -118,5 +118,4 @@ so that view never changed. It now asks a peer in each round.
 
 - A one-off timer whose method fails is tried again after 1 s, doubling to 256 s.
 - An outside resource's `Err` is retried after 0.4 s, doubling to 6.4 s. A call to it that takes 10 s is logged.
-
 - An idempotency key takes about 250 bytes of a role's state, plus its reply.

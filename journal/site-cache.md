@@ -46,8 +46,8 @@ An earlier pair ran one after the other under very different loads, and gave 80 
 
 ## The rules in detail
 
-Each chunk has a *home* at the reader's site, chosen by rendezvous hashing over the peers that are up. The home sends the chunk if it has it.
-Otherwise it fetches it once, however many ask, and keeps it. A hot chunk gets several homes. A chunk with a holder at the site is read from there.
+- Each chunk has a *home* at the reader's site, chosen by rendezvous hashing over the peers that are up. The home sends the chunk if it has it.
+  Otherwise it fetches it once, however many ask, and keeps it. A hot chunk gets several homes. A chunk with a holder at the site is read from there.
 
 | When | Then |
 |---|---|

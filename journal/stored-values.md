@@ -45,8 +45,6 @@ Where it could lose such a field, it refuses the turn and names the field:
 
 - The turn changes such a record within a list, or removes one and adds another. Keep records that change in a map.
 - The turn moves such a record to another list, map or key, or gives it the contents that another record had.
-
-The same call succeeds on a build that has the field. To be rid of a field for good, raise `version` and drop it in `on_migrate`.
-A copy that the old build makes, in a message or to store in a later turn, has only the fields that it knows. A new record written over an old one counts as a change to it.
-
+- The same call succeeds on a build that has the field. To be rid of a field for good, raise `version` and drop it in `on_migrate`.
+  A copy that the old build makes, in a message or to store in a later turn, has only the fields that it knows. A new record written over an old one counts as a change to it.
 - An integer beyond 64 bits appears in `value` as a float near it, and is exact again wherever the migration leaves or moves it.
