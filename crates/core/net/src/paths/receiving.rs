@@ -6,8 +6,11 @@ use crate::transport::Quality;
 use crate::trunks::Side;
 use crate::{Cause, Forward, Leg, PathMessage};
 use selvedge_types::net::{Access, Endpoint, Frame, Lane, LinkEvent, Protocol, Sender, SocketAddr};
-use selvedge_types::{Bytes, Cx, SiteId, Time};
+use selvedge_types::{Bytes, Cx, Duration, SiteId, Time};
 use selvedge_view::View;
+
+/// No site is this far. Timeouts are multiples of a distance, so one without a bound overflows them.
+const ABSURD_DISTANCE: Duration = Duration::from_secs(60);
 
 /// A frame, and where it came from.
 #[derive(Clone, Debug)]
@@ -87,7 +90,7 @@ impl Paths {
                 self.relays.iter_mut().for_each(|relays| relays.on_pong(cx.now, peer));
                 let own = self.ends.distance(peer).map(|distance| (site, distance));
                 for (site, distance) in own.into_iter().chain(distances) {
-                    if usize::from(site.0) < view.site_count() {
+                    if usize::from(site.0) < view.site_count() && distance < ABSURD_DISTANCE {
                         self.trunks.measure(site, distance);
                     }
                 }

@@ -1,9 +1,9 @@
 //! Frames between distant sites.
 
 use super::mesh::{CLIENT, FIRST_WINDOW, Mesh, endpoint};
-use crate::{CommonDelay, Delivery, Notice, trunks};
+use crate::{CommonDelay, Delivery, Notice, PathMessage, trunks};
 use alloc::{collections::BTreeSet, vec, vec::Vec};
-use selvedge_types::net::{Access, Endpoint, Lane, LinkEvent};
+use selvedge_types::net::{Access, Endpoint, Frame, Lane, LinkEvent, Sender};
 use selvedge_types::request::RequestKind;
 use selvedge_types::{Bytes, Duration, Hash, PeerId, SiteId, Time};
 
@@ -302,6 +302,18 @@ fn a_peer_learns_of_all_the_far_sites_that_an_end_knows() {
     mesh.run(10);
     let sites = BTreeSet::from_iter(mesh.peers[newcomer].take_distances().map(|(site, _)| site));
     assert!(sites.is_superset(&[SiteId(1), SiteId(2)].into()), "{sites:?}");
+}
+
+#[test]
+fn an_absurd_distance_in_a_pong_is_ignored() {
+    let mut mesh = Mesh::wide(12);
+    let sane = (SiteId(2), Duration::from_millis(300));
+    let pong = PathMessage::Pong { stamp: 0, distances: vec![(SiteId(1), Duration::MAX), sane] };
+    mesh.receive((3, 0), Frame::new(Sender::default(), &pong, Bytes::new()));
+    assert_eq!(Vec::from_iter(mesh.peers[0].take_distances()), [sane]);
+    mesh.send(0, endpoint(1), RequestKind::Ping, BODY);
+    mesh.run(500);
+    assert_eq!(only_delivery(&mut mesh, 1).frame.body, BODY);
 }
 
 #[test]
