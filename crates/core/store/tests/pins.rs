@@ -4,6 +4,7 @@ mod common;
 
 use common::{Rig, SLOTS, chunk};
 use selvedge_store::{Presence, SegmentNotice, Space, Span, Tuning};
+use selvedge_types::disk::{DiskDone, DiskError, DiskOp};
 use selvedge_types::pin::PinUse;
 use selvedge_types::request::Refusal;
 use selvedge_types::{Duration, Hash, PinId, Pins, Rng};
@@ -259,6 +260,37 @@ fn a_takedown_that_comes_while_its_segment_is_being_finalised_is_erased() {
     rig.bench.out.disk = finalising;
     rig.wait(MINUTE);
     assert!(!is_on_disk(&rig, 1) && rig.reads_back(2));
+}
+
+#[test]
+fn an_erasure_lasts_until_the_bytes_are_gone_whichever_removal_fails() {
+    for failing in [None, Some(0), Some(1)] {
+        let mut rig = Rig::new(1, Tuning::default());
+        (1..4).for_each(|number| store(&mut rig, number, 0));
+        rig.store.want(&mut rig.bench.cx(), vec![(chunk(1).0, Pins::TakenDown)], 0).unwrap();
+        while rig.lookup(1) != Presence::TakenDown {
+            assert!(rig.step());
+        }
+        let mut removals = 0;
+        while is_on_disk(&rig, 1) {
+            assert!(rig.store.is_erasing(), "after {removals} removals, with {failing:?} failing");
+            let removal = |op: &DiskOp| matches!(op, DiskOp::Remove { .. });
+            if let Some(at) = rig.bench.out.disk.iter().position(|it| removal(&it.op)) {
+                let request = rig.bench.out.disk.remove(at);
+                let done = match failing == Some(removals) {
+                    true => DiskDone { tag: request.tag, result: Err(DiskError::Full) },
+                    false => rig.bench.disk.run(request),
+                };
+                rig.store.on_disk(&mut rig.bench.cx(), done);
+                removals += 1;
+            } else if !rig.step() {
+                rig.bench.now = rig.store.deadline();
+                rig.store.flush(&mut rig.bench.cx());
+            }
+        }
+        rig.wait(MINUTE);
+        assert!(removals >= 2 && !rig.store.is_erasing() && rig.reads_back(2));
+    }
 }
 
 #[test]

@@ -99,7 +99,11 @@ impl<T> Segments<T> {
     pub fn is_erasing(&self) -> bool {
         !self.holdings.erasing.is_empty()
             || self.holdings.counts.segments.values().any(|segment| segment.is_condemned)
-            || self.jobs.running.values().any(|job| matches!(job, Job::Remove(_)))
+            || self
+                .jobs
+                .running
+                .values()
+                .any(|job| matches!(job, Job::Remove(_) | Job::RemoveData(_)))
     }
 
     /// Marks the segments that the takedowns since the last call concern.

@@ -531,8 +531,9 @@ impl<T> Segments<T> {
                 self.jobs.start(cx, Job::RemoveData(segment), DiskOp::Remove { file });
             }
             (Job::Remove(segment) | Job::RemoveData(segment), Err(_)) => {
-                // It is empty, so a later review removes it again.
-                self.holdings.counts.segments.entry(segment).or_default();
+                // It is empty, so a later review removes it again. Until then the file may have
+                // bytes that were taken down.
+                self.holdings.counts.segments.entry(segment).or_default().is_condemned = true;
                 self.upkeep.review_by(cx.now + self.tuning.retry * 32);
             }
             (Job::RemoveData(_), Ok(_)) => self.removed += 1,
