@@ -108,7 +108,8 @@ def _full_fabric(on: Stage) -> None:
             on.probes.client.act("fetch", on.rng.choice(on.peers), name, owed="kept")
         # Only the first write that does not fit a holder may end as unknown.
         statuses = [on.probes.client.put(it, on.rng.randbytes(100)).status for it in on.peers * 20]
-        _require(on, statuses.count(504) <= len(on.peers), f"a full fabric's writes got {statuses}")
+        is_clear = set(statuses) <= {201, 503, 504} and statuses.count(504) <= len(on.peers)
+        _require(on, is_clear, f"a full fabric's writes got {statuses}")
         _keep_to(on, sizes)
         before = sum(map(on.fabric.bytes_used, on.peers))
         on.until("the pin was dropped", lambda: on.probes.client.act("drop", on.peers[0], pin).ok)
@@ -150,6 +151,7 @@ def _memory(on: Stage) -> None:
             taken += 1
         on.fabric.note(f"after {taken} appends: {status} {answer!r}")
         _require(on, status == 503 and b"memory" in answer, f"append {taken} got {answer!r}")
+        _require(on, taken > 0, f"{role} was refused its first value: {answer!r}")
         owner = on.probes.holders(on.peers[0], f"roles/{role}")[0]
         on.fabric.kill(owner)
         on.fabric.start(owner)
