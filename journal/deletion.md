@@ -69,6 +69,10 @@ A holder whose record failed refuses from memory, and tries again. And views may
 The sweep then found the price, in 2 of 600 seeds: two holders lose power in the middle of takedowns, and the third never returns. Neither can tell that from an old disk,
 so they refuse reads until the third is declared lost, as they do for roles. Serving once any two had compared would keep those reads, and let one old disk undo a takedown.
 
+The sweep is weak against a holder that journals its count before it has compared its slots. That was the planted bug `holder-forgets-missed-takedowns`.
+Seeds 0 to 999 miss it, though one seed in 50 restarts holders just after they return, and so it is no longer planted. Tried again, it was first caught at seed 1612,
+as a read after a takedown. To plant it, make `Deletion::flush` raise `recorded` whatever `is_recorded` says.
+
 ## Known limits
 
 - Once a fabric has had over 1,024 takedowns, a peer's cache is empty after each restart, since its files don't say which it has heeded.
