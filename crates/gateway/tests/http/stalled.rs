@@ -79,7 +79,9 @@ async fn idle_connections_to_a_peers_own_port_keep_no_client_out() {
     let mut fabric = Fabric::start().await;
     fabric.peers[1].task.abort();
     let _ended = (&mut fabric.peers[1].task).await;
-    let settings = Settings { limits: Limits::default().within(32), ..fabric.settings[1].clone() };
+    // No idle connection times out, so the client can't outwait them, however slow the machine is.
+    let limits = Limits { handshake: Duration::from_secs(86_400), ..Limits::default().within(32) };
+    let settings = Settings { limits, ..fabric.settings[1].clone() };
     let _restarted = loop {
         match start(settings.clone()) {
             Ok(running) => break running,
@@ -92,7 +94,7 @@ async fn idle_connections_to_a_peers_own_port_keep_no_client_out() {
     }
     let options = Options::new(fabric.authority.client(Access::Read), vec![settings.advertise]);
     Client::connect(options).await.unwrap();
-    // The newest is still open, so the client did not merely outwait them all.
+    // The newest is still open, so only the oldest made room.
     let last = idle[63].try_read(&mut [0]);
     assert_eq!(last.unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
 }

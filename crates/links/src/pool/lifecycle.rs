@@ -62,7 +62,7 @@ impl Links {
             };
             if let Ok(stream) = stream {
                 let key = self.insert(Socket::Open(Box::new(stream)), None);
-                self.set_deadline(key, Some(self.now + EXCHANGE));
+                self.set_deadline(key, Some(self.now + self.limits.handshake));
                 self.ready.push(key);
                 self.note_stranger(key);
             }

@@ -53,6 +53,8 @@ pub struct Limits {
     pub most_links: usize,
     /// A link that has been quiet for this long is closed.
     pub idle: Duration,
+    /// An accepted connection is closed if it has proved nothing after this long.
+    pub handshake: Duration,
     /// The most that may wait in one lane of one link. A frame beyond that is dropped.
     pub lane_bytes: usize,
     /// The most that may wait in all links. Beyond that only short queues take frames.
@@ -79,6 +81,7 @@ impl Default for Limits {
             links: 512,
             most_links: 8192,
             idle: Duration::from_secs(600),
+            handshake: lifecycle::EXCHANGE,
             lane_bytes: 128 << 20,
             queued_bytes: 512 << 20,
             quic_everywhere: false,
