@@ -121,6 +121,20 @@ impl Follower {
         }
     }
 
+    /// Notes that `to` waits for a view. Nothing is sent now.
+    pub fn add_subscriber(&mut self, to: Endpoint) {
+        if self.subscribers.len() < MAX_SUBSCRIBERS {
+            self.subscribers.insert(to);
+        }
+    }
+
+    /// Sends the view from disk, whole, to those who asked before it was read.
+    pub fn serve_first_view(&mut self, cx: &mut Cx) {
+        for subscriber in core::mem::take(&mut self.subscribers) {
+            self.serve(cx, subscriber, ViewVersion(0), Size::Snapshot);
+        }
+    }
+
     /// The newest view.
     pub fn view(&self) -> Option<&Arc<View>> {
         self.view.as_ref()
@@ -276,10 +290,7 @@ impl Follower {
 
     fn serve(&mut self, cx: &mut Cx, to: Endpoint, have: ViewVersion, size: Size) {
         let Some(view) = self.view.as_ref().filter(|view| view.version() > have) else {
-            if self.subscribers.len() < MAX_SUBSCRIBERS {
-                self.subscribers.insert(to);
-            }
-            return;
+            return self.add_subscriber(to);
         };
         if size == Size::Snapshot {
             let snapshot = view.snapshot();

@@ -24,6 +24,9 @@ impl Membership {
         self.follower.start_from(view.clone());
         self.adopt(cx, view, true);
         self.adopted_at = None;
+        if !self.is_halted {
+            self.follower.serve_first_view(cx);
+        }
         if let Some((_, acceptor)) = recovered.vote.filter(|vote| vote.0 == self.next_version()) {
             self.voter = Voter::resume(acceptor);
         }

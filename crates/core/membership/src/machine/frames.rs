@@ -32,6 +32,12 @@ impl Membership {
                 // The fabric goes on, so this folder's view is not the last one.
                 self.view_log.journal.may_skip_unreadable(true);
             }
+            // A client that has no view will not ask again for a long time.
+            if let (Protocol::Follow, Endpoint::Client(_), 0) =
+                (envelope.protocol, from, envelope.sender.view.0)
+            {
+                self.follower.add_subscriber(from);
+            }
             return Ok(());
         }
         match (envelope.protocol, from) {
