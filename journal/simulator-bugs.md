@@ -285,3 +285,13 @@ A chunk that its holders withheld for a missed takedown was excused by the last 
   that is never admitted. It now demands the admission, and no seed has failed for that.
 - Two holders crashed before they had synced a new generation's fence, and later took the old owner's chunk. Neither had answered the new owner, but the check
   counted a vouch when it was queued. It now counts each when it leaves, and as late if its holder has vouched for a later generation (`fence-is-lost-before-any-vouch.toml`).
+
+## Still open
+
+Two of the 30,000 seeds from 6000000 failed. Neither gave a wrong answer or lost anything.
+
+- **6015199: the last peer waits for one that has left.** Of two peers, one leaves and restarts meanwhile. It votes for the view that removes it before it is admitted again,
+  and so ends at once. Only an admitted process stays until a member has that view on disk. The other peer loses power before its write is synced,
+  returns to the view before, and waits for a vote that never comes. The likely fix is to let an unadmitted process wait too.
+- **6003605: a third copy is never made.** Among 238 peers, with many short cuts, one holder misses a put. Another asks it for the receipt every second for 400 s,
+  but it never fetches the chunk. Such a question starts a comparison only for a role's log (`missed_logs`), and it could do so for a chunk too. Why the other two holders' own audits did not mend it is not known.
