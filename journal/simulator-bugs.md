@@ -293,5 +293,9 @@ Two of the 30,000 seeds from 6000000 failed. Neither gave a wrong answer or lost
 - **6015199: the last peer waits for one that has left.** Of two peers, one leaves and restarts meanwhile. It votes for the view that removes it before it is admitted again,
   and so ends at once. Only an admitted process stays until a member has that view on disk. The other peer loses power before its write is synced,
   returns to the view before, and waits for a vote that never comes. The likely fix is to let an unadmitted process wait too.
-- **6003605: a third copy is never made.** Among 238 peers, with many short cuts, one holder misses a put. Another asks it for the receipt every second for 400 s,
-  but it never fetches the chunk. Such a question starts a comparison only for a role's log (`missed_logs`), and it could do so for a chunk too. Why the other two holders' own audits did not mend it is not known.
+- **6003605: an old answer ends an audit, so a third copy is never made.** One holder misses a put. The holder that waits for its receipt audits the slot,
+  and a cut loses the question, batch 32. A late duplicate of the answer to batch 23, from before the put, then says that the chunks are the same.
+  `AntiEntropy::take` checks a report's epoch but not its batch, so the round ends and the question is not asked again. The remaining holder had dropped its own audit,
+  because a fellow with the same chunks was asking (`Written::forget`). A request for a receipt starts a comparison only for a role's log (`missed_logs`),
+  so the chunk stays at two copies until something else has the slot compared, such as a new epoch. Health does report it: the holder is named as `Undelivered`
+  from 3 s after the put, and still is minutes later. The likely fix is to audit again after an answer to an earlier batch.
