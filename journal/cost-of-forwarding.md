@@ -77,3 +77,19 @@ What is left is 1.16 times the wake-ups, each 1.2 times as dear. A wake-up finds
 | Hot roles keep their own QUIC links on a path with loss | About a tenth of the frames. But a link that carries one frame at a time wakes both ends again for each acknowledgement. |
 | The imitated distance wakes a peer once | Such wake-ups are about a quarter of all in `lanternway-small.toml`. It would raise the figure, and no real peer would gain. |
 | A busy client goes straight to the far end | It would save about 15% of the frames. A reply that a replica hands over would then go round by the owner's site. |
+
+## After the second round
+
+The builds took turns, alone on 32 cores, with seeds 1 to 3.
+
+| | `19a02d8` | `5e6e28c0` |
+|---|---|---|
+| `lanternway-small.toml`, requests a core-second | 2,271, 2,278, 2,272 | 1,203, 1,269, 1,292 |
+| Its storm p99, ms | 145, 142, 140 | 147, 146, 144 |
+| Its bytes between sites, GB | 22.5, 20.4, 20.4 | 11.3, 11.1, 11.2 |
+| 400 peers over the relay, ordinary profile: storm p99, ms | 1,389, 1,382, 1,517 | 143, 140, 164 |
+| Their failed requests | 16, 0, 2 | 0, 0, 0 |
+| Their calm cores, with the clients and the relay | 4.8, 4.3, 4.1 | 5.2, 5.3, 5.3 |
+| Of those, the peers' | 1.5, 1.3, 1.3 | 3.7, 3.8, 3.8 |
+
+The old build's third run over the relay could not read one chunk back in time.

@@ -1,7 +1,7 @@
 # Full size on an ordinary internet
 
 No full-size run had had ordinary packets. We rehearsed by script on 10 and then 100 machines, and then ran 4,000 peers twice on 255.
-[The manual](../docs/performance.md#at-full-size) has the second run and the method. Every figure here is from a single run.
+[The manual](../docs/performance.md#at-full-size) has the latest runs and the method. Every figure here is from a single run.
 
 ## A returning site
 
@@ -43,9 +43,12 @@ The first run had slow start, and still nearly every request of the returning si
 | No request fails after a site's loss on thin lines | Hundreds did | Its loss of power leaves the site's clients connected, and `wan/` cuts them too. Adding a partition shows it |
 | Nothing about gateways | They set the p99 of a lone machine's loss, until the load balanced by open requests | None. The simulator has no HTTP |
 
-## Why not 1,000 machines
+In the second of those runs a lone machine's loss had a storm p99 of 182 ms and no failure. A rolling restart, a site every 1.5 s at 50,000 requests a second, failed 262 of 4.9 million.
+With a rising rate, role requests began to fail at 225,000 a second. At 600,000 the fabric served only about 140,000, and a role was without an owner for 21 s.
 
-The simulator does not pass that run. With five peers to a core and 55 µs a packet, the fabric settles at 58% busy, but its first ten seconds collapse, and 280,000 requests fail.
+## Why not 1,000 machines at first
+
+The simulator did not pass that run. With five peers to a core and 55 µs a packet, the fabric settles at 58% busy, but its first ten seconds collapse, and 280,000 requests fail.
 With a cold cache nearly every read moves its body over four hops.
 
 We guessed that overloaded peers made it worse by leaving their trunks, since direct links need handshakes. That was wrong. With 1,200 peers:
@@ -59,3 +62,47 @@ We guessed that overloaded peers made it worse by leaving their trunks, since di
 | And seek no detours, and spare no overloaded end | 147,780 | 72 s |
 
 We concluded that a miss must get cheaper first. [The cause was elsewhere](starved-hosts.md).
+
+## Large packets
+
+After [the work on starved hosts](starved-hosts.md) the simulator passed, so we rehearsed on 100 one-core machines: 400 peers in nine sites, 15,000 requests a second, 60,000-byte packets, no loss.
+The machines were full, though their peers used a quarter of a core. The simulator gives such hosts large packets, but QUIC cut every body on a trunk into 1,452 bytes.
+
+| Option | Failed | Storm p99 | Median machine, at 10 s and 55 s |
+|---|---|---|---|
+| QUIC on every busy distant link (`d78d8e35`) | 12,955 | 5.2 s | 99% and 63% busy |
+| QUIC with larger packets | Not built. Pacing, the least window and parity all count packets of one size | | |
+| **A path with jumbo frames stays on TCP** (about `41c40adb`) | 0 | 364 ms | 50% and 45% |
+
+The two runs had different machines, and other changes lay between the builds.
+
+## 1,000 machines
+
+That did not carry over. `03757745` collapsed from its first second, with no UDP in use. At half the rate it was still saturated, and 9% failed.
+The release before trunks had failed 6.8% at the full rate, on other machines and with its links opened beforehand.
+
+| For the mean machine | 100 machines | 1,000, first 10 s | 1,000, last 10 s | 1,000, half the rate, first 10 s |
+|---|---|---|---|---|
+| MB a second, in and out | 28 | 31 | 8 | 17 |
+| Packets a second | 4,100 | 6,700 | 7,600 | 4,700 |
+| Requests served, of those offered | All | 69% | 20% | 93% |
+
+On the one machine that we looked into, the hypervisor took 28% of the core, the peers 18%, and the kernel, the tunnels and the provider's agent the rest. Nearly half of one peer's frames were carried for others.
+So the collapse feeds itself: as useful bytes fell to a quarter, packets rose. We take those to be requests that cross two or three hops to be refused, and their retries. That is not traced.
+
+**Where the simulator was wrong.** It passed this run with the median host at 70 to 78% in the cold start. It has no stolen time, no gateways, and no cost for a tunnel that has been idle,
+and its hosts were fitted to nine sites, where a request takes fewer packets than among sixty. It has not been corrected. Fit it to the table above before trying another design in it.
+We also lost five minutes of the 1,000 machines to a script that divided peers among sites otherwise than `init` does. The rehearsals had sizes that divide evenly.
+
+## 255 slower machines
+
+The next 255 machines were 82% busy where the earlier ones had been 61%, and the run was far worse. To tell a regression from slower machines, we founded the fabric again on them with the earlier code.
+
+| | `22c922f8` | `585e861a` |
+|---|---|---|
+| Failed, of 8.8 million | 5.7 million | 37,546 |
+| Storm p99 | 48 s | 5.6 s |
+| Longest without an owner | 79 s | 12 s |
+| Stolen time, median | 21% | 8% |
+
+So the newer code copes far better with machines that are too slow, and the earlier 273 ms had little room to spare. Stolen time probably rises with the load, so the last row is partly an effect.
