@@ -235,6 +235,10 @@ impl AntiEntropy {
             }
             AntiEntropyMessage::Reports(reports, number) => {
                 for report in reports {
+                    // The present question may be lost, and this answer keeps it from being repeated.
+                    if number.is_some_and(|it| self.has_asked_since(from, report.slot, it)) {
+                        self.audit_later(cx, store, report.slot);
+                    }
                     self.take(cx, store, pulls, from, report);
                 }
                 if let Some(number) = number {
@@ -242,6 +246,13 @@ impl AntiEntropy {
                 }
             }
         }
+    }
+
+    /// Whether the slot's round waits for `fellow` to answer a later batch than `number`.
+    fn has_asked_since(&self, fellow: PeerId, slot: SlotId, number: BatchNumber) -> bool {
+        let mut sources = self.rounds.get(&slot).into_iter().flat_map(|round| &round.sources);
+        sources
+            .any(|(peer, it)| *peer == fellow && matches!(it, Progress::Asked(at) if *at > number))
     }
 
     fn take(

@@ -2,7 +2,7 @@
 
 use super::fabric::{Fabric, PEERS, list};
 use selvedge_chunks::RepairMessage;
-use selvedge_peer::{Cause, Condition, Status, Verdict};
+use selvedge_peer::{AntiEntropyMessage, Cause, Condition, Status, Verdict};
 use selvedge_store::testing::Disk;
 use selvedge_testkit::Packet;
 use selvedge_types::net::Protocol;
@@ -81,6 +81,40 @@ fn a_third_copy_that_never_came_is_reported_and_so_is_a_name_with_no_body() {
         Box::new(move |it| is_for(it, node, &[Protocol::Request]) || is_body(it, node));
     fabric.wait(30);
     assert_names(&fabric, node, Cause::MissingBodies);
+    mend(&mut fabric);
+}
+
+#[test]
+fn a_third_copy_is_made_though_old_answers_came_in_place_of_lost_questions() {
+    let mut fabric = Fabric::new(1);
+    let mut answers = Vec::new();
+    for _ in 0..1000 {
+        fabric.step(&mut |_, &Packet { from, to, ref frame }| {
+            let envelope = frame.open().unwrap();
+            if envelope.protocol == Protocol::AntiEntropy
+                && matches!(envelope.message(), Ok(AntiEntropyMessage::Reports(..)))
+            {
+                answers.push(Packet { from, to, frame: frame.clone() });
+            }
+        });
+    }
+    let node = replica(&fabric, |slots| Hash::of(&BODY).slot(slots));
+    let askers = Rc::new(RefCell::new(Vec::new()));
+    let lost = askers.clone();
+    fabric.net.loses = Box::new(move |it| {
+        lost.borrow_mut().extend(is_for(it, node, &[Protocol::AntiEntropy]).then_some(it.from));
+        is_for(it, node, &[Protocol::Request, Protocol::AntiEntropy])
+    });
+    fabric.submit(Operation::Put { bytes: BODY, fence: None });
+    for _ in 0..1000 {
+        fabric.step(&mut |_, _| {});
+        for to in askers.take() {
+            for old in answers.iter().filter(|it| (it.from, it.to) == (node, to)) {
+                fabric.deliver(Packet { from: node, to, frame: old.frame.clone() });
+            }
+        }
+    }
+    assert_names(&fabric, node, Cause::Undelivered);
     mend(&mut fabric);
 }
 
