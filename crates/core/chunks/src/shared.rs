@@ -119,7 +119,7 @@ impl Shared {
     /// Whether a search need not wait for a body that `source` can't read. If every other holder
     /// is sure that it lacks the chunk, no quorum acknowledged it.
     pub fn may_pass_over(&self, slot: SlotId, source: Endpoint) -> bool {
-        let Some(((view, _), config)) = self.seat.as_ref().zip(self.config(slot)) else {
+        let Some(((view, me), config)) = self.seat.as_ref().zip(self.config(slot)) else {
             return false;
         };
         let Some(source) = view.peer_at(source).filter(|&peer| is_failing(view, peer)) else {
@@ -138,7 +138,10 @@ impl Shared {
         let hears_all =
             config.missing.is_empty() || config.holders.iter().chain(&config.missing).all(is_sure);
         let is_minority = is_alone && config.holders.len() > 1 && hears_all;
-        is_minority || !may_return(view, source)
+        // Giving up the source's copy is not giving up the one that a holder who is away may have.
+        let is_away = |peer: &PeerId| peer != me && may_return(view, *peer);
+        let awaits_another = config.missing.is_empty() && config.holders.iter().any(is_away);
+        is_minority || !may_return(view, source) && !awaits_another
     }
 
     /// The unfilled slots that run no role until a move has ended, those with declared roles first.
