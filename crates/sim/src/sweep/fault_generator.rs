@@ -60,7 +60,12 @@ pub fn add(rng: &mut Rng, scenario: &mut Scenario, settings: &mut Settings) {
     }
     match plan.rng.below(12) {
         _ if peers < 3 => {}
-        5 | 6 if peers <= 5 => (settings.operator, fewest) = (plan.break_quorum(victim), 3),
+        5 | 6 if peers <= 5 => {
+            (settings.operator, fewest) = (true, 3);
+            if plan.break_quorum(victim) {
+                return plan.scenario.faults.sort_by_key(|fault| fault.at);
+            }
+        }
         5 if peers <= 12 => (settings.operator, fewest) = (plan.outlive_two(victim), peers),
         6 if peers <= 20 => (settings.operator, fewest) = (plan.spoil_a_disk(victim), peers),
         0..3 => (settings.operator, fewest) = (plan.damage(victim), 3),

@@ -28,7 +28,7 @@ impl Plan<'_> {
     }
 
     /// One holder misses some writes, and of the two that have them, one is then away and the
-    /// other restarts with less than it had. Returns whether there is an operator.
+    /// other restarts with less than it had. Returns whether other faults would upset it.
     pub fn break_quorum(&mut self, victim: usize) -> bool {
         let mut others: Vec<_> =
             (0..self.scenario.fabric.peers).filter(|&peer| peer != victim).collect();
@@ -39,15 +39,29 @@ impl Plan<'_> {
             let fault = Fault::new(at, self.rng.pick(kinds), Who::Peer(peer));
             self.scenario.faults.push(Fault { lasts: Some(lasts.into()), ..fault });
         };
-        strike(&[Partition, Kill, Pause, FullDisk], others[0], from, lag);
+        // What a cut or a pause holds back arrives in the end, so only this mix shows for certain
+        // whether doubt outlives a crash.
+        let is_aimed = lag.as_millis() % 4 == 0;
+        let (misses, returns): (&[_], &[_]) = if is_aimed {
+            (&[FullDisk], &[OldDisk])
+        } else {
+            (&[Partition, Kill, Pause, FullDisk], &[OldDisk, OldDisk, Wipe, PowerLoss])
+        };
+        strike(misses, others[0], from, lag);
         strike(&[Partition, Kill, Pause, PowerLoss], others[1], from + lag, ms(7000));
-        strike(&[OldDisk, OldDisk, Wipe, PowerLoss], victim, from + lag, ms(20));
+        strike(returns, victim, from + lag, ms(20));
         // It crashes while it is in doubt, and its files are then as its boot record says.
         if lag.as_millis() % 2 == 0 {
             strike(&[Kill], victim, from + lag + ms(1500), ms(20));
             self.scenario.duration = self.scenario.duration.max(from + lag + ms(1500));
         }
-        true
+        if is_aimed {
+            let mix = Mix { role_write: 1.0, chunk_put: 0.25, ..Mix::default() };
+            self.focus(self.scenario.duration + ms(3000), mix, 100.0);
+            // So many that some have just these three holders.
+            (self.scenario.fabric.roles, self.scenario.fabric.slots) = (16, Some(32));
+        }
+        is_aimed
     }
 
     /// A site is cut off with its owners and clients. Writes rest until its roles have new owners,
