@@ -93,3 +93,6 @@ The builds took turns, alone on 32 cores, with seeds 1 to 3.
 | Of those, the peers' | 1.5, 1.3, 1.3 | 3.7, 3.8, 3.8 |
 
 The old build's third run over the relay could not read one chunk back in time.
+
+In a second series, the first baseline (`8b212a6`) took turns with `2bc2c8bc` on `lanternway-small.toml`. It served 2,094, 2,157 and 2,369 requests a core-second against 1,257, 1,283 and 1,329.
+Its storm p99 was 147, 145 and 142 ms against 147, 146 and 144, and it sent 21 to 24 GB between sites against 11.

@@ -63,3 +63,17 @@ it failed in none of 32 seeds when late answers began no search. Sparing peers t
 ## The rules in detail
 
 - So a peer in the same site sends one byte about every 0.2 s to each peer's port, on a bare connection. A peer at another site does so too if the site has fewer than eight peers up, or if the two share one of its several machines. If those go unacknowledged, three more peers probe, mostly from other sites. Any sign of life ends the case.
+
+## Five seeds again
+
+Simulated at `2bc2c8bc`, at full load, with seeds 1 to 5.
+
+| Scenario | Plain network | Ordinary network |
+|---|---|---|
+| `silent-owner.toml`: without an owner | 0.87 to 1.04 s | 0.88 to 1.11 s, and 1.43 s with seed 5 |
+| Its storm p99, over calm | 1.28 to 1.50, and 1.75 with seed 5 | 1.10 to 1.40, and 1.83 with seed 5 |
+| `few-pauses.toml`: p99 of role reads, with no change of generation | 185 to 211 ms | 211 to 236 ms |
+| `churn.toml`: without an owner, apart from forced waits | 1.1 to 1.3 s | 1.2 to 1.5 s |
+| Its failed requests | 276, 998, 204, 406, 124 | 254, 1,011, 206, 405, 125 |
+| `hot-crowd.toml`: p99 | 296 to 376 ms | 237 to 306 ms, and 496 ms with seed 3 |
+| `hot-flood.toml`: failed, and changes of generation | 0, 0 | 0, 0 |

@@ -286,16 +286,32 @@ A chunk that its holders withheld for a missed takedown was excused by the last 
 - Two holders crashed before they had synced a new generation's fence, and later took the old owner's chunk. Neither had answered the new owner, but the check
   counted a vouch when it was queued. It now counts each when it leaves, and as late if its holder has vouched for a later generation (`fence-is-lost-before-any-vouch.toml`).
 
+## Three more sweeps
+
+| Seeds | Commit | Failed |
+|---|---|---|
+| 30,000 from 6,000,000 | `585e861a` | 6003605, 6015199 |
+| 100,000 from 7,000,000 | `2bc2c8bc` | 7091575, 7092350 |
+| 100,000 from 8,000,000 | `5ac5d97c` | 8046475, 8074024, 8077796 |
+
+- **7092350 lost an acknowledged chunk.** Of the two holders that had it, one could not read its disk and was declared lost, and the other was paused past the grace time.
+  A search does not wait for a holder that is being replaced, because whoever may have had the other copy refuses to deny it. But one that is declared lost was passed over, and its refusal with it.
+  So the third holder gave the name up, and the move ended without it. A lost holder is now passed over only if no other is away. Shrunk, it failed 8 of 200 seeds before and none after (`lost-holder-beside-a-paused-one.toml`).
+- **6003605 never made a third copy.** A cut lost an audit's question, and a late duplicate of an earlier answer said that the chunks were the same. Health did report it.
+  An answer to an earlier batch now starts another audit. An answer that is split across messages is still only partly guarded.
+
+The planted bug `record-trusts-all` had drifted to seed 1,070, past the thousand that are tried. A quarter of one set piece's runs now aim at it, with no further faults.
+It is still caught by only two seeds of the thousand, and several others need over 500. So a change of draws can make the planted sweep fail.
+
 ## Still open
 
-Two of the 30,000 seeds from 6000000 failed. Neither gave a wrong answer or lost anything.
+None of these gave a wrong answer or lost anything.
 
 - **6015199: the last peer waits for one that has left.** Of two peers, one leaves and restarts meanwhile. It votes for the view that removes it before it is admitted again,
   and so ends at once. Only an admitted process stays until a member has that view on disk. The other peer loses power before its write is synced,
   returns to the view before, and waits for a vote that never comes. The likely fix is to let an unadmitted process wait too.
-- **6003605: an old answer ends an audit, so a third copy is never made.** One holder misses a put. The holder that waits for its receipt audits the slot,
-  and a cut loses the question, batch 32. A late duplicate of the answer to batch 23, from before the put, then says that the chunks are the same.
-  `AntiEntropy::take` checks a report's epoch but not its batch, so the round ends and the question is not asked again. The remaining holder had dropped its own audit,
-  because a fellow with the same chunks was asking (`Written::forget`). A request for a receipt starts a comparison only for a role's log (`missed_logs`),
-  so the chunk stays at two copies until something else has the slot compared, such as a new epoch. Health does report it: the holder is named as `Undelivered`
-  from 3 s after the put, and still is minutes later. The likely fix is to audit again after an answer to an earlier batch.
+- **7091575: proofs of a majority arrive nearly expired.** 278 peers share one saturated machine, and the preload fails with no fault. One peer's proofs are 2.4 to 2.9 s old, and last 2.8 s.
+  It passes with twice the cores. With `rare` removed and seed 2, the same scenario instead reports a courier's message as missing. That has not been examined.
+- **8046475:** a holder's move waits for a fellow that lost power for good, after failed reads and several cuts. The cause is not known.
+- **8074024:** health names a drained peer's dead disk, with no slot affected, and calls the fabric healthy. The checker wants more. It is not known which is right.
+- **8077796:** one peer of four stops for good while another restarts, and the view that would admit the second waits for the first one's vote. It is not known whether safety demands that.
