@@ -187,3 +187,15 @@ The record shows no starvation, but [a window of repair that stayed shut](flow-c
 With the episodes of budgets and NAT, 20 of 21 fabrics passed with `couriers` and seed 4. In the other, all five peers' syncs on loop devices took seconds for 25 s, and one owed write timed out.
 With seed 5, half of the fabrics ran, and 10 of 11 passed. In the other, bytes that had been taken down stayed in a cache's file, though none was served.
 `bad-caches` had cut a file short under its peer, so later chunks lay elsewhere than the index said, and eviction copied the bytes forward under a neighbour's name. It now checks what it copies.
+
+## The latest runs
+
+| Seed | Commit | Fabrics that passed | What failed |
+|---|---|---|---|
+| 1105 | `2bc2c8bc` | 20 of 21 | A file's `GET` through a peer that was cut off was silent for 30 s, since each part is tried three times. The guarantees now say so; it is not shortened |
+| 1140 | `5ac5d97c` | 19 of 21 | A refusal took 13 s, on a machine that was also compiling and stalled twice. And a series' retry, described below |
+
+Neither run had `--couriers`, so the checks of messages, timers and outside effects had nothing to judge. Neither lost data.
+
+**Open:** in the fabric of seed 114009, call 1 of a series had an unknown outcome, call 3 was answered, and a retry of call 1 then got its first result where the manual says 422.
+That result was true, and the call ran once. The engine refuses a lower number, so the answer came from elsewhere, perhaps from a replica that still held the reply. That is not shown.
