@@ -10,7 +10,7 @@ use std::process::{Child, Command, Stdio};
 use support::{eventually, noise};
 
 /// Each folder of samples, from `crates/`, with a hash of its files. A line here never changes.
-const FROZEN: [(&str, &str); 2] = [
+const FROZEN: [(&str, &str); 3] = [
     (
         "selvedge/tests/fixtures/format-1",
         "c22cb7ee5ba2f443d78d10ad4a190dfdcebebb3330bebd9a90c9032ee3b47eed",
@@ -18,6 +18,10 @@ const FROZEN: [(&str, &str); 2] = [
     (
         "core/store/tests/fixtures/format-1",
         "4c0693b80b633be8b3aeea26bc1b893225dfed09872e96580c9b3efa438b5fd0",
+    ),
+    (
+        "selvedge/tests/fixtures/rules-2",
+        "59fb89477e9c1f9f74aa11ea79f97ef06fd9794f2d4b885aba5b0460949bfc54",
     ),
 ];
 
@@ -30,6 +34,13 @@ const SURVIVORS: [Host; 3] = [
     ["a", "oslo", "127.78.1.1:17000"],
     ["b", "Oslo", "127.78.1.2:17000"],
     ["c", "bergen", "127.78.1.3:17000"],
+];
+
+const PUBLISHERS: [Host; 4] = [
+    ["a", "site-a", "127.78.2.1:17000"],
+    ["b", "site-b", "127.78.2.2:17000"],
+    ["c", "site-c", "127.78.2.3:17000"],
+    ["d", "site-d", "127.78.2.4:17000"],
 ];
 
 const CHUNK_SIZES: [usize; 3] = [1, 100, 5000];
@@ -176,4 +187,43 @@ fn a_fabric_with_a_history_opens_whole_and_takes_new_writes() {
     }
     fabric.json(r#"call list/keyed append {"value":"keyed"} --key once"#);
     assert_eq!(fabric.values("list/keyed"), json!(["keyed"]));
+}
+
+/// Five peers stored eight chunks of each kind below. Then e was killed and declared lost, and d was
+/// killed. So d missed the drop of a pin and 1,116 takedowns, of which the views list the last 1,024:
+/// the late chunks' and not the early ones'. In the end a was stopped, and b and c killed.
+#[test]
+fn a_fabric_with_drops_and_forgotten_takedowns_opens_whole() {
+    let folders = PUBLISHERS.map(|[host, ..]| fixtures().join(format!("rules-2/{host}-0")));
+    let fabric = Sample::start(&PUBLISHERS, &folders);
+    let roster = String::from_utf8(fabric.output("peers")).unwrap();
+    assert!(roster.contains("declared lost"), "{roster}");
+    for role in (0..6).map(|name| format!("list/{name}")) {
+        fabric.json(&format!(r#"call {role} append {{"value":3}}"#));
+        assert_eq!(fabric.values(&role), json!([0, 1, 2, 3]));
+    }
+    fabric.json(r#"call list/keyed append {"value":"keyed"} --key once"#);
+    assert_eq!(fabric.values("list/keyed"), json!(["keyed"]));
+
+    let pins = fabric.json("pin list")["pins"].take();
+    assert_eq!((&pins[0]["name"], &pins[1]), (&json!("kept"), &Value::Null));
+    assert_eq!(fabric.json("pin create dropped")["id"], 3, "an id is never used again");
+
+    let chunks = |kind| (0..8).map(move |number| format!("{kind} chunk {number}"));
+    let read = |chunk: &str| format!("get --raw {}", Hash::of(chunk.as_bytes()));
+    for chunk in ["permanent", "kept", "shared"].into_iter().flat_map(chunks) {
+        assert_eq!(fabric.output(&read(&chunk)), chunk.as_bytes());
+    }
+    for chunk in ["early", "late"].into_iter().flat_map(chunks) {
+        let output = fabric.command(&read(&chunk)).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("taken down"), "{output:?}");
+    }
+    eventually("the erasure of what d had missed", || {
+        let files = fs::read_dir(fabric.home.path().join("d")).unwrap().map(Result::unwrap);
+        // A file that compaction has just removed may have a successor that was not listed.
+        files.map(|file| fs::read(file.path())).all(|bytes| {
+            let text = bytes.map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
+            text.is_ok_and(|text| !text.contains("early chunk") && !text.contains("late chunk"))
+        })
+    });
 }
