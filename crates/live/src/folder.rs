@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
 /// Says whose folder this is. The core's files never have this name.
-const LABEL: &str = "OWNER";
+pub const LABEL: &str = "OWNER";
 /// The label, and the journal that holds the founding view.
 const FOUNDING_FILES: usize = 2;
 
@@ -74,7 +74,7 @@ impl Drop for DataFolder {
     }
 }
 
-fn lock(path: &Path) -> Result<File> {
+pub fn lock(path: &Path) -> Result<File> {
     let folder = File::open(path)?;
     match folder.try_lock() {
         Err(TryLockError::WouldBlock) => bail!("another process is using it"),
@@ -153,7 +153,7 @@ pub fn found_folder(path: impl AsRef<Path>, view: &View, name: &str) -> Result<(
     write().with_context(|| format!("can't make the data folder {}", path.display()))
 }
 
-fn write_synced(path: &Path, parts: &[Bytes]) -> std::io::Result<()> {
+pub fn write_synced(path: &Path, parts: &[Bytes]) -> std::io::Result<()> {
     let mut file = File::create(path)?;
     parts.iter().try_for_each(|part| file.write_all(part))?;
     file.sync_data()

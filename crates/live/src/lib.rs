@@ -11,6 +11,7 @@ mod folder;
 mod host;
 mod memory;
 mod records;
+mod restored;
 mod watchdog;
 
 pub use boot_record::erase_boot_record;
@@ -18,6 +19,7 @@ pub use folder::found_folder;
 pub use host::{Host, PeerHandle, Removed, Running, Settings, check_size, start};
 pub use memory::available_memory;
 pub use records::{Happened, Record, read_records};
+pub use restored::mark_restored;
 pub use selvedge_links::{
     Authority, ClientCredentials, Credentials, Cut, Faults, Limits, PeerFaults, TokenDigests,
     Traffic, listen,

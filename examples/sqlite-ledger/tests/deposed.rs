@@ -31,15 +31,7 @@ fn the_database_refuses_an_owner_that_slept_through_its_replacement() {
     database.execute_batch("BEGIN IMMEDIATE").unwrap();
     assert_eq!(book(5), old);
     eventually("the second effect", || fabric.log(owner).contains("brings booking 2"));
-    fabric.signal(owner, "STOP");
-    // On a busy machine a thread may run on after the signal, and would take the lock.
-    let threads = format!("/proc/{}/task", fabric.peer(owner)["pid"]);
-    eventually("the pause", || {
-        std::fs::read_dir(&threads).unwrap().all(|thread| {
-            let status = std::fs::read_to_string(thread.unwrap().path().join("status"));
-            status.is_ok_and(|status| status.contains("T (stopped)"))
-        })
-    });
+    fabric.pause(owner);
     database.execute_batch("ROLLBACK").unwrap();
 
     eventually("a new owner", || fabric.json(&["peers", "--down"])["peers"][0].is_object());

@@ -46,6 +46,7 @@ mod parts;
 mod peer;
 mod quota;
 mod replication;
+mod restore;
 mod serving;
 mod stall;
 mod status;

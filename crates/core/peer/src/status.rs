@@ -232,6 +232,12 @@ impl Peer {
         self.state.membership.was_removed()
     }
 
+    /// Whether its folder is from a backup, and the fabric has yet to skip the views since.
+    pub fn is_restoring(&self) -> bool {
+        let restore = self.state.restore.as_ref();
+        restore.is_some_and(|it| self.view().is_none_or(|view| !it.is_done(view)))
+    }
+
     /// What the peer knows of `role`.
     pub fn explain_role(&self, role: &RoleId) -> RoleStatus {
         self.state.explain_role(role)

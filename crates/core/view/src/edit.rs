@@ -63,12 +63,14 @@ pub enum Edit {
     Readdress { peer: PeerId, incarnation: Incarnation, address: SocketAddr },
     /// Stops listing this many of the first takedowns.
     ForgetTakedowns(u64),
+    /// The view that this change makes has this version, and no pin up to it is handed out.
+    Skip(ViewVersion),
 }
 
 /// What one version changes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Change {
-    /// The version that it makes.
+    /// The version that it makes, unless it has an [`Edit::Skip`].
     pub version: ViewVersion,
     /// The steps, in order.
     pub edits: Vec<Edit>,
@@ -107,6 +109,8 @@ pub enum MemberRequest {
     Renew { slot: SlotId, epoch: ViewVersion },
     /// My address has changed to this.
     Address(SocketAddr),
+    /// My folder is from a backup, and versions below this may have been used since it was taken.
+    Skip(ViewVersion),
 }
 
 /// Why a change makes no view.

@@ -184,6 +184,10 @@ impl Follower {
             Ok(view) => view,
             Err(why) => return self.notices.push_back(Followed::Diverged(why)),
         };
+        if view.version() != next {
+            self.start_from(view.clone());
+            return self.announce(cx, view, None);
+        }
         // A small change must not keep alive the large buffer that it arrived in.
         let kept = if encoded.len() < 1024 { Bytes::copy_from_slice(&encoded) } else { encoded };
         self.history_bytes += kept.len();

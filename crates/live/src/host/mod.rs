@@ -8,6 +8,7 @@ mod switch;
 use crate::boot_record::BootRecord;
 use crate::disk::Disk;
 use crate::folder::DataFolder;
+use crate::restored::Mark;
 use crate::watchdog;
 use anyhow::{Context, Result, ensure};
 use logbook::Logbook;
@@ -91,6 +92,7 @@ pub struct Host {
     probes: ProbeLinks,
     disk: Disk,
     boot_record: BootRecord,
+    restored: Option<Mark>,
     logbook: Logbook,
     address: SocketAddr,
     fault_switch: Option<PathBuf>,
@@ -114,6 +116,7 @@ pub fn start(settings: Settings) -> Result<Running> {
     let listener = selvedge_links::listen(settings.listen)?;
     let links = Links::of_peer(&credentials, site.clone(), address, listener, settings.limits)?;
     let (boot_record, recorded) = BootRecord::open(folder.path());
+    let restored = Mark::find(folder.path())?;
     let disk = Disk::start(folder).context("can't start the disk threads")?;
     let logbook = Logbook::open(settings.record.as_deref())?;
     let mut tuning = Tuning::default();
@@ -142,10 +145,14 @@ pub fn start(settings: Settings) -> Result<Running> {
         probes: ProbeLinks::default(),
         disk,
         boot_record,
+        restored,
         logbook,
         address,
         fault_switch,
     };
+    if host.restored.is_some() {
+        host.handle(Input::Restored);
+    }
     host.read_faults()?;
     if let Some(runaway) = settings.method_limit.and_then(|_| watchdog::inherited()) {
         host.handle(Input::Runaway(runaway));

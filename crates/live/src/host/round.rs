@@ -168,6 +168,9 @@ impl EventLoop {
 
     /// Hands the core's outputs to the adapters.
     fn dispatch(&mut self) {
+        if let Some(mark) = self.host.restored.take_if(|_| !self.host.peer.is_restoring()) {
+            mark.erase();
+        }
         let Host { peer, out, links, disk, boot_record, logbook, .. } = &mut self.host;
         if let Err(error) = out.boot_record.drain(..).try_for_each(|it| boot_record.write(&it)) {
             self.ending = Some(Err(error));

@@ -19,6 +19,7 @@ mod pin;
 mod put;
 mod read_back;
 mod report;
+mod restore;
 mod roles;
 mod rotate;
 mod run;
@@ -69,6 +70,7 @@ commands! {
     Init => init,
     Issue => issue,
     Rotate => rotate,
+    Restore => restore,
     Host => host,
     Peer => peer,
     Put => put,

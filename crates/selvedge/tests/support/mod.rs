@@ -60,15 +60,27 @@ impl Fabric {
     pub fn up_with(program: &'static str, flags: &[&str], environment: &[(&str, &str)]) -> Fabric {
         let home = tempfile::tempdir().unwrap();
         let mut fabric = Fabric { program, manifest: Value::Null, children: Vec::new(), home };
-        let up = fabric.command(&["up"]).args(flags).envs(environment.iter().copied()).spawn();
-        fabric.children.push(up.unwrap());
-        let manifest = fabric.path("fabric/fabric.json");
+        fabric.start(flags, environment);
+        fabric
+    }
+
+    /// Runs `up`, which must not be running.
+    pub fn start(&mut self, flags: &[&str], environment: &[(&str, &str)]) {
+        let manifest = self.path("fabric/fabric.json");
+        let _ = std::fs::remove_file(&manifest);
+        let up = self.command(&["up"]).args(flags).envs(environment.iter().copied()).spawn();
+        self.children.push(up.unwrap());
         eventually("fabric.json", || {
-            assert!(fabric.children[0].try_wait().unwrap().is_none(), "`up` has ended");
+            assert!(self.children[0].try_wait().unwrap().is_none(), "`up` has ended");
             manifest.exists()
         });
-        fabric.manifest = serde_json::from_slice(&std::fs::read(manifest).unwrap()).unwrap();
-        fabric
+        self.manifest = serde_json::from_slice(&std::fs::read(manifest).unwrap()).unwrap();
+    }
+
+    /// Stops every peer in order.
+    pub fn end(&mut self) {
+        self.children.iter().for_each(|child| signal(child.id().into(), "TERM"));
+        self.children.drain(..).for_each(|mut child| drop(child.wait()));
     }
 
     /// A path in the folder that commands run in.
@@ -121,6 +133,18 @@ impl Fabric {
         signal(self.peer(peer)["pid"].as_u64().unwrap(), name);
     }
 
+    /// Pauses a peer. On a busy machine a thread may run on after the signal, so it waits for all.
+    pub fn pause(&self, peer: usize) {
+        self.signal(peer, "STOP");
+        let threads = format!("/proc/{}/task", self.peer(peer)["pid"]);
+        eventually("the pause", || {
+            std::fs::read_dir(&threads).unwrap().all(|thread| {
+                let status = std::fs::read_to_string(thread.unwrap().path().join("status"));
+                status.is_ok_and(|status| status.contains("T (stopped)"))
+            })
+        });
+    }
+
     /// Stops a peer in order, and waits until its process has let go of its folder.
     pub fn stop(&self, peer: usize) {
         self.signal(peer, "TERM");
@@ -156,8 +180,7 @@ impl Fabric {
 
 impl Drop for Fabric {
     fn drop(&mut self) {
-        self.children.iter().for_each(|child| signal(child.id().into(), "TERM"));
-        self.children.iter_mut().for_each(|child| drop(child.wait()));
+        self.end();
     }
 }
 

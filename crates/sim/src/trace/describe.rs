@@ -145,6 +145,7 @@ pub fn handler(names: &Names, input: &Input) -> String {
         Input::AddressTaken(_) => "address taken".into(),
         Input::Moved(address) => format!("moved to {address}"),
         Input::Seeds(_) => "new seeds".into(),
+        Input::Restored => "a restored folder".into(),
     }
 }
 

@@ -15,6 +15,7 @@ use crate::local_store::{Admitted, Remembered};
 use crate::orders::Orders;
 use crate::parking::{Arrival, Parking};
 use crate::quota::Quota;
+use crate::restore::Restore;
 use crate::status::Counters;
 use crate::upcalls::QuorumCheck;
 use alloc::{format, string::String, sync::Arc, vec::Vec};
@@ -88,6 +89,9 @@ pub enum Input {
     Moved(SocketAddr),
     /// The seeds' names stand for these addresses now.
     Seeds(Vec<SocketAddr>),
+    /// An operator has put the data folder back from a backup. It must be the first input, at each
+    /// start until [`Peer::is_restoring`] has turned false.
+    Restored,
 }
 
 /// One peer.
@@ -120,6 +124,7 @@ pub(crate) struct PeerState {
     admitted: Option<Admitted>,
     /// What the last process recorded, until this one is admitted.
     remembered: Option<Remembered>,
+    pub restore: Option<Restore>,
     boot_record: BootRecord,
     quota: Option<Quota>,
     pub admission: Admission,
@@ -169,6 +174,7 @@ impl Peer {
             data_plane: None,
             admitted: None,
             remembered,
+            restore: None,
             boot_record: BootRecord::default(),
             ingress_pacer: IngressPacer::default(),
             paths,
@@ -291,6 +297,7 @@ impl PeerState {
                     .for_each(|it| it.on_effect(cx, op, result.clone().ok().map(Ok)));
             }
             Input::Runaway(runaway) => self.runaways.push(runaway),
+            Input::Restored => self.restore = Some(Restore::default()),
             Input::Stop => self.membership.stop(cx),
             Input::Removed => self.membership.on_removed(cx),
             Input::AddressTaken(cause) => self.membership.on_address_taken(cx, cause),

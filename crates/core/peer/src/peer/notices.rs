@@ -10,7 +10,7 @@ use selvedge_membership::Notice;
 use selvedge_net::Notice as PathNotice;
 use selvedge_types::Cx;
 use selvedge_types::net::{Access, Endpoint, LinkEvent, Outgoing, Protocol};
-use selvedge_view::View;
+use selvedge_view::{MemberRequest, View};
 
 impl PeerState {
     /// Passes notices between the machines, and frames from the peer to itself, until there are
@@ -101,6 +101,17 @@ impl PeerState {
             busy = true;
             self.router.submit(cx, op, operation);
         }
+        let view = &data_plane.store.view;
+        if let Some(restore) = self.restore.as_mut().filter(|it| !it.is_done(view)) {
+            if let Some(version) =
+                self.admitted.as_ref().and_then(|_| restore.request(view, cx.wall_ms))
+            {
+                busy = true;
+                self.membership.request_edit(cx, MemberRequest::Skip(version));
+            }
+            return busy;
+        }
+        data_plane.store.is_restored = self.restore.is_some();
         // The local store's view must be the one that membership judged, with no notice still to
         // come.
         let caught_up = |view: &Arc<View>| view.version() == data_plane.store.view.version();
@@ -144,6 +155,7 @@ impl PeerState {
             }
             Notice::View { view, skipped } => {
                 self.counters.views += 1;
+                self.restore.iter_mut().for_each(|restore| restore.on_view(&view));
                 let data_plane = self.data_plane.get_or_insert_with(|| {
                     DataPlane::open(cx, view.clone(), self.registry.clone(), &self.tuning)
                 });

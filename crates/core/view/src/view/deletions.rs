@@ -190,6 +190,11 @@ impl Draft<'_> {
         deletions
     }
 
+    /// Counts the next `count` ids as those of pins that were dropped.
+    pub fn skip_pins(&mut self, count: u64) {
+        self.deletions().last_pin.0 += count;
+    }
+
     /// Carries out an order for which [`Body::has_deletion`] is false.
     pub fn order_deletion(&mut self, order: &Order) {
         let deletions = self.deletions();

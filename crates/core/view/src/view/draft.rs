@@ -19,6 +19,8 @@ pub(super) struct Draft<'a> {
     pub body: Body,
     /// How many new names this change has admitted.
     pub joined: usize,
+    /// The version that the view gets once the edits are done, if that is not the next.
+    skips_to: Option<ViewVersion>,
     members: BTreeSet<PeerId>,
     slots: BTreeSet<SlotId>,
 }
@@ -54,8 +56,9 @@ impl View {
             }
             draft.edit(edit).is_ok()
         });
+        let version = draft.version();
         let view = draft.finish(&edits);
-        (Change { version: view.version(), edits, digest: view.digest }, view)
+        (Change { version, edits, digest: view.digest }, view)
     }
 
     /// Why `edit` would not apply as the first of the next change.
@@ -68,7 +71,8 @@ impl<'a> Draft<'a> {
     fn new(base: &'a View) -> Draft<'a> {
         let mut body = base.body.clone();
         body.header.version.0 += 1;
-        Draft { base, body, joined: 0, members: BTreeSet::new(), slots: BTreeSet::new() }
+        let (members, slots) = Default::default();
+        Draft { base, body, joined: 0, skips_to: None, members, slots }
     }
 
     pub fn version(&self) -> ViewVersion {
@@ -110,9 +114,18 @@ impl<'a> Draft<'a> {
                 self.readdress(peer, incarnation, address)
             }
             Edit::ForgetTakedowns(count) => self.forget_takedowns(count),
+            Edit::Skip(version) => self.skip(version),
             Edit::Evict(peer) => self.evict(peer),
             Edit::Excuse { slot, placed, ref peers } => self.excuse(slot, placed, peers),
         }
+    }
+
+    fn skip(&mut self, to: ViewVersion) -> Applied {
+        require(self.body.header.rules >= 3, "the fabric's rules are too old for this edit")?;
+        require(to > self.skips_to.unwrap_or(self.version()), "that version has been reached")?;
+        require(to.0 <= u32::MAX.into(), "an effect's number has no room for that version")?;
+        self.skips_to = Some(to);
+        Ok(())
     }
 
     pub fn member(&self, peer: PeerId) -> Result<&Member, &'static str> {
@@ -173,6 +186,12 @@ impl<'a> Draft<'a> {
         self.index_slots();
         self.body.header.link = Hash::of(&encode(&(self.base.digest, edits), Vec::new()));
         self.body.header.proposer = self.body.choose_proposer();
+        // As if views with no edits followed. Whoever adopts it has then missed some.
+        if let Some(version) = self.skips_to {
+            self.skip_pins(version.0 - self.base.version().0);
+            self.body.header.version = version;
+            return self.body.seal(None);
+        }
         let delta = Delta {
             members: self.members.into_iter().collect(),
             slots: self.slots.into_iter().collect(),

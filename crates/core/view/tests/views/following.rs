@@ -122,3 +122,21 @@ fn a_large_change_is_sent_once_however_often_it_is_asked_for() {
     assert_eq!(pair.deliver(), [(2, true)]);
     assert_eq!(pair.carried, change.len());
 }
+
+#[test]
+fn a_skip_raises_the_version_and_the_pins_and_reaches_a_follower() {
+    let mut pair = Pair::new(None);
+    pair.deliver();
+    let base = pair.ends[0].view().unwrap().clone();
+    for refused in [base.version().0 + 1, 1 << 32] {
+        assert!(base.check(&Edit::Skip(ViewVersion(refused))).is_err());
+    }
+    let skips = [900, 1000, 950].map(|version| Edit::Skip(ViewVersion(version)));
+    let change = base.prepare(skips.into()).0.encode();
+    pair.act(0, |follower, cx| follower.adopt(cx, change));
+    pair.act(1, |follower, cx| follower.ask(cx, endpoint(0)));
+    pair.deliver();
+    let view = pair.ends[1].view().unwrap();
+    assert_eq!(view.version(), ViewVersion(1000));
+    assert!(view.knows_pin(PinId(900)) && view.pins().len() == 0);
+}
