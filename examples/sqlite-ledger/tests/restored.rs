@@ -58,12 +58,12 @@ fn a_restored_fabric_uses_no_effect_number_or_pin_again() {
     copy(&fabric.path("fabric"), &fabric.path("backup"));
     fabric.start(FLAGS, ENVIRONMENT);
     book(&fabric, &[2, 3, 4]);
-    let forgotten = pin(&fabric, "after the backup");
+    let forgotten = pin(&fabric, "lost");
 
     restore(&mut fabric, None);
     book(&fabric, &[10, 20, 30, 40]);
     assert_eq!(booked(&fabric), [1, 2, 3, 4, 10, 20, 30, 40]);
-    assert!(pin(&fabric, "after the restore") > forgotten);
+    assert!(pin(&fabric, "new") > forgotten);
     let mark = Path::new(fabric.peer(0)["dir"].as_str().unwrap()).join("RESTORED");
     eventually("the mark's end", || !mark.exists());
 }
