@@ -1,4 +1,4 @@
-//! Budgets for connections and for unread replies, which clients that have stalled give up first.
+//! Budgets for connections, uploads and unread replies, which clients that have stalled give up first.
 
 use crate::error::Error;
 use std::collections::BTreeMap;
@@ -12,10 +12,10 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 
 /// How long a connection must have moved no byte before it may be closed to make room: if it has
-/// never sent a request, between requests, with a reply that it does not read, and amid a request.
+/// never sent a request, between requests, amid a body in either direction, and while its request runs.
 const UNUSED: Duration = Duration::from_millis(250);
 const IDLE: Duration = Duration::from_secs(1);
-const UNREAD: Duration = Duration::from_secs(2);
+const STALLED: Duration = Duration::from_secs(2);
 const SILENT: Duration = Duration::from_secs(30);
 /// A reply that is not read for this long is given up, whether or not its room is needed.
 const ABANDONED: Duration = Duration::from_secs(120);
@@ -27,6 +27,8 @@ pub struct Budgets {
     pub connections: usize,
     /// The memory of large replies that are on their way out.
     pub reply_bytes: usize,
+    /// The memory of the large bodies of unanswered requests.
+    pub upload_bytes: usize,
 }
 
 impl Budgets {
@@ -35,6 +37,7 @@ impl Budgets {
         Budgets {
             connections: (file_handles / 4).clamp(8, 4096) as usize,
             reply_bytes: (memory_bytes / 8).clamp(16 << 20, 512 << 20) as usize,
+            upload_bytes: 256 << 20,
         }
     }
 }
@@ -49,7 +52,26 @@ impl Default for Budgets {
 enum Stage {
     Unused,
     Idle,
+    /// It waits for more of a request's body.
+    Receiving,
     Answering,
+}
+
+/// What memory is counted for.
+#[derive(Clone, Copy)]
+enum Purpose {
+    Reply,
+    Upload,
+}
+
+/// What a reply answers, which decides how much of the budget it may use.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Asked {
+    /// A read with no token. Those leave half to the others.
+    Anonymously,
+    ToRead,
+    /// What may have been done by now. Those get half as much again, which downloads can't take.
+    ToChange,
 }
 
 struct Activity {
@@ -58,8 +80,19 @@ struct Activity {
     moved: Instant,
     /// Whether its last write found the socket full.
     is_blocked: bool,
-    /// What its large replies take.
-    reply_bytes: usize,
+    /// What it takes, for each purpose.
+    bytes: [usize; 2],
+}
+
+impl Activity {
+    /// Whether it holds memory for `purpose` that only its client can release.
+    fn holds_up(&self, purpose: Purpose) -> bool {
+        self.bytes[purpose as usize] > 0
+            && match purpose {
+                Purpose::Reply => self.is_blocked,
+                Purpose::Upload => self.stage == Stage::Receiving,
+            }
+    }
 }
 
 /// One open connection.
@@ -73,7 +106,7 @@ pub struct Connection {
 struct Open {
     connections: BTreeMap<u64, Arc<Connection>>,
     admitted: u64,
-    reply_bytes: usize,
+    bytes: [usize; 2],
 }
 
 /// A gateway's open connections.
@@ -89,7 +122,8 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Open {
     fn close(&mut self, number: u64) {
         if let Some(connection) = self.connections.remove(&number) {
-            self.reply_bytes -= std::mem::take(&mut lock(&connection.activity).reply_bytes);
+            let held = std::mem::take(&mut lock(&connection.activity).bytes);
+            self.bytes.iter_mut().zip(held).for_each(|(total, held)| *total -= held);
             connection.closed.notify_one();
         }
     }
@@ -122,15 +156,16 @@ impl Connections {
             let timeout = |activity: &Activity| match activity.stage {
                 Stage::Unused => Some(UNUSED),
                 _ if is_crowd => None,
-                _ if activity.is_blocked => Some(UNREAD),
-                Stage::Idle if activity.reply_bytes == 0 => Some(IDLE),
+                _ if activity.is_blocked => Some(STALLED),
+                Stage::Receiving => Some(STALLED),
+                Stage::Idle if activity.bytes == [0; 2] => Some(IDLE),
                 Stage::Idle | Stage::Answering => Some(SILENT),
             };
             open.close_quietest(timeout).then_some(())?;
         }
         open.admitted += 1;
         let (stage, moved) = (Stage::Unused, Instant::now());
-        let activity = Mutex::new(Activity { stage, moved, is_blocked: false, reply_bytes: 0 });
+        let activity = Mutex::new(Activity { stage, moved, is_blocked: false, bytes: [0; 2] });
         let connection =
             Arc::new(Connection { number: open.admitted, activity, closed: Notify::new() });
         open.connections.insert(connection.number, connection.clone());
@@ -145,44 +180,86 @@ impl Connections {
         lock(&self.open).close(connection.number);
     }
 
-    /// Counts a reply's memory until the result is dropped. Anonymous replies leave half of the
-    /// budget to those with a token.
-    pub fn charge(
+    /// Counts a reply's memory until the result is dropped.
+    pub fn charge_reply(
         self: &Arc<Self>,
         to: &Arc<Connection>,
         bytes: usize,
-        is_anonymous: bool,
+        asked: Asked,
     ) -> Result<Charge, Error> {
-        let (mut open, most) =
-            (lock(&self.open), self.budgets.reply_bytes >> u8::from(is_anonymous));
-        let is_unread = |it: &Activity| (it.is_blocked && it.reply_bytes > 0).then_some(UNREAD);
-        while open.reply_bytes + bytes > most {
-            if !open.close_quietest(is_unread) {
-                let cause = format!("downloads under way take this gateway's {} MiB", most >> 20);
-                return Err(Error::refused(cause, UNREAD));
+        let budget = self.budgets.reply_bytes;
+        let most = match asked {
+            Asked::Anonymously => budget / 2,
+            Asked::ToRead => budget,
+            Asked::ToChange => budget + budget / 2,
+        };
+        let mut charge = self.charge(to, Purpose::Reply, most);
+        match charge.raise_to(bytes) {
+            Ok(()) => Ok(charge),
+            Err(refusal) if asked == Asked::ToChange => {
+                Err(refusal.after("the request has run, and its reply was dropped"))
             }
+            Err(refusal) => Err(refusal),
         }
-        if open.connections.contains_key(&to.number) {
-            open.reply_bytes += bytes;
-            lock(&to.activity).reply_bytes += bytes;
-        }
-        Ok(Charge { connections: self.clone(), connection: to.clone(), bytes })
+    }
+
+    /// An empty charge for a request's body.
+    pub fn charge_upload(self: &Arc<Self>, to: &Arc<Connection>) -> Charge {
+        self.charge(to, Purpose::Upload, self.budgets.upload_bytes)
+    }
+
+    fn charge(self: &Arc<Self>, to: &Arc<Connection>, purpose: Purpose, most: usize) -> Charge {
+        Charge { connections: self.clone(), connection: to.clone(), purpose, most, bytes: 0 }
     }
 }
 
-/// A reply's part of the budget.
+/// A reply's or an upload's part of its budget.
 pub struct Charge {
     connections: Arc<Connections>,
     connection: Arc<Connection>,
+    purpose: Purpose,
+    /// What all charges of its purpose may add up to.
+    most: usize,
     bytes: usize,
+}
+
+impl Charge {
+    /// Raises it to `bytes`, and closes stalled connections if that makes room.
+    pub fn raise_to(&mut self, bytes: usize) -> Result<(), Error> {
+        let (purpose, more) = (self.purpose, bytes.saturating_sub(self.bytes));
+        let mut open = lock(&self.connections.open);
+        while open.bytes[purpose as usize] + more > self.most {
+            if !open.close_quietest(|it| it.holds_up(purpose).then_some(STALLED)) {
+                let what = match purpose {
+                    Purpose::Reply => "downloads",
+                    Purpose::Upload => "uploads",
+                };
+                let cause = format!("{what} under way take this gateway's {} MiB", self.most >> 20);
+                return Err(Error::refused(cause, STALLED));
+            }
+        }
+        if open.connections.contains_key(&self.connection.number) {
+            open.bytes[purpose as usize] += more;
+            lock(&self.connection.activity).bytes[purpose as usize] += more;
+            self.bytes += more;
+        }
+        Ok(())
+    }
+
+    pub fn connection(&self) -> &Connection {
+        &self.connection
+    }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
+        if self.bytes == 0 {
+            return;
+        }
         let mut open = lock(&self.connections.open);
         if open.connections.contains_key(&self.connection.number) {
-            open.reply_bytes -= self.bytes;
-            lock(&self.connection.activity).reply_bytes -= self.bytes;
+            open.bytes[self.purpose as usize] -= self.bytes;
+            lock(&self.connection.activity).bytes[self.purpose as usize] -= self.bytes;
         }
     }
 }
@@ -192,9 +269,21 @@ impl Connection {
     pub async fn answering<T>(&self, answer: impl Future<Output = T>) -> T {
         lock(&self.activity).stage = Stage::Answering;
         let reply = answer.await;
-        let mut activity = lock(&self.activity);
-        (activity.stage, activity.moved) = (Stage::Idle, Instant::now());
+        self.enter(Stage::Idle, Instant::now());
         reply
+    }
+
+    /// Notes that the client is waited for during `arrival`, and has made no progress `since`.
+    pub async fn receiving<T>(&self, since: Instant, arrival: impl Future<Output = T>) -> T {
+        self.enter(Stage::Receiving, since);
+        let arrived = arrival.await;
+        self.enter(Stage::Answering, Instant::now());
+        arrived
+    }
+
+    fn enter(&self, stage: Stage, moved: Instant) {
+        let mut activity = lock(&self.activity);
+        (activity.stage, activity.moved) = (stage, moved);
     }
 
     /// Ends when the connection must be closed.
@@ -229,7 +318,7 @@ impl AsyncRead for Watched<'_> {
         let polled = Pin::new(&mut self.0).poll_read(cx, buffer);
         if polled.is_ready() {
             let mut activity = lock(&self.1.activity);
-            if !activity.is_blocked {
+            if !activity.is_blocked && activity.stage != Stage::Receiving {
                 activity.moved = Instant::now();
             }
         }

@@ -55,6 +55,18 @@ impl Error {
             .with(NEEDS_OPERATOR, HeaderValue::from_static("true"))
     }
 
+    pub fn is_refusal(&self) -> bool {
+        self.status == StatusCode::SERVICE_UNAVAILABLE
+    }
+
+    /// Takes back a refusal's claim that nothing was done, since `done` came before it.
+    pub fn after(self, done: &str) -> Error {
+        match self.is_refusal() {
+            true => Failure::Unknown(format!("{done}: {}", self.cause)).into(),
+            false => self,
+        }
+    }
+
     pub fn wrong_method(allowed: &'static str) -> Error {
         let cause = format!("this path takes {allowed}");
         Error::new(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", cause)

@@ -18,14 +18,12 @@ use metrics::Metrics;
 use selvedge_live::{PeerHandle, TokenDigests};
 use selvedge_role::Registry;
 use std::sync::Arc;
-use upload::Uploads;
 
 /// What requests are served from.
 pub struct Gateway {
     peer: PeerHandle,
     tokens: TokenDigests,
     registry: Registry,
-    uploads: Uploads,
     connections: Arc<Connections>,
     metrics: Metrics,
     has_public_reads: bool,
@@ -38,7 +36,6 @@ impl Gateway {
             peer,
             tokens,
             registry,
-            uploads: Uploads::default(),
             connections: Arc::new(Connections::new(Budgets::default())),
             metrics: Metrics::default(),
             has_public_reads: false,

@@ -24,6 +24,8 @@ use tokio_rustls::TlsAcceptor;
 const UNSENT_BYTES: u32 = 256 << 10;
 /// How long a connection may wait for its next request's head.
 const IDLE: Duration = Duration::from_secs(120);
+/// The largest head, which anyone may make each connection hold.
+const HEAD_BYTES: usize = 32 << 10;
 const HANDSHAKE: Duration = Duration::from_secs(10);
 /// How long the rest of a refused body is discarded, so that its sender can read the refusal.
 const LINGER: Duration = Duration::from_secs(2);
@@ -155,6 +157,7 @@ impl Acceptor {
                 http1::Builder::new()
                     .timer(TokioTimer::new())
                     .header_read_timeout(IDLE)
+                    .max_header_size(HEAD_BYTES)
                     .serve_connection(TokioIo::new(&mut stream), service)
             );
             tokio::select! {

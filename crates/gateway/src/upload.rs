@@ -1,91 +1,98 @@
 //! Reads request bodies within bounds on size, time and total memory.
 
+use crate::connections::Charge;
 use crate::error::Error;
 use futures_util::{Stream, stream};
-use http_body_util::{BodyExt, LengthLimitError, Limited};
+use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use hyper::header::{CONTENT_ENCODING, TRANSFER_ENCODING};
 use hyper::{HeaderMap, StatusCode};
 use selvedge_types::{Bytes, Duration};
-use std::pin::pin;
-use tokio::sync::Semaphore;
+use std::time::Instant;
 
-/// The most that the bodies of all unanswered requests may hold.
-const TOTAL_BYTES: usize = 256 << 20;
-/// A body up to this size is not counted, so that large ones never keep calls out.
+/// A body up to this size is not counted, so that large ones never keep calls out. Less than this
+/// is no progress either, or a trickle would hold its room.
 const SMALL_BYTES: usize = 16 << 10;
 const TIMEOUT: Duration = Duration::from_secs(120);
 
-pub struct Uploads(Semaphore);
-
-impl Default for Uploads {
-    fn default() -> Uploads {
-        Uploads(Semaphore::new(TOTAL_BYTES))
-    }
+/// A request's body. What has arrived of it is counted until this is dropped.
+pub struct Upload {
+    body: Incoming,
+    charge: Charge,
+    arrived: usize,
+    /// How long its client has been waited for since it last made progress.
+    waited: Duration,
 }
 
-impl Uploads {
-    /// Reads a body that is `what`. Its memory is counted until the share is dropped.
-    pub async fn read(
-        &self,
-        body: Incoming,
-        what: &str,
-        limit: usize,
-    ) -> Result<(Bytes, Share<'_>), Error> {
+impl Upload {
+    pub fn new(body: Incoming, charge: Charge) -> Upload {
+        Upload { body, charge, arrived: 0, waited: Duration::ZERO }
+    }
+
+    /// Reads the whole body, which is `what`.
+    pub async fn read(&mut self, what: &str, limit: usize) -> Result<Bytes, Error> {
         let too_large = || Error::too_large(format!("{what} is at most {limit} bytes"));
-        if body.size_hint().lower() > limit as u64 {
+        if self.body.size_hint().lower() > limit as u64 {
             return Err(too_large());
         }
-        let mut share = self.share(limit);
-        let counted = Limited::new(body, limit).map_err(|error| match error {
-            _ if error.is::<LengthLimitError>() => too_large(),
-            _ => unreadable(error),
-        });
-        let (mut pieces, mut body) = (Vec::new(), pin!(counted));
-        let read = async {
-            while let Some(frame) = body.frame().await {
-                let piece = frame?.into_data().unwrap_or_default();
-                share.grow(piece.len())?;
-                pieces.push(piece);
+        patiently(async {
+            let Some(first) = self.next_piece(limit).await? else { return Ok(Bytes::new()) };
+            // A piece that is kept holds its whole buffer, so only one is.
+            let mut joined = Vec::new();
+            while self.arrived <= limit {
+                let Some(piece) = self.next_piece(limit).await? else {
+                    return Ok(if joined.is_empty() { first } else { joined.into() });
+                };
+                if joined.is_empty() {
+                    joined.reserve(self.arrived + self.body.size_hint().lower() as usize);
+                    joined.extend_from_slice(&first);
+                }
+                joined.extend_from_slice(&piece);
             }
-            Ok::<_, Error>(())
-        };
-        patiently(read).await??;
-        let bytes = if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() };
-        Ok((bytes, share))
+            Err(too_large())
+        })
+        .await
     }
 
-    /// A share for an upload that never holds more than `most` bytes.
-    pub fn share(&self, most: usize) -> Share<'_> {
-        Share { uploads: self, arrived: 0, counted: 0, most }
+    /// Cuts a body of any length into parts of `size`, of which the caller never holds more than
+    /// `most` bytes. The last may be shorter.
+    pub fn parts(&mut self, size: usize, most: usize) -> impl Stream<Item = Result<Bytes, Error>> {
+        stream::try_unfold((self, Bytes::new()), move |(upload, mut rest)| async move {
+            let part = patiently(upload.fill(&mut rest, size, most)).await?;
+            Ok((!part.is_empty()).then_some((part, (upload, rest))))
+        })
     }
-}
 
-/// One upload's memory. Only what has arrived counts, so one that stalls early takes no room.
-pub struct Share<'a> {
-    uploads: &'a Uploads,
-    arrived: usize,
-    counted: usize,
-    most: usize,
-}
-
-impl Share<'_> {
-    fn grow(&mut self, bytes: usize) -> Result<(), Error> {
-        self.arrived = self.most.min(self.arrived + bytes);
-        if self.arrived > SMALL_BYTES {
-            let more = self.uploads.0.try_acquire_many((self.arrived - self.counted) as u32);
-            let full =
-                || format!("uploads under way take this gateway's {} MiB", TOTAL_BYTES >> 20);
-            more.map_err(|_| Error::refused(full(), Duration::ZERO))?.forget();
-            self.counted = self.arrived;
+    /// Takes `size` bytes from `rest` and then from the body, and leaves any surplus in `rest`.
+    async fn fill(&mut self, rest: &mut Bytes, size: usize, most: usize) -> Result<Bytes, Error> {
+        let mut part = Vec::with_capacity(size);
+        while part.len() < size {
+            if rest.is_empty() {
+                let Some(piece) = self.next_piece(most).await? else { break };
+                *rest = piece;
+            }
+            part.extend_from_slice(&rest.split_to(rest.len().min(size - part.len())));
         }
-        Ok(())
+        Ok(part.into())
     }
-}
 
-impl Drop for Share<'_> {
-    fn drop(&mut self) {
-        self.uploads.0.add_permits(self.counted);
+    /// Counts at most `most` bytes in all.
+    async fn next_piece(&mut self, most: usize) -> Result<Option<Bytes>, Error> {
+        if self.body.is_end_stream() {
+            return Ok(None);
+        }
+        let since = Instant::now() - self.waited;
+        let frame = self.charge.connection().receiving(since, self.body.frame()).await;
+        let Some(frame) = frame else { return Ok(None) };
+        let piece = frame.map_err(unreadable)?.into_data().unwrap_or_default();
+        let steps = self.arrived / SMALL_BYTES;
+        self.arrived += piece.len();
+        let is_progress = self.arrived / SMALL_BYTES > steps;
+        self.waited = if is_progress { Duration::ZERO } else { since.elapsed() };
+        if self.arrived > SMALL_BYTES {
+            self.charge.raise_to(self.arrived.min(most))?;
+        }
+        Ok(Some(piece))
     }
 }
 
@@ -106,42 +113,11 @@ pub fn check_codings(headers: &HeaderMap) -> Result<(), Error> {
     Ok(())
 }
 
-/// Cuts a body of any length into parts of `size`. The last may be shorter.
-pub fn parts(
-    body: Incoming,
-    size: usize,
-    share: &mut Share<'_>,
-) -> impl Stream<Item = Result<Bytes, Error>> {
-    stream::try_unfold((body, Bytes::new(), share), move |(mut body, mut rest, share)| async move {
-        let part = patiently(fill(&mut body, &mut rest, size, share)).await??;
-        Ok((!part.is_empty()).then_some((part, (body, rest, share))))
-    })
-}
-
-/// Takes `size` bytes from `rest` and then from `body`, and leaves any surplus in `rest`.
-async fn fill(
-    body: &mut Incoming,
-    rest: &mut Bytes,
-    size: usize,
-    share: &mut Share<'_>,
-) -> Result<Bytes, Error> {
-    let mut part = Vec::with_capacity(size);
-    while part.len() < size {
-        if rest.is_empty() {
-            let Some(frame) = body.frame().await else { break };
-            *rest = frame.map_err(unreadable)?.into_data().unwrap_or_default();
-            share.grow(rest.len())?;
-        }
-        part.extend_from_slice(&rest.split_to(rest.len().min(size - part.len())));
-    }
-    Ok(part.into())
-}
-
-async fn patiently<T>(reading: impl Future<Output = T>) -> Result<T, Error> {
+async fn patiently<T>(reading: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
     tokio::time::timeout(TIMEOUT, reading).await.map_err(|_| {
         let cause = format!("the body took over {TIMEOUT:?}");
         Error::new(StatusCode::REQUEST_TIMEOUT, "too_slow", cause)
-    })
+    })?
 }
 
 fn unreadable(error: impl std::fmt::Display) -> Error {

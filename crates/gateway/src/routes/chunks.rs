@@ -5,9 +5,9 @@ use super::conditions::{etag, unchanged};
 use crate::auth::Granted;
 use crate::error::Error;
 use crate::reply::Reply;
+use crate::upload::Upload;
 use crate::{Gateway, reply};
 use hyper::StatusCode;
-use hyper::body::Incoming;
 use hyper::header::{CACHE_CONTROL, ETAG, HeaderValue, X_CONTENT_TYPE_OPTIONS};
 use hyper::http::request::Parts;
 use selvedge_live::PeerHandle;
@@ -17,14 +17,10 @@ use selvedge_types::{Bytes, Hash, MAX_CHUNK_BYTES, PinId};
 
 pub const OCTETS: &str = "application/octet-stream";
 
-pub async fn put(gateway: &Gateway, granted: Granted, pin: PinId, body: Incoming) -> Answer {
+pub async fn put(gateway: &Gateway, granted: Granted, pin: PinId, mut body: Upload) -> Answer {
     granted.require(Access::Write)?;
-    let (bytes, _counted) = gateway.uploads.read(body, "a chunk", MAX_CHUNK_BYTES).await?;
-    Ok(created(store(&gateway.peer, pin, bytes).await?))
-}
-
-pub async fn store(peer: &PeerHandle, pin: PinId, bytes: Bytes) -> Result<Hash, Error> {
-    Ok(peer.execute(Operation::put(bytes, pin)).await?.into_hash()?)
+    let bytes = body.read("a chunk", MAX_CHUNK_BYTES).await?;
+    Ok(created(gateway.peer.execute(Operation::put(bytes, pin)).await?.into_hash()?))
 }
 
 pub fn created(hash: Hash) -> Reply {

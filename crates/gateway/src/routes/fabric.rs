@@ -3,8 +3,8 @@
 use super::{Answer, placement};
 use crate::auth::Granted;
 use crate::error::Error;
+use crate::upload::Upload;
 use crate::{Gateway, reply};
-use hyper::body::Incoming;
 use hyper::http::request::Parts;
 use selvedge_role::listing::{self, Selection};
 use selvedge_types::net::Access;
@@ -78,9 +78,9 @@ struct Declaration {
     count: u32,
 }
 
-pub async fn declare(gateway: &Gateway, granted: Granted, kind: &str, body: Incoming) -> Answer {
+pub async fn declare(gateway: &Gateway, granted: Granted, kind: &str, mut body: Upload) -> Answer {
     granted.require(Access::Admin)?;
-    let (body, _) = gateway.uploads.read(body, "a declaration", 1024).await?;
+    let body = body.read("a declaration", 1024).await?;
     let Declaration { count } = serde_json::from_slice(&body).map_err(Error::invalid)?;
     give(gateway, Order::DeclareRoles { kind: kind.into(), count }).await
 }

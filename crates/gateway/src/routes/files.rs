@@ -1,32 +1,59 @@
 //! Whole files, streamed to and from their chunk lists.
 
 use super::Answer;
-use super::chunks::{OCTETS, Read, created, fetch, found, immutable, store};
+use super::chunks::{OCTETS, Read, created, fetch, found, immutable};
 use super::conditions::{etag, unchanged};
 use crate::auth::Granted;
 use crate::error::Error;
-use crate::{Gateway, reply, upload};
+use crate::upload::Upload;
+use crate::{Gateway, reply};
 use futures_util::TryStreamExt;
 use http_body_util::{BodyExt, Either, StreamBody};
 use http_range_header::{RangeUnsatisfiableError, parse_range_header};
-use hyper::body::{Frame, Incoming};
+use hyper::body::Frame;
 use hyper::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, HeaderValue, IF_RANGE, RANGE};
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 use selvedge_types::file::{self, ChunkList, PART_BYTES};
 use selvedge_types::net::Access;
+use selvedge_types::operation::{Failure, Operation};
 use selvedge_types::{Bytes, Hash, PinId};
 use std::ops::Range;
+use std::time::Duration;
+use tokio::sync::mpsc;
 
 /// How many of a file's parts are under way at once.
 const WINDOW: usize = 8;
+/// How long a refused upload waits to hear whether its other parts were refused too.
+const STRAGGLERS: Duration = Duration::from_secs(1);
 
-pub async fn put(gateway: &Gateway, granted: Granted, pin: PinId, body: Incoming) -> Answer {
+pub async fn put(gateway: &Gateway, granted: Granted, pin: PinId, mut body: Upload) -> Answer {
     granted.require(Access::Write)?;
-    let mut share = gateway.uploads.share((WINDOW + 2) * PART_BYTES);
-    let parts = upload::parts(body, PART_BYTES, &mut share);
-    let stored = file::write(parts, WINDOW, |part| store(&gateway.peer, pin, part), drop).await?;
-    Ok(created(stored.hash))
+    // Each part has a sender until it ends, and uses it unless it was refused.
+    let (tell, mut told) = mpsc::channel(1);
+    let store = move |part| {
+        let (tell, storing) = (tell.clone(), gateway.peer.execute(Operation::put(part, pin)));
+        let watched = tokio::spawn(async move {
+            let outcome = storing.await;
+            if !matches!(outcome, Err(Failure::Refused { .. })) {
+                let _ = tell.try_send(());
+            }
+            outcome
+        });
+        async move {
+            let outcome = watched.await.map_err(|error| Failure::Unknown(error.to_string()))?;
+            Ok::<_, Error>(outcome?.into_hash()?)
+        }
+    };
+    let parts = body.parts(PART_BYTES, (WINDOW + 2) * PART_BYTES);
+    match file::write(parts, WINDOW, store, drop).await {
+        Ok(stored) => Ok(created(stored.hash)),
+        Err(error) if !error.is_refusal() => Err(error),
+        Err(refusal) => Err(match tokio::time::timeout(STRAGGLERS, told.recv()).await {
+            Ok(None) => refusal,
+            _ => refusal.after("some parts of the file may be stored"),
+        }),
+    }
 }
 
 pub async fn get(gateway: &Gateway, head: &Parts, hash: Hash, read: Read) -> Answer {

@@ -11,9 +11,10 @@ mod placement;
 mod roles;
 
 use crate::auth::Granted;
-use crate::connections::Connection;
+use crate::connections::{Asked, Connection};
 use crate::error::Error;
 use crate::reply::{self, Reply};
+use crate::upload::Upload;
 use crate::{Gateway, public};
 use hyper::body::Incoming;
 use hyper::header::AUTHORIZATION;
@@ -41,11 +42,17 @@ pub async fn answer(gateway: &Gateway, on: &Arc<Connection>, request: Request<In
     let segments = &segments[..count];
     let is_public = gateway.has_public_reads && public::covers(&head.method, segments);
     let is_anonymous = is_public && !head.headers.contains_key(AUTHORIZATION);
+    let body = Upload::new(body, gateway.connections.charge_upload(on));
     let answer = match is_anonymous {
         true => route_anonymous(gateway, &head, segments, &mut label).await,
         false => route(gateway, &head, segments, body, &mut label).await,
     };
-    let charge = |bytes| gateway.connections.charge(on, bytes, is_anonymous);
+    let asked = match head.method.is_safe() {
+        _ if is_anonymous => Asked::Anonymously,
+        true => Asked::ToRead,
+        false => Asked::ToChange,
+    };
+    let charge = |bytes| gateway.connections.charge_reply(on, bytes, asked);
     let mut reply = reply::charged(answer.unwrap_or_else(Error::into_reply), charge);
     if is_public {
         public::share(&mut reply);
@@ -79,7 +86,7 @@ async fn route(
     gateway: &Gateway,
     head: &Parts,
     segments: &[&str],
-    body: Incoming,
+    body: Upload,
     label: &mut &'static str,
 ) -> Answer {
     // Names the route for the metrics, and checks the method.

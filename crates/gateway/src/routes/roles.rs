@@ -3,8 +3,8 @@
 use super::Answer;
 use crate::auth::Granted;
 use crate::error::Error;
+use crate::upload::Upload;
 use crate::{Gateway, reply};
-use hyper::body::Incoming;
 use hyper::header::HeaderName;
 use hyper::http::request::Parts;
 use selvedge_role::Control;
@@ -20,7 +20,7 @@ pub async fn call(
     head: &Parts,
     role: RoleId,
     method: &str,
-    body: Incoming,
+    mut body: Upload,
 ) -> Answer {
     if Control::named(method).is_some() {
         granted.require(Access::Admin)?;
@@ -33,7 +33,7 @@ pub async fn call(
         may_write?;
     }
     let key = idempotency_key(head)?;
-    let (args, _counted) = gateway.uploads.read(body, "an argument", MAX_MESSAGE_BYTES).await?;
+    let args = body.read("an argument", MAX_MESSAGE_BYTES).await?;
     let invocation = Invocation { role, method: method.into(), args };
     let operation =
         if is_query { Operation::Query(invocation) } else { Operation::Call { invocation, key } };

@@ -98,3 +98,71 @@ async fn idle_connections_to_a_peers_own_port_keep_no_client_out() {
     let last = idle[63].try_read(&mut [0]);
     assert_eq!(last.unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
 }
+
+/// Sends the start of an upload, and then, if it `trickles`, a byte now and then.
+async fn stall(fabric: &Fabric, path: &str, sent: usize, trickles: bool) {
+    let length = format!("content-length: {}\r\n\r\n", sent + 10_000);
+    let mut stream = begin(fabric, &format!("POST {path}"), &length).await;
+    stream.write_all(&vec![0; sent]).await.unwrap();
+    tokio::spawn(async move {
+        while !trickles || stream.write_all(b"x").await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    });
+}
+
+#[tokio::test]
+async fn stalled_uploads_give_up_their_room() {
+    let mut fabric = Fabric::start().await;
+    for (path, trickles) in [("/v1/chunks", false), ("/v1/files", true)] {
+        let budgets = Budgets { upload_bytes: 1 << 20, ..Budgets::default() };
+        fabric.http = fabric.serve_within(budgets, None);
+        stall(&fabric, path, 1_000_000, trickles).await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let mut statuses = Vec::new();
+        while statuses.last() != Some(&201) {
+            assert!(statuses.len() < 40, "{path}: {statuses:?}");
+            statuses.push(fabric.ask("POST /v1/chunks", vec![1; 60_000]).await.status);
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn stalled_uploads_give_up_their_connections() {
+    let mut fabric = Fabric::start().await;
+    fabric.http = fabric.serve_within(Budgets { connections: 8, ..Budgets::default() }, None);
+    for _ in 0..8 {
+        stall(&fabric, "/v1/chunks", 3, true).await;
+    }
+    let asked = tokio::time::timeout(Duration::from_secs(25), fabric.ask("GET /healthz", ""));
+    assert_eq!(asked.await.unwrap().status, 200);
+}
+
+#[tokio::test]
+async fn a_head_has_a_limit() {
+    let (fabric, long) = (Fabric::start().await, format!("x: {}", "y".repeat(40_000)));
+    assert_eq!(fabric.send("GET /healthz", &[&long], "").await.status, 431);
+}
+
+#[tokio::test]
+async fn a_call_that_has_run_is_never_refused_for_the_size_of_its_reply() {
+    let mut fabric = Fabric::start().await;
+    let value = format!(r#"{{"value":"{}"}}"#, "x".repeat(200_000));
+    assert_eq!(fabric.ask("POST /v1/roles/list/0/append", value).await.status, 200);
+    for (reply_bytes, status) in [(150_000, 200), (1000, 504)] {
+        fabric.http = fabric.serve_within(Budgets { reply_bytes, ..Budgets::default() }, None);
+        assert_eq!(fabric.ask("POST /v1/roles/list/0/read", "").await.status, status);
+    }
+}
+
+#[tokio::test]
+async fn a_file_is_refused_only_if_none_of_it_was_stored() {
+    let mut fabric = Fabric::start().await;
+    for (upload_bytes, expected) in [(100_000, "503"), (3 << 19, "504")] {
+        fabric.http = fabric.serve_within(Budgets { upload_bytes, ..Budgets::default() }, None);
+        let mut stream = begin(&fabric, "POST /v1/files", "content-length: 9000000\r\n\r\n").await;
+        stream.write_all(&vec![1; upload_bytes + 1]).await.unwrap();
+        assert_eq!(status(&mut stream).await, expected);
+    }
+}

@@ -5,7 +5,9 @@ use crate::operation::{Failure, Operation, Outcome};
 use crate::{Bytes, Duration, Hash};
 use alloc::boxed::Box;
 use core::ops::Range;
+use core::pin::pin;
 use core::task::{Poll, ready};
+use futures_util::future::{Either, maybe_done, select};
 use futures_util::stream::{self, FuturesOrdered, Stream, StreamExt, TryStreamExt};
 
 /// The most parts that a client has under way, which bounds the memory that a transfer takes.
@@ -13,35 +15,38 @@ pub const WINDOW: usize = 64;
 /// How many are under way at first, or a quarter of a smaller window. The router's windows decide how fast they move.
 pub const FIRST_WINDOW: usize = 8;
 
-/// A chunk that has failed so often ends the transfer. Each try is itself retried for a while.
+/// A chunk that has failed so often ends the transfer.
 const TRIES: usize = 3;
+/// No try begins later than this. One that fails later has been retried by the router meanwhile.
+const EARLY: Duration = Duration::from_secs(2);
 
-/// Starts a read or write of one chunk at once, and tries it again if it fails. Both can be
-/// repeated safely, and a long transfer should outlast a short outage.
+/// Starts a read or write of one chunk at once, and tries it again if it fails early, so that a
+/// moment's overload does not end a long transfer. Both can be repeated safely.
 pub fn persist<Ended: Future<Output = Outcome>, Slept: Future<Output = ()>>(
     operation: Operation,
     execute: impl Fn(Operation) -> Ended,
     sleep: impl Fn(Duration) -> Slept,
 ) -> impl Future<Output = Outcome> {
-    let first = execute(operation.clone());
+    let mut first = Some(execute(operation.clone()));
     async move {
-        let mut outcome = first.await;
-        for _ in 1..TRIES {
-            match &outcome {
-                Err(Failure::Refused { retry_after, .. }) => sleep(*retry_after).await,
-                Err(Failure::Unknown(_)) => {}
-                _ => break,
-            }
-            outcome = match (outcome, execute(operation.clone()).await) {
-                // A refusal says nothing about the tries before it.
-                (unknown @ Err(Failure::Unknown(_)), Err(Failure::Refused { retry_after, .. })) => {
-                    sleep(retry_after).await;
-                    unknown
-                }
-                (_, next) => next,
+        let (mut early, mut unknown, mut tries) = (pin!(maybe_done(sleep(EARLY))), None, 0);
+        loop {
+            let ended = pin!(first.take().unwrap_or_else(|| execute(operation.clone())));
+            tries += 1;
+            let (outcome, may_retry) = match select(ended, early.as_mut()).await {
+                Either::Left((outcome, _)) => (outcome, tries < TRIES),
+                Either::Right(((), ended)) => (ended.await, false),
             };
+            match outcome {
+                Err(Failure::Refused { retry_after, .. }) if may_retry && retry_after < EARLY => {
+                    select(pin!(sleep(retry_after)), early.as_mut()).await;
+                }
+                Err(Failure::Unknown(_)) if may_retry => unknown = Some(outcome),
+                // A refusal says nothing about the tries before it.
+                Err(Failure::Refused { .. }) => return unknown.unwrap_or(outcome),
+                _ => return outcome,
+            }
         }
-        outcome
     }
 }
 
@@ -128,6 +133,24 @@ mod tests {
     use super::*;
     use core::{cell::RefCell, future::ready};
     use futures_util::FutureExt;
+
+    #[test]
+    fn a_chunk_that_the_router_has_given_up_is_not_tried_again() {
+        let tries = RefCell::new(0);
+        let execute = |_| {
+            *tries.borrow_mut() += 1;
+            // Every sleep ends before this does.
+            let mut is_due = false;
+            core::future::poll_fn(move |_| match core::mem::replace(&mut is_due, true) {
+                true => Poll::Ready(Err(Failure::Unknown("silence".into()))),
+                false => Poll::Pending,
+            })
+        };
+        let mut read = pin!(persist(Operation::Get(Hash::of(b"")), execute, |_| ready(())));
+        let outcome = (0..2 * TRIES).find_map(|_| read.as_mut().now_or_never());
+        assert!(matches!(outcome, Some(Err(Failure::Unknown(_)))));
+        assert_eq!(*tries.borrow(), 1);
+    }
 
     #[test]
     fn a_write_that_may_have_been_done_does_not_end_as_refused() {
