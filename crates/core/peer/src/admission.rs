@@ -51,7 +51,8 @@ pub struct AdmissionTuning {
     pub longest_wait: Duration,
     /// The wait that the threshold then steers for. It keeps the processor busy between bursts.
     pub target_wait: Duration,
-    /// No chunk is read for a link on which this much waits to be sent.
+    /// No chunk is read for a link on which this much waits to be sent. At twice that, nothing
+    /// else that may have a large answer is done for it either.
     pub link_bytes: usize,
 }
 
@@ -101,6 +102,11 @@ impl Admission {
         (ALL - self.share) as u16
     }
 
+    /// Whether a link with so many `unsent` bytes must be given no answer that may be large.
+    pub fn is_clogged(&self, unsent: usize) -> bool {
+        unsent / 2 > self.tuning.link_bytes
+    }
+
     pub fn admits(&self, kind: &RequestKind, priority: u16, unsent: usize) -> bool {
         match kind {
             RequestKind::Get(_) | RequestKind::GetCached { .. } | RequestKind::Confirm(_)
@@ -108,9 +114,19 @@ impl Admission {
             {
                 false
             }
+            RequestKind::Call { .. }
+            | RequestKind::Gather { .. }
+            | RequestKind::QueryReplica { .. }
+            | RequestKind::Query { .. }
+            | RequestKind::Inspect(_)
+                if self.is_clogged(unsent) =>
+            {
+                false
+            }
             RequestKind::Get(_)
             | RequestKind::GetCached { .. }
             | RequestKind::Confirm(_)
+            | RequestKind::ConfirmView
             | RequestKind::Put { .. }
             | RequestKind::Call { .. }
             | RequestKind::Gather { .. }

@@ -180,6 +180,7 @@ impl DataPlane {
             | RequestKind::SetAside(_)
             | RequestKind::Gather { .. }
             | RequestKind::Ping
+            | RequestKind::ConfirmView
             | RequestKind::Inspect(_) => {
                 return;
             }

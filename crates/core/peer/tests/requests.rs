@@ -63,3 +63,21 @@ fn no_chunk_is_read_for_a_full_link() {
     assert!(matches!(answer_to(&get, 100 << 20), Response::Refused(Refusal::Busy { .. })));
     assert_eq!(answer_to(&get, 0), Response::Refused(Refusal::CatchingUp));
 }
+
+#[test]
+fn nothing_with_a_large_answer_is_done_for_a_full_link() {
+    let role = RoleId::new("list", 0).unwrap();
+    let read = || operation::Invocation { role: role.clone(), method: "m".into(), args: "".into() };
+    for kind in [
+        RequestKind::Query { invocation: read(), round_trips: Default::default() },
+        RequestKind::QueryReplica { invocation: read(), ahead: None },
+        RequestKind::Gather { invocation: read(), id: None },
+        RequestKind::Inspect(operation::Topic::Status),
+    ] {
+        let is_busy = |unsent| {
+            let answer = answer_to(&request(kind.clone()), unsent);
+            matches!(answer, Response::Refused(Refusal::Busy { .. }))
+        };
+        assert_eq!([is_busy(30 << 20), is_busy(50 << 20)], [false, true], "{kind:?}");
+    }
+}

@@ -7,7 +7,7 @@ use selvedge_net::{Delivery, Notice, Paths};
 use selvedge_types::net::{
     Access, Endpoint, Frame, LinkEvent, Protocol, Sender, SocketAddr, WireError,
 };
-use selvedge_types::operation::{Failure, Operation};
+use selvedge_types::operation::Operation;
 use selvedge_types::{Cx, Duration, Event, Now, OpId, Outputs, Probe, Rng, SmolStr, Time};
 use selvedge_view::{Followed, Follower, View, Views};
 
@@ -189,12 +189,6 @@ impl Core {
         }
         self.take_views(cx);
         while let Some(outcome) = self.router.poll() {
-            // This comes from the view alone, and an idle client would keep that one for ever.
-            if matches!(outcome.1, Err(Failure::NoSuchKind(_)))
-                && let Some(peer) = self.router.nearby_peer(cx)
-            {
-                self.follower.ask(cx, peer);
-            }
             cx.out.outcomes.push(outcome);
         }
     }

@@ -29,6 +29,11 @@ const WORRY_INTERVAL: Duration = Duration::from_millis(250);
 /// The most that writes which have had their outcomes may hold, to send their last copies.
 const LINGERING_BYTES: usize = 64 << 20;
 
+/// The most that queries may hold of results that wait for their witnesses.
+const RESULT_BYTES: usize = 128 << 20;
+/// A result up to this size is not counted, so that large ones never keep it out.
+const SMALL_RESULT_BYTES: usize = 4 << 10;
+
 /// What a router has done since it started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counters {
@@ -58,6 +63,7 @@ pub struct Router {
     ops: Table<u64, Box<Op>>,
     bytes: usize,
     lingering_bytes: usize,
+    result_bytes: usize,
     moving: Vec<(OpId, Time)>,
     flows: Flows,
     /// How many of the operations have had to wait for an overloaded peer.
@@ -92,6 +98,7 @@ impl Router {
             ops: Table::default(),
             bytes: 0,
             lingering_bytes: 0,
+            result_bytes: 0,
             moving: Vec::new(),
             flows: Flows::new(tuning.unit),
             queued_for_peers: 0,
@@ -178,7 +185,8 @@ impl Router {
         }
 
         let (caller, wake, reservations) = (Some(op), Time::NEVER, Reservations::default());
-        let mut op = Box::new(Op { caller, reservations, wake, bytes, task, contacts });
+        let mut op =
+            Box::new(Op { caller, reservations, wake, bytes, result_bytes: 0, task, contacts });
         self.flows.recount(&mut op.reservations, op.task.reservations(cx.probe, false));
         self.ops.insert(id, op);
         self.step(cx, id, Task::drive);
@@ -287,8 +295,24 @@ impl Router {
                 answer.response,
             );
         }
+        let result_bytes = answer.response.result_bytes();
         self.step(cx, id, |task, run| task.hear(run, peer, sender.peer.is_some(), answer, body));
+        if result_bytes > SMALL_RESULT_BYTES {
+            self.count_result(cx, id, result_bytes);
+        }
         self.serve_queues(cx);
+    }
+
+    /// Counts a result that a query keeps, and refuses the query if there is no room for it.
+    fn count_result(&mut self, cx: &mut Cx, id: u64, bytes: usize) {
+        let query = self.ops.get_mut(&id).filter(|op| matches!(op.task, Task::Query(_)));
+        let Some(op) = query.filter(|op| op.result_bytes < bytes) else { return };
+        self.result_bytes += bytes - core::mem::replace(&mut op.result_bytes, bytes);
+        if self.result_bytes > RESULT_BYTES {
+            let cause = "the caller has too many large results waiting for their witnesses".into();
+            let retry_after = Duration::from_millis(100);
+            self.finish(cx, id, Err(Failure::Refused { cause, retry_after }));
+        }
     }
 
     /// Gives a pass to the operations that there is room for now.
@@ -486,6 +510,7 @@ impl Router {
     fn finish(&mut self, cx: &mut Cx, id: u64, outcome: Outcome) {
         if let Some(mut op) = self.ops.remove(&id) {
             self.bytes -= op.bytes;
+            self.result_bytes -= op.result_bytes;
             if outcome.is_ok() {
                 self.retry_budget.give_back(op.contacts.taken);
             }

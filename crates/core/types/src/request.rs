@@ -196,6 +196,8 @@ pub enum RequestKind {
     /// For any peer, which passes it on with others for the role: `Gathered`, or what the owner
     /// says in place of a reply. Without an id it is a query.
     Gather { invocation: Invocation, id: Option<CallId> },
+    /// For any peer: `Current`, once a majority has confirmed its view.
+    ConfirmView,
 }
 
 impl RequestKind {
@@ -285,6 +287,24 @@ pub enum Response {
     Left,
     /// As `Reply`, from a gatherer, with whether the role's holders still need one.
     Gathered { generation: Generation, result: Result<Bytes, RoleError>, is_hot: bool },
+    /// No view after the answer's epoch was decided before the request arrived.
+    Current,
+}
+
+impl Response {
+    /// About the size of the method's result or error that it carries, if it carries one.
+    pub fn result_bytes(&self) -> usize {
+        match self {
+            Response::Reply { result, .. }
+            | Response::Reading { result, .. }
+            | Response::Gathered { result, .. }
+            | Response::Progress { result: Some(result), .. } => match result {
+                Ok(value) => value.len(),
+                Err(error) => alloc::format!("{error}").len(),
+            },
+            _ => 0,
+        }
+    }
 }
 
 /// What the sender of a chunk says of its site's cache.

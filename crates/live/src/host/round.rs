@@ -106,7 +106,9 @@ impl EventLoop {
                 Arrival::Frame { from, access, frame } => {
                     let (unsent, quality) = (host.links.unsent(from), host.links.quality(from));
                     let pressure = Pressure { arrived, unsent, quality };
-                    host.handle(Input::Frame { from, access, frame, pressure })
+                    host.handle(Input::Frame { from, access, frame, pressure });
+                    // The next frame's pressure must count these. None leaves before the flush.
+                    host.out.sends.drain(..).for_each(|outgoing| host.links.send(outgoing));
                 }
                 Arrival::Link { to, event } => host.handle(Input::Link { to, event }),
                 Arrival::Rejected { to, cause } => tracing::warn!(%to, cause, "a link was refused"),

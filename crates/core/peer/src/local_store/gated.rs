@@ -23,6 +23,10 @@ impl Gated {
         Gated { lsn, outgoing, only_in: None, event: None }
     }
 
+    pub(super) fn size(&self) -> usize {
+        self.outgoing.frame.size()
+    }
+
     pub(super) fn release(self, cx: &mut Cx) {
         if let Some(event) = self.event {
             cx.emit(*event);

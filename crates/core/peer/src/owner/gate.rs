@@ -26,6 +26,8 @@ pub struct Gate {
     pub recorded: Time,
     /// Answers, each with the index that must commit first.
     answers: VecDeque<(u64, Caller, Response)>,
+    /// The size of their results.
+    pub result_bytes: usize,
     /// Replies for replicas to pass on, once this peer has their records on disk.
     direct_replies: VecDeque<(PeerId, DirectReply)>,
     /// A place, and when it was sent, to measure round trips by.
@@ -120,6 +122,7 @@ impl Gate {
         } else {
             let is_in_order = self.answers.back().is_none_or(|(earlier, ..)| *earlier <= index);
             assert!(is_in_order, "an answer for record {index} would wait behind a later one");
+            self.result_bytes += response.result_bytes();
             self.answers.push_back((index, caller, response));
         }
     }
@@ -128,6 +131,7 @@ impl Gate {
         while let Some((_, caller, response)) =
             self.answers.pop_front_if(|(index, ..)| *index <= self.commit)
         {
+            self.result_bytes -= response.result_bytes();
             caller.answer(cx, self.epoch, response);
         }
     }

@@ -18,6 +18,8 @@ const TIMER_RECHECK: Duration = Duration::from_secs(10);
 const UNCOMMITTED_PAGES: u64 = 16;
 /// How long a timer is put off if its role can't grow.
 const GROWTH_RETRY: Duration = Duration::from_secs(1);
+/// The most that results may take while they wait for a commit.
+const WAITING_RESULT_BYTES: usize = 16 << 20;
 const TIMERS_PER_TICK: usize = 64;
 /// A replica is asked to hand over a reply only if that saves at least this much.
 const WORTH_A_MESSAGE: Duration = Duration::from_millis(4);
@@ -149,7 +151,10 @@ impl Activation {
             Some(Refusal::NoQuorum)
         } else if writes && store.refuses_records() {
             Some(Refusal::Disk)
-        } else if waiting >= store.tuning.waiting_calls || writes && self.is_backlogged(store) {
+        } else if waiting >= store.tuning.waiting_calls
+            || self.gate.result_bytes > WAITING_RESULT_BYTES
+            || writes && self.is_backlogged(store)
+        {
             Some(Refusal::Busy { retry_after_ms: 100 })
         } else {
             None

@@ -22,6 +22,7 @@ impl PeerState {
             RequestKind::Confirm(hash) => !store.holds(hash) && !cx.bug("absent-on-old-proof"),
             RequestKind::Put { pin, .. } => !store.view.knows_pin(*pin),
             RequestKind::Order(order) => orders::rests_on_view(&store.view, order),
+            RequestKind::ConfirmView => true,
             _ => false,
         };
         if !rests_on_view {

@@ -102,6 +102,9 @@ impl PeerState {
                 }
             },
             Protocol::Path => self.on_path_message(cx, arrival, envelope.message()?)?,
+            // Its sender asks again, once it has taken the views that it was sent.
+            Protocol::Follow
+                if arrival.access != Access::Peer && self.admission.is_clogged(arrival.unsent) => {}
             Protocol::Follow | Protocol::Membership | Protocol::Detector => {
                 if arrival.access != Access::Peer {
                     self.paths.brief(cx, from, sender.view == ViewVersion(0));
@@ -213,6 +216,11 @@ impl PeerState {
                 return Taken::Yes;
             }
             (_, None) => Refusal::CatchingUp,
+            // It has been held back until the view was confirmed.
+            (RequestKind::ConfirmView, Some(data_plane)) => {
+                caller.answer(cx, data_plane.store.view.version(), Response::Current);
+                return Taken::Yes;
+            }
             // An old view may still be as an order wants, though the caller has changed it since.
             // A loss is declared when views are stuck, so that order waits for none.
             (RequestKind::Order(order), Some(data_plane))
@@ -286,8 +294,17 @@ impl PeerState {
     }
 
     pub(super) fn unpark(&mut self, cx: &mut Cx) {
-        for arrival in self.parking.take_all() {
-            self.on_arrival(cx, arrival);
+        let arrivals = self.parking.take_all();
+        self.on_arrivals(cx, arrivals);
+    }
+
+    /// Takes several frames in one step. No link has the answers yet, so they are counted here.
+    pub(super) fn on_arrivals(&mut self, cx: &mut Cx, arrivals: impl IntoIterator<Item = Arrival>) {
+        let mut answered = 0;
+        for arrival in arrivals {
+            let first = cx.out.sends.len();
+            self.on_arrival(cx, Arrival { unsent: arrival.unsent + answered, ..arrival });
+            answered += cx.out.sends[first..].iter().map(|it| it.frame.size()).sum::<usize>();
         }
     }
 }
@@ -348,6 +365,7 @@ fn access_needed(kind: &RequestKind) -> Access {
         | RequestKind::Progress { .. }
         | RequestKind::Witness(_)
         | RequestKind::Inspect(_)
+        | RequestKind::ConfirmView
         | RequestKind::Ping => Access::Read,
     }
 }

@@ -49,21 +49,17 @@ impl PeerState {
             };
             let looped: Vec<_> = cx.out.sends.extract_if(checked.., is_own).collect();
             checked = cx.out.sends.len();
-            for send in looped {
-                busy = true;
-                let until = cx.now + self.tuning.data_plane.timeout;
-                self.on_arrival(
-                    cx,
-                    Arrival {
-                        from: own,
-                        link: own,
-                        access: Access::Peer,
-                        frame: send.frame,
-                        until,
-                        unsent: 0,
-                    },
-                );
-            }
+            busy |= !looped.is_empty();
+            let until = cx.now + self.tuning.data_plane.timeout;
+            let arrival = |Outgoing { frame, .. }| Arrival {
+                from: own,
+                link: own,
+                access: Access::Peer,
+                frame,
+                until,
+                unsent: 0,
+            };
+            self.on_arrivals(cx, looped.into_iter().map(arrival));
             if !busy {
                 return any;
             }

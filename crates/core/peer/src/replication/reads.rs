@@ -57,7 +57,9 @@ pub fn on_inquiry(
         cx.mark("replica-pulls-for-reader");
         pulls.start_on_hint(cx, store, role, peer, goal);
     }
-    let result = query.filter(|_| is_firm).and_then(|query| run(cx, store, registry, query));
+    let result = query
+        .filter(|_| is_firm && store.has_room_for_result())
+        .and_then(|query| run(cx, store, registry, query));
     let lsn = match store.replicas.get(role) {
         Some(replica) if !cx.bug("replica-reads-before-sync") => replica.lsn,
         _ => Lsn::default(),

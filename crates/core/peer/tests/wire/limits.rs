@@ -150,3 +150,36 @@ fn uploads_that_were_refused_for_lack_of_room_make_room() {
     assert!((50..100).contains(&going.len()), "{} arrived whole", going.len());
     assert!(is_received(101, 0));
 }
+
+#[test]
+fn a_kind_that_nobody_runs_is_denied_once_the_view_is_confirmed() {
+    let (mut fabric, role) = (running(), RoleId::new("other", 0).unwrap());
+    let op = fabric.submit(operation::Operation::Query(Invocation { role, ..list("read", "{}") }));
+    assert_eq!(fabric.outcome(op), None);
+    fabric.wait(2);
+    assert_eq!(fabric.outcome(op), Some(&Err(operation::Failure::NoSuchKind("other".into()))));
+}
+
+#[test]
+fn results_that_wait_for_a_commit_have_a_budget() {
+    let mut fabric = running();
+    let invocation = list("append", &format!(r#"{{"value":"{}"}}"#, "x".repeat(1_000_000)));
+    fabric.submit(operation::Operation::Call { invocation, key: None });
+    fabric.wait(2);
+    let (invocation, id) = (list("append", r#"{"value":1}"#), CallId::Key("k".into()));
+    let write = request(RequestKind::Call { invocation, id, round_trips: Default::default() }, 0);
+    let (invocation, round_trips) = (list("read", r#"{"from":0}"#), Default::default());
+    let read = request(RequestKind::Query { invocation, round_trips }, 0);
+    let mut busy = 0;
+    for node in 0..PEERS {
+        for frame in [&write].into_iter().chain([&read; 50]) {
+            let sends = fabric.receive(node, STRANGER, Access::Write, frame.clone()).sends;
+            let answers = sends.iter().filter(|it| it.to == STRANGER);
+            busy += answers
+                .map(|it| it.frame.open().unwrap().message::<Answer>().unwrap().response)
+                .filter(|it| matches!(it, Response::Refused(Refusal::Busy { .. })))
+                .count();
+        }
+    }
+    assert_eq!(busy, 50 - 17);
+}

@@ -1,8 +1,8 @@
 //! A peer's work for the callers that it gathers.
 //!
 //! A call is passed on once, under its caller's id, and whatever the owner says is passed back. So
-//! a refusal still means that the request changed nothing. Equal reads in one batch share a query,
-//! which begins after all of them have arrived.
+//! a refusal still means that the request changed nothing. An operation shares only work that began
+//! after it did: equal reads in one batch share a query, and a call is joined only by its own repeats.
 
 use super::choice::{batch_interval, count};
 use crate::health::{CUT_AFTER, Health};
@@ -30,6 +30,8 @@ const CALL_LIFE: Duration = Duration::from_secs(3);
 const BATCHES_PER_INTERVAL: u32 = 4;
 /// After so long without an answer, batches slow down and callers are told to be patient.
 const STALL: Duration = Duration::from_millis(250);
+/// The most that the copies of one result may take. Further callers ask again.
+const COPIES_BYTES: usize = 32 << 20;
 const BUSY: Response = Response::Refused(Refusal::Busy { retry_after_ms: 50 });
 
 /// A caller's request to a gatherer.
@@ -88,8 +90,8 @@ impl Known<'_> {
     }
 }
 
-/// A call or a read, whoever asks for it.
-type Work = (Invocation, Option<CallId>);
+/// One operation's call, by its caller and its number there, or a read, whoever asks for it.
+type Work = (Invocation, Option<(CallId, Endpoint, u64)>);
 
 #[derive(Clone, Debug, Default)]
 struct Role {
@@ -135,7 +137,7 @@ impl Gatherer {
                 Response::Coming { idle_ms: idle.as_millis().try_into().unwrap_or(u16::MAX) },
             );
         }
-        let work = (invocation, id);
+        let work = (invocation, id.map(|id| (id, from, op.number())));
         let running = match work.1 {
             Some(_) if role.owner == known.view.owner(&name) => {
                 role.sent.get(&work).and_then(|id| self.passed.get_mut(id))
@@ -225,7 +227,9 @@ impl Gatherer {
         let admitted = usize::from(u16::MAX - health.shed_below(cx.now, owner));
         let window = (WINDOW / count(view) * admitted).div_ceil(u16::MAX.into()).max(1);
         while let Some((_, work)) = role.calls.pop_front_if(|_| role.sent.len() < window) {
-            let ((key, op), (invocation, Some(id))) = (new_id(), work.clone()) else { continue };
+            let ((key, op), (invocation, Some((id, ..)))) = (new_id(), work.clone()) else {
+                continue;
+            };
             let kind = RequestKind::Call { invocation, id, round_trips: RoundTrips::new() };
             let request =
                 Request { epoch: view.version(), priority: u16::MAX, ..Request::new(op, kind) };
@@ -245,6 +249,8 @@ impl Gatherer {
             role.sent.remove(&work);
             role.unanswered = None;
         }
+        let most = COPIES_BYTES / response.result_bytes().max(1);
+        let unserved = if work.1.is_some() { Response::Deposed } else { BUSY };
         let response = match response {
             Response::Reply { generation, result } => {
                 let is_hot = !known.send_interval(cx.now, &work.0.role).is_zero();
@@ -253,7 +259,9 @@ impl Gatherer {
             refused @ Response::Refused(_) => refused,
             _ => Response::Deposed,
         };
-        callers.into_iter().for_each(|caller| caller.answer(cx, response.clone()));
+        for (rank, caller) in callers.into_iter().enumerate() {
+            caller.answer(cx, if rank < most { &response } else { &unserved }.clone());
+        }
     }
 
     /// A reader whose query has failed here learns why by asking for itself.

@@ -1,6 +1,6 @@
 //! Calling a role: the same id to whoever owns it, until one replies.
 
-use super::Run;
+use super::{Run, order::ask_anyone};
 use selvedge_types::operation::{Failure, Invocation, Outcome};
 use selvedge_types::request::{CallId, Refusal, RequestKind};
 use selvedge_types::{Bytes, PeerId, RoleId, SlotConfig};
@@ -55,7 +55,10 @@ pub(super) fn locate(
     let config = run.view.slot(role.slot(run.view.slot_count()));
     let Some(owner) = run.view.owner(role) else {
         if run.contacts.nothing_can_have_run() && !run.view.runs_kind(role.kind()) {
-            return Err(Failure::NoSuchKind(role.kind().into()));
+            if confirm_view(run) {
+                return Err(Failure::NoSuchKind(role.kind().into()));
+            }
+            return Ok(None);
         }
         run.blocked(Refusal::NoQuorum);
         return Ok(None);
@@ -63,4 +66,17 @@ pub(super) fn locate(
     let usable =
         run.has_quorum(&config) && (config.missing.is_empty() || run.blocked(Refusal::Incomplete));
     Ok(usable.then_some((owner, config)))
+}
+
+/// Whether the caller's view was the newest at some moment of this operation. If that is not
+/// known, asks a peer.
+fn confirm_view(run: &mut Run) -> bool {
+    match run.contacts.current {
+        Some(current) => current <= run.view.version() || run.blocked(Refusal::CatchingUp),
+        None => {
+            let (me, version) = (run.cx.sender.peer, run.view.version());
+            ask_anyone(run, me, run.id, version, RequestKind::ConfirmView);
+            false
+        }
+    }
 }

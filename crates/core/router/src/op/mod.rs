@@ -51,6 +51,8 @@ pub(crate) struct Op {
     /// The time of its live entry in the router's timers.
     pub wake: Time,
     pub bytes: usize,
+    /// The size of the largest result that it has been given and has yet to prove current.
+    pub result_bytes: usize,
     pub task: Task,
     pub contacts: Contacts,
 }
@@ -267,6 +269,10 @@ impl Task {
             }
             (task @ (Task::Call(_) | Task::Query(_)), Response::Coming { .. }) => {
                 task.role().inspect(|role| run.health.hot_roles.on_word(run.cx.now, role, true));
+            }
+            (Task::Call(_) | Task::Query(_), Response::Current) => {
+                run.contacts.current = Some(epoch);
+                run.retry_later(peer, op, Duration::ZERO);
             }
             (Task::Order(_), Response::Ordered) => {
                 *run.ordered = epoch.max(*run.ordered);

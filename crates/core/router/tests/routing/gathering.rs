@@ -87,14 +87,14 @@ fn a_call_is_passed_on_once_and_the_owners_word_is_passed_back() {
     assert!(
         matches!(&one.request.kind, RequestKind::Call { id: CallId::Key(key), .. } if key == "one")
     );
-    consign(&mut gatherer, 3, "a", Some("one"));
+    consign(&mut gatherer, 1, "a", Some("one"));
     gatherer.wait(100);
     gatherer.sent::<0>();
     gatherer.send_interval_ms = 40;
     gatherer.answer(&one, reply());
     let refused = Response::Refused(Refusal::Disk);
     gatherer.answer(&two, refused.clone());
-    assert_eq!(said(&mut gatherer), [(1, gathered(true)), (3, gathered(true)), (2, refused)]);
+    assert_eq!(said(&mut gatherer), [(1, gathered(true)), (1, gathered(true)), (2, refused)]);
     gatherer.wait(1000);
     assert_eq!(gatherer.router.deadline(), Time::NEVER);
 }
@@ -139,4 +139,38 @@ fn a_silent_gatherer_is_passed_over_with_the_same_call() {
     caller.wait(600);
     let [second] = caller.sent();
     assert!(second.to != first.to && second.request.kind == first.request.kind);
+}
+
+/// The owner's word may be older than the second operation. A series may have moved on since, or a
+/// suspended role been resumed.
+#[test]
+fn another_operation_with_the_same_key_gets_no_answer_that_was_given_before_it_began() {
+    let suspended = Response::Refused(Refusal::NeedsOperator("suspended".into()));
+    for (key, word) in [("selvedge-series:s:1", reply()), ("plain", suspended)] {
+        let mut gatherer = Caller::warm(30, 3, 1);
+        consign(&mut gatherer, 1, "a", Some(key));
+        gatherer.wait(0);
+        let [first] = gatherer.sent();
+        consign(&mut gatherer, 2, "a", Some(key));
+        gatherer.answer(&first, word);
+        assert!(matches!(said(&mut gatherer)[..], [(1, _)]));
+        gatherer.wait(100);
+        let [second] = gatherer.sent();
+        gatherer.answer(&second, reply());
+        assert_eq!(said(&mut gatherer), [(2, gathered(false))]);
+    }
+}
+
+#[test]
+fn a_large_result_is_copied_for_only_so_many_readers() {
+    let mut gatherer = Caller::warm(30, 3, 1);
+    (0..100).for_each(|op| consign(&mut gatherer, op, "a", None));
+    gatherer.wait(0);
+    let [query, witness] = gatherer.sent();
+    let result = Ok(vec![0; 1 << 20].into());
+    gatherer.answer(&query, Response::Reading { generation: GENERATION, result });
+    gatherer.answer(&witness, Response::Sealed(GENERATION));
+    let answers = said(&mut gatherer);
+    let busy = answers.iter().filter(|it| matches!(it.1, Response::Refused(Refusal::Busy { .. })));
+    assert_eq!((answers.len(), busy.count()), (100, 68));
 }

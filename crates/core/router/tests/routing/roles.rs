@@ -66,6 +66,8 @@ fn a_call_is_restamped_only_if_no_attempt_can_have_run() {
 fn a_call_without_a_quorum_or_a_kind_is_certainly_not_done() {
     let mut caller = Caller::new(3, 3, 1);
     caller.submit(Operation::Query(invocation("other")));
+    let [confirm] = caller.sent();
+    caller.answer(&confirm, Response::Current);
     assert_eq!(caller.outcome(), Some(Err(Failure::NoSuchKind("other".into()))));
     caller.mark_down(PeerId(0));
     caller.mark_down(PeerId(1));
@@ -170,4 +172,36 @@ fn a_read_polls_the_replicas_once_its_owner_is_late() {
     }
     let done = Done::Reply { generation: Generation(4), result: Ok("7".into()) };
     assert_eq!(caller.outcome(), Some(Ok(done)));
+}
+
+#[test]
+fn a_kind_is_not_denied_from_a_view_that_is_unconfirmed_or_old() {
+    for is_answered in [false, true] {
+        let mut caller = Caller::new(3, 3, 1);
+        caller.submit(Operation::Query(invocation("other")));
+        let [mut confirm] = caller.sent();
+        confirm.request.epoch.0 += 1;
+        if is_answered {
+            caller.answer(&confirm, Response::Current);
+        }
+        caller.wait(10_000);
+        assert!(matches!(caller.outcome(), Some(Err(Failure::Refused { .. }))));
+    }
+}
+
+#[test]
+fn results_that_wait_for_their_witnesses_have_a_budget() {
+    let mut caller = Caller::new(3, 3, 1);
+    for _ in 0..2 {
+        (0..200).for_each(|_| caller.submit(Operation::Query(invocation("list"))));
+        let queries = caller.drain().into_iter();
+        for query in queries.filter(|it| matches!(it.request.kind, RequestKind::Query { .. })) {
+            let (generation, result) = (Generation(1), Ok(vec![0; 1 << 20].into()));
+            caller.answer(&query, Response::Reading { generation, result });
+        }
+        assert_eq!(std::iter::from_fn(|| caller.outcome()).count(), 200 - 128);
+        caller.wait(60_000);
+        assert_eq!(std::iter::from_fn(|| caller.outcome()).count(), 128);
+        caller.drain();
+    }
 }

@@ -264,7 +264,8 @@ impl Run<'_, '_> {
         self.contacts.may_have_run |= u128::from(writes) << attempt;
 
         let work = if writes || as_owner { WORK } else { Duration::ZERO };
-        let work = if matches!(kind, RequestKind::Confirm(_)) { CONFIRMATION } else { work };
+        let confirms = matches!(kind, RequestKind::Confirm(_) | RequestKind::ConfirmView);
+        let work = if confirms { CONFIRMATION } else { work };
         let is_near_file = matches!(kind, RequestKind::Get(_) | RequestKind::GetCached { .. })
             && self.homes.reads_files()
             && self.spares_line(peer);
