@@ -64,7 +64,7 @@ impl Deletion {
     /// Refuses to serve a body that may have been taken down, though the view does not list it.
     #[inline]
     pub fn check_read(&self, cx: &mut Cx, store: &LocalStore, hash: &Hash) -> Result<(), Refusal> {
-        if store.view.forgotten_takedowns() == 0 || !store.holds(hash) {
+        if store.view.forgotten_takedowns() == 0 || !store.can_read(hash) {
             return Ok(());
         } else if self.unrecorded.contains(hash) {
             return Err(Refusal::TakenDown);
@@ -77,7 +77,7 @@ impl Deletion {
     }
 
     pub fn flush(&mut self, cx: &mut Cx, store: &mut LocalStore) {
-        let me = store.me();
+        let (me, is_full) = (store.me(), store.is_short_of_space());
         let LocalStore { view, chunks, slots, replicas, .. } = store;
         if me.is_some() && chunks.is_idle() && chunks.failure().is_none() {
             if !self.unrecorded.is_empty() && cx.now >= self.retry_at {
@@ -100,10 +100,10 @@ impl Deletion {
             }
         }
         // Safety does not rest on this wait. It spares a holder that has missed a chunk's new pin
-        // from freeing the body and fetching it again.
+        // from freeing the body and fetching it again. A full disk may have no room to catch up.
         let may_free = |slot: SlotId| {
             let is_whole = slots.get(slot).is_some_and(|held| held.config.missing.is_empty());
-            me.is_some() && is_whole && !slots.must_catch_up(slot)
+            me.is_some() && (is_full || is_whole && !slots.must_catch_up(slot))
         };
         chunks.store_mut().free(cx, may_free);
     }

@@ -33,7 +33,9 @@ impl DiskReport {
         disk.condition = self.condition(now, store.disk_health(), disk.condition);
         if now >= self.measure_at && store.disk_health().total > 0 {
             self.measure_at = now + MEASURE_EVERY;
-            disk.space = space(store, me, member, disk.space);
+            // With no figure, a peer that has reached its size would seem to have a smaller disk.
+            let kept = disk.space.filter(|_| disk.condition == Condition::Full);
+            disk.space = space(store, me, member, disk.space).or(kept);
         }
         self.last = Some((disk, member.disk));
         (self.last != Some(last)).then_some(MemberRequest::Disk(disk))

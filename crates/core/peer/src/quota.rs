@@ -5,8 +5,9 @@
 
 use alloc::collections::BTreeMap;
 use alloc::{format, vec::Vec};
+use selvedge_store::has_segment;
 use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskReply, DiskRequest, DiskTag};
-use selvedge_types::{Cx, SmolStr};
+use selvedge_types::{Cx, MAX_CHUNK_BYTES, SmolStr};
 
 /// A file takes whole blocks.
 const BLOCK_BYTES: u64 = 4096;
@@ -22,6 +23,9 @@ const FIRST_CHANGE: u64 = 0xf << 59;
 
 /// The most that a peer with more than its size may add for votes and role records.
 const LEEWAY_BYTES: u64 = 16 << 20;
+
+/// With less than this left, a peer may not be able to record its start.
+const START_BYTES: u64 = 32 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Census {
@@ -44,7 +48,7 @@ enum Change {
 pub struct Quota {
     /// The part of the peer's size that is for its files.
     size: u64,
-    /// The size, unless the folder has held more ever since the start.
+    /// The size, unless the folder has been too full for it ever since the start.
     limit: u64,
     census: Census,
     /// Each file's length once the changes under way have ended.
@@ -177,9 +181,9 @@ impl Quota {
         let is_first = self.limit == u64::MAX;
         self.used = files.iter().map(|&(_, length)| blocks(length)).sum();
         (self.lengths, self.census) = (files.into_iter().collect(), Census::Exact);
-        if is_first && self.used <= self.size {
+        if is_first && self.used + self.room_to_shrink() <= self.size {
             self.limit = self.size;
-        } else if is_first {
+        } else if is_first && self.used > self.size {
             let over = (self.used - self.size).div_ceil(1 << 20);
             cx.warn(format!("the data folder holds {over} MiB more than the peer's size"));
         }
@@ -187,7 +191,20 @@ impl Quota {
         Vec::new()
     }
 
-    /// Whether the folder held more than the size at the start, and has yet to shrink enough.
+    /// What a folder that was filled under another size must have free, to be able to shrink. Its
+    /// segments may be larger than the reserve.
+    fn room_to_shrink(&self) -> u64 {
+        let usual = (self.size / 16).max(blocks(MAX_CHUNK_BYTES as u64 + 1));
+        let segments = self.lengths.iter().filter(|it| has_segment(core::slice::from_ref(it.0)));
+        let largest = segments.map(|(_, &length)| length).max().filter(|&length| length > usual);
+        largest.map_or(START_BYTES, |length| length + self.leeway())
+    }
+
+    fn leeway(&self) -> u64 {
+        LEEWAY_BYTES.min(self.size / 16)
+    }
+
+    /// Whether the folder was too full for the size at the start, and has yet to shrink enough.
     pub fn is_exceeded(&self) -> bool {
         self.limit > self.size && self.limit < u64::MAX
     }
@@ -197,7 +214,7 @@ impl Quota {
     fn tighten(&mut self) {
         if self.limit > self.size {
             let largest = self.lengths.values().copied().max().unwrap_or(0);
-            let needed = self.used + 2 * largest + LEEWAY_BYTES.min(self.size / 16);
+            let needed = self.used + 2 * largest + self.leeway();
             self.limit = self.limit.min(needed).max(self.size);
         }
     }
@@ -251,6 +268,17 @@ mod tests {
         assert_eq!(files["new"], MIB);
         run(quota, files, DiskOp::Remove { file: "old".into() });
         assert_eq!(run(quota, files, append(1)).result, Ok(DiskReply::Done));
+    }
+
+    #[test]
+    fn a_peer_that_starts_within_its_size_but_could_not_shrink_has_room_to() {
+        for (file, bytes) in [("chunks-000000001.seg", 40 * MIB), ("old", 63 * MIB)] {
+            let (quota, files) = (&mut Quota::new(64 * MIB), &mut [(file.into(), bytes)].into());
+            assert_eq!(run(quota, files, append(30 * MIB)).result, Ok(DiskReply::Done));
+            run(quota, files, DiskOp::Remove { file: file.into() });
+            run(quota, files, DiskOp::Remove { file: "new".into() });
+            assert!(!quota.is_exceeded());
+        }
     }
 
     #[test]

@@ -3,13 +3,19 @@
 /// What the store's user allows it, given the free space and what else needs some.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Space {
-    /// How many more bytes of new bodies it may write.
+    /// How many more bytes of new bodies and new pins it may write.
     pub for_bodies: u64,
+    /// How many more bytes of the names and pins that it learns from other holders.
+    pub for_names: u64,
     /// How many more bytes compaction may copy before it has freed any.
     pub for_copies: u64,
+    /// The same for takedowns, for indexes, and for the copy of one segment when none fits above.
+    pub for_deletion: u64,
+    /// Whether the disk has been measured. A start writes nothing again before that.
+    pub is_measured: bool,
     /// Whether space is so short that nothing is fetched, and less garbage is worth a compaction.
     pub is_short: bool,
-    /// A segment ends past this size, so that compacting one fits in the reserve.
+    /// A segment of several names stays within this size, so that compacting one fits in the reserve.
     pub segment_bytes: u64,
 }
 
@@ -17,8 +23,17 @@ impl Space {
     /// No limit.
     pub const AMPLE: Space = Space {
         for_bodies: u64::MAX,
+        for_names: u64::MAX,
         for_copies: u64::MAX,
+        for_deletion: u64::MAX,
+        is_measured: true,
         is_short: false,
         segment_bytes: u64::MAX,
     };
+
+    /// Counts a write, since new limits come only with the next flush.
+    pub(crate) fn spend(&mut self, bytes: u64) {
+        self.for_bodies = self.for_bodies.saturating_sub(bytes);
+        self.for_names = self.for_names.saturating_sub(bytes);
+    }
 }

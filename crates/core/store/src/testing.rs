@@ -154,6 +154,10 @@ impl Disk {
         if file.rotten_under_cache && !cached {
             bytes.fill(0);
         }
+        for at in file.doomed.iter().filter(|_| !cached).cloned().flatten() {
+            let byte = at.checked_sub(offset as usize).and_then(|at| bytes.get_mut(at));
+            byte.into_iter().for_each(|byte| *byte = 0);
+        }
         Ok(DiskReply::Data(bytes.into()))
     }
 

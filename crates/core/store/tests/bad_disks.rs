@@ -84,7 +84,8 @@ fn the_scrubber_finds_rot_under_the_page_cache() {
 #[test]
 fn a_short_disk_compacts_only_what_fits_and_gets_its_space_back() {
     let mut rig = Rig::new(1, Tuning::default());
-    let space = Space { segment_bytes: 20_000, for_copies: 26_000, ..Space::AMPLE };
+    let space =
+        Space { segment_bytes: 20_000, for_copies: 26_000, for_deletion: 26_000, ..Space::AMPLE };
     rig.store.set_space(space);
     assert!((1..400).all(|number| rig.keep(number)));
     rig.wait(MINUTE);

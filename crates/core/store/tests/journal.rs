@@ -325,3 +325,31 @@ fn nothing_is_durable_after_a_deletion_until_a_start_would_find_it() {
         assert_eq!((found.damaged, found.records.last()), (false, Some(&record(number))), "{seed}");
     }
 }
+
+#[test]
+fn a_start_on_a_full_disk_opens_only_if_the_disk_itself_has_the_last_batch() {
+    for failing_syncs in [0, 1] {
+        let (mut bench, tuning) = (Bench::new(1), Tuning::default());
+        let (mut journal, _) = open(&mut bench, &tuning);
+        write(&mut bench, &mut journal, 1..2);
+        journal.append(record(2));
+        journal.flush(&mut bench.cx());
+        bench.disk.failing_syncs = failing_syncs;
+        bench.step().expect("a commit begins");
+        bench.disk.full = true;
+        let mut journal = Journal::open(&mut bench.cx(), Area::Roles, "test", tuning.clone());
+        for _ in 0..50 {
+            journal.flush(&mut bench.cx());
+            match bench.step() {
+                Some(done) => journal.on_disk(&mut bench.cx(), done),
+                None => bench.now = bench.now + tuning.retry,
+            }
+        }
+        let is_open = |it| matches!(it, JournalNotice::Opened { .. });
+        assert_eq!(std::iter::from_fn(|| journal.poll()).any(is_open), failing_syncs == 0);
+        bench.disk.full = false;
+        settle(&mut bench, &mut journal);
+        bench.crash();
+        assert_eq!(open(&mut bench, &tuning).1.records, [1, 2].map(record));
+    }
+}

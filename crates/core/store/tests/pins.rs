@@ -218,8 +218,14 @@ fn a_quiet_store_gets_back_a_fifth_of_a_disk_that_is_full() {
     }
     let before = rig.bench.disk.bytes();
     rig.bench.disk.size = before + 2 * SEGMENT as usize;
-    let space =
-        Space { for_bodies: 0, for_copies: SEGMENT, is_short: true, segment_bytes: SEGMENT };
+    let space = Space {
+        for_bodies: 0,
+        for_copies: SEGMENT,
+        for_deletion: SEGMENT,
+        is_short: true,
+        segment_bytes: SEGMENT,
+        ..Space::AMPLE
+    };
     rig.store.set_space(space);
     rig.drop_pin(1);
     rig.wait(MINUTE);

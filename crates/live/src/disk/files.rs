@@ -1,13 +1,13 @@
 //! The file operations themselves, as a disk thread runs them.
 
 use super::append::{Appender, Bypass};
-use super::ballast::{BALLAST_BYTES, Ballast};
+use super::ballast::{self, Ballast};
 use super::handles::Handles;
 use super::reading::{self, open_waiting};
 use lru::LruCache;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
-use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
+use selvedge_types::disk::{Area, DiskError, DiskOp, DiskReply};
 use selvedge_types::{Bytes, Rng, SmolStr};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -38,7 +38,7 @@ struct Appending {
 /// The files that one thread changes.
 pub struct Files {
     path: PathBuf,
-    ballast: Ballast,
+    ballast: Arc<Ballast>,
     open: LruCache<SmolStr, Appending>,
     /// How much of each file with unsynced bytes is safe.
     unsynced: BTreeMap<SmolStr, u64>,
@@ -51,10 +51,10 @@ pub struct Files {
 }
 
 impl Files {
-    pub fn new(path: &Path, switch: Arc<Switch>, seed: u64) -> Files {
+    pub fn new(path: &Path, ballast: Arc<Ballast>, switch: Arc<Switch>, seed: u64) -> Files {
         Files {
             path: path.into(),
-            ballast: Ballast::default(),
+            ballast,
             open: LruCache::new(OPEN_FOR_APPEND),
             unsynced: BTreeMap::new(),
             poisoned: BTreeSet::new(),
@@ -64,11 +64,11 @@ impl Files {
         }
     }
 
-    pub fn run(&mut self, op: &DiskOp) -> Result<DiskReply, DiskError> {
+    pub fn run(&mut self, area: Area, op: &DiskOp) -> Result<DiskReply, DiskError> {
         let done = |()| DiskReply::Done;
         let result = self.check_power().and_then(|()| match op {
             DiskOp::List { prefix } => self.list(prefix).map(DiskReply::Files),
-            DiskOp::Append { file, parts, sync } => self.append(file, parts, *sync).map(done),
+            DiskOp::Append { file, parts, sync } => self.append(area, file, parts, *sync).map(done),
             // Reads come here only when no thread can be started for them.
             DiskOp::Read { .. } | DiskOp::ReadUncached { .. } => {
                 reading::run(&Handles::new(&self.path), op)
@@ -76,11 +76,7 @@ impl Files {
             DiskOp::Remove { file } => self.remove(file).map(done),
             DiskOp::Survey => self.survey(),
         });
-        let result = result.map_err(disk_error);
-        if result == Err(DiskError::Full) {
-            self.ballast.give_up();
-        }
-        result
+        result.map_err(disk_error)
     }
 
     /// Does to the files what a power cut would.
@@ -108,11 +104,7 @@ impl Files {
         if space.f_flag.contains(rustix::fs::StatVfsMountFlags::RDONLY) {
             return Err(Errno::ROFS.into());
         }
-        let free = space.f_bavail * space.f_frsize;
-        if free < BALLAST_BYTES && self.ballast.give_up() {
-            return self.survey();
-        }
-        self.ballast.take(&self.path, free);
+        let free = self.ballast.survey(space.f_bavail * space.f_frsize);
         let free = if self.switch.full.load(SeqCst) { 0 } else { free };
         Ok(DiskReply::Space { free, total: space.f_blocks * space.f_frsize })
     }
@@ -123,7 +115,9 @@ impl Files {
             let entry = entry?;
             // A listing of everything may meet a volume's `lost+found`.
             let is_wanted = |name: &&str| {
-                name.starts_with(prefix) && !(prefix.is_empty() && entry.path().is_dir())
+                name.starts_with(prefix)
+                    && *name != ballast::NAME
+                    && !(prefix.is_empty() && entry.path().is_dir())
             };
             if let Some(name) = entry.file_name().to_str().filter(is_wanted) {
                 // Waiting would not help, and the core would take the file for a damaged one.
@@ -138,14 +132,36 @@ impl Files {
         Ok(files)
     }
 
-    fn append(&mut self, name: &SmolStr, parts: &[Bytes], sync: bool) -> io::Result<()> {
+    fn append(
+        &mut self,
+        area: Area,
+        name: &SmolStr,
+        parts: &[Bytes],
+        sync: bool,
+    ) -> io::Result<()> {
         let bytes = parts.iter().map(Bytes::len).sum();
         if bytes > 0 && self.switch.full.load(SeqCst) {
             return Err(ErrorKind::StorageFull.into());
         }
+        let makes_room = |error: &io::Error, bytes: usize| {
+            is_full(error) && self.ballast.give(area, bytes as u64)
+        };
+        if let Err(error) = appending(&mut self.open, &self.path, name)
+            && !makes_room(&error, 0)
+        {
+            return Err(error);
+        }
         let appender = &mut appending(&mut self.open, &self.path, name)?.appender;
-        self.unsynced.entry(name.clone()).or_insert(appender.length);
-        appender.append(parts, self.bypass.stage(Instant::now(), bytes, sync))?;
+        let start = appender.length;
+        self.unsynced.entry(name.clone()).or_insert(start);
+        let mut result = appender.append(parts, self.bypass.stage(Instant::now(), bytes, sync));
+        while let Err(error) = &result {
+            let written = (appender.length - start) as usize;
+            if !makes_room(error, bytes - written) {
+                return result;
+            }
+            result = appender.append(&[Bytes::from(parts.concat()).slice(written..)], None);
+        }
         if sync { self.sync(name) } else { Ok(()) }
     }
 
@@ -184,9 +200,13 @@ impl Files {
     }
 }
 
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
 pub fn disk_error(error: io::Error) -> DiskError {
     match error.kind() {
-        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => DiskError::Full,
+        _ if is_full(&error) => DiskError::Full,
         ErrorKind::NotFound => DiskError::NotFound,
         _ => error.downcast().unwrap_or_else(|error| DiskError::Failed(error.to_string())),
     }

@@ -14,6 +14,7 @@ mod stage;
 mod tests;
 
 use crate::folder::DataFolder;
+use ballast::Ballast;
 use cached::CachedReads;
 use files::{Files, Switch, disk_error};
 use handles::Handles;
@@ -69,12 +70,12 @@ impl Shared {
         result
     }
 
-    fn run(&self, files: &mut Files, op: &DiskOp) -> Result<DiskReply, DiskError> {
+    fn run(&self, files: &mut Files, area: Area, op: &DiskOp) -> Result<DiskReply, DiskError> {
         self.take_stock()?;
         if let DiskOp::Remove { file } = op {
             self.inventory().forget(file);
         }
-        let result = files.run(op);
+        let result = files.run(area, op);
         if let DiskOp::Remove { file } = op {
             self.handles.close(file);
         }
@@ -102,8 +103,11 @@ impl Worker {
         let own = files.clone();
         std::thread::Builder::new().name(name.into()).spawn(move || {
             for (DiskRequest { tag, op }, lock) in queue {
-                let result =
-                    shared.run(&mut own.lock().unwrap_or_else(PoisonError::into_inner), &op);
+                let result = shared.run(
+                    &mut own.lock().unwrap_or_else(PoisonError::into_inner),
+                    tag.area,
+                    &op,
+                );
                 drop(lock);
                 if shared.finished.send((Some(op), DiskDone { tag, result })).is_err() {
                     return;
@@ -142,8 +146,9 @@ impl Disk {
             inventory,
             finished: sender,
         });
-        let worker =
-            |name| Worker::start(name, Files::new(path, switch.clone(), random()), shared.clone());
+        let ballast = Arc::new(Ballast::new(path));
+        let files = || Files::new(path, ballast.clone(), switch.clone(), random());
+        let worker = |name| Worker::start(name, files(), shared.clone());
         Ok(Disk {
             journals: worker("journals")?,
             chunks: worker("chunks")?,

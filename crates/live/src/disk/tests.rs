@@ -83,8 +83,9 @@ async fn a_failed_sync_is_never_retried_into_a_success() {
 fn the_switch_fails_its_share_of_the_syncs() {
     let (folder, switch) = (tempfile::tempdir().unwrap(), Arc::<Switch>::default());
     switch.failing_sync_ppm.store(750_000, SeqCst);
-    let mut files = Files::new(folder.path(), switch, 1);
-    let fails = |file: &u32| files.run(&append(&file.to_string(), "x", true)).is_err();
+    let mut files = Files::new(folder.path(), Ballast::new(folder.path()).into(), switch, 1);
+    let fails =
+        |file: &u32| files.run(Area::Chunks, &append(&file.to_string(), "x", true)).is_err();
     assert!((65..=85).contains(&(0..100).filter(fails).count()));
 }
 
@@ -99,29 +100,32 @@ fn a_read_waits_until_the_process_may_open_a_file() {
         return assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
     }
     let folder = tempfile::tempdir().unwrap();
-    let mut files = Files::new(folder.path(), Arc::default(), 1);
-    files.run(&append("a", "kept", true)).unwrap();
+    let mut files =
+        Files::new(folder.path(), Ballast::new(folder.path()).into(), Arc::default(), 1);
+    files.run(Area::Chunks, &append("a", "kept", true)).unwrap();
     let usual = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..usual }).unwrap();
     std::thread::spawn(move || {
         std::thread::sleep(Duration::from_millis(100));
         setrlimit(Resource::Nofile, usual).unwrap();
     });
-    assert_eq!(files.run(&read("a", 0, 4)), data("kept"));
+    assert_eq!(files.run(Area::Chunks, &read("a", 0, 4)), data("kept"));
 }
 
 #[test]
 fn a_file_that_the_user_may_not_read_fails_the_listing() {
     let folder = tempfile::tempdir().unwrap();
-    let mut files = Files::new(folder.path(), Arc::default(), 1);
-    files.run(&append("a", "kept", true)).unwrap();
+    let mut files =
+        Files::new(folder.path(), Ballast::new(folder.path()).into(), Arc::default(), 1);
+    files.run(Area::Chunks, &append("a", "kept", true)).unwrap();
     for (name, mode) in [(".", 0o777), ("a", 0)] {
         std::fs::set_permissions(folder.path().join(name), Permissions::from_mode(mode)).unwrap();
     }
     let list = move || {
         // Root may read anything. Anyone else is refused here, and has no need of it.
         let _ = rustix::thread::set_thread_uid(Uid::from_raw(65_534));
-        ["a", "b"].map(|prefix| files.run(&DiskOp::List { prefix: prefix.into() }).is_ok())
+        ["a", "b"]
+            .map(|prefix| files.run(Area::Chunks, &DiskOp::List { prefix: prefix.into() }).is_ok())
     };
     assert_eq!(std::thread::spawn(list).join().unwrap(), [false, true]);
 }
@@ -180,13 +184,16 @@ async fn deleted_files_are_reported_before_anything_else_succeeds() {
 #[test]
 fn a_sync_fails_if_the_file_was_deleted_or_cut_short() {
     let folder = tempfile::tempdir().unwrap();
-    let mut files = Files::new(folder.path(), Arc::default(), 1);
+    let mut files =
+        Files::new(folder.path(), Ballast::new(folder.path()).into(), Arc::default(), 1);
     for name in ["a", "b"] {
-        files.run(&append(name, "old", true)).unwrap();
+        files.run(Area::Chunks, &append(name, "old", true)).unwrap();
     }
     std::fs::remove_file(folder.path().join("a")).unwrap();
     std::fs::write(folder.path().join("b"), "").unwrap();
-    assert!(["a", "b"].iter().all(|name| files.run(&append(name, "new", true)).is_err()));
+    assert!(
+        ["a", "b"].iter().all(|name| files.run(Area::Chunks, &append(name, "new", true)).is_err())
+    );
 }
 
 /// Opening a pipe blocks until its other end is opened, as a stalled disk would.

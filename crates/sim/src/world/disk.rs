@@ -1,7 +1,7 @@
 //! One machine's disk: how long operations take, and how they fail.
 
 use super::clock::{MICROSECOND, Nanos};
-use super::files::Files;
+use super::files::{File, Files};
 use crate::Settings;
 use selvedge_scenario::nominal_len;
 use selvedge_types::disk::{Area, DiskDone, DiskError, DiskOp, DiskReply, DiskRequest};
@@ -74,7 +74,9 @@ impl Disk {
             }
             DiskOp::Read { file, offset, len } | DiskOp::ReadUncached { file, offset, len } => {
                 let range = *offset..offset.saturating_add(u64::from(*len));
-                let (data, size) = self.files.0.get(file).map(|it| it.read_sized(range)).unzip();
+                let is_cached = matches!(request.op, DiskOp::Read { .. });
+                let source = if is_cached { File::read_sized } else { File::read_uncached };
+                let (data, size) = self.files.0.get(file).map(|it| source(it, range)).unzip();
                 let fails = settings.flaky_reads
                     && rng.one_in(4)
                     && self.misread.insert((file.clone(), *offset))

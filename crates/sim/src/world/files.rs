@@ -86,6 +86,22 @@ impl File {
         (bytes, size)
     }
 
+    /// The same from the disk itself, which lacks what a failed sync left in the page cache.
+    pub fn read_uncached(&self, range: Range<u64>) -> (Bytes, usize) {
+        if self.unwritten.is_empty() {
+            return self.read_sized(range);
+        }
+        let mut stored = self.clone();
+        stored.lose_unwritten();
+        stored.read_sized(range)
+    }
+
+    fn lose_unwritten(&mut self) {
+        for range in std::mem::take(&mut self.unwritten) {
+            self.overwrite(range, |bytes| bytes.fill(0));
+        }
+    }
+
     fn read(&self, range: Range<u64>) -> Bytes {
         self.read_sized(range).0
     }
@@ -115,9 +131,7 @@ impl File {
         if self.synced.is_none() && rng.one_in(2) {
             return false;
         }
-        for range in std::mem::take(&mut self.unwritten) {
-            self.overwrite(range, |bytes| bytes.fill(0));
-        }
+        self.lose_unwritten();
         let safe = self.synced.unwrap_or(0);
         let unsynced = self.len - safe;
         let some = safe + rng.below(unsynced + 1);

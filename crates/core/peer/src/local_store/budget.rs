@@ -1,7 +1,8 @@
 //! How a disk's free space is shared out, so that what repairs a full fabric is refused last.
 //!
-//! As a disk fills, it refuses new chunks, then calls that make a role larger, then other role
-//! records. What is left is for seals and votes.
+//! As a disk fills, it refuses new chunks and pins, then calls that make a role larger, then names
+//! from other holders, then other role records. None of these takes the room that compacting a
+//! segment needs. What is left is for takedowns, seals and votes.
 
 use selvedge_store::Space;
 use selvedge_types::MAX_CHUNK_BYTES;
@@ -10,6 +11,9 @@ const MIB: u64 = 1 << 20;
 
 /// A record of this size may be the first of a generation, which a role needs even to be read.
 const SMALL_RECORD: u64 = 512;
+
+/// A few names, without which a holder can't catch up.
+const FEW_NAMES: u64 = 4096;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
@@ -24,6 +28,12 @@ pub struct Budget {
     pub rewritten: Option<u64>,
     /// Whether the peer holds more than its size, so that what is free is only for shrinking.
     pub is_exceeded: bool,
+    /// The most that compacting one segment takes.
+    pub segment: u64,
+    /// Whether compaction is using that room.
+    pub is_copying: bool,
+    /// What the journal of views grows by before it is compacted, besides what the floor covers.
+    pub views: u64,
 }
 
 impl Default for Budget {
@@ -37,6 +47,9 @@ impl Default for Budget {
             checkpoint: 0,
             rewritten: None,
             is_exceeded: false,
+            segment: 0,
+            is_copying: false,
+            views: 0,
         }
     }
 }
@@ -52,6 +65,22 @@ impl Budget {
         (self.base() / 8).min(4 * MIB)
     }
 
+    /// What the smallest records leave free.
+    fn bottom(&self) -> u64 {
+        (self.floor() / 2).min(MIB / 8)
+    }
+
+    /// What is free besides the room for compaction. Where another program has taken part of that,
+    /// the rest is of no use to compaction.
+    fn spare(&self) -> u64 {
+        self.free.checked_sub(self.segment).filter(|_| !self.is_copying).unwrap_or(self.free)
+    }
+
+    /// What the checkpoint under way has to write.
+    fn promised(&self) -> u64 {
+        self.rewritten.map_or(0, |_| self.left_to_write())
+    }
+
     /// What the checkpoint under way, or else the next, has to write.
     fn left_to_write(&self) -> u64 {
         self.checkpoint.saturating_sub(self.rewritten.unwrap_or(0))
@@ -59,7 +88,8 @@ impl Budget {
 
     /// What chunks must leave free.
     pub fn reserve(&self) -> u64 {
-        let usual = self.base() + self.checkpoint / 4 + self.left_to_write();
+        let base = self.base() + self.segment.saturating_sub(self.base() / 2);
+        let usual = base + self.views + self.checkpoint / 4 + self.left_to_write();
         if self.is_exceeded { usual.max(self.free) } else { usual }
     }
 
@@ -68,10 +98,17 @@ impl Budget {
         (self.total / 16).min(MAX_CHUNK_BYTES as u64)
     }
 
-    pub fn for_chunks(&self, is_short: bool) -> Space {
+    pub fn for_chunks(&self, is_short: bool, is_measured: bool) -> Space {
+        let for_names = match self.free < self.floor() {
+            true => self.free.saturating_sub(self.bottom()).min(FEW_NAMES),
+            false => self.spare().saturating_sub(self.left_to_write() + self.floor() * 3 / 2),
+        };
         Space {
             for_bodies: self.free.saturating_sub(self.reserve()),
+            for_names,
             for_copies: self.free.saturating_sub(self.left_to_write() + 2 * self.floor()),
+            for_deletion: self.free.saturating_sub(self.promised() + self.bottom() / 2),
+            is_measured,
             is_short,
             segment_bytes: self.base() / 2,
         }
@@ -93,17 +130,18 @@ impl Budget {
         self.free > self.checkpoint + self.floor() / 2
     }
 
-    /// Whether roles may grow, and still leave room to compact them.
+    /// Whether roles may grow, and still leave room to compact them and any segment.
     pub fn lets_roles_grow(&self) -> bool {
-        self.for_roles >= 2 * self.checkpoint + self.least_garbage() + 2 * self.floor()
+        let kept = self.segment + self.views + 2 * self.floor();
+        self.for_roles >= 2 * self.checkpoint + self.least_garbage() + kept
     }
 
     /// Whether role records of `bytes` may be written now.
     pub fn takes_records(&self, bytes: u64) -> bool {
         if bytes <= SMALL_RECORD {
-            return self.free > (self.floor() / 2).min(MIB / 8);
+            return self.spare() > self.bottom();
         }
-        self.free > bytes + self.floor() + self.rewritten.map_or(0, |_| self.left_to_write())
+        self.spare() > bytes + self.floor() + self.promised()
     }
 
     /// Whether ordinary role records must wait for space.

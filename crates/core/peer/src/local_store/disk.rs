@@ -3,7 +3,10 @@
 use super::LocalStore;
 use super::gauge::Traffic;
 use selvedge_types::disk::{DiskDone, DiskError, DiskHealth};
-use selvedge_types::{Cx, PeerId, Time};
+use selvedge_types::{Cx, Hash, PeerId, Time};
+
+/// Roughly what a slot takes in a whole view.
+const VIEW_BYTES_PER_SLOT: u64 = 8;
 
 impl LocalStore {
     /// The space that the site's cache takes on the same disk.
@@ -35,6 +38,12 @@ impl LocalStore {
         self.gauge.is_short
     }
 
+    /// Whether there is a body to serve. One that a full disk has yet to write again is not
+    /// [held](LocalStore::holds), but its reader checks it.
+    pub fn can_read(&self, hash: &Hash) -> bool {
+        self.chunks.store().size(hash).is_some()
+    }
+
     /// Since when the disk has kept this peer from running roles.
     pub fn stalled_since(&self) -> Option<Time> {
         let journal = self.replicas.journal.stalled_since();
@@ -57,13 +66,17 @@ impl LocalStore {
         let progress = self.checkpoint.progress(&self.replicas);
         budget.checkpoint = self.checkpoint.size(&self.replicas);
         budget.rewritten = progress.or(budget.rewritten);
+        budget.segment = self.chunks.store().room_to_compact();
+        budget.is_copying = self.chunks.store().is_compacting(cx.now);
+        budget.views = u64::from(self.view.slot_count()) * VIEW_BYTES_PER_SLOT;
         let (chunk_bytes, removed_segments) = self.chunks.store().traffic();
         let (chunk_bytes, removed_segments) =
             (chunk_bytes + self.cache.written, removed_segments + self.cache.removed);
         let (journal_bytes, is_compacting) = (journal.written_bytes(), progress.is_some());
         let traffic = Traffic { journal_bytes, chunk_bytes, removed_segments, is_compacting };
         self.gauge.reckon(cx, journal, traffic);
-        self.chunks.store_mut().set_space(self.gauge.budget.for_chunks(self.gauge.is_short));
+        let space = self.gauge.budget.for_chunks(self.gauge.is_short, self.gauge.has_surveyed());
+        self.chunks.store_mut().set_space(space);
     }
 
     /// Lets a start go on without files that it can't read, while every slot of `me` has other

@@ -61,6 +61,11 @@ impl Gauge {
         }
     }
 
+    /// Whether any survey has ended.
+    pub fn has_surveyed(&self) -> bool {
+        self.surveyed_at.is_some()
+    }
+
     pub fn on_surveyed(&mut self, cx: &mut Cx, done: DiskDone) {
         let baseline = self.running.take().expect("a survey was running");
         self.surveyed_at = Some(cx.now);

@@ -10,6 +10,7 @@ mod mutate;
 mod orders;
 mod roles;
 mod rot;
+mod space;
 mod stops;
 mod transfers;
 

@@ -16,9 +16,13 @@ pub(super) enum Job {
     Write,
     Mark,
     Remove,
+    /// The sync of a file that the start found, and then the read of its last batch from the disk.
+    Sync,
+    Verify,
 }
 
-const JOBS: [Job; 5] = [Job::List, Job::Read, Job::Write, Job::Mark, Job::Remove];
+const JOBS: [Job; 7] =
+    [Job::List, Job::Read, Job::Write, Job::Mark, Job::Remove, Job::Sync, Job::Verify];
 
 /// Each file costs a read at the next start, so many small ones should bring a checkpoint on.
 const FILE_COST: u64 = 512;
@@ -146,6 +150,18 @@ impl Files {
         };
         let len = u32::try_from(self.sizes[&File::Log(number)]).unwrap_or(u32::MAX);
         self.ask(cx, Job::Read, DiskOp::Read { file: self.reading().1, offset: 0, len });
+    }
+
+    /// Syncs a file that the start found.
+    pub fn sync(&self, cx: &mut Cx, number: u64) {
+        let file = File::Log(number).name(&self.prefix);
+        self.ask(cx, Job::Sync, DiskOp::Append { file, parts: Vec::new(), sync: true });
+    }
+
+    /// Reads a batch of such a file from the disk itself.
+    pub fn verify(&self, cx: &mut Cx, (number, offset): (u64, u64), batch: &Batch) {
+        let (file, len) = (File::Log(number).name(&self.prefix), batch.size() as u32);
+        self.ask(cx, Job::Verify, DiskOp::ReadUncached { file, offset, len });
     }
 
     /// Keeps every file that is here now for good. One of them could not be read, and its records

@@ -101,6 +101,8 @@ pub struct Journal {
     may_skip_unreadable: bool,
     /// Held back until what was replayed is durable.
     opened: Option<JournalNotice>,
+    /// Until then, the file and offset of the last batch, unless the disk is known to lack it.
+    unproven_at: Option<(u64, u64)>,
     empty: bool,
     queue: VecDeque<Item>,
     /// Records that wait to share another's commit, and when they get one of their own.
@@ -138,6 +140,7 @@ impl Journal {
             rereads: false,
             may_skip_unreadable: false,
             opened: None,
+            unproven_at: None,
             empty: true,
             queue: VecDeque::new(),
             lazy_records: Vec::new(),
@@ -368,6 +371,8 @@ impl Journal {
                 self.advance();
             }
             (Some(Job::Remove), _) => self.files.on_removed(cx),
+            (Some(Job::Sync), result) => self.on_synced(cx, result.is_ok()),
+            (Some(Job::Verify), result) => self.on_verified(cx, result),
             (None, _) => {}
         }
     }
@@ -455,6 +460,7 @@ impl Journal {
             self.loss = self.loss.map(|_| Loss::AwaitsMark);
         }
         self.files.tidy(cx);
+        self.unproven_at = None;
         self.notices.extend(self.opened.take());
         self.pending_bytes -= commit.record_bytes;
         self.advance();
@@ -467,5 +473,8 @@ impl Journal {
             cx.warn(format!("can't write the {} journal: {error}", self.files.prefix()));
         }
         self.files.abandon(cx);
+        if *error == DiskError::Full {
+            self.prove_in_place(cx);
+        }
     }
 }

@@ -77,7 +77,7 @@ impl Journal {
         if self.files.read_next(cx) {
             return;
         }
-        let Replay { last, highest, unproven, ends, damaged } =
+        let Replay { last, highest, unproven, place, ends, damaged } =
             self.replay.take().expect("only replay reads");
         (self.head, self.highest) = (last, highest);
         (self.end, self.found) = (ends[1], (!damaged).then_some(ends));
@@ -91,11 +91,42 @@ impl Journal {
         // written again rather than synced.
         match unproven {
             Some(batch) => {
-                self.opened = Some(opened);
+                (self.opened, self.unproven_at) = (Some(opened), Some(place));
                 self.commit = Some(self.commit_of(batch, cx.now));
                 self.flush(cx);
             }
             None => self.notices.push_back(opened),
+        }
+    }
+
+    /// With no room to write the last batch again, it is synced where it lies and read back from
+    /// the disk itself. That read shows what an earlier failed sync left only in the page cache.
+    pub(super) fn prove_in_place(&mut self, cx: &mut Cx) {
+        if let (Some((file, _)), Some(commit)) = (self.unproven_at, &mut self.commit) {
+            commit.in_flight = true;
+            self.files.sync(cx, file);
+        }
+    }
+
+    pub(super) fn on_synced(&mut self, cx: &mut Cx, ok: bool) {
+        let commit = self.commit.as_mut().expect("the last batch waits to be written again");
+        commit.in_flight = ok;
+        if let Some(place) = self.unproven_at.filter(|_| ok) {
+            self.files.verify(cx, place, &commit.batch);
+        }
+    }
+
+    pub(super) fn on_verified(&mut self, cx: &mut Cx, result: Result<DiskReply, DiskError>) {
+        let commit = self.commit.as_mut().expect("the last batch waits to be written again");
+        commit.in_flight = false;
+        if let Ok(DiskReply::Data(bytes)) = result
+            && let Some((file, offset)) = self.unproven_at.take()
+            && bytes == commit.batch.parts(file, offset).concat()
+        {
+            cx.mark("journal-proven-in-place");
+            self.commit = None;
+            self.backoff.succeed();
+            self.notices.extend(self.opened.take());
         }
     }
 }

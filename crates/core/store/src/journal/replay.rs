@@ -15,6 +15,8 @@ pub(super) struct Replay {
     pub highest: u64,
     /// The last batch replayed, while nothing proves that it was ever synced.
     pub unproven: Option<Batch>,
+    /// Its file and offset.
+    pub place: (u64, u64),
     /// The batch before the last one replayed, and that one.
     pub ends: [JournalEnd; 2],
     pub damaged: bool,
@@ -41,7 +43,11 @@ impl Replay {
                 return false;
             }
             let payload = header.payload(&rest[skipped..]).map(|payload| bytes.slice_ref(payload));
+            let before = self.last;
             self.follow(cx, header, payload, notices);
+            if self.last != before {
+                self.place = (file, (at + skipped) as u64);
+            }
             at = (at + skipped + HEADER).saturating_add(header.len as usize);
         }
         true

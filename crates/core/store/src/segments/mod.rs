@@ -10,6 +10,7 @@ mod holdings;
 mod index;
 mod reading;
 mod recovery;
+mod room;
 mod scrub;
 mod span;
 mod upkeep;
@@ -192,14 +193,6 @@ impl<T> Segments<T> {
         self.recovery.iter_mut().for_each(|recovery| recovery.may_skip_unreadable = may);
     }
 
-    /// Limits what it writes from now on.
-    pub fn set_space(&mut self, space: Space) {
-        if space.is_short && !self.space.is_short && self.is_open() {
-            self.upkeep.review_by(Time(0));
-        }
-        self.space = space;
-    }
-
     /// Says whether the disk is free of requests, so that compaction may be faster and more thorough.
     pub fn set_quiet(&mut self, is_quiet: bool) {
         self.upkeep.is_quiet = is_quiet;
@@ -215,7 +208,7 @@ impl<T> Segments<T> {
         self.try_reading(cx);
         // A failed trial frees its segment, which has the disk surveyed and this called at once.
         let has_rested = cx.now >= self.writer.backoff.until;
-        if self.is_failing() && has_rested && self.is_idle() && self.space.for_copies > 0 {
+        if self.is_failing() && has_rested && self.is_idle() && self.space.for_deletion > 0 {
             self.writer.push(Write::Trial);
         }
     }
@@ -335,20 +328,17 @@ impl<T> Segments<T> {
         }
         match self.holdings.index().find(&name) {
             Some((_, label)) if label.pins == Pins::TakenDown => return Err(Refusal::TakenDown),
-            Some((place, label)) if place.body.is_some() => {
+            Some((place, _)) if place.body.is_some() => {
                 self.admit(Time::NEVER)?;
-                if self.space.for_bodies == 0 && !label.pins.covers(&waiter.pins) {
-                    return Err(Refusal::Disk);
-                }
+                self.check_pin(cx, &name, &waiter.pins)?;
                 self.writer.unsynced += body.len() + 1;
                 self.read_at(cx, name, place, Purpose::Compare(waiter, body));
             }
             _ => {
                 self.admit(cx.now)?;
-                let needed = (self.writer.unsynced + body.len()) as u64;
-                if needed > self.space.for_bodies && !self.is_writing(&name) {
-                    cx.mark("segment-keeps-reserve");
-                    return Err(Refusal::Disk);
+                if !self.is_writing(&name) {
+                    let bytes = body.len() as u64 + self.cost_of_record(&name, &waiter.pins);
+                    self.check_fit(cx, bytes, self.space.for_bodies)?;
                 }
                 self.writer.put(name, body, waiter);
             }
@@ -365,6 +355,10 @@ impl<T> Segments<T> {
         ticket: T,
     ) -> Result<(), Refusal> {
         self.admit(cx.now)?;
+        let deletes = names.iter().all(|(_, pins)| *pins == Pins::TakenDown);
+        let room = if deletes { self.space.for_deletion } else { self.space.for_names };
+        let bytes = names.iter().map(|(name, pins)| self.cost_of_record(name, pins)).sum();
+        self.check_fit(cx, bytes, room)?;
         self.writer.push(Write::Want(names, ticket));
         Ok(())
     }
@@ -567,6 +561,7 @@ impl<T> Segments<T> {
         self.found = self.ends().collect();
         self.on_vanished(cx, &vanished);
         self.upkeep.salvage_by(cx.now);
+        self.measure_segments();
         self.flush(cx);
     }
 

@@ -1,7 +1,7 @@
 //! Reading bodies, and what follows when one is bad.
 
 use super::format::{File, Place};
-use super::writing::{Waiter, Write};
+use super::writing::Waiter;
 use super::{Job, SegmentNotice, Segments};
 use alloc::format;
 use selvedge_types::disk::{DiskError, DiskOp, DiskReply};
@@ -110,7 +110,7 @@ impl<T> Segments<T> {
         if let Purpose::Copy = purpose {
             self.upkeep.copy_read();
             match body {
-                Some((_, bytes)) => self.writer.push(Write::Copy(name, place, Some(bytes))),
+                Some((_, bytes)) => self.write_copy(cx, name, place, Some(bytes)),
                 None => self.upkeep.copy_ended(place),
             }
         } else {

@@ -10,7 +10,7 @@ use crate::Bandwidth;
 use alloc::{collections::BTreeSet, vec::Vec};
 use core::ops::Bound;
 use selvedge_types::disk::DiskOp;
-use selvedge_types::{Cx, Duration, Hash, Time};
+use selvedge_types::{Bytes, Cx, Duration, Hash, Time};
 
 /// Copies keep few reads in the disk's queue, so that requests never wait long behind them.
 const COPY_READS: usize = 4;
@@ -32,6 +32,12 @@ pub(super) const BREATH: Duration = Duration::from_millis(2);
 
 /// The least wait before a busy store looks whether it has become quiet.
 const QUIET_AGAIN: Duration = Duration::from_secs(5);
+
+/// The segments that a pass has emptied are taken to be gone, and their space known, this much later.
+const REMOVAL_TIME: Duration = Duration::from_secs(2);
+
+/// A segment with less dead space than this may free no block.
+const LEAST_GAIN: u64 = 8 << 10;
 
 /// A walk over the names that need copying.
 #[derive(Clone, Debug, Default)]
@@ -57,6 +63,10 @@ pub(super) struct Upkeep {
     bandwidth: Bandwidth,
     copy_reads: usize,
     copy_bytes: u64,
+    /// Until when compaction is using the room that is kept for it.
+    compacts_until: Time,
+    /// The most that compacting one segment could take, at the last review.
+    pub largest: u64,
     pub scrub: Scrub,
 }
 
@@ -72,6 +82,8 @@ impl Upkeep {
             bandwidth: Bandwidth::default(),
             copy_reads: 0,
             copy_bytes: 0,
+            compacts_until: Time(0),
+            largest: 0,
             scrub: Scrub::new(),
         }
     }
@@ -114,7 +126,10 @@ impl<T> Segments<T> {
             return;
         }
         if matches!(self.upkeep.pass, Pass::Idle) && cx.now >= self.upkeep.salvage_at {
-            (self.upkeep.pass, self.upkeep.salvage_at) = (Pass::Salvage(None), Time::NEVER);
+            self.upkeep.salvage_at = Time::NEVER;
+            if self.space.is_measured || self.holdings.salvage.is_empty() {
+                self.upkeep.pass = Pass::Salvage(None);
+            }
         }
         if cx.now >= self.upkeep.review_at {
             self.review(cx);
@@ -125,20 +140,35 @@ impl<T> Segments<T> {
         }
     }
 
+    /// Whether compaction is using the [room](Segments::room_to_compact) that is kept for it.
+    pub fn is_compacting(&self, now: Time) -> bool {
+        now < self.upkeep.compacts_until
+    }
+
+    pub(super) fn measure_segments(&mut self) {
+        let segments = self.holdings.counts.segments.values();
+        self.upkeep.largest = segments.map(|it| it.copy_bytes(&self.space)).max().unwrap_or(0);
+    }
+
     /// Decides what each segment needs.
     fn review(&mut self, cx: &mut Cx) {
         self.upkeep.review_at = Time::NEVER;
+        self.measure_segments();
         if self.keeps_evidence || self.keeps_segments {
             return;
         }
         let salvaged: BTreeSet<u32> =
             self.holdings.salvage.iter().map(|(_, at)| at.segment).collect();
         let (mut sparse, mut small) = (Vec::new(), Vec::new());
+        let (space, lacks_room) = (self.space, self.space.for_copies < self.upkeep.largest);
         self.holdings.counts.segments.retain(|&number, segment| {
             let is_below = |sixteenths| segment.live * 16 < segment.size * sixteenths;
             let busy = if self.space.is_short { 14 } else { 8 };
-            let is_sparse =
-                segment.is_condemned || is_below(if self.upkeep.is_quiet { 15 } else { busy });
+            // One that was written when the disk was larger is split, while there is room for that.
+            let is_sparse = segment.is_condemned
+                || is_below(if self.upkeep.is_quiet { 15 } else { busy })
+                || lacks_room && segment.live + LEAST_GAIN < segment.size
+                || segment.copy_bytes(&space).min(segment.size) / 2 > space.segment_bytes;
             if !is_sparse && is_below(15) {
                 self.upkeep.review_by(cx.now + self.tuning.compact_after.max(QUIET_AGAIN));
             }
@@ -165,7 +195,9 @@ impl<T> Segments<T> {
                 self.jobs.start(cx, Job::Remove(number), DiskOp::Remove { file });
                 return false;
             }
-            if let Finalising::Due(listed) = &mut segment.finalising {
+            if segment.index_bytes() > space.for_deletion {
+                self.upkeep.review_by(cx.now + self.tuning.retry * 32);
+            } else if let Finalising::Due(listed) = &mut segment.finalising {
                 let (file, parts) = (
                     File::Index.name(number),
                     format::index_file(number, listed, segment.has_unlisted_bytes),
@@ -199,7 +231,8 @@ impl<T> Segments<T> {
         let fitting = sparse.iter().scan(0, |copied, &(live, number)| {
             let is_open = *copied < PASS_BYTES;
             *copied += live;
-            (is_open && *copied <= self.space.for_copies).then_some(number)
+            let room = if *copied == live { space.for_deletion } else { space.for_copies };
+            (is_open && *copied <= room).then_some(number)
         });
         let victims: BTreeSet<u32> = fitting.collect();
         if victims.is_empty() {
@@ -209,6 +242,7 @@ impl<T> Segments<T> {
         } else {
             cx.mark("segment-compaction");
             self.upkeep.pass = Pass::Compact(None, victims);
+            self.upkeep.compacts_until = Time::NEVER;
         }
     }
 
@@ -240,11 +274,12 @@ impl<T> Segments<T> {
                 self.upkeep.copy_reads += 1;
                 self.read_at(cx, name, place, Purpose::Copy);
             } else {
-                self.writer.push(Write::Copy(name, place, None));
+                self.write_copy(cx, name, place, None);
             }
         }
         if matches!(self.upkeep.pass, Pass::Ending) && self.upkeep.copy_bytes == 0 {
             self.upkeep.pass = Pass::Idle;
+            self.upkeep.compacts_until = self.upkeep.compacts_until.min(cx.now + REMOVAL_TIME);
             // Copies that fail again and again must not spin.
             self.upkeep.review_by(cx.now + self.tuning.retry);
             if !self.holdings.salvage.is_empty() {
@@ -253,6 +288,20 @@ impl<T> Segments<T> {
             if let Some(damaged) = self.opening.take() {
                 self.notices.push_back(SegmentNotice::Opened { damaged });
             }
+        }
+    }
+
+    /// Queues a copy if it fits, since one that failed would take the last of the space with it.
+    /// Otherwise the name stays where it is, and can be read there, until a later pass.
+    pub(super) fn write_copy(&mut self, cx: &mut Cx, name: Hash, from: Place, body: Option<Bytes>) {
+        let frees = self.upkeep.compacts_until == Time::NEVER;
+        let room =
+            if frees || body.is_none() { self.space.for_deletion } else { self.space.for_copies };
+        if self.writer.unsynced as u64 + from.cost() <= room {
+            self.writer.push(Write::Copy(name, from, body));
+        } else {
+            cx.mark("segment-copy-waits");
+            self.upkeep.copy_ended(from);
         }
     }
 

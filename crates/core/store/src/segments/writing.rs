@@ -125,6 +125,13 @@ impl<T> Segments<T> {
         if writer.queue.is_empty() || writer.since.is_some() {
             return;
         }
+        // A segment that outgrew the reserve could not be compacted on a full disk.
+        let fits =
+            |size: u32, cost: usize| u64::from(size) + cost as u64 <= self.space.segment_bytes;
+        if writer.size > 0 && !fits(writer.size, writer.queue[0].cost()) {
+            writer.roll();
+            self.upkeep.review_by(cx.now);
+        }
         writer.since = Some(cx.now);
         if writer.segment >= LIMIT {
             return cx.emit(Event::Fatal("the data folder has used every segment number".into()));
@@ -132,7 +139,8 @@ impl<T> Segments<T> {
         let (mut cost, mut names) = (0, 0);
         while cost < self.tuning.batch_bytes
             && names < BATCH_NAMES
-            && let Some(write) = writer.queue.pop_front()
+            && let Some(write) =
+                writer.queue.pop_front_if(|it| cost == 0 || fits(writer.size, cost + it.cost()))
         {
             if let Write::Copy(name, from, _) = &write
                 && !self.holdings.relies_on(name, *from)
@@ -163,7 +171,9 @@ impl<T> Segments<T> {
             .filter(|error| *error == DiskError::Full || !cx.bug("segment-ignores-failed-sync"));
         let error =
             error.or(core::mem::take(&mut self.writer.is_void).then_some(DiskError::NotFound));
-        self.writer.written += u64::from(self.writer.end - self.writer.size);
+        let added = u64::from(self.writer.end - self.writer.size);
+        self.writer.written += added;
+        self.space.spend(added);
         let (number, ok) = (self.writer.segment, error.is_none());
         let listed = core::mem::take(&mut self.writer.listed);
         let segment = self.holdings.counts.segments.entry(number).or_default();
@@ -208,13 +218,17 @@ impl<T> Segments<T> {
 
     /// Ends a wait for a body that has just been written or checked, once its pins are durable too.
     pub(super) fn confirm(&mut self, cx: &mut Cx, name: Hash, waiter: Waiter<T>) {
-        let ok = self.lookup(&name) == Presence::Held;
+        let mut ok = self.lookup(&name) == Presence::Held;
         if ok && !self.holdings.has_recorded(&name, &waiter.pins) && !cx.bug("pin-not-recorded") {
-            cx.mark("segment-adds-pin");
-            self.writer.push(Write::Pin(name, waiter));
-        } else {
-            self.notices.push_back(SegmentNotice::Stored { ticket: waiter.ticket, ok });
+            // Many pins may have been let in at once, each of which would have fitted alone.
+            let bytes = self.cost_of_record(&name, &waiter.pins);
+            ok = self.check_fit(cx, bytes, self.space.for_names).is_ok();
+            if ok {
+                cx.mark("segment-adds-pin");
+                return self.writer.push(Write::Pin(name, waiter));
+            }
         }
+        self.notices.push_back(SegmentNotice::Stored { ticket: waiter.ticket, ok });
     }
 
     /// `place` is where the write's last record lies, which is durable if `ok`.

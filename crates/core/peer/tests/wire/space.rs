@@ -1,0 +1,158 @@
+//! A full fabric reads, runs roles and deletes, also after a restart.
+
+use super::fabric::{Fabric, PEERS, list};
+use selvedge_types::disk::DiskState;
+use selvedge_types::operation::{Done, Operation, Order, Outcome};
+use selvedge_types::{Bytes, Hash, PinId};
+
+const FOUNDERS: std::ops::Range<usize> = 0..PEERS - 1;
+const SIZE: usize = 4 << 20;
+
+struct Full(Fabric);
+
+impl Full {
+    fn with_disks_of(size: usize) -> Full {
+        let mut fabric = Fabric::new(1);
+        (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
+        FOUNDERS.for_each(|node| fabric.disks[node].size = size);
+        let mut full = Full(fabric);
+        full.restart();
+        full.append("precious").unwrap();
+        full
+    }
+
+    fn restart(&mut self) {
+        FOUNDERS.for_each(|node| self.0.start(node));
+        self.0.wait(10);
+    }
+
+    fn run_all(&mut self, operations: impl Iterator<Item = Operation>) -> Vec<Outcome> {
+        self.0.outcomes.clear();
+        let ops: Vec<_> = operations.map(|operation| self.0.submit(operation)).collect();
+        while self.0.outcomes.len() < ops.len() {
+            self.0.step(&mut |_, _| {});
+        }
+        ops.iter().map(|&op| self.0.outcome(op).unwrap().clone()).collect()
+    }
+
+    fn run(&mut self, operation: Operation) -> Outcome {
+        self.run_all([operation].into_iter()).remove(0)
+    }
+
+    fn append(&mut self, value: &str) -> Outcome {
+        let invocation = list("append", &format!(r#"{{"value":"{value}"}}"#));
+        self.run(Operation::Call { invocation, key: None })
+    }
+
+    fn pin(&mut self, name: &str) -> PinId {
+        match self.run(Operation::Order(Order::CreatePin { name: name.into(), fence: None })) {
+            Ok(Done::Pinned(pin)) => pin,
+            outcome => panic!("{outcome:?}"),
+        }
+    }
+
+    fn drop_pin(&mut self, pin: PinId) {
+        self.run(Operation::Order(Order::DropPin { pin, fence: None })).unwrap();
+    }
+
+    /// Writes chunks of `size` bytes, `at_once` at a time, until a whole round of them fails.
+    fn fill(&mut self, size: usize, at_once: u64, pin: impl Fn(u64) -> PinId) {
+        for round in 0.. {
+            let numbers = round * at_once..(round + 1) * at_once;
+            let outcomes = self.run_all(numbers.map(|it| put(chunk(it, size), pin(it))));
+            if outcomes.iter().all(Result::is_err) {
+                return;
+            }
+        }
+    }
+
+    fn assert_reads(&mut self, bytes: Bytes) {
+        assert!(self.run(Operation::Get(Hash::of(&bytes))) == Ok(Done::Chunk(bytes)));
+    }
+
+    fn assert_sound(&mut self) {
+        self.0.wait(30);
+        for peer in self.0.peers.iter().flatten() {
+            assert_eq!(peer.disk_health().unwrap().state, DiskState::Sound);
+        }
+        self.run(put(chunk(u64::MAX, 20_000), PinId::PERMANENT)).unwrap();
+    }
+
+    fn least_free(&self) -> usize {
+        FOUNDERS.map(|node| self.0.disks[node].size - self.0.disks[node].bytes()).min().unwrap()
+    }
+}
+
+fn chunk(number: u64, size: usize) -> Bytes {
+    Hash::of(&number.to_le_bytes()).0.repeat(size / 32).into()
+}
+
+fn put(bytes: Bytes, pin: PinId) -> Operation {
+    Operation::PutPinned { bytes, pin, fence: None }
+}
+
+#[test]
+fn further_pins_leave_the_reserve_alone() {
+    let mut full = Full::with_disks_of(SIZE / 2);
+    let first = full.pin("first");
+    full.fill(512, 64, |_| first);
+    let mut pins = vec![first];
+    for name in 0..12 {
+        let pin = full.pin(&format!("release-{name}"));
+        full.fill(512, 64, |_| pin);
+        pins.push(pin);
+    }
+    assert!(full.least_free() > 900 << 10, "{}", full.least_free());
+    full.restart();
+    full.assert_reads(chunk(0, 512));
+    full.append("more").unwrap();
+    pins.into_iter().for_each(|pin| full.drop_pin(pin));
+    full.assert_sound();
+}
+
+#[test]
+fn roles_and_bursts_of_chunks_leave_room_to_compact() {
+    for at_once in [4, 64] {
+        let mut full = Full::with_disks_of(SIZE);
+        let (old, new) = (full.pin("old"), full.pin("new"));
+        full.fill(20_000, at_once, |number| if number % 2 == 0 { old } else { new });
+        while full.append(&"x".repeat(2000)).is_ok() {}
+        full.restart();
+        let secret = chunk(1, 20_000);
+        full.run(Operation::Order(Order::TakeDown(Hash::of(&secret)))).unwrap();
+        full.0.wait(30);
+        for (name, file) in full.0.disks.iter().flat_map(|disk| disk.files()) {
+            assert!(!file.windows(64).any(|it| it == &secret[..64]), "{name} has the bytes");
+        }
+        full.drop_pin(old);
+        full.assert_sound();
+        full.assert_reads(chunk(3, 20_000));
+    }
+}
+
+#[test]
+fn peers_that_start_with_no_room_at_all_serve_every_chunk() {
+    let (mut full, last) = (Full::with_disks_of(16 * SIZE), chunk(0, 200_000));
+    full.run(put(last.clone(), PinId::PERMANENT)).unwrap();
+    FOUNDERS.for_each(|node| full.0.disks[node].size = full.0.disks[node].bytes());
+    full.restart();
+    full.assert_reads(last);
+    FOUNDERS.for_each(|node| full.0.disks[node].size = 16 * SIZE);
+    full.assert_sound();
+}
+
+#[test]
+fn peers_that_start_with_less_room_than_their_last_writes_run_roles_and_delete() {
+    let mut full = Full::with_disks_of(16 * SIZE);
+    let pin = full.pin("all");
+    (0..8).for_each(|number| drop(full.run(put(chunk(number, 1 << 20), pin)).unwrap()));
+    full.append(&"x".repeat(900_000)).unwrap();
+    FOUNDERS.for_each(|node| full.0.disks[node].size = full.0.disks[node].bytes() + (512 << 10));
+    full.restart();
+    full.assert_reads(chunk(7, 1 << 20));
+    full.run(Operation::Query(list("read", r#"{"from":2}"#))).unwrap();
+    let free = full.least_free();
+    full.drop_pin(pin);
+    full.0.wait(30);
+    assert!(full.least_free() > free + (1 << 20));
+}

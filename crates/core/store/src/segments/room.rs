@@ -1,0 +1,73 @@
+//! Whether a write fits in the space that the store is allowed.
+
+use super::Segments;
+use super::format::{OVERHEAD, cost_of_pins};
+use super::holdings::{Finalising, Segment};
+use crate::Space;
+use selvedge_types::request::Refusal;
+use selvedge_types::{Cx, Hash, Pins, Time};
+
+/// The most that a name adds to its segment's index.
+const INDEX_BYTES: u64 = 44;
+
+impl Segment {
+    /// About the size of the index that it has yet to get.
+    pub fn index_bytes(&self) -> u64 {
+        match &self.finalising {
+            Finalising::Due(listed) => listed.len() as u64 * INDEX_BYTES,
+            _ => 0,
+        }
+    }
+
+    /// The most that compacting it can take. A body that is alone in its segment is never copied.
+    pub fn copy_bytes(&self, space: &Space) -> u64 {
+        if self.names > 1 { self.live } else { self.live.min(space.segment_bytes) }
+    }
+}
+
+impl<T> Segments<T> {
+    /// Limits what it writes from now on.
+    pub fn set_space(&mut self, space: Space) {
+        let is_news = space.is_short && !self.space.is_short
+            || space.segment_bytes < self.space.segment_bytes / 2;
+        if is_news && self.is_open() {
+            self.upkeep.review_by(Time(0));
+        }
+        if space.is_measured && !self.space.is_measured && self.recovery.is_none() {
+            self.upkeep.salvage_by(Time(0));
+        }
+        self.space = space;
+    }
+
+    /// The free space with which any one segment can be compacted.
+    pub fn room_to_compact(&self) -> u64 {
+        self.open_segment().map_or(0, |it| it.copy_bytes(&self.space)).max(self.upkeep.largest)
+    }
+
+    /// Refuses a pin for a chunk that is held, if it is new and its record does not fit.
+    pub fn check_pin(&self, cx: &mut Cx, name: &Hash, pins: &Pins) -> Result<(), Refusal> {
+        if self.covers(name, pins) {
+            return Ok(());
+        }
+        self.check_fit(cx, self.cost_of_record(name, pins), self.space.for_bodies)
+    }
+
+    /// What a record with no body takes, which lists the name's earlier pins too.
+    pub(super) fn cost_of_record(&self, name: &Hash, pins: &Pins) -> u64 {
+        OVERHEAD + cost_of_pins(pins) + self.holdings.pins(name).map_or(0, cost_of_pins)
+    }
+
+    /// Refuses `bytes` unless they fit in `room`, beside all that is still to be written.
+    pub(super) fn check_fit(&self, cx: &mut Cx, bytes: u64, room: u64) -> Result<(), Refusal> {
+        let index = self.open_segment().map_or(0, Segment::index_bytes);
+        if self.writer.unsynced as u64 + index + bytes > room {
+            cx.mark("segment-keeps-reserve");
+            return Err(Refusal::Disk);
+        }
+        Ok(())
+    }
+
+    fn open_segment(&self) -> Option<&Segment> {
+        self.holdings.counts.segments.get(&self.writer.segment)
+    }
+}
