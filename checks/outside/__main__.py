@@ -9,7 +9,8 @@ from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
-from .episodes import ANYWHERE, EPISODES, WITH_COURIERS, WITH_DISKS
+from .episodes import AIMED, ANYWHERE, EPISODES, WITH_COURIERS, WITH_DISKS
+from .fabric import Founding
 from .history import History
 from .judge import CHECKS, judge
 from .processes import SetupError
@@ -33,6 +34,9 @@ def _parser() -> argparse.ArgumentParser:
     add("--rate", type=float, default=400, help="the most requests a second, before retries")
     add("--calm", type=float, default=35, help="seconds of load after the last fault")
     add("--faults", nargs="+", choices=EPISODES, metavar="NAME", help="only these: %(choices)s")
+    add("--aimed", choices=AIMED, metavar="NAME", help="only this, in its own fabric: %(choices)s")
+    add("--previous", type=Path, help="the same program of the last release, for `upgrade`")
+    add("--first-release", type=Path, help="the first release's `selvedge`, for `first-release`")
     add("--no-namespaces", action="store_true", help="use loopback: no root, cuts or disk faults")
     add("--wan", action="store_true", help="delay packets between sites, and lose 1 in 200")
     add("--keep", action="store_true", help="keep the history, logs and disks of a good run too")
@@ -40,12 +44,28 @@ def _parser() -> argparse.ArgumentParser:
     return parser
 
 
+def _aim(args: argparse.Namespace) -> Founding:
+    """Gives the run the shape that its aimed episode needs."""
+    aimed = AIMED[args.aimed]
+    if args.faults or args.no_namespaces or args.seconds:
+        raise SetupError("--aimed goes with none of --faults, --no-namespaces and --seconds")
+    given = vars(args).get(aimed.needs.replace("-", "_"))
+    if aimed.needs and not given:
+        raise SetupError(f"{args.aimed} needs --{aimed.needs}")
+    args.faults, args.peers, args.wan = [args.aimed], aimed.peers, aimed.wan or args.wan
+    # The first release has no couriers.
+    args.couriers &= aimed.needs != "first-release"
+    older = given.resolve(strict=True) if isinstance(given, Path) else None
+    return Founding(aimed.slots, aimed.grace_s, older)
+
+
 def _plan(args: argparse.Namespace) -> Plan:
+    founding = _aim(args) if args.aimed else Founding()
     namespaces = not args.no_namespaces
     possible = EPISODES if namespaces else ANYWHERE | WITH_COURIERS
     faults = args.faults or [it for it in possible if args.couriers or it not in WITH_COURIERS]
     tools = ["setpriv", *(("unshare", "nsenter", "ip", "tc", "nft") if namespaces else ())]
-    if WITH_DISKS.keys() & faults:
+    if args.aimed or WITH_DISKS.keys() & faults:
         tools += ["mkfs.ext4", "mount", "umount", "strace"]
     if not 3 <= args.peers <= 64:
         raise SetupError("--peers must be from 3 to 64")
@@ -53,7 +73,7 @@ def _plan(args: argparse.Namespace) -> Plan:
         raise SetupError("--rate must be over 0, and --seconds and --calm from 0 to a day")
     if not args.couriers and (unfit := WITH_COURIERS.keys() & faults):
         raise SetupError(f"these episodes need --couriers: {', '.join(unfit)}")
-    if impossible := [name for name in faults if name not in possible]:
+    if impossible := [name for name in faults if name not in (*possible, args.aimed)]:
         raise SetupError(f"these episodes need namespaces: {', '.join(impossible)}")
     if args.wan and not namespaces:
         raise SetupError("--wan needs namespaces")
@@ -66,7 +86,9 @@ def _plan(args: argparse.Namespace) -> Plan:
         raise SetupError(f"can't find {', '.join(missing)}; {hint}")
     binary = args.binary.resolve()
     pace = args.seconds, args.rate, args.calm
-    return Plan(binary, args.peers, args.seed, *pace, faults, namespaces, args.couriers, args.wan)
+    return Plan(
+        binary, args.peers, args.seed, *pace, faults, namespaces, args.couriers, args.wan, founding
+    )
 
 
 def _episodes(history: History) -> Iterator[str]:

@@ -116,7 +116,7 @@ class Client:
         """Returns "status", "health", or a placement such as "roles/list/0". Empty if it fails."""
         start = time.monotonic()
         path = f"/v1/placement/{subject}" if "/" in subject else f"/v1/{subject}"
-        status, _, body = self._exchange(peer, "GET", path, None, {})
+        status, _, body = self.exchange(peer, "GET", path, None, {})
         if status != 200:
             return {}
         answer = _object(body)
@@ -125,19 +125,19 @@ class Client:
 
     def order(self, peer: int, name: str, order: str) -> int:
         """Gives an operator's order about the peer called `name`, and returns the status."""
-        return self._exchange(peer, "POST", f"/v1/peers/{name}/{order}", b"", {})[0]
+        return self.exchange(peer, "POST", f"/v1/peers/{name}/{order}", b"", {})[0]
 
     def ask(
         self, peer: int, method: str, path: str, body: bytes = b"", *, cached: bool = False
     ) -> tuple[int, bytes]:
         """Makes a request that the history leaves out, and returns the status and the body."""
         headers = {} if cached else {"Cache-Control": "no-cache"}
-        status, _, answer = self._exchange(peer, method, path, body, headers)
+        status, _, answer = self.exchange(peer, method, path, body, headers)
         return status, answer
 
     def trespass(self, peer: int, path: str, headers: dict[str, str], due: int) -> None:
         """Posts what must be turned down with the status `due`."""
-        status = self._exchange(peer, "POST", path, b'{"value": "trespass"}', headers)[0]
+        status = self.exchange(peer, "POST", path, b'{"value": "trespass"}', headers)[0]
         if status != due:
             self._history.let_through.append(
                 f"peer {peer} answered {path} with {status}, not {due}"
@@ -155,7 +155,7 @@ class Client:
         if request.kind == "fetch" or (request.kind == "get" and request.owed):
             headers["Cache-Control"] = "no-cache"
         request.start = time.monotonic()
-        request.status, head, answer = self._exchange(request.peer, method, path, body, headers)
+        request.status, head, answer = self.exchange(request.peer, method, path, body, headers)
         request.end = time.monotonic()
         request.retry_after = "retry-after" in head
         generation = head.get("selvedge-generation", "")
@@ -167,9 +167,10 @@ class Client:
             request.answer = _object(answer)
         (self._history.requests if record is None else record).append(request)
 
-    def _exchange(
+    def exchange(
         self, peer: int, method: str, path: str, body: bytes | None, headers: dict[str, str]
     ) -> tuple[int, dict[str, str], bytes]:
+        """Returns the status, the head and the body. An empty header is left out."""
         link, authorization = self._links[peer], {"Authorization": f"Bearer {self._fabric.token}"}
         try:
             if link.sock is None:
@@ -178,7 +179,8 @@ class Client:
             link.close()
             return UNSENT, {}, b""
         try:
-            link.request(method, path, body, authorization | headers)
+            sent = {name: value for name, value in (authorization | headers).items() if value}
+            link.request(method, path, body, sent)
             response = link.getresponse()
             head = {name.lower(): value for name, value in response.getheaders()}
             return response.status, head, response.read()

@@ -1,5 +1,6 @@
 """The peers' processes and data folders."""
 
+import hashlib
 import json
 import os
 import random
@@ -36,6 +37,22 @@ class _Identity:
     data: Path
 
 
+@dataclass
+class Founding:
+    """What is fixed when a fabric is founded."""
+
+    slots: int = 65536
+    grace_s: int = GRACE_S
+    # An older program that founds the fabric, and that every peer runs at first.
+    program: Path | None = None
+
+
+def _hindering(calls: str, how: str, files: list[Path]) -> list[str]:
+    """Returns the words that run a program with these calls on these files failed or delayed."""
+    words = ["-D", "-f", "-qq", "-o/dev/null", f"--trace={calls}", f"--inject={calls}:{how}"]
+    return ["strace", *words, *(f"-P{file}" for file in files)]
+
+
 def _sync(folder: Path) -> None:
     """Keeps a later power loss from taking files that the checker itself has just copied."""
     command("sync", *map(str, folder.iterdir()), str(folder), str(folder.parent))
@@ -54,6 +71,7 @@ class Fabric:
         hosts: list[Host],
         disks: list[Disk],
         history: History,
+        founding: Founding,
         *,
         couriers: bool,
     ) -> None:
@@ -69,14 +87,18 @@ class Fabric:
         self._running: dict[int, subprocess.Popen[bytes]] = {}
         # One more option for each start of these peers.
         self.options: dict[int, str] = {}
+        self.founding = founding
+        # The peers that run another program than the one under test.
+        self.programs = dict.fromkeys(self.peers, founding.program) if founding.program else {}
         self._joiners = 0
         founders = [
             f"--host=p{n},site{n % self.sites},{host.address}:{host.port}"
             for n, host in enumerate(hosts[:count])
         ]
-        options = [f"--dir={folder / 'fabric'}", f"--roles={_LISTS}", f"--grace={GRACE_S}s"]
+        options = [f"--dir={folder / 'fabric'}", f"--roles={_LISTS}"]
+        options += [f"--grace={founding.grace_s}s", f"--slots={founding.slots}"]
         options += [f"--roles=courier={_COURIERS}"] * couriers
-        command(str(binary), "init", *options, *founders)
+        command(str(founding.program or binary), "init", *options, *founders)
         self._identities = {n: self._identity(f"p{n}", n) for n in self.peers}
         for n, founder in self._identities.items():
             shutil.move(folder / f"fabric/hosts/p{n}/data/{founder.name}", founder.data)
@@ -125,6 +147,7 @@ class Fabric:
         environment["COURIERS_LEDGER"] = str(self._folder / "ledger")
         for peer in peers:
             host, identity = self.hosts[peer], self._identities[peer]
+            program = self.programs.get(peer, self.binary)
             words = [
                 f"--credentials={identity.credentials}",
                 f"--dir={identity.data}",
@@ -138,7 +161,7 @@ class Fabric:
             ]
             with self._log(peer).open("ab") as log:
                 self._running[peer] = subprocess.Popen(
-                    [*host.enter, *TIED, *under, self.binary, "peer", *words],
+                    [*host.enter, *TIED, *under, program, "peer", *words],
                     stdin=subprocess.DEVNULL,
                     stdout=log,
                     stderr=log,
@@ -146,19 +169,23 @@ class Fabric:
                     start_new_session=True,
                 )
 
-    def start_hindered(self, peer: int, calls: str, how: str) -> None:
-        """Has strace fail or delay these calls on the role journals and chunks that it finds."""
+    def start_hindered(
+        self, peer: int, calls: str, how: str, kinds: Sequence[str] = ("roles", "chunks")
+    ) -> None:
+        """Has strace fail or delay these calls on the files of these kinds that it finds."""
         self.note(f"{calls} of {peer}: {how}")
-        files = [file for kind in ("roles-*", "chunks-*") for file in self._data(peer).glob(kind)]
-        words = ["-D", "-f", "-qq", "-o/dev/null", f"--trace={calls}", f"--inject={calls}:{how}"]
-        self.start(peer, under=["strace", *words, *(f"-P{file}" for file in files)])
+        files = [file for kind in kinds for file in self._data(peer).glob(f"{kind}-*")]
+        self.start(peer, under=_hindering(calls, how, files))
 
-    def join(self) -> int:
-        """Starts a peer with a new name on the spare host."""
+    def join(self, stall_s: int = 0) -> int:
+        """Starts a peer with a new name on the spare host. Its first role journal may stall."""
         self._joiners += 1
         host = f"j{self._joiners}"
         self.authority("issue", f"--host={host}")
-        return self._start_spare(self._identity(host, self.spare()))
+        identity = self._identity(host, self.spare())
+        journal = identity.data / "roles-00000001.log"
+        stall = _hindering("openat", f"delay_exit={stall_s}s:when=1", [journal])
+        return self._start_spare(identity, stall if stall_s else ())
 
     def start_twin(self, peer: int, *, empty: bool) -> int:
         """Starts a paused peer again on the spare host, with an empty folder or a copy."""
@@ -243,11 +270,13 @@ class Fabric:
             self.start(*peers)
 
     @contextmanager
-    def tampering(self, peers: list[int], how: str) -> Iterator[None]:
-        """Has strace fail or delay these peers' syncs, as its `--inject` option says."""
-        self.note(f"syncs of {peers}: {how}")
-        words = ["-f", "-qq", "-o/dev/null", "--trace=fdatasync,fsync"]
-        words += [f"--inject=fdatasync,fsync:{how}", *(f"-p{self._running[p].pid}" for p in peers)]
+    def tampering(
+        self, peers: list[int], how: str, calls: str = "fdatasync,fsync"
+    ) -> Iterator[None]:
+        """Has strace fail or delay these peers' calls, as its `--inject` option says."""
+        self.note(f"{calls} of {peers}: {how}")
+        words = ["-f", "-qq", "-o/dev/null", f"--trace={calls}"]
+        words += [f"--inject={calls}:{how}", *(f"-p{self._running[p].pid}" for p in peers)]
         with subprocess.Popen([*TIED, "strace", *words], start_new_session=True) as strace:
             try:
                 yield
@@ -261,6 +290,46 @@ class Fabric:
         self.note(f"wipe {peer}")
         shutil.rmtree(self._data(peer))
         self._data(peer).mkdir()
+
+    @contextmanager
+    def on_empty_folder(self, peer: int) -> Iterator[None]:
+        """Has an ended peer's next starts find an empty folder, and leaves its own unharmed."""
+        self.note(f"hide the folder of {peer}")
+        hidden = self._data(peer).rename(self._data(peer).with_name("hidden"))
+        self._data(peer).mkdir()
+        yield
+        self.note(f"give {peer} its folder back")
+        shutil.rmtree(self._data(peer))
+        hidden.rename(self._data(peer))
+
+    def files(self, peer: int, pattern: str = "*") -> list[Path]:
+        """Lists a peer's folder."""
+        return sorted(self._data(peer).glob(pattern))
+
+    def digests(self, peer: int) -> dict[str, str]:
+        """Returns the SHA-256 of each of an ended peer's files, but for the cache's."""
+        kept = [file for file in self.files(peer) if not file.name.startswith("cache-")]
+        return {file.name: hashlib.sha256(file.read_bytes()).hexdigest() for file in kept}
+
+    def await_exit(self, peer: int, seconds: float) -> int | None:
+        """Returns the code of a peer that may end by itself. One that runs on is killed."""
+        try:
+            code = self._running[peer].wait(seconds)
+        except subprocess.TimeoutExpired:
+            self.kill(peer)
+            return None
+        self.note(f"{peer} ended with {code}")
+        del self._running[peer]
+        return code
+
+    def run(
+        self, peer: int, *words: str, client: Path | None = None
+    ) -> subprocess.CompletedProcess[bytes]:
+        """Runs a command as an admin on a peer's host, with that peer as its seed."""
+        host = self.hosts[peer]
+        fabric = [f"--client={client or self.admin_file}", f"--seed={host.address}:{host.port}"]
+        line = [*host.enter, *TIED, str(self.binary), *words, *fabric]
+        return subprocess.run(line, capture_output=True, check=False)
 
     def copy_disk(self, peer: int) -> None:
         """Keeps a copy of a peer's folder, which is of no one moment if the peer is running."""
@@ -372,11 +441,11 @@ class Fabric:
         home.mkdir(parents=True, exist_ok=True)
         return home
 
-    def _start_spare(self, identity: _Identity) -> int:
+    def _start_spare(self, identity: _Identity, under: Sequence[str] = ()) -> int:
         spare = self.spare()
         self._identities[spare] = identity
         self.peers = [*self.peers, spare]
-        self.start(spare)
+        self.start(spare, under=under)
         return spare
 
     def _log(self, peer: int) -> Path:

@@ -8,7 +8,7 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
 
-FORMAT = 4
+FORMAT = 5
 
 # What a request can end with, other than an HTTP status.
 UNSENT = 0  # No connection was made, so the peer never saw the request.
@@ -135,6 +135,8 @@ class History:
     let_through: list[str] = field(default_factory=list)
     # The budgets that were passed, or that refused too soon or without naming the cause.
     overruns: list[str] = field(default_factory=list)
+    # The answers that an episode asked for, and that the manual rules out.
+    surprises: list[str] = field(default_factory=list)
     # The chunks that could not be read though a pin kept them.
     deletions: list[str] = field(default_factory=list)
     # What was dropped or taken down, and stayed.

@@ -8,7 +8,7 @@ from contextlib import AbstractContextManager, closing
 from typing import Any, TypeVar
 
 from . import native
-from .client import Client
+from .client import PATIENT_S, Client
 from .fabric import Fabric
 from .history import History, Request, Survey
 from .judge.couriers import called_by, rung_by, sent_by
@@ -19,6 +19,7 @@ _SEEDED_CHUNKS = 40
 _ECHO_S = 10
 _PROOF = 5
 _READERS = 24
+_HASTY_S = 2
 _Item = TypeVar("_Item")
 
 
@@ -174,6 +175,42 @@ class Probes:
         self._side_by_side(read, list(due))
         self._side_by_side(search, peers)
 
+    def store(self, peers: list[int], count: int = _READERS) -> list[str]:
+        """Stores small chunks side by side, and returns the names of those that were taken."""
+        puts: list[Request] = []
+
+        def put(client: Client, data: bytes) -> None:
+            puts.append(client.put(self._rng.choice(peers), data))
+
+        self._side_by_side(put, [self._rng.randbytes(100) for _ in range(count)], _HASTY_S)
+        return [put.target for put in puts if put.ok]
+
+    def touch(self, peers: list[int], roles: list[str]) -> None:
+        """Appends to lists side by side. Any of the calls may fail."""
+
+        def append(client: Client, role: str) -> None:
+            client.append(self._rng.choice(peers), role, self._rng.randbytes(12).hex(), keyed=False)
+
+        self._side_by_side(append, roles, _HASTY_S)
+
+    def glance(self, peers: list[int], names: list[str]) -> None:
+        """Reads chunks that may be out of reach, but never absent."""
+
+        def get(client: Client, name: str) -> None:
+            client.get(self._rng.choice(peers), name)
+
+        self._side_by_side(get, names, _HASTY_S)
+
+    def awaited(self) -> set[str]:
+        """Returns the names of the peers that some peer's views or slots wait for."""
+        statuses = filter(None, (self.client.look(peer, "status") for peer in self._fabric.peers))
+        return {
+            name
+            for status in statuses
+            for names in (status["view_waits_for"], *(it["waits_for"] for it in status["waiting"]))
+            for name in names
+        }
+
     def read_some(self, peer: int, promise: str) -> None:
         """Reads, through one peer, some hundreds of the chunks and files that were acknowledged."""
         puts = [put for put in self._history.of("put") if put.ok and put.target]
@@ -222,9 +259,11 @@ class Probes:
             if (new := self.client.append(peer, role, value, keyed=True, owed="recovery")).ok:
                 self._keyed.append(new)
 
-    def _side_by_side(self, job: Callable[[Client, _Item], None], items: list[_Item]) -> None:
+    def _side_by_side(
+        self, job: Callable[[Client, _Item], None], items: list[_Item], patience: float = PATIENT_S
+    ) -> None:
         def share(first: int) -> None:
-            with closing(Client(self._fabric, self._history)) as client:
+            with closing(Client(self._fabric, self._history, patience)) as client:
                 for item in items[first::_READERS]:
                     job(client, item)
 

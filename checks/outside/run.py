@@ -7,9 +7,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .disks import make_disks
-from .episodes import EPISODES, WITH_DISKS, schedule
+from .episodes import AIMED, EPISODES, WITH_DISKS, schedule
 from .episodes.stage import Stage
-from .fabric import Fabric
+from .fabric import Fabric, Founding
 from .history import History
 from .load import Load
 from .machine import noting_stalls
@@ -31,6 +31,7 @@ class Plan:
     namespaces: bool
     couriers: bool
     wan: bool
+    founding: Founding
 
 
 def run(plan: Plan, folder: Path, history: History) -> None:
@@ -40,10 +41,12 @@ def run(plan: Plan, folder: Path, history: History) -> None:
     with ExitStack() as cleanup:
         router = Router(plan.peers + 1, cleanup) if plan.namespaces else None
         hosts = router.hosts if router else loopback(plan.peers + 1)
-        own_disks = WITH_DISKS.keys() & plan.faults
+        own_disks = (WITH_DISKS | AIMED).keys() & plan.faults
         # Loop devices can all stall while the disk under them does not, so one more is watched.
         disks = make_disks(folder / "disks", len(hosts) + 1, cleanup) if own_disks else []
-        fabric = Fabric(plan.binary, folder, hosts, disks, history, couriers=plan.couriers)
+        fabric = Fabric(
+            plan.binary, folder, hosts, disks, history, plan.founding, couriers=plan.couriers
+        )
         if router and plan.wan:
             router.spread(fabric.sites, plan.seed, cleanup)
         load = Load(fabric, history, plan.seed, plan.rate)
@@ -55,13 +58,16 @@ def run(plan: Plan, folder: Path, history: History) -> None:
             cleanup.callback(step)
         try:
             fabric.start(*fabric.peers)
+            aimed = AIMED.get(plan.faults[0])
+            if aimed and aimed.prelude:
+                aimed.prelude(stage)
             probes.recover()
             probes.seed_chunks()
             load.start()
             for name in schedule(plan.faults, stage.rng, plan.seconds):
                 fabric.note(f"episode {name}")
                 stage.sleep(0.3, 1.5)
-                EPISODES[name](stage)
+                (aimed.episode if aimed else EPISODES[name])(stage)
                 probes.recover()
             fabric.note("the calm")
             with stage.unnoticed("the last fault", fabric.peers):

@@ -8,8 +8,24 @@ import random
 import time
 from collections.abc import Iterator
 
-from . import budgets, combinations, cuts, deletion, lookalikes, overlap, roster, simple, storage
-from .stage import Episode
+from . import (
+    answers,
+    budgets,
+    builds,
+    combinations,
+    cuts,
+    deletion,
+    forks,
+    interface,
+    lookalikes,
+    losses,
+    overlap,
+    repair,
+    roster,
+    simple,
+    storage,
+)
+from .stage import Aimed, Episode
 
 ANYWHERE: dict[str, Episode] = (
     simple.EPISODES
@@ -23,6 +39,9 @@ WITH_CUTS: dict[str, Episode] = cuts.EPISODES | lookalikes.WITH_CUTS
 WITH_DISKS: dict[str, Episode] = storage.EPISODES | overlap.EPISODES
 WITH_COURIERS: dict[str, Episode] = budgets.WITH_COURIERS
 EPISODES = ANYWHERE | WITH_CUTS | WITH_DISKS | WITH_COURIERS
+AIMED: dict[str, Aimed] = (
+    losses.AIMED | repair.AIMED | builds.AIMED | forks.AIMED | answers.AIMED | interface.AIMED
+)
 
 
 def schedule(names: list[str], rng: random.Random, seconds: float) -> Iterator[str]:

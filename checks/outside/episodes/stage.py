@@ -9,7 +9,7 @@ from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
 from typing import Any
 
-from ..fabric import Fabric
+from ..fabric import GRACE_S, Fabric
 from ..history import Cut, History, Spell
 from ..judge.views import RECOVERY_S
 from ..load import Load
@@ -20,6 +20,8 @@ from ..probes import Probes, StuckError
 PAST_GIVING_UP_S = (10.5, 13)
 # Slots start to move once the roster has rested for 2 s.
 UNTIL_MOVES_S = 4
+# The calls by which a running peer reads its files.
+_READS = "pread64,preadv2"
 # A missing copy is named within 10 s, and nothing replaces it in the first 15.
 _UNHEALTHY_S = (10, 15)
 
@@ -90,12 +92,40 @@ class Stage:
                 raise StuckError
             time.sleep(0.05)
 
+    def expect(self, holds: bool, otherwise: str) -> None:
+        """Records an answer that the manual rules out."""
+        if not holds:
+            self.history.surprises.append(otherwise)
+
+    def expect_within(self, seconds: float, what: str, happened: Callable[[], bool]) -> None:
+        """Records that something did not happen in time, and goes on."""
+        end = time.monotonic() + seconds
+        while not (has_happened := happened()) and time.monotonic() < end:
+            time.sleep(0.2)
+        self.expect(has_happened, f"{seconds} s passed, and not yet: {what}")
+
+    def until_up(self, count: int, through: int) -> None:
+        """Waits for a view in which so many peers are up."""
+        look = self.probes.client.look
+        self.until(f"{count} were up", lambda: look(through, "status").get("peers_up") == count)
+
+    def give_up_if_awaited(self, lost: int) -> None:
+        """Acts as an operator who knows that this one disk lost data, and names no other."""
+        if not self.probes.is_well_within(20) and self.fabric.name(lost) in self.probes.awaited():
+            self.order(self.others(lost)[0], lost, "declare-lost")
+
+    def unreadable(self, peer: int) -> AbstractContextManager[None]:
+        """Fails a running peer's reads of its files meanwhile."""
+        return self.fabric.tampering([peer], "error=EIO", _READS)
+
     def until_answers(self, peer: int) -> None:
         """Waits for a peer's gateway to listen."""
         self.until(f"peer {peer} answered", lambda: bool(self.probes.client.look(peer, "status")))
 
     def order(self, through: int, about: int, order: str) -> int:
         """Gives an operator's order, and returns the HTTP status."""
+        # A connection to an earlier process would lose the order.
+        self.probes.client.close()
         status = self.probes.client.order(through, self.fabric.name(about), order)
         self.fabric.note(f"{order} {about}: {status}")
         return status
@@ -111,12 +141,14 @@ class Stage:
 
         self.until(f"`{order}` of peer {about} was taken", taken)
 
-    def ask(self, method: str, path: str, body: bytes = b"", away: int = -1) -> Any:
-        """Repeats a request, through any peer but the one that is away, until it succeeds."""
+    def ask(
+        self, method: str, path: str, body: bytes = b"", away: int = -1, through: int = -1
+    ) -> Any:
+        """Repeats a request until it succeeds, through one peer or any that is not away."""
         answers: list[bytes] = []
 
         def succeeded() -> bool:
-            peer = self.rng.choice(self.others(away))
+            peer = through if through >= 0 else self.rng.choice(self.others(away))
             status, answer = self.probes.client.ask(peer, method, path, body)
             answers.append(answer)
             return status in (200, 201)
@@ -266,3 +298,19 @@ class Stage:
 
 
 Episode = Callable[[Stage], None]
+
+
+@dataclass
+class Aimed:
+    """An episode that needs a fabric of its own, of this shape."""
+
+    episode: Episode
+    peers: int
+    # With one slot, all the load is on the three holders that the faults aim at.
+    slots: int = 1
+    grace_s: int = GRACE_S
+    wan: bool = False
+    # The option that it needs: "couriers", or an older program that founds the fabric.
+    needs: str = ""
+    # Runs before the load begins.
+    prelude: Episode | None = None

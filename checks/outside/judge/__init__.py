@@ -36,6 +36,7 @@ CHECKS = {
     "delays": service.delays,
     "guards": service.guards,
     "budgets": service.budgets,
+    "manual": service.manual,
     "crashes": service.crashes,
 }
 

@@ -83,6 +83,11 @@ def budgets(history: History) -> Iterator[str]:
     return iter(history.overruns)
 
 
+def manual(history: History) -> Iterator[str]:
+    """What an aimed episode asks for is as the manual says."""
+    return iter(history.surprises)
+
+
 def crashes(history: History) -> Iterator[str]:
     """No peer ends by itself, and an orderly stop ends with code 0."""
     return iter(history.crashes)

@@ -376,6 +376,9 @@ class Service(Case):
     def test_a_budget_that_was_passed(self) -> None:
         self.expect(History(overruns=["peer 0 used 2 bytes, with a size of 1"]), "budgets")
 
+    def test_an_answer_that_the_manual_rules_out(self) -> None:
+        self.expect(History(surprises=["a call got 503, and ran"]), "manual")
+
     def test_a_crash(self) -> None:
         self.expect(History(crashes=["peer 0 exited with 101"]), "crashes")
 

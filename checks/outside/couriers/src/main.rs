@@ -1,8 +1,10 @@
-//! The stock program with two more roles: a courier, whose every kind of effect the outside checker
-//! can see, and one whose methods run away.
+//! The stock program with three more roles: a courier, whose every kind of effect the outside
+//! checker can see, one whose methods run away, and a clerk.
 //!
 //! A courier answers as a `list` does. It also passes each value on in five ways: as a message, by
 //! a timer, in a call, as a fenced chunk, and to an outside resource.
+
+mod clerk;
 
 use selvedge::{Context, Duration, Flow, Hash, Json, List, Map, OutsideEffect, Page, Program};
 use selvedge::{Result, ensure, reject, role};
@@ -99,5 +101,6 @@ fn note(effect: &OutsideEffect) -> std::io::Result<()> {
 fn main() -> std::process::ExitCode {
     let ledger =
         |effect: &OutsideEffect| note(effect).map(|()| "null".into()).map_err(|e| e.to_string());
-    Program::new().role::<Courier>().role::<Runaway>().resource("ledger", ledger).main()
+    let program = Program::new().role::<Courier>().role::<Runaway>().role::<clerk::Clerk>();
+    program.resource("ledger", ledger).main()
 }

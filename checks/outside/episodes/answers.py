@@ -1,0 +1,163 @@
+"""Aimed episodes in which an answer could say what is not so."""
+
+import json
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+
+from ..client import Client
+from ..history import SERIES
+from ..judge.views import RECOVERY_S
+from .stage import Aimed, Stage
+
+_MIB = 1 << 20
+
+
+def _expect_erased(on: Stage, what: str, body: bytes) -> None:
+    on.expect_within(
+        RECOVERY_S,
+        f"{what} had left every file",
+        lambda: not any(on.fabric.has(peer, body[:64]) for peer in on.peers),
+    )
+
+
+def _large_reply(on: Stage) -> None:
+    """Downloads take a gateway's room for replies. A call that then gets 503 must not have run."""
+    [peer] = on.some(1)
+    on.fabric.options = {peer: "--memory-mib=128"}
+    on.fabric.stop(peer)
+    on.fabric.start(peer)
+    on.probes.recover()
+    host, name = on.fabric.hosts[peer], on.ask("POST", "/v1/files", on.rng.randbytes(40 * _MIB))
+    head = f"Host: {host.front}\r\nAuthorization: Bearer {on.fabric.token}\r\n"
+    with ExitStack() as readers:
+        for _ in range(4):
+            reader = readers.enter_context(socket.create_connection((host.front, host.http), 30))
+            reader.sendall(f"GET /v1/files/{name['hash']} HTTP/1.1\r\n{head}\r\n".encode())
+            reader.recv(1024)
+        path = "/v1/roles/clerk/loud/proclaim"
+        statuses = [on.probes.client.ask(peer, "POST", path)[0] for _ in range(5)]
+    runs = on.ask("POST", "/v1/roles/clerk/loud/proclamations")
+    is_right = statuses.count(200) <= runs <= len(statuses) - statuses.count(503)
+    on.expect(is_right, f"calls that got {statuses} ran {runs} times")
+
+
+def _file_takedowns(on: Stage) -> None:
+    """Takes down files whose lists are gone: one that only caches have, and one list by itself."""
+    ask = on.probes.client.ask
+    pin, body = on.ask("PUT", "/v1/pins/release")["id"], on.rng.randbytes(500_000)
+    name = on.ask("POST", f"/v1/files?pin={pin}", body)["hash"]
+    for peer in on.peers:
+        ask(peer, "GET", f"/v1/files/{name}", cached=True)
+    on.sleep(3, 3)
+    on.ask("DELETE", f"/v1/pins/{pin}")
+    on.until("the list was freed", lambda: ask(0, "GET", f"/v1/chunks/{name}")[0] == 404)
+    status, answer = ask(0, "PUT", f"/v1/takedowns/files/{name}")
+    on.sleep(5, 5)
+    reads = [ask(peer, "GET", f"/v1/files/{name}", cached=True)[0] for peer in on.peers]
+    on.expect(200 not in reads, f"after its takedown ({status} {answer!r}), a file reads {reads}")
+    if status == 200:
+        _expect_erased(on, "a file that only caches had", body)
+
+    body = on.rng.randbytes(500_000)
+    name, part = (on.ask("POST", f"/v1/{kind}", body)["hash"] for kind in ("files", "chunks"))
+    on.ask("PUT", f"/v1/takedowns/chunks/{name}")
+    if ask(0, "PUT", f"/v1/takedowns/files/{name}")[0] == 200:
+        status = ask(0, "GET", f"/v1/chunks/{part}")[0]
+        on.expect(status == 410, f"a file's takedown succeeded, and its part reads {status}")
+
+
+def _halted_takedown(on: Stage) -> None:
+    """A file is taken down while two holders of some parts are dead. 503 means that none went."""
+    ask, bodies = on.probes.client.ask, [on.rng.randbytes(_MIB) for _ in range(24)]
+    name = on.ask("POST", "/v1/files", b"".join(bodies))["hash"]
+    parts = [on.ask("POST", "/v1/chunks", body)["hash"] for body in bodies]
+    gateway = on.probes.holders(on.peers[0], f"chunks/{name}")[0]
+    dead = [it for it in on.probes.holders(gateway, f"chunks/{parts[-1]}") if it != gateway][:2]
+    on.fabric.kill(*dead)
+    on.until_up(len(on.peers) - 2, gateway)
+    status, answer = ask(gateway, "PUT", f"/v1/takedowns/files/{name}")
+    on.fabric.note(f"the takedown got {status} {answer!r}")
+    on.expect(status > 0, "a file's takedown was never answered")
+    on.fabric.start(*dead)
+    on.probes.recover()
+    reads = {ask(gateway, "GET", f"/v1/chunks/{it}")[0] for it in (name, *parts)}
+    due = {200: {410}, 503: {200}}.get(status, {200, 410})
+    on.expect(reads <= due, f"a file's takedown got {status}, and its chunks read {reads}")
+    if ask(gateway, "PUT", f"/v1/takedowns/files/{name}")[0] == 200:
+        for body in bodies[0], bodies[-1]:
+            _expect_erased(on, "a file whose takedown was repeated", body)
+    else:
+        on.expect(False, "a file's takedown can't be finished in a whole fabric")
+
+
+def _read_by_a_role(on: Stage) -> None:
+    """A chunk that a role has read is taken down. Its bytes must leave the role's log too."""
+    body = on.rng.randbytes(2000).hex().encode()
+    name = on.ask("POST", "/v1/chunks", body)["hash"]
+    length = on.ask("POST", "/v1/roles/clerk/reader/measure", json.dumps({"hash": name}).encode())
+    on.expect(length == len(body), f"a role read {length} of {len(body)} bytes")
+    on.ask("PUT", f"/v1/takedowns/chunks/{name}")
+    _expect_erased(on, "a chunk that a role had read", body)
+
+
+def _passed_call(on: Stage) -> None:
+    """A gatherer holds the answer to a call of a series while the series moves on."""
+
+    def append(peer: int, role: str, name: str, number: int, patience: float = 12) -> None:
+        with closing(Client(on.fabric, on.history, patience)) as client:
+            client.append(peer, role, f"{SERIES}{name}:{number}", keyed=True)
+
+    for role in on.fabric.roles * 2:
+        owner, gateway, third = on.probes.holders(on.peers[0], f"roles/{role}")
+        [gatherer], name = on.others(owner, gateway, third), on.rng.randbytes(8).hex()
+        append(gateway, role, f"{name}-first", 1)
+        with ThreadPoolExecutor(16) as pool:
+            # Calls that go unanswered make the gateway turn to a gatherer.
+            on.fabric.pause(owner)
+            calls = []
+            for n in range(12):
+                calls.append(pool.submit(append, gateway, role, f"{name}-{n}", 1))
+                on.sleep(0.05, 0.05)
+            append(gateway, role, name, 1, 0.1)
+            on.fabric.pause(gatherer)
+            calls.append(pool.submit(append, gateway, role, f"{name}-last", 1))
+            on.sleep(0.03, 0.03)
+            on.fabric.resume(owner)
+            on.sleep(0.02, 0.02)
+            append(owner, role, name, 2)
+            calls.append(pool.submit(append, gateway, role, name, 1))
+            on.sleep(0.03, 0.03)
+            on.fabric.resume(gatherer)
+        for call in calls:
+            call.result()
+        on.sleep(1, 1)
+
+
+def _uncommitted_suspension(on: Stage) -> None:
+    """A lone owner takes an order to suspend that never commits, and is then called."""
+    path, value = "/v1/roles/list/awake", b'{"value": 1}'
+    on.ask("POST", f"{path}/append", value)
+    owner, *others = on.probes.holders(on.peers[0], "roles/list/awake")
+    on.ask("POST", f"{path}/append", value, through=owner)
+    on.fabric.pause(*others)
+    with closing(Client(on.fabric, on.history, 0.5)) as hasty:
+        hasty.ask(owner, "POST", f"{path}/$suspend")
+        head = hasty.exchange(owner, "POST", f"{path}/append", value, {})[1]
+    on.fabric.kill(*on.peers)
+    on.fabric.start(*others)
+    on.until("two peers were ready", on.probes.readiness(others[0]))
+    status = on.probes.client.ask(others[0], "POST", f"{path}/append", value)[0]
+    was_told = "selvedge-needs-operator" in head
+    on.expect(not was_told or status != 200, "a role was called suspended, and never was")
+    on.fabric.start(owner)
+
+
+AIMED: dict[str, Aimed] = {
+    "large-reply": Aimed(_large_reply, peers=3, slots=64, needs="couriers"),
+    "file-takedowns": Aimed(_file_takedowns, peers=8, slots=256),
+    "halted-takedown": Aimed(_halted_takedown, peers=5, slots=256, grace_s=600),
+    "read-by-a-role": Aimed(_read_by_a_role, peers=3, slots=64, needs="couriers"),
+    "passed-call": Aimed(_passed_call, peers=4, slots=256),
+    "uncommitted-suspension": Aimed(_uncommitted_suspension, peers=3, slots=64),
+}

@@ -1,0 +1,247 @@
+"""Aimed episodes that leave acknowledged data on one disk, and tempt the fabric to give it up.
+
+Each loses at most one disk of a slot, and names only a peer that has no only copy at that time.
+"""
+
+from contextlib import closing
+from typing import Any
+
+from ..client import Client
+from .stage import Aimed, Stage
+
+# A start goes on without a file that it has been unable to read for two minutes.
+_PAST_SKIPPING_S = 135
+# Holders that are up have each other's writes by then.
+_DELIVERED_S = 4
+
+
+def _watch(on: Stage, gateways: list[int], names: list[str], seconds: int) -> None:
+    """Keeps asking for chunks whose only copy is out of reach."""
+    for _ in range(seconds // 5):
+        on.sleep(3, 3)
+        on.probes.glance(gateways, names)
+
+
+def _lone_holder(on: Stage) -> None:
+    """Two of three peers are out, and the second stops. The third must take no write alone."""
+    returner, last, absent = on.peers
+    on.fabric.stop(returner)
+    on.sleep(2, 2)
+    on.fabric.start(returner)
+    on.until_up(3, last)
+    on.sleep(1, 1)
+    on.fabric.stop(absent)
+    on.sleep(2.5, 2.5)
+    # A slow disk keeps the stopping peer there for one more vote.
+    with on.fabric.tampering([returner], "delay_enter=30ms"):
+        on.sleep(0.5, 0.5)
+        on.fabric.begin_stop(returner)
+        on.sleep(0.3, 0.3)
+        on.fabric.pause(returner)
+    on.fabric.end_stop(returner)
+    names = on.probes.store([last])
+    on.return_wiped(last)
+    on.fabric.start(returner, absent)
+    on.give_up_if_awaited(last)
+    on.probes.glance(on.peers, names)
+
+
+def _outlive_on_one_disk(on: Stage, keeper: int, wiped: int, absent: int) -> list[str]:
+    """Stores chunks that `absent` misses, and leaves them on `keeper`. Both others are off."""
+    on.fabric.stop(absent)
+    on.sleep(2, 3)
+    names = on.probes.store([keeper, wiped])
+    on.fabric.kill(wiped)
+    on.fabric.wipe(wiped)
+    return names
+
+
+def _old_order(on: Stage) -> None:
+    """A running holder is named. Its reads fail much later, when it has the only copies."""
+    named, wiped, absent = on.rng.sample(on.hot_holders(), 3)
+    on.order(wiped, named, "declare-lost")
+    on.probes.recover(at_least_s=8)
+    names = _outlive_on_one_disk(on, named, wiped, absent)
+    with on.unreadable(named):
+        on.sleep(1, 1)
+        on.fabric.start(wiped, absent)
+        _watch(on, on.others(named), names, 35)
+    on.give_up_if_awaited(wiped)
+
+
+def _named_while_failing(on: Stage) -> None:
+    """A holder is named while its reads fail. What it acknowledges after that must be kept."""
+    named, wiped, absent = on.rng.sample(on.hot_holders(), 3)
+    with on.unreadable(named):
+        on.probes.glance([named], on.probes.recent_chunks(24))
+        on.sleep(2, 2)
+        on.order(wiped, named, "declare-lost")
+        on.sleep(1, 1)
+        names = _outlive_on_one_disk(on, named, wiped, absent)
+        on.fabric.start(wiped, absent)
+        on.sleep(1, 2)
+        on.fabric.join()
+        _watch(on, [wiped, absent], names, 30)
+    on.give_up_if_awaited(wiped)
+
+
+def _failing_survivor(on: Stage) -> None:
+    """A dead holder is named, the survivor's reads fail, and one that missed the writes returns."""
+    survivor, dead, absent = on.rng.sample(on.hot_holders(), 3)
+    on.fabric.stop(absent)
+    on.sleep(2, 2)
+    names = on.probes.store([survivor, dead])
+    on.fabric.kill(dead)
+    on.fabric.wipe(dead)
+    gateways = on.others(survivor, dead, absent)
+    with on.unreadable(survivor):
+        on.until_up(len(on.peers) - 2, survivor)
+        on.order(gateways[0], dead, "declare-lost")
+        on.sleep(10, 10)
+        on.fabric.start(absent)
+        _watch(on, gateways, names, 30)
+    on.sleep(5, 5)
+    on.fabric.start(dead)
+    on.give_up_if_awaited(dead)
+
+
+def _unreadable_start(on: Stage) -> None:
+    """The only copies are in files that can't be read for minutes, through a reboot."""
+    keeper, wiped, absent = on.rng.sample(on.peers, 3)
+    names = _outlive_on_one_disk(on, keeper, wiped, absent)
+    with on.unreadable(keeper):
+        on.sleep(1, 1)
+        on.fabric.start(wiped, absent)
+        on.sleep(8, 8)
+        on.fabric.pause(keeper)
+    on.cut_power(keeper)
+    on.fabric.start_hindered(keeper, "read,pread64,preadv2", "error=EIO", kinds=["chunks"])
+    on.sleep(_PAST_SKIPPING_S, _PAST_SKIPPING_S)
+    _watch(on, [wiped, absent], names, 15)
+    on.fabric.kill(keeper)
+    on.fabric.start(keeper)
+    on.give_up_if_awaited(wiped)
+
+
+def _order_behind_a_cut(on: Stage) -> None:
+    """Only a cut-off holder hears an order. It must not strike the named peer's next absence."""
+    named, wiped, cut = on.rng.sample(on.hot_holders(), 3)
+    gateways = on.others(named, wiped, cut)
+    on.fabric.stop(named)
+    on.sleep(_DELIVERED_S, _DELIVERED_S)
+    with on.cut_off([cut]), closing(Client(on.fabric, on.history)) as operator:
+        status = operator.order(cut, on.fabric.name(named), "declare-lost")
+        on.fabric.note(f"declare-lost {named} behind the cut: {status}")
+        on.fabric.start(named)
+        on.until_up(len(on.peers) - 1, wiped)
+        on.sleep(5, 6)
+        names = on.probes.store(gateways)
+        on.fabric.stop(named)
+        on.return_wiped(wiped)
+        on.sleep(4, 5)
+    _watch(on, gateways, names, 20)
+    on.fabric.start(named)
+    on.give_up_if_awaited(wiped)
+
+
+def _absent_survivor(on: Stage) -> None:
+    """Two dead holders are named while the slot moves off the third, which has everything."""
+    first, second, survivor = on.rng.sample(on.hot_holders(), 3)
+    gateways = on.others(first, second, survivor)
+
+    def slot() -> dict[str, Any]:
+        return dict(on.ask("GET", "/v1/explain/roles/list/0", through=gateways[0])["slot"])
+
+    names = on.probes.store(gateways, 200)
+    on.fabric.kill(first)
+    on.sleep(1, 1)
+    # Its successors get the chunks' names from it, and none of their bytes.
+    with on.unreadable(survivor):
+        on.fabric.kill(second)
+        on.until("the slot was refilled", lambda: len(slot()["missing"]) == 2)
+        on.sleep(0.5, 0.5)
+        on.fabric.pause(survivor)
+    on.fabric.kill(survivor)
+    on.until("the slot moved", lambda: bool(slot()["moving_to"]) or len(slot()["missing"]) == 3)
+    incoming = [it for it in gateways if on.fabric.name(it) in str(slot()["moving_to"])]
+    incoming = [it for it in incoming if it not in on.probes.holders(it, "roles/list/0")]
+    with on.fabric.tampering(incoming or gateways[-1:], "delay_enter=2500ms"):
+        on.sleep(3, 4)
+        for dead in (first, second):
+            on.order(on.others(first, second, survivor, *incoming)[0], dead, "declare-lost")
+        on.sleep(3, 3)
+    _watch(on, gateways, names[:24], 10)
+    on.fabric.start(survivor)
+    on.sleep(10, 10)
+    on.fabric.start(first, second)
+
+
+def _missing_file(on: Stage) -> None:
+    """A holder records that it has caught up, and then its last chunk file goes while it is off."""
+    absent, robbed, full = on.rng.sample(on.peers, 3)
+    # A start begins a new chunk file.
+    on.fabric.stop(robbed)
+    on.fabric.start(robbed)
+    on.probes.recover()
+    with on.fabric.disk(full).full():
+        on.sleep(3, 3)
+        names = on.probes.store([absent, robbed])
+        on.fabric.stop(absent)
+        on.sleep(3, 3)
+        on.fabric.kill(robbed)
+        files = on.fabric.files(robbed, "chunks-*.seg")
+        on.fabric.note(f"delete the last of {[file.name for file in files]}")
+        files[-1].unlink()
+        on.fabric.start(robbed)
+        on.sleep(2, 2)
+    _watch(on, [robbed, full], names, 10)
+    on.fabric.start(absent)
+    on.give_up_if_awaited(robbed)
+
+
+def _slow_joiners(on: Stage) -> None:
+    """Slots are refilled onto two joiners whose disks are still opening. They have nothing."""
+    first, second = on.peers[-2:]
+    roles = [f"list/many-{n}" for n in range(600)]
+    on.probes.touch(on.peers, roles)
+    on.fabric.kill(first)
+    on.sleep(_DELIVERED_S, _DELIVERED_S)
+    on.fabric.kill(second)
+    dead = [on.fabric.name(first), on.fabric.name(second)]
+    on.fabric.forget(first)
+    on.fabric.forget(second)
+    gateway, client = on.peers[0], on.probes.client
+    on.until_up(len(on.peers), gateway)
+    for _ in dead:
+        on.fabric.join(stall_s=2)
+    on.until_up(len(on.peers), gateway)
+    for order in ("declare-lost", "remove"):
+        for name in dead:
+            on.fabric.note(f"{order} {name}: {client.order(gateway, name, order)}")
+        on.sleep(1.5, 1.5)
+        on.probes.touch(on.peers[:-2], roles)
+
+
+def _snapshot(on: Stage) -> None:
+    """A backup of paused peers is restored, with one peer's archive lost."""
+    [lost] = on.some(1)
+    on.fabric.pause(*on.peers)
+    on.fabric.kill(*on.peers)
+    for peer in on.peers:
+        on.fabric.erase_boot_record(peer)
+    on.fabric.wipe(lost)
+    on.fabric.start(*on.peers)
+
+
+AIMED: dict[str, Aimed] = {
+    "unreadable-start": Aimed(_unreadable_start, peers=3),
+    "lone-holder": Aimed(_lone_holder, peers=3, grace_s=1),
+    "old-order": Aimed(_old_order, peers=5),
+    "named-while-failing": Aimed(_named_while_failing, peers=3),
+    "failing-survivor": Aimed(_failing_survivor, peers=7, grace_s=8),
+    "order-behind-a-cut": Aimed(_order_behind_a_cut, peers=7, grace_s=600),
+    "absent-survivor": Aimed(_absent_survivor, peers=9, grace_s=3),
+    "missing-file": Aimed(_missing_file, peers=3),
+    "slow-joiners": Aimed(_slow_joiners, peers=7, slots=512, grace_s=600),
+    "snapshot": Aimed(_snapshot, peers=5, slots=256),
+}
