@@ -37,8 +37,10 @@ pub struct Settings {
     pub couriers: u32,
     /// Whether users publish releases under pins, drop old ones and take chunks down.
     pub publishers: bool,
-    /// How many of the latest takedowns a view lists, whatever the tuning.
+    /// How many of the latest takedowns a view lists under rules 2, whatever the tuning.
     pub listed_takedowns: Option<u32>,
+    /// The fabric is founded under rules 2, and upgraded once it has had so many views.
+    pub old_rules_until: Option<u32>,
     /// Whether a test role migrates to a second version, which peers get when they restart.
     pub upgrade: bool,
     /// Whether test roles that are not declared are suspended, deleted and left idle.
@@ -147,6 +149,7 @@ impl Default for Settings {
             couriers: 0,
             publishers: false,
             listed_takedowns: None,
+            old_rules_until: None,
             upgrade: false,
             mayflies: false,
             hoard_kb: 0,

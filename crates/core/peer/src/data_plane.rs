@@ -3,7 +3,7 @@
 use crate::Tuning;
 use crate::anti_entropy::{AntiEntropy, AntiEntropyMessage};
 use crate::caller::Caller;
-use crate::deletion::{self, Deletion};
+use crate::deletion::Deletion;
 use crate::disk_report::DiskReport;
 use crate::health::Health;
 use crate::home::{Home, Reader};
@@ -116,7 +116,7 @@ impl DataPlane {
         if self.store.me().is_some() && self.deletion.tell_store(cx, &mut self.store) {
             self.anti_entropy.compare_all(cx, &self.store);
         }
-        deletion::suspect_refills(cx, &mut self.store, slots);
+        self.deletion.enter(cx, &mut self.store, slots);
         self.anti_entropy.on_view(cx, &mut self.store, &mut self.upcalls, slots, skipped);
         self.anti_entropy.take_trusted();
     }
@@ -372,6 +372,7 @@ impl DataPlane {
         self.anti_entropy.flush(cx, &self.store, &mut self.upcalls);
         self.store.set_cache_usage(self.home.usage());
         self.deletion.flush(cx, &mut self.store);
+        self.upcalls.member_requests.extend(self.deletion.recall(cx, &self.store));
         self.store.flush(cx);
         self.home.flush(cx, self.store.tuning.cache_bytes, self.store.disk_health());
         self.upcalls.member_requests.extend(self.disk_report.look(cx.now, &self.store));

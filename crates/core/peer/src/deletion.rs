@@ -1,18 +1,22 @@
 //! Carries out the takedowns that views list, and lets the store free what has no pin.
 //!
-//! Views list only the latest takedowns. A holder that may have missed an earlier one serves no chunk
-//! of a slot until it has compared that slot with its other holders.
+//! Under rules 2, views forgot all but the latest takedowns. Holders that have kept those of a slot
+//! have them listed again. Until then, one that may have missed any serves no chunk of that slot.
 
 use crate::home::Home;
-use crate::local_store::{Heeded, LocalStore, Slot};
+use crate::local_store::{Heeded, LocalStore};
 use alloc::collections::BTreeSet;
 use selvedge_chunks::Presence;
 use selvedge_types::request::Refusal;
-use selvedge_types::{Cx, Duration, Hash, SlotId, Time, TrustLevel};
-use selvedge_view::View;
+use selvedge_types::{Cx, Duration, Hash, Pins, SlotId, Time, TrustLevel};
+use selvedge_view::{MemberRequest, Recall, View};
 
 /// How often the store is asked again for the records that it has yet to write.
 const RETRY: Duration = Duration::from_secs(1);
+
+/// The most that one request recalls.
+const RECALLED_HASHES: usize = 256;
+const RECALLED_SLOTS: usize = 4096;
 
 /// How many takedowns each part of the disk has been told of.
 #[derive(Default)]
@@ -22,6 +26,9 @@ pub struct Deletion {
     /// Those of the store's that are not on its disk yet.
     unrecorded: BTreeSet<Hash>,
     retry_at: Time,
+    /// What it has asked to be listed again, and when it next looks for more.
+    recalling: Option<Recall>,
+    recall_at: Time,
 }
 
 impl Deletion {
@@ -46,7 +53,7 @@ impl Deletion {
         }
         for hash in view.takedowns_after(known) {
             chunks.erase(cx, hash);
-            self.unrecorded.insert(hash);
+            self.unrecorded.extend(slots.keeps(hash.slot(view.slot_count())).then_some(hash));
         }
         self.retry_at = cx.now;
         let Heeded { recorded, erased } = replicas.takedowns();
@@ -61,15 +68,68 @@ impl Deletion {
         has_missed
     }
 
+    /// A slot that is new here may get bodies from a holder that has missed their takedowns.
+    pub fn enter(&mut self, cx: &mut Cx, store: &mut LocalStore, entered: &[SlotId]) {
+        if store.view.takedowns() == 0 {
+            return;
+        }
+        for &slot in entered {
+            let held = store.slots.get(slot).filter(|it| it.trust_level == TrustLevel::Blank);
+            let Some(is_refill) = held.map(|it| !it.config.missing.is_empty()) else { continue };
+            self.unrecorded.extend(store.view.takedowns_in(slot));
+            // Only the missing holders may know of one that is not listed.
+            if is_refill && store.view.may_forget(slot) {
+                cx.mark("refill-may-lack-takedowns");
+                store.suspect(slot);
+            }
+        }
+    }
+
+    /// The next of the forgotten takedowns that this peer can vouch for, once a view has the last.
+    pub fn recall(&mut self, cx: &mut Cx, store: &LocalStore) -> Option<MemberRequest> {
+        let view = &store.view;
+        let is_due =
+            view.forgotten_takedowns() > 0 && view.rules() >= 3 && cx.now >= self.recall_at;
+        let me = store.me().filter(|_| is_due && self.store == view.takedowns())?;
+        if self.recalling.as_ref().is_some_and(|recall| !view.has_recall(recall)) {
+            return None;
+        }
+        let (mut recall, segments) = (Recall::default(), store.chunks.store());
+        let can_vouch = |&slot: &SlotId| {
+            view.has_forgotten(slot)
+                && store.slots.get(slot).is_some()
+                && !may_be_stale(store, slot)
+        };
+        for slot in view.slots_of(me).filter(can_vouch).take(RECALLED_SLOTS) {
+            let span = segments.span(slot);
+            let recorded =
+                segments.pinned(span).filter(|it| it.1 == Pins::TakenDown).map(|it| it.0);
+            let unrecorded = self.unrecorded.iter().copied().filter(|hash| span.contains(hash));
+            let unlisted = recorded.chain(unrecorded).filter(|hash| !view.keeps_takedown(hash));
+            recall.hashes.extend(unlisted.take(RECALLED_HASHES - recall.hashes.len()));
+            if recall.hashes.len() == RECALLED_HASHES {
+                break;
+            }
+            recall.slots.push(slot);
+        }
+        self.recalling = Some(recall).filter(|recall| !view.has_recall(recall));
+        match self.recalling {
+            Some(_) => cx.mark("holder-recalls-takedowns"),
+            None => self.recall_at = cx.now + RETRY,
+        }
+        self.recalling.clone().map(MemberRequest::Recall)
+    }
+
     /// Refuses to serve a body that may have been taken down, though the view does not list it.
     #[inline]
     pub fn check_read(&self, cx: &mut Cx, store: &LocalStore, hash: &Hash) -> Result<(), Refusal> {
-        if store.view.forgotten_takedowns() == 0 || !store.can_read(hash) {
+        let slot = hash.slot(store.view.slot_count());
+        if !store.view.has_forgotten(slot) || !store.can_read(hash) {
             return Ok(());
         } else if self.unrecorded.contains(hash) {
             return Err(Refusal::TakenDown);
         }
-        if may_be_stale(store, hash) && !cx.bug("holder-serves-missed-takedowns") {
+        if may_be_stale(store, slot) && !cx.bug("holder-serves-missed-takedowns") {
             cx.mark("read-awaits-takedowns");
             return Err(Refusal::CatchingUp);
         }
@@ -87,7 +147,8 @@ impl Deletion {
                 self.unrecorded.iter().for_each(|hash| chunks.erase(cx, *hash));
                 self.unrecorded.retain(|hash| slots.keeps(hash.slot(view.slot_count())));
             }
-            let is_recorded = self.unrecorded.is_empty() && !slots.has_suspects();
+            let is_recorded = self.unrecorded.is_empty() && !slots.has_suspects()
+                || cx.bug("holder-forgets-missed-takedowns");
             let mut heeded = replicas.takedowns();
             if is_recorded {
                 heeded.recorded = heeded.recorded.max(self.store);
@@ -95,7 +156,8 @@ impl Deletion {
             if heeded.erased < self.store && is_recorded && !chunks.store().is_erasing() {
                 heeded.erased = self.store;
             }
-            if heeded != replicas.takedowns() {
+            let is_needed = view.rules() < 3 || view.forgotten_takedowns() > 0;
+            if is_needed && heeded != replicas.takedowns() {
                 replicas.record_takedowns(heeded, chunks.extent());
             }
         }
@@ -109,9 +171,8 @@ impl Deletion {
     }
 }
 
-/// Whether the peer may have missed a takedown of the chunk, if views have forgotten any.
-pub fn may_be_stale(store: &LocalStore, hash: &Hash) -> bool {
-    let slot = hash.slot(store.view.slot_count());
+/// Whether the peer may have missed a takedown in the slot, if views have forgotten any.
+fn may_be_stale(store: &LocalStore, slot: SlotId) -> bool {
     let held = store.slots.get(slot);
     let is_new = held.is_some_and(|it| it.trust_level == TrustLevel::Blank && !it.has_gathered());
     let is_unchecked = store.me().is_none() && !is_known_clean(store, slot);
@@ -125,16 +186,4 @@ fn is_known_clean(store: &LocalStore, slot: SlotId) -> bool {
         && store.replicas.takedowns().erased >= store.view.forgotten_takedowns()
         && config.next.is_none()
         && config.missing.is_empty()
-}
-
-/// A slot that is refilled while holders are missing may get bodies that only those knew to be taken down.
-pub fn suspect_refills(cx: &mut Cx, store: &mut LocalStore, entered: &[SlotId]) {
-    for &slot in entered {
-        let is_refill =
-            |held: &Slot| held.trust_level == TrustLevel::Blank && !held.config.missing.is_empty();
-        if store.view.takedowns() > 0 && store.slots.get(slot).is_some_and(is_refill) {
-            cx.mark("refill-may-lack-takedowns");
-            store.suspect(slot);
-        }
-    }
 }

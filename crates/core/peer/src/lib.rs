@@ -84,6 +84,7 @@ pub fn planted() -> Vec<&'static str> {
         "put-ignores-fence",
         "cache-ignores-takedown",
         "holder-serves-missed-takedowns",
+        "holder-forgets-missed-takedowns",
         "old-view-serves-takedowns",
         "absent-on-old-proof",
         "cache-says-absent",

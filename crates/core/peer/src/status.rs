@@ -3,7 +3,6 @@
 use crate::Peer;
 use crate::caller::Caller;
 use crate::data_plane::DataPlane;
-use crate::deletion;
 use crate::health::{self, Cause, Verdict};
 use crate::local_store::Pos;
 use crate::peer::PeerState;
@@ -246,13 +245,6 @@ impl Peer {
     /// Whether the peer has the chunk on its disk.
     pub fn holds(&self, hash: &Hash) -> bool {
         self.state.holds(hash)
-    }
-
-    /// Whether it has the chunk, and refuses it for fear of having missed its takedown.
-    pub fn withholds(&self, hash: &Hash) -> bool {
-        let mut store = self.state.data_plane.iter().map(|data_plane| &data_plane.store);
-        self.holds(hash)
-            && store.any(|it| it.view.forgotten_takedowns() > 0 && deletion::may_be_stale(it, hash))
     }
 
     /// Whether it has the chunk under this pin.

@@ -1,6 +1,6 @@
 //! What a user asks of a fabric, and how it can end.
 
-use crate::{Duration, Fence, Generation, Hash, PeerId, PinId, RoleId};
+use crate::{Duration, Fence, Generation, Hash, PeerId, PinId, RoleId, ViewVersion};
 use alloc::{string::String, vec::Vec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -69,18 +69,35 @@ pub enum Order {
     },
     /// Erase a chunk whatever its pins, and refuse it from then on.
     TakeDown(Hash),
+    /// How a router sends an [`Order::CreatePin`]. A copy that comes after the pin's drop makes none.
+    CreatePinSince {
+        /// The pin's name.
+        name: SmolStr,
+        /// Set if a role makes it.
+        fence: Option<Fence>,
+        /// The sender's view.
+        seen: ViewVersion,
+    },
 }
 
 impl Order {
     /// Whether it is about a pin or a takedown.
     pub fn is_deletion(&self) -> bool {
-        matches!(self, Order::CreatePin { .. } | Order::DropPin { .. } | Order::TakeDown(_))
+        matches!(
+            self,
+            Order::CreatePin { .. }
+                | Order::CreatePinSince { .. }
+                | Order::DropPin { .. }
+                | Order::TakeDown(_)
+        )
     }
 
     /// The fence of the role that gives it, unless a person does.
     pub fn fence(&self) -> Option<&Fence> {
         match self {
-            Order::CreatePin { fence, .. } | Order::DropPin { fence, .. } => fence.as_ref(),
+            Order::CreatePin { fence, .. }
+            | Order::CreatePinSince { fence, .. }
+            | Order::DropPin { fence, .. } => fence.as_ref(),
             _ => None,
         }
     }

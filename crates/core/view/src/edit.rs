@@ -1,6 +1,6 @@
 //! The steps from one view to the next, and what peers ask the proposer for.
 
-use crate::{Applicant, Cause, Disk};
+use crate::{Applicant, Cause, Disk, Recall};
 use alloc::{boxed::Box, vec::Vec};
 use selvedge_types::net::SocketAddr;
 use selvedge_types::operation::Order;
@@ -61,10 +61,12 @@ pub enum Edit {
     Renew(SlotId),
     /// The listed incarnation is now at this address.
     Readdress { peer: PeerId, incarnation: Incarnation, address: SocketAddr },
-    /// Stops listing this many of the first takedowns.
+    /// Stops listing this many of the first takedowns. Rules 3 refuse it.
     ForgetTakedowns(u64),
     /// The view that this change makes has this version, and no pin up to it is handed out.
     Skip(ViewVersion),
+    /// Lists again takedowns that were forgotten.
+    Recall(Recall),
 }
 
 /// What one version changes.
@@ -111,6 +113,8 @@ pub enum MemberRequest {
     Address(SocketAddr),
     /// My folder is from a backup, and versions below this may have been used since it was taken.
     Skip(ViewVersion),
+    /// I have kept these takedowns, which views have forgotten.
+    Recall(Recall),
 }
 
 /// Why a change makes no view.

@@ -1,5 +1,6 @@
 //! Passing decided views between processes: changes in order, or a snapshot for those far behind.
 
+use crate::snapshot_parts::{Download, Offer, Place, WHOLE_BYTES};
 use crate::{DecodeError, Tuning, View, Views};
 use alloc::collections::{BTreeSet, VecDeque};
 use alloc::{format, string::String, sync::Arc};
@@ -41,6 +42,10 @@ enum FollowKind {
     Stranger,
     /// A large snapshot follows.
     Sending,
+    /// The body is a part of a snapshot that has `total` bytes.
+    Part { place: Place, total: u64 },
+    /// Asks for a further part.
+    AskPart(Place),
 }
 
 /// How much is asked for. A quick retry suits small changes, and would send large ones twice.
@@ -88,6 +93,8 @@ pub struct Follower {
     history: VecDeque<Bytes>,
     history_bytes: usize,
     fetch: Option<Fetch>,
+    download: Option<Download>,
+    offer: Option<Offer>,
     /// Whether a peer has said that it is sending a large snapshot.
     is_promised: bool,
     subscribers: BTreeSet<Endpoint>,
@@ -105,6 +112,8 @@ impl Follower {
             history: VecDeque::new(),
             history_bytes: 0,
             fetch: None,
+            download: None,
+            offer: None,
             is_promised: false,
             subscribers: BTreeSet::new(),
             notices: VecDeque::new(),
@@ -157,7 +166,7 @@ impl Follower {
 
     /// Whether a peer has said that the first view is on its way, and it has not come.
     pub fn is_promised(&self) -> bool {
-        self.is_promised && self.view.is_none()
+        (self.is_promised || self.download.is_some()) && self.view.is_none()
     }
 
     /// That view may have been lost.
@@ -168,7 +177,9 @@ impl Follower {
     /// Asks `peer` once for anything newer, which it sends now or as soon as it has any.
     pub fn ask(&mut self, cx: &mut Cx, peer: Endpoint) {
         let size = if self.view.is_some() { Size::Small } else { Size::Snapshot };
-        self.send(cx, peer, FollowKind::Ask(self.version(), size));
+        if self.download.is_none() {
+            self.send(cx, peer, FollowKind::Ask(self.version(), size));
+        }
     }
 
     /// Takes a decided change, as [`crate::Change::encode`] gives it. One that is not the next is ignored.
@@ -234,6 +245,13 @@ impl Follower {
             FollowKind::Snapshot(version) if from_peer && version > self.version() => {
                 self.take_snapshot(cx, from, body);
             }
+            FollowKind::Part { place, total } if from_peer && place.version > self.version() => {
+                self.take_part(cx, from, place, total, &body);
+            }
+            FollowKind::AskPart(place) if self.offer.is_some() => {
+                self.serve_part(cx, from, Some(place));
+            }
+            FollowKind::AskPart(_) => self.serve(cx, from, ViewVersion(0), Size::Snapshot),
             _ => {}
         }
         Ok(())
@@ -241,7 +259,14 @@ impl Follower {
 
     /// Asks again where an answer is overdue.
     pub fn tick(&mut self, cx: &mut Cx) {
-        match self.fetch.filter(|fetch| fetch.retry <= cx.now) {
+        self.offer.take_if(|offer| offer.until <= cx.now);
+        if let Some(mut download) = self.download.take_if(|download| download.due <= cx.now) {
+            match download.miss() {
+                true => self.ask_part(cx, download),
+                false => self.is_promised = false,
+            }
+        }
+        match self.fetch.filter(|fetch| fetch.retry <= cx.now && self.download.is_none()) {
             Some(fetch) if fetch.attempts >= MAX_ATTEMPTS => self.fetch = None,
             Some(fetch) => self.send_fetch(cx, fetch),
             None => {}
@@ -250,7 +275,8 @@ impl Follower {
 
     /// When [`Follower::tick`] is due.
     pub fn deadline(&self) -> Time {
-        self.fetch.map_or(Time::NEVER, |fetch| fetch.retry)
+        let retry = self.download.as_ref().map(|it| it.due).or(self.fetch.map(|it| it.retry));
+        retry.into_iter().chain(self.offer.as_ref().map(|it| it.until)).min().unwrap_or(Time::NEVER)
     }
 
     /// The next notice.
@@ -286,7 +312,9 @@ impl Follower {
     fn send_fetch(&mut self, cx: &mut Cx, mut fetch: Fetch) {
         let Tuning { fetch_retry, snapshot_retry, .. } = self.tuning;
         let wait = if fetch.size == Size::Small { fetch_retry } else { snapshot_retry };
-        self.send(cx, fetch.source, FollowKind::Ask(self.version(), fetch.size));
+        if self.download.is_none() {
+            self.send(cx, fetch.source, FollowKind::Ask(self.version(), fetch.size));
+        }
         fetch.retry = cx.now + Backoff::new(wait, 2).wait(fetch.attempts);
         fetch.attempts += 1;
         self.fetch = Some(fetch);
@@ -297,17 +325,18 @@ impl Follower {
             return self.add_subscriber(to);
         };
         if size == Size::Snapshot {
-            let snapshot = view.snapshot();
+            let (version, snapshot) = match self.offer.as_ref().filter(|it| it.version > have) {
+                Some(offer) => (offer.version, offer.bytes.clone()),
+                None => (view.version(), view.snapshot()),
+            };
             if snapshot.len() > LARGE_BYTES && matches!(to, Endpoint::Client(_)) {
                 self.send(cx, to, FollowKind::Sending);
             }
-            return self.send_with(
-                cx,
-                to,
-                Lane::Bulk,
-                FollowKind::Snapshot(view.version()),
-                snapshot,
-            );
+            if snapshot.len() <= WHOLE_BYTES {
+                return self.send_with(cx, to, Lane::Bulk, FollowKind::Snapshot(version), snapshot);
+            }
+            self.offer = Some(Offer { version, bytes: snapshot, until: cx.now });
+            return self.serve_part(cx, to, None);
         }
         let Some(first) = (self.history.len() as u64).checked_sub(view.version().0 - have.0) else {
             return self.send(cx, to, FollowKind::Forgotten);
@@ -321,6 +350,37 @@ impl Follower {
         for (version, change) in (have.0 + 1..).zip(newer) {
             self.send_with(cx, to, lane, FollowKind::Change(ViewVersion(version)), change.clone());
         }
+    }
+
+    fn serve_part(&mut self, cx: &mut Cx, to: Endpoint, place: Option<Place>) {
+        let Some(offer) = &mut self.offer else { return };
+        let ((place, part), total) = (offer.part(cx.now, place), offer.bytes.len() as u64);
+        self.send_with(cx, to, Lane::Bulk, FollowKind::Part { place, total }, part);
+    }
+
+    fn take_part(&mut self, cx: &mut Cx, from: Endpoint, place: Place, total: u64, part: &[u8]) {
+        // A source that has restarted, or moved on, begins again with another version.
+        let gives_way = |it: &Download| it.source == from && it.version != place.version;
+        if place.offset == 0 && self.download.as_ref().is_none_or(gives_way) {
+            self.download = Some(Download::new(from, place.version));
+        }
+        let Some(download) = self.download.take_if(|it| it.source == from && it.add(place, part))
+        else {
+            return;
+        };
+        if (download.bytes.len() as u64) < total {
+            self.ask_part(cx, download);
+        } else {
+            self.take_snapshot(cx, from, download.bytes.into());
+            // Views may have gone on meanwhile.
+            self.send(cx, from, FollowKind::Ask(self.version(), Size::Small));
+        }
+    }
+
+    fn ask_part(&mut self, cx: &mut Cx, mut download: Download) {
+        let place = download.ask(cx.now);
+        self.send(cx, download.source, FollowKind::AskPart(place));
+        self.download = Some(download);
     }
 
     fn take_snapshot(&mut self, cx: &mut Cx, from: Endpoint, body: Bytes) {
@@ -340,6 +400,7 @@ impl Follower {
 
     fn announce(&mut self, cx: &mut Cx, view: Arc<View>, change: Option<Bytes>) {
         self.fetch.take_if(|fetch| fetch.wanted <= view.version());
+        self.download.take_if(|download| download.version <= view.version());
         if let Some(fetch) = &mut self.fetch {
             (fetch.size, fetch.retry) = (Size::Small, cx.now + self.tuning.fetch_retry);
         }

@@ -33,8 +33,10 @@ pub struct Tuning {
     pub down_holder_timeout: Duration,
     /// How long any move may take.
     pub move_timeout: Duration,
-    /// How many of the latest takedowns a view lists. A cache that has missed more empties itself.
+    /// How many of the latest takedowns a view lists under rules 2.
     pub listed_takedowns: u64,
+    /// The rules are not raised before this version. A simulation acts out an upgrade with it.
+    pub old_rules_until: u64,
 }
 
 impl Default for Tuning {
@@ -55,6 +57,7 @@ impl Default for Tuning {
             down_holder_timeout: Duration::from_secs(30),
             move_timeout: Duration::from_secs(6 * 3600),
             listed_takedowns: 1024,
+            old_rules_until: 0,
         }
     }
 }
@@ -80,6 +83,7 @@ impl Tuning {
             down_holder_timeout: rng.between(ms(100), ms(10_000)),
             move_timeout: rng.between(ms(20_000), ms(120_000)),
             listed_takedowns: (history as u64 / 16).min(3),
+            old_rules_until: 0,
         }
     }
 }

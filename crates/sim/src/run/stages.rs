@@ -6,8 +6,8 @@ use crate::check::{Outlook, Promise, copies, health, settling, unplaced, unrecov
 use crate::trace::seconds;
 use crate::users::{Stage, Traffic, User};
 use crate::world::{MILLISECOND, Nanos, NodeId, SECOND, nanos};
-use selvedge_scenario::{Director, Errands, Findings, SiteLoad};
-use selvedge_types::{Hash, Time};
+use selvedge_scenario::{Director, Errands, SiteLoad};
+use selvedge_types::Time;
 use std::sync::PoisonError;
 
 /// How often the end of a stage is looked for.
@@ -232,16 +232,7 @@ impl Runner<'_> {
         if self.outlook().is_whole(self.checkers.chain.newest()) {
             self.spawn(sites[0], Stage::Check);
         }
-        self.finish_stage()?;
-        if self.excuse_withheld_chunks() {
-            // Reads that had to wait may have kept the others from their turn.
-            let unread =
-                self.evidence.findings.iter_mut().flat_map(|it| it.unread_chunks.drain(..));
-            let earlier = Findings { unread_chunks: unread.collect(), ..Findings::default() };
-            self.deal_reads(&sites, |errands| errands.left_over(&earlier));
-            self.finish_stage()?;
-        }
-        Ok(())
+        self.finish_stage()
     }
 
     fn deal_reads(&mut self, sites: &[usize], narrow: impl Fn(Errands) -> Errands) {
@@ -249,20 +240,6 @@ impl Runner<'_> {
         for (&site, errands) in sites.iter().zip(errands) {
             self.put_to_work(site, Traffic::Errands(narrow(errands).into()));
         }
-    }
-
-    /// Holders that can't rule out a missed takedown refuse, in a slot that may wait for an
-    /// operator. Says whether any chunk went unread for that.
-    fn excuse_withheld_chunks(&mut self) -> bool {
-        let (view, outlook) = (self.checkers.chain.newest(), self.outlook());
-        let peers = || outlook.connected.iter().filter_map(|&node| self.world.node(node).peer());
-        let may_wait = |(hash, _): &mut (Hash, String)| {
-            let config = view.slot(hash.slot(view.slot_count()));
-            peers().any(|peer| peer.withholds(hash))
-                && !(outlook.can_agree(view) && outlook.must_work(view, &config))
-        };
-        let findings = self.evidence.findings.iter_mut();
-        findings.flat_map(|it| it.unread_chunks.extract_if(.., &may_wait)).count() > 0
     }
 
     /// Waits for every move to end and every acknowledged chunk to be on all its holders.

@@ -1,4 +1,6 @@
-//! Seeds in which holders miss more takedowns than a view lists, and are read from as they return.
+//! Seeds in which holders miss takedowns, and are read from as they return.
+//!
+//! The fabric begins under rules 2, whose views forget takedowns, and is upgraded on the way.
 
 use super::draw::{ms, within};
 use crate::Settings;
@@ -30,7 +32,8 @@ pub fn draw(rng: &mut Rng, seed: u64) -> Scenario {
         ..Scenario::default()
     };
     let (seed, listed_takedowns) = (seed.cast_signed(), Some(rng.pick(&[0, 0, 2])));
-    Settings { seed, publishers: true, listed_takedowns, ..Settings::default() }
+    let old_rules_until = Some(20 + rng.below(50) as u32);
+    Settings { seed, publishers: true, listed_takedowns, old_rules_until, ..Settings::default() }
         .store_in(&mut scenario);
     scenario
 }

@@ -349,7 +349,7 @@ fn access_needed(kind: &RequestKind) -> Access {
             Access::Admin
         }
         RequestKind::Order(order) if order.fence().is_some() => Access::Peer,
-        RequestKind::Order(Order::CreatePin { .. }) => Access::Write,
+        RequestKind::Order(Order::CreatePin { .. } | Order::CreatePinSince { .. }) => Access::Write,
         RequestKind::Order(_) | RequestKind::TakeDown(_) => Access::Admin,
         RequestKind::Put { .. }
         | RequestKind::Call { .. }

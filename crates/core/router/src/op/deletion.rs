@@ -1,8 +1,8 @@
 //! Making or dropping a pin, and taking a chunk down.
 //!
 //! Each is an order, and ends only when the caller's own view has it, so that the caller's later
-//! requests heed it. Views forget a takedown in time, so its holders must then record it too. If views
-//! have forgotten it by then, it is ordered once more: a cache may have been filled in between.
+//! requests heed it. The holders of a chunk must then record its takedown too. Under rules 2, views may
+//! have forgotten it by then, so it is ordered once more: a cache may have been filled in between.
 
 use super::{Run, order};
 use alloc::format;
@@ -21,24 +21,36 @@ pub(crate) struct Deletion {
 
 impl Deletion {
     pub fn drive(&mut self, run: &mut Run) -> Option<Outcome> {
-        let Some(decided) = self.decided else { return order::drive(&self.order, run) };
+        let Some(decided) = self.decided else { return self.give(run) };
         if run.view.version() < decided {
             run.blocked(Refusal::CatchingUp);
             return None;
         }
         match &self.order {
-            Order::CreatePin { name, fence } => {
+            Order::CreatePin { name, fence } | Order::CreatePinSince { name, fence, .. } => {
                 let pin = run.view.find_pin(fence.as_ref().map(|fence| &fence.role), name);
                 let gone = || Failure::Gone(format!("the pin {name:?} was dropped at once"));
                 Some(pin.map(Done::Pinned).ok_or_else(gone))
             }
             Order::TakeDown(hash) if !self.is_recorded => {
                 self.is_recorded = record(*hash, run);
+                if self.is_recorded && run.view.keeps_takedown(hash) {
+                    return Some(Ok(Done::Ordered));
+                }
                 self.decided.take_if(|_| self.is_recorded)?;
                 forget_members(*hash, run);
                 order::drive(&self.order, run)
             }
             _ => Some(Ok(Done::Ordered)),
+        }
+    }
+
+    fn give(&self, run: &mut Run) -> Option<Outcome> {
+        match self.order.clone() {
+            Order::CreatePin { name, fence } if run.view.rules() >= 3 => {
+                order::drive(&Order::CreatePinSince { name, fence, seen: run.view.version() }, run)
+            }
+            order => order::drive(&order, run),
         }
     }
 

@@ -140,11 +140,12 @@ impl Roster {
         settling.truncate((view.roster_len() / 40).max(2));
         round.edits.extend(settling.into_iter().map(|(_, peer)| Edit::Settle(peer)));
         let unlisted = view.takedowns().saturating_sub(round.tuning.listed_takedowns);
-        if unlisted > view.forgotten_takedowns() {
+        if view.rules() < 3 && unlisted > view.forgotten_takedowns() {
             cx.mark("planner-forgets-takedowns");
             round.edits.push(Edit::ForgetTakedowns(unlisted));
         }
-        if view.rules() < RULES && view.check(&Edit::Rules(RULES)).is_ok() {
+        let may_raise = view.version().0 >= round.tuning.old_rules_until;
+        if may_raise && view.rules() < RULES && view.check(&Edit::Rules(RULES)).is_ok() {
             round.edits.push(Edit::Rules(RULES));
         }
     }

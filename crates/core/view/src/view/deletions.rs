@@ -1,17 +1,18 @@
-//! The live pins and the latest takedowns.
+//! The live pins and the takedowns.
 //!
-//! Neither list grows with history. A pin that was handed out and is not listed has been dropped,
-//! and an older takedown is kept by the holders of its chunk.
+//! A pin that was handed out and is not listed has been dropped. From rules 3 on, a takedown is
+//! listed for good.
 
-use super::draft::{Applied, Draft, require};
+use super::draft::Draft;
 use super::snapshot::encode;
 use super::{Body, View};
+use crate::tally::Tally;
 use alloc::{collections::BTreeMap, format, string::String, sync::Arc, vec::Vec};
 use once_cell::race::OnceBox;
 use selvedge_types::operation::Order;
 use selvedge_types::pin::{Dropped, MAX_PINS, check_pin_name};
 use selvedge_types::request::{Refusal, RequestKind};
-use selvedge_types::{Fence, Generation, Hash, PinId, RoleId, SmolStr};
+use selvedge_types::{Fence, Generation, Hash, PinId, RoleId, SlotId, SmolStr};
 use serde::{Deserialize, Serialize};
 
 /// A live pin.
@@ -37,18 +38,53 @@ pub(super) struct Deletions {
     pins: BTreeMap<PinId, Pin>,
     /// Takedowns are numbered from 1, and those up to `forgotten` are no longer listed.
     takedowns: u64,
-    forgotten: u64,
-    latest: BTreeMap<Hash, u64>,
+    pub forgotten: u64,
+    pub listed: Tally<Hash>,
+    /// Snapshots have this apart, and only from rules 3 on.
     #[serde(skip)]
-    digest: OnceBox<Hash>,
+    pub lasting: Lasting,
+    /// Before rules 3, and from then on.
+    #[serde(skip)]
+    digests: [OnceBox<Hash>; 2],
+}
+
+/// What rules 3 keep besides.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Lasting {
+    /// The highest generation of each role that has made or dropped a pin.
+    fences: Tally<RoleId>,
+    /// For each [`group_of`] names, the last version that dropped a pin of one.
+    drops: Tally<u8>,
+    /// The slots whose forgotten takedowns are listed again, until all are.
+    pub recalled: Tally<SlotId>,
+}
+
+/// Names share a few groups, so that dropped pins take no space. A neighbour's drop costs a retry.
+fn group_of(role: Option<&RoleId>, name: &str) -> u8 {
+    Hash::of(&encode(&(role, name), Vec::new())).0[0]
 }
 
 impl Deletions {
     /// `None` until the first pin or takedown, so that earlier views keep their digests.
-    pub fn digest(&self) -> Option<Hash> {
-        let compute = || Hash::of(&encode(self, Vec::new())).into();
-        (self.last_pin != PinId::PERMANENT || self.takedowns > 0)
-            .then(|| *self.digest.get_or_init(compute))
+    pub fn digest(&self, rules: u16) -> Option<Hash> {
+        let Deletions { last_pin, pins, takedowns, forgotten, listed, lasting, .. } = self;
+        let Lasting { fences, drops, recalled } = lasting;
+        let sums = [listed.sum(), fences.sum(), drops.sum(), recalled.sum()];
+        let covered = || match rules {
+            ..3 => encode(self, Vec::new()),
+            3.. => encode(&(last_pin, pins, takedowns, forgotten, sums), Vec::new()),
+        };
+        let digest = &self.digests[usize::from(rules >= 3)];
+        (*last_pin != PinId::PERMANENT || *takedowns > 0)
+            .then(|| *digest.get_or_init(|| Hash::of(&covered()).into()))
+    }
+
+    /// Lists the chunk, unless it is listed.
+    pub fn take_down(&mut self, hash: Hash) {
+        if self.listed.get(&hash) == 0 {
+            self.takedowns += 1;
+            self.listed.raise(hash, self.takedowns);
+        }
     }
 
     /// Whether a snapshot's lists fit its counts.
@@ -64,7 +100,14 @@ impl Deletions {
     /// The highest generation of `role` that its pins have seen.
     fn generation(&self, role: &RoleId) -> Generation {
         let mut fences = self.pins.values().filter_map(|pin| pin.fence.as_ref());
-        fences.find(|fence| fence.role == *role).map_or(Generation(0), |fence| fence.generation)
+        let live = fences.find(|fence| fence.role == *role).map(|fence| fence.generation);
+        live.unwrap_or_default().max(Generation(self.lasting.fences.get(role)))
+    }
+
+    fn is_outdated(&self, order: &Order) -> bool {
+        let Order::CreatePinSince { name, fence, seen } = order else { return false };
+        let role = fence.as_ref().map(|fence| &fence.role);
+        self.lasting.drops.get(&group_of(role, name)) > seen.0 && self.find(role, name).is_none()
     }
 
     fn fenced_by(&self, order: &Order) -> Option<Generation> {
@@ -99,11 +142,11 @@ impl View {
         Dropped { last: self.body.deletions.last_pin, live: self.pins().map(|it| it.0).collect() }
     }
 
-    /// Refuses a chunk that is among the latest takedowns, or a pin that has been dropped.
+    /// Refuses a chunk that is listed as taken down, or a pin that has been dropped.
     #[inline]
     pub fn check_not_deleted(&self, hash: &Hash, pin: PinId) -> Result<(), Refusal> {
-        let Deletions { latest, pins, .. } = &*self.body.deletions;
-        if latest.contains_key(hash) {
+        let Deletions { listed, pins, .. } = &*self.body.deletions;
+        if listed.get(hash) > 0 {
             Err(Refusal::TakenDown)
         } else if pin != PinId::PERMANENT && self.knows_pin(pin) && !pins.contains_key(&pin) {
             Err(Refusal::PinDropped(pin))
@@ -117,7 +160,12 @@ impl View {
         self.body.deletions.takedowns
     }
 
-    /// How many of the first takedowns are no longer listed.
+    /// Whether this view and every later one list the chunk as taken down.
+    pub fn keeps_takedown(&self, hash: &Hash) -> bool {
+        self.rules() >= 3 && self.body.deletions.listed.get(hash) > 0
+    }
+
+    /// How many of the first takedowns views forgot under rules 2, or 0 once all are listed again.
     pub fn forgotten_takedowns(&self) -> u64 {
         self.body.deletions.forgotten
     }
@@ -134,7 +182,19 @@ impl View {
 
     /// The listed takedowns that came after the first `count`.
     pub fn takedowns_after(&self, count: u64) -> impl Iterator<Item = Hash> {
-        self.body.deletions.latest.iter().filter(move |it| *it.1 > count).map(|it| *it.0)
+        self.body.deletions.listed.above(count).map(|it| it.0)
+    }
+
+    /// The listed takedowns of one slot.
+    pub fn takedowns_in(&self, slot: SlotId) -> impl Iterator<Item = Hash> {
+        let slots = self.slot_count();
+        let rest = self.body.deletions.listed.keys_from(move |hash| hash.slot(slots) < slot);
+        rest.copied().take_while(move |hash| hash.slot(slots) == slot)
+    }
+
+    /// Whether the order may be a late copy of one whose pin has been made and dropped since.
+    pub fn is_outdated(&self, order: &Order) -> bool {
+        self.body.deletions.is_outdated(order)
     }
 
     /// The later generation for which a role's order is refused, if there is one.
@@ -151,14 +211,20 @@ impl Body {
             return Err("pins and takedowns begin once every peer that is up is upgraded".into());
         } else if let Some(generation) = deletions.fenced_by(order) {
             return Err(format!("{}", Refusal::Fenced(generation)));
+        } else if deletions.is_outdated(order) {
+            return Err("a pin of this name may have been dropped since the order was given".into());
         }
         let role = order.fence().map(|fence| &fence.role);
         // A later generation's order must be recorded even if it repeats an earlier one's.
         let raises_fence = order.fence().is_some_and(|fence| {
-            (Generation(1)..fence.generation).contains(&deletions.generation(&fence.role))
+            let least = Generation((self.header.rules < 3).into());
+            (least..fence.generation).contains(&deletions.generation(&fence.role))
         });
         match order {
-            Order::CreatePin { name, .. } => {
+            Order::CreatePinSince { .. } if self.header.rules < 3 => {
+                Err("the fabric's rules are too old for this order".into())
+            }
+            Order::CreatePin { name, .. } | Order::CreatePinSince { name, .. } => {
                 check_pin_name(name)?;
                 let exists = deletions.find(role, name).is_some();
                 if !exists && deletions.pins.len() >= MAX_PINS {
@@ -177,16 +243,16 @@ impl Body {
                 }
                 Some(_) => Ok(false),
             },
-            Order::TakeDown(hash) => Ok(deletions.latest.contains_key(hash)),
+            Order::TakeDown(hash) => Ok(deletions.listed.get(hash) > 0),
             _ => Err("the order is about no pin or takedown".into()),
         }
     }
 }
 
 impl Draft<'_> {
-    fn deletions(&mut self) -> &mut Deletions {
+    pub fn deletions(&mut self) -> &mut Deletions {
         let deletions = Arc::make_mut(&mut self.body.deletions);
-        deletions.digest = OnceBox::new();
+        deletions.digests = Default::default();
         deletions
     }
 
@@ -197,33 +263,31 @@ impl Draft<'_> {
 
     /// Carries out an order for which [`Body::has_deletion`] is false.
     pub fn order_deletion(&mut self, order: &Order) {
+        let (version, is_lasting) = (self.version(), self.body.header.rules >= 3);
         let deletions = self.deletions();
         let role = order.fence().map(|fence| &fence.role);
         for pin in deletions.pins.values_mut().filter(|pin| role.is_some() && pin.role() == role) {
             pin.fence = order.fence().cloned();
         }
+        let mut dropped = None;
         match order {
-            Order::CreatePin { name, fence } if deletions.find(role, name).is_none() => {
+            Order::CreatePin { name, fence } | Order::CreatePinSince { name, fence, .. }
+                if deletions.find(role, name).is_none() =>
+            {
                 deletions.last_pin.0 += 1;
                 let pin = Pin { name: name.clone(), fence: fence.clone() };
                 deletions.pins.insert(deletions.last_pin, pin);
             }
-            Order::DropPin { pin, .. } => drop(deletions.pins.remove(pin)),
-            Order::TakeDown(hash) => {
-                deletions.takedowns += 1;
-                deletions.latest.insert(*hash, deletions.takedowns);
-            }
+            Order::DropPin { pin, .. } => dropped = deletions.pins.remove(pin),
+            Order::TakeDown(hash) => deletions.take_down(*hash),
             _ => {}
         }
-    }
-
-    /// Only takedowns that the view before had are forgotten, so each is listed by some view.
-    pub fn forget_takedowns(&mut self, count: u64) -> Applied {
-        let is_listed = count > self.body.deletions.forgotten && count <= self.base.takedowns();
-        require(is_listed, "those takedowns are not listed")?;
-        let deletions = self.deletions();
-        deletions.forgotten = count;
-        deletions.latest.retain(|_, number| *number > count);
-        Ok(())
+        if is_lasting {
+            let Lasting { fences, drops, .. } = &mut deletions.lasting;
+            for fence in dropped.iter().flat_map(|pin| &pin.fence).chain(order.fence()) {
+                fences.raise(fence.role.clone(), fence.generation.0);
+            }
+            dropped.inspect(|pin| drops.raise(group_of(pin.role(), &pin.name), version.0));
+        }
     }
 }

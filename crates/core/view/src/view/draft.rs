@@ -113,6 +113,7 @@ impl<'a> Draft<'a> {
             Edit::Readdress { peer, incarnation, address } => {
                 self.readdress(peer, incarnation, address)
             }
+            Edit::Recall(ref recall) => self.recall(recall),
             Edit::ForgetTakedowns(count) => self.forget_takedowns(count),
             Edit::Skip(version) => self.skip(version),
             Edit::Evict(peer) => self.evict(peer),

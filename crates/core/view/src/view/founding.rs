@@ -64,6 +64,13 @@ impl View {
     ) -> Result<View, FoundingError> {
         found(founding, &size_of).map_err(FoundingError)
     }
+
+    /// This first view as a build with older rules would have founded it, for tests of an upgrade.
+    #[must_use]
+    pub fn under_rules(mut self, rules: u16) -> View {
+        self.body.header.rules = rules;
+        self.body.seal(None)
+    }
 }
 
 fn found(founding: Founding, size_of: &dyn Fn(usize) -> Option<u64>) -> Result<View, String> {

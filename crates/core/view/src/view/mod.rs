@@ -7,6 +7,7 @@ mod founding;
 mod layout;
 mod member_requests;
 mod owner;
+mod recall;
 mod roster_edits;
 mod row;
 mod slot_edits;
@@ -14,6 +15,7 @@ mod snapshot;
 
 pub use deletions::Pin;
 pub use founding::{Founding, FoundingError, Grace};
+pub use recall::Recall;
 pub(crate) use row::Row;
 pub use snapshot::DecodeError;
 

@@ -33,7 +33,7 @@ struct Snapshot {
 }
 
 /// Follows the snapshot if any member has said something of its disk, which takes rules 2.
-/// The pins and takedowns follow it in turn, once there have been any.
+/// The pins and takedowns follow it in turn, once there have been any, and under rules 3 what lasts of them.
 type Disks = Vec<(PeerId, Disk)>;
 
 impl View {
@@ -45,8 +45,11 @@ impl View {
             let mut bytes = encode(&fields, Vec::new());
             let disks = (0..).map(PeerId).zip(members.iter().map(|member| member.disk));
             let disks: Disks = disks.filter(|(_, disk)| *disk != Disk::default()).collect();
-            if self.body.deletions.digest().is_some() {
+            if self.body.deletions.digest(header.rules).is_some() {
                 bytes = encode(&(disks, &self.body.deletions), bytes);
+                if header.rules >= 3 {
+                    bytes = encode(&self.body.deletions.lasting, bytes);
+                }
             } else if !disks.is_empty() {
                 bytes = encode(&disks, bytes);
             }
@@ -74,7 +77,10 @@ impl View {
             }
             members.get_mut(peer.0).disk = disk;
         }
-        let (deletions, _) = take_addition::<Deletions>(rest).map_err(damaged)?;
+        let (mut deletions, rest) = take_addition::<Deletions>(rest).map_err(damaged)?;
+        if header.rules >= 3 {
+            (deletions.lasting, _) = take_addition(rest).map_err(damaged)?;
+        }
         if !deletions.is_sound() {
             return Err(DecodeError::Damaged("its pins and takedowns don't fit together".into()));
         }
@@ -161,6 +167,9 @@ impl Body {
         let mut kinds = Arc::default();
         for id in 0..members.len() as u32 {
             let member = members.get_mut(id);
+            if member.kinds.is_empty() {
+                continue;
+            }
             if member.kinds != kinds {
                 kinds = member.kinds.clone();
             }
@@ -195,7 +204,7 @@ impl Body {
     pub(super) fn seal(self, delta: Option<Delta>) -> View {
         let covered = (&self.header, &self.sites, &self.declared.kinds, self.sum);
         let mut covered = encode(&covered, Vec::new());
-        covered.extend(self.deletions.digest().iter().flat_map(|digest| digest.0));
+        covered.extend(self.deletions.digest(self.header.rules).iter().flat_map(|digest| digest.0));
         View {
             digest: Hash::of(&covered),
             body: self,

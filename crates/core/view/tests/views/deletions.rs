@@ -3,13 +3,16 @@
 use selvedge_types::operation::Order;
 use selvedge_types::pin::MAX_PINS;
 use selvedge_types::request::Refusal;
-use selvedge_types::{FabricId, Fence, Generation, Hash, PinId};
-use selvedge_view::{Applicant, Edit, Founding, Grace, View};
+use selvedge_types::{FabricId, Fence, Generation, Hash, Incarnation, PinId, SlotId, TrustLevel};
+use selvedge_view::{Applicant, Edit, Founding, Grace, Recall, View};
+
+fn founder() -> Applicant {
+    let (name, site, address) = ("p0".into(), "s0".into(), ([127, 0, 0, 1], 1).into());
+    Applicant { name, site, address, weight: 1, kinds: vec!["some-kind".into()] }
+}
 
 fn found() -> View {
-    let (name, site, address) = ("p0".into(), "s0".into(), ([127, 0, 0, 1], 1).into());
-    let members = vec![Applicant { name, site, address, weight: 1, kinds: Vec::new() }];
-    let grace = Grace::default();
+    let (members, grace) = (vec![founder()], Grace::default());
     View::found(Founding { fabric: FabricId(1), slots: 4, members, declared: vec![], grace })
         .unwrap()
 }
@@ -77,15 +80,71 @@ fn bad_orders_name_their_cause() {
 }
 
 #[test]
-fn dropped_pins_and_old_takedowns_take_no_space() {
+fn a_roles_fence_outlasts_its_last_pin() {
+    let view = after(&found(), [create("a", fence("k/x", 5))]);
+    let dropped = after(&view, [drop_pin(1, fence("k/x", 6))]);
+    assert_eq!(dropped.fenced_by(&create("a", fence("k/x", 5))), Some(Generation(6)));
+    // An admin drops the pin, and the next owner's drop then finds nothing to do.
+    let view = after(&view, [drop_pin(1, None)]);
+    assert_eq!(view.fenced_by(&create("a", fence("k/x", 4))), Some(Generation(5)));
+    let view = after(&view, [drop_pin(1, fence("k/x", 7))]);
+    assert_eq!(after(&view, [create("a", fence("k/x", 6))]).pins().len(), 0);
+}
+
+#[test]
+fn a_late_copy_of_an_order_makes_no_pin_after_the_drop() {
+    let since =
+        |view: &View| Order::CreatePinSince { name: "a".into(), fence: None, seen: view.version() };
+    let made = after(&found(), [since(&found())]);
+    let dropped = after(&made, [drop_pin(1, None)]);
+    assert_eq!(after(&dropped, [since(&found()), since(&made)]).pins().len(), 0);
+    assert_eq!(after(&dropped, [since(&dropped)]).find_pin(None, "a"), Some(PinId(2)));
+}
+
+#[test]
+fn dropped_pins_take_no_space() {
     let (mut view, empty) = (found(), found().snapshot().len());
     for round in 0..100_u64 {
         let pins = (round * 100 + 1..).take(100);
-        view = after(&view, pins.clone().flat_map(|pin| [create("a", None), drop_pin(pin, None)]));
-        view = after(&view, pins.map(|number| Order::TakeDown(Hash::of(&number.to_le_bytes()))));
-        view = view.prepare(vec![Edit::ForgetTakedowns(view.takedowns() - 2)]).1;
+        view = after(&view, pins.flat_map(|pin| [create("a", None), drop_pin(pin, None)]));
     }
-    assert_eq!((view.dropped_count(), view.takedowns()), (10_000, 10_000));
-    assert_eq!(view.takedowns_after(0).count(), 2);
+    assert_eq!(view.dropped_count(), 10_000);
     assert!(view.snapshot().len() < empty + 100);
+}
+
+fn hashes() -> impl Iterator<Item = Hash> {
+    (0..3000_u32).map(|number| Hash::of(&number.to_le_bytes()))
+}
+
+#[test]
+fn no_takedown_is_forgotten() {
+    let view = after(&after(&found(), hashes().map(Order::TakeDown)), []);
+    assert!(view.check(&Edit::ForgetTakedowns(1)).is_err());
+    assert!(hashes().all(|hash| view.keeps_takedown(&hash)));
+    assert_eq!((0..4).flat_map(|slot| view.takedowns_in(SlotId(slot))).count(), 3000);
+}
+
+#[test]
+fn takedowns_that_older_rules_forgot_are_listed_again_slot_by_slot() {
+    let edited = |view: &View, edits| {
+        View::decode(view.snapshot()).unwrap().apply(&view.prepare(edits).0).unwrap()
+    };
+    let recall = |slot| {
+        let hashes = hashes().filter(|hash| hash.slot(4) == SlotId(slot)).collect();
+        Edit::Recall(Recall { hashes, slots: vec![SlotId(slot)] })
+    };
+    let view = after(&found().under_rules(2), hashes().map(Order::TakeDown));
+    let view = edited(&view, vec![Edit::ForgetTakedowns(2998)]);
+    assert!(view.takedowns_after(0).count() == 2 && view.check(&recall(0)).is_err());
+    let admit = Edit::Admit {
+        applicant: Box::new(founder()),
+        incarnation: Incarnation(1),
+        predecessor: None,
+        trust_level: TrustLevel::Trusted,
+        rules: 3,
+    };
+    let view = edited(&edited(&view, vec![admit, Edit::Rules(3)]), vec![recall(0), recall(2)]);
+    assert_eq!([0, 1, 2, 3].map(|it| view.has_forgotten(SlotId(it))), [false, true, false, true]);
+    let view = edited(&view, vec![recall(1), recall(3)]);
+    assert!(view.forgotten_takedowns() == 0 && hashes().all(|hash| view.keeps_takedown(&hash)));
 }

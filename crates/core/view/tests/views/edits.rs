@@ -143,3 +143,23 @@ fn a_loss_can_be_declared_again_once_a_fellow_holder_has_restarted() {
     assert_eq!(fabric.view.slot(SlotId(0)).floor, fabric.view.version());
     assert_eq!(fabric.view.has_order(&order), Ok(true));
 }
+
+#[test]
+fn a_removed_peer_keeps_no_list_of_kinds() {
+    let mut fabric = Fabric::new(4, 2, 8);
+    let mut joiner = applicant(9, 0);
+    joiner.kinds = (0..40).map(|kind| format!("some-role-kind-{kind}").into()).collect();
+    let (name, before) = (joiner.name.clone(), fabric.view.snapshot().len());
+    let admit = Edit::Admit {
+        applicant: Box::new(joiner),
+        incarnation: Incarnation(99),
+        predecessor: None,
+        trust_level: TrustLevel::Trusted,
+        rules: RULES,
+    };
+    for edit in [admit, Edit::Order(Order::Remove(name)), Edit::Remove(PeerId(4))] {
+        fabric.view = fabric.view.prepare(vec![edit]).1.into();
+    }
+    assert_eq!((fabric.view.roster_len(), fabric.view.id_limit()), (4, 5));
+    assert!(fabric.view.snapshot().len() < before + 100);
+}

@@ -12,6 +12,8 @@ struct Pair {
     out: Outputs,
     /// The bytes of all bodies delivered.
     carried: usize,
+    /// How many more frames arrive before the rest are lost.
+    lost_after: Option<usize>,
 }
 
 fn endpoint(index: usize) -> Endpoint {
@@ -24,7 +26,8 @@ impl Pair {
         let mut ends =
             [None, fabric].map(|fabric| Follower::new(Arc::new(Unshared), fabric, tuning));
         ends[0].start_from(Arc::new(founded(3, 3, 8)));
-        let mut pair = Pair { ends, now: Time(0), out: Outputs::default(), carried: 0 };
+        let mut pair =
+            Pair { ends, now: Time(0), out: Outputs::default(), carried: 0, lost_after: None };
         pair.act(1, |follower, cx| follower.ask(cx, endpoint(0)));
         pair
     }
@@ -49,6 +52,12 @@ impl Pair {
     fn deliver(&mut self) -> Vec<(u64, bool)> {
         while !self.out.sends.is_empty() {
             let sent = self.out.sends.remove(0);
+            assert!(sent.frame.size() <= net::MAX_FRAME_BYTES);
+            match &mut self.lost_after {
+                Some(0) => continue,
+                Some(left) => *left -= 1,
+                None => {}
+            }
             self.carried += sent.frame.body.len();
             let to = usize::from(sent.to == endpoint(1));
             let (envelope, body) = (sent.frame.open().unwrap(), sent.frame.body.clone());
@@ -139,4 +148,31 @@ fn a_skip_raises_the_version_and_the_pins_and_reaches_a_follower() {
     let view = pair.ends[1].view().unwrap();
     assert_eq!(view.version(), ViewVersion(1000));
     assert!(view.knows_pin(PinId(900)) && view.pins().len() == 0);
+}
+
+#[test]
+fn a_view_that_fits_no_frame_is_fetched_in_parts_while_views_go_on() {
+    let mut pair = Pair::new(None);
+    pair.deliver();
+    let orders = (0..500_000_u32).map(|number| Order::TakeDown(Hash::of(&number.to_le_bytes())));
+    let large = pair.ends[0].view().unwrap().prepare(orders.map(Edit::Order).collect()).1;
+    let size = large.snapshot().len();
+    assert!(size > net::MAX_FRAME_BYTES);
+    pair.ends[0].start_from(Arc::new(large));
+    pair.show();
+    pair.carried = 0;
+    // Frames are lost now and then, and the source makes a view each time.
+    for round in 0.. {
+        assert!(round < 10, "the download makes no progress");
+        pair.lost_after = Some(7);
+        pair.deliver();
+        if pair.ends[1].view() == pair.ends[0].view() {
+            break;
+        }
+        pair.decide(1);
+        pair.show();
+        pair.now = pair.ends[1].deadline();
+        pair.act(1, Follower::tick);
+    }
+    assert!((size..size + 1000).contains(&pair.carried), "no part comes twice");
 }
