@@ -6,13 +6,24 @@
 use std::collections::BTreeSet;
 use std::{env, fs, io, path::Path};
 
+/// The text up to the parenthesis that closes a call. It may choose between several names.
+fn argument(rest: &str) -> &str {
+    let mut depth = 1;
+    let closes = |letter| {
+        depth += i32::from(letter == '(') - i32::from(letter == ')');
+        depth == 0
+    };
+    rest.split(closes).next().unwrap_or_default()
+}
+
 fn scan(path: &Path, marks: &mut BTreeSet<String>) -> io::Result<()> {
     if path.is_dir() && !path.ends_with("tests") {
         fs::read_dir(path)?.try_for_each(|entry| scan(&entry?.path(), marks))?;
     } else if path.extension().is_some_and(|extension| extension == "rs") {
         let source = fs::read_to_string(path)?;
-        for opening in [".mark(\"", "mark = Some(\""] {
-            let names = source.split(opening).skip(1).filter_map(|rest| rest.split('"').next());
+        for opening in [".mark(", "mark = Some("] {
+            let arguments = source.split(opening).skip(1).map(argument);
+            let names = arguments.flat_map(|argument| argument.split('"').skip(1).step_by(2));
             marks.extend(names.map(String::from));
         }
     }

@@ -89,7 +89,7 @@ pub fn up(options: &UpOptions) -> Result<()> {
     while !interrupt.take() {
         std::thread::sleep(fleet.poll_interval());
         for peer in 0..peers {
-            if let Some(News::Exited(how)) = fleet.poll(peer)?.pop() {
+            if let Some(News::Exited(_, how)) = fleet.poll(peer)?.pop() {
                 eprintln!("{} ended: {how}", peer_name(peer));
             }
         }

@@ -20,7 +20,7 @@ mod placement;
 mod report;
 mod topology;
 
-pub use check::{Evidence, HostClock, Promise, Seen, Sighting, Violation};
+pub use check::{Evidence, Excuse, HostClock, Promise, Seen, Sighting, Violation};
 pub use faults::{Action, Cut, Director, Disk, Impairment, Place, Timeline};
 pub use file::{
     Amount, Capacity, Expect, Fabric, Fault, FaultKind, Load, Mix, Network, Phase, Profile, Rate,

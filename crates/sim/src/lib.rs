@@ -32,7 +32,7 @@ mod world;
 
 pub use check::Balance;
 pub use run::{Options, Run};
-pub use selvedge_scenario::{Report, Scenario, Violation};
+pub use selvedge_scenario::{Excuse, Report, Scenario, Violation};
 pub use settings::{HostSettings, Settings};
 pub use simulator::Simulator;
 pub use sweep::{Failure, MARKS, Sweep, draw, shrink, sweep};

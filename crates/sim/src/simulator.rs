@@ -7,6 +7,7 @@ use crate::sweep::{
 };
 use crate::trace::Comparison;
 use crate::users::{Scripts, scripts};
+use crate::world::STACK_BYTES;
 use crate::{Error, Header, Options, Run, Workload, run};
 use selvedge_role::{Registry, Resource, Role};
 use selvedge_scenario::{Promise, Report, Scenario, Violation};
@@ -138,7 +139,7 @@ impl Simulator {
 
     /// As [`Simulator::run`], with threads, a trace or a log.
     pub fn run_with(&self, scenario: &Scenario, seed: u64, options: Options) -> Result<Run, Error> {
-        run::run(self, scenario, seed, options)
+        stacker::grow(STACK_BYTES, || run::run(self, scenario, seed, options))
     }
 
     /// Runs `scenario` beside the trace of another run of it, from another process. If they differ,

@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use selvedge_role::{Context, Registry, Result, role};
-use selvedge_sim::{Scenario, Settings, Simulator, User, Verdict, Workload};
+use selvedge_sim::{Report, Scenario, Settings, Simulator, User, Verdict, Workload};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -27,10 +27,20 @@ fn every_regression_passes() {
         let scenario = Scenario::parse(&std::fs::read_to_string(path).unwrap()).unwrap();
         // Any change to the core shifts a seed's schedule, so its neighbours are run too.
         let first = Settings::of(&scenario).unwrap().seed();
-        (first..first + 8).into_par_iter().for_each(|seed| {
-            let violations = stock().run(&scenario, seed).unwrap().report.violations;
+        let idle_faults = |seed| {
+            let Report { violations, idle_faults, .. } =
+                stock().run(&scenario, seed).unwrap().report;
             assert!(violations.is_empty(), "{}, seed {seed}: {violations:?}", path.display());
-        });
+            idle_faults
+        };
+        let runs: Vec<_> = (first..first + 8).into_par_iter().map(idle_faults).collect();
+        // An aimed fault that never strikes tests nothing, so more seeds are run until it does.
+        for fault in (0..scenario.faults.len()).filter(|&it| scenario.faults[it].on_mark.is_some())
+        {
+            let mut runs = runs.iter().cloned().chain((first + 8..first + 64).map(idle_faults));
+            let strikes = runs.any(|idle| !idle.contains(&fault));
+            assert!(strikes, "{}: fault[{fault}] never strikes", path.display());
+        }
     });
 }
 

@@ -71,7 +71,7 @@ impl Rig {
             ensure!(began.elapsed() < FOUNDING, "after {FOUNDING:?}, {awaited}");
             std::thread::sleep(fleet.poll_interval());
             for peer in 0..peers {
-                if let Some(News::Exited(how)) = fleet.poll(peer)?.pop() {
+                if let Some(News::Exited(_, how)) = fleet.poll(peer)?.pop() {
                     bail!("{} ended: {how}", peer_name(peer));
                 }
             }

@@ -10,13 +10,13 @@ use selvedge_types::{Duration, Generation, ViewVersion};
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 
 /// Something that a peer did.
 pub enum News {
     Record(Record),
     /// Its process ended. This says how, with the last line of its log.
-    Exited(String),
+    Exited(ExitStatus, String),
 }
 
 /// One start of one peer.
@@ -144,7 +144,10 @@ impl Fleet {
             let log = fs::read(self.log(peer)).unwrap_or_default();
             let log = String::from_utf8_lossy(&log);
             let mut lines = log.lines().rev().filter(|line| !line.starts_with("note: "));
-            news.push(News::Exited(format!("{status}; {}", lines.next().unwrap_or("no log"))));
+            news.push(News::Exited(
+                status,
+                format!("{status}; {}", lines.next().unwrap_or("no log")),
+            ));
         }
         held.into_iter().for_each(|signal| self.signal(peer, signal));
         Ok(news)

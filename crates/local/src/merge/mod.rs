@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use selvedge_live::{Happened, Record, read_records};
 use selvedge_scenario::{
     Action, Bodies, Director, Disk, Evidence, Placement, Promise, Report, Scenario, Seen, Sighting,
-    Violation, Who, Workload, peer_index,
+    Timeline, Violation, Who, Workload, peer_index,
 };
 use selvedge_types::{Duration, RoleId, SlotId, Time, ViewVersion};
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,6 +43,8 @@ pub(crate) struct Chronicle {
     counters: BTreeMap<usize, u64>,
     /// When each report came, and by how much it raised the total.
     traffic: Vec<(Time, u64)>,
+    /// When each start of a peer first had all its copies.
+    ready: Vec<(Time, usize)>,
 }
 
 impl Chronicle {
@@ -50,6 +52,7 @@ impl Chronicle {
         let at = Time(record.at_us.saturating_mul(1000));
         match record.what {
             Happened::Started => drop(self.counters.remove(&peer)),
+            Happened::Ready => self.ready.push((at, peer)),
             Happened::WanBytes(total) => {
                 let before = self.counters.insert(peer, total).unwrap_or(0);
                 self.traffic.push((at, total.saturating_sub(before)));
@@ -59,6 +62,25 @@ impl Chronicle {
         let seen = record.what.event().as_ref().and_then(Seen::of);
         self.sightings.extend(seen.map(|seen| Sighting { at, peer, seen }));
         at
+    }
+
+    /// Notes when each replaced disk had everything again. Nothing shows when all rot has been found.
+    pub fn note_repairs(&self, timeline: &mut Timeline) {
+        for &(at, peer) in &self.ready {
+            let past = &timeline[..timeline.partition_point(|(then, _)| *then <= at)];
+            let damage = past.iter().rev().find_map(|(_, action)| match *action {
+                Action::Start { peer: it, disk: Disk::Old | Disk::Empty } if it == peer => {
+                    Some(true)
+                }
+                Action::Corrupt { peer: it, .. } | Action::Repaired(it) if it == peer => {
+                    Some(false)
+                }
+                _ => None,
+            });
+            if damage == Some(true) {
+                timeline.insert(past.len(), (at, Action::Repaired(peer)));
+            }
+        }
     }
 
     /// The bytes that peers reported from other sites during a load, and the second after it.
@@ -112,7 +134,8 @@ pub fn merge(options: &MergeOptions) -> Result<Report> {
     let mut evidence = Evidence { clock_error, clock_drift, fault_lag, ..Evidence::default() };
     let shares::Summary { seed, mut wan_bytes, hosts } = shares::read(options, &mut evidence)?;
     let (start, end) = (evidence.start, evidence.end);
-    let faults = planned_faults(scenario, seed)?.into_iter().map(|(at, what)| (start + at, what));
+    let planned = planned_faults(scenario, seed)?;
+    let faults = planned.iter().map(|(at, what)| (start + *at, what.clone()));
     evidence.timeline = faults.filter(|(at, _)| *at < end).collect();
 
     let (mut chronicle, mut starts) = (Chronicle::default(), Vec::new());
@@ -125,6 +148,7 @@ pub fn merge(options: &MergeOptions) -> Result<Report> {
         ensure!(path.is_file(), "{} is not a file", path.display());
         for record in read_records(path, &mut 0)? {
             let at = chronicle.add(peer, &record);
+            evidence.last_heard.insert(peer, at);
             if record.what == Happened::Started && (start..end).contains(&at) {
                 starts.push((at, peer));
             }
@@ -137,13 +161,15 @@ pub fn merge(options: &MergeOptions) -> Result<Report> {
         );
     }
     wan_bytes += chronicle.wan_bytes(start, scenario.duration);
-    evidence.sightings = chronicle.sightings;
+    evidence.sightings = std::mem::take(&mut chronicle.sightings);
     evidence.sightings.retain(|sighting| sighting.at < end);
 
     // Only the load's shape matters here, so the chunks need not be made again.
     let workload = Workload::new(scenario, seed, Bodies::StandIn, start.0);
     let absent = never_returned(&evidence, &starts);
+    evidence.sightings.extend(unplanned(&planned, &starts));
     use_real_starts(&mut evidence, starts);
+    chronicle.note_repairs(&mut evidence.timeline);
     let wall_s = (end - start).as_secs_f64();
     if let Some(path) = &options.slowest {
         slowest::write(path, &evidence)
@@ -183,6 +209,23 @@ fn never_returned(evidence: &Evidence, starts: &[(Time, usize)]) -> Vec<usize> {
     }
     starts.iter().for_each(|&(_, peer)| *owed.entry(peer).or_default() -= 1);
     owed.into_iter().filter(|&(_, count)| count > 0).map(|(peer, _)| peer).collect()
+}
+
+/// A process that is killed or aborts records nothing, so only a start too many shows that.
+fn unplanned(planned: &[(Duration, Action)], starts: &[(Time, usize)]) -> Vec<Sighting> {
+    let mut allowed = BTreeMap::<usize, i32>::new();
+    for (_, action) in planned {
+        if let Action::Start { peer, .. } | Action::Join { peer, .. } = *action {
+            *allowed.entry(peer).or_default() += 1;
+        }
+    }
+    let crash = |&(at, peer): &(Time, usize)| {
+        let left = allowed.entry(peer).or_default();
+        *left -= 1;
+        let seen = Seen::Fatal("it started again more often than the scenario says".into());
+        (*left < 0).then_some(Sighting { at, peer, seen })
+    };
+    starts.iter().filter_map(crash).collect()
 }
 
 /// Peers say when they started again, which is better than the scenario's draw.

@@ -201,7 +201,9 @@ impl Run {
             share.add_to(&mut self.evidence);
         }
         self.stage.hear_all()?;
+        self.evidence.idle_faults = director.idle_faults();
         self.evidence.timeline = director.into_timeline();
+        self.stage.chronicle.note_repairs(&mut self.evidence.timeline);
         self.evidence.end = now();
         let mut report = Report { wan_bytes, peer_cpu_s: Some(cpu[1] - cpu[0]), ..self.report() };
         if let [before, after] = relayed[..] {

@@ -12,7 +12,7 @@ use selvedge_live::{Cut, Faults, Happened, PeerFaults};
 use selvedge_scenario::{Action, Disk, Place, Seen, Sighting, Workload, site_name};
 use selvedge_types::{Duration, Rng, Time};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{ops::Range, path::PathBuf};
+use std::{ops::Range, path::PathBuf, process::ExitStatus};
 
 /// How long a peer gets to drop its unsynced bytes, before it is killed with them.
 const POWERING_OFF: Duration = Duration::from_secs(5);
@@ -20,16 +20,27 @@ const POWERING_OFF: Duration = Duration::from_secs(5);
 /// Reading more peers' news in one tick would make the faults late, and so the pauses longer.
 const HEARD_AT_ONCE: usize = 64;
 
+/// The exit code of a peer that the fabric has removed, as it does one that leaves.
+const REMOVED: i32 = 3;
+
 #[derive(Default)]
 struct Machine {
     /// Its process has been told to end.
     is_ending: bool,
+    /// It was killed or has said why it gives up, so its exit status adds nothing.
+    is_doomed: bool,
     /// Its power was cut, and it has until this time to say that it is off.
     off_by: Option<Time>,
     paused_at: Time,
     old_disk: Option<OldDisk>,
     /// The disk of a restart that was overtaken by another fault.
     owed_disk: Disk,
+}
+
+impl Machine {
+    fn expects(&self, status: ExitStatus) -> bool {
+        self.is_doomed || self.is_ending && matches!(status.code(), Some(0 | REMOVED))
+    }
 }
 
 pub struct Stage {
@@ -220,15 +231,15 @@ impl Stage {
                     self.chronicle.add(peer, &record);
                     match record.what {
                         Happened::PoweredOff => machine.off_by = Some(Time(0)),
-                        Happened::Fatal(_) => machine.is_ending = true,
+                        Happened::Fatal(_) => (machine.is_ending, machine.is_doomed) = (true, true),
                         _ => {}
                     }
                 }
-                News::Exited(how) if !machine.is_ending => {
+                News::Exited(status, how) if !machine.expects(status) => {
                     let sighting = Sighting { at: now(), peer, seen: Seen::Fatal(how) };
                     self.chronicle.sightings.push(sighting);
                 }
-                News::Exited(_) => {}
+                News::Exited(..) => {}
             }
         }
         Ok(())
@@ -237,6 +248,7 @@ impl Stage {
     fn end(&mut self, peer: usize, signal: Signal) {
         self.note_memory(peer);
         self.machines[peer].is_ending = true;
+        self.machines[peer].is_doomed |= ![Signal::TERM, Signal::USR2].contains(&signal);
         self.fleet.signal(peer, signal);
         // A restart that still waited is overtaken, and the next one takes over its disk.
         if let Some(disk) = self.restarts.remove(&peer) {
@@ -252,7 +264,7 @@ impl Stage {
             (Disk::Old, Some(old)) => old.restore(&data)?,
             _ => disks::wipe(&data)?,
         }
-        machine.is_ending = false;
+        (machine.is_ending, machine.is_doomed) = (false, false);
         self.fleet.start(peer)
     }
 

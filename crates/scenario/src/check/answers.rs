@@ -1,6 +1,6 @@
 //! Answers that are wrong on their face, acknowledged chunks that can't be read, and crashes.
 
-use super::{Promise, Seen, Verdict, evidence::Case};
+use super::{Excuse, Promise, Seen, Verdict, evidence::Case};
 use crate::{Mark, peer_name};
 use std::collections::BTreeSet;
 
@@ -38,6 +38,7 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
             verdict.acknowledged_lost += 1;
             if case.has_lost_quorum(hash.slot(slots)) {
                 verdict.lost_beyond_promise += 1;
+                verdict.excuse(Excuse::UnreadChunks);
             } else {
                 let detail = format_args!("could not read back the chunk {hash}: {cause}");
                 verdict.broke(Promise::Durability, detail);

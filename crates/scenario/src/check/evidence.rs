@@ -1,6 +1,6 @@
 //! What the checkers are given.
 
-use crate::faults::{Conditions, Machine, Process, restarted_near_a_loss};
+use crate::faults::{Conditions, Impairment, Machine, Process, restarted_near_a_loss};
 use crate::{Action, Findings, HostClock, PlacementLog, SiteRecord, Timeline, Workload};
 use selvedge_types::{Duration, Event, Generation, Hash, RoleId, SlotId, Time, ViewVersion};
 use serde::{Deserialize, Serialize};
@@ -66,6 +66,10 @@ pub struct Evidence {
     pub end: Time,
     /// What was done to the peers.
     pub timeline: Timeline,
+    /// The scenario's faults that struck nobody, by their place in the file.
+    pub idle_faults: Vec<usize>,
+    /// Where nobody watched the processes: when each peer last recorded anything, even after the end.
+    pub last_heard: BTreeMap<usize, Time>,
     /// Every peer's events from its founding on, each peer's own in order.
     pub sightings: Vec<Sighting>,
     /// Who held each slot.
@@ -221,7 +225,8 @@ impl<'a> Case<'a> {
     /// serving one takes neither a new view nor a trusted disk. But holders that were replaced
     /// while away stay gone until a view takes them back.
     pub fn has_lost_quorum(&self, slot: SlotId) -> bool {
-        let (lost, fewest) = self.losses(slot, &self.conditions.connected());
+        let readable = self.conditions.connected_unless(Impairment::stops_reads);
+        let (lost, fewest) = self.losses(slot, &readable);
         let is_incomplete = self.evidence.placements.incomplete.binary_search(&slot).is_ok();
         lost.len() * 2 > fewest || (is_incomplete && !self.connected.contains(&true))
     }

@@ -1,6 +1,6 @@
 //! How long roles with a live quorum went without an acting owner.
 
-use super::{Promise, Seen, Spans, Verdict, evidence::Case, fitness::Fitness};
+use super::{Excuse, Promise, Seen, Spans, Verdict, evidence::Case, fitness::Fitness};
 use crate::faults::{Conditions, Process};
 use crate::{Action, SETTLE, role_id, role_index};
 use selvedge_types::{Generation, Time};
@@ -64,6 +64,7 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
         let mut ever =
             ever.chain(awaited.flat_map(|(peer, from, to)| no_quorum(&[peer], &sound, from, to)));
         let gaps: Spans = ownerless.and(&now.collect::<Spans>().not()).collect();
+        let is_long = gaps.iter().any(|(from, to)| to - from > SETTLE);
         let unfit = history().flat_map(|(from, to, holders)| {
             no_quorum(&Vec::from_iter(0..holders.len()), &fitness.among(&holders), from, to)
         });
@@ -76,14 +77,15 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
             *figure = spans.iter().map(|(from, to)| to - from).fold(*figure, Ord::max);
         }
         // An incomplete slot waits for its lost holder, even when the other has come back.
-        if evidence.placements.incomplete.contains(&slot) && case.is_beyond_promise(slot) {
-            continue;
-        }
-        if let Some((from, to)) = longest(&mut ever).filter(|&(from, to)| to - from > SETTLE) {
+        let waits = evidence.placements.incomplete.contains(&slot) && case.is_beyond_promise(slot);
+        let gap = longest(&mut ever).filter(|&(from, to)| !waits && to - from > SETTLE);
+        if let Some((from, to)) = gap {
             let (from, to) = (case.clock(from), case.clock(to));
             let detail =
                 format_args!("list/{role} had a live quorum and no owner from {from} to {to}");
             verdict.broke(Promise::Liveness, detail);
+        } else if is_long {
+            verdict.excuse(Excuse::RoleGaps);
         }
     }
 }

@@ -5,7 +5,7 @@
 //! linearizable exactly when they agree on the values, and that order keeps to real time.
 
 use super::order::{Clocks, Step};
-use super::{Promise, Verdict, evidence::Case};
+use super::{Excuse, Promise, Verdict, evidence::Case};
 use crate::{End, Kind, Reply, Request, Value, role_id};
 use selvedge_types::Generation;
 use std::collections::{BTreeMap, btree_map::Entry};
@@ -42,6 +42,7 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
         verdict.acknowledged_lost += acknowledged;
         if case.is_beyond_promise(role_id(*role).slot(slots)) {
             verdict.lost_beyond_promise += acknowledged;
+            verdict.excuse(Excuse::UnreadLists);
         } else {
             verdict
                 .broke(Promise::Liveness, format_args!("could not read back list/{role}: {cause}"));

@@ -117,7 +117,7 @@ fn minority_test<'a>(case: &Case<'_>, cut: &'a Cut, to: Time) -> impl Fn(Place) 
 /// For the outside of `cut` and then its inside: when a peer there was paused or hindered, or
 /// another cut parted two of them. A one-way cut lets answers through, so there both sides count.
 fn slowed_sides(case: &Case<'_>, cut: &Cut) -> Vec<Spans> {
-    let is_slow = |peer: &Machine| peer.process == Process::Paused || peer.impairment.hinders();
+    let is_slow = |peer: &Machine| peer.process == Process::Paused || peer.impairment.slows();
     let is_slowed = |conditions: &Conditions, inside: bool| {
         let peers = conditions.peers.iter().enumerate().map(|(peer, it)| (Place::Peer(peer), it));
         let is_heard = |place: &Place| cut.one_way || cut.group.contains(place) == inside;

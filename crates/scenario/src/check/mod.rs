@@ -3,6 +3,7 @@
 
 mod answers;
 mod evidence;
+mod excuses;
 mod fitness;
 mod gaps;
 mod generations;
@@ -15,6 +16,7 @@ mod tests;
 mod views;
 
 pub use evidence::{Evidence, Seen, Sighting};
+pub use excuses::Excuse;
 pub use order::HostClock;
 pub(crate) use spans::Spans;
 
@@ -104,6 +106,7 @@ impl fmt::Display for Violation {
 pub(crate) struct Verdict {
     pub violations: Vec<Violation>,
     counts: BTreeMap<Promise, u64>,
+    pub excused: BTreeMap<Excuse, u64>,
     pub acknowledged_lost: u64,
     pub lost_beyond_promise: u64,
     pub longest_role_gap: Duration,
@@ -130,6 +133,10 @@ impl Verdict {
             verdict.violations.push(Violation { promise, detail });
         }
         verdict
+    }
+
+    fn excuse(&mut self, excuse: Excuse) {
+        *self.excused.entry(excuse).or_default() += 1;
     }
 
     fn broke(&mut self, promise: Promise, detail: fmt::Arguments<'_>) {

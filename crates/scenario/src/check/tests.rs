@@ -433,6 +433,50 @@ fn an_unreadable_chunk_is_excused_only_when_two_holders_are_gone() {
 }
 
 #[test]
+fn only_a_fault_that_can_stop_reads_excuses_an_unreadable_chunk() {
+    let unread_under = |impairment| {
+        let mut run = Run::new();
+        let unread_chunks = vec![(Hash::default(), "unavailable".into())];
+        run.evidence.findings.push(Findings { unread_chunks, ..Findings::default() });
+        [1, 2].into_iter().for_each(|peer| run.act(2000, Action::Impair { peer, impairment }));
+        run
+    };
+    let none = Impairment::default();
+    for slight in [
+        Impairment { loss_ppm: 1000, ..none },
+        Impairment { disk_delay: Duration::from_millis(300), ..none },
+        Impairment { failing_read_ppm: 1, ..none },
+        Impairment { failing_sync_ppm: 1_000_000, ..none },
+        Impairment { disk_bytes: Some(1), ..none },
+        Impairment { disk_full: true, ..none },
+    ] {
+        unread_under(slight).breaks(Promise::Durability, "could not read back");
+    }
+    let report = unread_under(Impairment { disk_dead: true, ..none }).passes();
+    assert_eq!(report.excused, [(Excuse::UnreadChunks, 1), (Excuse::Convergence, 2)].into());
+    assert!(!report.to_string().contains("every promise held"), "{report}");
+}
+
+#[test]
+fn slight_faults_on_every_peer_do_not_excuse_a_missed_view() {
+    let mut run = Run::new();
+    let impairment = Impairment { loss_ppm: 1000, failing_sync_ppm: 1, ..Impairment::default() };
+    (0..5).for_each(|peer| run.act(2000, Action::Impair { peer, impairment }));
+    (0..4).for_each(|peer| run.adopt(3000, peer, 2));
+    run.breaks(Promise::Convergence, "peer-4 still lacked view");
+}
+
+#[test]
+fn a_peer_that_records_nothing_after_a_new_view_has_ended() {
+    let mut run = Run::new();
+    (0..4).for_each(|peer| run.adopt(90_000, peer, 2));
+    run.evidence.last_heard.insert(4, ms(100_000));
+    run.passes();
+    run.evidence.last_heard.insert(4, ms(89_000));
+    run.breaks(Promise::NoCrash, "peer-4 has recorded nothing");
+}
+
+#[test]
 fn a_chunk_that_was_never_preloaded_is_not_called_lost() {
     let mut run = Run::new();
     let chunks = vec![(Hash::default(), "refused".to_owned())];

@@ -1,13 +1,17 @@
 //! One digest for each view version, and convergence.
 
-use super::{Promise, Seen, Verdict, before, evidence::Case};
-use crate::{Action, SETTLE, peer_name};
+use super::{Excuse, Promise, Seen, Verdict, before, evidence::Case};
+use crate::faults::Process;
+use crate::{SETTLE, peer_name};
 use selvedge_types::{Duration, Hash, Time, ViewVersion};
 use std::collections::BTreeMap;
 
+/// A peer that has recorded nothing for this long since others adopted a view, has ended.
+const SILENCE: Duration = Duration::from_secs(3);
+
 pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
     let evidence = case.evidence;
-    let faults = evidence.timeline.iter().filter(|(_, action)| *action != Action::CopyDisks);
+    let faults = evidence.timeline.iter().filter(|(_, action)| action.is_fault());
     let last_fault = faults.map(|(at, _)| *at).next_back().unwrap_or(evidence.start);
     let connected = &case.connected;
 
@@ -38,6 +42,22 @@ pub(super) fn check(case: &Case<'_>, verdict: &mut Verdict) {
     let converged = converged.or(held.is_one().then_some(last_fault));
     verdict.view_convergence = converged.map(|at| at - last_fault);
     verdict.views = firsts.values().filter(|(at, ..)| *at > evidence.start).count() as u64;
+
+    let horizon = before(evidence.end, SILENCE + evidence.clock_error);
+    let due = firsts.iter().rev().find(|(_, (at, ..))| (*at).max(last_fault) < horizon);
+    for (peer, machine) in case.conditions.peers.iter().enumerate() {
+        if !connected[peer] && machine.process == Process::Running {
+            verdict.excuse(Excuse::Convergence);
+        } else if let Some(((version, (at, ..)), &heard)) = due.zip(evidence.last_heard.get(&peer))
+            && connected[peer]
+            && held.by[peer] < *version
+            && heard < *at
+        {
+            let (peer, at) = (peer_name(peer), case.clock(*at));
+            let detail = format_args!("{peer} has recorded nothing since view {version} at {at}");
+            verdict.broke(Promise::NoCrash, detail);
+        }
+    }
 
     if held.counts.is_empty() {
         return;

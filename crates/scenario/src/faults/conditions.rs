@@ -2,7 +2,7 @@
 
 use super::{Action, Cut, Disk, Impairment, Place};
 use crate::Topology;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Process {
@@ -152,30 +152,36 @@ impl Conditions {
 
     /// For each peer, whether nothing keeps it from the majority's views.
     pub fn connected(&self) -> Vec<bool> {
-        let connected = self.serving(|machine| !machine.impairment.hinders());
+        self.connected_unless(Impairment::hinders)
+    }
+
+    /// The same, if only the impairments that `stops` names keep a peer out.
+    pub fn connected_unless(&self, stops: fn(&Impairment) -> bool) -> Vec<bool> {
+        let mut connected = self.serving(|machine| !stops(&machine.impairment));
+        if self.cuts.iter().all(|cut| cut.from.is_none()) {
+            return connected;
+        }
         // One peer that no partial cut touches can carry frames for all the others. They may never
         // hear of a joiner, and one that has restarted carries nothing until a view admits it.
-        let is_whole = self.cuts.iter().all(|cut| cut.from.is_none());
-        // A peer at a new address can't dial a bridge behind NAT, which doesn't know where to dial.
-        let can_meet = |bridge: usize| {
-            let site = self.peers[bridge].site;
-            let is_astray = |(peer, it): (usize, &Machine)| {
-                it.moved && it.site != site && self.is_partly_cut(Place::Peer(peer))
-            };
-            !self.behind_nat[site] || !self.peers.iter().enumerate().any(is_astray)
-        };
-        let is_bridge = |peer: usize| {
+        let is_bridge = |&peer: &usize| {
             let places = [Place::Peer(peer), Place::Clients(self.peers[peer].site)];
             connected[peer]
                 && !self.peers[peer].doubted
                 && !places.into_iter().any(|place| self.is_partly_cut(place))
-                && can_meet(peer)
         };
-        if is_whole || (0..self.founders).any(is_bridge) {
-            connected
-        } else {
-            vec![false; connected.len()]
+        let bridges = (0..self.founders).filter(is_bridge);
+        let sites: BTreeSet<_> = bridges.map(|peer| self.peers[peer].site).collect();
+        // A peer at a new address can't dial a bridge behind NAT, which doesn't know where to dial.
+        for (peer, it) in self.peers.iter().enumerate() {
+            let is_astray = it.moved && self.is_partly_cut(Place::Peer(peer));
+            connected[peer] &=
+                sites.iter().any(|&site| !is_astray || !self.behind_nat[site] || site == it.site);
         }
+        let roster = self.peers.iter().filter(|it| it.process != Process::Leaving).count();
+        if connected.iter().filter(|&&it| it).count() * 2 <= roster {
+            connected.fill(false);
+        }
+        connected
     }
 
     pub fn is_partly_cut(&self, place: Place) -> bool {

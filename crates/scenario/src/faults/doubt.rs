@@ -13,7 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The peers that restarted with no [`SETTLE`] of quiet between that and some peer's loss.
 pub(crate) fn restarted_near_a_loss(topology: &Topology, timeline: &Timeline) -> BTreeSet<usize> {
-    let mut troubles: Vec<_> = timeline.iter().map(|&(at, _)| (at, at + SETTLE)).collect();
+    let faults = timeline.iter().filter(|(_, action)| action.is_fault());
+    let mut troubles: Vec<_> = faults.map(|&(at, _)| (at, at + SETTLE)).collect();
     let (mut losses, mut last) = (Vec::new(), Conditions::new(topology));
     let mut ended = BTreeMap::new();
     for &(at, ref action) in timeline {

@@ -82,6 +82,11 @@ pub enum Action {
 }
 
 impl Action {
+    /// Whether it does anything to the fabric.
+    pub fn is_fault(&self) -> bool {
+        !matches!(self, Action::CopyDisks | Action::Repaired(_))
+    }
+
     /// The operator's order that it is, if it is one.
     pub fn order(&self) -> Option<Order> {
         Some(match *self {
@@ -130,10 +135,34 @@ pub struct Impairment {
     pub clock_offset_ms: i64,
 }
 
+/// From these on, a fault can stop a peer. Under anything less, every promise is demanded.
+const HEAVY_LOSS_PPM: u32 = 100_000;
+const STALLING_DELAY: Duration = Duration::from_secs(1);
+const FAILING_DISK_PPM: u32 = 10_000;
+
+/// A disk of this size has room for all that a simulation stores.
+const ROOMY_DISK_BYTES: u64 = 1 << 30;
+
 impl Impairment {
-    /// Whether it can keep the peer from doing its work. A wrong clock can't.
-    pub fn hinders(&self) -> bool {
+    /// Whether it can make the peer's work late. A wrong clock can't.
+    pub fn slows(&self) -> bool {
         Impairment { clock_offset_ms: 0, ..*self } != Impairment::default()
+    }
+
+    /// Whether it can keep the peer from doing its work.
+    pub fn hinders(&self) -> bool {
+        self.stops_reads()
+            || self.disk_full
+            || self.disk_bytes.is_some_and(|bytes| bytes < ROOMY_DISK_BYTES)
+            || self.failing_sync_ppm >= FAILING_DISK_PPM
+    }
+
+    /// Whether it can keep the peer from serving the chunks that it has.
+    pub fn stops_reads(&self) -> bool {
+        self.loss_ppm >= HEAVY_LOSS_PPM
+            || self.disk_delay >= STALLING_DELAY
+            || self.disk_dead
+            || self.failing_read_ppm >= FAILING_DISK_PPM
     }
 
     fn and(self, other: Impairment) -> Impairment {

@@ -9,7 +9,7 @@ pub use overload::OverloadFigures;
 
 use crate::check::{Spans, Verdict};
 use crate::faults::Conditions;
-use crate::{Action, Bodies, End, Evidence, Expect, Kind, Promise, Violation, Workload};
+use crate::{Bodies, End, Evidence, Excuse, Expect, Kind, Promise, Violation, Workload};
 use latency::Sample;
 use selvedge_types::{Duration, Time};
 use serde::Serialize;
@@ -41,6 +41,13 @@ pub struct Report {
     pub seed: u64,
     pub ok: bool,
     pub violations: Vec<Violation>,
+    /// What was let pass, because the faults took more than the promises cover.
+    pub excused: BTreeMap<Excuse, u64>,
+    /// The scenario's faults that struck nobody, by their place in the file.
+    pub idle_faults: Vec<usize>,
+    /// In a simulation: how often role code panicked.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub role_panics: Option<u64>,
     pub requests: BTreeMap<Kind, KindReport>,
     pub stranded: BTreeMap<Kind, KindReport>,
     /// Chunk reads and writes together, by the chunk's bytes, without the stranded.
@@ -107,6 +114,8 @@ impl Report {
             seed: workload.seed(),
             ok: verdict.violations.is_empty(),
             violations: verdict.violations,
+            excused: verdict.excused,
+            idle_faults: evidence.idle_faults.clone(),
             longest_role_gap_ms: millis(verdict.longest_role_gap),
             longest_forced_wait_ms: millis(verdict.longest_forced_wait),
             longest_unforced_gap_ms: millis(verdict.longest_unforced_gap),
@@ -143,7 +152,7 @@ impl Report {
     fn count_requests(&mut self, workload: &Workload, evidence: &Evidence) {
         let (start, timeline) = (evidence.start, &evidence.timeline);
         let out_of_reach = Spans::track(workload.topology(), timeline, Conditions::stranded);
-        let first_fault = timeline.iter().find(|(_, action)| *action != Action::CopyDisks);
+        let first_fault = timeline.iter().find(|(_, action)| action.is_fault());
         let first_fault = first_fault.map_or(Time::NEVER, |(at, _)| *at);
         let seconds = workload.scenario().duration.as_secs_f64().ceil() as usize;
 

@@ -62,6 +62,15 @@ impl fmt::Display for Report {
             let lost = self.lost_beyond_promise;
             row("beyond the promise", format!("{lost} of the lost: too many holders were taken"))?;
         }
+        for (excuse, count) in &self.excused {
+            row("excused", format!("{count} {}", excuse.words()))?;
+        }
+        for fault in &self.idle_faults {
+            row("struck nobody", format!("fault[{fault}]"))?;
+        }
+        if let Some(panics @ 1..) = self.role_panics {
+            row("role panics", panics.to_string())?;
+        }
         row("between sites", ByteSize(self.wan_bytes).display().si().to_string())?;
         if let Some(bytes) = self.load_wan_bytes {
             row("  during the load", ByteSize(bytes).display().si().to_string())?;
@@ -98,6 +107,12 @@ impl fmt::Display for Report {
         for violation in &self.violations {
             writeln!(f, "VIOLATION {violation}")?;
         }
-        write!(f, "{}", if self.ok { "ok: every promise held" } else { "FAILED" })
+        f.write_str(match (self.ok, self.excused.is_empty()) {
+            (true, true) => "ok: every promise held",
+            (true, false) => {
+                "ok, with what is excused above: the faults took more than is promised"
+            }
+            (false, _) => "FAILED",
+        })
     }
 }

@@ -4,12 +4,13 @@ use super::scenario_file::read;
 use super::trace::LogArgs;
 use crate::Program;
 use anyhow::{Context, Result};
+use selvedge_scenario::Promise;
 use selvedge_sim::{Options, Run, Scenario, Settings, Simulator};
 use std::fs::File;
-use std::io::{BufReader, BufWriter, Write, stderr, stdout};
+use std::io::{BufReader, BufWriter, Seek, Write, stderr, stdout};
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode, Stdio};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// Fabrics smaller than this run faster on one thread.
 const PEERS_WORTH_THREADS: usize = 100;
@@ -104,23 +105,38 @@ fn peak_rss_mb() -> Result<f64> {
     Ok((usage.max_rss() as f64 * unit / 1e6).round())
 }
 
-/// This very command line is run again, with its trace sent here to be compared.
+/// Compares the run with that of a second process. Naming the step takes a far larger trace, so
+/// only a run that differs is made again for that.
 fn twice(simulator: &Simulator, scenario: &Scenario, seed: u64, options: Options) -> Result<Run> {
+    let threads = options.threads;
+    let differs =
+        |run: &Run| run.report.violations.iter().any(|it| it.promise == Promise::Determinism);
+    let run = simulator.run_against(scenario, seed, options, &mut other_trace(&[])?)?;
+    if !differs(&run) {
+        return Ok(run);
+    }
+    let options = Options { threads, ..Options::default() };
+    let stepped =
+        simulator.run_against(scenario, seed, options, &mut other_trace(&["--steps"])?)?;
+    Ok(if differs(&stepped) { stepped } else { run })
+}
+
+/// Runs this very command line again, and gives its trace once the clock shows another second.
+fn other_trace(flags: &[&str]) -> Result<BufReader<File>> {
     let arguments =
         std::env::args_os().skip(1).filter(|argument| argument != "--check-determinism");
-    let mut second = Command::new(std::env::current_exe()?)
+    let mut trace = tempfile::tempfile().context("can't make a file for the second trace")?;
+    Command::new(std::env::current_exe()?)
         .args(arguments)
-        .args(["--trace", "-", "--steps"])
-        .stdout(Stdio::piped())
+        .args(["--trace", "-"])
+        .args(flags)
+        .stdout(trace.try_clone()?)
         .stderr(Stdio::null())
-        .spawn()
+        .status()
         .context("can't start the second process")?;
-    let mut theirs = BufReader::new(second.stdout.take().context("it has no output")?);
-    let run = simulator.run_against(scenario, seed, options, &mut theirs);
-    // Its next write fails now, which ends it.
-    drop(theirs);
-    second.wait()?;
-    Ok(run?)
+    std::thread::sleep(Duration::from_secs(1));
+    trace.rewind()?;
+    Ok(BufReader::new(trace))
 }
 
 pub(super) fn simulator(program: &Program, bug: Option<&str>) -> Result<Simulator> {

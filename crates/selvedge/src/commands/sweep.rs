@@ -64,6 +64,8 @@ pub fn run(args: Args, program: &Program) -> Result<ExitCode> {
             "failed_seeds": sweep.failures.iter().map(|failure| failure.seed).collect::<Vec<_>>(),
             "wall_s": wall_s,
             "failures": sweep.failures.iter().map(failure).collect::<Vec<_>>(),
+            "excused": sweep.excused,
+            "checks_skipped": sweep.checks_skipped(),
             "messages": sweep.messages,
             "marks": sweep.marks,
             "unreached_marks": sweep.unreached(),
@@ -102,6 +104,9 @@ fn print(args: &Args, sweep: &Sweep, wall_s: f64) -> Result<()> {
     if !unreached.is_empty() {
         let (count, names) = (unreached.len(), unreached.join(", "));
         writeln!(out, "{count} of {} coverage marks were never reached: {names}", MARKS.len())?;
+    }
+    for (excuse, runs) in &sweep.excused {
+        writeln!(out, "excused in {runs} runs: some {}", excuse.words())?;
     }
     let (runs, failed, messages) = (sweep.runs, sweep.failures.len(), sweep.messages);
     Ok(writeln!(out, "{runs} runs, {failed} failed, {messages} messages, {wall_s:.1} s")?)

@@ -193,12 +193,7 @@ impl Acks {
                 Ok(())
             };
         }
-        // A fenced write's answer waits for the journal, and a later view may take the slot away.
-        let has_moved = |hash: &Hash| {
-            let placed = view.map(|view| view.slot(hash.slot(view.slot_count())).placed);
-            placed > Some(envelope.sender.view)
-        };
-        // Or drop its pin.
+        // A fenced write's answer waits for the journal, and a later view may drop its pin.
         let is_dropped = |pin| view.is_some_and(|view| view.dropped().contains(pin));
         let unsynced = |what: String| {
             let detail = format!("it acknowledged {what}, which is not in its synced bytes");
@@ -218,8 +213,7 @@ impl Acks {
             }
             match (self.open.remove(&(asker(send.to), op)), response) {
                 (Some(Question::Put(hash, body, pin)), Response::Stored)
-                    if !(pin.is_some_and(|pin| has_moved(&hash) || is_dropped(pin))
-                        || disk.has_synced(&body)) =>
+                    if !(pin.is_some_and(is_dropped) || disk.has_synced(&body)) =>
                 {
                     return unsynced(format!("chunk {hash:?}"));
                 }

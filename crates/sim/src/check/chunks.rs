@@ -21,6 +21,16 @@ pub struct Chunks {
     awaited: BTreeMap<SlotId, Vec<Hash>>,
 }
 
+/// Whether `peer` has been declared lost since `view`, and has now heard that it lost the slot. It
+/// may have dropped the copy that it answered for, and the order has accepted that one loss.
+fn was_written_off(world: &World, chain: &Chain, view: &View, peer: PeerId, hash: Hash) -> bool {
+    let is_lost = |view: &View| view.member(peer).is_some_and(|member| member.lost);
+    let own = world.node(node_of(view, peer)).peer().and_then(|it| it.view());
+    own.is_some_and(|own| !own.slot(hash.slot(own.slot_count())).holders.contains(&peer))
+        && !is_lost(view)
+        && chain.views.range(view.version()..).any(|(_, later)| is_lost(later))
+}
+
 impl Chunks {
     /// A client that held view `since` when it asked has been told that the chunk is stored.
     pub fn acknowledged(
@@ -34,11 +44,13 @@ impl Chunks {
         // A disk may be damaged while its answer is on its way, which is the one loss allowed.
         let has_quorum = |view: &View, has: fn(&Files, &[u8]) -> bool| {
             let holders = view.slot(hash.slot(view.slot_count())).holders;
-            let nodes = holders.iter().map(|&peer| node_of(view, peer));
-            let stores = |node: &NodeId| {
-                self.damaged.contains(node) || has(&world.node(*node).disk.files, &body)
+            let stores = |&peer: &PeerId| {
+                let node = node_of(view, peer);
+                self.damaged.contains(&node)
+                    || has(&world.node(node).disk.files, &body)
+                    || was_written_off(world, chain, view, peer, hash)
             };
-            nodes.filter(stores).nth(holders.len() / 2).is_some()
+            holders.iter().filter(|peer| stores(peer)).nth(holders.len() / 2).is_some()
         };
         // Disks are seen a moment after the acknowledgement. By then a holder may have adopted the
         // view that ends a move, which the chain has yet to hear of, and dropped its copy.

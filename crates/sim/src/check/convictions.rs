@@ -2,9 +2,15 @@
 
 use super::chain::node_of;
 use super::{Checked, Promise};
-use crate::world::{Conditions, NodeId, World};
+use crate::world::{Conditions, Life, Nanos, NodeId, World, nanos};
+use selvedge_scenario::{Network, SETTLE};
+use selvedge_types::Duration;
 use selvedge_view::{Cause, State, View};
 use std::collections::BTreeSet;
+
+/// No verdict may come of a network that loses up to this much, in bursts up to this long.
+const ORDINARY_LOSS_PPM: u32 = 20_000;
+const ORDINARY_BURST: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Convictions {
@@ -12,9 +18,19 @@ pub struct Convictions {
     excused: BTreeSet<NodeId>,
     /// Whether any has lost packets at random.
     is_lossy: bool,
+    last_fault: Nanos,
+}
+
+fn is_ordinary(network: &Network) -> bool {
+    [network.loss, network.burst_loss].iter().flatten().all(|loss| loss.0 <= ORDINARY_LOSS_PPM)
+        && network.burst.is_none_or(|burst| burst <= ORDINARY_BURST)
 }
 
 impl Convictions {
+    pub fn on_fault(&mut self, now: Nanos) {
+        self.last_fault = now;
+    }
+
     pub fn on_power_loss(&mut self, node: NodeId) {
         self.excused.insert(node);
     }
@@ -33,11 +49,26 @@ impl Convictions {
         }
     }
 
-    pub fn on_view(&self, world: &World, before: &View, view: &View) -> Checked {
+    /// Excuses end with the first view that comes long after their faults have.
+    pub fn on_view(
+        &mut self,
+        world: &World,
+        network: Option<&Network>,
+        before: &View,
+        view: &View,
+    ) -> Checked {
         let (net, host) = (&world.shared.net, &world.shared.settings.host);
-        if self.is_lossy || net.internet.is_some() || host.queue_ms.is_some() {
-            return Ok(());
+        if !self.is_lossy && network.is_none_or(is_ordinary) && host.queue_ms.is_none() {
+            self.judge(before, view)?;
         }
+        if world.now > self.last_fault + nanos(SETTLE) {
+            self.is_lossy = net.hosts.iter().any(|host| host.loss > 0);
+            self.excused.retain(|&node| !net.cuts.is_empty() || net.host(node).life == Life::Dark);
+        }
+        Ok(())
+    }
+
+    fn judge(&self, before: &View, view: &View) -> Checked {
         for &peer in view.changed_members().unwrap_or_default() {
             let Some(member) = view.member(peer).filter(|_| before.is_up(peer)) else { continue };
             let is_excused = self.excused.contains(&node_of(view, peer));

@@ -140,7 +140,9 @@ impl Health {
                 let fellows = lack.slot(view).into_iter().flat_map(|slot| holders(view, slot));
                 let fellows: Vec<_> = fellows.map(|node| world.shared.names.of(node)).collect();
                 // A dead disk whose slots have all moved away costs no copy, but must still be named.
-                let is_spare = view.find(name).is_some_and(|peer| view.slots_of(peer).len() == 0)
+                let holds_none =
+                    |peer| view.slots_of(peer).all(|slot| !view.slot(slot).holders.contains(&peer));
+                let is_spare = view.find(name).is_some_and(holds_none)
                     && verdict.troubles.iter().any(|trouble| trouble.peer == name);
                 if !(is_spare || accounts_for(&verdict, name, &fellows))
                     && self.silent.insert((asker, node))

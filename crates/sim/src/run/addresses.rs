@@ -17,7 +17,14 @@ const OPEN_SEEDS: usize = 3;
 const NOTICED_AFTER: Nanos = 5 * SECOND;
 
 /// The present addresses of peers that are spread over the roster, as an operator would name them.
-pub fn seeds(net: &Conditions, view: &View, me: NodeId, rng: &mut Rng) -> Vec<SocketAddr> {
+/// `is_blank` says that `me` has no view of its own.
+pub fn seeds(
+    net: &Conditions,
+    view: &View,
+    me: NodeId,
+    is_blank: bool,
+    rng: &mut Rng,
+) -> Vec<SocketAddr> {
     let roster = view.succession();
     let (first, count) = (rng.below(roster.len() as u64) as usize, roster.len().min(SEEDS));
     let other = |peer| node_at(view.member(peer)?.address).filter(|&node| node != me);
@@ -28,12 +35,13 @@ pub fn seeds(net: &Conditions, view: &View, me: NodeId, rng: &mut Rng) -> Vec<So
     let members = roster.iter().filter_map(|&peer| other(peer));
     let spare = members.filter(|node| is_open(node) && !seeds.contains(node));
     seeds.extend(Vec::from_iter(spare.take(lacking)));
-    // An operator sees to it that one of them answers, if any peer does.
+    // An operator sees to it that one of them answers a process that may know no other way in.
+    let is_stranger = is_blank || net.hosts.iter().any(|host| host.moves > 0);
     let answers = |node: &NodeId| {
         let is_cut = net.is_cut(me, *node) || net.is_cut(*node, me);
         is_open(node) && net.host(*node).life == Life::Running && !is_cut
     };
-    if !seeds.iter().any(answers) {
+    if is_stranger && !seeds.iter().any(answers) {
         seeds.extend(roster.iter().filter_map(|&peer| other(peer)).find(answers));
     }
     seeds.into_iter().map(|node| net.address(node)).collect()
@@ -55,7 +63,7 @@ impl Runner<'_> {
                 let broken = broken.map(|to| before[to as usize]);
                 let broken = broken.map(|to| Input::Link { to, event: LinkEvent::Broken });
                 let moved = has_moved(id).then(|| Input::Moved(shared.net.address(id)));
-                let seeds = Input::Seeds(seeds(&shared.net, &view, id, &mut local.rng));
+                let seeds = Input::Seeds(seeds(&shared.net, &view, id, false, &mut local.rng));
                 let inputs = moved.into_iter().chain(broken).map(|input| (delay, input));
                 Some(Vec::from_iter(inputs.chain([(NOTICED_AFTER, seeds)])))
             });

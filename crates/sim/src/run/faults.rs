@@ -1,12 +1,13 @@
 //! Carries out the director's actions.
 
 use super::Runner;
+use crate::check::Outlook;
 use crate::world::{Cut, FIRST_MISS, Files, Happening, Life, MILLISECOND, Nanos, NodeId, nanos};
 use selvedge_peer::Input;
 use selvedge_scenario::{Action, Amount, Disk, Impairment, Place};
 use selvedge_types::operation::Operation;
 use selvedge_types::{Hash, OpId, Table, Time};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The most chunks that are read through a peer when it wakes.
 const READS: usize = 8;
@@ -25,6 +26,10 @@ pub struct Aftermath {
     pub restarted: BTreeSet<NodeId>,
     /// Those that restarted near to a loss. It is filled in once the faults have ended.
     pub doubted: BTreeSet<usize>,
+    /// Peers that started on a replaced disk and still count as damaged, with since when each has
+    /// had everything again.
+    pub replaced: BTreeMap<NodeId, Option<Nanos>>,
+    pub next_glance: Nanos,
     pub leaving: BTreeSet<NodeId>,
     pub orders: u64,
     /// Peers whose machines have gone to sleep since they last resumed.
@@ -36,6 +41,7 @@ impl Runner<'_> {
         let json = serde_json::to_string(&action).expect("an action is plain data");
         self.trace.record(self.world.now, "-", &format!("fault {json}"));
         self.trace.tell(self.world.now, format!("fault {action:?}"));
+        self.checkers.convictions.on_fault(self.world.now);
         match action {
             Action::Kill(peer) => self.halt(peer as NodeId, true),
             Action::PowerLoss(peer) => {
@@ -74,6 +80,7 @@ impl Runner<'_> {
             Action::Corrupt { peer, amount } => self.corrupt(peer as NodeId, amount),
             Action::LoseFiles { peer, ppm } => {
                 self.checkers.chunks.damaged.push(peer as NodeId);
+                self.aftermath.replaced.remove(&(peer as NodeId));
                 self.world.with(peer as NodeId, |node, local, _| {
                     node.disk.lose_files(&mut local.rng, ppm, node.process.is_some());
                 });
@@ -103,6 +110,13 @@ impl Runner<'_> {
             every.map(|every| self.world.now + Nanos::from(every.max(1)) * MILLISECOND);
     }
 
+    /// Names a peer whose restart waits for its last process to end.
+    pub(super) fn still_stopping(&self, outlook: &Outlook) -> Option<String> {
+        let node =
+            self.aftermath.restarts.keys().filter(|&&node| outlook.is_connected(node)).min()?;
+        Some(format!("peer-{node} is still stopping"))
+    }
+
     fn has_faults_to_come(&self) -> bool {
         self.director.as_ref().is_some_and(|director| director.deadline() != Time::NEVER)
     }
@@ -130,6 +144,7 @@ impl Runner<'_> {
         self.world.shared.net.hosts[id as usize].life = life;
         self.checkers.chain.exited(id);
         self.aftermath.exited.push(id);
+        self.aftermath.replaced.entry(id).and_modify(|since| *since = None);
         if let Some(disk) = self.aftermath.restarts.remove(&id) {
             self.restart(id, disk);
         }
@@ -145,6 +160,7 @@ impl Runner<'_> {
             let files = copy.cloned().unwrap_or_default();
             self.world.with(id, |node, _, _| node.disk.files = files);
             self.checkers.chunks.damaged.push(id);
+            self.aftermath.replaced.insert(id, None);
         }
         self.aftermath.restarted.insert(id);
         self.start(id);

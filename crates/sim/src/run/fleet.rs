@@ -167,7 +167,10 @@ impl Fleet {
         let is_independent = id < peers && id.is_multiple_of(peers.div_ceil(INDEPENDENT_PEERS));
         let views = if is_independent { Arc::new(Unshared) } else { self.views.clone() };
         world.with(id, |node, local, shared| {
-            let (seed, seeds) = (local.rng.u64(), seeds(&shared.net, view, id, &mut local.rng));
+            let is_founder = (id as usize) < self.founding.roster_len();
+            let is_blank = !is_founder || node.disk.files.bytes() == 0;
+            let seed = local.rng.u64();
+            let seeds = seeds(&shared.net, view, id, is_blank, &mut local.rng);
             let (probe, mut tuning) = (self.probe, self.tuning.clone());
             node.disk.allowed = self.fabric.size_of(name as usize);
             tuning.data_plane.size = node.disk.allowed;

@@ -81,11 +81,14 @@ impl Runner<'_> {
                     view.find(self.world.shared.names.of(node)).and_then(|it| view.member(it));
                 let is_removed = member.is_some_and(|it| it.leaving || !it.is_listed())
                     && reason.contains("was removed");
-                // A process can't start on a dead disk.
-                let is_diskless = self.world.node(node).disk.dead && reason.contains("can't list");
-                if !is_removed && !is_diskless && self.twin() != Some(node) {
+                if !is_removed && self.twin() != Some(node) {
                     return Err((Promise::NoCrash, format!("it gave up: {reason}")));
                 }
+            }
+            Seen::RolePanic(panic) => {
+                self.trace.tell(at, format!("role code {panic}"));
+                (self.role_panics.count, self.role_panics.last) =
+                    (self.role_panics.count + 1, panic);
             }
             Seen::Exited => {
                 self.testify(at, node, &Event::Stopped);
@@ -120,7 +123,8 @@ impl Runner<'_> {
             self.trace.announce(at, text);
             if let Some(before) = newest.filter(|before| before.version().0 + 1 == version.0) {
                 copies::none_shed(&before, view)?;
-                self.checkers.convictions.on_view(&self.world, &before, view)?;
+                let network = self.workload.scenario().network.as_ref();
+                self.checkers.convictions.on_view(&self.world, network, &before, view)?;
                 let Checkers { settling, owners, chunks, .. } = &mut self.checkers;
                 settling.on_view(&self.world, owners, view, !chunks.damaged.is_empty())?;
                 return self.checkers.chunks.moved(&self.world, &before, view);

@@ -1,9 +1,11 @@
 //! One run: its setting up, the loop that advances the world, and the report.
 
 mod addresses;
+pub(crate) mod aims;
 mod faults;
 mod fleet;
 mod hoard;
+mod invariants;
 mod judging;
 mod operator;
 mod outside;
@@ -23,7 +25,9 @@ use crate::world::{NEVER, Nanos, SECOND, Sighting, World};
 use crate::{Error, Filter, Settings, Simulator};
 use faults::Aftermath;
 use fleet::Fleet;
-use selvedge_scenario::{Bodies, Director, Evidence, Report, Scenario, Violation, Workload};
+use selvedge_scenario::{
+    Bodies, Director, Evidence, Excuse, Report, Scenario, Violation, Workload,
+};
 use selvedge_types::{Rng, Time};
 use std::collections::BTreeMap;
 use std::io::Write;
@@ -96,6 +100,10 @@ struct Runner<'a> {
     ledger: Arc<Mutex<Ledger>>,
     evidence: Evidence,
     violations: Vec<Violation>,
+    excused: BTreeMap<Excuse, u64>,
+    role_panics: invariants::RolePanics,
+    /// The founders' first processes run an older build.
+    is_upgrade: bool,
     /// Something has happened after which no figure means anything.
     is_wrecked: bool,
     /// The first violation ends such a run, since the bug may keep the fabric busy for ever after.
@@ -115,6 +123,7 @@ pub fn run(
     options: Options,
 ) -> Result<Run, Error> {
     scenario.validate()?;
+    aims::validate(scenario)?;
     let settings = Settings::of(scenario)?;
     let simulator =
         simulator.with_couriers(settings.couriers).with_upgraded_roles(settings.upgrade);
@@ -131,6 +140,7 @@ pub fn run(
     let mut rng = Rng::new(seed);
     let mut world = fleet::lay_out(&workload, settings, recorder, threads, &mut rng)?;
     let Simulator { registry, previous, declared, workloads, resources, bug } = simulator;
+    let (outside, is_upgrade) = (outside::Outside::new(&resources, &registry), previous.is_some());
     let fleet = Fleet::found(&mut world, &workload, registry, previous, declared, bug)?;
     let header = || {
         let (build, bug) = (build().into(), bug.map(Into::into));
@@ -148,12 +158,15 @@ pub fn run(
         fleet,
         director: None,
         operator: None,
-        outside: outside::Outside::new(&resources),
+        outside,
         aftermath: Aftermath::default(),
         checkers: Checkers::default(),
         ledger,
         evidence: Evidence::default(),
         violations: Vec::new(),
+        excused: BTreeMap::new(),
+        role_panics: invariants::RolePanics::default(),
+        is_upgrade,
         is_wrecked: false,
         has_planted_bug: bug.is_some(),
         load_wan_bytes: None,
@@ -181,6 +194,7 @@ impl Runner<'_> {
     fn run_until(&mut self, end: Nanos) -> Result<(), Halted> {
         loop {
             self.observe();
+            self.glance_at_repairs();
             self.direct();
             if self.aftermath.copy_at.is_some_and(|at| at <= self.world.now) {
                 self.copy_disks();
@@ -209,6 +223,7 @@ impl Runner<'_> {
         if self.director.as_ref().is_none_or(|director| director.deadline() > now) {
             return;
         }
+        self.note_repairs();
         let view = self.checkers.chain.newest().clone();
         while let Some(action) = self.director.as_mut().and_then(|d| d.poll(now, &*view)) {
             self.carry_out(action);
@@ -228,6 +243,8 @@ impl Runner<'_> {
                 self.violate(promise, detail);
             }
             self.evidence.end = Time(self.world.now);
+            self.evidence.idle_faults =
+                self.director.iter().flat_map(Director::idle_faults).collect();
             self.evidence.timeline = self.director.map(Director::into_timeline).unwrap_or_default();
             report = Report::new(&self.workload, &self.evidence);
         }
@@ -237,6 +254,8 @@ impl Runner<'_> {
         // The simulator's own come first, since they are nearer to the cause.
         report.violations.splice(0..0, self.violations);
         report.ok = report.violations.is_empty();
+        report.excused.extend(self.excused);
+        report.role_panics = Some(self.role_panics.count);
 
         (report.wan_bytes, report.load_wan_bytes) = (self.world.wan_bytes(), self.load_wan_bytes);
         let World { now, ref mut sites, ref shared, .. } = self.world;

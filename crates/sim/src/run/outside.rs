@@ -1,8 +1,9 @@
 //! Answers the effects that roles send to outside resources.
 
 use crate::check::{Promise, Resources};
+use crate::sweep::Courier;
 use crate::world::panics;
-use selvedge_role::Resource;
+use selvedge_role::{Registry, Resource, Role};
 use selvedge_types::operation::OutsideEffect;
 use selvedge_types::{Bytes, SmolStr};
 use std::collections::BTreeMap;
@@ -12,11 +13,16 @@ use std::sync::Arc;
 pub type MakeResource = Arc<dyn Fn() -> Box<dyn Resource> + Send + Sync>;
 
 /// One run's resources, which all its peers share.
-pub struct Outside(BTreeMap<SmolStr, Box<dyn Resource>>);
+pub struct Outside {
+    stand_ins: BTreeMap<SmolStr, Box<dyn Resource>>,
+    /// Names the real ones, which are never called.
+    registry: Registry,
+}
 
 impl Outside {
-    pub fn new(makers: &[(SmolStr, MakeResource)]) -> Outside {
-        Outside(makers.iter().map(|(name, make)| (name.clone(), make())).collect())
+    pub fn new(makers: &[(SmolStr, MakeResource)], registry: &Registry) -> Outside {
+        let stand_ins = makers.iter().map(|(name, make)| (name.clone(), make())).collect();
+        Outside { stand_ins, registry: registry.clone() }
     }
 
     /// The outer error is a violation, and the inner one tells the role to try again.
@@ -26,10 +32,15 @@ impl Outside {
         effect: &OutsideEffect,
     ) -> Result<Result<Bytes, String>, (Promise, String)> {
         let is_current = checker.receive(effect).map_err(|detail| (Promise::Fencing, detail))?;
-        let answer = match self.0.get(&effect.resource) {
+        let (name, role) = (&effect.resource, &effect.fence.role);
+        let answer = match self.stand_ins.get(name) {
             // It gets stale effects too, because its own fence is under test.
             Some(resource) => panics::catch(|| resource.apply(effect))
                 .map_err(|panic| (Promise::Expectation, panic))?,
+            None if self.registry.resource(name).is_none() && role.kind() != Courier::KIND => {
+                let detail = format!("{role} sent an effect to {name:?}, which is no resource");
+                return Err((Promise::Liveness, detail));
+            }
             None if is_current => Ok(Bytes::from_static(b"null")),
             None => Err("a later generation has reached the resource".to_owned()),
         };

@@ -6,8 +6,8 @@ use crate::check::{Outlook, Promise, copies, health, settling, unplaced, unrecov
 use crate::trace::seconds;
 use crate::users::{Stage, Traffic, User};
 use crate::world::{MILLISECOND, Nanos, NodeId, SECOND, nanos};
-use selvedge_scenario::{Director, Errands, SiteLoad};
-use selvedge_types::Time;
+use selvedge_scenario::{Director, Errands, Excuse, Placement, SiteLoad};
+use selvedge_types::{SlotId, Time};
 use std::sync::PoisonError;
 
 /// How often the end of a stage is looked for.
@@ -20,6 +20,11 @@ const RECOVERY_LIMIT: Nanos = 60 * SECOND;
 
 /// How long repair may go on without a new view or a mended chunk.
 const REPAIR_LIMIT: Nanos = 180 * SECOND;
+
+/// A peer that lacks bodies must fetch this much in a [`RECOVERY_LIMIT`], which is a seventh of
+/// the thinnest line. Each body counts for [`BODY_COST`] more than its bytes.
+const LEAST_FETCHED: f64 = (1 << 20) as f64;
+const BODY_COST: f64 = (16 << 10) as f64;
 
 /// For clients and workloads to finish a stage, and for repair as a whole.
 const STAGE_LIMIT: Nanos = 1800 * SECOND;
@@ -38,6 +43,8 @@ impl Runner<'_> {
         self.await_recovery()?;
         self.await_health()?;
         self.check_copies_agree();
+        self.count_excused_slots();
+        self.check_nothing_is_stuck()?;
         self.start_twin()
     }
 
@@ -142,23 +149,40 @@ impl Runner<'_> {
         Ok(())
     }
 
-    /// What has not recovered in time. A peer whose bodies keep arriving has as long as repair has.
+    /// What has not recovered in time. A peer whose bodies arrive at a fair rate has as long as
+    /// repair has.
     fn lasting_obstacle(&mut self) -> Result<Option<String>, Halted> {
-        let obstacle = |run: &mut Self| unrecovered(&run.world, &run.checkers, &run.outlook());
+        let obstacle = |run: &mut Self| {
+            let outlook = run.outlook();
+            run.still_stopping(&outlook)
+                .or_else(|| unrecovered(&run.world, &run.checkers, &outlook))
+        };
+        let load = self.workload.scenario().load.clone().unwrap_or_default();
+        let fewest = (LEAST_FETCHED / (load.mean_chunk_bytes() + BODY_COST)).ceil() as u64;
         let limit = RECOVERY_LIMIT + if self.operator.is_some() { RECOVERY_LIMIT } else { 0 };
         let start = self.world.now;
         loop {
             let before = self.wanted_bodies();
             let Some(left) = self.wait(limit, obstacle)? else { return Ok(None) };
             let counts = (0..).zip(before).zip(self.wanted_bodies());
-            let fetching = counts.filter(|((_, before), now)| (1..*before).contains(now));
+            let fetching = counts.filter(|((_, before), now)| *now > 0 && now + fewest <= *before);
             let fetching = fetching.map(|((node, _), _)| node).collect();
             let lenient = Outlook { fetching, ..self.outlook() };
             let other = unrecovered(&self.world, &self.checkers, &lenient);
+            let other = self.still_stopping(&lenient).or(other);
             if other.is_some() || self.world.now > start + STAGE_LIMIT {
                 return Ok(other.or(Some(left)));
             }
         }
+    }
+
+    fn count_excused_slots(&mut self) {
+        let (view, outlook) = (self.checkers.chain.newest(), self.outlook());
+        let can_agree = outlook.can_agree(view);
+        let may_wait =
+            |&slot: &u32| !(can_agree && outlook.must_work(view, &view.slot(SlotId(slot))));
+        let count = (0..view.slot_count()).filter(may_wait).count() as u64;
+        self.excused.extend((count > 0).then_some((Excuse::Recovery, count)));
     }
 
     /// How many bodies each peer has yet to fetch.
@@ -200,6 +224,10 @@ impl Runner<'_> {
         let lost: Vec<NodeId> = (0..self.world.shared.net.peers).filter(is_lost).collect();
         let has_operator = self.world.shared.settings.operator && lost.len() == 1;
         let mut outlook = Outlook { connected, leaving, lost, has_operator, ..Outlook::default() };
+        let wants = |&node: &NodeId| self.world.status(node).is_some_and(|it| it.chunks.wanted > 0);
+        if !outlook.lost.is_empty() && !self.checkers.chain.newest().incomplete().is_empty() {
+            outlook.wanting = outlook.connected.iter().copied().filter(wants).collect();
+        }
         // A peer's own word can only take its excuse away.
         for &node in self.aftermath.restarted.iter().filter(|_| !outlook.lost.is_empty()) {
             let status = self.world.status(node).unwrap_or_default();
@@ -229,10 +257,12 @@ impl Runner<'_> {
         let sites = self.reading_sites();
         self.deal_reads(&sites, |errands| errands);
         // A workload's invariants may concern any role, so they need all of them to serve.
-        if self.outlook().is_whole(self.checkers.chain.newest()) {
+        let is_whole = self.outlook().is_whole(self.checkers.chain.newest());
+        if is_whole {
             self.spawn(sites[0], Stage::Check);
         }
-        self.finish_stage()
+        self.finish_stage()?;
+        if is_whole { Ok(()) } else { self.check_workloads_if_served(sites[0]) }
     }
 
     fn deal_reads(&mut self, sites: &[usize], narrow: impl Fn(Errands) -> Errands) {
@@ -299,7 +329,7 @@ impl Runner<'_> {
         });
     }
 
-    fn spawn(&mut self, site: usize, stage: Stage) {
+    pub(super) fn spawn(&mut self, site: usize, stage: Stage) {
         for script in &self.scripts {
             let user = User::new(site as u32, self.rng.fork());
             self.world.at_site(site, |site, shared| {
@@ -310,7 +340,7 @@ impl Runner<'_> {
     }
 
     /// Waits for every site's users, and takes their records.
-    fn finish_stage(&mut self) -> Result<(), Halted> {
+    pub(super) fn finish_stage(&mut self) -> Result<(), Halted> {
         let busy = |run: &mut Self| {
             let site = run.world.sites.iter_mut().position(|site| !site.users.is_done())?;
             Some(format!("the users at site-{site} have not finished"))
@@ -318,6 +348,8 @@ impl Runner<'_> {
         if let Some(obstacle) = self.wait(STAGE_LIMIT, busy)? {
             return self.wreck(obstacle);
         }
+        // A task may have failed before any time passed.
+        self.observe();
         for site in &mut self.world.sites {
             match std::mem::take(&mut site.users.traffic) {
                 Traffic::None => {}

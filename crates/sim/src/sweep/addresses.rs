@@ -16,8 +16,7 @@ pub fn add(scenario: &mut Scenario, seed: u64) {
         let at = ms(rng.below(scenario.duration.as_millis() as u64 * 4 / 5));
         let (peer, site) = (within(rng, 0, peers - 1), within(rng, 0, sites - 1));
         let who = rng.pick(&[Who::Peer(peer), Who::Site(site), Who::Share(1_000_000)]);
-        // A restart beside a loss would be a second loss, which the promises do not cover.
-        if rng.one_in(2) && scenario.faults.iter().all(is_harmless) {
+        if rng.one_in(2) {
             let kind = rng.pick(&[FaultKind::Stop, FaultKind::PowerLoss]);
             let lasts = Some(Span { low: ms(100), high: ms(3000) });
             scenario.faults.push(Fault { lasts, ..Fault::new(at, kind, who) });
@@ -25,9 +24,4 @@ pub fn add(scenario: &mut Scenario, seed: u64) {
         scenario.faults.push(Fault::new(at, FaultKind::NewAddress, who));
     }
     scenario.faults.sort_by_key(|fault| fault.at);
-}
-
-fn is_harmless(fault: &Fault) -> bool {
-    use FaultKind::{NewAddress, OldDisk, Wipe};
-    fault.kind == NewAddress || fault.lasts.is_some() && !matches!(fault.kind, Wipe | OldDisk)
 }

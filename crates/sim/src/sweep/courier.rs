@@ -195,7 +195,7 @@ fn drained(couriers: Vec<Courier>) -> Result<Vec<Courier>, String> {
             let got = receiver.received.get(&name.to_string()).unwrap_or(&0);
             if sent != got {
                 return Err(format!(
-                    "courier {name} sent {sent} messages to {other}, who got {got}"
+                    "courier {name} sent {sent} messages to {other}, and only {got} were delivered"
                 ));
             }
         }

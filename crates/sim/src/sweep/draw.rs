@@ -53,11 +53,18 @@ pub fn draw(seed: u64) -> Scenario {
     };
     fault_generator::add(rng, &mut scenario, &mut settings);
     settings.host = hosts(rng);
+    // No promise of time holds on a machine that can't keep up with its idle peers.
+    if settings.host.machine_cores.is_some() && scenario.fabric.peers > 60 {
+        settings.cpu_cost_percent = settings.cpu_cost_percent.min(1000);
+    }
     settings.cuts_refuse = rng.one_in(5);
     hoard::add(hoard_rng, &mut settings);
     settings.misses = rng.pick(&[0, 3]);
     settings.scale = scale(rng, scenario.fabric.peers);
     settings.publishers = Rng::new(seed ^ 0x7069_6e73).one_in(3);
+    if settings.drift_ppm == 10_000 && Rng::new(seed ^ 0x6472_6966).one_in(3) {
+        settings.drift_ppm = 60_000;
+    }
     super::network::add(&mut scenario, seed);
     super::addresses::add(&mut scenario, seed);
     sizes::add(&mut scenario, seed);

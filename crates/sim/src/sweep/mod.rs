@@ -27,6 +27,7 @@ pub(crate) use upgrades::{Heirlooms, Pence, Pounds};
 
 use crate::{Error, Run, Simulator, Violation};
 use rayon::iter::{ParallelBridge, ParallelIterator};
+use selvedge_scenario::Excuse;
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -54,6 +55,8 @@ pub struct Sweep {
     pub runs: u64,
     /// In order of seed.
     pub failures: Vec<Failure>,
+    /// The runs that let something pass, for each excuse.
+    pub excused: BTreeMap<Excuse, u64>,
     /// Frames delivered in all.
     pub messages: u64,
     /// For each coverage mark, in how many runs it was reached.
@@ -66,10 +69,16 @@ impl Sweep {
         MARKS.iter().copied().filter(|mark| !self.marks.contains_key(mark)).collect()
     }
 
+    /// The runs that skipped the workloads' checks, since some slot rightly did not serve.
+    pub fn checks_skipped(&self) -> u64 {
+        self.excused.get(&Excuse::WorkloadChecks).copied().unwrap_or(0)
+    }
+
     /// For a test.
     ///
     /// # Panics
-    /// If any seed failed, with the seeds and the shrunk scenario.
+    /// If any seed failed, with the seeds and the shrunk scenario. Or if every run skipped the
+    /// workloads' checks.
     #[track_caller]
     pub fn assert_ok(&self) {
         let mut text = format!("{} of {} seeds failed", self.failures.len(), self.runs);
@@ -81,12 +90,15 @@ impl Sweep {
             }
         }
         assert!(self.failures.is_empty(), "{text}");
+        let is_checked = self.runs == 0 || self.checks_skipped() < self.runs;
+        assert!(is_checked, "every run skipped the workloads' checks, so sweep more seeds");
     }
 
     fn add(&mut self, run: &Run) {
         self.runs += 1;
         self.messages += run.report.messages.unwrap_or(0);
         run.marks.keys().for_each(|mark| *self.marks.entry(mark).or_default() += 1);
+        run.report.excused.keys().for_each(|&excuse| *self.excused.entry(excuse).or_default() += 1);
         if let Some(violation) = run.report.violations.first().cloned() {
             self.failures.push(Failure { seed: run.report.seed, violation, shrunk: None });
         }

@@ -1,12 +1,8 @@
 //! The network of a seed.
 
 use super::draw::{ms, within};
-use selvedge_scenario::{Load, Network, Rate, Scenario, Share, SiteNetwork};
-use selvedge_types::{Duration, Rng};
-
-/// Beyond either of these, lossy links build backlogs that outlast the read-back.
-const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(200);
-const MOST_BYTES_PER_SECOND: f64 = 1e6;
+use selvedge_scenario::{Network, Rate, Scenario, Share, SiteNetwork};
+use selvedge_types::Rng;
 
 /// In Mbit/s.
 const LINES: [u64; 4] = [100, 100, 300, 1000];
@@ -16,9 +12,7 @@ pub fn add(scenario: &mut Scenario, seed: u64) {
     // A stream of its own leaves the seed's other choices as they are.
     let rng = &mut Rng::new(seed.rotate_left(16) ^ 0x6c69_6e65);
     let sites = scenario.fabric.sites;
-    let bytes = scenario.total(Load::mean_chunk_bytes) / scenario.duration.as_secs_f64();
-    let is_too_far = scenario.fabric.wan_rtt.is_some_and(|span| span.high > LONGEST_ROUND_TRIP);
-    if sites == 1 || is_too_far || bytes > MOST_BYTES_PER_SECOND || !rng.one_in(4) {
+    if sites == 1 || !rng.one_in(4) {
         return;
     }
     let has_bursts = rng.one_in(3);

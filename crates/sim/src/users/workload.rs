@@ -25,6 +25,7 @@ pub trait Workload: Send + Sync + 'static {
     fn run(&self, user: User) -> impl Future<Output = Result<Self::Record, String>> + Send;
 
     /// Runs once, after the fabric has recovered, with the records in the order of their sites.
+    /// If the faults have rightly left some slot unavailable, it is skipped, and the report says so.
     fn check(&self, user: User, records: Vec<Self::Record>)
     -> impl Future<Output = Verdict> + Send;
 }

@@ -63,6 +63,9 @@ const EVENTS_WORTH_THREADS: u64 = 100;
 pub const ADOPTING: &str = "adopting-view";
 pub const ACTIVATING: &str = "activating";
 
+/// What every thread of a run has, so that deep role code fares alike on any. A live peer's has 8 MiB.
+pub const STACK_BYTES: usize = 8 << 20;
+
 /// What the simulator sees a peer doing, from outside. Faults can be aimed at these as at marks.
 pub const MOMENTS: [&str; 7] =
     [ADOPTING, ACTIVATING, "agreeing", "recording-view", "replicating", "levelling", "mending"];
@@ -138,7 +141,7 @@ impl World {
         let window_threads =
             (threads > 1).then(|| WindowThreads::new(threads, &sizes)).transpose()?;
         let pool = (threads > 1)
-            .then(|| ThreadPoolBuilder::new().num_threads(threads).build())
+            .then(|| ThreadPoolBuilder::new().num_threads(threads).stack_size(STACK_BYTES).build())
             .transpose()?;
         let sites: Vec<_> = sites.into_iter().map(Box::new).collect();
         let bags = vec![Vec::new(); sites.len()];

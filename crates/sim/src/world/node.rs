@@ -340,7 +340,7 @@ impl Node {
         let tolls = process.tolls * count as u64 / process.inbox.len().max(1) as u64;
         process.tolls -= tolls;
         local.recorder.begin(&shared.names, local.now, id);
-        let handled = panics::catch(|| {
+        let handled = panics::catch_all(|| {
             for input in process.inbox.drain(..count) {
                 if let Input::Frame { from, frame, .. } = &input {
                     cost += wire_size(frame) * COST_PER_KB / 1000;
@@ -369,7 +369,10 @@ impl Node {
             }
         });
         let deadline = match handled {
-            Ok(deadline) => deadline,
+            Ok((deadline, caught)) => {
+                caught.into_iter().for_each(|panic| local.see(id, Seen::RolePanic(panic)));
+                deadline
+            }
             Err(panic) => return self.crash(local, shared, Promise::NoCrash, panic),
         };
         local.recorder.outputs(&shared.names, &local.out, deadline);

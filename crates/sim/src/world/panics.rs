@@ -6,7 +6,7 @@ use std::sync::Once;
 
 thread_local! {
     static CATCHING: Cell<bool> = const { Cell::new(false) };
-    static LAST: RefCell<String> = const { RefCell::new(String::new()) };
+    static PANICS: RefCell<Vec<String>> = const { RefCell::new(Vec::new()) };
 }
 
 /// Runs `code`. An error is its panic's message and place. Nothing is printed, unless
@@ -17,7 +17,9 @@ pub fn catch<T>(code: impl FnOnce() -> T) -> Result<T, String> {
         let usual = panic::take_hook();
         let verbose = std::env::var("RUST_BACKTRACE").is_ok_and(|value| value != "0");
         panic::set_hook(Box::new(move |info| {
-            LAST.set(info.to_string().replace('\n', " "));
+            if CATCHING.get() {
+                PANICS.with_borrow_mut(|all| all.push(info.to_string().replace('\n', " ")));
+            }
             if verbose || !CATCHING.get() {
                 usual(info);
             }
@@ -26,5 +28,11 @@ pub fn catch<T>(code: impl FnOnce() -> T) -> Result<T, String> {
     let outer = CATCHING.replace(true);
     let result = panic::catch_unwind(AssertUnwindSafe(code));
     CATCHING.set(outer);
-    result.map_err(|_| LAST.take())
+    result.map_err(|_| PANICS.take().pop().unwrap_or_default())
+}
+
+/// As [`catch`], and also gives each panic that `code` caught for itself.
+pub fn catch_all<T>(code: impl FnOnce() -> T) -> Result<(T, Vec<String>), String> {
+    PANICS.take();
+    catch(code).map(|value| (value, PANICS.take()))
 }

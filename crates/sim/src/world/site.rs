@@ -54,6 +54,8 @@ pub enum Seen {
     Tripped(&'static str),
     /// The process gave up, for this reason.
     Fatal(String),
+    /// Role code panicked, and the engine caught that.
+    RolePanic(String),
     /// The process ended by itself.
     Exited,
     Broken(Promise, String),

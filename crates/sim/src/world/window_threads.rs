@@ -97,7 +97,8 @@ impl<W: Work> WindowThreads<W> {
         };
         for own in 1..threads {
             let bench = window_threads.bench.clone();
-            window_threads.helpers.push(thread::Builder::new().spawn(move || bench.help(own))?);
+            let helper = thread::Builder::new().stack_size(super::STACK_BYTES);
+            window_threads.helpers.push(helper.spawn(move || bench.help(own))?);
         }
         Ok(window_threads)
     }

@@ -52,11 +52,17 @@ pub struct Director {
     cues: BTreeMap<(Time, u32), Cue>,
     /// Firings that wait for a mark.
     armed: Vec<Firing>,
+    /// The faults that have struck nobody so far, by their place in the file.
+    idle: BTreeSet<usize>,
     last_id: u32,
     holds: Vec<Holds>,
     conditions: Conditions,
     ready: VecDeque<Action>,
     timeline: Timeline,
+}
+
+fn those(peers: Vec<bool>) -> Vec<usize> {
+    (0..peers.len()).filter(|&peer| peers[peer]).collect()
 }
 
 impl Director {
@@ -68,6 +74,7 @@ impl Director {
             start,
             cues: BTreeMap::new(),
             armed: Vec::new(),
+            idle: (0..scenario.faults.len()).collect(),
             last_id: 0,
             holds: vec![Holds::default(); scenario.most_peers()],
             conditions: Conditions::new(workload.topology()),
@@ -129,8 +136,17 @@ impl Director {
 
     /// The peers that run unhindered on the majority's side, and so must come to hold one view.
     pub fn connected_peers(&self) -> Vec<usize> {
-        let peers = self.conditions.connected().into_iter().enumerate();
-        peers.filter_map(|(peer, connected)| connected.then_some(peer)).collect()
+        those(self.conditions.connected())
+    }
+
+    /// The peers that run on the majority's side, whatever is wrong with their machines.
+    pub fn reachable_peers(&self) -> Vec<usize> {
+        those(self.conditions.connected_unless(|_| false))
+    }
+
+    /// The faults that have struck nobody so far, by their place in the file.
+    pub fn idle_faults(&self) -> Vec<usize> {
+        self.idle.iter().copied().collect()
     }
 
     /// Whether `peer` was told to leave, and is on the majority's side.
@@ -174,7 +190,11 @@ impl Director {
 
     fn take(&mut self, now: Time, cue: Cue, view: &dyn Placement) {
         match cue {
-            Cue::Fire(firing) => self.fire(now, firing, view),
+            Cue::Fire(firing) => {
+                if self.fire(now, firing, view) {
+                    self.idle.remove(&firing.fault);
+                }
+            }
             Cue::Disarm => self.armed.clear(),
             Cue::CopyDisks => self.order(Action::CopyDisks),
             Cue::Heal(id) => self.order(Action::Heal(id)),
@@ -201,12 +221,14 @@ impl Director {
         }
     }
 
-    fn fire(&mut self, now: Time, firing: Firing, view: &dyn Placement) {
+    /// Returns whether it struck anybody.
+    fn fire(&mut self, now: Time, firing: Firing, view: &dyn Placement) -> bool {
         let Firing { fault: index, round, marked } = firing;
         let workload = self.workload.clone();
         let fault = &workload.scenario().faults[index];
         if fault.on_mark.is_some() && marked.is_none() {
-            return self.armed.push(firing);
+            self.armed.push(firing);
+            return false;
         }
         // The stream depends on the firing and not on the fault's place in the file, so taking
         // one fault out of a failing scenario leaves the others' draws as they were.
@@ -220,11 +242,13 @@ impl Director {
             for peer in first..first + count {
                 self.order(Action::Join { peer, site: workload.topology().site_of(peer) });
             }
-            return;
+            return true;
         }
         let peers = self.resolve(now, firing, fault.who, view, rng);
+        let has_victims = !peers.is_empty();
         if fault.kind == FaultKind::NewAddress {
-            return self.order(Action::Readdress(peers.into_iter().collect()));
+            self.order(Action::Readdress(peers));
+            return has_victims;
         }
         if fault.kind == FaultKind::Partition {
             let from = fault.from.map(|who| self.resolve(now, firing, who, view, rng));
@@ -234,14 +258,17 @@ impl Director {
             if let Some(end) = end(rng) {
                 self.cue(end, Cue::Heal(id));
             }
-            return;
+            return has_victims;
         }
+        let (ordered, mut is_held) = (self.ready.len(), false);
         for peer in peers {
-            let end = end(rng);
-            if let Some((end, cue)) = end.zip(self.strike(peer, fault)) {
+            let (end, cue) = (end(rng), self.strike(peer, fault));
+            is_held |= cue.is_some();
+            if let Some((end, cue)) = end.zip(cue) {
                 self.cue(end, cue);
             }
         }
+        is_held || self.ready.len() > ordered
     }
 
     /// Begins `fault` on one peer, and returns what ends it.

@@ -1,0 +1,92 @@
+//! The checks of a program's own roles: its workloads' invariants, and work that can never end.
+
+use super::{Halted, Runner};
+use crate::check::{Outlook, Promise, unrecovered};
+use crate::users::Stage;
+use crate::world::{Nanos, NodeId, SECOND, nanos};
+use selvedge_scenario::{Director, Excuse, SETTLE};
+
+/// Longer than a role waits before it tries failed work again.
+const LONGEST_RETRY: Nanos = 400 * SECOND;
+
+const PARKED: &str = "role-flow-parked";
+
+/// The panics in role code, which the engine catches.
+#[derive(Default)]
+pub struct RolePanics {
+    pub count: u64,
+    /// With its place in the source.
+    pub last: String,
+}
+
+impl Runner<'_> {
+    /// Runs the workloads' checks, though the faults would allow some slot to wait, unless one does.
+    pub(super) fn check_workloads_if_served(&mut self, site: usize) -> Result<(), Halted> {
+        if self.scripts.is_empty() {
+            return Ok(());
+        }
+        // The read-back may have uncovered rot, which takes a moment to mend.
+        let hitch = |run: &mut Self| unrecovered(&run.world, &run.checkers, &run.hopeful_outlook());
+        if !self.may_serve() || self.wait(nanos(SETTLE), hitch)?.is_some() || !self.may_serve() {
+            self.excused.insert(Excuse::WorkloadChecks, self.scripts.len() as u64);
+            return Ok(());
+        }
+        self.spawn(site, Stage::Check);
+        self.finish_stage()
+    }
+
+    /// Whether everything was read back, and every slot has a quorum that runs.
+    fn may_serve(&self) -> bool {
+        let mut findings = self.evidence.findings.iter();
+        findings.all(|it| it.unread_chunks.is_empty() && it.unread_lists.is_empty())
+            && self.hopeful_outlook().is_whole(self.checkers.chain.newest())
+    }
+
+    /// Counts on every peer that is in reach and can write, whatever has befallen it.
+    fn hopeful_outlook(&self) -> Outlook {
+        let can_write = |&node: &NodeId| {
+            let disk = &self.world.node(node).disk;
+            let is_cramped =
+                disk.size.is_some_and(|size| size < 2 * disk.files.bytes() + (8 << 20));
+            !(disk.dead || disk.full || is_cramped || disk.has_reached_size())
+        };
+        let reachable = self.director.iter().flat_map(Director::reachable_peers);
+        let connected: Vec<_> = reachable.map(|peer| peer as NodeId).filter(can_write).collect();
+        let Outlook { mut lost, leaving, .. } = self.outlook();
+        lost.retain(|node| !connected.contains(node));
+        Outlook { connected, leaving, lost, ..Outlook::default() }
+    }
+
+    /// With no user left, what still panics or is parked is work that the fabric has accepted and
+    /// will never finish.
+    pub(super) fn check_nothing_is_stuck(&mut self) -> Result<(), Halted> {
+        let (panics, parked) = (self.role_panics.count, self.parkings());
+        if panics + parked == 0 {
+            return Ok(());
+        }
+        self.begin("stuck work");
+        let stuck = |run: &Self| match run.role_panics.count > panics {
+            true => Some(format!("a call, message or timer is stuck: {}", run.role_panics.last)),
+            false => (run.parkings() > parked)
+                .then(|| "an async call is parked; `--log events` shows why".to_owned()),
+        };
+        let end = self.world.now + LONGEST_RETRY;
+        while stuck(self).is_none() && self.world.now < end {
+            self.run_until(self.world.now + SECOND)?;
+        }
+        stuck(self).into_iter().for_each(|detail| self.violate(Promise::Liveness, detail));
+        Ok(())
+    }
+
+    /// A call rightly waits for a newer build for as long as an older one runs. And the simulator's
+    /// own upgrade parks one on purpose.
+    fn parkings(&self) -> u64 {
+        let founders = 0..self.fleet.founding.roster_len() as NodeId;
+        let mut running = founders.map(|id| self.world.node(id)).filter(|it| it.process.is_some());
+        let is_mixed = self.is_upgrade && running.any(|node| node.boot == 1);
+        if is_mixed || self.world.shared.settings.upgrade {
+            return 0;
+        }
+        self.world.sites.iter().filter_map(|site| site.local.marks.get(PARKED)).sum()
+    }
+}
