@@ -35,4 +35,4 @@ A bug in a method that many roles run costs one restart for each of them.
 
 ## The rules in detail
 
-- A method that runs for over 2.5 s (`--method-ms`), overflows its stack or aborts makes its peer start again. The peer first tells the role's holders, and the next owner sets that method of that role aside. Calls to it are refused with the cause, and its messages and timers wait. The role's other methods go on. `roles --stored` shows what is set aside, and `resume` brings it back. The same bug in another role costs another restart. Time spent waiting for a processor counts once the method has run for a fifth of the limit.
+- A method that runs for over 2.5 s (`--method-ms`), overflows its stack or aborts makes its peer start again. The peer first tells the role's holders, and the next owner sets that method of that role aside. Calls to it are refused with the cause, and its messages and timers wait. The role's other methods go on. `roles --stored` shows what is set aside, and `resume` brings it back. The same bug in another role costs another restart. Time spent waiting for a processor [does not count](watchdog-blames-sound-methods.md).

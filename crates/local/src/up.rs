@@ -77,8 +77,9 @@ impl UpOptions {
 /// It outlasts the last of its own processes, since the user may have started each peer again.
 pub fn up(options: &UpOptions) -> Result<()> {
     let (interrupt, began) = (Interrupt::catch()?, Instant::now());
-    let folder = Folder::open(&options.dir, &options.kinds, |existing| options.plan(existing))?;
+    let mut folder = Folder::open(&options.dir, &options.kinds, |existing| options.plan(existing))?;
     let (peers, manifest) = (folder.fabric.peers, options.dir.join("fabric.json"));
+    folder.sharing = peers;
     remove(&manifest)?;
     let mut fleet = Fleet::new(folder, peers, None)?;
     fleet.start_founders()?;

@@ -223,3 +223,10 @@ fn a_read_back_is_finished_elsewhere_and_a_missing_preload_is_not_called_lost() 
     assert_eq!(read["violations"].as_array().unwrap().len(), 1, "{read}");
     assert_eq!(read["requests"]["chunk_get"]["failed"], 0);
 }
+
+#[test]
+fn the_peers_of_up_divide_the_memory() {
+    let fabric = support::Fabric::up(env!("CARGO_BIN_EXE_selvedge"), &["--peers", "3"]);
+    let budget = |peer| fabric.status(peer).unwrap()["role_memory_budget"].as_u64().unwrap();
+    assert_eq!((0..3).map(budget).max(), Some(selvedge_live::available_memory() / 3 / 5 * 2));
+}

@@ -2,10 +2,13 @@
 
 mod support;
 
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use selvedge::{Context, Duration, Program, role};
 use serde::{Deserialize, Serialize};
 use std::hint::black_box;
-use std::process::ExitCode;
+use std::process::{ExitCode, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use support::{Fabric, eventually};
 
 const PEERS: usize = 3;
@@ -18,6 +21,27 @@ struct Oops {
 fn depth(left: u64) -> u64 {
     let pad = black_box([left; 32]);
     if left == 0 { 0 } else { black_box(depth(left - 1)) + pad[1] }
+}
+
+/// Allocates at each level, so the stack runs out inside the allocator.
+fn allocating_depth(left: u64) -> usize {
+    let held = black_box(Vec::<u8>::with_capacity(24));
+    if left == 0 { 0 } else { black_box(allocating_depth(left - 1)) + held.len() }
+}
+
+/// A bad build: two of its methods share a function that overflows the stack.
+#[derive(Default, Serialize, Deserialize)]
+struct Broken;
+
+#[role(kind = "broken")]
+impl Broken {
+    fn on_start(&mut self) {
+        black_box(depth(u64::MAX));
+    }
+
+    pub fn read(&self) -> u64 {
+        depth(u64::MAX)
+    }
 }
 
 #[role(kind = "oops")]
@@ -47,6 +71,22 @@ impl Oops {
         depth(u64::MAX)
     }
 
+    pub fn recurse_in_the_heap(&mut self) -> usize {
+        allocating_depth(u64::MAX)
+    }
+
+    /// Computes for 0.4 s, on any machine.
+    pub fn work(&mut self) -> u64 {
+        let used = || rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+        let began = used();
+        while Duration::try_from(used() - began).unwrap() < Duration::from_millis(400) {}
+        self.add()
+    }
+
+    pub fn fail(&mut self) {
+        panic!("{}", "x".repeat(100_000))
+    }
+
     pub fn recurse_later(&mut self, cx: &mut Context) {
         cx.set_timer("later", Duration::from_millis(500), Oops::at(cx.name()).recurse());
     }
@@ -56,17 +96,124 @@ fn main() -> ExitCode {
     if std::env::var_os("SELVEDGE_DIR").is_some()
         || std::env::args().nth(1).as_deref() == Some("peer")
     {
-        return Program::new().role::<Oops>().main();
+        return Program::new().role::<Oops>().role::<Broken>().main();
     }
+    std::thread::scope(|threads| {
+        threads.spawn(each_runaway_costs_one_restart);
+        threads.spawn(two_runaways_in_one_role_cost_two_restarts);
+        threads.spawn(an_overflow_that_locks_the_heap_still_restarts_its_peer);
+        threads.spawn(a_starved_method_is_not_set_aside);
+        threads.spawn(a_panic_beside_an_unread_log_is_no_runaway);
+    });
+    ExitCode::SUCCESS
+}
+
+fn up(environment: &[(&str, &str)]) -> Fabric {
     let program = std::env::current_exe().unwrap().to_str().unwrap().to_owned().leak();
-    let fabric = Fabric::up_with(
-        program,
-        &["--peers=3", "--sites=3"],
-        &[("SELVEDGE_PEER_METHOD_MS", "1000")],
-    );
-    let restarts = || (0..PEERS).map(|peer| fabric.log(peer).matches("has started again").count());
-    let refusal =
-        |role, method| String::from_utf8(fabric.run(&["call", role, method]).stderr).unwrap();
+    let environment = [&[("SELVEDGE_PEER_METHOD_MS", "1000")], environment].concat();
+    Fabric::up_with(program, &["--peers=3", "--sites=3"], &environment)
+}
+
+fn restarts(fabric: &Fabric) -> usize {
+    (0..PEERS).map(|peer| fabric.log(peer).matches("has started again").count()).sum()
+}
+
+fn refusal(fabric: &Fabric, role: &str, method: &str) -> String {
+    String::from_utf8(fabric.run(&["call", role, method]).stderr).unwrap()
+}
+
+fn await_readiness(fabric: &Fabric) {
+    eventually("readiness", || {
+        (0..PEERS).all(|it| fabric.status(it).is_some_and(|it| it["ready"] == true))
+    });
+}
+
+fn owner(fabric: &Fabric, role: &str) -> usize {
+    fabric.find(&fabric.json(&["explain", role])["owner"])
+}
+
+/// How many threads of all the peers are running a replica's read, or waiting for a processor to.
+fn running_reads(fabric: &Fabric) -> usize {
+    let threads = |peer| std::fs::read_dir(format!("/proc/{}/task", fabric.peer(peer)["pid"]));
+    let threads = (0..PEERS).flat_map(|peer| threads(peer).unwrap());
+    let states =
+        threads.filter_map(|it| std::fs::read_to_string(it.ok()?.path().join("stat")).ok());
+    states.filter(|state| state.contains("(read) R")).count()
+}
+
+fn two_runaways_in_one_role_cost_two_restarts() {
+    let fabric = up(&[]);
+    eventually("the refusal", || refusal(&fabric, "broken/a", "read").contains("is set aside"));
+    eventually("both methods' entries", || {
+        let listed = fabric.run(&["roles", "broken", "--stored", "--json"]).stdout;
+        let listed: serde_json::Value = serde_json::from_slice(&listed).unwrap();
+        listed["roles"][0]["set_aside"].as_object().is_some_and(|it| it.len() == 2)
+    });
+    await_readiness(&fabric);
+    assert!(refusal(&fabric, "broken/a", "read").contains("is set aside"));
+    assert_eq!(restarts(&fabric), 2);
+}
+
+/// Containers often limit the C library's arenas, so that threads share one lock.
+fn an_overflow_that_locks_the_heap_still_restarts_its_peer() {
+    let fabric = up(&[("MALLOC_ARENA_MAX", "1")]);
+    assert_eq!(fabric.json(&["call", "oops/a", "add"])["result"], 1);
+    eventually("the refusal", || {
+        refusal(&fabric, "oops/a", "recurse_in_the_heap").contains("overflowed its stack")
+    });
+    await_readiness(&fabric);
+    assert_eq!(fabric.json(&["call", "oops/a", "add"])["result"], 2);
+}
+
+fn a_starved_method_is_not_set_aside() {
+    let fabric = up(&[]);
+    assert_eq!(fabric.json(&["call", "oops/a", "add"])["result"], 1);
+    // The event loop gets a small part of one core, and its watchdog as much as it needs.
+    let owner = fabric.peer(owner(&fabric, "oops/a"))["pid"].as_i64().unwrap();
+    let owner = Pid::from_raw(owner as i32);
+    let mut core = CpuSet::new();
+    core.set(sched_getcpu());
+    sched_setaffinity(owner, &core).unwrap();
+    let is_over = AtomicBool::new(false);
+    std::thread::scope(|threads| {
+        for _ in 0..4 {
+            threads.spawn(|| {
+                sched_setaffinity(None, &core).unwrap();
+                while !is_over.load(Relaxed) {
+                    std::hint::spin_loop()
+                }
+            });
+        }
+        fabric.run(&["call", "oops/a", "work"]);
+        is_over.store(true, Relaxed);
+    });
+    eventually("a sound call", || {
+        assert_eq!(restarts(&fabric), 0);
+        fabric.run(&["call", "oops/a", "work"]).status.success()
+    });
+}
+
+fn a_panic_beside_an_unread_log_is_no_runaway() {
+    let fabric = up(&[]);
+    fabric.stop(0);
+    let words = fabric.peer(0)["command"].as_array().unwrap();
+    let words: Vec<_> = words.iter().map(|word| word.as_str().unwrap()).collect();
+    let mut peer = fabric.command(&words[1..]);
+    let mut peer = peer.arg("--method-ms=1000").stderr(Stdio::piped()).spawn().unwrap();
+    await_readiness(&fabric);
+    let mut role = None;
+    eventually("a role on that peer", || {
+        role = (0..20).map(|it| format!("oops/{it}")).find(|role| owner(&fabric, role) == 0);
+        role.is_some()
+    });
+    let refusals = [0, 1].map(|_| refusal(&fabric, role.as_ref().unwrap(), "fail"));
+    let _ = (peer.kill(), peer.wait());
+    assert!(refusals.iter().all(|it| it.contains("xxx")), "{refusals:?}");
+}
+
+fn each_runaway_costs_one_restart() {
+    let fabric = up(&[]);
+    let refusal = |role, method| refusal(&fabric, role, method);
     let cases = [
         ("oops/a", "spin", "spin", "ran for over 1s"),
         ("oops/b", "recurse", "recurse", "overflowed its stack"),
@@ -77,14 +224,13 @@ fn main() -> ExitCode {
     for (earlier, (role, called, blamed, cause)) in cases.into_iter().enumerate() {
         assert_eq!(fabric.json(&["call", role, "add"])["result"], 1);
         let mut call = fabric.command(&["call", role, called]).spawn().unwrap();
-        eventually("a restart", || restarts().sum::<usize>() > earlier);
+        eventually("a restart", || restarts(&fabric) > earlier);
         eventually("the refusal", || refusal(role, blamed).contains(cause));
         let _ = (call.kill(), call.wait());
-        eventually("readiness", || {
-            (0..PEERS).all(|it| fabric.status(it).is_some_and(|it| it["ready"] == true))
-        });
+        await_readiness(&fabric);
+        eventually("the end of the replicas' reads", || running_reads(&fabric) == 0);
         assert_eq!(fabric.json(&["call", role, "add"])["result"], 2);
-        assert_eq!(restarts().sum::<usize>(), earlier + 1, "{role} cost a second peer");
+        assert_eq!(restarts(&fabric), earlier + 1, "{role} cost a second peer");
         let listed = fabric.json(&["roles", "oops", "--stored"]);
         assert!(listed["roles"][earlier]["set_aside"][blamed].is_string(), "{listed}");
     }
@@ -95,5 +241,4 @@ fn main() -> ExitCode {
     assert_eq!(fabric.json(&["call", "oops/a", "add"])["result"], 3);
     fabric.json(&["delete-role", "oops/c"]);
     assert_eq!(fabric.json(&["roles", "oops", "--stored"])["roles"].as_array().unwrap().len(), 4);
-    ExitCode::SUCCESS
 }

@@ -8,7 +8,7 @@ use crate::disk_report::DiskReport;
 use crate::health::Health;
 use crate::home::{Home, Reader};
 use crate::local_store::{Admitted, LocalStore, Pinned};
-use crate::owner::{OwnerCx, Owners, Report, Work};
+use crate::owner::{OwnerCx, Owners, Report, Reported, Work};
 use crate::parts::Uploads;
 use crate::replication::{self, Exports, Inquiry, OwnerClaim, Pulls, ReplicationMessage, Step};
 use crate::serving::{Put, Serving};
@@ -18,7 +18,7 @@ use alloc::sync::Arc;
 use selvedge_chunks::Notice;
 use selvedge_role::Registry;
 
-use selvedge_types::operation::{Done, Failure, Outcome, RoleError, Runaway};
+use selvedge_types::operation::{Done, Failure, Outcome, RoleError};
 use selvedge_types::request::{RequestKind, Response, WritePart};
 use selvedge_types::{Bytes, Cx, OpId, PeerId, SlotId, Time, ViewVersion};
 use selvedge_view::{MemberRequest, View};
@@ -263,7 +263,7 @@ impl DataPlane {
         self.anti_entropy.on_message(cx, &mut self.store, &mut self.pulls, from, message);
     }
 
-    pub fn on_runaway(&mut self, cx: &mut Cx, runaway: Runaway) {
+    pub fn on_runaway(&mut self, cx: &mut Cx, runaway: Reported) {
         let (owners, mut ocx) = self.owners();
         owners.on_runaway(cx, &mut ocx, runaway);
     }

@@ -237,6 +237,11 @@ impl Peer {
         restore.is_some_and(|it| self.view().is_none_or(|view| !it.is_done(view)))
     }
 
+    /// The reports that the next process needs if this one ends in a method, oldest first.
+    pub fn runaways(&self) -> impl DoubleEndedIterator<Item = &selvedge_types::operation::Runaway> {
+        self.state.data_plane.iter().flat_map(|it| it.owners.runaways().all())
+    }
+
     /// What the peer knows of `role`.
     pub fn explain_role(&self, role: &RoleId) -> RoleStatus {
         self.state.explain_role(role)

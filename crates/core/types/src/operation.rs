@@ -25,7 +25,7 @@ impl Invocation {
 /// A report that a method has cost a peer its process, by looping or overflowing its stack.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Runaway {
-    /// Tells this report from others. It is never 0.
+    /// Tells this report from others. It is 0 only in a [warning](Runaway::is_warning).
     pub id: u64,
     /// The role.
     pub role: RoleId,
@@ -33,6 +33,13 @@ pub struct Runaway {
     pub method: SmolStr,
     /// What it did, and where.
     pub cause: String,
+}
+
+impl Runaway {
+    /// Whether the method is still running, on a host too starved to tell yet if it ends.
+    pub fn is_warning(&self) -> bool {
+        self.id == 0
+    }
 }
 
 /// An operator's order. Peers are given by name.

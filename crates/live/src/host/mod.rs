@@ -154,7 +154,7 @@ pub fn start(settings: Settings) -> Result<Running> {
         host.handle(Input::Restored);
     }
     host.read_faults()?;
-    if let Some(runaway) = settings.method_limit.and_then(|_| watchdog::inherited()) {
+    for runaway in settings.method_limit.map(|_| watchdog::inherited()).unwrap_or_default() {
         host.handle(Input::Runaway(runaway));
     }
     let (handle, mailbox) = Mailbox::new();

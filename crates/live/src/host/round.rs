@@ -170,6 +170,7 @@ impl EventLoop {
 
     /// Hands the core's outputs to the adapters.
     fn dispatch(&mut self) {
+        crate::watchdog::on_round(&self.host.peer);
         if let Some(mark) = self.host.restored.take_if(|_| !self.host.peer.is_restoring()) {
             mark.erase();
         }

@@ -3,82 +3,117 @@
 //! Methods run on the event loop, and one can't be stopped there without leaving locks held and
 //! memory half changed. So it costs this process. The report reaches the role's other holders before
 //! they can take the role over, and the next owner sets the method aside.
+//!
+//! A crashed method may have the heap locked, so from a crash on, the watchdog's thread allocates nothing.
 
 mod crash;
 mod last_words;
 mod meter;
+mod restart;
 mod sandbox;
+
+pub use restart::inherited;
 
 use crate::Settings;
 use anyhow::{Context, Result, ensure};
+use last_words::Courier;
 use meter::Meter;
+use restart::Restart;
+use selvedge_peer::Peer;
 use selvedge_role::{Guard, Registry};
 use selvedge_types::operation::Runaway;
 use selvedge_types::{RoleId, SmolStr};
 use selvedge_view::View;
-use std::os::unix::process::CommandExt;
-use std::process::Command;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, mpsc};
+use std::fmt::Write;
+use std::mem::{replace, take};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
-/// Carries the report to the next process, which has it even if no other peer could be told.
-const VARIABLE: &str = "SELVEDGE_PEER_RUNAWAY";
 /// How often it looks for a method that is running, and how often at one that it has found.
 const GLANCE: Duration = Duration::from_millis(500);
 const STARE: Duration = Duration::from_millis(50);
 /// After so many glances with no method run, it sleeps until the next begins.
 const GLANCES_TO_SLEEP: u32 = 10;
-/// A method that has held the event loop for the whole limit need only be to blame for one part in this many.
-const STARVED_SHARE: u32 = 5;
-/// How long the other holders are given to confirm the report.
-const LAST_WORDS: Duration = Duration::from_millis(1500);
+/// How often the other holders are told of a method that is starved, and may yet run away.
+const WARN_EVERY: Duration = Duration::from_secs(2);
+/// A thread that stands still has a lock that the event loop needs, if that makes no round for so long.
+const DEADLOCK: Duration = Duration::from_secs(15);
+const CAUSE_BYTES: usize = 1024;
 
-#[derive(Default)]
 struct Watched {
     /// How many methods have begun.
     runs: u64,
+    /// How many rounds the event loop has made.
+    rounds: u64,
     running: Option<(RoleId, SmolStr)>,
     view: Option<Arc<View>>,
+    /// The id of the last report that the peer knows of, and them all for the next process.
+    known: (Option<u64>, String),
     /// The watchdog, while it sleeps.
     sleeper: Option<std::thread::Thread>,
 }
 
-static WATCHED: Mutex<Watched> =
-    Mutex::new(Watched { runs: 0, running: None, view: None, sleeper: None });
+impl Watched {
+    fn wake(&mut self) {
+        self.sleeper.take().inspect(|sleeper| sleeper.unpark());
+    }
+}
+
+/// Nothing that could wait for the heap is done under this lock.
+static WATCHED: Mutex<Watched> = Mutex::new(Watched {
+    runs: 0,
+    rounds: 0,
+    running: None,
+    view: None,
+    known: (None, String::new()),
+    sleeper: None,
+});
 static INNER: OnceLock<Guard> = OnceLock::new();
 
-fn watched() -> MutexGuard<'static, Watched> {
-    WATCHED.lock().unwrap_or_else(PoisonError::into_inner)
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// Watches the methods that this thread runs through the registry that it gives.
 pub fn start(settings: &Settings, limit: Duration) -> Result<Registry> {
     ensure!(INNER.set(settings.registry.guard()).is_ok(), "a process has only one watchdog");
-    let (own, meter, span) = (settings.clone(), Meter::of_this_thread(), tracing::Span::current());
-    let thread = std::thread::Builder::new().name("watchdog".into()).spawn(move || {
-        let _named = span.entered();
-        let runaway = watch(meter, limit, &own.credentials.name);
-        restart(own, &runaway)
-    });
-    crash::catch(thread.context("can't start the watchdog")?.thread().clone())?;
+    let spawn = || {
+        let mut watchdog = Watchdog {
+            meter: Meter::of_this_thread()?,
+            limit,
+            peer: settings.credentials.name.clone(),
+            cause: String::with_capacity(CAUSE_BYTES),
+            copy: String::with_capacity(CAUSE_BYTES),
+            courier: Courier::start(settings.clone())?,
+            restart: Restart::prepare()?,
+        };
+        anyhow::Ok(
+            std::thread::Builder::new().name("watchdog".into()).spawn(move || watchdog.watch())?,
+        )
+    };
+    crash::catch(spawn().context("can't start the watchdog")?.thread().clone())?;
     Ok(settings.registry.clone().with_guard(guard).with_sandbox(sandbox::run))
 }
 
 /// Tells it whom to report to.
 pub fn on_view(view: Option<Arc<View>>) {
     if INNER.get().is_some() {
-        watched().view = view;
+        let _old = replace(&mut lock(&WATCHED).view, view);
     }
 }
 
-/// The report that ended the process before this one.
-pub fn inherited() -> Option<Runaway> {
-    let runaway = serde_json::from_str(&std::env::var(VARIABLE).ok()?).ok()?;
-    let Runaway { role, method, cause, .. } = &runaway;
-    tracing::error!(
-        "this peer has started again because of the method {method:?} of {role}: {cause}"
-    );
-    Some(runaway)
+/// Tells it that the event loop goes on, and which reports the next process needs.
+pub fn on_round(peer: &Peer) {
+    if INNER.get().is_none() {
+        return;
+    }
+    let (last, mut watched) = (peer.runaways().next_back().map(|it| it.id), lock(&WATCHED));
+    watched.rounds += 1;
+    if watched.known.0 != last {
+        drop(watched);
+        let known = (last, restart::lines_of(peer.runaways()));
+        let _old = replace(&mut lock(&WATCHED).known, known);
+    }
 }
 
 fn guard(role: &RoleId, method: &str, code: &mut dyn FnMut()) -> Result<(), String> {
@@ -86,70 +121,106 @@ fn guard(role: &RoleId, method: &str, code: &mut dyn FnMut()) -> Result<(), Stri
     if crash::is_in_sandbox() {
         return inner(role, method, code);
     }
+    let running = Some((role.clone(), method.into()));
     {
-        let mut watched = watched();
-        (watched.runs, watched.running) = (watched.runs + 1, Some((role.clone(), method.into())));
-        watched.sleeper.take().inspect(|sleeper| sleeper.unpark());
+        let mut watched = lock(&WATCHED);
+        (watched.runs, watched.running) = (watched.runs + 1, running);
+        watched.wake();
     }
     let result = crash::within(crash::Place::EventLoop, || inner(role, method, code));
-    watched().running = None;
+    let _ended = lock(&WATCHED).running.take();
     result
 }
 
-fn watch(mut meter: Meter, limit: Duration, peer: &str) -> Runaway {
-    let (mut last_run, mut spent, mut watched_for) = (None, Duration::ZERO, Duration::ZERO);
-    let (mut runs, mut quiet) = (0, 0);
-    loop {
-        match last_run {
-            Some(_) => std::thread::park_timeout(STARE),
-            None if quiet < GLANCES_TO_SLEEP => std::thread::park_timeout(GLANCE),
-            None => std::thread::park(),
-        }
-        let crash = crash::seen();
-        let (run, running) = {
-            let mut watched = watched();
-            let is_quiet = std::mem::replace(&mut runs, watched.runs) == runs;
-            quiet = if is_quiet && watched.running.is_none() { quiet + 1 } else { 0 };
-            watched.sleeper = (quiet >= GLANCES_TO_SLEEP).then(std::thread::current);
-            (watched.runs, watched.running.clone())
-        };
-        let Some((role, method)) = running else {
-            last_run = None;
-            continue;
-        };
-        let more = meter.read(STARE);
-        (spent, watched_for) = match last_run.replace(run) == Some(run) {
-            true => (spent + more, watched_for + STARE),
-            false => Default::default(),
-        };
-        // On a crowded machine the role would move on before a loop had used up the whole limit.
-        let is_runaway = spent > limit || watched_for > limit && spent > limit / STARVED_SHARE;
-        let cause = match crash {
-            Some(crash) => format!("it {crash} on {peer}"),
-            None if is_runaway => format!("it ran for over {limit:?} on {peer}"),
-            None => continue,
-        };
-        return Runaway { id: selvedge_links::random() | 1, role, method, cause };
-    }
+struct Watchdog {
+    meter: Meter,
+    limit: Duration,
+    peer: SmolStr,
+    /// Room for a report's cause, and for the courier's copy of it.
+    cause: String,
+    copy: String,
+    courier: Arc<Courier>,
+    restart: Restart,
 }
 
-fn restart(settings: Settings, runaway: &Runaway) {
-    let (view, report, (done, is_done)) =
-        (watched().view.clone(), runaway.clone(), mpsc::channel());
-    // The method may hold any lock, so whatever could wait for one is left to another thread.
-    let _ = std::thread::Builder::new().spawn(move || {
-        let told = view.map(|view| last_words::send(&settings, &view, report));
-        done.send(told)
-    });
-    let _ = is_done.recv_timeout(LAST_WORDS);
-    let mut arguments = std::env::args_os();
-    // The file may have been replaced by a build that is not meant to run yet.
-    let program = std::env::current_exe().ok().filter(|path| path.exists());
-    let error = Command::new(program.unwrap_or_else(|| "/proc/self/exe".into()))
-        .arg0(arguments.next().unwrap_or_default())
-        .args(arguments)
-        .env(VARIABLE, serde_json::to_string(runaway).unwrap_or_default())
-        .exec();
-    eprintln!("can't start again after {runaway:?}: {error}");
-    std::process::exit(1)
+impl Watchdog {
+    fn watch(&mut self) -> ! {
+        let (mut last_run, mut spent, mut watched_for) = (None, Duration::ZERO, Duration::ZERO);
+        let (mut runs, mut quiet, mut warn_at) = (0, 0, self.limit);
+        let (mut rounds, mut stuck_for, mut is_sleeping) = (0, Duration::ZERO, false);
+        loop {
+            let interval = if last_run.is_some() { STARE } else { GLANCE };
+            if is_sleeping {
+                std::thread::park()
+            } else {
+                std::thread::park_timeout(interval)
+            }
+            let crash = crash::seen();
+            let mut watched = lock(&WATCHED);
+            let has_sandboxes = sandbox::hold_runaways(self.limit);
+            let is_quiet = replace(&mut runs, watched.runs) == runs && !has_sandboxes;
+            quiet = if is_quiet && watched.running.is_none() { quiet + 1 } else { 0 };
+            is_sleeping = quiet >= GLANCES_TO_SLEEP;
+            watched.sleeper = is_sleeping.then(std::thread::current);
+            let is_stuck = replace(&mut rounds, watched.rounds) == rounds && crash::held() > 0;
+            let is_running = watched.running.is_some();
+            drop(watched);
+
+            stuck_for = if is_stuck && !is_running { stuck_for + interval } else { Duration::ZERO };
+            if crash::is_heap_locked()
+                || crash::held() >= sandbox::MOST_LEFT
+                || stuck_for > DEADLOCK
+            {
+                self.start_again(None);
+            }
+            if !is_running {
+                last_run = None;
+                continue;
+            }
+            let more = self.meter.read(STARE);
+            (spent, watched_for, warn_at) = match last_run.replace(runs) == Some(runs) {
+                true => (spent + more, watched_for + STARE, warn_at),
+                false => (Duration::ZERO, Duration::ZERO, self.limit.min(WARN_EVERY)),
+            };
+            if crash.is_some() || spent > self.limit {
+                self.convict(runs, crash);
+            } else if watched_for > warn_at {
+                // The role is about to move on, and its next owner would run the method too.
+                warn_at = watched_for + WARN_EVERY;
+                self.report(runs, 0, String::new());
+            }
+        }
+    }
+
+    /// Starts the process again because of the method numbered `run`, unless that has just ended.
+    fn convict(&mut self, run: u64, crash: Option<&str>) {
+        let Watchdog { cause, peer, limit, .. } = self;
+        cause.clear();
+        let _ = match crash {
+            Some(crash) => write!(cause, "it {crash} on {peer}"),
+            None => write!(cause, "it ran for over {limit:?} on {peer}"),
+        };
+        self.copy.clone_from(&self.cause);
+        let (id, copy) = (selvedge_links::random() | 1, take(&mut self.copy));
+        if let Some((role, method)) = self.report(run, id, copy) {
+            let cause = take(&mut self.cause);
+            self.start_again(Some(&Runaway { id, role, method, cause }));
+        }
+    }
+
+    /// Tells the other holders of the method numbered `run`, and names it, if it is still running.
+    fn report(&self, run: u64, id: u64, cause: String) -> Option<(RoleId, SmolStr)> {
+        let watched = lock(&WATCHED);
+        let (role, method) = watched.running.clone().filter(|_| watched.runs == run)?;
+        let (view, named) = (watched.view.clone(), (role.clone(), method.clone()));
+        drop(watched);
+        if let Some(view) = view {
+            self.courier.send(view, Runaway { id, role, method, cause });
+        }
+        Some(named)
+    }
+
+    fn start_again(&mut self, last: Option<&Runaway>) -> ! {
+        self.restart.run(last, &lock(&WATCHED).known.1)
+    }
 }

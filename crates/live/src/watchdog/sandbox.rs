@@ -4,11 +4,14 @@
 //! the event loop, one endless read would stop all three holders before the first could report it.
 
 use super::crash::{self, Place};
+use super::meter::Meter;
+use super::{WATCHED, lock};
+use nix::sys::pthread::pthread_kill;
 use selvedge_role::Read;
 use selvedge_types::operation::RoleError;
 use selvedge_types::{Bytes, RoleId};
-use std::cell::RefCell;
-use std::sync::mpsc;
+use std::os::unix::thread::JoinHandleExt;
+use std::sync::{Mutex, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -16,30 +19,50 @@ use std::time::Duration;
 const TIMEOUT: Duration = Duration::from_millis(40);
 const STACK_BYTES: usize = 8 << 20;
 /// With so many threads left behind, no more reads are tried.
-const MOST_LEFT: usize = 8;
+pub const MOST_LEFT: usize = 8;
 const LOWEST_PRIORITY: i32 = 19;
 
-thread_local!(static LEFT: RefCell<Vec<(RoleId, JoinHandle<()>)>> = const { RefCell::new(Vec::new()) });
+struct Left {
+    role: RoleId,
+    thread: JoinHandle<()>,
+    meter: Meter,
+}
+
+static LEFT: Mutex<Vec<Left>> = Mutex::new(Vec::new());
 
 pub fn run(role: &RoleId, read: Read) -> Option<Result<Bytes, RoleError>> {
-    let may_try = LEFT.with_borrow_mut(|left| {
-        left.retain(|(_, thread)| !thread.is_finished());
-        left.len() < MOST_LEFT && left.iter().all(|(stuck, _)| stuck != role)
-    });
+    let may_try = {
+        let mut left = lock(&LEFT);
+        left.retain(|it| !it.thread.is_finished());
+        left.len() < MOST_LEFT && left.iter().all(|it| it.role != *role)
+    };
     may_try.then_some(())?;
     let ((begin, begun), (end, ended)) = (mpsc::sync_channel(1), mpsc::sync_channel(1));
     let thread = std::thread::Builder::new().name("read".into()).stack_size(STACK_BYTES);
     let thread = thread.spawn(move || {
-        let _ = begin.send(rustix::thread::gettid());
+        let Ok(meter) = Meter::of_this_thread() else { return };
+        let _ = begin.send((rustix::thread::gettid(), meter));
         let _ = end.send(crash::within(Place::Sandbox, read));
     });
-    let (thread, id) = (thread.ok()?, begun.recv().ok()?);
+    let (thread, (id, meter)) = (thread.ok()?, begun.recv().ok()?);
     let Ok(result) = ended.recv_timeout(TIMEOUT) else {
         let _ = rustix::process::setpriority_process(Some(id), LOWEST_PRIORITY);
         tracing::warn!("a read of {role} took over {TIMEOUT:?} here, and is left to its owner");
-        LEFT.with_borrow_mut(|left| left.push((role.clone(), thread)));
+        lock(&LEFT).push(Left { role: role.clone(), thread, meter });
+        lock(&WATCHED).wake();
         return None;
     };
     // A later thread may crash while it has locked the heap that this one used.
     Some(result.as_deref().map(Bytes::copy_from_slice).map_err(RoleError::clone))
+}
+
+/// Asks each thread that has computed for over `limit` to stand still, and says whether any thread
+/// is left. It neither allocates nor waits.
+pub fn hold_runaways(limit: Duration) -> bool {
+    let Ok(left) = LEFT.try_lock() else { return true };
+    let unfinished = || left.iter().filter(|it| !it.thread.is_finished());
+    for runaway in unfinished().filter(|it| it.meter.computed() > Some(limit)) {
+        let _ = pthread_kill(runaway.thread.as_pthread_t(), crash::HOLD);
+    }
+    unfinished().next().is_some()
 }

@@ -45,6 +45,8 @@ pub struct Folder {
     pub topology: Topology,
     pub authority: Authority,
     pub ports: Ports,
+    /// Among how many peers the machine's memory is divided. A scenario bounds its own roles.
+    pub sharing: usize,
     _lock: File,
 }
 
@@ -91,6 +93,7 @@ impl Folder {
                 fabric: scenario.fabric,
                 content,
                 ports,
+                sharing: 1,
                 _lock: lock,
             })
         };
@@ -129,6 +132,7 @@ impl Folder {
         flag("--site", site_name(self.topology.site_of(peer)).as_str().into());
         flag("--listen", self.ports.links(peer).to_string().into());
         flag("--http", self.ports.http(peer).to_string().into());
+        flag("--one-of", self.sharing.to_string().into());
         self.fabric.size_of(peer).into_iter().for_each(|it| flag("--size", it.to_string().into()));
         self.seeds(peer).iter().for_each(|seed| flag("--seed", seed.to_string().into()));
         command

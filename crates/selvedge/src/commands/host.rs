@@ -113,6 +113,7 @@ fn start(args: &Args) -> Result<Peers> {
     let names = bundle.peers()?;
     ensure!(!names.is_empty(), "{} has no credentials", args.dir.display());
     let (mut peers, mut listing) = (Peers::default(), Vec::new());
+    let sharing = format!("--one-of={}", names.len());
     for (number, name) in names {
         let address = |first| Bundle::peer_address(first, number).map(|own| own.to_string());
         let mut command = Command::new(std::env::current_exe()?);
@@ -126,7 +127,7 @@ fn start(args: &Args) -> Result<Peers> {
             anyhow::Ok(format!("{host}:{}", Bundle::peer_address(resolve(first)?, number)?.port()))
         };
         command.args(["--listen", &named(listen)?, "--advertise", &named(&args.advertise)?]);
-        command.args(["--http", &address(http)?]);
+        command.args(["--http", &address(http)?, &sharing]);
         command.args(args.size.map(|size| format!("--size={size}")));
         if let Some(records) = &args.records {
             std::fs::create_dir_all(records)?;

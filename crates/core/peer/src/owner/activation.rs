@@ -192,7 +192,9 @@ impl Activation {
                     }
                     cx.mark("owner-adopts-newer-log");
                     ocx.pulls.start(cx, store, role, source, goal);
-                } else if ocx.quorum_check.majority && ocx.quorum_check.proven_since >= Some(called)
+                } else if ocx.quorum_check.majority
+                    && ocx.quorum_check.proven_since >= Some(called)
+                    && !shared.runaways.awaits_verdict(cx.now, role)
                 {
                     self.phase = Phase::Running;
                     self.start(cx, ocx, shared);

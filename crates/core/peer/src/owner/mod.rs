@@ -18,6 +18,7 @@ use alloc::vec::Vec;
 use core::cmp::Reverse;
 use outbox::Target;
 use residency::Wakeups;
+pub use runaways::Reported;
 use runaways::Runaways;
 use selvedge_role::Registry;
 use selvedge_store::Lsn;
@@ -164,8 +165,12 @@ impl Owners {
         if !self.active.contains_key(&role) {
             let store = &*ocx.store;
             let (registry, epoch) = (&self.shared.registry, store.epoch(store.slot_of(&role)));
-            if store.replicas.get(&role).is_none() && owns(store, &role) {
-                if work.id.is_none() {
+            // A role that has cost a process is created, so that it can record that.
+            let is_harmless = self.shared.runaways.of(&role).next().is_none();
+            if store.replicas.get(&role).is_none() && owns(store, &role) && is_harmless {
+                if self.shared.runaways.awaits_verdict(cx.now, &role) {
+                    return caller.refuse(cx, epoch, Refusal::CatchingUp);
+                } else if work.id.is_none() {
                     return turns::query_unused(cx, store, registry, caller, &work);
                 } else if let Some(refusal) = turns::refuse_to_create(store, registry, &work) {
                     return caller.refuse(cx, epoch, refusal);

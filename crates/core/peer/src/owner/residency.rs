@@ -54,7 +54,7 @@ impl Owners {
         let slots = slots.filter(|_| store.me().is_some() && !store.view.declared().is_empty());
         (self.wakeups.slots, self.wakeups.declared) = (slots.collect(), Vec::new());
         self.wakeups.roles = store.replicas.working().clone();
-        self.wakeups.roles.extend(self.shared.runaways.roles().cloned());
+        self.wakeups.roles.extend(self.shared.runaways.all().map(|it| it.role.clone()));
         self.wakeups.untold = untold;
         self.take_wakeups(cx, ocx);
     }

@@ -204,9 +204,10 @@ impl PeerState {
                 return Taken::Yes;
             }
             (RequestKind::SetAside(runaway), _) => {
-                self.runaways.push(runaway);
-                // Holders pass it on to each other under no operation.
-                if op.0 != 0 {
+                // It is passed on under no operation.
+                let is_first_hand = op.0 != 0;
+                self.runaways.push(crate::owner::Reported { runaway, is_first_hand });
+                if is_first_hand {
                     caller.answer(cx, ViewVersion(0), Response::Pong);
                 }
                 return Taken::Yes;

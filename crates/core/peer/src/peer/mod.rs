@@ -13,6 +13,7 @@ use crate::data_plane::DataPlane;
 use crate::ingress_pacer::IngressPacer;
 use crate::local_store::{Admitted, Remembered};
 use crate::orders::Orders;
+use crate::owner::Reported;
 use crate::parking::{Arrival, Parking};
 use crate::quota::Quota;
 use crate::restore::Restore;
@@ -74,7 +75,7 @@ pub enum Input {
     Submit { op: OpId, operation: Operation },
     /// An outside resource answered an effect. After an error the effect is sent again.
     Outside { op: OpId, result: Result<Bytes, String> },
-    /// The process before this one ended because of this method.
+    /// The process before this one ended because of this method, or knew that another had.
     Runaway(Runaway),
     /// Hand over every role and stop. Ends with [`Event::Stopped`].
     Stop,
@@ -133,7 +134,7 @@ pub(crate) struct PeerState {
     parking: Parking,
     orders: Orders,
     /// Reports that wait for a view.
-    runaways: Vec<Runaway>,
+    runaways: Vec<Reported>,
     stage: Stage,
     submitted: usize,
     quiet_until: Time,
@@ -296,7 +297,9 @@ impl PeerState {
                     .iter_mut()
                     .for_each(|it| it.on_effect(cx, op, result.clone().ok().map(Ok)));
             }
-            Input::Runaway(runaway) => self.runaways.push(runaway),
+            Input::Runaway(runaway) => {
+                self.runaways.push(Reported { runaway, is_first_hand: true })
+            }
             Input::Restored => self.restore = Some(Restore::default()),
             Input::Stop => self.membership.stop(cx),
             Input::Removed => self.membership.on_removed(cx),

@@ -144,3 +144,54 @@ fn a_report_to_any_peer_sets_the_method_aside_at_the_next_owner() {
     let refusal = run(&mut fabric, call(role(0), "append", 1)).unwrap_err().to_string();
     assert!(refusal.contains("is set aside: why"), "{refusal}");
 }
+
+fn report(id: u64, method: &str) -> Input {
+    Input::Runaway(Runaway { id, role: role(0), method: method.into(), cause: "why".into() })
+}
+
+fn owner_of_first_role(fabric: &Fabric) -> usize {
+    fabric.peers[0].as_ref().unwrap().view().unwrap().owner(&role(0)).unwrap().0 as usize
+}
+
+/// A holder that was paused gets both reports of a role together, and passes both on.
+#[test]
+fn two_reports_of_one_role_come_to_rest() {
+    let mut fabric = Fabric::new(5);
+    fabric.wait(3);
+    let holder = owner_of_first_role(&fabric);
+    (1..=2).for_each(|id| _ = fabric.give(holder, report(id, "append")));
+    let mut frames = 0;
+    (0..50).for_each(|_| fabric.step(&mut |_, _| frames += 1));
+    assert!(frames < 1000, "{frames} frames in a second, and only the test's limit stopped them");
+}
+
+#[test]
+fn the_next_owner_sets_every_reported_method_aside() {
+    let mut fabric = Fabric::new(5);
+    fabric.wait(3);
+    let owner = owner_of_first_role(&fabric);
+    fabric.peers[owner] = None;
+    fabric.give((owner + 1) % FOUNDERS.end, report(1, "append"));
+    fabric.give((owner + 1) % FOUNDERS.end, report(2, "read"));
+    fabric.wait(15);
+    let refusal = run(&mut fabric, call(role(0), "append", 1)).unwrap_err().to_string();
+    assert!(refusal.contains("is set aside: why"), "{refusal}");
+}
+
+#[test]
+fn a_warning_holds_the_next_owner_back_only_while_it_is_repeated() {
+    let mut fabric = Fabric::new(5);
+    fabric.wait(3);
+    run(&mut fabric, call(role(0), "append", 1)).unwrap();
+    let owner = owner_of_first_role(&fabric);
+    fabric.peers[owner] = None;
+    let warn = |fabric: &mut Fabric| fabric.give((owner + 1) % FOUNDERS.end, report(0, "append"));
+    for _ in 0..7 {
+        warn(&mut fabric);
+        fabric.wait(2);
+    }
+    warn(&mut fabric);
+    let began = fabric.now().time;
+    run(&mut fabric, call(role(0), "append", 2)).unwrap();
+    assert!(fabric.now().time - began > Duration::from_secs(5), "the next owner did not wait");
+}

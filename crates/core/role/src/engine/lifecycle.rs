@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 
 /// How many entries one turn of a deletion removes.
 const SWEEP: usize = 256;
+/// How many earlier reports a role tells from new ones. No peer keeps more.
+const RUNAWAYS_KEPT: usize = 256;
 
 /// What an operator may do to a role. Each is a built-in method, whose name no kind can have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +70,9 @@ pub struct Lifecycle {
     /// The last report that was acted on, so that it does not undo a resumption.
     runaway: u64,
     deletion: Option<Deletion>,
+    /// Those that were acted on before it. They follow the record, if there are any.
+    #[serde(skip)]
+    earlier_runaways: Vec<u64>,
 }
 
 impl Lifecycle {
@@ -75,7 +80,9 @@ impl Lifecycle {
     pub fn of(state: &State) -> Lifecycle {
         let record =
             state.iter().nth_back(1).filter(|(key, _)| &key[..] == Space::Lifecycle.prefix());
-        record.and_then(|(_, record)| layout::decode(record)).unwrap_or_default()
+        let record = record.and_then(|(_, record)| postcard::take_from_bytes(record).ok());
+        let (lifecycle, rest) = record.unwrap_or_default();
+        Lifecycle { earlier_runaways: layout::decode(rest).unwrap_or_default(), ..lifecycle }
     }
 
     /// Whether it was deleted, and no call has created it again.
@@ -128,7 +135,13 @@ impl Context<'_> {
         let key = Bytes::from_static(Space::Lifecycle.prefix());
         match self.lifecycle == Lifecycle::default() {
             true => self.store.remove(key),
-            false => self.store.set(key, layout::encode(&self.lifecycle)),
+            false if self.lifecycle.earlier_runaways.is_empty() => {
+                self.store.set(key, layout::encode(&self.lifecycle))
+            }
+            false => {
+                let record = (&self.lifecycle, &self.lifecycle.earlier_runaways);
+                self.store.set(key, layout::encode(&record))
+            }
         }
     }
 
@@ -142,7 +155,7 @@ impl Runner<'_> {
     /// `stamp` is that of the call that asks for it.
     pub(crate) fn control(&mut self, control: Control, stamp: u64) {
         let before = self.cx.lifecycle.clone();
-        let resumed = Lifecycle { is_suspended: false, set_aside: Vec::new(), ..before };
+        let resumed = Lifecycle { is_suspended: false, set_aside: Vec::new(), ..before.clone() };
         self.cx.lifecycle = match control {
             Control::Suspend => Lifecycle { is_suspended: true, ..before.clone() },
             Control::Resume => resumed,
@@ -158,7 +171,11 @@ impl Runner<'_> {
 
     pub(crate) fn set_aside(&mut self, runaway: &Runaway) {
         let lifecycle = &mut self.cx.lifecycle;
-        if core::mem::replace(&mut lifecycle.runaway, runaway.id) != runaway.id {
+        let earlier = &mut lifecycle.earlier_runaways;
+        if lifecycle.runaway != runaway.id && !earlier.contains(&runaway.id) {
+            let last = core::mem::replace(&mut lifecycle.runaway, runaway.id);
+            earlier.extend((last != 0).then_some(last));
+            earlier.drain(..earlier.len().saturating_sub(RUNAWAYS_KEPT));
             lifecycle.set_aside.retain(|(method, _)| *method != runaway.method);
             lifecycle.set_aside.push((runaway.method.clone(), runaway.cause.clone()));
             self.turn.warning = self.cx.may_run(&runaway.method).err().map(|why| format!("{why}"));

@@ -156,3 +156,20 @@ fn a_method_stays_set_aside_until_the_role_is_resumed() {
     world.run(300_000);
     assert_eq!(world.call(shed.knock()), Ok(2), "the timer fired once, late");
 }
+
+#[test]
+fn no_earlier_report_undoes_a_resumption() {
+    let (mut world, shed, role) = (world(), Shed::at("a"), id("shed/a"));
+    let report = |(id, method): (u64, &str)| Runaway {
+        id,
+        role: role.clone(),
+        method: method.into(),
+        cause: "why".into(),
+    };
+    let reports = [(7, "knock"), (8, "fill")].map(report);
+    reports.iter().for_each(|report| _ = world.turn(&role, Input::SetAside(report)));
+    control(&mut world, Control::Resume);
+    world.fail_over(&role);
+    reports.iter().for_each(|report| _ = world.turn(&role, Input::SetAside(report)));
+    assert_eq!(world.call(shed.knock()), Ok(1));
+}

@@ -40,6 +40,9 @@ pub struct Args {
     config: Option<PathBuf>,
     #[command(flatten)]
     options: Options,
+    /// How many peers divide the machine's memory, unless --memory-mib is given. `up` and `host` set it.
+    #[arg(long, hide = true, default_value = "1")]
+    one_of: std::num::NonZeroU64,
     /// Appends views and activations to this file, for a run's checkers.
     #[arg(long, value_name = "FILE", help_heading = "Testing")]
     record: Option<PathBuf>,
@@ -106,8 +109,10 @@ fn settings(args: &Args, addresses: &Addresses, program: &Program) -> Result<Set
         size: options.size.map(|size| size.0),
         weight: options.weight.unwrap_or(1),
         cache_bytes: options.cache_mib.map(|mib| u64::from(mib) << 20),
-        memory_bytes: (options.memory_mib)
-            .map_or_else(selvedge_live::available_memory, |mib| u64::from(mib.get()) << 20),
+        memory_bytes: (options.memory_mib).map_or_else(
+            || selvedge_live::available_memory() / args.one_of,
+            |mib| u64::from(mib.get()) << 20,
+        ),
         method_limit: Some(Duration::from_millis(
             options.method_ms.map_or(2500, |ms| ms.get().into()),
         )),

@@ -1,0 +1,87 @@
+//! Starts the process again in place, and carries reports to the next one.
+//!
+//! A method may have crashed with the heap locked, so all that this needs is allocated beforehand.
+
+use anyhow::Result;
+use selvedge_types::operation::Runaway;
+use std::ffi::{CString, c_char};
+use std::io::Write;
+use std::os::unix::ffi::OsStringExt;
+use std::ptr::null;
+
+/// Has lines of JSON: the report that ended the process or `null`, and then those that it knew of.
+const VARIABLE: &str = "SELVEDGE_PEER_RUNAWAY";
+/// Half of what Linux allows a variable.
+const VARIABLE_BYTES: usize = 64 << 10;
+
+pub struct Restart {
+    program: CString,
+    arguments: Vec<CString>,
+    environment: Vec<CString>,
+    variable: Vec<u8>,
+    /// Room for both lists of pointers.
+    pointers: Vec<usize>,
+}
+
+/// The reports that the process before this one left, oldest first.
+pub fn inherited() -> Vec<Runaway> {
+    let Ok(variable) = std::env::var(VARIABLE) else { return Vec::new() };
+    let mut reports = variable.lines().map(|line| serde_json::from_str::<Runaway>(line).ok());
+    let last = reports.next().flatten();
+    match &last {
+        Some(Runaway { role, method, cause, .. }) => tracing::error!(
+            "this peer has started again because of the method {method:?} of {role}: {cause}"
+        ),
+        None => tracing::error!("this peer has started again to be rid of reads that ran away"),
+    }
+    reports.flatten().rev().chain(last).collect()
+}
+
+/// The lines for [`Restart::run`], from reports that are given oldest first.
+pub fn lines_of<'a>(reports: impl DoubleEndedIterator<Item = &'a Runaway>) -> String {
+    let lines = reports.rev().filter_map(|report| serde_json::to_string(report).ok());
+    lines.flat_map(|line| ["\n".into(), line]).collect()
+}
+
+impl Restart {
+    pub fn prepare() -> Result<Restart> {
+        let program = CString::new(std::env::current_exe()?.into_os_string().into_vec())?;
+        let arguments = std::env::args_os().map(|argument| CString::new(argument.into_vec()));
+        let environment = std::env::vars_os().filter(|(name, _)| name != VARIABLE);
+        let environment = environment
+            .map(|(name, value)| CString::new([name.into_vec(), value.into_vec()].join(&b'=')));
+        let arguments: Vec<_> = arguments.collect::<Result<_, _>>()?;
+        let environment: Vec<_> = environment.collect::<Result<_, _>>()?;
+        let pointers = Vec::with_capacity(arguments.len() + environment.len() + 3);
+        Ok(Restart { program, arguments, environment, variable: vec![0; VARIABLE_BYTES], pointers })
+    }
+
+    /// Hands on `last`, and as many of the `known` lines as fit.
+    #[expect(unsafe_code, reason = "every safe form of `exec` allocates")]
+    pub fn run(&mut self, last: Option<&Runaway>, known: &str) -> ! {
+        // The last byte stays 0. A line that is cut short is passed over by its reader.
+        let mut room = &mut self.variable[..VARIABLE_BYTES - 1];
+        let _ = (write!(room, "{VARIABLE}="), serde_json::to_writer(&mut room, &last));
+        let _ = room.write(&known.as_bytes()[..known.floor_char_boundary(room.len())]);
+
+        let address = |text: *const c_char| text.expose_provenance();
+        let arguments = self.arguments.iter().map(|it| it.as_ptr()).chain([null()]);
+        let environment = self.environment.iter().map(|it| it.as_ptr());
+        let environment = environment.chain([self.variable.as_ptr().cast(), null()]);
+        self.pointers.extend(arguments.chain(environment).map(address));
+        let (arguments, environment) = self.pointers.split_at(self.arguments.len() + 1);
+        // The file may have been replaced by a build that is not meant to run yet.
+        let identity = |path| rustix::fs::stat(path).map(|it| (it.st_dev, it.st_ino));
+        let (named, running) = (self.program.as_c_str(), c"/proc/self/exe");
+        let program = if identity(named) == identity(running) { named } else { running };
+        // SAFETY: both lists end with a null pointer, and all their strings with a 0.
+        unsafe {
+            nix::libc::execve(
+                program.as_ptr(),
+                arguments.as_ptr().cast(),
+                environment.as_ptr().cast(),
+            );
+        }
+        std::process::abort()
+    }
+}
