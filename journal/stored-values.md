@@ -34,7 +34,7 @@ After that fix it failed at seed 2, where a record that the old build had made t
 The price is a needless refusal when an edit gives one record exactly the contents that another had before the turn.
 At 5,000 seeds it found a needless refusal on the new build, in a set with elements of both builds. Elements are now paired in rounds.
 
-Two cases can't be seen at all: a copy that is stored in a later turn, and a new record written over an old one, which looks like an edit.
+A copy that is stored in a later step, and a new record written over an old one, [took further rules](newer-fields-lost-or-inherited.md).
 
 ## The rules in detail
 
@@ -46,5 +46,4 @@ Where it could lose such a field, it refuses the turn and names the field:
 - The turn changes such a record within a list, or removes one and adds another. Keep records that change in a map.
 - The turn moves such a record to another list, map or key, or gives it the contents that another record had.
 - The same call succeeds on a build that has the field. To be rid of a field for good, raise `version` and drop it in `on_migrate`.
-  A copy that the old build makes, in a message or to store in a later turn, has only the fields that it knows. A new record written over an old one counts as a change to it.
 - An integer beyond 64 bits appears in `value` as a float near it, and is exact again wherever the migration leaves or moves it.

@@ -24,7 +24,7 @@ pub use api::role::Role;
 pub use engine::lifecycle::{Control, Lifecycle, is_idle};
 pub use engine::outbox::outbox;
 pub use engine::port::{
-    Effect, Env, Guard, Input, Read, Reply, Sandbox, State, StateKey, Turn, Write,
+    Effect, Env, Guard, Input, Machine, Read, Reply, Sandbox, State, StateKey, Turn, Write,
 };
 pub use engine::registry::Registry;
 pub use engine::tuning::Tuning;

@@ -1,4 +1,4 @@
-//! The limits on one role. A turn that passes one is undone and fails with `TooLarge`.
+//! The limits on one role. A turn that passes one is undone, and whoever awaits it gets `TooLarge`.
 
 /// An argument, a reply, a step's result or an outside effect, as JSON.
 pub const MESSAGE_BYTES: usize = selvedge_types::MAX_MESSAGE_BYTES;
@@ -22,7 +22,8 @@ pub const EFFECTS_PER_TURN: u64 = 4096;
 /// Timers that are set at one time.
 pub const TIMERS: u64 = 100_000;
 
-/// Steps in one call of an async method. Every resumption replays those before it.
+/// Steps in one call of an async method. Every resumption replays those before it. The next
+/// one fails, and the call may then take as many again to undo its work.
 pub const FLOW_STEPS: usize = 1024;
 
 /// Longer error messages are cut here.

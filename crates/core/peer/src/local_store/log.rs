@@ -4,7 +4,8 @@
 //! in the tail. So owners and replicas keep the same thing, and a replica needs no commit index.
 
 use super::record::{Pos, Record};
-use alloc::{collections::VecDeque, sync::Arc, vec::Vec};
+use alloc::collections::{BTreeMap, VecDeque};
+use alloc::{sync::Arc, vec::Vec};
 use bytes::BytesMut;
 use selvedge_role::{State, StateKey, Write};
 use selvedge_types::Bytes;
@@ -107,11 +108,12 @@ impl Log {
         self.tail_bytes
     }
 
-    /// Whether `writes` would make the state larger.
-    pub fn would_grow(&self, writes: &[Write]) -> bool {
+    /// By how much `writes` would make the state larger.
+    pub fn growth(&self, writes: &[Write]) -> u64 {
         let size = |key: &[u8], value: Option<&Bytes>| value.map_or(0, |it| key.len() + it.len());
-        let new = writes.iter().map(|(key, value)| size(key, value.as_ref()));
-        new.sum::<usize>() > writes.iter().map(|(key, _)| size(key, self.state.get(&key[..]))).sum()
+        let last: BTreeMap<_, _> = writes.iter().map(|(key, value)| (&key[..], value)).collect();
+        let new: usize = last.iter().map(|(key, value)| size(key, value.as_ref())).sum();
+        new.saturating_sub(last.keys().map(|&key| size(key, self.state.get(key))).sum()) as u64
     }
 
     pub fn last(&self) -> Pos {

@@ -157,7 +157,9 @@ impl Gate {
     pub fn abandon(self, cx: &mut Cx, epoch: ViewVersion) {
         for (_, caller, response) in self.answers {
             match response {
-                Response::Reading { .. } => caller.refuse(cx, epoch, Refusal::Misdirected),
+                Response::Reading { .. } | Response::Refused(_) => {
+                    caller.refuse(cx, epoch, Refusal::Misdirected)
+                }
                 _ => caller.answer(cx, epoch, Response::Deposed),
             }
         }

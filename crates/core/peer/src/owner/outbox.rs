@@ -106,6 +106,9 @@ impl Outbox {
     /// Readies the queues whose wait is over, and says how many it moved on.
     fn wake(&mut self, now: Time, commit: u64) -> usize {
         let mut woken = 0;
+        while let Some(target) = pop_due(&mut self.resting, now) {
+            self.committing.insert((0, target));
+        }
         while let Some(target) = pop_due(&mut self.committing, commit) {
             woken += 1;
             let queue = &self.queues[&target];
@@ -116,10 +119,6 @@ impl Outbox {
             } else {
                 self.ready.push_back(target);
             }
-        }
-        while let Some(target) = pop_due(&mut self.resting, now) {
-            woken += 1;
-            self.ready.push_back(target);
         }
         woken
     }
@@ -207,12 +206,22 @@ impl Activation {
     ) {
         let may_write = ocx.quorum_check.majority && !self.is_backlogged(ocx.store);
         let queue = self.outbox.end(target);
-        let failures = if result.is_some() { 0 } else { queue.failures.saturating_add(1) };
+        let (effect, is_answered) = (queue.effects[0].1, result.is_some());
+        let turn = (result.filter(|_| may_write))
+            .map(|result| self.compute(cx, ocx.store, shared, Input::Finished { effect, result }));
+        let queue = self.outbox.queues.get_mut(target).expect("a turn drops no queue");
+        let is_put_off = turn.as_ref().is_some_and(|turn| turn.is_put_off);
+        let failures =
+            if is_answered && !is_put_off { 0 } else { queue.failures.saturating_add(1) };
         queue.failures = failures;
-        if let Some(result) = result.filter(|_| may_write) {
-            let (_, effect, _) = queue.effects.pop_front().expect("it was sent from here");
+        if is_put_off {
+            // Chunks go in any order, and those behind this one may be what fills the role.
+            queue.effects.rotate_left(1);
+        }
+        if let Some(turn) = turn.filter(|_| !is_put_off) {
+            queue.effects.pop_front();
             self.outbox.backlog -= 1;
-            self.turn(cx, ocx.store, shared, Input::Finished { effect, result });
+            self.apply(cx, ocx.store, shared, turn, false);
             let after = ocx.store.replicas.last_of(&self.role).index;
             self.outbox.queues.get_mut(target).expect("a turn drops no queue").after = after;
             self.outbox.committing.insert((after, target.clone()));
@@ -224,7 +233,7 @@ impl Activation {
             if failures > DOUBLINGS && !core::mem::replace(&mut self.outbox.has_warned, true) {
                 cx.warn(format!(
                     "role {}: its effect for {target:?} has failed {failures} times, and waits \
-                     for a peer that has that kind or resource and answers",
+                     for room, or for a peer that has that kind or resource and takes it",
                     self.role
                 ));
             }

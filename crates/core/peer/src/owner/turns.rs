@@ -6,7 +6,7 @@ use crate::caller::Caller;
 use crate::local_store::{LocalStore, Pos, Record, Replica};
 use crate::replication::DirectReply;
 use alloc::{format, vec};
-use selvedge_role::{Control, Env, Input, Lifecycle, Registry, Reply, State, Write};
+use selvedge_role::{Control, Env, Input, Lifecycle, Machine, Registry, Reply, State, Turn};
 use selvedge_types::operation::Invocation;
 use selvedge_types::request::{CallId, Refusal, Response, RoundTrips};
 use selvedge_types::{Cx, Duration, Generation, PeerId, Time};
@@ -16,10 +16,10 @@ const TIMER_RECHECK: Duration = Duration::from_secs(10);
 /// A replica that has missed records pulls a few pages a round trip. If callers' retries could add
 /// more meanwhile, it would never catch up and nothing would commit.
 const UNCOMMITTED_PAGES: u64 = 16;
-/// How long a timer is put off if its role can't grow.
-const GROWTH_RETRY: Duration = Duration::from_secs(1);
 /// The most that results may take while they wait for a commit.
 const WAITING_RESULT_BYTES: usize = 16 << 20;
+/// What remembering a call may add to a role that can't grow, if its method has made it smaller.
+const SHRINKING_CALL_BYTES: u64 = 1024;
 const TIMERS_PER_TICK: usize = 64;
 /// A replica is asked to hand over a reply only if that saves at least this much.
 const WORTH_A_MESSAGE: Duration = Duration::from_millis(4);
@@ -80,6 +80,12 @@ fn no_memory(store: &LocalStore, holder: PeerId) -> Refusal {
     ))
 }
 
+/// Whether a turn's refusal tells its caller something of the role's state. Any caller that is
+/// told to wait tries again.
+fn rests_on_state(refusal: &Refusal) -> bool {
+    !matches!(refusal, Refusal::Busy { .. })
+}
+
 impl Activation {
     /// Writes the generation's first record, then serves those who waited for it.
     pub fn start(&mut self, cx: &mut Cx, ocx: &mut OwnerCx, shared: &mut Shared) {
@@ -126,13 +132,26 @@ impl Activation {
             let why = format!("{} is declared; lower its kind's count first", self.role);
             return caller.refuse(cx, self.gate.epoch, Refusal::Invalid(why));
         }
-        match self.turn(cx, store, shared, Input::Call { id: &id, method: &method, args: &args }) {
+        let turn =
+            self.compute(cx, store, shared, Input::Call { id: &id, method: &method, args: &args });
+        if Control::named(&method).is_none()
+            && let Some(refusal) = self.refuse_growth(store, &turn)
+        {
+            return caller.refuse(cx, self.gate.epoch, refusal);
+        }
+        match self.apply(cx, store, shared, turn, false) {
             Some(Ok(reply)) => {
                 let pos = self.offer(cx, store, shared, caller, &round_trips, &reply);
                 let (generation, result) = reply;
                 self.gate.answer(cx, pos.index, caller, Response::Reply { generation, result });
             }
-            Some(Err(refusal)) => caller.refuse(cx, self.gate.epoch, refusal),
+            Some(Err(refusal)) if !rests_on_state(&refusal) => {
+                caller.refuse(cx, self.gate.epoch, refusal);
+            }
+            Some(Err(refusal)) => {
+                let index = store.replicas.last_of(&self.role).index;
+                self.gate.answer(cx, index, caller, Response::Refused(refusal));
+            }
             None => {
                 // Only the newest attempt waits here. An earlier one asks again if it still cares.
                 let earlier =
@@ -197,34 +216,46 @@ impl Activation {
         (log.state(), env)
     }
 
-    /// Runs one turn and logs its writes. Returns the reply to a call that ends in it.
-    pub fn turn(
+    /// Runs one turn that is no call, and logs its writes.
+    pub fn turn(&mut self, cx: &mut Cx, store: &mut LocalStore, shared: &mut Shared, input: Input) {
+        let first = matches!(input, Input::Start);
+        let turn = self.compute(cx, store, shared, input);
+        self.apply(cx, store, shared, turn, first);
+    }
+
+    pub fn compute(
+        &mut self,
+        cx: &mut Cx,
+        store: &LocalStore,
+        shared: &Shared,
+        input: Input,
+    ) -> Turn {
+        let has_memory = self.short_holder(store).is_none();
+        if !has_memory {
+            self.ask_about_memory(cx, store);
+        }
+        let machine = Machine { steady_ms: (cx.now - Time(0)).as_millis() as u64, has_memory };
+        let (state, env) = self.prepare(cx, store);
+        shared.registry.turn_on(machine, state, &env, input)
+    }
+
+    /// Logs a turn's writes. Returns the reply to a call that ends in it.
+    pub fn apply(
         &mut self,
         cx: &mut Cx,
         store: &mut LocalStore,
         shared: &mut Shared,
-        input: Input,
+        turn: Turn,
+        first: bool,
     ) -> Option<Result<Reply, Refusal>> {
-        let first = matches!(input, Input::Start);
-        let is_timer = matches!(input, Input::Timer);
-        let is_call =
-            matches!(input, Input::Call { method, .. } if Control::named(method).is_none());
-        let (state, env) = self.prepare(cx, store);
-        let turn = shared.registry.turn(state, &env, input);
-        if (is_call || is_timer)
-            && let Some(refusal) = self.refuse_growth(cx, store, &turn.writes, is_call)
-        {
-            self.timer_at =
-                self.timer_at.max(if is_timer { cx.now + GROWTH_RETRY } else { Time(0) });
-            return Some(Err(refusal));
-        }
         turn.mark.inspect(|mark| cx.mark(mark));
         if let Some(warning) = turn.warning {
             cx.warn(format!("role {}: {warning}", self.role));
         }
-        // A reply always gets a record, since its commit is what shows the reply to be current.
+        // An answer always gets a record, since its commit is what shows the answer to be current.
+        let answers = |it: &Result<_, _>| it.as_ref().err().is_none_or(rests_on_state);
         let mut last = store.replicas.last_of(&self.role);
-        if first || !turn.writes.is_empty() || matches!(turn.reply, Some(Ok(_))) {
+        if first || !turn.writes.is_empty() || turn.reply.as_ref().is_some_and(answers) {
             if self.gate.sent == last.index {
                 shared.unsent.push(self.role.clone());
             }
@@ -260,29 +291,22 @@ impl Activation {
         turn.reply
     }
 
-    /// Where memory is short, a turn may only shrink its role. Where disk space is, so may a call.
-    fn refuse_growth(
-        &mut self,
-        cx: &mut Cx,
-        store: &LocalStore,
-        writes: &[Write],
-        is_call: bool,
-    ) -> Option<Refusal> {
+    /// A holder that has no memory for the role to grow.
+    fn short_holder(&self, store: &LocalStore) -> Option<PeerId> {
         let own = store.me().filter(|_| !store.has_memory_for(&self.role));
-        let short = own.or(self.short_of_memory.first().copied());
-        let log = || store.replicas.get(&self.role).map(|replica| &replica.log);
-        if short.is_none() && (store.lets_roles_grow() || !is_call)
-            || !log().is_some_and(|log| log.would_grow(writes))
+        own.or(self.short_of_memory.first().copied())
+    }
+
+    /// Where memory or disk space is short, a call may only shrink its role.
+    fn refuse_growth(&self, store: &LocalStore, turn: &Turn) -> Option<Refusal> {
+        let short = self.short_holder(store);
+        let allowed = if turn.has_shrunk { SHRINKING_CALL_BYTES } else { 0 };
+        if short.is_none() && store.lets_roles_grow()
+            || store.replicas.get(&self.role)?.log.growth(&turn.writes) <= allowed
         {
             return None;
         }
-        let Some(holder) = short else { return Some(Refusal::Disk) };
-        // A deletion's turns end by shrinking the role, whatever each one does.
-        if !is_call && log().is_some_and(|log| Lifecycle::of(log.state()).is_deleted()) {
-            return None;
-        }
-        self.ask_about_memory(cx, store);
-        Some(no_memory(store, holder))
+        Some(short.map_or(Refusal::Disk, |holder| no_memory(store, holder)))
     }
 
     /// A role that is always on comes back if it was deleted before it was declared.

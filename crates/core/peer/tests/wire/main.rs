@@ -8,6 +8,7 @@ mod health;
 mod limits;
 mod mutate;
 mod orders;
+mod refusals;
 mod roles;
 mod rot;
 mod space;

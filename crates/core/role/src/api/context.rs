@@ -2,15 +2,16 @@
 
 use super::error::within;
 use super::json;
-use super::skew::Moves;
+use super::skew::Skew;
 use crate::engine::layout::Ledger;
 use crate::engine::messages::Subject;
 use crate::engine::overlay::Overlay;
 use crate::engine::pressure::Cause;
+use crate::engine::room::Allowance;
 use crate::engine::timers::{Action, Timer};
 use crate::engine::undo::Stop;
-use crate::{Call, Effect, Env, Lifecycle, Result, Tuning, limits};
-use core::cell::Cell;
+use crate::{Call, Effect, Env, Lifecycle, Machine, Result, Tuning, limits};
+use core::cell::{Cell, RefCell};
 use selvedge_types::{Duration, PinId, Rng, RoleId};
 use serde::Serialize;
 
@@ -20,6 +21,7 @@ use serde::Serialize;
 /// Its methods don't return errors: one that passes a limit fails the whole turn.
 pub struct Context<'a> {
     pub(crate) env: Env<'a>,
+    pub(crate) machine: Machine,
     pub(crate) tuning: &'a Tuning,
     pub(crate) store: Overlay<'a>,
     pub(crate) ledger: Ledger,
@@ -27,9 +29,10 @@ pub struct Context<'a> {
     pub(crate) before: Ledger,
     pub(crate) lifecycle: Lifecycle,
     pub(crate) cause: Cause,
-    pub(crate) stop: Option<Stop>,
+    pub(crate) stop: RefCell<Option<Stop>>,
+    pub(crate) allowance: Allowance,
     pub(crate) rng: Option<Rng>,
-    pub(crate) moves: Moves,
+    pub(crate) skew: Skew,
     /// The first invariant that the turn found broken.
     pub(crate) broken: Cell<Option<&'static str>>,
 }
@@ -59,8 +62,10 @@ impl Context<'_> {
     /// Sends a message, without waiting for its reply. Messages from one role to another arrive
     /// once each and in order, through any failover of either.
     pub fn send<T>(&mut self, call: Call<T>) {
-        let posted = call.into_invocation().map(|to| self.post_message(to, Subject::OneWay));
-        self.require(posted);
+        if let Some(to) = self.require(call.into_invocation()) {
+            self.skew.note_copy(&to.args);
+            self.post_message(to, Subject::OneWay);
+        }
     }
 
     /// Acts on the outside resource that the program registered as `resource`. Effects on one
@@ -79,9 +84,9 @@ impl Context<'_> {
     /// Makes `call` once, after `delay`. It replaces any timer of the same name. If the call is
     /// to this role and fails, the timer tries again later.
     pub fn set_timer<T>(&mut self, name: &str, delay: Duration, call: Call<T>) {
-        let action = check_name(name).and(call.into_invocation()).map(Action::Once);
-        if let Some(action) = self.require(action) {
-            self.arm(name.as_bytes(), self.after(delay), &Timer::new(action));
+        if let Some(call) = self.require(check_name(name).and(call.into_invocation())) {
+            self.skew.note_copy(&call.args);
+            self.arm(name.as_bytes(), self.after(delay), &Timer::new(Action::Once(call)));
         }
     }
 
@@ -91,6 +96,7 @@ impl Context<'_> {
         let period = period.max(Duration::from_millis(10));
         let action = check_name(name).and(call.into_invocation());
         if let Some(call) = self.require(action) {
+            self.skew.note_copy(&call.args);
             let due = self.after(period).min(self.timer(name).unwrap_or(u64::MAX));
             self.arm(name.as_bytes(), due, &Timer::new(Action::Every(call, period)));
         }
@@ -107,8 +113,8 @@ impl Context<'_> {
     }
 
     /// An error fails the turn when the method returns.
-    pub(crate) fn require<T>(&mut self, result: Result<T>) -> Option<T> {
-        result.map_err(|error| self.stop.get_or_insert(Stop::Failed(error))).ok()
+    pub(crate) fn require<T>(&self, result: Result<T>) -> Option<T> {
+        result.map_err(|error| self.halt(Stop::Failed(error))).ok()
     }
 }
 

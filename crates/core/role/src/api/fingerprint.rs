@@ -1,7 +1,7 @@
 //! A hash of a value as serde sees it, which tells apart what JSON would confuse.
 //!
 //! The order of elements and entries does not count. JSON keeps it, and a `HashSet` has another
-//! each time it is read.
+//! each time it is read. The collection's type does, since a set has no place for a list's order.
 
 use alloc::{format, string::String, string::ToString};
 use serde::ser::{self, Serialize};
@@ -44,6 +44,16 @@ struct Parts {
 
 fn named(name: &str) -> u64 {
     xxh3_64_with_seed(name.as_bytes(), 0)
+}
+
+/// Two variants may have one name in JSON.
+fn variant(of_enum: &str, index: u32) -> u64 {
+    mix(named(of_enum), index.into())
+}
+
+/// Which kind of collection `I` is, or refers to.
+fn collection<I>() -> u64 {
+    named(core::any::type_name::<I>().split('<').next().unwrap_or_default())
 }
 
 fn parts(kind: u64) -> Result<Parts, Unfit> {
@@ -124,8 +134,8 @@ impl ser::Serializer for Hasher {
         Ok(UNIT)
     }
 
-    fn serialize_unit_variant(self, _: &'static str, _: u32, variant: &'static str) -> Hashed {
-        Ok(named(variant))
+    fn serialize_unit_variant(self, name: &'static str, index: u32, _: &'static str) -> Hashed {
+        Ok(variant(name, index))
     }
 
     fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: &'static str, it: &T) -> Hashed {
@@ -137,12 +147,18 @@ impl ser::Serializer for Hasher {
 
     fn serialize_newtype_variant<T: Serialize + ?Sized>(
         self,
+        name: &'static str,
+        index: u32,
         _: &'static str,
-        _: u32,
-        variant: &'static str,
         value: &T,
     ) -> Hashed {
-        Ok(mix(named(variant), fingerprint(value)?))
+        Ok(mix(variant(name, index), fingerprint(value)?))
+    }
+
+    fn collect_seq<I: IntoIterator<Item: Serialize>>(self, elements: I) -> Hashed {
+        let mut all = parts(collection::<I>())?;
+        elements.into_iter().try_for_each(|element| all.add(0, &element))?;
+        ser::SerializeSeq::end(all)
     }
 
     fn serialize_seq(self, _: Option<usize>) -> Result<Parts, Unfit> {
@@ -167,22 +183,22 @@ impl ser::Serializer for Hasher {
 
     fn serialize_tuple_variant(
         self,
+        name: &'static str,
+        index: u32,
         _: &'static str,
-        _: u32,
-        variant: &'static str,
         _: usize,
     ) -> Result<Parts, Unfit> {
-        parts(named(variant))
+        parts(variant(name, index))
     }
 
     fn serialize_struct_variant(
         self,
+        name: &'static str,
+        index: u32,
         _: &'static str,
-        _: u32,
-        variant: &'static str,
         _: usize,
     ) -> Result<Parts, Unfit> {
-        parts(named(variant))
+        parts(variant(name, index))
     }
 }
 
@@ -206,6 +222,11 @@ macro_rules! compounds {
             ) -> Result<(), Unfit> {
                 self.add(0 $(^ named($name))?, part)
             }
+
+            $(fn skip_field(&mut self, $name: &'static str) -> Result<(), Unfit> {
+                self.kind = mix(self.kind, named($name));
+                Ok(())
+            })?
 
             fn end(self) -> Hashed {
                 Ok(mix(self.kind, self.sum))

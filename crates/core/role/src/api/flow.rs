@@ -1,7 +1,7 @@
 //! What an async method may do.
 
 use super::error::within;
-use super::{json, role};
+use super::{json, role, skew};
 use crate::engine::messages::Subject;
 use crate::{Call, Context, Effect, Error, Result, Role, limits};
 use core::marker::PhantomData;
@@ -34,11 +34,12 @@ impl<R> Copy for Flow<'_, R> {}
 pub trait Host {
     /// The role that runs the method.
     fn role(&self) -> &RoleId;
-    /// Runs `work` and records its result, or gives the recorded one.
+    /// Runs `work` and records its result, or gives the recorded one. `note` sees either.
     fn step(
         &self,
         what: &[&str],
         work: &mut dyn FnMut(&mut Context) -> Result<Bytes>,
+        note: fn(&mut Context, &[u8]),
     ) -> Result<Bytes>;
     /// Runs `start` unless that is recorded, and gives the operation's number.
     fn begin(&self, what: &[&str], start: &mut dyn FnMut(&mut Context, Waiter)) -> Result<u32>;
@@ -72,12 +73,13 @@ impl<'a, R: Role> Flow<'a, R> {
         work: impl FnOnce(&mut R, &mut Context) -> Result<T>,
     ) -> Result<T> {
         let mut work = Some(work);
-        let result = self.host.step(&["step", name], &mut |cx| {
+        let mut once = |cx: &mut Context| {
             let work = work.take().expect("a step runs at most once");
-            role::change(cx, |role, cx| {
+            role::change(cx, true, |role, cx| {
                 json::encode_exactly("the step's result", &work(role, cx)?, limits::MESSAGE_BYTES)
             })
-        })?;
+        };
+        let result = self.host.step(&["step", name], &mut once, skew::carry_on::<T>)?;
         // The first run reads the result back too, so that it sees what every replay will see.
         json::decode("the step's result", &result)
     }
@@ -86,6 +88,7 @@ impl<'a, R: Role> Flow<'a, R> {
     pub fn call<T: DeserializeOwned>(&self, call: Call<T>) -> Pending<'a, T> {
         let operation = call.into_invocation().and_then(|to| {
             self.host.begin(&["call", to.role.as_str(), &to.method], &mut |cx, waiter| {
+                skew::check_call(cx, &to.args);
                 let effect = cx.post_message(to.clone(), Subject::Request);
                 cx.wait_for(effect, waiter);
             })

@@ -28,7 +28,8 @@ impl<K: Key, V: Serialize + DeserializeOwned> Map<K, V> {
 
     /// The value under `key`.
     pub fn get(&self, cx: &Context, key: &K) -> Result<Option<V>> {
-        cx.store.get(&self.locate(key)).map(|value| Self::decode(value)).transpose()
+        let key = self.locate(key);
+        cx.store.get(&key).map(|value| Self::read(cx, &key, value)).transpose()
     }
 
     /// Whether there is a value under `key`.
@@ -36,14 +37,20 @@ impl<K: Key, V: Serialize + DeserializeOwned> Map<K, V> {
         cx.store.get(&self.locate(key)).is_some()
     }
 
-    /// Sets the value under `key`.
+    /// Sets the value under `key`. If the method has read the value that is there, this is an edit,
+    /// which keeps the fields that only other builds know. Otherwise it is a new record.
     pub fn insert(&self, cx: &mut Context, key: &K, value: &V) {
         let key = self.locate(key);
         let fits = within("the key", key.len() - self.prefix_len(), limits::KEY_BYTES);
-        let old = cx.store.get(&key).cloned();
-        let new = (fits
-            .and_then(|()| json::encode_exactly("a map's new value", value, limits::VALUE_BYTES)))
-        .and_then(|new| skew::replace(cx, old, new, Self::decode));
+        let new = fits.and_then(|()| {
+            let new =
+                cx.fit(json::encode_exactly("a map's new value", value, limits::VALUE_BYTES))?;
+            let mut old = cx.store.get(&key).cloned();
+            if let Some(other) = old.take_if(|_| !cx.skew.has_read(&key)) {
+                skew::remove(cx, other, Self::decode)?;
+            }
+            skew::replace(cx, old, new, Self::decode)
+        });
         if let Some(new) = cx.require(new) {
             cx.store.set(key.into_boxed_slice().into(), new);
         }
@@ -93,7 +100,8 @@ impl<K: Key, V: Serialize + DeserializeOwned> Map<K, V> {
     /// The highest key, without reading its value.
     pub fn last_key(&self, cx: &Context) -> Result<Option<K>> {
         let last = cx.store.scan(self.span(..), Direction::Down).next();
-        last.map(|(key, _)| decode_key(self.name, &key[self.prefix_len()..])).transpose()
+        last.map(|(key, _)| cx.understand(decode_key(self.name, &key[self.prefix_len()..])))
+            .transpose()
     }
 
     fn entries<'c>(
@@ -104,7 +112,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Map<K, V> {
     ) -> impl Entries<K, V> + use<'c, K, V> {
         let (name, skip) = (self.name, self.prefix_len());
         cx.store.scan(span, direction).map(move |(key, value): (&[u8], &Bytes)| {
-            Ok((decode_key(name, &key[skip..])?, Self::decode(value)?))
+            Ok((cx.understand(decode_key(name, &key[skip..]))?, Self::read(cx, key, value)?))
         })
     }
 
@@ -141,6 +149,11 @@ impl<K: Key, V: Serialize + DeserializeOwned> Map<K, V> {
         bytes
     }
 
+    fn read(cx: &Context, key: &[u8], value: &Bytes) -> Result<V> {
+        cx.skew.note_read(key, value, skew::note_records::<V>);
+        cx.understand(Self::decode(value))
+    }
+
     fn decode(value: &[u8]) -> Result<V> {
         json::decode("a map's value", value)
     }
@@ -157,7 +170,8 @@ impl<A: Key, B: Key, V: Serialize + DeserializeOwned> Map<(A, B), V> {
     }
 }
 
-/// An iterator over a map. An entry that this build can't read is an error.
+/// An iterator over a map. An entry that this build can't read is an error, and outside a
+/// migration it undoes the turn whatever the method makes of that.
 pub trait Entries<K, V>: Iterator<Item = Result<(K, V)>> {}
 
 impl<K, V, I: Iterator<Item = Result<(K, V)>>> Entries<K, V> for I {}

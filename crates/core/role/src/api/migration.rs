@@ -14,7 +14,12 @@ const WHAT: &str = "the role's value";
 
 /// Runs a migration on the role's value as plain JSON.
 pub(crate) fn migrate(cx: &mut Context, from: u32, migration: Migrate) -> Result {
-    let stored = cx.store.get(Space::Value.prefix()).cloned().unwrap_or(Bytes::from_static(b"{}"));
+    // A role that has never stored anything is a new one.
+    if cx.store.base.keys().all(|key| &key[..] >= Space::Lifecycle.prefix()) {
+        return Ok(());
+    }
+    let stored = cx.store.get(Space::Value.prefix()).cloned();
+    let (has_value, stored) = (stored.is_some(), stored.unwrap_or(Bytes::from_static(b"{}")));
     let mut old = parse(&stored)?;
     let stand_ins = stand_ins(&old);
     replace(&mut old, &stand_ins.iter().map(|(wide, float)| (*wide, &**float)).collect());
@@ -22,6 +27,9 @@ pub(crate) fn migrate(cx: &mut Context, from: u32, migration: Migrate) -> Result
     let before = value.to_string();
     migration(cx, from, &mut value)?;
     let after = value.to_string();
+    if !has_value && after == before {
+        return Ok(());
+    }
     let mut new = parse(after.as_bytes())?;
     replace(&mut new, &stand_ins.iter().map(|(wide, float)| (&**float, *wide)).collect());
     keep_untouched(&old, &parse(before.as_bytes())?, &mut new);

@@ -79,32 +79,35 @@ pub fn write<R: Role, T: Serialize>(
     cx: &mut Context,
     method: impl FnOnce(&mut R, &mut Context) -> Result<T>,
 ) -> Result<Bytes> {
-    change(cx, |role, cx| json::encode_reply(method(role, cx)))
+    change(cx, false, |role, cx| json::encode_reply(method(role, cx)))
 }
 
-/// The same for work that encodes its own result.
+/// The same for work that encodes its own result, which a step does.
 pub(crate) fn change<R: Role>(
     cx: &mut Context,
+    is_step: bool,
     work: impl FnOnce(&mut R, &mut Context) -> Result<Bytes>,
 ) -> Result<Bytes> {
-    cx.moves = Default::default();
+    cx.skew.begin(is_step);
     let mut role = load(cx)?;
     let result = work(&mut role, cx)?;
     if size_of::<R>() > 0 {
         save(cx, &role)?;
     }
-    core::mem::take(&mut cx.moves).check()?;
-    Ok(result)
+    let checked = cx.skew.end(&result);
+    cx.understand(checked).map(|()| result)
 }
 
 fn load<R: Role>(cx: &Context) -> Result<R> {
     // A kind that keeps everything in maps pays nothing for its value.
     let stored = (size_of::<R>() > 0).then(|| cx.store.get(Space::Value.prefix())).flatten();
-    stored.map_or_else(|| Ok(R::default()), |stored| skew::decode_with_defaults(stored))
+    let Some(stored) = stored else { return Ok(R::default()) };
+    cx.skew.note_read(Space::Value.prefix(), stored, skew::note_role::<R>);
+    cx.understand(skew::decode_with_defaults(stored))
 }
 
 fn save<R: Role>(cx: &mut Context, role: &R) -> Result {
-    let new = json::encode_exactly("the role's new value", role, limits::VALUE_BYTES)?;
+    let new = cx.fit(json::encode_exactly("the role's new value", role, limits::VALUE_BYTES))?;
     let old = cx.store.get(Space::Value.prefix()).cloned();
     if old.as_ref() != Some(&new) {
         let new = skew::replace(cx, old, new, skew::decode_with_defaults::<R>)?;

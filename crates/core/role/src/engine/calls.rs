@@ -1,15 +1,14 @@
 //! Clients' calls, each of which takes effect once however often it is sent.
 
+use super::expiry::LARGE_STATE;
 use super::flows::Caller;
 use super::layout::{self, Space};
-use super::overlay::Direction;
 use super::pressure::Cause;
-use super::turn::{BUSY, Runner};
+use super::turn::Runner;
 use super::undo::Stop;
 use crate::api::json::usual_spelling;
 use crate::api::role::Handler;
-use crate::{Context, Control, Error, Reply, Result, State, limits};
-use alloc::vec::Vec;
+use crate::{Context, Control, Error, Reply, Result, State, StateKey, limits};
 use core::cmp::Ordering;
 use selvedge_types::request::{CallId, Refusal, check_key, series_of};
 use selvedge_types::{Bytes, Generation};
@@ -25,11 +24,18 @@ const ENTRY_OVERHEAD: u64 = 100;
 /// Forgetting waits until a batch has built up, since each round also writes the ledger.
 const FORGET_SLACK_MS: u64 = 5_000;
 
+/// How far a stamp may be ahead of the owner's clock, or of what the role has forgotten: 139 years.
+/// No wrong clock is refused, and no caller can use up the stamps.
+const LEAD_MS: u64 = 1 << 42;
+
+/// No call with such a stamp is taken.
+const NO_TIME: u64 = 1 << 62;
+
 /// What is remembered of a call, before its result.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Seen {
+pub(crate) struct Seen {
     /// The generation that ended it, or `None` while it goes on.
-    ended_in: Option<Generation>,
+    pub ended_in: Option<Generation>,
     /// For an idempotency key, a hash of what was asked. In a series, the upper half is its `N`.
     request: Option<u64>,
 }
@@ -91,7 +97,9 @@ impl Runner<'_> {
             Ok(reply) => reply.map(Ok),
             // An error is remembered too, or a delayed copy of the call could still succeed.
             Err(Stop::Failed(error)) => Some(Err(error)),
-            Err(Stop::Busy) => return Err(BUSY),
+            // A key outlives its request, and a retry may find room or another build.
+            Err(stop) if matches!(id, CallId::Key(_)) => return Err(stop.refusal()),
+            Err(stop) => Some(Err(stop.error().ok_or_else(|| stop.refusal())?)),
         };
         if !is_read {
             let seen = Seen { ended_in: result.is_some().then_some(generation), request };
@@ -110,8 +118,10 @@ impl Runner<'_> {
         {
             let new = layout::pack(&Seen { ended_in: Some(cx.env.generation), ..seen }, &result);
             if matches!(id, CallId::Session { .. }) {
-                let units = cx.ledger.session_units + units(&key, &new);
-                cx.ledger.session_units = units.saturating_sub(self::units(&key, &old));
+                cx.ledger.session_units = cx.ledger.session_units.saturating_sub(units(&key, &old));
+                cx.count_session(&key, &new);
+            } else {
+                cx.note_reply(new.len());
             }
             cx.store.set(key, new);
         }
@@ -120,15 +130,23 @@ impl Runner<'_> {
 
     /// Refuses a call that may have run before, or whose id there is no room to remember.
     fn admit(&mut self, id: &CallId) -> Result<(), Refusal> {
+        self.cx.mend_stamps();
+        let latest = self.cx.env.wall_ms.max(self.cx.ledger.forgotten.unwrap_or(0));
         match (id, self.cx.ledger.forgotten) {
+            (CallId::Session { stamp, .. }, _)
+                if *stamp >= latest.saturating_add(LEAD_MS).min(NO_TIME) =>
+            {
+                Err(Refusal::Invalid("the call's stamp is over a century ahead".into()))
+            }
             (CallId::Session { stamp, .. }, Some(forgotten)) if *stamp <= forgotten => {
                 self.turn.mark = Some("role-call-too-old");
                 Err(Refusal::TooOld { forgotten })
             }
             // The margin leaves a full role able to take the calls that shrink it.
             (CallId::Key(_), _) if self.cx.env.state_bytes > limits::STATE_BYTES / 8 * 9 => {
-                self.cx.forget_keys();
-                Err(Refusal::Invalid("the role has no room for another idempotency key".into()))
+                self.cx.forget_old_keys();
+                let why = "the role has no room for another idempotency key";
+                Err(Refusal::NeedsOperator(why.into()))
             }
             (CallId::Key(key), _) => check_key(key).map_err(Refusal::Invalid),
             _ => Ok(()),
@@ -139,13 +157,24 @@ impl Runner<'_> {
 impl Context<'_> {
     fn remember(&mut self, id: &CallId, key: Bytes, record: Bytes) {
         if let CallId::Session { stamp, .. } = id {
-            self.ledger.session_units += units(&key, &record);
+            self.count_session(&key, &record);
             self.forget_sessions(*stamp);
-        } else if self.store.get(&key).is_none() {
-            let count = self.forget_keys();
-            self.note_arrival(count + 1, &key);
+        } else {
+            if self.store.get(&key).is_none() {
+                self.note_key(&key);
+            }
+            self.note_reply(record.len());
         }
         self.store.set(key, record);
+    }
+
+    fn count_session(&mut self, key: &[u8], record: &[u8]) {
+        let units = units(key, record);
+        self.ledger.session_units += units;
+        // Calls forget older ones, but these may be the role's last.
+        if units > 0 && self.has_many_sessions() {
+            self.expire_later();
+        }
     }
 
     fn forget_sessions(&mut self, stamp: u64) {
@@ -171,7 +200,8 @@ impl Context<'_> {
 
     /// Forgets up to `most` calls that were stamped before `time`, and says whether more are left.
     pub(crate) fn forget_sessions_before(&mut self, time: u64, most: usize) -> bool {
-        let mut old = sessions(self.store.base).take_while(|(stamp, ..)| *stamp < time);
+        let old = sessions(self.store.base).take_while(|(stamp, ..)| *stamp < time);
+        let mut old = old.chain(sessions_from(self.store.base, NO_TIME));
         for (stamp, key, record) in old.by_ref().take(most) {
             self.forget_session(stamp, key, record);
         }
@@ -180,49 +210,37 @@ impl Context<'_> {
 
     fn forget_session(&mut self, stamp: u64, key: &[u8], record: &[u8]) {
         self.ledger.session_units = self.ledger.session_units.saturating_sub(units(key, record));
-        self.ledger.forgotten = self.ledger.forgotten.max(Some(stamp));
+        self.ledger.forgotten = self.ledger.forgotten.max(Some(stamp).filter(|it| *it < NO_TIME));
         self.store.remove(Bytes::copy_from_slice(key));
     }
 
-    /// Forgets up to two keys, which outpaces their arrival. Gives how many have ever come.
-    fn forget_keys(&mut self) -> u64 {
-        let scan = |direction| self.store.scan(Space::KeyOrder.span(), direction);
-        let number = |key| Space::KeyOrder.split(key).map_or(0, |(number, _)| number);
-        let mut count = scan(Direction::Down).next().map_or(0, |(key, _)| number(key));
-        if count <= self.tuning.keys_kept {
-            return count;
-        }
-        let expired = scan(Direction::Up).take(2).map_while(|(order, arrival)| {
-            let (came_ms, key) = self.decode::<(u64, Bytes)>(arrival)?;
-            let is_old = self.env.wall_ms.saturating_sub(came_ms) > self.tuning.key_memory_ms;
-            (is_old && count - number(order) >= self.tuning.keys_kept)
-                .then(|| (Bytes::copy_from_slice(order), key))
-        });
-        for (order, key) in expired.collect::<Vec<_>>() {
-            self.store.remove(order);
-            match self.store.get(&key).and_then(|it| self.unpack::<Seen>(it)) {
-                // A retry would begin the call again, so its key counts as new.
-                Some((Seen { ended_in: None, .. }, _)) => {
-                    count += 1;
-                    self.note_arrival(count, &key);
-                }
-                _ => self.store.remove(key),
-            }
-        }
-        count
+    pub(crate) fn has_many_sessions(&self) -> bool {
+        self.ledger.session_units > LARGE_STATE / UNIT_BYTES
     }
 
-    fn note_arrival(&mut self, number: u64, key: &Bytes) {
-        let arrival = layout::encode(&(self.env.wall_ms, key));
-        self.store.set(Space::KeyOrder.key(&[number], &[]), arrival);
+    /// Earlier builds took any stamp, and so could forget up to one that no later call can pass.
+    /// Such stamps are refused now, so their calls need not be remembered. The real calls that
+    /// were forgotten before them are older than the present.
+    fn mend_stamps(&mut self) {
+        if self.ledger.forgotten >= Some(NO_TIME) {
+            let now = self.env.wall_ms.saturating_add(self.tuning.session_memory_ms);
+            self.ledger.forgotten = Some(now.min(NO_TIME / 2));
+            self.expire_later();
+        }
     }
 }
 
 /// The remembered calls, oldest first: each one's stamp, key and record.
 fn sessions(state: &State) -> impl Iterator<Item = (u64, &[u8], &[u8])> {
-    state.iter().map_while(|(key, record)| {
-        Space::Sessions.split(key).map(|(stamp, _)| (stamp, &key[..], &record[..]))
-    })
+    state.iter().map_while(session)
+}
+
+fn sessions_from(state: &State, stamp: u64) -> impl Iterator<Item = (u64, &[u8], &[u8])> {
+    state.range(StateKey::from_slice(&Space::Sessions.key(&[stamp], &[]))..).map_while(session)
+}
+
+fn session<'s>((key, record): (&'s StateKey, &'s Bytes)) -> Option<(u64, &'s [u8], &'s [u8])> {
+    Space::Sessions.split(key).map(|(stamp, _)| (stamp, &key[..], &record[..]))
 }
 
 fn locate(id: &CallId) -> Bytes {

@@ -3,7 +3,8 @@
 use super::layout::{self, Space};
 use super::overlay::{Direction, Span};
 use super::replay::{self, Entry, Event};
-use super::timers::{Action, Timer};
+use super::room::Allowance;
+use super::timers::{Action, Chore, Timer};
 use super::turn::Runner;
 use super::undo::{Stop, guarded};
 use crate::api::error::shorten;
@@ -56,51 +57,62 @@ impl Runner<'_> {
         let header = Header { method: method.into(), caller };
         let mut flow = Stored { id, header, args: args.clone(), journal: Vec::new(), written: 0 };
         let guard = self.guard;
-        let ended = self.cx.atomically(|cx| {
+        let ended = self.cx.undoably(|cx| {
             cx.ledger.flows_begun = id;
-            let ended = flow.advance(cx, begin, guard)?;
-            if ended.is_none() {
-                cx.ledger.flows_running += 1;
-                let header = layout::pack(&flow.header, &Ok(flow.args.clone()));
-                cx.store.set(Space::Flows.key(&[id], &[]), header);
-            }
-            Ok(ended)
+            flow.advance(cx, begin, guard)
         })?;
-        if ended.is_some() {
-            flow.cancel_sleeps(&mut self.cx);
+        match ended {
+            Some(_) => flow.cancel_sleeps(&mut self.cx),
+            None => self.cx.ledger.flows_running += 1,
         }
         Ok(ended.transpose()?)
     }
 
     /// Gives an async call the result of one of its operations, and runs it to its next await.
     pub(crate) fn resume_flow(&mut self, waiter: Waiter, result: Result<Bytes>, failures: u32) {
+        if let Err(stop) = self.try_to_resume(waiter, &result) {
+            self.park(Timer { action: Action::Resume(waiter, result), failures }, waiter, &stop);
+        }
+    }
+
+    /// The same for a chunk that it has read, which is not kept while it waits for room.
+    pub(crate) fn give_chunk(&mut self, waiter: Waiter, chunk: Bytes) {
+        let result = Ok(chunk);
+        let Err(stop) = self.try_to_resume(waiter, &result) else { return };
+        let flow = Stored::load(&self.cx, waiter.flow);
+        match stop {
+            Stop::Full(error) if flow.is_some_and(|it| !it.allowance().waits_for_room()) => {
+                self.resume_flow(waiter, Err(error), 0);
+            }
+            Stop::Full(_) => self.turn.is_put_off = true,
+            _ if !self.cx.machine.has_memory => self.turn.is_put_off = true,
+            _ => self.park(Timer::new(Action::Resume(waiter, result)), waiter, &stop),
+        }
+    }
+
+    fn try_to_resume(&mut self, waiter: Waiter, result: &Result<Bytes>) -> Result<(), Stop> {
         if self.cx.lifecycle.is_deleted() {
-            return;
+            return Ok(());
         }
         // A call may end without awaiting everything that it began.
-        let Some(mut flow) = Stored::load(&self.cx, waiter.flow) else { return };
+        let Some(mut flow) = Stored::load(&self.cx, waiter.flow) else { return Ok(()) };
         flow.journal.push((Event::Ended(waiter.operation), result.clone()));
         self.note_method(&flow.header.method);
-        let guard = self.guard;
-        let advanced = self
-            .code_of(&flow)
-            .map_err(Stop::from)
-            .and_then(|begin| self.cx.atomically(|cx| flow.advance(cx, begin, guard)));
-        match advanced {
-            Ok(None) => {}
-            Ok(Some(result)) => self.end_flow(flow, result.map_err(shorten)),
-            Err(Stop::Failed(error @ Error::TooLarge(_))) => self.end_flow(flow, Err(error)),
-            // Earlier turns have committed, so giving up would leave the work half done. The
-            // call waits instead, for room or for a build that can run it.
-            Err(stop) => {
-                if let Stop::Failed(error) = &stop {
-                    self.warn(format_args!("a call of {:?} is stuck", flow.header.method), error);
-                }
-                self.turn.mark = Some("role-flow-parked");
-                let timer = Timer { action: Action::Resume(waiter, result), failures };
-                self.cx.retry(&waiter.timer_name(), timer);
-            }
+        let (guard, begin) = (self.guard, self.code_of(&flow)?);
+        if let Some(result) = self.cx.undoably(|cx| flow.advance(cx, begin, guard))? {
+            self.end_flow(flow, result.map_err(shorten));
         }
+        Ok(())
+    }
+
+    /// Earlier turns have committed, so giving up would leave the work half done. The call waits
+    /// instead, for room or for a build that can run it.
+    fn park(&mut self, timer: Timer, waiter: Waiter, stop: &Stop) {
+        if let Some((error, flow)) = stop.error().zip(Stored::load(&self.cx, waiter.flow)) {
+            self.warn(format_args!("a call of {:?} is stuck", flow.header.method), &error);
+        }
+        self.turn.mark = Some("role-flow-parked");
+        self.cx.retry(&waiter.timer_name(), timer, stop);
     }
 
     /// Ends one async call of a deleted role, and says whether there was one.
@@ -126,6 +138,9 @@ impl Runner<'_> {
     fn end_flow(&mut self, flow: Stored, result: Result<Bytes>) {
         flow.cancel_sleeps(&mut self.cx);
         self.cx.ledger.flows_running = self.cx.one_less(self.cx.ledger.flows_running);
+        if self.cx.ledger.flows_running == 0 {
+            self.cx.disarm(Chore::Replies.name());
+        }
         self.cx.store.remove(Space::Flows.key(&[flow.id], &[]));
         for index in 0..flow.written {
             self.cx.store.remove(Space::Flows.key(&[flow.id, index as u64], &[]));
@@ -138,6 +153,20 @@ impl Runner<'_> {
                 self.warn(format_args!("a call of {:?} failed", flow.header.method), &error);
             }
         }
+    }
+}
+
+impl Context<'_> {
+    /// The effects of `role` that wait for the async calls that run here.
+    pub(crate) fn calls_from(&self, role: &RoleId) -> impl Iterator<Item = u64> {
+        let is_header = |key| Space::Flows.split(key).is_some_and(|(_, index)| index.is_empty());
+        let records = self.store.scan(Space::Flows.span(), Direction::Up);
+        records.filter(move |(key, _)| is_header(*key)).filter_map(move |(_, header)| {
+            match self.unpack::<Header>(header)?.0.caller {
+                Caller::Role(caller, effect) if caller == *role => Some(effect),
+                _ => None,
+            }
+        })
     }
 }
 
@@ -157,17 +186,52 @@ impl Stored {
         begin: Begin,
         guard: Guard,
     ) -> Result<Option<Result<Bytes>>, Stop> {
+        cx.allowance = self.allowance();
+        let ended = self.run(cx, begin, guard);
+        cx.allowance = Allowance::default();
+        cx.skew = Default::default();
+        ended
+    }
+
+    fn run(
+        &mut self,
+        cx: &mut Context,
+        begin: Begin,
+        guard: Guard,
+    ) -> Result<Option<Result<Bytes>>, Stop> {
         let Stored { id, header, args, journal, written } = self;
+        let start = cx.ledger;
         let ended = guarded(guard, cx.env.role, &header.method, || {
             replay::run(cx, *id, journal, begin, args)
         })??;
-        if ended.is_none() {
-            for (index, (event, result)) in journal.iter().enumerate().skip(*written) {
+        let is_first = *written == 0;
+        match ended {
+            // Nothing has committed, so the call is put off as a plain method's would be.
+            Some(Err(error @ Error::TooLarge(_))) if is_first && cx.allowance.has_passed => {
+                return Err(Stop::TooLarge(error));
+            }
+            Some(result) => return Ok(Some(result)),
+            None if is_first => {
                 cx.store
-                    .set(Space::Flows.key(&[*id, index as u64], &[]), layout::pack(event, result));
+                    .set(Space::Flows.key(&[*id], &[]), layout::pack(header, &Ok(args.clone())));
+            }
+            None => {}
+        }
+        for (index, (event, result)) in journal.iter().enumerate().skip(*written) {
+            cx.store.set(Space::Flows.key(&[*id, index as u64], &[]), layout::pack(event, result));
+        }
+        cx.check_room(&start).map(|()| None)
+    }
+
+    fn allowance(&self) -> Allowance {
+        let size = |entries: &[Entry]| entries.iter().map(|(_, it)| replay::size(it)).sum();
+        let (held, unwritten) = self.journal.split_at(self.written);
+        match held {
+            [] => Allowance { unwritten: self.args.len(), ..Allowance::default() },
+            _ => {
+                Allowance { held: Some(size(held)), unwritten: size(unwritten), has_passed: false }
             }
         }
-        Ok(ended)
     }
 
     fn cancel_sleeps(&self, cx: &mut Context) {

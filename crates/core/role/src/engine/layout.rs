@@ -17,7 +17,7 @@ pub(crate) enum Space {
     Sessions,
     /// An idempotency key: its request's fingerprint and its reply.
     Keys,
-    /// A count: when which idempotency key came.
+    /// A count: when which idempotency key came, by the wall clock and by the role's.
     KeyOrder,
     /// A role: its highest generation, its last message and the reply to that.
     Senders,
@@ -25,7 +25,7 @@ pub(crate) enum Space {
     Receivers,
     /// An effect's number: the effect.
     Outbox,
-    /// An effect's number: the async call that waits for it.
+    /// An effect's number: the async call that waits for it, and then the role that owes a reply.
     Waiters,
     /// A flow's number: its method and caller. With an index after it: an entry of its journal.
     Flows,

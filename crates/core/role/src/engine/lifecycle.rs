@@ -5,7 +5,8 @@
 
 use super::layout::{self, Ledger, Space};
 use super::overlay::Direction;
-use super::turn::{BUSY, Runner};
+use super::turn::Runner;
+use super::undo::BUSY;
 use crate::{Context, Error, Result, State};
 use alloc::{format, string::String, vec::Vec};
 use selvedge_types::operation::{Invocation, Operation, Runaway};
@@ -212,6 +213,7 @@ impl Runner<'_> {
         if is_done {
             cx.lifecycle.deletion = Some(Deletion::Done);
             cx.save_lifecycle();
+            cx.expire_after_deletion();
             self.turn.mark = Some("role-deleted");
             self.stamp();
         }

@@ -6,7 +6,8 @@
 
 use super::flows::Caller;
 use super::layout::{self, Space};
-use super::turn::{BUSY, Runner};
+use super::lost_replies::QUESTION;
+use super::turn::Runner;
 use super::undo::Stop;
 use crate::api::json;
 use crate::{Error, Reply, Result};
@@ -117,6 +118,10 @@ impl Runner<'_> {
         args: &Bytes,
     ) -> Result<Result<Bytes>, Refusal> {
         let (subject, effect, method) = Subject::read(subject);
+        if subject == Subject::Request && method == QUESTION {
+            self.report_lost_replies(from, args);
+            return Ok(Ok(Bytes::new()));
+        }
         if matches!(subject, Subject::OneWay | Subject::Request) {
             self.cx.may_take(method)?;
         }
@@ -128,8 +133,8 @@ impl Runner<'_> {
             Subject::Request => {
                 return match self.invoke(method, args, || Caller::Role(from.clone(), effect)) {
                     Ok(reply) => Ok(Ok(reply.unwrap_or_default())),
-                    Err(Stop::Failed(error)) => Ok(Err(error)),
-                    Err(Stop::Busy) => Err(BUSY),
+                    Err(Stop::Failed(error) | Stop::TooLarge(error)) => Ok(Err(error)),
+                    Err(stop) => Err(self.put_off(from, method, &stop)),
                 };
             }
             Subject::OneWay => match self.invoke(method, args, || Caller::Nobody) {
@@ -137,9 +142,17 @@ impl Runner<'_> {
                 Err(Stop::Failed(error)) => {
                     self.warn(format_args!("the message {method:?} from {from} failed"), &error);
                 }
-                Err(Stop::Busy) => return Err(BUSY),
+                Err(stop) => return Err(self.put_off(from, method, &stop)),
             },
         }
         Ok(Ok(Bytes::new()))
+    }
+
+    /// Leaves a message with its sender, who tries again.
+    fn put_off(&mut self, from: &RoleId, method: &str, stop: &Stop) -> Refusal {
+        if let Some(error) = stop.error() {
+            self.warn(format_args!("the message {method:?} from {from} waits"), &error);
+        }
+        stop.refusal()
     }
 }

@@ -1,10 +1,12 @@
 //! What a peer sees: turns over one ordered byte map.
 
 mod calls;
+mod expiry;
 mod flows;
 mod invariants;
 pub(crate) mod layout;
 pub(crate) mod lifecycle;
+mod lost_replies;
 pub(crate) mod messages;
 pub(crate) mod outbox;
 pub(crate) mod overlay;
@@ -12,6 +14,7 @@ pub(crate) mod port;
 pub(crate) mod pressure;
 pub(crate) mod registry;
 mod replay;
+pub(crate) mod room;
 pub(crate) mod timers;
 pub(crate) mod tuning;
 mod turn;

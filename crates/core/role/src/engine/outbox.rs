@@ -8,8 +8,8 @@ use crate::api::error::{shorten, within};
 use crate::api::flow::Waiter;
 use crate::{Context, Effect, Result, State, limits};
 use core::ops::Bound;
-use selvedge_types::Bytes;
 use selvedge_types::operation::Invocation;
+use selvedge_types::{Bytes, Hash};
 
 /// The unfinished effects whose numbers are above `after`, in order. No number is 0.
 ///
@@ -26,7 +26,7 @@ impl Context<'_> {
     /// Adds an effect, and gives its number. A role that is far behind has its turn put off.
     pub(crate) fn post(&mut self, effect: &Effect) -> u64 {
         if !self.has_room_for_effect() {
-            self.stop.get_or_insert(Stop::Busy);
+            self.halt(Stop::Busy);
         }
         self.post_regardless(effect)
     }
@@ -61,6 +61,11 @@ impl Context<'_> {
         self.store.set(Space::Waiters.key(&[effect], &[]), layout::encode(&waiter));
     }
 
+    fn take_waiter(&mut self, effect: u64) -> Option<Waiter> {
+        let waiter = self.store.take(&Space::Waiters.key(&[effect], &[]))?;
+        self.decode(&waiter)
+    }
+
     /// Roles and resources are counted in separate `class`es, as they may share a name.
     fn next_seq(&mut self, class: u64, receiver: &str) -> u64 {
         let key = Space::Receivers.key(&[class], receiver.as_bytes());
@@ -82,20 +87,30 @@ impl Runner<'_> {
     pub(crate) fn finish_effect(&mut self, number: u64, result: Result<Bytes>) {
         let Some(effect) = self.cx.store.take(&Space::Outbox.key(&[number], &[])) else { return };
         self.cx.ledger.effects_waiting = self.cx.one_less(self.cx.ledger.effects_waiting);
-        // An empty reply is no JSON. It says that the real one will come as a message.
-        let is_message = || matches!(self.cx.decode(&effect), Some(Effect::Message { .. }));
-        if !(result.as_ref().is_ok_and(Bytes::is_empty) && is_message()) {
-            let fits = |bytes: Bytes| {
-                within("the answer", bytes.len(), selvedge_types::MAX_CHUNK_BYTES).map(|()| bytes)
-            };
-            self.hand_over(number, result.and_then(fits).map_err(shorten));
+        let is_empty = result.as_ref().is_ok_and(Bytes::is_empty);
+        let is_long = result.as_ref().is_ok_and(|it| it.len() > size_of::<Hash>());
+        // An effect that stores a chunk is costly to read, and its result is a hash.
+        let is_chunk = match (is_empty || is_long).then(|| self.cx.decode(&effect)).flatten() {
+            // An empty reply is no JSON. It says that the real one will come as a message.
+            Some(Effect::Message { invocation, .. }) if is_empty => {
+                return self.cx.await_reply(number, &invocation.role);
+            }
+            effect => matches!(effect, Some(Effect::Get(_))),
+        };
+        let fits = |bytes: Bytes| {
+            within("the answer", bytes.len(), selvedge_types::MAX_CHUNK_BYTES).map(|()| bytes)
+        };
+        let result = result.and_then(fits).map_err(shorten);
+        match (self.cx.take_waiter(number), result) {
+            (Some(waiter), Ok(chunk)) if is_chunk => self.give_chunk(waiter, chunk),
+            (Some(waiter), result) => self.resume_flow(waiter, result, 0),
+            (None, _) => {}
         }
     }
 
     /// Gives an effect's result to the async call that waits for it, if one does.
     pub(crate) fn hand_over(&mut self, effect: u64, result: Result<Bytes>) {
-        let waiter = self.cx.store.take(&Space::Waiters.key(&[effect], &[]));
-        if let Some(waiter) = waiter.and_then(|waiter| self.cx.decode(&waiter)) {
+        if let Some(waiter) = self.cx.take_waiter(effect) {
             self.resume_flow(waiter, result, 0);
         }
     }

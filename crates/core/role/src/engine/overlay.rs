@@ -137,11 +137,20 @@ impl<'a> Overlay<'a> {
 
     /// By how much the writes make the state larger.
     pub(crate) fn growth(&self) -> u64 {
+        self.change().max(0) as u64
+    }
+
+    /// Whether the writes make the state smaller.
+    pub(crate) fn has_shrunk(&self) -> bool {
+        self.change() < 0
+    }
+
+    fn change(&self) -> i64 {
         let last: BTreeMap<_, _> = self.writes.iter().map(|(key, value)| (key, value)).collect();
         let size = |key: &Bytes, value: Option<&Bytes>| value.map_or(0, |v| key.len() + v.len());
         let added: usize = last.iter().map(|(key, value)| size(key, value.as_ref())).sum();
         let removed: usize = last.keys().map(|&key| size(key, self.base.get(&key[..]))).sum();
-        added.saturating_sub(removed) as u64
+        added as i64 - removed as i64
     }
 
     pub(crate) fn into_writes(self) -> Vec<Write> {

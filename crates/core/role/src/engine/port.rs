@@ -41,6 +41,21 @@ pub struct Env<'a> {
     pub probe: &'a Probe,
 }
 
+/// What an owner knows of the machines that hold its role.
+#[derive(Clone, Copy, Debug)]
+pub struct Machine {
+    /// The owner's steady clock. Only differences within one generation mean anything.
+    pub steady_ms: u64,
+    /// Whether every holder has memory for the role to grow.
+    pub has_memory: bool,
+}
+
+impl Machine {
+    pub(crate) fn ideal(env: &Env) -> Machine {
+        Machine { steady_ms: env.wall_ms, has_memory: true }
+    }
+}
+
 /// What starts a turn.
 #[derive(Clone, Debug)]
 #[allow(missing_docs)]
@@ -74,6 +89,10 @@ pub struct Turn {
     pub resolved: Vec<(CallId, Generation, Result<Bytes, RoleError>)>,
     /// Whether the turn added to the outbox.
     pub has_effects: bool,
+    /// Where memory is short: whether the method made the state smaller, before it was remembered.
+    pub has_shrunk: bool,
+    /// The role has no room for the chunk that it was given. Its effect is to be done again later.
+    pub is_put_off: bool,
     /// When the earliest timer is due, by the wall clock.
     pub next_timer: Option<u64>,
     /// A failure that no caller will hear of, for the log.

@@ -1,12 +1,12 @@
 //! The kinds of role and the outside resources that a program has.
 
 use super::turn::Runner;
-use super::undo::guarded;
+use super::undo::{Stop, guarded};
 use crate::api::error::shorten;
 use crate::api::role::{Handler, Method, Migrate, check_value};
 use crate::{
-    Context, Control, Env, Error, Guard, Input, List, Resource, Result, Role, Sandbox, State,
-    Tuning, Turn,
+    Context, Control, Env, Error, Guard, Input, List, Machine, Resource, Result, Role, Sandbox,
+    State, Tuning, Turn,
 };
 use alloc::{boxed::Box, collections::BTreeMap, format, string::String, sync::Arc, vec::Vec};
 use core::fmt;
@@ -132,11 +132,17 @@ impl Registry {
         }
     }
 
-    /// Takes one turn.
+    /// Takes one turn, with memory to spare and a wall clock that never jumps.
     pub fn turn(&self, state: &State, env: &Env, input: Input) -> Turn {
+        self.turn_on(Machine::ideal(env), state, env, input)
+    }
+
+    /// Takes one turn.
+    pub fn turn_on(&self, machine: Machine, state: &State, env: &Env, input: Input) -> Turn {
         match self.kind(env.role) {
             Ok(kind) => {
-                Runner::new(Context::new(state, env, &self.tuning), kind, self.guard).run(input)
+                let cx = Context::new(state, env, machine, &self.tuning);
+                Runner::new(cx, kind, self.guard).run(input)
             }
             Err(why) => {
                 let is_call = matches!(input, Input::Call { .. });
@@ -148,7 +154,7 @@ impl Registry {
     /// Runs a read-only method.
     pub fn query(&self, state: &State, env: &Env, method: &str, args: &Bytes) -> Result<Bytes> {
         let kind = self.kind(env.role).map_err(Error::NoSuchMethod)?;
-        let cx = Context::new(state, env, &self.tuning);
+        let cx = Context::new(state, env, Machine::ideal(env), &self.tuning);
         cx.may_run(method)?;
         if cx.lifecycle.is_deleted() && !env.probe.bug("deletion-leaves-maps") {
             return self.query(&State::new(), env, method, args);
@@ -158,7 +164,10 @@ impl Registry {
             Handler::Read(read) => guarded(self.guard, env.role, method, || read(&cx, args))?,
             _ => Err(Error::NoSuchMethod(format!("{method:?} is not read-only"))),
         });
-        result.map_err(shorten)
+        match cx.stop.take() {
+            Some(Stop::Unable(why)) => Err(shorten(Error::Crashed(why))),
+            _ => result.map_err(shorten),
+        }
     }
 
     /// Runs a read-only method that another peer is late with, perhaps because it never ends.

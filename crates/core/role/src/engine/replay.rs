@@ -4,7 +4,10 @@
 //! A replay reveals one result at a time and lets the method run until it waits again, exactly
 //! as the original turns did. So a race between two operations has the same winner every time.
 
+use super::layout;
+use super::room::too_many;
 use super::undo::Stop;
+use crate::api::error::shorten;
 use crate::api::flow::{Host, Waiter};
 use crate::api::role::Begin;
 use crate::{Context, Error, Result, limits};
@@ -28,6 +31,15 @@ pub(crate) enum Event {
 }
 
 pub(crate) type Entry = (Event, Result<Bytes>);
+
+/// About what an entry with this result takes in the state.
+pub(crate) fn size(result: &Result<Bytes>) -> usize {
+    40 + result.as_ref().map_or_else(|error| layout::encode(error).len(), Bytes::len)
+}
+
+fn too_many_steps() -> Error {
+    too_many(limits::FLOW_STEPS as u64, "steps in one call")
+}
 
 struct Replay<'r, 'a> {
     role: &'a RoleId,
@@ -110,19 +122,18 @@ impl Progress<'_, '_> {
         let hash = what.iter().fold(0, |hash, part| xxh3_64_with_seed(part.as_bytes(), hash));
         let event = Event::Did(hash as u32);
         self.steps += 1;
+        // This is not recorded, so that the journal stays bounded. Every replay counts alike.
+        if self.steps > 2 * limits::FLOW_STEPS {
+            return Err(too_many_steps());
+        }
         let outcome = match (self.void.take(), self.journal.get(self.cursor)) {
             (Some(stop), _) => Err(stop),
             (_, Some((recorded, result))) if *recorded == event => Ok(result.clone()),
             (_, Some(_)) => Err(self.divergence(&format!("does `{}`", what.join(" "))).into()),
-            (_, None) if self.steps > limits::FLOW_STEPS => {
-                let limit = limits::FLOW_STEPS;
-                Err(Error::TooLarge(format!("the limit is {limit} steps in one call")).into())
-            }
-            (_, None) => match self.cx.atomically(|cx| Ok(work(cx)?)) {
-                Ok(result) => Ok(self.record(event, Ok(result))),
-                Err(Stop::Failed(error)) => Ok(self.record(event, Err(error))),
-                Err(Stop::Busy) => Err(Stop::Busy),
-            },
+            (_, None) => self.attempt(work).inspect(|result| {
+                self.cx.allowance.unwritten += size(result);
+                self.journal.push((event, result.clone()));
+            }),
         };
         self.cursor += 1;
         outcome.unwrap_or_else(|stop| {
@@ -131,9 +142,33 @@ impl Progress<'_, '_> {
         })
     }
 
-    fn record(&mut self, event: Event, result: Result<Bytes>) -> Result<Bytes> {
-        self.journal.push((event, result.clone()));
-        result
+    /// Gives what the method is told of a new step, unless the turn is void.
+    fn attempt(
+        &mut self,
+        work: impl FnOnce(&mut Context) -> Result<Bytes>,
+    ) -> Result<Result<Bytes>, Stop> {
+        let allowance = self.cx.allowance;
+        let taken = match self.steps == limits::FLOW_STEPS + 1 {
+            true => Err(Stop::TooLarge(too_many_steps())),
+            false => self.cx.atomically(|cx| {
+                let result = work(cx).map_err(shorten);
+                cx.allowance.unwritten += size(&result);
+                // An error is recorded too, so it must fit.
+                cx.check_turn()?;
+                Ok(result?)
+            }),
+        };
+        self.cx.allowance = allowance;
+        match taken {
+            Ok(result) => Ok(Ok(result)),
+            Err(Stop::Failed(error)) => Ok(Err(error)),
+            Err(Stop::TooLarge(error)) => {
+                self.cx.allowance.has_passed = true;
+                Ok(Err(error))
+            }
+            Err(Stop::Full(error)) if !allowance.waits_for_room() => Ok(Err(error)),
+            Err(stop) => Err(stop),
+        }
     }
 
     fn divergence(&self, now: &str) -> Error {
@@ -160,8 +195,10 @@ impl Host for Replay<'_, '_> {
         &self,
         what: &[&str],
         work: &mut dyn FnMut(&mut Context) -> Result<Bytes>,
+        note: fn(&mut Context, &[u8]),
     ) -> Result<Bytes> {
-        self.progress().take(what, work)
+        let mut progress = self.progress();
+        progress.take(what, work).inspect(|result| note(progress.cx, result))
     }
 
     fn begin(&self, what: &[&str], start: &mut dyn FnMut(&mut Context, Waiter)) -> Result<u32> {

@@ -31,6 +31,29 @@ impl Timer {
     pub(crate) fn new(action: Action) -> Timer {
         Timer { action, failures: 0 }
     }
+
+    /// Doubles from 1 s to about 4 minutes, or to 8 s if all that is missing is room.
+    fn backoff(&self, stop: &Stop) -> Duration {
+        let doublings = if matches!(stop, Stop::Full(_)) { 3 } else { 8 };
+        Backoff::new(Duration::from_secs(1), doublings).wait(self.failures)
+    }
+}
+
+/// What the engine does on timers of its own.
+#[derive(Clone, Copy)]
+pub(crate) enum Chore {
+    Expiry,
+    Replies,
+}
+
+impl Chore {
+    /// These bytes are in no UTF-8, so no role can choose such a name.
+    pub(crate) fn name(self) -> &'static [u8] {
+        match self {
+            Chore::Expiry => &[0xFD],
+            Chore::Replies => &[0xFE],
+        }
+    }
 }
 
 /// Begins the name of an async call's timer. It is in no UTF-8, so no role can choose such a name.
@@ -71,9 +94,24 @@ impl Context<'_> {
         self.arm(&waiter.timer_name(), self.after(delay), &timer);
     }
 
-    /// Arms a timer whose action has failed, for a delay that doubles from 1 s to about 4 minutes.
-    pub(crate) fn retry(&mut self, name: &[u8], mut timer: Timer) {
-        let due = self.after(Backoff::new(Duration::from_secs(1), 8).wait(timer.failures));
+    /// Sets a chore's timer. To an older build it is the sleep of a call that has ended.
+    pub(crate) fn schedule(&mut self, chore: Chore, delay: Duration, notes: Bytes) {
+        let action = Action::Resume(Waiter { flow: u64::MAX, operation: 0 }, Ok(notes));
+        self.arm(chore.name(), self.after(delay), &Timer::new(action));
+    }
+
+    /// What a chore's timer was set with.
+    pub(crate) fn notes_of(&self, chore: Chore) -> Option<Bytes> {
+        let key = Space::Timers.key(&[self.due(chore.name())?], chore.name());
+        match self.decode::<Timer>(self.store.get(&key)?)?.action {
+            Action::Resume(_, notes) => notes.ok(),
+            _ => None,
+        }
+    }
+
+    /// Arms a timer again whose action was stopped.
+    pub(crate) fn retry(&mut self, name: &[u8], mut timer: Timer, stop: &Stop) {
+        let due = self.after(timer.backoff(stop));
         timer.failures = timer.failures.saturating_add(1);
         self.arm(name, due, &timer);
     }
@@ -107,35 +145,44 @@ impl Runner<'_> {
         self.cx.disarm(name);
         let Some(timer) = timer else { return };
         match &timer.action {
+            Action::Resume(_, Ok(notes)) if name == Chore::Expiry.name() => self.cx.expire(notes),
+            Action::Resume(..) if name == Chore::Replies.name() => self.cx.ask_about_replies(),
             Action::Resume(waiter, result) => {
                 self.resume_flow(*waiter, result.clone(), timer.failures);
             }
             Action::Every(call, period) => {
                 // Armed first, so that the method can cancel or replace it.
-                self.cx.arm(name, self.cx.after(*period), &timer);
-                self.ring(name, call);
+                let next = self.cx.after(*period);
+                self.cx.arm(name, next, &Timer::new(Action::Every(call.clone(), *period)));
+                // The method's own failure is this period's outcome. No other cause skips one.
+                if let Err(stop) = self.ring(name, call)
+                    && !matches!(stop, Stop::Failed(_))
+                    && self.cx.after(timer.backoff(&stop)) < next
+                {
+                    self.cx.retry(name, timer, &stop);
+                }
             }
             Action::Once(call) => {
-                if !self.ring(name, call) {
+                if let Err(stop) = self.ring(name, call) {
                     self.turn.mark = Some("role-timer-retried");
-                    self.cx.retry(name, timer);
+                    self.cx.retry(name, timer, &stop);
                 }
             }
         }
     }
 
-    /// Makes a timer's call, and says whether it took effect.
-    fn ring(&mut self, name: &[u8], call: &Invocation) -> bool {
+    /// Makes a timer's call, and says why if it took no effect.
+    fn ring(&mut self, name: &[u8], call: &Invocation) -> Result<(), Stop> {
         let writes = self.cx.store.len();
         let result = if call.role == *self.cx.env.role {
             self.invoke(&call.method, &call.args, || Caller::Nobody).map(drop)
         } else {
             self.cx.atomically(|cx| Ok(cx.post_message(call.clone(), Subject::OneWay))).map(drop)
         };
-        if let Err(Stop::Failed(error)) = &result {
-            self.warn(format_args!("the timer {:?} failed", String::from_utf8_lossy(name)), error);
+        if let Some(error) = result.as_ref().err().and_then(Stop::error) {
+            self.warn(format_args!("the timer {:?} failed", String::from_utf8_lossy(name)), &error);
         }
         // The steps of an async method stand though it fails, and must not be taken twice.
-        result.is_ok() || self.cx.store.len() > writes
+        if self.cx.store.len() > writes { Ok(()) } else { result }
     }
 }

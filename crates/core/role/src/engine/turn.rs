@@ -13,9 +13,6 @@ use core::fmt::Display;
 use selvedge_types::Bytes;
 use selvedge_types::request::{CallId, Refusal};
 
-/// What a caller is told when the role has too much under way.
-pub(crate) const BUSY: Refusal = Refusal::Busy { retry_after_ms: 200 };
-
 pub(crate) struct Runner<'a> {
     pub cx: Context<'a>,
     pub kind: &'a Kind,
@@ -58,8 +55,10 @@ impl<'a> Runner<'a> {
             (Input::Finished { effect, result }, _) if is_known => {
                 self.finish_effect(effect, result);
             }
-            (Input::Call { .. }, Err(why)) => {
-                self.turn.reply = Some(Err(Refusal::Invalid(why.clone())));
+            (Input::Call { method, .. }, Err(why)) => {
+                // A role that is suspended has not tried to migrate.
+                let taken = self.cx.may_take(method);
+                self.turn.reply = Some(taken.and(Err(Refusal::Invalid(why.clone()))));
             }
             (Input::Start, Err(why)) => drop(self.turn.warning.get_or_insert_with(|| why.clone())),
             _ => {}
@@ -79,7 +78,9 @@ impl<'a> Runner<'a> {
         if !matches!(handler, Handler::Read(_)) {
             self.revive();
         }
-        self.invoke_handler(handler, method, args, caller)
+        let invoked = self.invoke_handler(handler, method, args, caller);
+        self.turn.has_shrunk = !self.cx.machine.has_memory && self.cx.store.has_shrunk();
+        invoked
     }
 
     /// Reports a failure that no caller will hear of.
@@ -98,12 +99,12 @@ impl<'a> Runner<'a> {
         args: &Bytes,
         caller: impl FnOnce() -> Caller,
     ) -> Result<Option<Bytes>, Stop> {
-        self.cx.may_run(method)?;
+        self.cx.may_run(method).map_err(|why| Stop::Unable(format!("{why}")))?;
         self.note_method(method);
         let (guard, role) = (self.guard, self.cx.env.role);
         match handler {
             Handler::Read(read) => {
-                Ok(Some(guarded(guard, role, method, || read(&self.cx, args))??))
+                self.cx.undoably(|cx| Ok(Some(guarded(guard, role, method, || read(cx, args))??)))
             }
             Handler::Write(write) => self
                 .cx
@@ -128,7 +129,7 @@ impl<'a> Runner<'a> {
                     (kind.check_value)(cx)
                 })??)
             });
-            if let Err(Stop::Failed(error)) = migrated {
+            if let Some(error) = migrated.err().and_then(|stop| stop.error()) {
                 self.warn(format_args!("the migration from version {from} failed"), &error);
             }
         }
@@ -144,6 +145,7 @@ impl<'a> Runner<'a> {
         self.cx.cause = Cause::Start;
         if self.kind.check_version(&self.cx).is_ok() {
             self.cx.check_outbox();
+            self.cx.watch_replies();
             self.run_on_start();
         }
         self.cx.cause = cause;
@@ -151,8 +153,9 @@ impl<'a> Runner<'a> {
 
     fn run_on_start(&mut self) {
         if let Some(handler) = self.kind.on_start.filter(|_| !self.cx.lifecycle.is_deleted())
-            && let Err(Stop::Failed(error)) =
+            && let Err(stop) =
                 self.invoke_handler(handler, "on_start", &Bytes::new(), || Caller::Nobody)
+            && let Some(error) = stop.error()
         {
             self.warn("on_start failed", &error);
         }
@@ -164,6 +167,10 @@ impl<'a> Runner<'a> {
     }
 
     fn end(mut self) -> Turn {
+        if self.turn.is_put_off {
+            self.cx.store.truncate(0);
+            self.cx.ledger = self.cx.before;
+        }
         if self.cx.ledger.format == 0 && self.cx.store.len() > 0 {
             self.stamp();
         }

@@ -3,18 +3,29 @@
 use super::layout::Ledger;
 use super::overlay::Overlay;
 use super::pressure::Cause;
-use crate::api::error::{shorten, within};
-use crate::{Context, Env, Error, Guard, Lifecycle, Result, State, Tuning, limits};
-use alloc::format;
+use crate::api::error::shorten;
+use crate::{Context, Env, Error, Guard, Lifecycle, Machine, Result, State, Tuning};
+use alloc::{format, string::String};
 use selvedge_types::RoleId;
+use selvedge_types::request::Refusal;
 
-/// Why role code was undone.
+/// What a caller is told when the role has too much under way.
+pub(crate) const BUSY: Refusal = Refusal::Busy { retry_after_ms: 200 };
+
+/// Why role code was undone. Only the first is the method's own outcome. For the others, work that
+/// nobody awaits must wait, and no idempotency key may remember them.
 #[derive(Clone, Debug)]
 pub(crate) enum Stop {
-    /// It would fail again.
+    /// The method has failed.
     Failed(Error),
-    /// The role has too much under way, and the same code may succeed later.
+    /// The role has too much under way.
     Busy,
+    /// The role has no room to grow.
+    Full(Error),
+    /// The turn, or a value that it stores, is too large.
+    TooLarge(Error),
+    /// This build can't take the turn, or may not.
+    Unable(String),
 }
 
 impl From<Error> for Stop {
@@ -23,20 +34,43 @@ impl From<Error> for Stop {
     }
 }
 
+impl Stop {
+    /// The cause, unless it passes by itself.
+    pub(crate) fn error(&self) -> Option<Error> {
+        match self {
+            Stop::Failed(error) | Stop::Full(error) | Stop::TooLarge(error) => Some(error.clone()),
+            Stop::Unable(why) => Some(shorten(Error::Suspended(why.clone()))),
+            Stop::Busy => None,
+        }
+    }
+
+    /// What a caller is told if the role keeps no trace of its call.
+    pub(crate) fn refusal(&self) -> Refusal {
+        self.error().map_or(BUSY, |why| Refusal::NeedsOperator(format!("{why}")))
+    }
+}
+
 impl<'a> Context<'a> {
-    pub(crate) fn new(state: &'a State, env: &Env<'a>, tuning: &'a Tuning) -> Context<'a> {
+    pub(crate) fn new(
+        state: &'a State,
+        env: &Env<'a>,
+        machine: Machine,
+        tuning: &'a Tuning,
+    ) -> Context<'a> {
         let ledger = Ledger::of(state);
         Context {
             env: *env,
+            machine,
             tuning,
             store: Overlay::new(state),
             ledger,
             before: ledger,
             lifecycle: Lifecycle::of(state),
             cause: Cause::Itself,
-            stop: None,
+            stop: Default::default(),
+            allowance: Default::default(),
             rng: None,
-            moves: Default::default(),
+            skew: Default::default(),
             broken: Default::default(),
         }
     }
@@ -46,12 +80,21 @@ impl<'a> Context<'a> {
         &mut self,
         work: impl FnOnce(&mut Self) -> Result<T, Stop>,
     ) -> Result<T, Stop> {
+        self.undoably(|cx| {
+            let start = cx.ledger;
+            let value = work(cx)?;
+            cx.check_turn().and_then(|()| cx.check_room(&start)).map(|()| value)
+        })
+    }
+
+    /// The same for work that sees to the limits itself.
+    pub(crate) fn undoably<T>(
+        &mut self,
+        work: impl FnOnce(&mut Self) -> Result<T, Stop>,
+    ) -> Result<T, Stop> {
         let (writes, ledger) = (self.store.len(), self.ledger);
         let result = work(self);
-        let result = match self.stop.take() {
-            Some(stop) => Err(stop),
-            None => result.and_then(|value| Ok(self.check_limits(&ledger).map(|()| value)?)),
-        };
+        let result = self.stop.take().map_or(result, Err);
         if result.is_err() {
             self.store.truncate(writes);
             self.ledger = ledger;
@@ -59,22 +102,28 @@ impl<'a> Context<'a> {
         result
     }
 
-    fn check_limits(&self, start: &Ledger) -> Result {
-        within("what the turn writes", self.store.bytes(), limits::TURN_BYTES)?;
-        let too_many = |limit, what| Err(Error::TooLarge(format!("the limit is {limit} {what}")));
-        // Only the lower half of an effect's number counts.
-        let posted = (self.ledger.effects_posted - self.before.effects_posted) as u32;
-        if u64::from(posted) > limits::EFFECTS_PER_TURN {
-            return too_many(limits::EFFECTS_PER_TURN, "messages and effects in one turn");
+    /// Undoes the running method or step when it returns, whatever it returns.
+    pub(crate) fn halt(&self, stop: Stop) {
+        self.stop.borrow_mut().get_or_insert(stop);
+    }
+
+    /// Halts the method if `result` shows that the state was written for another build. A
+    /// migration expects that, and may deal with the error.
+    pub(crate) fn understand<T>(&self, result: Result<T>) -> Result<T> {
+        if let Err(Error::Crashed(why)) = &result
+            && self.cause != Cause::Migration
+        {
+            self.halt(Stop::Unable(why.clone()));
         }
-        if self.ledger.timers > limits::TIMERS.max(start.timers) {
-            return too_many(limits::TIMERS, "timers in one role");
+        result
+    }
+
+    /// Halts the method if `result` shows that a stored value is too large.
+    pub(crate) fn fit<T>(&self, result: Result<T>) -> Result<T> {
+        if let Err(error @ Error::TooLarge(_)) = &result {
+            self.halt(Stop::TooLarge(error.clone()));
         }
-        let room = limits::STATE_BYTES.saturating_sub(self.env.state_bytes);
-        if self.store.bytes() as u64 > room && self.store.growth() > room {
-            return too_many(limits::STATE_BYTES, "bytes of state in one role");
-        }
-        Ok(())
+        result
     }
 }
 

@@ -137,6 +137,22 @@ fn a_suspended_role_runs_nothing_and_loses_nothing() {
     assert_eq!(world.call(shed.look()), Ok((2, 1, 1)));
 }
 
+#[derive(Default, Serialize, Deserialize)]
+struct Barn;
+
+#[role(kind = "shed", version = 2, crate = selvedge_role)]
+impl Barn {}
+
+#[test]
+fn a_suspended_role_says_so_under_a_higher_version_too() {
+    let mut world = world();
+    control(&mut world, Control::Suspend);
+    world.deploy(Registry::default().with_role::<Barn>());
+    let call = world.fresh_id();
+    let reply = world.send(&call, Shed::at("a").knock());
+    assert!(matches!(reply, Some(Err(Refusal::NeedsOperator(why))) if why.contains("suspended")));
+}
+
 #[test]
 fn a_method_stays_set_aside_until_the_role_is_resumed() {
     let (mut world, shed, role) = (world(), Shed::at("a"), id("shed/a"));

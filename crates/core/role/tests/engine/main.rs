@@ -1,10 +1,17 @@
 //! The engine, driven as a peer drives it.
 
 mod calls;
+mod expiry;
 mod flows;
+mod half_done;
 mod lifecycle;
+mod lost_replies;
 mod maps;
 mod messages;
+mod mixed_builds;
+mod new_builds;
+mod newer_fields;
+mod read_back;
 mod released;
 mod shuffled;
 mod skew;

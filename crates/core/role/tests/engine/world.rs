@@ -1,6 +1,8 @@
 //! Roles in memory, with the test in the place of the peers.
 
-use selvedge_role::{Call, Effect, Env, Input, Registry, Reply, Result, State, Turn, outbox};
+use selvedge_role::{
+    Call, Effect, Env, Input, Machine, Registry, Reply, Result, State, Turn, outbox,
+};
 use selvedge_types::request::{CallId, Refusal};
 use selvedge_types::{Bytes, Fence, Generation, Hash, Probe, Rng, RoleId};
 use serde::de::DeserializeOwned;
@@ -20,11 +22,16 @@ pub struct World {
     pub registry: Registry,
     pub roles: BTreeMap<RoleId, Owned>,
     pub now: u64,
+    /// How far the wall clock is ahead of `now`.
+    pub clock_error: i64,
+    pub has_memory: bool,
     pub rng: Rng,
     pub warnings: Vec<String>,
     resolved: Vec<(CallId, Result<Bytes>)>,
     chunks: BTreeMap<Hash, Bytes>,
     calls: u64,
+    /// Effects that were refused, and when each is tried again.
+    resting: BTreeMap<(RoleId, u64), u64>,
 }
 
 pub fn id(role: &str) -> RoleId {
@@ -36,9 +43,21 @@ impl World {
         let registry = registry.with_guard(|_, _, code| {
             catch_unwind(AssertUnwindSafe(code)).map_err(|_| "it panicked".into())
         });
-        let (roles, warnings, resolved, chunks) = Default::default();
-        let rng = Rng::new(0);
-        World { registry, roles, now: 1_000_000, rng, warnings, resolved, chunks, calls: 0 }
+        let (roles, warnings, resolved, chunks, resting, clock_error, calls) = Default::default();
+        let (rng, now, has_memory) = (Rng::new(0), 1_000_000, true);
+        World {
+            registry,
+            roles,
+            now,
+            clock_error,
+            has_memory,
+            rng,
+            warnings,
+            resolved,
+            chunks,
+            calls,
+            resting,
+        }
     }
 
     pub fn turn(&mut self, role: &RoleId, input: Input) -> Turn {
@@ -49,19 +68,20 @@ impl World {
         let env = Env {
             role,
             generation: owned.generation,
-            wall_ms: self.now,
+            wall_ms: self.now.saturating_add_signed(self.clock_error),
             seed: self.rng.u64(),
             state_bytes: owned.ballast,
             probe: &Probe::default(),
         };
-        let turn = self.registry.turn(&owned.state, &env, input);
+        let machine = Machine { steady_ms: self.now, has_memory: self.has_memory };
+        let turn = self.registry.turn_on(machine, &owned.state, &env, input);
         for (key, value) in turn.writes.clone() {
             match value {
                 Some(value) => owned.state.insert(key[..].into(), value),
                 None => owned.state.remove(&key[..]),
             };
         }
-        owned.next_timer = turn.next_timer;
+        owned.next_timer = turn.next_timer.map(|due| due.saturating_add_signed(-self.clock_error));
         self.warnings.extend(turn.warning.clone());
         self.resolved.extend(turn.resolved.iter().map(|(id, _, r)| (id.clone(), r.clone())));
         turn
@@ -113,14 +133,19 @@ impl World {
     pub fn run(&mut self, span_ms: u64) {
         let end = self.now + span_ms;
         for _ in 0..1_000_000 {
-            let ready = self.ready_effects();
+            self.resting.retain(|_, until| *until > self.now);
+            let (ready, rested) = (self.ready_effects(), self.resting.values().copied().min());
             let timers = self.roles.iter().filter_map(|(id, o)| Some((o.next_timer?, id.clone())));
             if !ready.is_empty() {
                 let (role, number, effect) = self.rng.pick(&ready);
                 self.perform(&role, number, effect);
-            } else if let Some((due, role)) = timers.min().filter(|(due, _)| *due <= end) {
+            } else if let Some((due, role)) =
+                timers.min().filter(|(due, _)| *due <= end.min(rested.unwrap_or(end)))
+            {
                 self.now = self.now.max(due);
                 self.turn(&role, Input::Timer);
+            } else if let Some(rested) = rested.filter(|rested| *rested <= end) {
+                self.now = rested;
             } else {
                 self.now = end;
                 return;
@@ -141,6 +166,7 @@ impl World {
             }
             _ => true,
         })
+        .filter(|(role, number, _)| !self.resting.contains_key(&(role.clone(), *number)))
         .collect()
     }
 
@@ -154,6 +180,7 @@ impl World {
                 match self.turn(&to.role, input).reply.unwrap() {
                     Ok((_, result)) => result,
                     Err(Refusal::Busy { .. }) => return,
+                    Err(Refusal::NeedsOperator(_)) => return self.rest(role, number),
                     Err(refusal) => panic!("a message was refused: {refusal}"),
                 }
             }
@@ -172,7 +199,14 @@ impl World {
             return self.fail_over(role);
         }
         for _ in 0..=self.rng.below(2) {
-            self.turn(role, Input::Finished { effect: number, result: result.clone() });
+            let input = Input::Finished { effect: number, result: result.clone() };
+            if self.turn(role, input).is_put_off {
+                self.rest(role, number);
+            }
         }
+    }
+
+    fn rest(&mut self, role: &RoleId, effect: u64) {
+        self.resting.insert((role.clone(), effect), self.now + 5000);
     }
 }

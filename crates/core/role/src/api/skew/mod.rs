@@ -6,6 +6,7 @@
 mod carry;
 mod moves;
 mod unknown;
+mod watch;
 
 use super::error::within;
 use super::fingerprint::fingerprint;
@@ -18,6 +19,7 @@ pub(crate) use moves::Moves;
 use selvedge_types::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::value::{RawValue, to_raw_value};
+pub(crate) use watch::{Skew, carry_on, check_call};
 
 /// Raw text keeps numbers exactly as the other build wrote them.
 type Object = BTreeMap<String, Box<RawValue>>;
@@ -30,7 +32,27 @@ where
     let fields_of =
         |value: &T| serde_json::from_str::<Object>(to_raw_value(value).ok()?.get()).ok();
     let read = |fields: &Object| serde_json::from_str::<T>(to_raw_value(fields).ok()?.get()).ok();
-    json::decode("the role's value", stored).or_else(|error| {
+    // serde reads an absent `Option` as `None`, whatever the type's default has there.
+    let fill_options = |value: &T| {
+        let written = to_raw_value(value).ok()?;
+        (written.get().as_bytes() != stored && written.get().contains("null")).then_some(())?;
+        let (mut fields, mut filled) = (serde_json::from_slice::<Object>(stored).ok()?, None);
+        let mut absent = fields_of(value)?;
+        absent.retain(|name, it| it.get() == "null" && !fields.contains_key(name));
+        let mut defaults = (!absent.is_empty()).then(|| fields_of(&T::default()))??;
+        defaults.retain(|name, it| it.get() != "null" && absent.contains_key(name));
+        for (name, default) in defaults {
+            fields.insert(name.clone(), default);
+            // It may be there under an alias.
+            match read(&fields) {
+                Some(value) => filled = Some(value),
+                None => drop(fields.remove(&name)),
+            }
+        }
+        filled
+    };
+    let plain = json::decode("the role's value", stored);
+    plain.map(|value| fill_options(&value).unwrap_or(value)).or_else(|error| {
         let filled = || {
             let mut fields: Object = serde_json::from_slice(stored).ok()?;
             let mut absent = fields_of(&T::default())?;
@@ -57,11 +79,11 @@ pub(crate) fn replace<T: Serialize>(
     new: Bytes,
     decode: impl Fn(&[u8]) -> Result<T>,
 ) -> Result<Bytes> {
-    let merged = old.as_ref().map_or(Ok(None), |old| rewrite(cx, old, Some(&new), decode))?;
+    let merged = old.as_ref().map_or(Ok(None), |old| follow(cx, old, Some(&new), decode))?;
     let new = merged.map_or(new, Bytes::from);
-    within("the value, with the fields of other builds,", new.len(), limits::VALUE_BYTES)?;
+    cx.fit(within("the value, with the fields of other builds,", new.len(), limits::VALUE_BYTES))?;
     if has_parts(&new) {
-        cx.moves.note_write(old, Some(new.clone()));
+        cx.skew.moves.note_write(old, Some(new.clone()));
     }
     Ok(new)
 }
@@ -72,19 +94,46 @@ pub(crate) fn remove<T: Serialize>(
     old: Bytes,
     decode: impl Fn(&[u8]) -> Result<T>,
 ) -> Result {
-    rewrite(cx, &old, None, decode)?;
+    follow(cx, &old, None, decode)?;
     if has_parts(&old) {
-        cx.moves.note_write(Some(old), None);
+        cx.skew.moves.note_write(Some(old), None);
     }
     Ok(())
+}
+
+/// Notes the records with unknown fields that a `T` has, which is read from `json`.
+pub(crate) fn note_records<T>(moves: &mut Moves, json: &[u8]) -> Result
+where
+    T: Serialize + DeserializeOwned,
+{
+    rewrite(moves, json, None, |json| json::decode::<T>("a value", json)).map(drop)
+}
+
+/// The same for a role's value.
+pub(crate) fn note_role<R: crate::Role>(moves: &mut Moves, json: &[u8]) -> Result {
+    rewrite(moves, json, None, decode_with_defaults::<R>).map(drop)
 }
 
 fn has_parts(json: &[u8]) -> bool {
     matches!(json.first(), Some(b'{' | b'['))
 }
 
-fn rewrite<T: Serialize>(
+fn follow<T: Serialize>(
     cx: &mut Context,
+    old: &[u8],
+    new: Option<&[u8]>,
+    decode: impl Fn(&[u8]) -> Result<T>,
+) -> Result<Option<Vec<u8>>> {
+    // A migration is where a field that has left the type is dropped on purpose.
+    if cx.cause == Cause::Migration {
+        return Ok(None);
+    }
+    let merged = rewrite(&mut cx.skew.moves, old, new, decode);
+    cx.understand(merged)
+}
+
+fn rewrite<T: Serialize>(
+    moves: &mut Moves,
     old: &[u8],
     new: Option<&[u8]>,
     decode: impl Fn(&[u8]) -> Result<T>,
@@ -93,11 +142,7 @@ fn rewrite<T: Serialize>(
     let known = has_parts(old).then(|| serde_json::to_vec(&decode(old).ok()?).ok()).flatten();
     let Some(known) = known.filter(|known| known != old) else { return Ok(None) };
     let read = |json: &str| fingerprint(&decode(json.as_bytes()).ok()?).ok();
-    match merge(&mut cx.moves, old, &known, new, &read) {
-        // A migration is where a field that has left the type is dropped on purpose.
-        Err(_) if cx.cause == Cause::Migration => Ok(None),
-        merged => merged,
-    }
+    merge(moves, old, &known, new, &read)
 }
 
 /// The fingerprint of the value that this build reads from some JSON.
@@ -136,7 +181,7 @@ fn merge(
 fn refusal(field: &str) -> Error {
     Error::Crashed(format!(
         "this turn could lose {field}, which another build stored and this one does not know, \
-         because it moves the record or changes it within a list; run it on a build that has \
-         the field, or drop the field in a migration"
+         because it moves or overwrites the record, or changes it within a list; run it on a \
+         build that has the field, or drop the field in a migration"
     ))
 }

@@ -9,7 +9,7 @@ use alloc::{collections::BTreeMap, string::String, vec::Vec};
 use selvedge_types::Bytes;
 
 /// What one method or step has removed and written.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Moves {
     /// The traits of each removed record that had unknown fields, with the name of one.
     removed: BTreeMap<u64, String>,
@@ -22,6 +22,7 @@ pub(crate) struct Moves {
 }
 
 /// The unknown fields of the records that had certain contents.
+#[derive(Clone)]
 struct Unknown {
     /// The name of one.
     name: String,

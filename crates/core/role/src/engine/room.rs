@@ -1,0 +1,78 @@
+//! How much a turn may write, and how far a role may grow.
+
+use super::layout::Ledger;
+use super::pressure::Cause;
+use super::undo::Stop;
+use crate::api::error::within;
+use crate::{Context, Error, limits};
+use alloc::format;
+
+/// An async method that has passed a limit on its turn gets this part of it again, to undo its steps.
+const RESERVE_PART: usize = 16;
+
+/// What a turn of an async call that is under way may add to a full role, so that it can end.
+const GROWTH_UNDER_WAY: u64 = 4096;
+
+/// A call whose journal has more than this may be what fills its role, and so wait for itself.
+const LARGE_JOURNAL: usize = 64 << 10;
+
+/// What an async call's turn adds to the limits, and takes from them.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Allowance {
+    /// What the journal has from earlier turns, if there were any.
+    pub held: Option<usize>,
+    /// What the turn has yet to write of the call's own records.
+    pub unwritten: usize,
+    /// Whether a step has been told that it passes a limit.
+    pub has_passed: bool,
+}
+
+impl Allowance {
+    pub(crate) fn waits_for_room(self) -> bool {
+        self.held.is_none_or(|held| held <= LARGE_JOURNAL)
+    }
+}
+
+impl Context<'_> {
+    pub(crate) fn check_turn(&self) -> Result<(), Stop> {
+        let Allowance { unwritten, has_passed, .. } = self.allowance;
+        let allowed = |limit: usize| limit + usize::from(has_passed) * limit / RESERVE_PART;
+        within("what the turn writes", self.store.bytes() + unwritten, allowed(limits::TURN_BYTES))
+            .map_err(Stop::TooLarge)?;
+        // Only the lower half of an effect's number counts.
+        let posted = (self.ledger.effects_posted - self.before.effects_posted) as u32;
+        if posted as usize > allowed(limits::EFFECTS_PER_TURN as usize) {
+            let what = "messages and effects in one turn";
+            return Err(Stop::TooLarge(too_many(limits::EFFECTS_PER_TURN, what)));
+        }
+        Ok(())
+    }
+
+    /// `start` is the ledger as it was before the work that is judged.
+    pub(crate) fn check_room(&self, start: &Ledger) -> Result<(), Stop> {
+        // Nothing would try these again, and a role that can't migrate can't shrink either.
+        if matches!(self.cause, Cause::Start | Cause::Migration) {
+            return Ok(());
+        }
+        if self.ledger.timers > limits::TIMERS.max(start.timers).max(self.before.timers) {
+            return Err(Stop::Full(too_many(limits::TIMERS, "timers in one role")));
+        }
+        let least = if self.allowance.held.is_some() { GROWTH_UNDER_WAY } else { 0 };
+        let outgrows = |room: u64| {
+            self.store.bytes() as u64 > room.max(least) && self.store.growth() > room.max(least)
+        };
+        if outgrows(limits::STATE_BYTES.saturating_sub(self.env.state_bytes)) {
+            return Err(Stop::Full(too_many(limits::STATE_BYTES, "bytes of state in one role")));
+        }
+        // A peer refuses calls and messages itself, and names the holder that is short.
+        if !self.machine.has_memory && self.cause == Cause::Itself && outgrows(0) {
+            let why = "the role can't grow, since roles have used up a holder's memory budget";
+            return Err(Stop::Full(Error::TooLarge(why.into())));
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn too_many(limit: u64, what: &str) -> Error {
+    Error::TooLarge(format!("the limit is {limit} {what}"))
+}

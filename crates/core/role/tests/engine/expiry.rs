@@ -1,0 +1,145 @@
+//! What a role remembers of calls goes when it is old, and no clock or stamp changes an answer.
+
+use crate::world::{World, id};
+use selvedge_role::{Control, Error, Input, Registry, Result, Tuning, is_idle, role};
+use selvedge_types::Bytes;
+use selvedge_types::request::{CallId, Refusal};
+use serde::{Deserialize, Serialize};
+
+const HOUR: u64 = 3_600_000;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Press {
+    runs: u64,
+}
+
+#[role(kind = "press", crate = selvedge_role)]
+impl Press {
+    pub fn print(&mut self, bytes: usize) -> String {
+        self.runs += 1;
+        "x".repeat(bytes)
+    }
+
+    pub fn runs(&self) -> u64 {
+        self.runs
+    }
+}
+
+fn world(tuning: Tuning) -> World {
+    World::new(Registry::default().with_role::<Press>().with_tuning(tuning))
+}
+
+fn print(world: &mut World, key: u32, bytes: usize) -> Result<Bytes> {
+    let key = CallId::Key(key.to_string().into());
+    world.send(&key, Press::at("a").print(bytes)).unwrap().unwrap().1
+}
+
+/// Gives the state's size, and has the role take it for its own.
+fn weigh(world: &mut World) -> u64 {
+    let owned = world.roles.get_mut(&id("press/a")).unwrap();
+    owned.ballast = owned.state.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum();
+    owned.ballast
+}
+
+#[test]
+fn no_wrong_clock_expires_a_key() {
+    let day = 25 * HOUR as i64;
+    for (first, later) in [(-day, 0), (0, day)] {
+        let mut world = world(Tuning { keys_kept: 3, ..Tuning::default() });
+        (world.now, world.clock_error) = (1000 * HOUR, first);
+        print(&mut world, 0, 1).unwrap();
+        world.clock_error = later;
+        (1..8).for_each(|key| drop(print(&mut world, key, 1)));
+        world.fail_over(&id("press/a"));
+        world.run(HOUR);
+        print(&mut world, 0, 1).unwrap();
+        assert_eq!(world.call(Press::at("a").runs()), Ok(8));
+    }
+}
+
+#[test]
+fn keys_expire_without_calls_through_failovers_and_a_clock_that_was_ahead() {
+    let mut world = world(Tuning { keys_kept: 3, ..Tuning::default() });
+    world.clock_error = 1000 * HOUR as i64;
+    print(&mut world, 0, 1).unwrap();
+    world.clock_error = 0;
+    (1..300).for_each(|key| drop(print(&mut world, key, 1)));
+    for hours in 1..=25 {
+        world.run(HOUR);
+        world.fail_over(&id("press/a"));
+        assert!(hours > 23 || world.roles[&id("press/a")].state.len() > 600);
+    }
+    let state = &world.roles[&id("press/a")].state;
+    assert_eq!((state.len(), is_idle(state)), (8, true), "a ledger, the value and three keys");
+}
+
+#[test]
+fn large_replies_go_after_a_day_or_a_deletion_and_no_call_runs_again() {
+    for is_deleted in [false, true] {
+        let mut world = world(Tuning::default());
+        for key in 0..300 {
+            print(&mut world, key, 10_000).unwrap();
+            weigh(&mut world);
+        }
+        world.run(23 * HOUR);
+        assert!(print(&mut world, 0, 10_000).is_ok());
+        if is_deleted {
+            let (call, method) = (world.fresh_id(), Control::Delete.method());
+            world.turn(&id("press/a"), Input::Call { id: &call, method, args: &Bytes::new() });
+        }
+        world.run(if is_deleted { 0 } else { 2 * HOUR });
+        assert!(weigh(&mut world) < 100_000);
+        assert!(matches!(print(&mut world, 299, 10_000), Err(Error::TooLarge(_))));
+        assert_eq!(world.call(Press::at("a").runs()), Ok(if is_deleted { 0 } else { 300 }));
+        world.run(HOUR);
+        assert!(is_idle(&world.roles[&id("press/a")].state));
+    }
+}
+
+#[test]
+fn the_last_calls_of_a_role_are_forgotten_too() {
+    let mut world = world(Tuning::default());
+    (0..300).for_each(|_| drop(world.call(Press::at("a").print(10_000))));
+    world.run(180_000);
+    assert!(weigh(&mut world) < 1000 && is_idle(&world.roles[&id("press/a")].state));
+}
+
+/// Sends a call as a router does, with a later stamp if the role asks for one.
+fn is_taken(world: &mut World, method: &str) -> bool {
+    let mut stamp = world.now;
+    (0..2).any(|_| {
+        let call = CallId::Session { stamp, session: world.rng.u64(), seq: 0 };
+        let input = Input::Call { id: &call, method, args: &r#"{"bytes":1}"#.into() };
+        let reply = world.turn(&id("press/a"), input).reply.unwrap();
+        if let Err(Refusal::TooOld { forgotten }) = reply {
+            stamp = forgotten.saturating_add(5000);
+        }
+        reply.is_ok()
+    })
+}
+
+#[test]
+fn no_stamp_locks_others_out() {
+    for stamp in (30..64).map(|bit| u64::MAX >> (63 - bit)) {
+        let mut world = world(Tuning { session_bytes: 64 << 10, ..Tuning::default() });
+        for seq in 0..20 {
+            world.send(&CallId::Session { stamp, session: 0, seq }, Press::at("a").print(20_000));
+        }
+        assert!(is_taken(&mut world, "print") && is_taken(&mut world, "$suspend"), "{stamp}");
+    }
+}
+
+#[test]
+fn a_role_that_has_forgotten_up_to_the_last_stamp_takes_calls_again() {
+    let mut world = world(Tuning::default());
+    let early = world.fresh_id();
+    world.fail_over(&id("press/a"));
+    let ledger = postcard::to_allocvec(&(1u8, 1u32, Some(u64::MAX), [0u64; 6])).unwrap();
+    let state = &mut world.roles.get_mut(&id("press/a")).unwrap().state;
+    state.insert(b"z"[..].into(), ledger.into());
+    state.insert([&b"a"[..], &[u8::MAX; 24]].concat().into(), Bytes::from(vec![0; 100_000]));
+    assert!(is_taken(&mut world, "print"));
+    assert!(matches!(world.send(&early, Press::at("a").print(1)), Some(Err(_))));
+    world.run(180_000);
+    assert!(weigh(&mut world) < 1000 && is_taken(&mut world, "$suspend"));
+}

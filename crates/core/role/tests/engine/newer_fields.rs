@@ -1,0 +1,151 @@
+//! An old build must keep a newer build's fields with their record, or refuse the turn.
+
+use crate::world::World;
+use selvedge_role::{Context, Flow, Map, Registry, Result, reject, role};
+use selvedge_types::Duration;
+use serde::{Deserialize, Serialize};
+
+macro_rules! build {
+    ($module:ident $(, $paid:ident)?) => {
+        #[allow(clippy::needless_update, clippy::unit_arg, dead_code)]
+        mod $module {
+            use super::*;
+
+            #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+            pub struct Booking {
+                pub guest: String,
+                $(#[serde(default)] pub $paid: u64,)?
+            }
+
+            const ROOMS: Map<u64, Booking> = Map::new("rooms");
+
+            #[derive(Default, Serialize, Deserialize)]
+            pub struct Hotel;
+
+            #[role(kind = "hotel", crate = selvedge_role)]
+            impl Hotel {
+                pub fn put(&mut self, cx: &mut Context, room: u64, booking: Booking) {
+                    ROOMS.insert(cx, &room, &booking);
+                }
+
+                pub fn get(&self, cx: &Context, room: u64) -> Result<Option<Booking>> {
+                    ROOMS.get(cx, &room)
+                }
+
+                /// A new record takes the place of the old one.
+                pub fn book(&mut self, cx: &mut Context, room: u64, guest: String) {
+                    ROOMS.insert(cx, &room, &Booking { guest, ..Booking::default() });
+                }
+
+                /// The same, with the old record removed first.
+                pub fn evict_and_book(&mut self, cx: &mut Context, room: u64, guest: String) {
+                    ROOMS.remove(cx, &room);
+                    self.book(cx, room, guest);
+                }
+
+                pub fn shift(&mut self, cx: &mut Context, from: u64, to: u64) -> Result {
+                    let booking = ROOMS.get(cx, &from)?.ok_or(reject("empty"))?;
+                    ROOMS.remove(cx, &from);
+                    Ok(ROOMS.insert(cx, &to, &booking))
+                }
+
+                /// The same move, with the removal last.
+                pub async fn copy_and_leave(cx: Flow<'_, Self>, from: u64, to: u64) -> Result {
+                    let booking =
+                        cx.step("look", |_, cx| ROOMS.get(cx, &from)?.ok_or(reject("empty")))?;
+                    cx.sleep(Duration::from_secs(1)).await?;
+                    cx.step("arrive", |_, cx| Ok(ROOMS.insert(cx, &to, &booking)))?;
+                    cx.step("leave", |_, cx| ROOMS.remove(cx, &from).then_some(()).ok_or(reject("empty")))
+                }
+
+                pub fn shift_by_message(&mut self, cx: &mut Context, from: u64, to: u64) -> Result {
+                    let booking = ROOMS.get(cx, &from)?.ok_or(reject("empty"))?;
+                    cx.send(Hotel::at(cx.name()).put(to, booking));
+                    ROOMS.remove(cx, &from).then_some(()).ok_or(reject("empty"))
+                }
+
+                /// The same move, in two turns.
+                pub async fn shift_slowly(cx: Flow<'_, Self>, from: u64, to: u64) -> Result {
+                    let booking = cx.step("leave", |_, cx| {
+                        let booking = ROOMS.get(cx, &from)?.ok_or(reject("empty"))?;
+                        ROOMS.remove(cx, &from);
+                        Ok(booking)
+                    })?;
+                    cx.sleep(Duration::from_secs(1)).await?;
+                    cx.step("arrive", |_, cx| Ok(ROOMS.insert(cx, &to, &booking)))
+                }
+            }
+
+            pub fn registry() -> Registry {
+                Registry::default().with_role::<Hotel>()
+            }
+        }
+    };
+}
+
+build!(old);
+build!(new, paid);
+use new::{Booking, Hotel};
+
+/// Ann has paid for room 1. Gives rooms 1 and 2 as the new build reads them after an old owner.
+fn after_an_old_owner(call: selvedge_role::Call<()>) -> (Result, [Option<(String, u64)>; 2]) {
+    let mut world = World::new(new::registry());
+    world.call(Hotel::at("a").put(1, Booking { guest: "ann".into(), paid: 500 })).unwrap();
+    world.deploy(old::registry());
+    let result = world.call(call);
+    world.run(0);
+    world.deploy(new::registry());
+    assert_eq!(world.warnings, [""; 0]);
+    let read = |room| world.call(Hotel::at("a").get(room)).unwrap().map(|it| (it.guest, it.paid));
+    (result, [1, 2].map(read))
+}
+
+fn assert_done_or_refused(call: selvedge_role::Call<()>, done: [Option<(&str, u64)>; 2]) {
+    let (result, rooms) = after_an_old_owner(call);
+    let expected = if result.is_ok() { done } else { [Some(("ann", 500)), None] };
+    assert_eq!(rooms, expected.map(|it| it.map(|it| (it.0.into(), it.1))), "{result:?}");
+}
+
+#[test]
+fn a_record_that_moves_in_one_turn_keeps_its_fields() {
+    assert_done_or_refused(Hotel::at("a").shift(1, 2), [None, Some(("ann", 500))]);
+}
+
+#[test]
+fn a_record_that_moves_in_two_turns_keeps_its_fields() {
+    assert_done_or_refused(Hotel::at("a").shift_slowly(1, 2), [None, Some(("ann", 500))]);
+}
+
+#[test]
+fn a_new_record_has_no_field_of_the_one_that_it_overwrites() {
+    assert_done_or_refused(Hotel::at("a").book(1, "bob".into()), [Some(("bob", 0)), None]);
+}
+
+#[test]
+fn a_new_record_has_no_field_of_one_that_was_removed() {
+    let call = Hotel::at("a").evict_and_book(1, "bob".into());
+    assert_done_or_refused(call, [Some(("bob", 0)), None]);
+}
+
+#[test]
+fn a_record_that_is_copied_and_removed_later_keeps_its_fields() {
+    assert_done_or_refused(Hotel::at("a").copy_and_leave(1, 2), [None, Some(("ann", 500))]);
+}
+
+#[test]
+fn a_record_that_moves_by_message_keeps_its_fields() {
+    assert_done_or_refused(Hotel::at("a").shift_by_message(1, 2), [None, Some(("ann", 500))]);
+}
+
+#[test]
+fn a_record_that_the_new_build_took_out_waits_for_it_to_put_it_back() {
+    let (mut world, hotel) = (World::new(new::registry()), Hotel::at("a"));
+    world.call(hotel.put(1, Booking { guest: "ann".into(), paid: 500 })).unwrap();
+    let call = world.fresh_id();
+    world.send(&call, hotel.shift_slowly(1, 2));
+    for build in [old::registry(), new::registry()] {
+        world.deploy(build);
+        world.run(300_000);
+    }
+    assert_eq!(world.call(hotel.get(2)), Ok(Some(Booking { guest: "ann".into(), paid: 500 })));
+}
