@@ -313,3 +313,29 @@ fn a_body_that_could_not_be_read_does_not_come_back_after_its_slot_is_dropped() 
     rig.wait(10 * MINUTE);
     assert_eq!(rig.store.stats().chunks, 0);
 }
+
+#[test]
+fn no_pin_comes_to_rest_on_a_record_that_only_an_index_has() {
+    let mut rig = Rig::new(1, Tuning { segment_names: 2, ..Tuning::default() });
+    (rig.dropped.last, rig.dropped.live) = (PinId(2), [1, 2].map(PinId).into());
+    for (number, pin) in [(1, 1), (2, 1), (1, 2), (2, 2), (3, 1)] {
+        store(&mut rig, number, pin);
+    }
+    // The pins are recorded once more, in a batch that stays in the page cache.
+    let again = [1, 2].map(|number| (chunk(number).0, PinId(2).into()));
+    rig.bench.disk.failing_syncs = 1;
+    rig.store.want(&mut rig.bench.cx(), again.into(), 0).unwrap();
+    rig.step();
+    rig.bench.out.disk.clear();
+    for _ in 0..2 {
+        rig.reopen();
+        rig.wait(MINUTE);
+    }
+    rig.bench.crash();
+    let names = rig.bench.disk.files().map(|(name, _)| name.clone());
+    for index in names.filter(|name| name.ends_with(".idx")).collect::<Vec<_>>() {
+        rig.bench.disk.remove(&index);
+    }
+    rig.reopen();
+    assert!([1, 2].iter().all(|&number| rig.store.covers(&chunk(number).0, &PinId(2).into())));
+}

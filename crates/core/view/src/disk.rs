@@ -3,7 +3,7 @@
 use crate::shares::{CAP_PERCENT_BY_SIZE, Shares};
 use crate::{Member, View};
 use alloc::vec::Vec;
-use selvedge_types::PeerId;
+use selvedge_types::{PeerId, SlotId};
 use serde::{Deserialize, Serialize};
 
 /// Moves fill a disk up to this many tenths, which leaves the rest for new writes.
@@ -99,7 +99,15 @@ impl View {
         for (peer, member) in self.members().filter(|(_, member)| member.is_up()) {
             let held = self.slots_of(peer).len() as u64;
             if member.has_reached_size() {
-                needed += held;
+                // A slot that is on its way out counts for the peer that takes it.
+                let is_leaving = |&slot: &SlotId| {
+                    self.row(slot).and_then(|row| row.next()).is_some_and(|it| !it.contains(&peer))
+                };
+                let leaving = match self.unusual_slots().len() {
+                    0 => 0,
+                    _ => self.slots_of(peer).filter(is_leaving).count(),
+                };
+                needed += held - leaving as u64;
             } else if member.can_write() && member.takes_slots() {
                 // A weight says nothing of a disk. One with no size has room until it says otherwise.
                 let capacity = member.disk.size.unwrap_or(u64::MAX);
@@ -108,6 +116,14 @@ impl View {
             }
         }
         needed > spare
+    }
+
+    /// Whether some peer besides `holders` could take one more slot.
+    pub fn has_room_beside(&self, holders: &[PeerId]) -> bool {
+        self.takers().any(|(peer, member)| {
+            let slots = self.slots_of(peer).len() as u64 + 1;
+            !holders.contains(&peer) && member.can_write() && member.disk.fits(slots)
+        })
     }
 }
 

@@ -17,6 +17,8 @@ const FAR_COPIES: u64 = 2;
 
 const FULL: &str = "the fabric is full: the peers that would hold this chunk have no room. \
                     Drop a pin, or add peers";
+const MOVING: &str = "the peers that would hold this chunk are full, and have yet to hand it over \
+                      to others that have room";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Plan {
@@ -159,13 +161,15 @@ impl Put {
             }
             return None;
         }
+        let is_passing = !run.view.is_full() && run.view.has_room_beside(&config.holders);
+        let cause = if is_passing { MOVING } else { FULL };
         if run.contacts.nothing_can_have_run() {
             run.cx.mark("router-fabric-full");
             let retry_after = Duration::from_secs(10);
-            return Some(Err(Failure::Refused { cause: FULL.into(), retry_after }));
+            return Some(Err(Failure::Refused { cause: cause.into(), retry_after }));
         }
         let is_open = config.up.iter().any(|&peer| run.is_awaited(peer));
-        (!is_open).then(|| Err(Failure::Unknown(FULL.into())))
+        (!is_open).then(|| Err(Failure::Unknown(cause.into())))
     }
 
     fn choose(&mut self, run: &mut Run, config: &SlotConfig) {

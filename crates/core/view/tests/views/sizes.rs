@@ -132,6 +132,19 @@ fn a_peer_at_its_size_goes_out_only_if_the_others_have_room_and_returns_after_a_
 }
 
 #[test]
+fn a_fabric_is_not_full_while_a_full_peers_slots_move_to_others_with_room() {
+    let mut fabric = Fabric::new(4, 4, 400);
+    fabric.tell(0..4, disk(Condition::Sound, None));
+    fabric.run(60);
+    fabric.tell(0..1, disk(Condition::Full, Some(3300)));
+    fabric.slow = (0..4).map(PeerId).collect();
+    fabric.run(20);
+    assert!(fabric.view.unusual_slots().len() > 0 && !fabric.view.is_full());
+    assert!(fabric.view.has_room_beside(&[0, 1, 2].map(PeerId)));
+    assert!(!fabric.view.has_room_beside(&[1, 2, 3].map(PeerId)));
+}
+
+#[test]
 fn one_peer_at_its_size_does_not_fill_a_fabric_whose_other_peers_have_none() {
     let mut fabric = Fabric::new(10, 10, 1000);
     fabric.tell(0..1, disk(Condition::Full, Some(3300)));
