@@ -132,7 +132,15 @@ impl<T> Segments<T> {
                 self.holdings.salvage.insert((name, place));
                 self.upkeep.salvage_by(cx.now + self.tuning.retry * 32);
             }
-            _ if !held => cx.mark("segment-torn-body"),
+            _ if !held => {
+                cx.mark("segment-torn-body");
+                // Its name may have no other record than this one, which can't be relied on.
+                let listing = Place { body: None, ..place };
+                if self.holdings.relies_on(&name, listing) {
+                    self.holdings.salvage.insert((name, listing));
+                    self.upkeep.salvage_by(cx.now);
+                }
+            }
             _ => {}
         }
         if held {

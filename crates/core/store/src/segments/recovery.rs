@@ -199,7 +199,11 @@ impl Recovery {
                     if cx.bug("segment-trusts-page-cache") {
                         scan.proven.append(&mut scan.last);
                     }
-                    let names = scan.last.iter().map(|it| Listed { body: None, ..it.clone() });
+                    // The last batch may not be on the disk, so nothing may come to rest on it
+                    // through the index. That only says whose bytes may be there.
+                    let bare =
+                        |it: &Listed| Listed { name: it.name, body: None, pins: Pins::none() };
+                    let names = scan.last.iter().map(bare);
                     Finalising::Due(scan.proven.iter().cloned().chain(names).collect())
                 }
             },
