@@ -152,6 +152,6 @@ The rules of these three sections were later replaced by [one for patience and o
 - After an orderly stop: The peer is admitted and trusted at once. This works once for each stop. If that process stopped before it had loaded its disk, the next start counts as one after a crash.
 - Only the process that the view lists acts for a peer, and one that finds another in its place exits. A second process under the same name is turned away while the first answers, and takes over once the first is dead or has been silent for 5 s. A peer that computes another placement than the fabric agreed exits, and names both digests.
 - Joiners are admitted only while the members that are alive would stay a majority without them. So a fabric at most doubles in one view, and three peers of which one is dead admit no new name. A sole founder admits one.
-- A peer that restarts without a boot record can't know that its disk is not an old copy, so its vote is doubted until a view admits it. The votes must still be a majority after discarding up to `f` doubted ones, where `f` is a tenth of the roster and at least 1, or the number of voters with blank disks if that is more. So views can't fork unless more than `f` disks were rolled back unseen. The whole roster is always enough.
+- A peer that restarts without a boot record can't know that its disk is not an old copy, so its vote is doubted until a view admits it. [Which votes are enough](one-view-number-decided-twice.md) follows from that.
 - An orderly stop asks for a view that hands the peer's roles over, and waits for it for at most 1.5 s, or 4.5 s among more than 128 peers. If none comes, the peer still stops, and its next start counts as one after a crash. A peer that leaves hands over its slots too, and exits when a member has the view that removes it on disk, or after a minute.
 - Failures and operators' orders are proposed at once. Joins, returns and stops are batched for up to 0.8 s.

@@ -221,3 +221,15 @@ fn two_of_three_are_restored_elsewhere_and_the_third_is_declared_lost() {
     assert!(lab.ask("declare-lost p2-0 --accept-data-loss", elsewhere[0]).is_some());
     lab.serves_at(&elsewhere);
 }
+
+#[test]
+fn an_orderly_restart_beside_a_dead_peer_stops_nothing() {
+    let Some(mut lab) = Lab::enter("", &FIRST) else { return };
+    lab.start_all(&FIRST);
+    lab.serves_at(&FIRST);
+    lab.stop(2, Signal::KILL);
+    lab.serves_at(&FIRST[..2]);
+    lab.stop(1, Signal::TERM);
+    lab.start(1, 7001, FIRST[1], FIRST[0]);
+    lab.serves_at(&FIRST[..2]);
+}

@@ -39,6 +39,7 @@ pub const PLANTED: &[&str] = &[
     "member-minority-decides",
     "member-ignores-accepted",
     "member-trusts-doubted-votes",
+    "member-counts-blank-votes",
     "member-trusts-restart",
     "member-keeps-old-addresses",
 ];

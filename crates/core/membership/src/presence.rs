@@ -35,8 +35,8 @@ pub(crate) struct Presence {
     /// The last word on the disk, which holds however many views there are.
     pub is_stalled: bool,
     pub ending: Ending,
-    /// Set while this process adopts a view of its own deciding, which nobody else knows yet.
-    pub is_deciding: bool,
+    /// Whether it has decided the next view, or voted on it.
+    pub has_helped_decide: bool,
 }
 
 impl Presence {
@@ -53,7 +53,7 @@ impl Presence {
             was_removed: false,
             is_stalled: false,
             ending: Ending::No,
-            is_deciding: false,
+            has_helped_decide: false,
         }
     }
 
@@ -78,14 +78,16 @@ impl Presence {
 
     /// Finds this peer in a new view. An error says why the process must exit.
     pub fn on_view(&mut self, view: &View, notices: &mut VecDeque<Notice>) -> Result<(), String> {
+        let has_helped = core::mem::take(&mut self.has_helped_decide);
         let name = &self.identity.name;
         self.id = self.id.or_else(|| view.find(name));
         let member = self.member(view);
         let is_mine = member.is_some_and(|member| member.incarnation == Some(self.incarnation));
         self.is_listed = is_mine && member.is_some_and(|member| member.is_listed());
         let Some(member) = member else { return Ok(()) };
-        // One that has just decided its own removal must stay to tell the others.
-        if !member.is_listed() && !is_mine && !self.is_deciding {
+        // One that helped to decide its own removal stays until another has that view on disk.
+        let stays = is_mine || has_helped && member.since == view.version();
+        if !member.is_listed() && !stays {
             return Err(self.removal());
         }
         if self.was_admitted && !is_mine {

@@ -2,7 +2,7 @@
 //!
 //! Any call may reach any acceptor late, twice or never, and any vote may be lost. Any member may
 //! restart with its disk intact. One member may also be started from an old copy of its disk,
-//! while its first process goes on voting.
+//! while its first process goes on voting, and one may be wiped. One may have been declared lost.
 
 use selvedge_membership::paxos::{Acceptor, Ballot, Call, Phase, Progress, Proposer, Quorum};
 use selvedge_types::{Bytes, Incarnation, PeerId, TrustLevel};
@@ -16,7 +16,23 @@ struct Decision {
     rounds: Vec<u32>,
     /// The round that the first proposer may give its ballot up for.
     retry: Option<u32>,
-    quorum: Quorum,
+    quorum: Quorum<'static>,
+    /// Whether the first member's disk may be copied, and which member's may be wiped.
+    copies: bool,
+    wipes: Option<usize>,
+    /// Whom an operator has given up, in an order that only the first proposer has heard.
+    named: &'static [PeerId],
+}
+
+impl Decision {
+    fn new(members: usize, rounds: &[u32], quorum: Quorum<'static>) -> Decision {
+        let rounds = rounds.to_vec();
+        Decision { members, rounds, retry: None, quorum, copies: true, wipes: None, named: &[] }
+    }
+
+    fn quorum_of(&self, proposer: usize) -> Quorum<'static> {
+        self.quorum.with_named(if proposer == 0 { self.named } else { &[] })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -49,6 +65,7 @@ enum Step {
     Restart(usize),
     /// Members are alike, so only the first is copied. The copy may start at any later time.
     CopyDisk,
+    Wipe(usize),
 }
 
 impl Model for Decision {
@@ -90,7 +107,9 @@ impl Model for Decision {
             Some(_) => steps.extend((0..world.processes.len()).map(Step::DeliverStray)),
         }
         steps.extend((0..self.members).map(Step::Restart));
-        if world.processes.len() == self.members {
+        let is_blank = |at: usize| world.processes[at].trust_level == TrustLevel::Blank;
+        steps.extend(self.wipes.filter(|&at| !is_blank(at)).map(Step::Wipe));
+        if self.copies && world.processes.len() == self.members {
             steps.push(Step::CopyDisk);
         }
     }
@@ -98,6 +117,13 @@ impl Model for Decision {
     fn next_state(&self, world: &World, step: Step) -> Option<World> {
         let mut next = world.clone();
         match step {
+            // An order that meets a blank disk accepts the loss of what that disk had.
+            Step::Deliver { proposer: 0, process, .. }
+                if !self.named.is_empty()
+                    && world.processes[process].trust_level == TrustLevel::Blank =>
+            {
+                return None;
+            }
             Step::Deliver { proposer, phase, process, vote_arrives } => {
                 let (proposer, process) =
                     (&mut next.proposers[proposer], &mut next.processes[process]);
@@ -109,7 +135,7 @@ impl Model for Decision {
                     proposer.count(call.ballot, phase, &vote);
                 }
             }
-            Step::Advance(id) => match next.proposers[id].progress(self.quorum) {
+            Step::Advance(id) => match next.proposers[id].progress(self.quorum_of(id)) {
                 Progress::Prepared(found) => {
                     let round = next.proposers[id].call().ballot.round;
                     next.proposers[id].offer(found.unwrap_or(vec![id as u8, round as u8].into()));
@@ -119,7 +145,7 @@ impl Model for Decision {
             },
             // Whoever learns the outcome moves on to the next version, and retries nothing.
             Step::Retry(_)
-                if matches!(next.proposers[0].progress(self.quorum), Progress::Chosen(_)) =>
+                if matches!(next.proposers[0].progress(self.quorum_of(0)), Progress::Chosen(_)) =>
             {
                 return None;
             }
@@ -131,7 +157,14 @@ impl Model for Decision {
             Step::DeliverStray(process) => {
                 next.processes[process].acceptor.hear(world.stray.as_ref()?);
             }
-            Step::Restart(process) => next.processes[process].trust_level = TrustLevel::Doubted,
+            Step::Restart(process) => {
+                let trust_level = &mut next.processes[process].trust_level;
+                *trust_level = TrustLevel::Doubted.min(*trust_level);
+            }
+            Step::Wipe(process) => {
+                let process = &mut next.processes[process];
+                (process.acceptor, process.trust_level) = (Acceptor::default(), TrustLevel::Blank);
+            }
             Step::CopyDisk => {
                 let copy =
                     Process { trust_level: TrustLevel::Doubted, ..next.processes[0].clone() };
@@ -152,8 +185,12 @@ impl Model for Decision {
 }
 
 /// Whether two values can be chosen.
-fn forks(members: usize, rounds: &[u32], retry: Option<u32>, quorum: Quorum) -> bool {
-    let model = Decision { members, rounds: rounds.to_vec(), retry, quorum };
+fn forks(members: usize, rounds: &[u32], retry: Option<u32>, quorum: Quorum<'static>) -> bool {
+    can_fork(Decision { retry, ..Decision::new(members, rounds, quorum) })
+}
+
+fn can_fork(model: Decision) -> bool {
+    let Decision { members, rounds, retry, quorum, .. } = model.clone();
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     let checker = model.checker().threads(threads).spawn_dfs().join();
     let forks = checker.discovery("one value").is_some();
@@ -178,6 +215,30 @@ fn a_proposer_may_withdraw_its_own_value() {
 #[test]
 fn without_the_doubted_vote_rule_the_chain_forks() {
     assert!(forks(3, &[0, 1], None, Quorum::without_doubt(3)));
+}
+
+/// One of three may forget, so a wipe takes the place of the copy.
+fn with_wipe(quorum: Quorum<'static>) -> Decision {
+    Decision { copies: false, wipes: Some(0), ..Decision::new(3, &[0, 1], quorum) }
+}
+
+#[test]
+fn a_wiped_voter_never_forks_the_chain() {
+    assert!(!can_fork(with_wipe(Quorum::of(3))));
+}
+
+#[test]
+fn a_lost_member_that_votes_never_forks_the_chain() {
+    for lost in [&[PeerId(0)], &[PeerId(2)]] {
+        assert!(!forks(3, &[0, 1], None, Quorum::of(3).with_lost(lost)));
+        assert!(!can_fork(with_wipe(Quorum::of(3).with_lost(lost))));
+    }
+}
+
+#[test]
+fn a_view_that_a_lost_member_helped_to_decide_outlasts_a_wipe() {
+    let quorum = Quorum::of(3).with_lost(&[PeerId(2)]);
+    assert!(!can_fork(Decision { named: &[PeerId(1)], ..with_wipe(quorum) }));
 }
 
 #[test]

@@ -12,6 +12,7 @@ use bytes::Bytes;
 pub struct Outputs {
     /// Changes to the boot record, which is kept apart from the data folder in memory that ends
     /// with the machine's boot. Each overwrites its start. They come before all other outputs.
+    /// An adapter changes the record in no other way, and keeps it however the process ends.
     pub boot_record: Vec<Bytes>,
     /// Frames to send.
     pub sends: Vec<Outgoing>,

@@ -187,7 +187,6 @@ impl EventLoop {
         for event in out.events.drain(..) {
             match &event {
                 Event::Stopped => {
-                    boot_record.erase();
                     self.ending.get_or_insert(Ok(()));
                 }
                 Event::Fatal(cause) if peer.was_removed() => {

@@ -51,7 +51,8 @@ pub(super) fn compose(
             && *claims.entry(address).or_insert(name) == name
     };
     for dated in pending.for_views().filter(|dated| dated.view <= view.version()) {
-        must_conclude |= matches!(dated.request, ChangeRequest::Conclude(_));
+        must_conclude |= matches!(dated.request, ChangeRequest::Conclude(_))
+            || dated.request.declared_loss().is_some();
         let is_ready = match &dated.request {
             request if !request.claim(view).is_none_or(&mut is_free) => false,
             ChangeRequest::Down { peer, .. } => is_plausible && Some(*peer) != *me,

@@ -14,6 +14,7 @@ use selvedge_view::{Followed, Planner, View};
 impl Membership {
     pub(super) fn on_recovered(&mut self, cx: &mut Cx, recovered: Recovered) {
         self.begin_greeting(cx);
+        self.clocks = recovered.clocks;
         let Some(view) = recovered.view else {
             if self.presence.identity.seeds.is_empty() {
                 let cause = "the data folder holds no view, and there is no seed to get one from";
@@ -79,12 +80,13 @@ impl Membership {
         self.help_until = Time(0);
         self.proposer_client.on_view();
         self.duplicate_checks.tidy(cx.now, &self.tuning);
+        self.clocks.on_view(cx.now, &view);
         if me.is_none() || view.proposer() != me {
-            self.planner = None;
+            (self.planner, self.plan_after) = (None, None);
         } else {
             let planner = self.planner.get_or_insert_with(|| {
                 self.pending.refresh_all();
-                Planner::new(self.tuning.view)
+                Planner::new(self.tuning.view).with_clocks(self.clocks.clone())
             });
             planner.on_view(cx.now, &view);
         }

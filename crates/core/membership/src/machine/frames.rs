@@ -196,6 +196,11 @@ impl Membership {
         };
         let remembers = self.presence.is_listed || self.is_resumed();
         assert!(remembers || trust_level < TrustLevel::Trusted, "a restart is in doubt");
+        let trust_level = match trust_level {
+            TrustLevel::Blank if cx.bug("member-counts-blank-votes") => TrustLevel::Trusted,
+            trust_level => trust_level,
+        };
+        self.presence.has_helped_decide = true;
         self.voter.hear(cx, &mut self.view_log, paxos_call, id, trust_level);
     }
 

@@ -2,6 +2,7 @@
 
 mod adoption;
 mod frames;
+mod grace;
 mod greeting;
 mod moving;
 mod proposing;
@@ -13,7 +14,9 @@ use crate::addresses::Addresses;
 use crate::lead::Lead;
 use crate::paxos::PeerSet;
 use crate::presence::Presence;
-use crate::requests::{ChangeRequest, DuplicateChecks, Origin, PendingRequests, ProposerClient};
+use crate::requests::{
+    ChangeRequest, DatedRequest, DuplicateChecks, Origin, PendingRequests, ProposerClient,
+};
 use crate::tree::{Delegate, Fanout};
 use crate::view_log::{Bookmark, ViewLog};
 use crate::voter::{PaxosCall, Voter};
@@ -23,8 +26,9 @@ use greeting::Greetings;
 use selvedge_detector::Detector;
 use selvedge_types::disk::{DiskDone, DiskError};
 use selvedge_types::net::{Ack, Endpoint, LinkEvent, Sender, SocketAddr};
-use selvedge_types::{Cx, Duration, Event, Incarnation, PeerId, Time, ViewVersion};
-use selvedge_view::{Follower, MemberRequest, Planner, View, Views};
+use selvedge_types::operation::Order;
+use selvedge_types::{Cx, Duration, Event, Incarnation, PeerId, Time, TrustLevel, ViewVersion};
+use selvedge_view::{Clocks, Follower, MemberRequest, Planner, View, Views};
 
 /// One peer's part in keeping the chain of views.
 pub struct Membership {
@@ -53,6 +57,11 @@ pub struct Membership {
     lead: Lead,
     /// Kept while the view names this process as its proposer.
     planner: Option<Planner>,
+    /// Since which version the planner has been due, while it waits for decisions to spread.
+    plan_after: Option<ViewVersion>,
+    clocks: Clocks,
+    save_clocks_at: Option<Time>,
+    booted_at: Time,
     /// Decisions of this peer that some groups have not acknowledged.
     spreads: Vec<Fanout>,
     /// The delegates that have answered this peer since its last decision but one.
@@ -110,6 +119,10 @@ impl Membership {
             duplicate_checks: DuplicateChecks::default(),
             lead: Lead::default(),
             planner: None,
+            plan_after: None,
+            clocks: Clocks::default(),
+            save_clocks_at: None,
+            booted_at: cx.now,
             spreads: Vec::new(),
             proven: PeerSet::default(),
             help_until: Time(0),
@@ -256,6 +269,17 @@ impl Membership {
         }
     }
 
+    /// Asks for a caller's order, for as long as a caller waits.
+    pub fn take_order(&mut self, cx: &mut Cx, order: Order) {
+        let Some((view, peer)) = self.view.as_ref().zip(self.presence.id) else { return };
+        let (incarnation, member_request) =
+            (self.presence.incarnation, MemberRequest::Order(order));
+        let request = ChangeRequest::Member { peer, incarnation, member_request };
+        let dated = DatedRequest { view: view.version(), request };
+        self.pending.add_for_caller(cx.now, view, dated, &self.tuning);
+        self.work_at = Time(0);
+    }
+
     /// Notes the envelope of any frame.
     #[inline]
     pub fn heard(&mut self, cx: &mut Cx, from: Endpoint, sender: Sender) {
@@ -363,7 +387,10 @@ impl Membership {
         let own = since.and(self.view.as_ref()).zip(votes);
         let told = self.proposer_client.missing.iter().copied().filter(move |_| own.is_none());
         let missing = own.into_iter().flat_map(|(view, votes)| {
-            view.members().map(|(peer, _)| peer).filter(|&peer| !votes.has(peer))
+            // If all have voted, the view waits for the disks that those who are blank once had.
+            let awaited = (votes.count() >= view.roster_len()).then_some(TrustLevel::Blank);
+            let members = view.members().map(|(peer, _)| peer);
+            members.filter(move |&peer| votes.trust_level_of(peer) == awaited)
         });
         missing.chain(told)
     }

@@ -129,11 +129,17 @@ impl Membership {
             planner.on_put_off(cx.now);
         }
         let is_bidding = self.lead.fanout.is_some() || !self.lead.planned.is_empty();
-        // A group that has yet to take the last view would only fall further behind.
-        if is_bidding || !self.spreads.is_empty() || self.presence.ending != Ending::No {
+        if is_bidding || self.presence.ending != Ending::No {
             return Time::NEVER;
         }
         if planner.deadline() <= cx.now {
+            // A group that has yet to take the last view would only fall further behind. Views that
+            // follow are not waited for, since there may be no end to them.
+            let last = *self.plan_after.get_or_insert(view.version());
+            if self.spreads.iter().any(|it| matches!(it.news, News::Decided(of) if of <= last)) {
+                return Time::NEVER;
+            }
+            self.plan_after = None;
             self.lead.planned = planner.plan(cx, view);
         }
         planner.deadline()
@@ -152,9 +158,8 @@ impl Membership {
                 )
             })
             .collect();
-        self.presence.is_deciding = true;
+        self.presence.has_helped_decide = true;
         self.learn(cx, change.clone());
-        self.presence.is_deciding = false;
         let Some(view) = self.view.clone().filter(|view| view.version() > base.version()) else {
             return;
         };

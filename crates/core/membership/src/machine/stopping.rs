@@ -33,6 +33,9 @@ impl Membership {
     pub fn close(&mut self, cx: &mut Cx) {
         if !self.presence.is_closing() {
             if self.view_log.is_open() && !self.is_halted {
+                if self.clocks.are_running() {
+                    self.save_clocks(cx);
+                }
                 self.view_log.close(self.me().map(|_| self.presence.token));
             }
             self.presence.ending = Ending::Closing(cx.now + self.tuning.stop_timeout);

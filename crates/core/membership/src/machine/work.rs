@@ -98,7 +98,7 @@ impl Membership {
             );
             due = due.min(self.press_decisions(cx)).min(self.propose(cx, &view));
             due = due.min(self.delegate.deadline()).min(self.pending.sweep_at);
-            due = due.min(self.proposer_client.deadline());
+            due = due.min(self.proposer_client.deadline()).min(self.keep_clocks(cx, &view));
         }
         due = due.min(self.wind_down(cx));
         // A new view is more work. Anything else that is due at once can wait for a tick.

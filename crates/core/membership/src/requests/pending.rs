@@ -4,14 +4,18 @@ use super::stalls::{Stall, Stalls};
 use super::{ChangeRequest, DatedRequest};
 use crate::Tuning;
 use crate::wire::encode;
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
 use alloc::vec::Vec;
-use selvedge_types::operation::Order;
 use selvedge_types::{Bytes, Duration, PeerId, Scale, SlotId, SmolStr, Time, ViewVersion};
-use selvedge_view::{MemberRequest, View};
+use selvedge_view::{Member, MemberRequest, View};
 
 /// Others' requests are dropped past this many. Those who made them repeat them.
 const CAPACITY: usize = 1 << 18;
+
+/// A caller's order is pressed for as long as a caller waits, and only the newest are. One who still
+/// waits asks again.
+const ORDER_LIFE: Duration = Duration::from_secs(10);
+const MOST_ORDERS: usize = 1024;
 
 /// Requests for the planner are many and patient, so they are repeated this much less often.
 pub(super) const PLANNER_SLOWDOWN: u32 = 4;
@@ -80,6 +84,8 @@ struct Entry {
     dated: DatedRequest,
     /// Never, for the peer's own.
     expires: Time,
+    /// When it is withdrawn, if this process makes it only for a caller.
+    until: Time,
     /// When it first came, and when it was last repeated.
     since: Time,
     heard: Time,
@@ -105,12 +111,16 @@ pub(crate) struct PendingRequests {
     pub scale: Scale,
     /// An order that is dated before this may have been carried out and reversed since.
     orders_from: ViewVersion,
+    /// A loss that is dated before this may speak of a disk that has failed or recovered since.
+    losses_from: ViewVersion,
+    /// Callers' orders, with their `until`, oldest first.
+    callers: VecDeque<(Time, Key)>,
     stalls: Stalls,
 }
 
 impl PendingRequests {
     pub fn new(scale: Scale) -> PendingRequests {
-        let (entries, fresh, orders_from, stalls) = Default::default();
+        let (entries, fresh, orders_from, losses_from, callers, stalls) = Default::default();
         PendingRequests {
             entries,
             fresh,
@@ -118,6 +128,8 @@ impl PendingRequests {
             sweep_at: Time::NEVER,
             scale,
             orders_from,
+            losses_from,
+            callers,
             stalls,
         }
     }
@@ -137,7 +149,9 @@ impl PendingRequests {
         if !dated.is_open(view) || (origin == Origin::Passing && self.entries.len() >= CAPACITY) {
             return;
         }
-        if dated.request.is_order() && dated.view < self.orders_from {
+        if dated.request.is_order() && dated.view < self.orders_from
+            || dated.request.declared_loss().is_some() && dated.view < self.losses_from
+        {
             return;
         }
         let key = Key::of(&dated.request);
@@ -167,7 +181,36 @@ impl PendingRequests {
         }
         self.sweep_at = self.sweep_at.min(expires);
         let is_return = dated.request.is_return(view);
-        self.entries.insert(key, Entry { dated, expires, since, heard: now, is_return });
+        let until = Time::NEVER;
+        self.entries.insert(key, Entry { dated, expires, until, since, heard: now, is_return });
+    }
+
+    /// Adds an order that this process makes for a caller. A loss outlasts its caller, since stuck
+    /// views may need several, and ends with the absence that it was declared for.
+    pub fn add_for_caller(&mut self, now: Time, view: &View, dated: DatedRequest, tuning: &Tuning) {
+        let (key, until) = (Key::of(&dated.request), now + ORDER_LIFE);
+        let is_own = |held: &Entry| held.expires.min(held.until) == Time::NEVER;
+        let stays =
+            dated.request.declared_loss().is_some() || self.entries.get(&key).is_some_and(is_own);
+        self.add(now, view, dated, Origin::Own, tuning);
+        if let Some(entry) = self.entries.get_mut(&key).filter(|_| !stays) {
+            entry.until = until;
+            self.callers.push_back((until, key));
+            self.sweep_at = self.sweep_at.min(until);
+            self.withdraw_orders(now);
+        }
+    }
+
+    fn withdraw_orders(&mut self, now: Time) {
+        loop {
+            let is_full = self.callers.len() > MOST_ORDERS;
+            let oldest = self.callers.pop_front_if(|(until, _)| is_full || *until <= now);
+            let Some((until, key)) = oldest else { return };
+            if self.entries.get(&key).is_some_and(|entry| entry.until == until) {
+                self.entries.remove(&key);
+                self.fresh.remove(&key);
+            }
+        }
     }
 
     /// Has the proposer look at the requests again.
@@ -198,6 +241,20 @@ impl PendingRequests {
         let version = view.version();
         let is_old_order = |dated: &DatedRequest| dated.request.is_order() && dated.view < version;
         self.drop_if(|dated| !dated.is_open(view) || before.is_none() && is_old_order(dated));
+        // An order gives up what a member had then, and it may have stored more since.
+        let has_changed = |peer: PeerId| {
+            let reach = |view: &View| view.member(peer).map(Member::is_out_of_reach);
+            before.is_none_or(|before| reach(before) != reach(view))
+        };
+        self.drop_if(|dated| {
+            let named = dated.request.declared_loss().and_then(|name| view.find(name));
+            is_old_order(dated) && named.is_some_and(has_changed)
+        });
+        let is_same_process = |peer| view.member(peer).is_some_and(|it| it.since < version);
+        let changed = view.changed_members().unwrap_or_default();
+        if changed.iter().any(|&peer| is_same_process(peer) && has_changed(peer)) {
+            self.losses_from = version;
+        }
         // No view has met the orders that are left, so they are as good as new.
         let old = self.entries.values_mut().filter(|it| is_old_order(&it.dated));
         old.for_each(|entry| entry.dated.view = version);
@@ -218,8 +275,9 @@ impl PendingRequests {
     /// Forgets the requests that nobody has repeated.
     pub fn sweep(&mut self, now: Time) {
         if self.sweep_at <= now {
+            self.withdraw_orders(now);
             self.retain(|entry| entry.expires > now);
-            let next = self.entries.values().map(|entry| entry.expires).min();
+            let next = self.entries.values().map(|entry| entry.expires.min(entry.until)).min();
             self.sweep_at = next.unwrap_or(Time::NEVER).max(now + Duration::from_millis(200));
         }
     }
@@ -289,13 +347,7 @@ impl PendingRequests {
     /// The peers that an operator has given up on, where no view says so yet.
     pub fn declared_losses(&self) -> impl Iterator<Item = &SmolStr> {
         let orders = self.entries.range(Key::Order(Bytes::new())..Key::FirstAdmit("".into()));
-        orders.filter_map(|(_, entry)| match &entry.dated.request {
-            ChangeRequest::Member {
-                member_request: MemberRequest::Order(Order::DeclareLost(name)),
-                ..
-            } => Some(name),
-            _ => None,
-        })
+        orders.filter_map(|(_, entry)| entry.dated.request.declared_loss())
     }
 
     pub fn has_fresh(&self) -> bool {

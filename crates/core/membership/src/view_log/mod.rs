@@ -12,7 +12,7 @@ use record::{PREFIX, Record};
 use selvedge_store::{Journal, JournalEnd, JournalNotice, Lsn};
 use selvedge_types::disk::Area;
 use selvedge_types::{Bytes, Cx, FabricId, Hash, Incarnation, SmolStr, TrustLevel, ViewVersion};
-use selvedge_view::{Member, View, Views};
+use selvedge_view::{ApplyError, Clocks, Member, View, Views};
 use serde::{Deserialize, Serialize};
 
 /// A process that fails this often without being admitted finds its disk taken for an old one.
@@ -33,6 +33,9 @@ pub struct Bookmark {
 pub(crate) struct Recovered {
     pub view: Option<Arc<View>>,
     pub vote: Option<(ViewVersion, Acceptor)>,
+    pub clocks: Clocks,
+    /// Why a change that follows the view could not be applied.
+    refusal: Option<String>,
 }
 
 /// The journal, and what it says about the processes that used this folder before.
@@ -57,6 +60,10 @@ pub(crate) struct ViewLog {
     /// Whether the journal lacks views, so that only a checkpoint can continue it.
     has_gap: bool,
     has_view: bool,
+    /// The rules of the last snapshot. Older builds refuse a folder only by these.
+    snapshot_rules: Option<u16>,
+    /// The last record of the clocks.
+    clocks: Option<Bytes>,
     checkpoint_end: Lsn,
     /// The size past which compaction is next considered.
     compact_at: u64,
@@ -80,6 +87,8 @@ impl ViewLog {
             started_at: None,
             has_gap: false,
             has_view: false,
+            snapshot_rules: None,
+            clocks: None,
             checkpoint_end: Lsn(0),
             compact_at: tuning.compact_bytes,
             compact_bytes: tuning.compact_bytes,
@@ -98,7 +107,11 @@ impl ViewLog {
             match notice {
                 JournalNotice::Record(bytes) => self.replay(views, bytes)?,
                 JournalNotice::Opened { empty, damaged, .. } => {
-                    return Ok(Some(self.begin(cx, empty, damaged)));
+                    let refusal = self.recovered.as_mut().and_then(|it| it.refusal.take());
+                    return match refusal.filter(|_| !damaged) {
+                        Some(why) => Err(format!("another release wrote the data folder: {why}")),
+                        None => Ok(Some(self.begin(cx, empty, damaged))),
+                    };
                 }
                 JournalNotice::Durable => {}
             }
@@ -133,6 +146,7 @@ impl ViewLog {
                 None => recovered.vote = Some((version, acceptor.clone())),
             },
             Record::Closed(incarnation, token) => self.closed = Some((incarnation, token)),
+            Record::Clocks(clocks) => (recovered.clocks, self.clocks) = (clocks, Some(bytes)),
         }
         Ok(())
     }
@@ -150,17 +164,26 @@ impl ViewLog {
                 recovered.vote = Some((version, acceptor));
             }
             Some(_) => {
-                // A change that does not apply is fetched again, and reported then if it must be.
-                let base = recovered.view.as_ref();
-                let next = base.and_then(|base| views.apply(base, &*views.change(bytes)?).ok());
-                self.has_gap |= next.is_none();
-                recovered.view = next.or(recovered.view.take());
+                let apply = |base| views.change(bytes).map(|change| views.apply(base, &change));
+                let why = match recovered.view.as_ref().map(apply) {
+                    Some(Some(Ok(next))) => {
+                        recovered.view = Some(next);
+                        return Ok(());
+                    }
+                    // What is missing before this change is fetched again.
+                    None | Some(Some(Err(ApplyError::Version { .. }))) => None,
+                    Some(Some(Err(error))) => Some(format!("{error}")),
+                    Some(None) => Some("it has an edit that this build does not know".into()),
+                };
+                recovered.refusal = recovered.refusal.take().or(why);
+                self.has_gap = true;
             }
             None => {
                 self.compact_at = 2 * bytes.len() as u64 + self.compact_bytes;
                 let view = views
                     .decode(bytes)
                     .map_err(|error| format!("the data folder's view can't be read: {error}"))?;
+                self.snapshot_rules = Some(view.rules());
                 let fabric = recovered.view.insert(view).fabric();
                 self.check_fabric(fabric)?;
             }
@@ -194,7 +217,8 @@ impl ViewLog {
         self.starts.drain(..self.starts.len().saturating_sub(STARTS_KEPT));
         let recovered = self.recovered.take().expect("a folder opens once");
         self.has_view = recovered.view.is_some();
-        if self.is_blank || self.journal.needs_checkpoint() {
+        let has_risen = recovered.view.as_ref().map(|view| view.rules()) > self.snapshot_rules;
+        if self.is_blank || has_risen || self.journal.needs_checkpoint() {
             let vote = recovered.vote.as_ref().map(|(version, acceptor)| (*version, acceptor));
             self.checkpoint(recovered.view.as_deref(), vote);
         } else {
@@ -257,6 +281,8 @@ impl ViewLog {
     /// Records `view`, by its encoded change if it follows the one before.
     pub fn record_view(&mut self, cx: &mut Cx, view: &View, change: Option<Bytes>) {
         self.has_view = true;
+        // An older build would take a change to newer rules for damage, and erase all that follows.
+        self.has_gap |= Some(view.rules()) > self.snapshot_rules;
         let is_listed = |&peer| view.member(peer).is_some_and(Member::is_listed);
         let removes = !view.changed_members().unwrap_or_default().iter().all(is_listed);
         match change {
@@ -273,12 +299,25 @@ impl ViewLog {
             }
             _ => self.has_gap = true,
         }
+        self.compact(cx, view, None);
+    }
+
+    /// Rewrites the journal if it has grown long. `vote` is on the version after `view`.
+    pub fn compact(&mut self, cx: &mut Cx, view: &View, vote: Option<(ViewVersion, &Acceptor)>) {
         if self.journal.bytes() > self.compact_at && self.journal.durable() >= self.checkpoint_end {
             self.compact_at = 2 * view.snapshot().len() as u64 + self.compact_bytes;
             if self.journal.bytes() > self.compact_at && self.has_room() {
                 cx.mark("member-compacted");
-                self.checkpoint(Some(view), None);
+                self.checkpoint(Some(view), vote);
             }
+        }
+    }
+
+    /// Records the clocks, unless the disk is in trouble.
+    pub fn record_clocks(&mut self, cx: &mut Cx, clocks: &Clocks, members: usize) {
+        if self.has_room() && self.journal.failure().is_none() {
+            let record = self.clocks.insert(Record::Clocks(clocks.clone()).encode());
+            self.journal.append_later(cx, record.clone(), members);
         }
     }
 
@@ -313,7 +352,7 @@ impl ViewLog {
 
         let about = [owner].into_iter().chain(starts).chain(closed).map(|record| record.encode());
         self.journal.begin_checkpoint();
-        for record in about.chain(view.map(View::snapshot)) {
+        for record in about.chain(view.map(View::snapshot)).chain(self.clocks.clone()) {
             self.journal.append(record);
         }
         if let Some((version, acceptor)) = vote {
@@ -321,7 +360,7 @@ impl ViewLog {
         }
         self.checkpoint_end = self.journal.last();
         self.journal.end_checkpoint();
-        self.has_gap = false;
+        (self.has_gap, self.snapshot_rules) = (false, view.map(View::rules));
     }
 
     /// Ends the journal, with the token if this process has anything to stand by.

@@ -5,7 +5,7 @@ use crate::wire::encode;
 use alloc::{format, string::String, vec, vec::Vec};
 use selvedge_store::Journal;
 use selvedge_types::{Bytes, FabricId, Incarnation, SmolStr, ViewVersion};
-use selvedge_view::View;
+use selvedge_view::{Clocks, View};
 use serde::{Deserialize, Serialize};
 
 pub(super) const PREFIX: &str = "views";
@@ -30,6 +30,8 @@ pub(super) enum Record {
     /// The value that was accepted follows, if there is one.
     Voted(ViewVersion, Acceptor),
     Closed(Incarnation, Token),
+    /// Written only after a snapshot under rules 3.
+    Clocks(Clocks),
 }
 
 impl Record {

@@ -165,17 +165,22 @@ fn wait_for_operator(direct_roster: usize) {
 #[test]
 fn a_view_that_waits_keeps_naming_the_dead_voter_while_proposers_outbid_each_other() {
     for seed in 0..8 {
-        let mut world = World::running(seed, 4, 1);
+        let mut world = World::running(seed, 5, 1);
         world.tuning = selvedge_membership::Tuning::draw(&mut world.rng);
         world.hosts.iter_mut().for_each(|host| host.disk_delay = ms(30));
-        (0..4).for_each(|host| world.cut_power(host));
-        (1..4).for_each(|host| world.start(host));
+        (0..5).for_each(|host| world.cut_power(host));
+        (2..5).for_each(|host| world.start(host));
         world.run(ms(8000));
         for _ in 0..300 {
             world.run(ms(100));
-            for host in &world.hosts[1..] {
+            for host in &world.hosts[2..] {
                 let waits_for = host.machine.as_ref().unwrap().waiting_for(world.net.now());
-                assert_eq!(waits_for, [PeerId(0)], "seed {seed}, at {:?}", world.net.now());
+                assert_eq!(
+                    waits_for,
+                    [PeerId(0), PeerId(1)],
+                    "seed {seed}, at {:?}",
+                    world.net.now()
+                );
             }
         }
     }

@@ -2,10 +2,13 @@
 
 use crate::world::World;
 use selvedge_membership::{MemberRequest, Membership};
+use selvedge_store::Journal;
 use selvedge_store::testing::Disk;
 use selvedge_testkit::ms;
 use selvedge_types::operation::Order;
-use selvedge_types::{FabricId, TrustLevel};
+use selvedge_types::{Bytes, FabricId, Incarnation, TrustLevel};
+use selvedge_view::{ApplyError, Change, DecodeError, Edit, RULES, Unshared, View, Views};
+use std::sync::Arc;
 
 fn contents(disk: &Disk) -> Vec<(String, Vec<u8>)> {
     disk.files().map(|(name, bytes)| (name.to_string(), bytes.to_vec())).collect()
@@ -140,4 +143,85 @@ fn rival_proposers_agree_although_every_disk_is_slow() {
         restarted.into_iter().for_each(|host| world.start(host));
         world.converge(ms(90_000));
     }
+}
+
+/// A journal of `view`, and of `changes` after it.
+fn folder_of(view: &View, changes: &[Bytes]) -> Disk {
+    let announced =
+        changes.iter().flat_map(|it| [Bytes::from_static(b"member\x01\x02"), it.clone()]);
+    let records = Vec::from_iter([view.snapshot()].into_iter().chain(announced));
+    let ((name, parts), mut disk) = (Journal::file_of("views", &records), Disk::new(0));
+    disk.insert(&name, &parts);
+    disk
+}
+
+/// The change by which a sole member's new build raises the rules.
+fn raise(world: &World, view: &View, rules: u16) -> Bytes {
+    let applicant = Box::new(world.hosts[0].identity.applicant());
+    let predecessor = view.members().next().unwrap().1.incarnation;
+    let (incarnation, trust_level) = (Incarnation(1), TrustLevel::Trusted);
+    let admit = Edit::Admit { applicant, incarnation, predecessor, trust_level, rules };
+    let (change, raised) = view.prepare(vec![admit, Edit::Rules(rules)]);
+    assert_eq!(raised.rules(), rules);
+    change.encode()
+}
+
+#[test]
+fn a_folder_with_a_change_of_a_later_release_is_refused_and_left_alone() {
+    let mut world = World::running(1, 1, 1);
+    let view = world.view(0);
+    world.kill(0);
+    let computed_otherwise = Change { digest: view.digest(), ..view.prepare(vec![]).0 };
+    let unknown_edit = Bytes::from(vec![view.version().0 as u8 + 1, 1, 127]);
+    for change in [raise(&world, &view, RULES + 1), computed_otherwise.encode(), unknown_edit] {
+        world.hosts[0].bench.disk = folder_of(&view, &[change]);
+        assert_refused(&mut world, 0, "another release wrote the data folder");
+    }
+}
+
+/// As the first release, which refuses newer rules only in a snapshot.
+struct FirstRelease;
+
+impl Views for FirstRelease {
+    fn apply(&self, base: &Arc<View>, change: &Change) -> Result<Arc<View>, ApplyError> {
+        let gap = ApplyError::Version { base: base.version(), change: change.version };
+        Unshared.apply(base, change).ok().filter(|view| view.rules() == 1).ok_or(gap)
+    }
+
+    fn decode(&self, snapshot: Bytes) -> Result<Arc<View>, DecodeError> {
+        let view = Unshared.decode(snapshot)?;
+        if view.rules() == 1 { Ok(view) } else { Err(DecodeError::Rules(view.rules())) }
+    }
+}
+
+#[test]
+fn the_first_release_refuses_a_folder_whose_rules_have_risen() {
+    let sample =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../selvedge/tests/fixtures/format-1/stopped");
+    let mut world = World::founded(1, 1, 1);
+    let host = &mut world.hosts[0];
+    (host.identity.fabric, host.identity.name) = (FabricId(7690565394197300205), "a-0".into());
+    host.bench.disk = Disk::new(0);
+    for name in (1..=3).map(|number| format!("views-{number:08}.log")) {
+        host.bench.disk.insert(&name, &[std::fs::read(format!("{sample}/{name}")).unwrap().into()]);
+    }
+    world.start(0);
+    world.until(ms(1000), |world| !world.chain.is_empty());
+    let old = world.view(0);
+    assert_eq!(old.rules(), 1);
+    world.until(ms(10_000), |world| world.view(0).rules() == RULES);
+    let assert_safe = |world: &mut World| {
+        world.run(ms(100));
+        world.with(0, Membership::stop);
+        world.until(ms(5000), |world| world.hosts[0].machine.is_none());
+        world.views = Arc::new(FirstRelease);
+        assert_refused(world, 0, "follows rules");
+        world.views = Arc::new(Unshared);
+    };
+    assert_safe(&mut world);
+
+    // An earlier build recorded the rise as a change, and one start mends that.
+    world.chain.clear();
+    world.restart_from(0, folder_of(&old, &[raise(&world, &old, 2)]));
+    assert_safe(&mut world);
 }

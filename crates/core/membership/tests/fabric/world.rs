@@ -48,6 +48,10 @@ pub struct World {
 impl World {
     /// Founders that have their folders, and have not started.
     pub fn founded(seed: u64, peers: usize, sites: usize) -> World {
+        World::founded_with(seed, peers, sites, Grace::default())
+    }
+
+    pub fn founded_with(seed: u64, peers: usize, sites: usize, grace: Grace) -> World {
         let mut world = World {
             net: Network::new(0, Time(0)),
             hosts: Vec::new(),
@@ -63,7 +67,6 @@ impl World {
             world.add_host();
         }
         let members = world.hosts.iter().map(|host| host.identity.applicant()).collect();
-        let grace = Grace::default();
         let founding = Founding { fabric: FABRIC, slots: 16, members, declared: vec![], grace };
         let view = View::found(founding).unwrap();
         for host in &mut world.hosts {

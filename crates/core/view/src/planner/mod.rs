@@ -1,11 +1,15 @@
 //! The proposer's housekeeping: it decides when peers settle or go out, and when slots move.
 //!
-//! Nothing here is agreed or durable. A new proposer starts its clocks again, which only delays.
+//! Nothing here is agreed. A new proposer brings its own [`Clocks`] for the grace times, and starts
+//! the shorter waits again.
 
+mod clocks;
 mod moves;
 mod room;
 mod roster;
 mod steps;
+
+pub use clocks::Clocks;
 
 use crate::{Edit, MemberRequest, Tuning, View};
 use alloc::vec::Vec;
@@ -23,6 +27,8 @@ const LONGEST_REST: Duration = Duration::from_secs(10);
 
 /// How long housekeeping pauses after word of a member that is views behind.
 const LAGGARD_REST: Duration = Duration::from_secs(3);
+/// Such pauses add up to this at most, whatever keeps members behind.
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 /// Keep one only while proposing. Give it every view, and propose what [`Planner::plan`] returns
 /// whenever its deadline has come. An edit that is not decided is planned again.
@@ -40,6 +46,8 @@ pub struct Planner {
     planned_at: Option<Time>,
     /// When housekeeping last had edits.
     acted_at: Time,
+    /// When the first word of a laggard came since housekeeping last ran.
+    paused_at: Option<Time>,
     /// The count of orders about pins and takedowns, and when a view last raised it.
     deletions: (u64, Option<Time>),
     /// How long the last two such views took. One that was late may have met a fault, which is over.
@@ -58,9 +66,16 @@ impl Planner {
             allowed: Time(0),
             planned_at: None,
             acted_at: Time(0),
+            paused_at: None,
             deletions: (0, None),
             took: Default::default(),
         }
+    }
+
+    /// Goes on from the clocks that this peer kept before it was the proposer.
+    pub fn with_clocks(mut self, clocks: Clocks) -> Planner {
+        self.roster.clocks = clocks;
+        self
     }
 
     /// Notes an adopted view.
@@ -88,7 +103,8 @@ impl Planner {
         // While users keep making views, it would never catch up, and repair would never begin.
         let is_endless = self.deletions.1.is_some_and(|at| now - at < LAGGARD_REST);
         let since = if is_endless { self.acted_at } else { now };
-        self.allowed = self.allowed.max(since + LAGGARD_REST);
+        let limit = *self.paused_at.get_or_insert(now) + LONGEST_PAUSE;
+        self.allowed = self.allowed.max((since + LAGGARD_REST).min(limit));
     }
 
     /// Notes a request of the incarnation of `from` that `view` lists.
@@ -127,7 +143,7 @@ impl Planner {
         if self.due.max(self.allowed) > cx.now {
             return edits;
         }
-        self.planned_at = None;
+        (self.planned_at, self.paused_at) = (None, None);
         self.on_view(cx.now, view);
         let (tuning, interval) = (&self.tuning, self.interval(view));
         let mut round =

@@ -1,7 +1,8 @@
 //! When peers settle, go out and are removed, and when the rules rise.
 
 use super::Round;
-use crate::{Condition, Edit, Member, RULES, View};
+use super::clocks::{Clocks, Trouble};
+use crate::{Edit, Member, RULES, View};
 use alloc::{collections::BTreeMap, vec::Vec};
 use core::cell::LazyCell;
 use selvedge_types::{Backoff, Cx, PeerId, Time, ViewVersion};
@@ -14,8 +15,7 @@ pub(super) struct Roster {
     seen: ViewVersion,
     /// The members that are down, unsettled or leaving, and since when they have been as they are.
     watched: BTreeMap<PeerId, Clock>,
-    /// Since when at most a third of the roster has been down.
-    healthy_since: Option<Time>,
+    pub clocks: Clocks,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -26,26 +26,9 @@ struct Clock {
     has_caught_up: bool,
 }
 
-/// What keeps a member that is up from writing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Trouble {
-    None,
-    Stalled,
-    FullOrFailing,
-}
-
-impl Trouble {
-    fn of(member: &Member) -> Trouble {
-        match member.disk.condition {
-            _ if !member.is_up() || member.can_write() => Trouble::None,
-            Condition::Sound => Trouble::Stalled,
-            Condition::Full | Condition::Failing => Trouble::FullOrFailing,
-        }
-    }
-}
-
 impl Roster {
     pub fn on_view(&mut self, now: Time, view: &View) {
+        self.clocks.on_view(now, view);
         if view.version() == self.seen {
             return;
         }
@@ -54,7 +37,6 @@ impl Roster {
             None => (0..view.id_limit() as u32).for_each(|id| self.observe(now, view, PeerId(id))),
         }
         self.seen = view.version();
-        self.healthy_since = view.may_put_out().then(|| self.healthy_since.unwrap_or(now));
     }
 
     fn observe(&mut self, now: Time, view: &View, peer: PeerId) {
@@ -97,6 +79,9 @@ impl Roster {
                     Trouble::Stalled => grace.peer.max(round.tuning.disk_grace),
                     _ => grace.peer.min(round.tuning.disk_grace),
                 };
+                // The trouble may be older than this planner.
+                let before = self.clocks.trouble_age(peer).saturating_sub(round.now - started);
+                let wait = wait.saturating_sub(before);
                 let is_due = !member.out && view.rules() >= 2 && round.reached(started + wait);
                 if is_due && member.has_reached_size() && *is_fabric_full {
                     cx.mark("planner-keeps-full-peer");
@@ -115,14 +100,12 @@ impl Roster {
                 }
                 false
             } else if member.out {
-                round.reached(started + grace.removal)
+                round.reached(self.clocks.away_for(member, grace.removal))
             } else {
                 let down = down_in.get(&member.site).copied().unwrap_or(0);
                 let with_site = down > 1 && down * 2 > view.site_members(member.site).len();
                 let wait = if with_site { grace.site } else { grace.peer };
-                // After a long cut heals, the last to come back get their full time too.
-                if self.healthy_since.is_some_and(|since| round.reached(started.max(since) + wait))
-                {
+                if round.reached(self.clocks.away_for(member, wait)) {
                     cx.mark("planner-out");
                     round.edits.push(Edit::Out(peer));
                 }

@@ -1,0 +1,75 @@
+//! The grace times pass whatever restarts go on.
+
+use crate::world::World;
+use selvedge_membership::{MemberRequest, Membership};
+use selvedge_testkit::ms;
+use selvedge_types::{Duration, PeerId};
+use selvedge_view::{Condition, Disk, Grace, Member};
+
+const GRACE: Duration = Duration::from_secs(120);
+const REMOVAL: Duration = Duration::from_secs(600);
+
+fn fabric(peers: usize) -> World {
+    let grace = Grace { peer: GRACE, site: GRACE, removal: REMOVAL };
+    let mut world = World::founded_with(1, peers, 1, grace);
+    (0..peers).for_each(|host| world.start(host));
+    world.converge(ms(5000));
+    world.run(ms(3000));
+    world
+}
+
+/// Restarts all hosts but the last, `at_once` of them every 5 s, until the last `is_done`.
+fn roll(
+    world: &mut World,
+    at_once: usize,
+    is_orderly: bool,
+    is_done: fn(&Member) -> bool,
+) -> Duration {
+    let (began, last) = (world.net.now(), world.hosts.len() - 1);
+    let mut turns = (0..last).cycle();
+    while !is_done(world.view(0).member(PeerId(last as u32)).unwrap()) {
+        assert!(world.net.now() - began < REMOVAL * 3, "the time never passes");
+        let hosts = Vec::from_iter(turns.by_ref().take(at_once));
+        for &host in &hosts {
+            if is_orderly { world.with(host, Membership::stop) } else { world.cut_power(host) }
+        }
+        world.until(ms(5000), |world| hosts.iter().all(|&it| world.hosts[it].machine.is_none()));
+        hosts.iter().for_each(|&host| world.start(host));
+        world.run(ms(5000));
+    }
+    world.net.now() - began
+}
+
+#[test]
+fn a_dead_peer_is_out_after_its_time_although_no_process_lives_that_long() {
+    for (peers, at_once, is_orderly) in [(5, 1, true), (5, 1, false), (9, 1, true), (7, 6, false)] {
+        let mut world = fabric(peers);
+        world.kill(peers - 1);
+        let took = roll(&mut world, at_once, is_orderly, |member| member.out);
+        assert!(
+            GRACE <= took && took < GRACE * 3 / 2,
+            "{peers}, {at_once}, {is_orderly}: {took:?}"
+        );
+    }
+}
+
+#[test]
+fn a_failing_disk_is_out_after_its_time_although_the_proposer_keeps_changing() {
+    let mut world = fabric(5);
+    let disk = Disk { condition: Condition::Failing, ..Disk::default() };
+    world.with(4, |machine, cx| machine.request_edit(cx, MemberRequest::Disk(disk)));
+    let took = roll(&mut world, 2, false, |member| member.out);
+    assert!(ms(15_000) <= took && took <= ms(25_000), "{took:?}");
+}
+
+#[test]
+fn a_dead_peer_is_removed_after_its_time_although_all_others_keep_rebooting() {
+    let mut world = fabric(7);
+    // Nothing moves slots here, so the dead peer is one that never got any.
+    let joiner = world.add_host();
+    world.start(joiner);
+    world.converge(ms(5000));
+    world.kill(joiner);
+    let took = roll(&mut world, 7, false, |member| !member.is_listed());
+    assert!(REMOVAL <= took && took < REMOVAL * 3 / 2, "{took:?}");
+}

@@ -1,0 +1,64 @@
+//! How long a peer presses an order that no view has taken.
+
+use crate::world::World;
+use selvedge_membership::Membership;
+use selvedge_testkit::ms;
+use selvedge_types::PeerId;
+use selvedge_types::operation::Order;
+
+fn take(world: &mut World, host: usize, order: Order) {
+    world.with(host, |machine, cx| machine.take_order(cx, order));
+}
+
+fn pin(number: usize) -> Order {
+    Order::CreatePin { name: format!("pin-{number}").into(), fence: None }
+}
+
+/// How many pins there are once a cut of `millis` has healed, behind which `count` were ordered.
+fn pins_after_cut(count: usize, millis: u64) -> usize {
+    let mut world = World::running(1, 5, 1);
+    // No view comes between, since no side has a majority.
+    world.net.cuts.extend((0..5).flat_map(|a| (0..5).map(move |b| (a, b))).filter(|(a, b)| a != b));
+    let host = world.proposer(0);
+    // The votes on a value may outlast any caller, so the first order is not counted.
+    take(&mut world, host, Order::DeclareRoles { kind: "k".into(), count: 1 });
+    world.with(host, |machine, cx| (0..count).for_each(|n| machine.take_order(cx, pin(n))));
+    world.run(ms(millis));
+    world.net.heal();
+    world.run(ms(20_000));
+    world.view(host).pins().len()
+}
+
+#[test]
+fn orders_behind_a_cut_are_few_and_end_with_their_callers() {
+    assert_eq!(pins_after_cut(3, 2000), 3);
+    assert_eq!(pins_after_cut(3000, 2000), 1024);
+    assert_eq!(pins_after_cut(3, 15_000), 0);
+}
+
+#[test]
+fn a_loss_that_was_declared_behind_a_cut_does_not_strike_a_later_absence() {
+    for was_down in [false, true] {
+        let mut world = World::running(1, 7, 1);
+        let stop = |world: &mut World| {
+            world.with(4, Membership::stop);
+            world.until(ms(20_000), |world| !world.view(1).is_up(PeerId(4)));
+            world.run(ms(2000));
+        };
+        if was_down {
+            stop(&mut world);
+        }
+        world.net.partition(&[6]);
+        take(&mut world, 6, Order::DeclareLost("p4".into()));
+        if was_down {
+            world.start(4);
+            world.until(ms(20_000), |world| world.view(1).is_up(PeerId(4)));
+        }
+        world.run(ms(2000));
+        stop(&mut world);
+        world.net.heal();
+        world.converge(ms(20_000));
+        world.run(ms(5000));
+        assert!(!world.view(1).member(PeerId(4)).unwrap().lost, "was down: {was_down}");
+    }
+}

@@ -1,0 +1,97 @@
+//! When views wait for votes, when they don't, and what ends the wait.
+
+use crate::world::World;
+use selvedge_membership::MemberRequest;
+use selvedge_store::testing::Disk;
+use selvedge_testkit::ms;
+use selvedge_types::PeerId;
+use selvedge_types::operation::Order;
+
+fn declare_lost(world: &mut World, host: usize, peer: usize) {
+    let order = Order::DeclareLost(format!("p{peer}").into());
+    world.with(host, |machine, cx| machine.request_edit(cx, MemberRequest::Order(order)));
+}
+
+fn reboot(world: &mut World, host: usize) {
+    world.cut_power(host);
+    world.start(host);
+}
+
+/// Checks that no view is decided for a while, and that some peer says whom it waits for.
+#[track_caller]
+fn assert_waits_for(world: &mut World, peers: &[u32]) {
+    let newest = world.newest();
+    world.run(ms(20_000));
+    assert_eq!(world.newest(), newest);
+    let machines = world.hosts.iter().filter_map(|host| host.machine.as_ref());
+    let told = Vec::from_iter(machines.map(|machine| machine.waiting_for(world.net.now())));
+    assert!(told.contains(&peers.iter().copied().map(PeerId).collect()), "{told:?}");
+}
+
+/// A fabric whose last `dead` peers are down.
+fn with_dead(peers: usize, dead: usize) -> World {
+    let mut world = World::running(1, peers, 1);
+    (peers - dead..peers).for_each(|host| world.cut_power(host));
+    world.converge(ms(20_000));
+    world.run(ms(2000));
+    world
+}
+
+#[test]
+fn reboots_beside_dead_peers_stop_views_only_in_a_bare_majority_of_an_odd_roster() {
+    for (peers, dead, waits) in
+        [(3, 1, true), (4, 1, false), (5, 1, false), (5, 2, true), (6, 2, false)]
+    {
+        for rebooted in 1..=peers - dead {
+            let mut world = with_dead(peers, dead);
+            (0..rebooted).for_each(|host| reboot(&mut world, host));
+            if waits {
+                assert_waits_for(&mut world, &Vec::from_iter((peers - dead) as u32..peers as u32));
+                declare_lost(&mut world, 0, peers - 1);
+            }
+            world.converge(ms(10_000));
+        }
+    }
+}
+
+#[test]
+fn a_lost_member_is_waited_for_again_only_beside_a_blank_one() {
+    let mut world = with_dead(3, 1);
+    declare_lost(&mut world, 0, 2);
+    world.run(ms(2000));
+    reboot(&mut world, 1);
+    world.converge(ms(10_000));
+    world.restart_from(1, Disk::new(0));
+    assert_waits_for(&mut world, &[2]);
+    declare_lost(&mut world, 0, 1);
+    assert_waits_for(&mut world, &[2]);
+    declare_lost(&mut world, 0, 2);
+    world.converge(ms(10_000));
+}
+
+#[test]
+fn a_majority_of_empty_folders_waits_for_the_real_ones_or_for_an_order() {
+    for is_a_slip in [true, false] {
+        let mut world = World::running(1, 3, 1);
+        world.cut_power(2);
+        world.converge(ms(20_000));
+        world.run(ms(2000));
+        let real = [0, 1].map(|host| world.hosts[host].bench.disk.clone());
+        let before = world.chain.clone();
+        if !is_a_slip {
+            // The views that only the two had are given up with them.
+            world.chain.pop_last();
+        }
+        (0..2).for_each(|host| world.kill(host));
+        (0..2).for_each(|host| world.restart_from(host, Disk::new(0)));
+        world.start(2);
+        assert_waits_for(&mut world, &[0, 1]);
+        if is_a_slip {
+            assert_eq!(world.chain, before);
+            (0..).zip(real).for_each(|(host, disk)| world.restart_from(host, disk));
+        } else {
+            declare_lost(&mut world, 2, 0);
+        }
+        world.converge(ms(10_000));
+    }
+}

@@ -1,0 +1,103 @@
+//! How long members have been away, or unable to write.
+//!
+//! Every peer keeps these clocks and stores them, so a new proposer goes on where the last left off.
+//! They count only time that the peer has seen pass, so they may be late and are never early.
+
+use crate::{Condition, Member, View};
+use alloc::collections::{BTreeMap, BTreeSet};
+use selvedge_types::{Duration, PeerId, Time, ViewVersion};
+use serde::{Deserialize, Serialize};
+
+/// What keeps a member that is up from writing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Trouble {
+    None,
+    Stalled,
+    FullOrFailing,
+}
+
+impl Trouble {
+    pub fn of(member: &Member) -> Trouble {
+        match member.disk.condition {
+            _ if !member.is_up() || member.can_write() => Trouble::None,
+            Condition::Sound => Trouble::Stalled,
+            Condition::Full | Condition::Failing => Trouble::FullOrFailing,
+        }
+    }
+}
+
+/// One peer's grace clocks. Give them every view.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Clocks {
+    seen: ViewVersion,
+    /// When this process last moved the readings on.
+    #[serde(skip)]
+    read_at: Option<Time>,
+    /// The time that this peer's processes have run.
+    running: Duration,
+    /// The part of it in which at most a third of the roster was down. After a long cut heals, the
+    /// last to come back so get their full time too.
+    calm: Duration,
+    is_calm: bool,
+    /// The reading of `calm` when this peer first had a version that took members down, or a later
+    /// one. A site that fails needs one entry.
+    absences: BTreeMap<ViewVersion, Duration>,
+    /// Each with the version since which the member is up, and the reading of `running`.
+    troubles: BTreeMap<PeerId, (ViewVersion, Trouble, Duration)>,
+}
+
+impl Clocks {
+    /// Moves the clocks on to `now`, when `view` is the newest.
+    pub fn on_view(&mut self, now: Time, view: &View) {
+        let passed = now - self.read_at.replace(now).unwrap_or(now);
+        self.running += passed;
+        if self.is_calm {
+            self.calm += passed;
+        }
+        let (version, seen) = (view.version(), core::mem::replace(&mut self.seen, view.version()));
+        match view.changed_members().filter(|_| version.0 == seen.0 + 1) {
+            _ if version == seen => return,
+            Some(changed) => changed.iter().for_each(|&peer| self.observe(view, peer)),
+            None => (0..view.id_limit() as u32).for_each(|id| self.observe(view, PeerId(id))),
+        }
+        self.is_calm = view.may_put_out();
+        if self.absences.len() > 2 * (view.roster_len() - view.up_count()) {
+            let down = view.members().filter(|(_, member)| !member.is_up());
+            let entries = down.filter_map(|(_, member)| self.absences.range(member.since..).next());
+            let needed = BTreeSet::from_iter(entries.map(|(&version, _)| version));
+            self.absences.retain(|version, _| needed.contains(version));
+        }
+    }
+
+    fn observe(&mut self, view: &View, peer: PeerId) {
+        let member = view.member(peer).filter(|member| member.is_listed());
+        if member.is_some_and(|it| !it.is_up() && self.absences.range(it.since..).next().is_none())
+        {
+            self.absences.insert(view.version(), self.calm);
+        }
+        match member.map(|it| (it.since, Trouble::of(it))) {
+            None | Some((_, Trouble::None)) => drop(self.troubles.remove(&peer)),
+            state if state == self.troubles.get(&peer).map(|it| (it.0, it.1)) => {}
+            Some((since, trouble)) => {
+                self.troubles.insert(peer, (since, trouble, self.running));
+            }
+        }
+    }
+
+    /// Whether any member is down, or unable to write.
+    pub fn are_running(&self) -> bool {
+        !self.absences.is_empty() || !self.troubles.is_empty()
+    }
+
+    /// When `member`, which is down, will have been so for `wait`. Never, while the clock stands.
+    pub(super) fn away_for(&self, member: &Member, wait: Duration) -> Time {
+        let began = self.absences.range(member.since..).next().filter(|_| self.is_calm);
+        let end = |((_, &began), at)| at + wait.saturating_sub(self.calm.saturating_sub(began));
+        began.zip(self.read_at).map_or(Time::NEVER, end)
+    }
+
+    /// For how long `peer` had been unable to write when the clocks were last moved on.
+    pub(super) fn trouble_age(&self, peer: PeerId) -> Duration {
+        self.troubles.get(&peer).map_or(Duration::ZERO, |it| self.running.saturating_sub(it.2))
+    }
+}
