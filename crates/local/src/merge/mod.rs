@@ -251,3 +251,25 @@ fn use_real_starts(evidence: &mut Evidence, starts: Vec<(Time, usize)>) {
     }
     evidence.timeline.sort_by_key(|(at, _)| *at);
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_start_too_many_is_a_crash() {
+        let planned = [(Duration::ZERO, Action::Start { peer: 1, disk: Disk::Kept })];
+        let crashes = unplanned(&planned, &[(Time(1), 1), (Time(2), 1), (Time(3), 2)]);
+        let crashes = Vec::from_iter(crashes.iter().map(|crash| (crash.at, crash.peer)));
+        assert_eq!(crashes, [(Time(2), 1), (Time(3), 2)]);
+    }
+
+    #[test]
+    fn a_replaced_disk_is_repaired_once_its_peer_is_ready() {
+        let start = |peer, disk| (Time(1), Action::Start { peer, disk });
+        let mut timeline = vec![start(0, Disk::Empty), start(1, Disk::Kept), start(2, Disk::Old)];
+        let ready = vec![(Time(0), 2), (Time(5), 0), (Time(5), 1), (Time(9), 0)];
+        Chronicle { ready, ..Chronicle::default() }.note_repairs(&mut timeline);
+        assert_eq!(timeline[3..], [(Time(5), Action::Repaired(0))]);
+    }
+}
