@@ -1,7 +1,7 @@
 //! The peer's data plane: routes inputs among the local store and the machines that work on it.
 
 use crate::Tuning;
-use crate::anti_entropy::{AntiEntropy, AntiEntropyMessage};
+use crate::anti_entropy::{self, AntiEntropy, AntiEntropyMessage, Sparing};
 use crate::caller::Caller;
 use crate::deletion::Deletion;
 use crate::disk_report::DiskReport;
@@ -19,13 +19,14 @@ use selvedge_chunks::Notice;
 use selvedge_role::Registry;
 
 use selvedge_types::operation::{Done, Failure, Outcome, RoleError};
-use selvedge_types::request::{RequestKind, Response, WritePart};
+use selvedge_types::request::{Refusal, RequestKind, Response, WritePart};
 use selvedge_types::{Bytes, Cx, OpId, PeerId, SlotId, Time, ViewVersion};
-use selvedge_view::{MemberRequest, View};
+use selvedge_view::{Member, MemberRequest, View};
 
 pub struct DataPlane {
     pub store: LocalStore,
     pub anti_entropy: AntiEntropy,
+    pub sparing: Sparing,
     pub owners: Owners,
     pub health: Health,
     pub home: Home,
@@ -49,6 +50,7 @@ impl DataPlane {
             deletion,
             store: LocalStore::open(cx, view, tuning),
             anti_entropy: AntiEntropy::new(),
+            sparing: Sparing::default(),
             owners: Owners::new(registry),
             health: Health::new(cx.now),
             home,
@@ -97,7 +99,10 @@ impl DataPlane {
             return self.store.chunks.on_view(cx, self.store.view.clone(), None);
         };
         let entered = self.store.follow(cx, me, skipped);
-        let was_away = self.store.view.member(me).is_some_and(|it| it.since > previous.version());
+        let could_write = previous.member(me).is_some_and(Member::can_write);
+        let was_away = self.store.view.member(me).is_some_and(|member| {
+            member.since > previous.version() || member.can_write() && !could_write
+        });
         self.health.backlog.on_epoch(&self.store, &entered, was_away);
         self.enter(cx, &entered, skipped);
         if !skipped && previous.placement_digest() == self.store.view.placement_digest() {
@@ -105,6 +110,9 @@ impl DataPlane {
             owners.on_same_placement(cx, &mut ocx);
         } else {
             self.review_roles(cx, skipped);
+        }
+        if !previous.is_up(me) {
+            self.health.receipts.on_return();
         }
         if skipped || !previous.is_up(me) {
             self.anti_entropy.audit_now(cx);
@@ -132,6 +140,16 @@ impl DataPlane {
             kind.chunk().map(|(hash, pin)| store.view.check_not_deleted(hash, pin))
         {
             return caller.refuse(cx, ViewVersion(0), refusal);
+        }
+        let written = match &kind {
+            RequestKind::Put { hash, .. } | RequestKind::TakeDown(hash) => {
+                Some(hash.slot(store.view.slot_count()))
+            }
+            RequestKind::Call { invocation, .. } => Some(store.slot_of(&invocation.role)),
+            _ => None,
+        };
+        if let Some(slot) = written.filter(|&slot| store.holds_alone(slot)) {
+            return caller.refuse(cx, store.epoch(slot), Refusal::CatchingUp);
         }
         let (hash, result) = match kind {
             RequestKind::Get(hash) | RequestKind::Confirm(hash)
@@ -261,6 +279,25 @@ impl DataPlane {
 
     pub fn on_anti_entropy(&mut self, cx: &mut Cx, from: PeerId, message: AntiEntropyMessage) {
         self.anti_entropy.on_message(cx, &mut self.store, &mut self.pulls, from, message);
+    }
+
+    /// Takes a message that came before the store was open, unless it must wait for that.
+    pub fn on_early_anti_entropy(
+        &mut self,
+        cx: &mut Cx,
+        (me, from): (PeerId, PeerId),
+        message: AntiEntropyMessage,
+    ) -> bool {
+        match message {
+            AntiEntropyMessage::Spares { admitted, view } => {
+                self.sparing.on_answer(&self.store, (me, from), admitted, view)
+            }
+            _ if self.store.view.member(me).is_some_and(|member| member.lost) => {
+                anti_entropy::disclaim(cx, &self.store, from, message)
+            }
+            _ => return false,
+        }
+        true
     }
 
     pub fn on_runaway(&mut self, cx: &mut Cx, runaway: Reported) {

@@ -240,7 +240,10 @@ impl ViewLog {
             return TrustLevel::Trusted;
         };
         let left = self.closed.map(|(by, token)| (by, Some(Hash::of(&token))));
-        if !self.starts.contains(&listed) {
+        if self.journal.has_skipped() {
+            // Its votes are out of reach, but nothing shows that its slots have lost anything.
+            TrustLevel::Doubted
+        } else if !self.starts.contains(&listed) {
             TrustLevel::Blank
         } else if left == Some((listed, member.stop_token))
             || self.resumes(listed)

@@ -57,6 +57,7 @@ impl AntiEntropy {
             retry_at,
             retries: 0,
             is_urgent,
+            has_heard_all: false,
             copying_since: None,
         };
         self.rounds.insert(slot, Box::new(round));

@@ -22,6 +22,15 @@ pub enum AntiEntropyMessage {
     /// Answers for those that are in the same epoch here. The last message of an answer has the
     /// batch's number.
     Reports(Vec<Report>, Option<BatchNumber>),
+    /// The process that this view admitted can't read its disk. Can you do without that?
+    CanSpare(ViewVersion),
+    /// The answer to that process.
+    Spares {
+        /// As in the question.
+        admitted: ViewVersion,
+        /// The sender's view, if it can.
+        view: Option<ViewVersion>,
+    },
 }
 
 impl Message for AntiEntropyMessage {

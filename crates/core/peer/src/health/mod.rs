@@ -36,6 +36,7 @@ use receipts::Write;
 use selvedge_types::disk::DiskState;
 use selvedge_types::net::{Lane, Message, Protocol};
 use selvedge_types::{Cx, Duration, PeerId, SlotId, Time};
+use selvedge_view::Condition as DiskCondition;
 use serde::{Deserialize, Serialize};
 pub use summary::Cause;
 use summary::{Finding, Space, Summary};
@@ -114,9 +115,18 @@ impl Health {
         self.look_at = cx.now + LOOK;
         let Some(me) = store.me() else { return };
         let (refilling, lacking) = self.backlog.look(cx, store);
-        let disk = disk_cause(cx.now, store).filter(|_| !cx.bug("health-ignores-disk"));
+        // It looks for what it has missed once the view has its disk as sound again.
+        let listed = store.view.member(me).and_then(|member| match member.disk.condition {
+            DiskCondition::Sound => None,
+            DiskCondition::Full => Some(Cause::DiskFull),
+            DiskCondition::Failing => Some(Cause::DiskFailing),
+        });
+        let disk = disk_cause(cx.now, store).or(listed).filter(|_| !cx.bug("health-ignores-disk"));
         let disk = disk.map(|cause| (cause, store.view.slots_of(me).len()));
+        // An older build could not read a report with that cause.
+        let stuck = if store.view.rules() >= 3 { anti_entropy.count_stuck(store) } else { 0 };
         let copies = [
+            (Cause::Stuck, stuck),
             (Cause::Refilling, refilling),
             (Cause::MissingBodies, lacking),
             (Cause::RoleBehind, self.backlog.lagging(cx, store, pulls)),

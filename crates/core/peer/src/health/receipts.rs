@@ -61,12 +61,16 @@ pub struct Receipts {
     chunks: Table<Pinned, Awaited>,
     complete: Vec<Pinned>,
     roles: Table<RoleId, Role>,
+    /// Whether the peer has come back since the last look.
+    has_returned: bool,
 }
 
 /// What one look has to send and to report.
 #[derive(Default)]
 struct Late {
     missed: u32,
+    /// No write counts fewer looks than this.
+    least: u32,
     checks: BTreeMap<PeerId, Vec<Write>>,
     slots: BTreeMap<(PeerId, Cause), BTreeSet<SlotId>>,
 }
@@ -74,7 +78,7 @@ struct Late {
 impl Late {
     /// A write's looks with this one. Missed ones count too, but nobody is named before being asked.
     fn count(&self, looks: u32) -> u32 {
-        let looks = looks.saturating_add(1);
+        let looks = looks.saturating_add(1).max(self.least);
         looks.max(looks.saturating_add(self.missed).min(ASK_AFTER))
     }
 
@@ -111,6 +115,11 @@ impl Receipts {
     /// A writer's chunk is durable here, unless the disk refused it.
     pub fn on_stored(&mut self, chunk: Pinned) {
         self.stored.extend((self.stored.len() < CHUNKS_PER_LOOK).then_some(chunk));
+    }
+
+    /// The peer was away for longer than its own clock may show, so every receipt is overdue.
+    pub fn on_return(&mut self) {
+        self.has_returned = true;
     }
 
     /// The chunks that the last look found to have all their receipts.
@@ -151,7 +160,8 @@ impl Receipts {
         missed: u32,
     ) -> impl Iterator<Item = Finding> + use<> {
         self.follow_stored(cx, store, me);
-        let mut late = Late { missed, ..Late::default() };
+        let least = if core::mem::take(&mut self.has_returned) { NAME_AFTER } else { 0 };
+        let mut late = Late { missed, least, ..Late::default() };
         self.look_at_chunks(cx, store, &mut late);
         self.look_at_roles(store, me, &mut late);
         for (peer, writes) in late.checks {

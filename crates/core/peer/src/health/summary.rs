@@ -15,7 +15,7 @@ const MOST_FINDINGS: usize = 64;
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
     /// It was replaced without handing over, so its slots are incomplete.
-    NotHandedOver,
+    NotHandedOver = 1,
     /// The view has it down.
     Down,
     /// Its disk's operations fail.
@@ -36,6 +36,9 @@ pub enum Cause {
     Unreported,
     /// A fellow holder went down or restarted, and it has yet to compare with those that are up.
     Uncompared,
+    /// It has heard from every holder that is up, and their copies are too few to be believed.
+    /// It is the gravest, and comes last only on the wire.
+    Stuck = 0,
 }
 
 /// One cause on one peer.

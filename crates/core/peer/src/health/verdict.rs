@@ -16,7 +16,7 @@ pub enum Condition {
     Healthy,
     /// Something has fewer, or is on a disk that can't take the next write.
     Degraded,
-    /// Some slots have no quorum, or are incomplete.
+    /// Some slots have no quorum, are incomplete, or wait for an operator.
     Unavailable,
     /// Nothing is known to be wrong, but some peers have not been heard from.
     #[default]
@@ -52,7 +52,7 @@ pub struct Verdict {
     pub slots: u32,
     /// Those short of three durable copies. One with several causes may be counted for each.
     pub slots_short: u32,
-    /// Those that have no quorum, or are incomplete.
+    /// Those that have no quorum, are incomplete, or wait for an operator.
     pub slots_unavailable: u32,
     /// The gravest first.
     pub troubles: Vec<Trouble>,
@@ -109,6 +109,8 @@ impl Verdict {
             *slots = finding.slots.max(*slots);
         }
         let counts = by_peer.into_values().chain([unlisted_slots, short.len() as u32]);
+        let stuck = findings.iter().filter(|it| it.cause == Cause::Stuck).map(|it| it.slots);
+        let unavailable = stuck.fold(short.iter().filter(is_unavailable).count() as u32, u32::max);
         let troubles: Vec<_> = findings.iter().filter_map(|it| Trouble::new(view, it)).collect();
         let Space { free, total, least } = space;
         let verdict = Verdict {
@@ -116,7 +118,7 @@ impl Verdict {
             age_ms: heard.map(|(_, age)| age.as_millis() as u64),
             slots: view.slot_count(),
             slots_short: counts.fold(0, u32::saturating_add).min(view.slot_count()),
-            slots_unavailable: short.iter().filter(is_unavailable).count() as u32,
+            slots_unavailable: unavailable,
             drains: drains(view, &findings),
             troubles,
             unlisted,
@@ -188,6 +190,9 @@ impl Cause {
     pub(super) fn words(self) -> &'static str {
         match self {
             Cause::NotHandedOver => "was replaced before it handed its data over",
+            Cause::Stuck => {
+                "can't serve until a holder that `status` names is back, or is given `declare-lost`"
+            }
             Cause::Down => "is down",
             Cause::DiskFailing => "has a failing disk",
             Cause::DiskFull => "has a full disk",

@@ -3,7 +3,7 @@
 use super::LocalStore;
 use super::gauge::Traffic;
 use selvedge_types::disk::{DiskDone, DiskError, DiskHealth};
-use selvedge_types::{Cx, Hash, PeerId, Time};
+use selvedge_types::{Cx, Hash, Time};
 
 /// Roughly what a slot takes in a whole view.
 const VIEW_BYTES_PER_SLOT: u64 = 8;
@@ -79,21 +79,8 @@ impl LocalStore {
         self.chunks.store_mut().set_space(space);
     }
 
-    /// Lets a start go on without files that it can't read, while every slot of `me` has other
-    /// holders and all of those work. Otherwise the files may hold the only copy of something.
-    pub fn judge_unreadable(&mut self, me: Option<PeerId>) {
-        if self.is_open() || self.stalled_since().is_none() {
-            return;
-        }
-        let view = &self.view;
-        let works = |peer| view.is_up(peer) && view.member(peer).is_some_and(|it| !it.stalled);
-        let is_spare = me.is_some_and(|me| {
-            let mut configs = view.slots_of(me).map(|slot| view.slot(slot));
-            configs.all(|it| {
-                let others = it.holders.iter().filter(|&&peer| peer != me);
-                it.holders.len() > 1 && it.missing.is_empty() && others.copied().all(works)
-            }) && view.unusual_slots().all(|slot| !view.slot(slot).missing.contains(&me))
-        });
+    /// Says whether a start may go on without files that it has long failed to read.
+    pub fn may_skip_unreadable(&mut self, is_spare: bool) {
         self.replicas.journal.may_skip_unreadable(is_spare);
         self.chunks.store_mut().may_skip_unreadable(is_spare);
     }

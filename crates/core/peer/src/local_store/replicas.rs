@@ -319,12 +319,16 @@ impl Replicas {
         self.write(&Entry::Takedowns { heeded, chunks });
     }
 
-    /// Records that no slot has caught up. With `blank`, the disk lost data, and a restart must not
-    /// turn that into mere doubt.
+    /// Voids the records of catching up. With `blank`, the disk lost data, and a restart must not
+    /// turn that into mere doubt. Without, a slot that was refilled after an earlier loss stays so.
     pub fn forget_caught_up(&mut self, blank: bool) {
+        let was_blank = self.blank || self.wiped > ViewVersion(0);
+        let refilled = self.slots.keys().filter(|&&it| was_blank && !blank && !self.is_blank(it));
+        let least = self.wiped.max(ViewVersion(1));
+        let caught_up_in: Vec<_> = refilled.map(|&slot| (slot, least)).collect();
         let (blank, chunks) = (blank || self.blank, Extent::default());
-        self.set_marks(blank, Vec::new(), chunks);
-        self.write(&Entry::Marks { blank, caught_up_in: Vec::new(), chunks });
+        self.set_marks(blank, caught_up_in.clone(), chunks);
+        self.write(&Entry::Marks { blank, caught_up_in, chunks });
         // As the last block it could rot unnoticed, which would bring the old records back.
         self.journal.close();
     }

@@ -46,11 +46,27 @@ impl Slot {
             *if config.missing.is_empty() { &mut self.caught_up_in } else { &mut self.outlived } =
                 config.epoch;
         }
-        if !config.holders.contains(&me) && config.placed != self.config.placed {
+        let (seen, has_moved) = (self.config.epoch, config.placed != self.config.placed);
+        if !config.holders.contains(&me) && has_moved {
             (self.trust_level, self.caught_up_in) = (TrustLevel::Blank, ViewVersion(0));
+        } else if skipped && seen > ViewVersion(0) && may_be_refilled(&config, seen) {
+            self.trust_level = self.trust_level.min(TrustLevel::Doubted);
+            self.caught_up_in = ViewVersion(0);
+        } else if has_moved
+            && self.merged >= self.config.placed
+            && self.config.next.as_ref() == Some(&config.holders)
+        {
+            // The move has given it all that the others had, so it is no empty disk any more.
+            self.trust_level = self.trust_level.max(TrustLevel::Doubted);
         }
         self.config = config;
     }
+}
+
+/// Whether a refill may have given the slot to a holder since the view `seen`. That one has then
+/// missed what the slot acknowledged before, whatever its disk has kept.
+pub(super) fn may_be_refilled(config: &SlotConfig, seen: ViewVersion) -> bool {
+    config.placed > seen && (!config.missing.is_empty() || config.floor > seen)
 }
 
 /// What a view did to the peer's slots.

@@ -107,18 +107,17 @@ impl LocalStore {
     }
 
     /// The slots that the last process trusted, in order, if the start found all that it had written.
-    pub(super) fn inherit(&self, cx: &mut Cx, remembered: Remembered) -> Vec<SlotId> {
-        let Remembered { ends, contents: Contents { mut trusted, earlier_segments } } = remembered;
+    pub(super) fn inherit(&self, cx: &mut Cx, remembered: Remembered) -> Option<Vec<SlotId>> {
+        let Remembered { ends, contents: Contents { trusted, earlier_segments } } = remembered;
         let mut segments = earlier_segments.into_iter().chain([ends.last_segment]);
         let is_whole = self.replicas.journal.was_found_at(ends.roles)
             && segments.all(|end| self.chunks.store().was_found_to(end));
         if !is_whole && !cx.bug("record-ignores-files") {
             cx.mark("record-differs");
             cx.warn("the data folder is not as the last process left it; catching up".into());
-            return Vec::new();
+            return None;
         }
         cx.mark("record-restores-trust");
-        trusted.retain(|&slot| !self.replicas.is_blank(slot));
-        trusted
+        Some(trusted)
     }
 }

@@ -65,8 +65,32 @@ const POLLED_SCRIPTS: &[&[Step]] = &[
     ],
 ];
 
+/// `B` misses the writes, so only `A` and `C` have them. Then `C` is lost, and `A` is out of reach.
+#[rustfmt::skip]
+const LOSS_SCRIPTS: &[&[Step]] = &[
+    // Bodies go from under one holder while the other can't read its own.
+    &[
+        Kill(B), Down(B), Put(X, 1), FailReads(A), LoseBodies(C), Restart(B), Wait, Wait, Get(Y, 1),
+        Mend(A),
+    ],
+    // The slot is refilled from a failing survivor, and one missing holder is declared lost.
+    &[
+        Kill(B), Down(B), Out(B), Put(X, 1), Append(X, 1), Up(B), Kill(C), Down(C), Out(C), Down(B),
+        FailReads(A), Refill, Lose(C), Restart(B), TakeBack, Wait, Get(Y, 1), Mend(A),
+    ],
+    // Both missing holders are declared lost while the survivor is away.
+    &[
+        Kill(B), Down(B), Out(B), Put(X, 1), Append(X, 1), Up(B), Kill(C), Down(C), Out(C), Down(B),
+        Cut(A), Refill, Down(A), Lose(B), Lose(C), Restart(D), Get(Y, 1), Read(Y), Up(A),
+    ],
+    // An order that named a sound peer does not cover its later failure.
+    &[
+        Lose(A), Down(B), Put(X, 1), FailReads(A), Wipe(C), Up(B), Wait, Get(Y, 1), Mend(A),
+    ],
+];
+
 fn scripts() -> impl Iterator<Item = &'static [Step]> + Clone {
-    SCRIPTS.iter().chain(POLLED_SCRIPTS).copied()
+    SCRIPTS.iter().chain(POLLED_SCRIPTS).chain(LOSS_SCRIPTS).copied()
 }
 
 /// After any script the slot must recover, and still have everything.
@@ -87,6 +111,9 @@ fn run(
     world.delays = delays.to_vec();
     let deliveries = world.play(script).deliveries;
     world.delays.clear();
+    if LOSS_SCRIPTS.contains(&script) {
+        world.play(&[Heal, Heal, TakeBack]).play(&[Heal; 24]);
+    }
     let history = &world.play(ENDING).history;
     let recovered =
         if history.ends_well(3) { Ok(()) } else { Err("the slot did not recover".into()) };
@@ -150,8 +177,8 @@ fn every_schedule_with_two_stalls_is_right() {
 
 #[test]
 fn sampled_schedules_with_many_stalls_are_right() {
-    for scripts in [SCRIPTS, POLLED_SCRIPTS] {
-        sample(scripts, 3000, None).unwrap_or_else(|why| panic!("{why}"));
+    for (scripts, count) in [(SCRIPTS, 3000), (POLLED_SCRIPTS, 3000), (LOSS_SCRIPTS, 1000)] {
+        sample(scripts, count, None).unwrap_or_else(|why| panic!("{why}"));
     }
 }
 
@@ -175,4 +202,9 @@ fn the_check_finds_planted_bugs_in_polls() {
     let bugs = ["poll-ignores-later-record", "replica-reads-in-doubt"];
     let is_missed = |bug: &&'static str| sample(POLLED_SCRIPTS, 3000, Some(bug)).is_ok();
     assert_eq!(bugs.into_iter().filter(is_missed).collect::<Vec<_>>(), [""; 0]);
+}
+
+#[test]
+fn the_check_finds_a_chunk_that_is_wrongly_given_up() {
+    assert!(sample(LOSS_SCRIPTS, 1000, Some("mending-believes-unsure")).is_err());
 }

@@ -58,3 +58,26 @@ fn the_order_frees_a_slot_that_waits_for_the_named_peer() {
     world.play(ONLY_A_HAS_IT).play(&[Lose(A), Append(Y, 2), Read(Y)]);
     assert_eq!(world.history.values(3), Some([2].into()));
 }
+
+/// `A` is named while `C` has all that it has, and `C` then loses that.
+fn loses_the_chunk(later: &[Step], bug: Option<&'static str>) -> bool {
+    let mut world = World::new(bug);
+    world.play(&[Kill(B), Down(B), Put(X, 1), Cut(A), Down(A), Lose(A)]).play(later);
+    world.play(&[Restart(B), Wait, Wait, Get(Y, 1), Wait, Wait]);
+    let is_wrong = world.history.check().is_err();
+    // The operator can accept the second loss too.
+    world.play(&[Lose(A), Wait, Wait, Get(Y, 1), Wait]);
+    assert_eq!(world.history.outcome(2), Some(&Ok(Done::Absent)));
+    is_wrong
+}
+
+#[test]
+fn the_order_does_not_give_up_what_another_holder_loses_later() {
+    let wipe = [Wipe(C)];
+    let rot = [LoseBodies(C)];
+    for (later, bug) in [(wipe, "order-covers-later-wipe"), (rot, "order-covers-later-rot")] {
+        assert!(!loses_the_chunk(&later, None), "{later:?}");
+        assert!(loses_the_chunk(&later, Some(bug)), "{bug}");
+    }
+    assert!(!loses_the_chunk(&[LoseBodies(C), Wait, Restart(C)], None));
+}

@@ -11,6 +11,7 @@ mod explore;
 mod history;
 mod losses;
 mod ownerless;
+mod refills;
 mod schedules;
 mod world;
 
@@ -35,7 +36,7 @@ enum Channel {
 }
 
 /// One line of a script. After each, whatever is not held runs for half a second.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
     Put(usize, u8),
     FencedPut(usize, u8, u64),
@@ -66,6 +67,18 @@ enum Step {
     Wipe(usize),
     /// Starts to replace this holder with `D`. The move ends when its members say they are ready.
     Replace(usize),
+    /// The same for any two peers.
+    Swap(usize, usize),
+    /// Starts a move that only adds this holder, or only removes it.
+    Add(usize),
+    Shed(usize),
+    /// Starts the move that a missing holder's return calls for, if there is one.
+    TakeBack,
+    /// The peer's reads fail, and a view says so.
+    FailReads(usize),
+    Mend(usize),
+    /// The running peer loses every chunk's body, and notices.
+    LoseBodies(usize),
     /// The peer has been down past the grace time.
     Out(usize),
     /// Leaves the slot to `A` and `D`, once `B` and `C` are down and out.

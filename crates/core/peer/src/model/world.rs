@@ -7,18 +7,20 @@ use crate::data_plane::DataPlane;
 use crate::local_store::{Admitted, Remembered};
 use crate::upcalls::QuorumCheck;
 use crate::{ReplicationMessage, Tuning};
-use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::collections::BTreeMap;
 use alloc::{boxed::Box, format, sync::Arc, vec, vec::Vec};
 use selvedge_role::{Context, Registry, Result, role};
 use selvedge_router::Router;
 use selvedge_store::testing::Disk;
 use selvedge_testkit::{Queue, address};
-use selvedge_types::disk::{Area, DiskRequest};
+use selvedge_types::disk::{Area, DiskDone, DiskRequest};
 use selvedge_types::net::{Endpoint, Frame, Protocol, Sender};
 use selvedge_types::operation::{Order, OutsideEffect};
 use selvedge_types::request::{Request, RequestKind, Response};
 use selvedge_types::*;
-use selvedge_view::{Applicant, Cause, Edit, Founding, Grace, MemberRequest, RULES, View};
+use selvedge_view::{
+    Applicant, Cause, Condition, Edit, Founding, Grace, MemberRequest, RULES, View,
+};
 
 const SLOT: SlotId = SlotId(0);
 
@@ -77,7 +79,8 @@ pub struct World {
     items: Queue<(Channel, Item)>,
     /// Each held channel, and the step before which it is released.
     held: BTreeMap<Channel, usize>,
-    ready: BTreeSet<usize>,
+    /// The move that each peer has last said it is ready for.
+    ready: BTreeMap<usize, ViewVersion>,
     step: usize,
     tuning: Tuning,
     /// The peers that run `OldActor`.
@@ -126,7 +129,7 @@ impl World {
             nodes: Vec::new(),
             items: Queue::new(Time(0)),
             held: BTreeMap::new(),
-            ready: BTreeSet::new(),
+            ready: BTreeMap::new(),
             step: 0,
             tuning,
             old_builds: old_builds.to_vec(),
@@ -171,6 +174,11 @@ impl World {
                 self.items.push((Channel::Views(node), Item::View(self.view.clone())));
             }
         }
+    }
+
+    fn start_move(&mut self, from: Option<PeerId>, to: Option<PeerId>) {
+        let staying = self.view.slot(SLOT).holders.into_iter().filter(|&peer| Some(peer) != from);
+        self.decide(Edit::StartMove { slot: SLOT, next: staying.chain(to).take(3).collect() });
     }
 
     fn incarnation(&self, node: usize) -> Option<Incarnation> {
@@ -258,6 +266,33 @@ impl World {
                 let next = (A..=D).filter(|&other| other != node).map(|other| self.ids[other]);
                 self.decide(Edit::StartMove { slot: SLOT, next: next.collect() });
             }
+            Step::Swap(from, to) => self.start_move(Some(self.ids[from]), Some(self.ids[to])),
+            Step::Add(node) => self.start_move(None, Some(self.ids[node])),
+            Step::Shed(node) => self.start_move(Some(self.ids[node]), None),
+            Step::TakeBack => {
+                let SlotConfig { holders, missing, .. } = self.view.slot(SLOT);
+                if let Some(&back) = missing.iter().find(|&&peer| self.view.is_up(peer)) {
+                    let is_new = !holders.contains(&back);
+                    let from = (is_new && holders.is_full()).then_some(self.ids[D]);
+                    self.start_move(from, is_new.then_some(back));
+                }
+            }
+            Step::FailReads(node) | Step::Mend(node) => {
+                let fails = matches!(step, Step::FailReads(_));
+                self.nodes[node].disk.failing_reads = if fails { u32::MAX } else { 0 };
+                let condition = if fails { Condition::Failing } else { Condition::Sound };
+                let disk = selvedge_view::Disk { condition, ..Default::default() };
+                let (peer, incarnation) = (self.ids[node], self.incarnation(node).unwrap());
+                self.decide(Edit::Disk { peer, incarnation, disk });
+            }
+            Step::LoseBodies(node) => self.run(node, |it, cx| {
+                let Machine::Peer(data_plane, _) = &mut it.machine else { return };
+                let names = it.disk.files().map(|(name, _)| name.clone());
+                let gone: Vec<_> = names.filter(|name| name.starts_with("chunks-")).collect();
+                gone.iter().for_each(|name| it.disk.remove(name));
+                let news = DiskDone::vanished(gone).filter(|done| done.tag.area == Area::Chunks);
+                news.for_each(|done| data_plane.store.on_chunks_disk(cx, done));
+            }),
             Step::Out(node) => self.decide(Edit::Out(self.ids[node])),
             Step::Refill => {
                 let holders = [A, D].map(|node| self.ids[node]).into_iter().collect();
@@ -402,9 +437,16 @@ impl World {
         }
         self.outside.extend(out.outside.into_iter().map(|(_, effect)| effect));
         for member_request in member_requests {
+            if matches!(member_request, MemberRequest::Renew { .. } | MemberRequest::Excuse { .. })
+                && let Some(edit) = self.view.edit_for(self.ids[node], &member_request)
+            {
+                self.decide(edit);
+            }
             let MemberRequest::MoveReady { slot, placed } = member_request else { continue };
-            self.ready.insert(node);
-            let ready = |peer: &PeerId| self.ready.iter().any(|&node| self.ids[node] == *peer);
+            self.ready.insert(node, placed);
+            let ready = |peer: &PeerId| {
+                self.ready.iter().any(|(&node, &it)| self.ids[node] == *peer && it == placed)
+            };
             if self.view.slot(SLOT).next.is_some_and(|next| next.iter().all(ready)) {
                 self.decide(Edit::FinishMove { slot, placed });
             }

@@ -20,7 +20,12 @@ impl PeerState {
         let store = &self.data_plane.as_ref()?.store;
         let rests_on_view = match kind {
             RequestKind::Confirm(hash) => !store.holds(hash) && !cx.bug("absent-on-old-proof"),
-            RequestKind::Put { pin, .. } => !store.view.knows_pin(*pin),
+            RequestKind::Put { pin, .. } => {
+                // Contact comes back before the views do, and those may have written this disk off.
+                let is_back = self.membership.current_at() < self.lapsed_at
+                    && self.membership.has_majority(cx.now);
+                !store.view.knows_pin(*pin) || is_back && self.heard_of > store.view.version()
+            }
             RequestKind::Order(order) => orders::rests_on_view(&store.view, order),
             RequestKind::ConfirmView => true,
             _ => false,

@@ -3,7 +3,6 @@
 use super::PeerState;
 use super::limits::{LARGEST_PROBE, check_limits};
 use crate::ReplicationMessage;
-use crate::anti_entropy;
 use crate::caller::Caller;
 
 use crate::health::HealthMessage;
@@ -47,6 +46,7 @@ impl PeerState {
     ) -> Result<Taken, WireError> {
         let (from, sender, body) = (arrival.from, envelope.sender, arrival.frame.body.clone());
         if arrival.access == Access::Peer {
+            self.heard_of = self.heard_of.max(sender.view);
             // Views are fetched on a link that is open already, where a forwarder has them.
             if arrival.link == from
                 || matches!(
@@ -64,12 +64,11 @@ impl PeerState {
             return Ok(Taken::Yes);
         }
         if envelope.protocol == Protocol::AntiEntropy
-            && let Some((data_plane, (me, peer))) =
-                self.data_plane.as_ref().zip(self.membership.me().zip(sender.peer))
+            && let Some((data_plane, ends)) =
+                self.data_plane.as_mut().zip(self.membership.me().zip(sender.peer))
             && !data_plane.store.is_open()
-            && data_plane.store.view.member(me).is_some_and(|member| member.lost)
+            && data_plane.on_early_anti_entropy(cx, ends, envelope.message()?)
         {
-            anti_entropy::disclaim(cx, &data_plane.store, peer, envelope.message()?);
             return Ok(Taken::Yes);
         }
         // What a fellow holder says can't be judged without its view.

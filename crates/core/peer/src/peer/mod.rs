@@ -27,7 +27,9 @@ use selvedge_router::Router;
 use selvedge_types::disk::{Area, DiskDone, DiskHealth};
 use selvedge_types::net::{Access, Ack, Endpoint, Frame, LinkEvent, Sender, SocketAddr};
 use selvedge_types::operation::{Operation, Runaway};
-use selvedge_types::{Bytes, Cx, Duration, Event, Now, OpId, Outputs, Probe, Rng, SmolStr, Time};
+use selvedge_types::{
+    Bytes, Cx, Duration, Event, Now, OpId, Outputs, Probe, Rng, SmolStr, Time, ViewVersion,
+};
 use selvedge_view::{View, Views};
 
 /// How long an orderly stop waits for the disk, and for operations that were submitted here.
@@ -126,6 +128,10 @@ pub(crate) struct PeerState {
     /// What the last process recorded, until this one is admitted.
     remembered: Option<Remembered>,
     pub restore: Option<Restore>,
+    /// When it was last without the majority contact that it had had.
+    lapsed_at: Option<Time>,
+    /// The newest view that any peer's frame has shown.
+    heard_of: ViewVersion,
     boot_record: BootRecord,
     quota: Option<Quota>,
     pub admission: Admission,
@@ -176,6 +182,8 @@ impl Peer {
             admitted: None,
             remembered,
             restore: None,
+            lapsed_at: None,
+            heard_of: ViewVersion(0),
             boot_record: BootRecord::default(),
             ingress_pacer: IngressPacer::default(),
             paths,
@@ -258,6 +266,9 @@ impl PeerState {
     fn refresh_quorum_check(&mut self, cx: &Cx) {
         if let Some(data_plane) = &mut self.data_plane {
             let majority = self.membership.has_majority(cx.now) || cx.bug("write-without-majority");
+            if !majority && self.membership.proven_since().is_some() {
+                self.lapsed_at = Some(cx.now);
+            }
             data_plane.quorum_check =
                 QuorumCheck { majority, proven_since: self.membership.proven_since() };
         }
@@ -390,7 +401,7 @@ impl PeerState {
         if let Some(data_plane) = &mut self.data_plane {
             data_plane.store.set_views_failure(self.membership.disk_failure().cloned());
             data_plane.store.set_size_exceeded(self.quota.as_ref().is_some_and(Quota::is_exceeded));
-            data_plane.store.judge_unreadable(self.membership.me());
+            data_plane.sparing.flush(cx, &mut data_plane.store, self.membership.me());
             data_plane.tick_health(cx);
             data_plane.flush(cx);
         }

@@ -33,6 +33,8 @@ pub struct Fabric {
     pub loading: Option<usize>,
     /// The area whose reads fail on every machine.
     pub unreadable: Option<Area>,
+    /// The machine that can't read its chunks.
+    pub unreadable_chunks: Option<usize>,
     /// The machine whose process has another name than the one it was founded with.
     renamed: Option<usize>,
     client: Option<Client>,
@@ -86,6 +88,7 @@ impl Fabric {
             disks: vec![Disk::new(seed); PEERS],
             loading: None,
             unreadable: None,
+            unreadable_chunks: None,
             deadlines: [Time::NEVER; PEERS + 1],
             requests: VecDeque::new(),
             ops: 0,
@@ -214,7 +217,9 @@ impl Fabric {
         }
         while self.deliveries < self.most_deliveries {
             if let Some((node, request)) = self.requests.pop_front() {
-                self.disks[node].failing_reads = (self.unreadable == Some(request.tag.area)).into();
+                let own = (self.unreadable_chunks == Some(node)).then_some(Area::Chunks);
+                let fails = self.unreadable.or(own) == Some(request.tag.area);
+                self.disks[node].failing_reads = fails.into();
                 let done = self.disks[node].run(request);
                 self.give(node, Input::Disk(done));
             } else if let Some(event) = self.net.pop(self.net.now()) {

@@ -12,6 +12,7 @@ mod refusals;
 mod roles;
 mod rot;
 mod space;
+mod starts;
 mod stops;
 mod transfers;
 

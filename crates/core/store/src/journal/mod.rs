@@ -99,6 +99,7 @@ pub struct Journal {
     /// Whether replay waits to try a failed read again, and whether it may go on without the file.
     rereads: bool,
     may_skip_unreadable: bool,
+    has_skipped: bool,
     /// Held back until what was replayed is durable.
     opened: Option<JournalNotice>,
     /// Until then, the file and offset of the last batch, unless the disk is known to lack it.
@@ -139,6 +140,7 @@ impl Journal {
             replay: Some(Replay::default()),
             rereads: false,
             may_skip_unreadable: false,
+            has_skipped: false,
             opened: None,
             unproven_at: None,
             empty: true,

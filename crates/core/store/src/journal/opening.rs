@@ -14,6 +14,11 @@ impl Journal {
         self.may_skip_unreadable = may;
     }
 
+    /// Whether replay went on without a file that is there, and that it could not read.
+    pub fn has_skipped(&self) -> bool {
+        self.has_skipped
+    }
+
     pub(super) fn on_listed(&mut self, cx: &mut Cx, result: Result<DiskReply, DiskError>) {
         match result {
             Ok(DiskReply::Files(listing)) => {
@@ -54,6 +59,7 @@ impl Journal {
             result => {
                 if result != Err(DiskError::NotFound) {
                     self.files.set_aside();
+                    self.has_skipped = true;
                 }
                 cx.warn(format!("going on without {name}: {}", crate::cause(result)));
                 replay.damaged = true;

@@ -143,6 +143,8 @@ pub struct Segments<T> {
     /// No file is finalised or removed while it may be the only evidence of damage.
     keeps_evidence: bool,
     keeps_segments: bool,
+    /// Nothing is written until it is known which numbers are free.
+    awaits_numbers: bool,
     holdings: Holdings,
     writer: Writer<T>,
     upkeep: Upkeep,
@@ -170,6 +172,7 @@ impl<T> Segments<T> {
             found: Vec::new(),
             keeps_evidence: false,
             keeps_segments: false,
+            awaits_numbers: false,
             holdings: Holdings::default(),
             writer: Writer::new(),
             upkeep: Upkeep::new(),
@@ -191,6 +194,19 @@ impl<T> Segments<T> {
     /// segment that it has long failed to read. It reports damage, and leaves the file as it is.
     pub fn may_skip_unreadable(&mut self, may: bool) {
         self.recovery.iter_mut().for_each(|recovery| recovery.may_skip_unreadable = may);
+    }
+
+    /// Keeps the store from opening until [`number_after`](Self::number_after) has been called.
+    pub fn await_numbers(&mut self) {
+        self.awaits_numbers = true;
+    }
+
+    /// Says that a record elsewhere names segments up to this one. Their files may have been
+    /// removed, and no new file must be taken for one of them.
+    pub fn number_after(&mut self, segment: u32) {
+        if core::mem::take(&mut self.awaits_numbers) {
+            self.writer.segment = self.writer.segment.max(segment.saturating_add(1));
+        }
     }
 
     /// Says whether the disk is free of requests, so that compaction may be faster and more thorough.
@@ -555,7 +571,7 @@ impl<T> Segments<T> {
         self.opening = Some(recovery.damaged);
         self.torn = recovery.torn.clone();
         self.keeps_evidence = self.was_torn() || recovery.damaged;
-        self.writer.segment = recovery.highest + 1;
+        self.writer.segment = self.writer.segment.max(recovery.highest + 1);
         let vanished = core::mem::take(&mut recovery.vanished);
         self.holdings = recovery.finish(self.slots, core::mem::take(&mut self.holdings.dropped));
         self.found = self.ends().collect();
@@ -569,6 +585,8 @@ impl<T> Segments<T> {
     pub fn flush(&mut self, cx: &mut Cx) {
         if let Some(recovery) = &mut self.recovery {
             return recovery.retry(cx, &mut self.jobs);
+        } else if self.awaits_numbers {
+            return;
         }
         self.keep_up(cx);
         self.commit(cx);
@@ -576,7 +594,10 @@ impl<T> Segments<T> {
 
     /// When [`flush`](Segments::flush) is next needed.
     pub fn deadline(&self) -> Time {
-        let due = || self.upkeep.deadline().min(self.freeing.due);
+        let due = || match self.awaits_numbers {
+            false => self.upkeep.deadline().min(self.freeing.due),
+            true => Time::NEVER,
+        };
         self.recovery.as_ref().map_or_else(due, Recovery::deadline)
     }
 

@@ -237,10 +237,10 @@ impl Moves {
             let members = holders.iter().copied().chain(incoming);
             // A missing holder that comes back has the slot on its disk already.
             let newcomer = incoming.filter(|peer| !view.slot(slot).missing.contains(peer));
-            if allowance > 0
-                && newcomer.is_none_or(|peer| room.admits(peer))
-                && load.allows(members.clone().filter(|&p| view.is_up(p)), repair, self.window)
-            {
+            // A slot with one holder takes no write until its move has begun.
+            let is_due = holders.len() == 1
+                || load.allows(members.clone().filter(|&p| view.is_up(p)), repair, self.window);
+            if allowance > 0 && newcomer.is_none_or(|peer| room.admits(peer)) && is_due {
                 members.for_each(|peer| load.add(peer, repair));
                 incoming.into_iter().for_each(|peer| room.take(peer));
                 round.edits.push(Edit::StartMove { slot, next });

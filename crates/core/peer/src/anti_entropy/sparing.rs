@@ -1,0 +1,83 @@
+//! When a start may go on without a file that it can't read.
+//!
+//! It then says that it lacks what the file has, though the fault may pass. That is harmless only
+//! if every other holder of its slots has all of it, and only they can know that. The start
+//! acknowledges nothing meanwhile, so what they have said stays true.
+
+use super::AntiEntropyMessage;
+use crate::local_store::LocalStore;
+use alloc::collections::{BTreeMap, BTreeSet};
+use selvedge_types::disk::DiskState;
+use selvedge_types::net::Lane;
+use selvedge_types::{Cx, Duration, PeerId, SlotId, Time, ViewVersion};
+
+const ASK_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Sparing {
+    /// The fellows that can do without this process's disk, each with the view in which it said so.
+    fellows: BTreeMap<PeerId, ViewVersion>,
+    ask_at: Time,
+}
+
+impl Sparing {
+    /// Asks the fellows while the store can't open, and tells it what they have said.
+    pub fn flush(&mut self, cx: &mut Cx, store: &mut LocalStore, me: Option<PeerId>) {
+        if store.is_open() || store.stalled_since().is_none() || cx.now < self.ask_at {
+            return;
+        }
+        self.ask_at = cx.now + ASK_EVERY;
+        let view = store.view.clone();
+        let Some((me, member)) = me.and_then(|me| Some((me, view.member(me)?))) else {
+            return store.may_skip_unreadable(false);
+        };
+        let mut is_spare = view.unusual_slots().all(|slot| !view.slot(slot).missing.contains(&me));
+        let mut fellows = BTreeSet::new();
+        for config in view.slots_of(me).map(|slot| view.slot(slot)) {
+            is_spare &= config.holders.len() > 1 && config.missing.is_empty();
+            for &peer in config.holders.iter().filter(|&&peer| peer != me) {
+                // Its word is for the process that gave it, and the slots that it held then.
+                let since = view.member(peer).map(|it| it.since.max(config.placed));
+                let has_said = self.fellows.get(&peer).copied() >= since;
+                is_spare &= view.is_up(peer) && has_said;
+                fellows.insert(peer);
+            }
+        }
+        store.may_skip_unreadable(is_spare);
+        let question = AntiEntropyMessage::CanSpare(member.admitted);
+        for peer in fellows.into_iter().filter(|&peer| view.knows_rules(peer, 3)) {
+            store.send(cx, peer, Lane::Data, &question);
+        }
+    }
+
+    /// Takes a fellow's answer, which it gave in `view`.
+    pub fn on_answer(
+        &mut self,
+        store: &LocalStore,
+        (me, from): (PeerId, PeerId),
+        admitted: ViewVersion,
+        view: Option<ViewVersion>,
+    ) {
+        if store.view.member(me).is_some_and(|member| member.admitted == admitted) {
+            self.fellows.insert(from, view.unwrap_or_default());
+        }
+    }
+}
+
+/// Says whether this peer has all that the slots which it holds with `from` acknowledged before that
+/// one was `admitted`.
+pub fn answer(cx: &mut Cx, store: &LocalStore, from: PeerId, admitted: ViewVersion) {
+    let has_all = |slot: SlotId| {
+        let held = store.slots.get(slot);
+        let held = held.filter(|it| store.me().is_some_and(|me| it.config.holders.contains(&me)));
+        held.is_none_or(|held| {
+            held.caught_up_in >= admitted
+                && held.config.missing.is_empty()
+                && store.chunks.is_filled(slot)
+        })
+    };
+    let is_failing = matches!(store.disk_health().state, DiskState::Failing(_));
+    let can = !is_failing && store.view.slots_of(from).all(has_all);
+    let view = can.then(|| store.view.version());
+    store.send(cx, from, Lane::Data, &AntiEntropyMessage::Spares { admitted, view });
+}

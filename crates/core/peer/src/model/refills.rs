@@ -1,0 +1,47 @@
+//! Who may be believed in a slot that has lost holders.
+
+use super::Channel::{Disk, Link, Views};
+use super::Step::{self, *};
+use super::world::World;
+use super::{A, B, C, D, X, Y};
+use selvedge_types::TrustLevel;
+
+/// Leaves `B` and `C` down and out.
+const TWO_ARE_OUT: &[Step] = &[Kill(B), Down(B), Out(B), Up(B), Kill(C), Down(C), Out(C), Down(B)];
+
+#[test]
+fn a_sole_holder_acknowledges_nothing_while_the_roster_has_another() {
+    let mut world = World::new(None);
+    world.play(&[Shed(C), Wait, Put(X, 1), Shed(B), Wait, Wait]);
+    assert!(!world.is_moving() && world.history.succeeded(0));
+    world.play(&[Put(X, 2), Append(X, 1), Wait, Wait]);
+    assert!(!world.history.succeeded(1) && !world.history.succeeded(2));
+    assert!(world.play(&[Add(D), Wait, Wait, Wait, Wait]).history.ends_well(2));
+}
+
+#[test]
+fn an_old_record_does_not_vouch_for_a_slot_that_a_refill_brings_back() {
+    let trust_level = |bug| {
+        // `D` holds the slot, and dies. It is replaced, and the slot comes back as its disk opens.
+        let mut world = World::new(bug);
+        world.play(&[Replace(C), Wait, Wait, Cut(D), Down(D), Swap(D, C), Wait, Wait, Put(X, 1)]);
+        world.play(&[Hold(Disk(D)), Crash(D), Release(Views(D))]).play(TWO_ARE_OUT);
+        world.play(&[Refill, Release(Disk(D))]).trust_level(D)
+    };
+    assert_eq!(trust_level(None), Some(TrustLevel::Doubted));
+    assert_eq!(trust_level(Some("refill-is-trusted")), Some(TrustLevel::Trusted));
+}
+
+#[test]
+fn a_holder_that_was_taken_back_is_no_empty_disk() {
+    let mut world = World::new(None);
+    world.play(&[Put(X, 1)]).play(TWO_ARE_OUT).play(&[Refill, Restart(B), TakeBack, Wait, Wait]);
+    // `C` takes the place of a stand-in that is down, so nobody can be trusted during the move.
+    world.play(&[Kill(D), Down(D), Restart(C), Hold(Link(B, A)), TakeBack, Wait, Wait]);
+    // It hears from nobody once the move has ended.
+    world.play(&[Hold(Link(A, C)), Hold(Link(B, C)), Release(Link(B, A)), Wait, Wait, Wait]);
+    assert!(!world.is_moving());
+    assert_eq!(world.trust_level(C), Some(TrustLevel::Doubted));
+    world.play(&[Restart(B), Heal, Wait, Wait, Get(Y, 1), Wait]).history.check().unwrap();
+    assert!(world.history.ends_well(1));
+}

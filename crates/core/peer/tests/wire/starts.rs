@@ -1,0 +1,104 @@
+//! What a start makes of files that are unreadable or gone.
+
+use super::fabric::{Fabric, PEERS};
+use selvedge_peer::{Condition, Input, Status};
+use selvedge_store::testing::Disk;
+use selvedge_types::net::Protocol;
+use selvedge_types::operation::{Done, Operation, Order};
+use selvedge_types::{Bytes, Hash};
+
+const CHUNK: Bytes = Bytes::from_static(b"a chunk that must not be lost");
+
+/// A settled fabric, and the holders of the chunk's slot.
+fn settled() -> (Fabric, [usize; 3]) {
+    let mut fabric = Fabric::new(1);
+    (fabric.tuning, fabric.most_deliveries) = (Default::default(), usize::MAX);
+    (0..PEERS - 1).for_each(|node| fabric.start(node));
+    fabric.wait(10);
+    let view = fabric.peers[0].as_ref().unwrap().view().unwrap();
+    let holders = view.slot(Hash::of(&CHUNK).slot(view.slot_count())).holders;
+    (fabric, [0, 1, 2].map(|place| holders[place].0 as usize))
+}
+
+fn put(fabric: &mut Fabric, bytes: Bytes) {
+    let op = fabric.submit(Operation::Put { bytes, fence: None });
+    fabric.wait(2);
+    assert!(matches!(fabric.outcome(op), Some(Ok(Done::Stored(_)))));
+}
+
+fn status(fabric: &Fabric, node: usize) -> Status {
+    fabric.peers[node].as_ref().unwrap().status(fabric.now())
+}
+
+fn segments(fabric: &Fabric, node: usize) -> Vec<String> {
+    let names = fabric.disks[node].files().map(|(name, _)| name.to_string());
+    names.filter(|name| name.starts_with("chunks-")).collect()
+}
+
+fn restart_without_segments(fabric: &mut Fabric, node: usize) {
+    fabric.give(node, Input::Stop);
+    fabric.wait(3);
+    segments(fabric, node).iter().for_each(|name| fabric.disks[node].remove(name));
+    fabric.start(node);
+}
+
+#[test]
+fn a_start_goes_on_without_a_file_only_once_both_other_holders_have_all_of_it() {
+    let (mut fabric, [unreadable, behind, _]) = settled();
+    fabric.net.loses = Box::new(move |it| it.to == behind && it.frame.body.ends_with(&CHUNK));
+    put(&mut fabric, CHUNK);
+    fabric.unreadable_chunks = Some(unreadable);
+    fabric.start(unreadable);
+    fabric.wait(150);
+    assert!(!status(&fabric, unreadable).admitted, "the file has one of two copies");
+    fabric.net.loses = Box::new(|_| false);
+    fabric.wait(60);
+    assert!(status(&fabric, unreadable).admitted);
+}
+
+#[test]
+fn the_number_of_a_segment_that_is_gone_is_not_used_again() {
+    let (mut fabric, [node, ..]) = settled();
+    put(&mut fabric, CHUNK);
+    let before = segments(&fabric, node).into_iter().max().unwrap();
+    restart_without_segments(&mut fabric, node);
+    fabric.wait(10);
+    assert!(segments(&fabric, node).into_iter().min() > Some(before));
+}
+
+#[test]
+fn a_disk_that_was_refilled_long_ago_is_only_doubted_when_its_records_are_void() {
+    let (mut fabric, [node, ..]) = settled();
+    put(&mut fabric, CHUNK);
+    fabric.disks[node] = Disk::new(0);
+    fabric.start(node);
+    fabric.wait(15);
+    assert!(status(&fabric, node).ready);
+    fabric.net.loses = Box::new(|it| it.frame.open().unwrap().protocol == Protocol::AntiEntropy);
+    restart_without_segments(&mut fabric, node);
+    for _ in 0..2 {
+        fabric.wait(5);
+        let slots = status(&fabric, node).slots;
+        assert!(slots.doubted > 0 && slots.blank + slots.trusted == 0, "{slots:?}");
+        fabric.start(node);
+    }
+}
+
+#[test]
+fn a_slot_that_waits_for_an_operator_is_unavailable() {
+    let (mut fabric, [wiped, rebooted, other]) = settled();
+    let verdict = |fabric: &Fabric| fabric.peers[other].as_ref().unwrap().health(fabric.now());
+    fabric.net.loses = Box::new(|it| it.frame.open().unwrap().protocol == Protocol::AntiEntropy);
+    fabric.disks[wiped] = Disk::new(0);
+    for node in [wiped, rebooted] {
+        fabric.start(node);
+        fabric.wait(3);
+    }
+    fabric.net.loses = Box::new(|_| false);
+    fabric.wait(15);
+    assert!(verdict(&fabric).slots_unavailable > 0);
+    assert!(verdict(&fabric).troubles[0].text.contains("declare-lost"));
+    fabric.submit(Operation::Order(Order::DeclareLost(format!("p{wiped}").into())));
+    fabric.wait(20);
+    assert_eq!(verdict(&fabric).condition, Condition::Healthy);
+}
