@@ -334,9 +334,9 @@ class Fabric:
     def copy_disk(self, peer: int) -> None:
         """Keeps a copy of a peer's folder, which is of no one moment if the peer is running."""
         self.note(f"copy the disk of {peer}")
-        old = self._folder / "old"
+        old = self._old(peer)
         shutil.rmtree(old, ignore_errors=True)
-        old.mkdir()
+        old.mkdir(parents=True)
         for file in self._data(peer).iterdir():
             with suppress(FileNotFoundError):
                 shutil.copy(file, old)
@@ -359,14 +359,27 @@ class Fabric:
         process.send_signal(signal.SIGCONT)
         return used
 
-    def roll_back(self, peer: int) -> None:
-        """Puts the last copy in place of the folder of a peer that is not running."""
+    def roll_back(self, peer: int, source: int | None = None) -> None:
+        """Puts its last copy, or that of `source`, in place of an ended peer's folder."""
         self.note(f"roll back {peer}")
         # The folder itself stays, so that its boot record is found.
         for file in self._data(peer).iterdir():
             file.unlink()
-        shutil.copytree(self._folder / "old", self._data(peer), dirs_exist_ok=True)
+        old = self._old(peer if source is None else source)
+        shutil.copytree(old, self._data(peer), dirs_exist_ok=True)
         _sync(self._data(peer))
+
+    def mark_restored(self, peer: int) -> None:
+        """Takes the step of docs/backup.md that comes before a restored peer starts."""
+        self.erase_boot_record(peer)
+        command(str(self.binary), "restore", f"--dir={self._data(peer)}")
+
+    def take_effects(self) -> list[Effect]:
+        """Returns what has reached the outside resource, and empties its ledger."""
+        ledger = self._folder / "ledger"
+        lines = ledger.read_text().splitlines() if ledger.exists() else []
+        ledger.unlink(missing_ok=True)
+        return [Effect(*json.loads(line)) for line in lines]
 
     def rot(self, peer: int, rng: random.Random) -> None:
         """Flips bits in some kinds of a peer's files, half of them near a file's end."""
@@ -409,8 +422,7 @@ class Fabric:
     def close(self) -> None:
         """Ends every peer, and adds what reached the outside resource to the history."""
         self.kill(*self._running)
-        with suppress(FileNotFoundError), (self._folder / "ledger").open() as ledger:
-            self._history.effects += [Effect(*json.loads(line)) for line in ledger]
+        self._history.effects += self.take_effects()
 
     def _signal(self, peers: tuple[int, ...], what: signal.Signals) -> None:
         self.note(f"{what.name} {peers}")
@@ -447,6 +459,9 @@ class Fabric:
         self.peers = [*self.peers, spare]
         self.start(spare, under=under)
         return spare
+
+    def _old(self, peer: int) -> Path:
+        return self._folder / "old" / self.name(peer)
 
     def _log(self, peer: int) -> Path:
         return self._folder / f"{self.name(peer)}.log"

@@ -119,7 +119,7 @@ def _wrong_folder(on: Stage) -> None:
     on.fabric.stop(peer)
     on.snapshot(other)
     with on.fabric.on_empty_folder(peer):
-        on.fabric.roll_back(peer)
+        on.fabric.roll_back(peer, source=other)
         before = on.fabric.digests(peer)
         on.fabric.start(peer)
         code = on.fabric.await_exit(peer, 10)

@@ -7,6 +7,7 @@ from contextlib import closing
 from typing import Any
 
 from ..client import Client
+from ..judge.views import RECOVERY_S
 from .stage import Aimed, Stage
 
 # A start goes on without a file that it has been unable to read for two minutes.
@@ -227,9 +228,41 @@ def _snapshot(on: Stage) -> None:
     [lost] = on.some(1)
     on.fabric.pause(*on.peers)
     on.fabric.kill(*on.peers)
-    for peer in on.peers:
-        on.fabric.erase_boot_record(peer)
+    for peer in on.others(lost):
+        on.fabric.mark_restored(peer)
+    on.fabric.erase_boot_record(lost)
     on.fabric.wipe(lost)
+    on.fabric.start(*on.peers)
+
+
+def _restore_twice(on: Stage) -> None:
+    """One backup is restored twice. No new effect may look like a repeat, nor a pin's id recur.
+
+    This goes before the load, whose judges would take what a restore undoes for a loss.
+    """
+    on.probes.is_well_within(RECOVERY_S)
+    on.fabric.stop(*on.peers)
+    for peer in on.peers:
+        on.fabric.copy_disk(peer)
+    fence, pins = (0, 0), set()
+    for life in range(3):
+        on.fabric.start(*on.peers)
+        on.expect(on.probes.is_well_within(RECOVERY_S), "a restored fabric did not recover")
+        for n in range(5):
+            on.ask("POST", "/v1/roles/courier/restored/append", b'{"value": "%d"}' % n)
+            pin = on.ask("PUT", f"/v1/pins/{life}-{n}")["id"]
+            on.expect(pin not in pins, f"the pin {pin} was made again after a restore")
+            pins.add(pin)
+        on.sleep(3, 3)
+        on.fabric.kill(*on.peers)
+        effects = [it for it in on.fabric.take_effects() if it.role == "courier/restored"]
+        is_new = all(it.generation >= fence[0] and it.seq > fence[1] for it in effects)
+        on.expect(is_new and len(effects) >= 5, f"a fence at {fence} got {effects}")
+        fence = max([fence, *((it.generation, it.seq) for it in effects)])
+        if life < 2:
+            for peer in on.peers:
+                on.fabric.roll_back(peer)
+                on.fabric.mark_restored(peer)
     on.fabric.start(*on.peers)
 
 
@@ -244,4 +277,5 @@ AIMED: dict[str, Aimed] = {
     "missing-file": Aimed(_missing_file, peers=3),
     "slow-joiners": Aimed(_slow_joiners, peers=7, slots=512, grace_s=600),
     "snapshot": Aimed(_snapshot, peers=5, slots=256),
+    "restores": Aimed(_snapshot, peers=3, slots=64, needs="couriers", prelude=_restore_twice),
 }
