@@ -184,7 +184,7 @@ class Fabric:
         self.authority("issue", f"--host={host}")
         identity = self._identity(host, self.spare())
         journal = identity.data / "roles-00000001.log"
-        stall = _hindering("openat", f"delay_exit={stall_s}s:when=1", [journal])
+        stall = _hindering("fdatasync,fsync", f"delay_exit={stall_s}s:when=1", [journal])
         return self._start_spare(identity, stall if stall_s else ())
 
     def start_twin(self, peer: int, *, empty: bool) -> int:

@@ -203,7 +203,8 @@ def _missing_file(on: Stage) -> None:
 def _slow_joiners(on: Stage) -> None:
     """Slots are refilled onto two joiners whose disks are still opening. They have nothing."""
     first, second = on.peers[-2:]
-    roles = [f"list/many-{n}" for n in range(600)]
+    roles = [f"list/{n}" for n in range(1000)]
+    on.ask("PUT", "/v1/roles/list", b'{"count": %d}' % len(roles))
     on.probes.touch(on.peers, roles)
     on.fabric.kill(first)
     on.sleep(_DELIVERED_S, _DELIVERED_S)
@@ -216,11 +217,15 @@ def _slow_joiners(on: Stage) -> None:
     for _ in dead:
         on.fabric.join(stall_s=2)
     on.until_up(len(on.peers), gateway)
-    for order in ("declare-lost", "remove"):
-        for name in dead:
-            on.fabric.note(f"{order} {name}: {client.order(gateway, name, order)}")
-        on.sleep(1.5, 1.5)
-        on.probes.touch(on.peers[:-2], roles)
+    for name in dead:
+        on.fabric.note(f"declare-lost {name}: {client.order(gateway, name, 'declare-lost')}")
+    # The joiners answer each other first, once their disks are open.
+    on.sleep(1.5, 1.5)
+    on.fabric.pause(*on.peers[:2])
+    on.sleep(1.5, 1.5)
+    on.fabric.resume(*on.peers[:2])
+    for name in dead:
+        on.fabric.note(f"remove {name}: {client.order(on.peers[2], name, 'remove')}")
 
 
 def _snapshot(on: Stage) -> None:
