@@ -18,14 +18,29 @@ use tokio::net::TcpStream;
 /// A link whose bytes go unacknowledged for this long breaks, so that a new one is dialled
 /// instead of waiting out TCP's backoff. It is longer than the pauses that a fabric rides out.
 pub const UNACKNOWLEDGED: Duration = Duration::from_secs(5);
+/// The same for an idle connection. Linux applies that limit to keepalives too, counted from the
+/// last packet that came, so it must leave time for several.
+const UNANSWERED: Duration = KEEPALIVE.saturating_add(UNACKNOWLEDGED);
+const KEEPALIVE_RETRY: Duration = Duration::from_secs(1);
+/// With any headers, a segment of this size fits the least MTU that IPv6 allows.
+const NARROW_SEGMENT_BYTES: u32 = 1200;
+
+/// What a connection ends with if it sent its bytes again and again in vain.
+#[derive(Debug, thiserror::Error)]
+#[error("what was sent was not acknowledged")]
+pub struct Unacknowledged;
 
 /// A connection that is being made.
 pub type Dial = Pin<Box<dyn Future<Output = io::Result<TcpStream>> + Send>>;
 
-/// Starts to connect when first polled.
-pub fn dial(address: SocketAddr) -> Dial {
+/// Starts to connect when first polled. If the path `is_narrow`, both ends send small segments.
+pub fn dial(address: SocketAddr, is_narrow: bool) -> Dial {
     Box::pin(async move {
-        let socket = crate::socket::open(address)?.connect(address).await?;
+        let socket = crate::socket::open(address)?;
+        if is_narrow {
+            SockRef::from(&socket).set_tcp_mss(NARROW_SEGMENT_BYTES)?;
+        }
+        let socket = socket.connect(address).await?;
         // TCP can connect a socket to itself if nothing listens on a port in the ephemeral range.
         if socket.local_addr()? == address {
             return Err(ErrorKind::ConnectionRefused.into());
@@ -52,6 +67,8 @@ pub struct Stream {
     /// Together they bound what an urgent frame waits behind.
     write_bytes: usize,
     is_unread: bool,
+    /// Whether it has the time limit of an idle connection.
+    is_idle: bool,
 }
 
 impl Stream {
@@ -69,7 +86,7 @@ impl Stream {
         let options = SockRef::from(&socket);
         options.set_tcp_user_timeout(Some(UNACKNOWLEDGED))?;
         options.set_tcp_keepalive(
-            &TcpKeepalive::new().with_time(KEEPALIVE).with_interval(UNACKNOWLEDGED),
+            &TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE_RETRY),
         )?;
         options.set_tcp_notsent_lowat(MOST_SOCKET_BYTES as u32)?;
         tls.set_buffer_limit(None);
@@ -83,7 +100,29 @@ impl Stream {
             first_window,
             write_bytes: MOST_SOCKET_BYTES,
             is_unread: true,
+            is_idle: false,
         })
+    }
+
+    /// Gives an idle connection its longer time limit. Call this twice in each [`KEEPALIVE`].
+    pub fn check_idle(&mut self) {
+        self.is_idle = self.is_idle
+            || crate::socket::tcp_info(&self.socket).is_ok_and(|info| info.tcpi_unacked == 0)
+                && self.set_time_limit(UNANSWERED).is_ok();
+    }
+
+    fn set_time_limit(&self, limit: Duration) -> io::Result<()> {
+        SockRef::from(&self.socket).set_tcp_user_timeout(Some(limit))
+    }
+
+    /// Tells lost segments from the other timeouts: of keepalives, and of a receiver that is full.
+    fn explain(&self, error: io::Error) -> io::Error {
+        let has_resent =
+            || crate::socket::tcp_info(&self.socket).is_ok_and(|it| it.tcpi_retransmits > 0);
+        match error.kind() == ErrorKind::TimedOut && has_resent() {
+            true => io::Error::new(ErrorKind::TimedOut, Unacknowledged),
+            false => error,
+        }
     }
 
     /// Whether the other end has dialled this as a probe link. Ask before each read.
@@ -114,7 +153,8 @@ impl Stream {
         scratch: &'a mut [u8],
     ) -> Poll<io::Result<&'a [u8]>> {
         let mut buffer = ReadBuf::new(scratch);
-        ready!(Pin::new(&mut self.socket).poll_read(cx, &mut buffer))?;
+        ready!(Pin::new(&mut self.socket).poll_read(cx, &mut buffer))
+            .map_err(|it| self.explain(it))?;
         match buffer.filled().len() {
             0 => Poll::Ready(Err(io::Error::new(ErrorKind::UnexpectedEof, "the other end closed"))),
             length => Poll::Ready(Ok(&scratch[..length])),
@@ -172,9 +212,12 @@ impl Stream {
     /// Writes what has been encrypted.
     fn drain(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         while self.tls.wants_write() {
+            if std::mem::take(&mut self.is_idle) {
+                self.set_time_limit(UNACKNOWLEDGED)?;
+            }
             match self.tls.write_tls(&mut Nonblocking { socket: &mut self.socket, cx }) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Poll::Pending,
-                result => result?,
+                result => result.map_err(|it| self.explain(it))?,
             };
         }
         Poll::Ready(Ok(()))

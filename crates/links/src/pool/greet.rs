@@ -1,12 +1,14 @@
 //! Checking a hello, and choosing between two links to one peer.
 
+use super::clients::LARGEST_CLIENT_FRAME;
 use super::link::{Phase, Remote};
 use super::{Arrival, Links, endpoint_of};
-use crate::trust::tls;
+use crate::trust::{proof::Proof, tls};
 use crate::wake::Key;
 use crate::wire::{Hello, Signal, Who};
 use rustls::Connection;
-use selvedge_types::net::{Access, Endpoint, LinkEvent};
+use selvedge_types::net::{Access, Endpoint, LinkEvent, MAX_FRAME_BYTES};
+use std::io;
 
 /// Why the other end is not admitted.
 enum Rejection {
@@ -16,6 +18,18 @@ enum Rejection {
 }
 
 impl Links {
+    /// Queues a dialler's hello, once the handshake has shown who will get it.
+    pub(super) fn introduce(&mut self, key: Key, tls: &Connection) -> io::Result<()> {
+        let mut hello = self.hello.clone();
+        if let Who::Client { token } = &hello.who
+            && tls::has_name(tls, tls::TAKES_PROOFS)
+        {
+            hello.who = Who::ProvenClient(Proof::new(token, tls).map_err(io::Error::other)?);
+        }
+        self.links[key].outbox.signal(&Signal::Hello(hello));
+        Ok(())
+    }
+
     /// Admits the other end of a link, or tells it why not.
     pub(super) fn greet(&mut self, key: Key, tls: &Connection, hello: Hello) {
         let access = match self.check(key, tls, &hello) {
@@ -33,7 +47,7 @@ impl Links {
         let endpoint = *link.endpoint.get_or_insert(claimed);
         let name = match hello.who {
             Who::Peer { name, .. } => Some(name),
-            Who::Client { .. } => None,
+            Who::Client { .. } | Who::ProvenClient(_) => None,
         };
         if let Some(shaper) = &self.shaper {
             // TCP and TLS each take a round trip before the dialler's first frame can leave.
@@ -42,7 +56,8 @@ impl Links {
         }
         link.remote =
             Some(Remote { instance: hello.instance, name, site: hello.site, access, greeted });
-        link.inbox.admitted = true;
+        let limit = if access == Access::Peer { MAX_FRAME_BYTES } else { LARGEST_CLIENT_FRAME };
+        link.inbox.limit = Some(limit);
         let dialled = link.dialled;
         if link.phase == Phase::InUse {
             self.set_deadline(key, None);
@@ -68,6 +83,8 @@ impl Links {
     fn check(&self, key: Key, tls: &Connection, hello: &Hello) -> Result<Access, Rejection> {
         let link = &self.links[key];
         let reject = |cause: &str| Rejection::Other(cause.into());
+        let listening = self.listening.as_ref().filter(|_| !link.dialled);
+        let bad_token = || reject("the token is not one of this fabric's");
         match &hello.who {
             _ if link.remote.is_some() => Err(reject("a second hello came on one link")),
             Who::Peer { name, .. } if !tls::is_peer(tls, name) => {
@@ -87,9 +104,12 @@ impl Links {
                     )))
                 }),
             },
-            Who::Client { token } => (self.listening.as_ref().filter(|_| !link.dialled))
-                .and_then(|listening| listening.tokens.access(token.as_bytes()))
-                .ok_or_else(|| reject("the token is not one of this fabric's")),
+            Who::Client { token } => {
+                listening.and_then(|it| it.tokens.access(token.as_bytes())).ok_or_else(bad_token)
+            }
+            Who::ProvenClient(proof) => listening
+                .and_then(|it| it.token_keys.as_ref()?.access(proof.signer(tls)?))
+                .ok_or_else(bad_token),
         }
     }
 

@@ -34,8 +34,8 @@ impl Links {
             return None;
         }
         self.traffic.dials += 1;
-        let key = self.insert(Socket::Resting(stream::dial(address)), Some(to));
-        self.links[key].outbox.signal(&Signal::Hello(self.hello.clone()));
+        let dial = stream::dial(address, self.quirks.is_narrow(to));
+        let key = self.insert(Socket::Resting(dial), Some(to));
         self.routes.insert(to, key);
         match self.failed.get(&to).map(|failed| failed.at + REST) {
             Some(rested) if rested > self.now => self.set_deadline(key, Some(rested)),
@@ -130,8 +130,13 @@ impl Links {
         self.failed.retain(|_, failed| now - failed.at < MEMORY);
         self.stage = Vec::new();
         self.probed.drain();
+        self.close_unfinished();
+        self.review_quirks();
         let (mut removed, mut quiet) = (Vec::new(), Vec::new());
         for (key, link) in &mut self.links {
+            if let Socket::Open(stream) = &mut link.socket {
+                stream.check_idle();
+            }
             let Some(remote) = link.remote.as_ref().filter(|_| link.deadline.is_none()) else {
                 continue;
             };
@@ -213,6 +218,9 @@ impl Links {
         };
         let Some(to) = link.endpoint else { return };
         self.traffic.broken += 1;
+        if link.dialled && !link.has_connected {
+            self.quirks.on_unreachable(to);
+        }
         let mut site = link.site().cloned();
         if let Endpoint::Peer(_) = to {
             let fresh = Failed { at: self.now, site: None, cause: None };
@@ -237,6 +245,7 @@ impl Links {
         self.end_quic(key);
         let Some(link) = self.links.remove(key) else { return };
         self.traffic.queued_bytes -= link.outbox.bytes();
+        self.unfinished_bytes -= link.unfinished.bytes;
         if let Some(&next) = link.endpoint.and_then(|endpoint| self.routes.get(&endpoint)) {
             self.touch(next);
         }

@@ -1,5 +1,6 @@
 //! What the pool knows about one link.
 
+use super::clients::Unfinished;
 use super::loss::LossCheck;
 use crate::faults::Path;
 use crate::quic::Connection;
@@ -47,9 +48,12 @@ pub struct Link {
     pub waker: Waker,
     pub outbox: Outbox,
     pub inbox: Inbox,
+    pub unfinished: Unfinished,
     /// Known from the start if this end dialled, and otherwise from the hello.
     pub endpoint: Option<Endpoint>,
     pub dialled: bool,
+    /// Whether this end's dial got through.
+    pub has_connected: bool,
     /// When it was opened, on the pool's count of happenings.
     pub opened: u64,
     pub remote: Option<Remote>,
@@ -66,6 +70,8 @@ pub struct Link {
     pub throttled: bool,
     /// Lets the dialler add a QUIC connection. It is spent by the first attempt.
     pub ticket: Option<Ticket>,
+    /// Whether this end has kept its ticket back, since UDP is throttled on the way.
+    pub owes_ticket: bool,
 
     pub usage: Usage,
     /// Whether its round trip is long enough for QUIC.
@@ -90,6 +96,10 @@ pub struct Emulated {
 }
 
 impl Link {
+    pub fn is_client(&self) -> bool {
+        matches!(self.endpoint, Some(Endpoint::Client(_)))
+    }
+
     /// Whether its other end is known to be at another site than `own`.
     pub fn leaves(&self, own: &Option<SmolStr>) -> bool {
         let site = self.remote.as_ref().and_then(|remote| remote.site.as_ref());
@@ -108,8 +118,10 @@ impl Link {
             waker,
             outbox: Outbox::default(),
             inbox: Inbox::default(),
+            unfinished: Unfinished { bytes: 0, changed: now },
             endpoint: to,
             dialled: to.is_some(),
+            has_connected: false,
             opened,
             remote: None,
             phase: Phase::InUse,
@@ -120,6 +132,7 @@ impl Link {
             dirty: false,
             throttled: false,
             ticket: None,
+            owes_ticket: false,
             usage: Usage::default(),
             is_distant: false,
             first_window: 0,

@@ -38,6 +38,12 @@ impl LossCheck {
         retransmitted == std::mem::replace(&mut self.retransmitted, retransmitted)
     }
 
+    /// Whether TCP has had to send a twentieth of its segments again, which cripples it.
+    pub fn is_heavy(&self, Segments { retransmitted, .. }: Segments) -> bool {
+        let packets = self.checked + u64::from(self.unchecked);
+        retransmitted >= CHECK_PACKETS && u64::from(retransmitted) * 20 >= packets
+    }
+
     fn on_checked(&mut self, now: Instant, is_clean: bool) {
         let packets = std::mem::take(&mut self.unchecked);
         self.clean = if is_clean { self.clean.saturating_add(packets) } else { 0 };

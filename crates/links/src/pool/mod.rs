@@ -1,9 +1,11 @@
 //! All the links of one peer or client.
 
+mod clients;
 mod greet;
 mod lifecycle;
 mod link;
 mod loss;
+mod quirks;
 mod transfer;
 mod upgrade;
 
@@ -15,6 +17,7 @@ use crate::wake::{Key, ReadyList};
 use crate::wire::{Hello, Who};
 use anyhow::Context as _;
 use link::Link;
+use quirks::Quirks;
 use rustls::{ClientConfig, ServerConfig};
 use selvedge_types::net::{
     Access, Endpoint, Frame, Lane, LinkEvent, MAX_FRAME_BYTES, Outgoing, SocketAddr, WIRE_VERSION,
@@ -57,8 +60,13 @@ pub struct Limits {
     pub handshake: Duration,
     /// The most that may wait in one lane of one link. A frame beyond that is dropped.
     pub lane_bytes: usize,
-    /// The most that may wait in all links. Beyond that only short queues take frames.
+    /// The most that may wait in all links. Beyond that only short queues take frames, and the
+    /// clients that have the longest lose their links.
     pub queued_bytes: usize,
+    /// The most that clients' unfinished frames may hold. Beyond that, those with most lose their links.
+    pub unfinished_bytes: usize,
+    /// A client's link is closed if a frame has been left unfinished for this long.
+    pub unfinished: Duration,
     /// Whether even links that TCP suits add QUIC, as tests on loopback need.
     pub quic_everywhere: bool,
 }
@@ -84,6 +92,8 @@ impl Default for Limits {
             handshake: lifecycle::EXCHANGE,
             lane_bytes: 128 << 20,
             queued_bytes: 512 << 20,
+            unfinished_bytes: 256 << 20,
+            unfinished: Duration::from_secs(30),
             quic_everywhere: false,
         }
     }
@@ -127,6 +137,7 @@ struct Listening {
     listener: TcpListener,
     config: Arc<ServerConfig>,
     tokens: TokenDigests,
+    token_keys: Option<TokenDigests>,
 }
 
 /// What is remembered for a while about a peer whose link failed.
@@ -157,6 +168,9 @@ pub struct Links {
     /// The link on which frames for each endpoint go.
     routes: Table<Endpoint, Key>,
     failed: Table<Endpoint, Failed>,
+    quirks: Quirks,
+    /// The sum over clients' links.
+    unfinished_bytes: usize,
     deadlines: BTreeSet<(Instant, Key)>,
     next_sweep: Instant,
     woken: ReadyList,
@@ -201,7 +215,8 @@ impl Links {
         if let Err(error) = quic.listen(listener.local_addr()?, accept.clone()) {
             tracing::warn!("distant peers will reach this one by TCP alone: {error:#}");
         }
-        let listening = Listening { listener, config: accept, tokens: credentials.tokens.clone() };
+        let Credentials { tokens, token_keys, .. } = credentials.clone();
+        let listening = Listening { listener, config: accept, tokens, token_keys };
         let who = Who::Peer { name: credentials.name.clone(), address };
         Ok(Links::new(who, Some(site), dial, Some(listening), quic, limits))
     }
@@ -239,6 +254,8 @@ impl Links {
             links: SlotMap::with_key(),
             routes: Table::default(),
             failed: Table::default(),
+            quirks: Quirks::default(),
+            unfinished_bytes: 0,
             deadlines: BTreeSet::new(),
             next_sweep: now,
             woken: ReadyList::default(),
@@ -314,6 +331,7 @@ impl Links {
         link.outbox.push(lane, frame);
         self.traffic.queued_bytes += link.outbox.bytes() - before;
         self.touch(key);
+        self.limit_queues(key);
     }
 
     /// Writes to each link that has something to send.
@@ -414,6 +432,6 @@ impl Links {
 fn endpoint_of(hello: &Hello) -> Endpoint {
     match hello.who {
         Who::Peer { address, .. } => Endpoint::Peer(address),
-        Who::Client { .. } => Endpoint::Client(ClientId(hello.instance)),
+        Who::Client { .. } | Who::ProvenClient(_) => Endpoint::Client(ClientId(hello.instance)),
     }
 }

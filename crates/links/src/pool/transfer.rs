@@ -7,7 +7,7 @@ use crate::faults::Fate;
 use crate::stream::Stream;
 use crate::wake::Key;
 use crate::wire::{Received, Signal};
-use selvedge_types::net::{Endpoint, Frame, LinkEvent};
+use selvedge_types::net::{Frame, LinkEvent};
 use std::io::{self, BufRead, ErrorKind};
 use std::task::{Context, Poll};
 
@@ -29,6 +29,7 @@ impl Links {
                 Poll::Pending => Ok(Socket::Dialling(dial)),
                 Poll::Ready(socket) => {
                     self.set_deadline(key, Some(self.now + EXCHANGE));
+                    self.links[key].has_connected = socket.is_ok();
                     socket
                         .and_then(|socket| Stream::dialled(socket, self.config.clone()))
                         .and_then(|stream| self.read(key, cx, Box::new(stream)))
@@ -55,6 +56,9 @@ impl Links {
 
     pub(super) fn fail(&mut self, key: Key, error: &io::Error) {
         let link = &self.links[key];
+        if let Some(to) = link.endpoint.filter(|_| link.phase == Phase::InUse) {
+            self.quirks.on_error(self.now, to, error);
+        }
         match error.kind() {
             _ if link.heard_bye && link.phase == Phase::SaidBye => self.remove(key),
             ErrorKind::ConnectionRefused => self.break_off(key, LinkEvent::Refused),
@@ -69,8 +73,7 @@ impl Links {
 
     fn read(&mut self, key: Key, cx: &mut Context, mut stream: Box<Stream>) -> io::Result<Socket> {
         let link = &mut self.links[key];
-        let is_client = matches!(link.endpoint, Some(Endpoint::Client(_)));
-        link.throttled = is_client && link.outbox.bytes() > THROTTLE_BYTES;
+        link.throttled = link.is_client() && link.outbox.bytes() > THROTTLE_BYTES;
         if link.throttled {
             return Ok(Socket::Open(stream));
         }
@@ -81,7 +84,11 @@ impl Links {
                     return Ok(());
                 };
                 while !encrypted.is_empty() && self.links[key].phase != Phase::Refusing {
+                    let is_dialling = self.links[key].dialled && stream.tls.is_handshaking();
                     stream.decrypt(&mut encrypted)?;
+                    if is_dialling && !stream.tls.is_handshaking() {
+                        self.introduce(key, &stream.tls)?;
+                    }
                     self.receive(key, &mut stream)?;
                 }
             }

@@ -3,7 +3,7 @@
 use super::link::{Link, Phase};
 use super::transfer::THROTTLE_BYTES;
 use super::{Limits, Links};
-use crate::quic::{Connection, Owners};
+use crate::quic::{Connection, Origin, Owners};
 use crate::wake::Key;
 use crate::wire::{Signal, Ticket};
 use selvedge_net::transport::Quality;
@@ -18,10 +18,11 @@ impl Owners for SlotMap<Key, Box<Link>> {
         self.get_mut(key)?.quic.as_deref_mut()
     }
 
-    fn redeem(&mut self, id: &[u8]) -> Option<(Key, Ticket)> {
+    fn redeem(&mut self, id: &[u8]) -> Option<(Key, Ticket, Origin)> {
         let key = KeyData::from_ffi(u64::from_le_bytes(*id.first_chunk()?)).into();
         let link = self.get_mut(key).filter(|link| !link.dialled && link.phase == Phase::InUse)?;
-        Some((key, link.ticket.take_if(|ticket| ticket.id == id)?))
+        let origin = if link.is_client() { Origin::FromClient } else { Origin::FromPeer };
+        Some((key, link.ticket.take_if(|ticket| ticket.id == id)?, origin))
     }
 
     fn adopt(&mut self, key: Key, connection: Connection) {
@@ -51,7 +52,9 @@ impl Links {
 
     /// Gives the dialler of a link that has been admitted its ticket.
     pub(super) fn offer_quic(&mut self, key: Key) {
-        if self.quic.is_listening() {
+        let link = &mut self.links[key];
+        link.owes_ticket = self.quirks.shuns_udp(link.endpoint);
+        if self.quic.is_listening() && !link.owes_ticket {
             let join = |low, high| (u128::from(high) << 64 | u128::from(low)).to_le_bytes();
             let id = join(key.data().as_ffi(), crate::random());
             let ticket = Ticket { id, secret: join(crate::random(), crate::random()) };
@@ -71,16 +74,27 @@ impl Links {
     /// Delivers the frames that the link's connection has, and has the link written to.
     pub(super) fn read_quic(&mut self, key: Key) {
         self.touch(key);
+        self.advance_quic(key);
+        self.limit_unfinished(key);
+    }
+
+    fn advance_quic(&mut self, key: Key) {
         let Some(link) = self.links.get_mut(key) else { return };
+        let is_client = link.is_client();
         let Some(quic) = &mut link.quic else { return };
         let (was_ready, mut frames) = (quic.is_ready(), Vec::new());
-        let is_client = matches!(link.endpoint, Some(Endpoint::Client(_)));
         link.throttled |= is_client && link.outbox.bytes() > THROTTLE_BYTES;
         let mut result = quic.advance(Instant::now());
         let is_ready = quic.is_ready();
         self.traffic.quic_links += usize::from(is_ready && !was_ready);
         if !link.throttled {
-            result = result.and_then(|()| quic.read(&mut frames));
+            result = result.and_then(|()| quic.read(link.inbox.limit.unwrap_or(0), &mut frames));
+        }
+        if is_ready
+            && quic.take_lasting_loss(self.now, result.is_err())
+            && link.endpoint.is_some_and(|to| self.quirks.on_udp_loss(self.now, to))
+        {
+            result = Err(io::Error::other("the path throttles UDP"));
         }
         let delivered: io::Result<()> = frames.into_iter().try_for_each(|it| self.deliver(key, it));
         match result.and(delivered) {
@@ -102,6 +116,7 @@ impl Links {
             && link.wants_quic(&self.limits)
             && link.phase == Phase::InUse
             && link.quic.is_none()
+            && !self.quirks.shuns_udp(link.endpoint)
             && let Some(ticket) = link.ticket.take()
         {
             match self.quic.dial(Instant::now(), key, to, ticket) {

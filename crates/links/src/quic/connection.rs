@@ -1,6 +1,7 @@
 //! The QUIC connection of one link.
 
 use super::control::Control;
+use super::losses::{Losses, Totals};
 use super::streams::Streams;
 use super::udp::{Batch, Udp, Way};
 use crate::stream::UNACKNOWLEDGED;
@@ -39,6 +40,7 @@ pub struct Connection {
     stage: Stage,
     streams: Streams,
     encoder: Encoder,
+    losses: Losses,
     /// Whether quinn has frames that it has not sent.
     has_unsent: bool,
     pinged: Option<Instant>,
@@ -66,6 +68,7 @@ impl Connection {
             stage: Stage::Handshake,
             streams: Streams::default(),
             encoder: Encoder::default(),
+            losses: Losses::default(),
             has_unsent: false,
             pinged: None,
             next_turn: None,
@@ -146,9 +149,23 @@ impl Connection {
         Ok(())
     }
 
-    /// Adds the frames that have arrived to `frames`.
-    pub fn read(&mut self, frames: &mut Vec<Frame>) -> io::Result<()> {
-        if self.is_ready() { self.streams.read(&mut self.inner, frames) } else { Ok(()) }
+    /// Whether it has just been found to lose many packets for a long time, or until it `has_failed`.
+    pub fn take_lasting_loss(&mut self, now: Instant, has_failed: bool) -> bool {
+        let totals = || {
+            let path = self.inner.stats().path;
+            Totals { sent: path.sent_packets, lost: path.lost_packets }
+        };
+        self.losses.review(now, totals) || has_failed && self.losses.led_to_failure(totals())
+    }
+
+    /// What has arrived of unfinished frames.
+    pub fn unfinished(&self) -> usize {
+        self.streams.unfinished()
+    }
+
+    /// Adds the frames that have arrived to `frames`. Each may have `limit` bytes.
+    pub fn read(&mut self, limit: usize, frames: &mut Vec<Frame>) -> io::Result<()> {
+        if self.is_ready() { self.streams.read(&mut self.inner, limit, frames) } else { Ok(()) }
     }
 
     /// Sends what the path allows. Says whether it stopped only to give others their turn.

@@ -5,11 +5,13 @@
 
 mod connection;
 mod control;
+mod losses;
 mod settings;
 mod streams;
 mod udp;
 
 pub use connection::Connection;
+pub use settings::Origin;
 
 use crate::trust::tls::ANY_PEER;
 use crate::wake::Key;
@@ -43,7 +45,7 @@ const FULL_PACKET_BYTES: usize = 1200;
 pub trait Owners {
     fn connection(&mut self, key: Key) -> Option<&mut Connection>;
     /// Spends the ticket with this id, if a link has offered it.
-    fn redeem(&mut self, id: &[u8]) -> Option<(Key, Ticket)>;
+    fn redeem(&mut self, id: &[u8]) -> Option<(Key, Ticket, Origin)>;
     fn adopt(&mut self, key: Key, connection: Connection);
 }
 
@@ -119,7 +121,7 @@ impl Quic {
             self.sockets[socket] = Some(Udp::bind(SocketAddr::new(any, 0))?);
         }
         let (control, mut config) = (Control::new(self.epoch), self.dial.clone());
-        config.transport_config(settings::transport(control.clone(), true));
+        config.transport_config(settings::transport(control.clone(), Origin::Dialled));
         config.initial_dst_cid_provider(Arc::new(move || ConnectionId::new(&ticket.id)));
         let (handle, inner) = self.endpoint.connect(now, config, to, ANY_PEER)?;
         self.by_handle.insert(handle, key);
@@ -193,12 +195,12 @@ impl Quic {
 
     fn admit(&mut self, at: &Arrived, incoming: Incoming, owners: &mut impl Owners) -> Option<Key> {
         let redeemed = owners.redeem(incoming.orig_dst_cid());
-        let Some(((key, ticket), mut config)) = redeemed.zip(self.accept.clone()) else {
+        let Some(((key, ticket, origin), mut config)) = redeemed.zip(self.accept.clone()) else {
             self.endpoint.ignore(incoming);
             return None;
         };
         let control = Control::new(self.epoch);
-        config.transport_config(settings::transport(control.clone(), false));
+        config.transport_config(settings::transport(control.clone(), origin));
         let config = Some(Arc::new(config));
         let (handle, inner) =
             self.endpoint.accept(incoming, at.now, &mut self.packets, config).ok()?;

@@ -19,7 +19,18 @@ const ACK_DELAY: Duration = Duration::from_millis(10);
 /// A packet counts as lost only when its group's parity has had the chance to restore it.
 const REORDERING: u32 = 48;
 
-pub fn transport(control: Control, is_dialler: bool) -> Arc<TransportConfig> {
+/// What a client may have on its way, or waiting to be read, in all its streams together.
+const CLIENT_WINDOW: u32 = 16 << 20;
+
+/// How this end comes by a connection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    Dialled,
+    FromPeer,
+    FromClient,
+}
+
+pub fn transport(control: Control, origin: Origin) -> Arc<TransportConfig> {
     let mut acks = AckFrequencyConfig::default();
     acks.ack_eliciting_threshold((PACKETS_PER_ACK - 1).into())
         .max_ack_delay(Some(ACK_DELAY))
@@ -33,13 +44,18 @@ pub fn transport(control: Control, is_dialler: bool) -> Arc<TransportConfig> {
         .max_concurrent_uni_streams(STREAMS.into())
         // A stream's window also covers what waits behind a loss.
         .stream_receive_window(VarInt::from_u32(2 * LARGEST_WINDOW as u32))
+        .receive_window(if origin == Origin::FromClient {
+            CLIENT_WINDOW.into()
+        } else {
+            VarInt::MAX
+        })
         .send_window(u64::from(STREAMS) * 2 * LARGEST_WINDOW)
         .datagram_receive_buffer_size(None)
         .packet_threshold(REORDERING)
         .ack_frequency_config(Some(acks))
         .mtu_discovery_config(Some(discovery))
         .initial_rtt(FIRST_ROUND_TRIP)
-        .keep_alive_interval(is_dialler.then_some(KEEPALIVE))
+        .keep_alive_interval((origin == Origin::Dialled).then_some(KEEPALIVE))
         .max_idle_timeout(Some(VarInt::from_u32(IDLE_MS).into()));
     Arc::new(config)
 }

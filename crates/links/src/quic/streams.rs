@@ -3,7 +3,7 @@
 use crate::wire::{Outbox, Partial, lengths};
 use quinn_proto::{Connection, Dir, StreamId};
 use selvedge_types::Bytes;
-use selvedge_types::net::{Frame, Lane, MAX_FRAME_BYTES};
+use selvedge_types::net::{Frame, Lane};
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 
@@ -91,12 +91,21 @@ impl Streams {
         self.unwritten.iter().all(VecDeque::is_empty)
     }
 
+    pub fn unfinished(&self) -> usize {
+        self.partial.iter().map(Partial::arrived).sum()
+    }
+
     /// Adds the frames that have become whole to `frames`.
-    pub fn read(&mut self, connection: &mut Connection, frames: &mut Vec<Frame>) -> io::Result<()> {
+    pub fn read(
+        &mut self,
+        connection: &mut Connection,
+        limit: usize,
+        frames: &mut Vec<Frame>,
+    ) -> io::Result<()> {
         for (index, partial) in self.partial.iter_mut().enumerate() {
             read(connection, 1 + index, |mut bytes| {
                 while !bytes.is_empty() {
-                    let frame = partial.fill(&mut bytes, MAX_FRAME_BYTES);
+                    let frame = partial.fill(&mut bytes, limit);
                     frames.extend(frame.map_err(|it| io::Error::new(ErrorKind::InvalidData, it))?);
                 }
                 Ok(())

@@ -1,6 +1,6 @@
 //! A fabric's own certificate authority, and its tokens.
 
-use super::{ClientCredentials, Credentials, TokenDigests, file, tls};
+use super::{ClientCredentials, Credentials, TokenDigests, file, proof, tls};
 use crate::random;
 use anyhow::{Context, Result, ensure};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, PKCS_ED25519};
@@ -129,7 +129,8 @@ impl Authority {
              starting with a letter or digit"
         );
         let key = KeyPair::generate_for(&PKCS_ED25519)?;
-        let mut params = CertificateParams::new([tls::ANY_PEER.into(), tls::subject(name)])?;
+        let names = [tls::ANY_PEER.into(), tls::TAKES_PROOFS.into(), tls::subject(name)];
+        let mut params = CertificateParams::new(names)?;
         params.distinguished_name.push(DnType::CommonName, name);
         let mut credentials = Credentials {
             fabric: self.fabric,
@@ -137,14 +138,20 @@ impl Authority {
             authority: self.current.certificate.clone(),
             certificate: params.signed_by(&key, &self.issuer()?)?.pem(),
             key: key.serialize_pem(),
-            tokens: self.current.digests(),
+            tokens: self.digests(|token| token.into()),
+            token_keys: Some(self.digests(proof::public_key)),
         };
         if let Some(Retiring { passes, bridge }) = &self.retiring {
             credentials.authority += &passes.certificate;
             credentials.certificate += bridge;
-            credentials.tokens.retiring = Some(passes.digests().into());
         }
         Ok(credentials)
+    }
+
+    /// The digests of what is `shown` for each token that is accepted.
+    fn digests(&self, shown: fn(&str) -> Vec<u8>) -> TokenDigests {
+        let retiring = self.retiring.as_ref().map(|old| old.passes.digests(shown).into());
+        TokenDigests { retiring, ..self.current.digests(shown) }
     }
 
     fn issuer(&self) -> Result<Issuer<'static, KeyPair>> {
@@ -165,9 +172,9 @@ impl Passes {
         ClientCredentials { token: self.token(access).into(), authority: self.certificate.clone() }
     }
 
-    fn digests(&self) -> TokenDigests {
+    fn digests(&self, shown: fn(&str) -> Vec<u8>) -> TokenDigests {
         let [read, write, admin] = [Access::Read, Access::Write, Access::Admin]
-            .map(|access| blake3::hash(self.token(access).as_bytes()));
+            .map(|access| blake3::hash(&shown(self.token(access))));
         TokenDigests { read, write, admin, retiring: None }
     }
 }

@@ -44,6 +44,8 @@ pub struct Credentials {
     pub(super) key: String,
     /// The tokens that the peer accepts from clients.
     pub tokens: TokenDigests,
+    /// The digests of their public keys. Credentials have these if their certificate says so.
+    pub(crate) token_keys: Option<TokenDigests>,
 }
 
 impl Credentials {

@@ -3,6 +3,7 @@
 mod authority;
 mod credentials;
 mod file;
+pub mod proof;
 pub(crate) mod tls;
 
 pub use authority::Authority;

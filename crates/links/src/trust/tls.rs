@@ -13,6 +13,10 @@ use std::{sync::Arc, time::Duration};
 /// Every peer's certificate has this name, since a dialler knows only an address.
 pub const ANY_PEER: &str = "peer.selvedge.invalid";
 
+/// The certificate of a peer that can check a token's proof has this name too. The authority has
+/// signed that, so such a peer can't ask for the token itself.
+pub const TAKES_PROOFS: &str = "proofs.selvedge.invalid";
+
 /// The name that only the certificate of the peer called `name` has. It is hashed because DNS
 /// names ignore case and are more restricted than peers' names.
 pub fn subject(name: &str) -> String {
@@ -21,9 +25,14 @@ pub fn subject(name: &str) -> String {
 
 /// Whether the other end showed the certificate of the peer called `name`.
 pub fn is_peer(tls: &Connection, name: &str) -> bool {
+    has_name(tls, &subject(name))
+}
+
+/// Whether the other end's certificate has this DNS name.
+pub fn has_name(tls: &Connection, name: &str) -> bool {
     let check = || {
         let certificate = ParsedCertificate::try_from(tls.peer_certificates()?.first()?).ok()?;
-        verify_server_name(&certificate, &ServerName::try_from(subject(name)).ok()?).ok()
+        verify_server_name(&certificate, &ServerName::try_from(name).ok()?).ok()
     };
     check().is_some()
 }

@@ -2,7 +2,7 @@
 
 use super::{LANES, LENGTHS_BYTES, MAX_SIGNAL_BYTES, SIGNAL_LANE, Signal, StreamError};
 use selvedge_types::Bytes;
-use selvedge_types::net::{Frame, MAX_FRAME_BYTES};
+use selvedge_types::net::Frame;
 
 /// A whole message.
 #[derive(Debug, PartialEq)]
@@ -48,6 +48,10 @@ pub struct Partial {
 }
 
 impl Partial {
+    pub fn arrived(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// Consumes `input` up to the end of the frame, which may have `limit` bytes.
     pub fn fill(&mut self, input: &mut &[u8], limit: usize) -> Result<Option<Frame>, StreamError> {
         if self.sizes.is_none() {
@@ -81,11 +85,16 @@ pub struct Inbox {
     lane: usize,
     left_in_piece: usize,
     lanes: [Partial; LANES],
-    /// Whether the other end has proved who it is. Until then it can't make this end allocate.
-    pub admitted: bool,
+    /// The largest frame. Until the other end has proved who it is, it can't make this end allocate.
+    pub limit: Option<usize>,
 }
 
 impl Inbox {
+    /// What has arrived of unfinished frames.
+    pub fn unfinished(&self) -> usize {
+        self.lanes.iter().map(Partial::arrived).sum()
+    }
+
     /// Consumes `input` up to the end of the next whole message, if there is one.
     pub fn next(&mut self, input: &mut &[u8]) -> Result<Option<Received>, StreamError> {
         while !input.is_empty() {
@@ -98,8 +107,7 @@ impl Inbox {
             let limit = match self.lane {
                 SIGNAL_LANE => MAX_SIGNAL_BYTES,
                 LANES.. => return Err(StreamError::NoSuchLane(self.lane)),
-                _ if self.admitted => MAX_FRAME_BYTES,
-                _ => return Err(StreamError::NoHello),
+                _ => self.limit.ok_or(StreamError::NoHello)?,
             };
             let offered = self.left_in_piece.min(input.len());
             let mut piece = &input[..offered];

@@ -1,6 +1,7 @@
 //! What the two ends say about the link itself.
 
 use super::StreamError;
+use crate::trust::proof::Proof;
 use selvedge_types::net::{Frame, SocketAddr};
 use selvedge_types::{Bytes, SmolStr};
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,7 @@ pub struct Hello {
 pub enum Who {
     Peer { name: SmolStr, address: SocketAddr },
     Client { token: String },
+    ProvenClient(Proof),
 }
 
 impl Signal {

@@ -8,7 +8,7 @@ fn cut(outbox: &mut Outbox, budget: usize, stream: &mut Vec<u8>) -> usize {
 
 fn read(stream: &[u8], rng: &mut Rng) -> Result<Vec<Received>, StreamError> {
     let (mut inbox, mut all, mut rest) = (Inbox::default(), Vec::new(), stream);
-    inbox.admitted = true;
+    inbox.limit = Some(MAX_FRAME_BYTES);
     while !rest.is_empty() {
         let most = rng.pick(&[3, 20, 20_000]);
         let mut part;

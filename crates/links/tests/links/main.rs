@@ -1,5 +1,7 @@
 //! Real links on loopback.
 
+mod clients;
+mod paths;
 mod quic;
 
 use selvedge_links::{

@@ -1,0 +1,92 @@
+//! What is remembered of paths that drop large packets or throttle UDP, for the links that follow.
+
+use super::Links;
+use super::link::Socket;
+use crate::stream::Unacknowledged;
+use selvedge_types::Table;
+use selvedge_types::net::Endpoint;
+use std::io::{self, ErrorKind};
+use std::time::{Duration, Instant};
+
+/// After this long, a path is given another chance.
+const MEMORY: Duration = Duration::from_secs(900);
+/// A reset may mean that the other end's bytes went unacknowledged. One alone says too little.
+const RESETS_WITHIN: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Tcp {
+    WasReset,
+    Stalled,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lossy {
+    Udp,
+    /// QUIC copes with that better.
+    Both,
+}
+
+/// Findings, each with when it lapses.
+#[derive(Default)]
+pub struct Quirks {
+    tcp: Table<Endpoint, (Tcp, Instant)>,
+    lossy: Table<Endpoint, (Lossy, Instant)>,
+}
+
+impl Quirks {
+    /// Notes what broke a link.
+    pub fn on_error(&mut self, now: Instant, to: Endpoint, error: &io::Error) {
+        let is_reset = matches!(error.kind(), ErrorKind::ConnectionReset | ErrorKind::BrokenPipe);
+        if error.get_ref().is_some_and(|inner| inner.is::<Unacknowledged>())
+            || is_reset && self.tcp.contains_key(&to)
+        {
+            self.tcp.insert(to, (Tcp::Stalled, now + MEMORY));
+        } else if is_reset {
+            self.tcp.insert(to, (Tcp::WasReset, now + RESETS_WITHIN));
+        }
+    }
+
+    /// Small packets don't pass either, so size was not the trouble.
+    pub fn on_unreachable(&mut self, to: Endpoint) {
+        self.tcp.remove(&to);
+    }
+
+    /// Whether a new link should use small segments.
+    pub fn is_narrow(&self, to: Endpoint) -> bool {
+        matches!(self.tcp.get(&to), Some((Tcp::Stalled, _)))
+    }
+
+    /// Notes lasting heavy loss on UDP, and says whether TCP is worth a try.
+    pub fn on_udp_loss(&mut self, now: Instant, to: Endpoint) -> bool {
+        let finding = self.lossy.entry(to).or_insert((Lossy::Udp, now));
+        finding.1 = now + MEMORY;
+        finding.0 == Lossy::Udp
+    }
+
+    pub fn shuns_udp(&self, to: Option<Endpoint>) -> bool {
+        matches!(to.and_then(|to| self.lossy.get(&to)), Some((Lossy::Udp, _)))
+    }
+}
+
+impl Links {
+    /// Forgets old findings, and lets links go back to QUIC where TCP does no better.
+    pub(super) fn review_quirks(&mut self) {
+        let (now, quirks) = (self.now, &mut self.quirks);
+        quirks.tcp.retain(|_, (_, until)| now < *until);
+        quirks.lossy.retain(|_, (_, until)| now < *until);
+        let mut owing = Vec::new();
+        for (key, link) in &self.links {
+            if let Some((finding, _)) = link.endpoint.and_then(|to| quirks.lossy.get_mut(&to))
+                && let Socket::Open(stream) = &link.socket
+                && stream.segments().is_ok_and(|segments| link.loss.is_heavy(segments))
+            {
+                *finding = Lossy::Both;
+            }
+            owing.extend(link.owes_ticket.then_some(key));
+        }
+        for key in owing {
+            self.offer_quic(key);
+            self.touch(key);
+        }
+    }
+}

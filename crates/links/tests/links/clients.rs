@@ -1,0 +1,105 @@
+//! What a client gives away, and what it can make a peer hold.
+
+use super::{End, any_port, until};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use selvedge_links::{Arrival, Authority, Credentials, Limits};
+use selvedge_types::net::{Access, Frame, Lane, LinkEvent, Outgoing};
+use std::io::Read;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A peer with these limits, and clients whose links to it are open.
+async fn served<const N: usize>(limits: Limits) -> (End, [End; N]) {
+    let authority = Authority::generate().unwrap();
+    let mut peer = End::at(&authority.issue("a").unwrap(), any_port(), limits);
+    let mut clients = [(); N].map(|()| End::client(&authority.client(Access::Read)));
+    for (before, client) in clients.iter_mut().enumerate() {
+        client.send(peer.address, 0, 0);
+        until(&mut peer, client, |peer, _| peer.numbers().len() > before).await;
+    }
+    (peer, clients)
+}
+
+/// Sends as much of a large frame as one turn does, which is 2 MiB at most.
+async fn begin_frame(client: &mut End, peer: &End) {
+    client.send(peer.address, 1, 4 << 20);
+    client.turn().await;
+}
+
+async fn until_open(peer: &mut End, links: usize) {
+    let mut nobody = End::peer(&Authority::generate().unwrap(), "x");
+    until(peer, &mut nobody, |peer, _| peer.open() == links).await;
+}
+
+#[tokio::test]
+async fn unfinished_frames_have_a_budget() {
+    let limits =
+        Limits { unfinished_bytes: 10_000, unfinished: Duration::MAX, ..Limits::default() };
+    let (mut peer, [mut stalled, mut sound]) = served(limits).await;
+    begin_frame(&mut stalled, &peer).await;
+    until_open(&mut peer, 1).await;
+    sound.send(peer.address, 2, 5000);
+    until(&mut peer, &mut sound, |peer, _| peer.numbers() == [0, 0, 2]).await;
+    assert!(!sound.saw(LinkEvent::Broken));
+}
+
+#[tokio::test]
+async fn an_unfinished_frame_has_an_end() {
+    let limits = Limits { unfinished: Duration::from_millis(10), ..Limits::default() };
+    let (mut peer, [mut stalled, _idle]) = served(limits).await;
+    begin_frame(&mut stalled, &peer).await;
+    until_open(&mut peer, 1).await;
+}
+
+#[tokio::test]
+async fn a_clients_frame_is_no_larger_than_a_request() {
+    let (mut peer, [mut client]) = served(Limits::default()).await;
+    client.send(peer.address, 1, 6 << 20);
+    until(&mut peer, &mut client, |_, client| client.saw(LinkEvent::Broken)).await;
+    assert_eq!(peer.numbers(), [0]);
+}
+
+#[tokio::test]
+async fn unread_answers_have_a_budget() {
+    let limits = Limits { queued_bytes: 1 << 20, ..Limits::default() };
+    let (mut peer, _clients) = served::<8>(limits).await;
+    for arrival in std::mem::take(&mut peer.arrivals) {
+        let Arrival::Frame { from: to, frame, .. } = arrival else { continue };
+        let frame = Frame { body: vec![0; 400_000].into(), ..frame };
+        peer.links.send(Outgoing { to, lane: Lane::Data, frame });
+    }
+    assert!(peer.links.traffic().queued_bytes <= 1 << 20);
+    assert_eq!(peer.open(), 2);
+}
+
+fn file_of(credentials: &Credentials) -> toml::Table {
+    toml::Table::try_from(credentials).unwrap()
+}
+
+#[tokio::test]
+async fn whoever_has_a_peers_credentials_is_not_sent_the_token() {
+    let authority = Authority::generate().unwrap();
+    let file = file_of(&authority.issue("removed").unwrap());
+    let pem = |name: &str| file[name].as_str().unwrap().as_bytes();
+    let chain = vec![CertificateDer::from_pem_slice(pem("certificate")).unwrap()];
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let config = rustls::ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(chain, PrivateKeyDer::from_pem_slice(pem("key")).unwrap())
+        .unwrap();
+    let listener = std::net::TcpListener::bind(any_port()).unwrap();
+    let mut client = End::client(&authority.client(Access::Admin));
+    client.send(listener.local_addr().unwrap(), 0, 0);
+    let heard = std::thread::spawn(move || {
+        let tls = rustls::ServerConnection::new(config.into()).unwrap();
+        let mut hello = [0; 1024];
+        let mut stream = rustls::StreamOwned::new(tls, listener.accept().unwrap().0);
+        let size = stream.read(&mut hello).unwrap();
+        String::from_utf8_lossy(&hello[..size]).into_owned()
+    });
+    until(&mut client, &mut End::peer(&authority, "x"), |_, _| heard.is_finished()).await;
+    let heard = heard.join().unwrap();
+    assert!(!heard.is_empty() && !heard.contains(authority.token(Access::Admin)));
+}

@@ -1,0 +1,72 @@
+//! TCP links through a proxy whose kernel drops some of the dialler's packets.
+
+use super::{End, any_port, until};
+use selvedge_links::{Authority, Limits, Links, listen};
+use selvedge_types::net::{KEEPALIVE, LinkEvent};
+use socket2::{SockFilter, SockRef, Socket};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use tokio::net::TcpStream;
+
+/// A filter that passes only packets of up to so many bytes.
+fn up_to(bytes: u32) -> [SockFilter; 4] {
+    let (load_length, jump_if_above, pass) = (0x80, 0x25, 0x06);
+    [(load_length, 0, 0), (jump_if_above, 1, bytes), (pass, 0, u32::MAX), (pass, 0, 0)]
+        .map(|(code, skip, value)| SockFilter::new(code, skip, 0, value))
+}
+
+/// Two peers with an open link, and the proxy's newest socket towards the first.
+async fn linked(largest_packet: u32) -> (End, End, Arc<Mutex<Option<Socket>>>) {
+    let (authority, newest) = (Authority::generate().unwrap(), Arc::new(Mutex::new(None)));
+    let (front, back) = (listen(any_port()).unwrap(), listen(any_port()).unwrap());
+    let (address, hidden) = (front.local_addr().unwrap(), back.local_addr().unwrap());
+    let shared = newest.clone();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = front.accept().await {
+            let socket = SockRef::from(&near).try_clone().unwrap();
+            // The filter sees segments before they are cut, so it stands for their size.
+            if socket.tcp_mss().unwrap() > largest_packet {
+                socket.attach_filter(&up_to(largest_packet)).unwrap();
+            }
+            *shared.lock().unwrap() = Some(socket);
+            let mut far = TcpStream::connect(hidden).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    let credentials = authority.issue("b").unwrap();
+    let links = Links::of_peer(&credentials, "b".into(), address, back, Limits::default()).unwrap();
+    let (mut a, mut b) = (End::peer(&authority, "a"), End { links, address, arrivals: Vec::new() });
+    a.send(b.address, 0, 0);
+    until(&mut a, &mut b, |_, b| b.numbers() == [0]).await;
+    (a, b, newest)
+}
+
+async fn idle(a: &mut End, b: &mut End, span: Duration) {
+    let end = Instant::now() + span;
+    while Instant::now() < end {
+        a.turn().await;
+        b.turn().await;
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+#[tokio::test]
+async fn an_idle_link_outlives_a_lost_keepalive() {
+    let (mut a, mut b, newest) = linked(u32::MAX).await;
+    let socket = newest.lock().unwrap().take().unwrap();
+    idle(&mut a, &mut b, Duration::from_secs(1)).await;
+    socket.attach_filter(&up_to(0)).unwrap();
+    idle(&mut a, &mut b, KEEPALIVE).await;
+    socket.detach_filter().unwrap();
+    idle(&mut a, &mut b, Duration::from_secs(6)).await;
+    assert!(!a.saw(LinkEvent::Broken));
+}
+
+#[tokio::test]
+async fn a_link_whose_large_packets_vanish_comes_back_with_small_ones() {
+    let (mut a, mut b, _) = linked(1400).await;
+    a.send(b.address, 1, 50_000);
+    until(&mut a, &mut b, |a, _| a.saw(LinkEvent::Broken)).await;
+    a.send(b.address, 2, 50_000);
+    until(&mut a, &mut b, |_, b| b.numbers() == [0, 2]).await;
+}
