@@ -13,6 +13,8 @@ const UPLOAD_BYTES: usize = 256 << 20;
 const OVERHEAD: usize = 256;
 /// A caller has given a transfer up when it has had no part for this long.
 const KEPT_FOR: Duration = Duration::from_secs(20);
+/// After this long it gives up its room, if that is needed.
+const STALLED: Duration = Duration::from_secs(2);
 
 /// A larger body may take longer than its reader would wait for a word, so it is announced.
 pub const PROMPT_BYTES: u32 = 256 << 10;
@@ -74,7 +76,7 @@ pub struct Uploads {
     /// Each belongs to one request at a time, so a refusal of any part means that it never completes.
     arriving: Table<(OpId, Hash), Upload>,
     bytes: usize,
-    sweep_at: Time,
+    swept: Time,
     /// With when each writer was last told that its chunk is moving.
     spreading: Table<OpId, (Caller, Time)>,
 }
@@ -89,9 +91,10 @@ impl Uploads {
         WritePart { offset, total, resumes, .. }: WritePart,
         body: &Bytes,
     ) -> Result<Option<Bytes>, Refusal> {
-        if cx.now >= self.sweep_at {
-            self.sweep_at = cx.now + KEPT_FOR / 4;
-            self.arriving.retain(|_, upload| cx.now - upload.touched < KEPT_FOR);
+        let kept_for = if self.bytes > UPLOAD_BYTES { STALLED } else { KEPT_FOR };
+        if cx.now >= self.swept + kept_for / 4 {
+            self.swept = cx.now;
+            self.arriving.retain(|_, upload| cx.now - upload.touched < kept_for);
             self.bytes = self.arriving.values().map(|upload| upload.cost).sum();
         }
         if self.bytes > UPLOAD_BYTES {

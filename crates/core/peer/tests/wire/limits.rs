@@ -126,22 +126,33 @@ fn a_reader_that_names_impossible_records_leaves_no_trace() {
     }
 }
 
+/// Sends a quarter of the largest chunk.
+fn is_received(fabric: &mut Fabric, op: u64, part: usize) -> bool {
+    const PART: usize = MAX_CHUNK_BYTES / 4;
+    let hash = Hash::of(&op.to_le_bytes());
+    let kind = RequestKind::Put { hash, pin: PinId::PERMANENT, fence: None, has_body: true };
+    let (offset, total) = ((part * PART) as u32, MAX_CHUNK_BYTES as u32);
+    let portion = Portion::Write(WritePart { offset, total, spread: false, resumes: None });
+    let request = Request { priority: u16::MAX, portion, ..Request::new(OpId(op), kind) };
+    let frame = Frame::new(Sender::default(), &request, vec![0; PART].into());
+    sent_for(fabric, Access::Write, frame).iter().any(|send| {
+        let answer = send.frame.open().unwrap().message();
+        matches!(answer, Ok(Answer { response: Response::Received { .. }, .. }))
+    })
+}
+
+#[test]
+fn uploads_that_have_stalled_make_room() {
+    let mut fabric = running();
+    assert!((1..300).any(|op| !is_received(&mut fabric, op, 0)));
+    fabric.wait(3);
+    assert!(is_received(&mut fabric, 300, 0));
+}
+
 #[test]
 fn uploads_that_were_refused_for_lack_of_room_make_room() {
-    const PART: usize = MAX_CHUNK_BYTES / 4;
-    let (mut fabric, body) = (running(), Bytes::from(vec![0; PART]));
-    let mut is_received = |op: u64, part: usize| {
-        let hash = Hash::of(&op.to_le_bytes());
-        let kind = RequestKind::Put { hash, pin: PinId::PERMANENT, fence: None, has_body: true };
-        let (offset, total) = ((part * PART) as u32, MAX_CHUNK_BYTES as u32);
-        let portion = Portion::Write(WritePart { offset, total, spread: false, resumes: None });
-        let request = Request { priority: u16::MAX, portion, ..Request::new(OpId(op), kind) };
-        let frame = Frame::new(Sender::default(), &request, body.clone());
-        sent_for(&mut fabric, Access::Write, frame).iter().any(|send| {
-            let answer = send.frame.open().unwrap().message();
-            matches!(answer, Ok(Answer { response: Response::Received { .. }, .. }))
-        })
-    };
+    let mut fabric = running();
+    let mut is_received = |op, part| is_received(&mut fabric, op, part);
     // Together they need more than there is, and none is whole when it runs out.
     let mut going: Vec<u64> = (1..=100).collect();
     for part in 0..4 {
