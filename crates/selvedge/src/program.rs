@@ -106,8 +106,7 @@ impl Program {
 fn exit_code(matches: &ArgMatches, ended: anyhow::Result<ExitCode>) -> ExitCode {
     ended.unwrap_or_else(|error| {
         let json = matches.subcommand().and_then(|(_, flags)| flags.try_get_one("json").ok()?);
-        // Standard output may be closed, and the exit code is the same if so.
-        let _ = Output { json: json == Some(&true) }.fail(&error);
+        Output { json: json == Some(&true) }.fail(&error);
         ExitCode::from(2)
     })
 }

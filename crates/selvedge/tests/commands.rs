@@ -159,3 +159,47 @@ fn files_are_pinned_dropped_and_taken_down() {
     fails(&fabric, &["get", hash], 1, "taken down");
     fails(&fabric, &["put", "file"], 1, "taken down");
 }
+
+#[test]
+fn a_command_whose_output_is_lost_exits_with_1() {
+    let fabric = Fabric::up(PROGRAM, &["--peers", "1"]);
+    fs::write(fabric.path("in"), noise(3 << 20)).unwrap();
+    let stored = fabric.json(&["put", "in"]);
+    let hash = stored["hash"].as_str().unwrap();
+    let closed = || std::io::pipe().unwrap().1;
+    for arguments in [&["put", "in", "--json"][..], &["get", hash], &["get", &"0".repeat(64)]] {
+        let status = fabric.command(arguments).stdout(closed()).stderr(closed()).status();
+        assert_eq!(status.unwrap().code(), Some(1), "{arguments:?}");
+    }
+}
+
+#[test]
+fn a_peer_exits_with_3_when_it_is_removed_and_its_site_is_no_longer_counted() {
+    let fabric = Fabric::up(PROGRAM, &["--peers", "4", "--sites", "4"]);
+    fabric.stop(3);
+    let words = fabric.peer(3)["command"].as_array().unwrap()[1..].iter();
+    let words: Vec<_> = words.flat_map(|word| word.as_str()).collect();
+    let mut peer = fabric.command(&words).stderr(std::process::Stdio::null()).spawn().unwrap();
+    eventually("its return", || fabric.status(3).is_some_and(|it| it["ready"] == true));
+    fabric.json(&["remove", "peer-3", "--wait"]);
+    eventually("its end", || peer.try_wait().unwrap().is_some());
+    assert_eq!(peer.wait().unwrap().code(), Some(3));
+    eventually("three sites", || fabric.json(&["status"])["sites"] == 3);
+}
+
+#[test]
+fn a_terminated_get_leaves_no_draft() {
+    let fabric = Fabric::up(PROGRAM, &["--peers", "1"]);
+    fs::File::create(fabric.path("in")).unwrap().set_len(256 << 20).unwrap();
+    let stored = fabric.json(&["put", "in"]);
+    fs::create_dir(fabric.path("out")).unwrap();
+    let names = || {
+        Vec::from_iter(fs::read_dir(fabric.path("out")).unwrap().map(|it| it.unwrap().file_name()))
+    };
+    let get = ["get", stored["hash"].as_str().unwrap(), "--output", "out/file"];
+    let mut get = fabric.command(&get).spawn().unwrap();
+    eventually("the draft", || !names().is_empty());
+    support::signal(get.id().into(), "TERM");
+    get.wait().unwrap();
+    assert!(names().iter().all(|name| name == "file"), "{:?}", names());
+}

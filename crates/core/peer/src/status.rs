@@ -229,6 +229,7 @@ impl Peer {
     /// Whether it is ending because the fabric has removed it, so that no restart can help.
     pub fn was_removed(&self) -> bool {
         self.state.membership.was_removed()
+            || self.view().is_some_and(|view| view.was_removed(&self.state.identity.name))
     }
 
     /// Whether its folder is from a backup, and the fabric has yet to skip the views since.

@@ -2,8 +2,8 @@
 
 use crate::shares::{CAP_PERCENT_BY_SIZE, Shares};
 use crate::{Member, View};
-use alloc::vec::Vec;
-use selvedge_types::{PeerId, SlotId};
+use alloc::{collections::BTreeMap, vec::Vec};
+use selvedge_types::PeerId;
 use serde::{Deserialize, Serialize};
 
 /// Moves fill a disk up to this many tenths, which leaves the rest for new writes.
@@ -95,19 +95,19 @@ impl View {
     /// It looks at every member.
     pub fn is_full(&self) -> bool {
         let Some(slot_bytes) = self.slot_bytes_by_size() else { return false };
+        // A slot that is moving counts for its new holder alone.
+        let mut leaving = BTreeMap::<PeerId, u64>::new();
+        for config in self.unusual_slots().map(|slot| self.slot(slot)) {
+            let leaves = |peer: &PeerId| config.next.as_ref().is_some_and(|it| !it.contains(peer));
+            for peer in config.holders.iter().copied().filter(leaves) {
+                *leaving.entry(peer).or_default() += 1;
+            }
+        }
         let (mut needed, mut spare) = (0, 0);
         for (peer, member) in self.members().filter(|(_, member)| member.is_up()) {
-            let held = self.slots_of(peer).len() as u64;
+            let held = self.slots_of(peer).len() as u64 - leaving.get(&peer).unwrap_or(&0);
             if member.has_reached_size() {
-                // A slot that is on its way out counts for the peer that takes it.
-                let is_leaving = |&slot: &SlotId| {
-                    self.row(slot).and_then(|row| row.next()).is_some_and(|it| !it.contains(&peer))
-                };
-                let leaving = match self.unusual_slots().len() {
-                    0 => 0,
-                    _ => self.slots_of(peer).filter(is_leaving).count(),
-                };
-                needed += held - leaving as u64;
+                needed += held;
             } else if member.can_write() && member.takes_slots() {
                 // A weight says nothing of a disk. One with no size has room until it says otherwise.
                 let capacity = member.disk.size.unwrap_or(u64::MAX);

@@ -87,6 +87,8 @@ pub struct Host {
     out: Outputs,
     /// Whether the core has had an input since it was last flushed.
     unflushed: bool,
+    /// Whether it was told to leave, so that its removal is an orderly end.
+    is_leaving: bool,
     clock: Clock,
     links: Links,
     probes: ProbeLinks,
@@ -140,6 +142,7 @@ pub fn start(settings: Settings) -> Result<Running> {
         peer,
         out,
         unflushed: true,
+        is_leaving: false,
         clock,
         links,
         probes: ProbeLinks::default(),
@@ -198,6 +201,7 @@ impl Host {
 
     /// Begins to leave the fabric for good, unless that would cost every slot a copy.
     pub fn leave(&mut self) {
+        self.is_leaving = true;
         self.handle(Input::Leave);
     }
 

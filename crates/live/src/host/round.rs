@@ -174,7 +174,7 @@ impl EventLoop {
         if let Some(mark) = self.host.restored.take_if(|_| !self.host.peer.is_restoring()) {
             mark.erase();
         }
-        let Host { peer, out, links, disk, boot_record, logbook, .. } = &mut self.host;
+        let Host { peer, out, links, disk, boot_record, logbook, is_leaving, .. } = &mut self.host;
         if let Err(error) = out.boot_record.drain(..).try_for_each(|it| boot_record.write(&it)) {
             self.ending = Some(Err(error));
         }
@@ -187,7 +187,10 @@ impl EventLoop {
         for event in out.events.drain(..) {
             match &event {
                 Event::Stopped => {
-                    self.ending.get_or_insert(Ok(()));
+                    self.ending.get_or_insert(match peer.was_removed() && !*is_leaving {
+                        true => Err(Removed("this peer was removed from the fabric".into()).into()),
+                        false => Ok(()),
+                    });
                 }
                 Event::Fatal(cause) if peer.was_removed() => {
                     self.ending = Some(Err(Removed(cause.clone()).into()));

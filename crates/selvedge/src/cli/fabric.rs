@@ -88,10 +88,7 @@ impl Fabric {
         // A read of standard input may still be blocking one of its threads.
         runtime.shutdown_background();
         let Err(error) = ended else { return Ok(ExitCode::SUCCESS) };
-        if error.downcast_ref().map(std::io::Error::kind) == Some(std::io::ErrorKind::BrokenPipe) {
-            return Ok(ExitCode::SUCCESS);
-        }
-        output.fail(&error)?;
+        output.fail(&error);
         Ok(ExitCode::from(if is_mistake(&error) { 2 } else { 1 }))
     }
 
@@ -121,6 +118,7 @@ fn is_mistake(error: &anyhow::Error) -> bool {
         None => (error.downcast_ref(), error.downcast_ref()),
     };
     !(error.is::<Failed>()
+        || error.downcast_ref().map(std::io::Error::kind) == Some(std::io::ErrorKind::BrokenPipe)
         || matches!(
             failure,
             Some(Failure::Refused { .. } | Failure::Unknown(_) | Failure::Gone(_))

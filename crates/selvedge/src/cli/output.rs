@@ -1,6 +1,6 @@
 //! Prints a result as JSON or as text.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use comfy_table::{Table, presets};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
@@ -23,16 +23,18 @@ impl Output {
     pub(crate) fn print_verbatim(self, value: &impl Serialize, text: &str) -> Result<()> {
         let text = if self.json { &serde_json::to_string(value)? } else { text };
         if !text.is_empty() {
-            writeln!(std::io::stdout(), "{}", text.trim_end())?;
+            writeln!(std::io::stdout(), "{}", text.trim_end())
+                .context("can't write to standard output")?;
         }
         Ok(())
     }
 
     /// Reports an error on standard error, and as the one JSON object if that was asked for.
-    pub(crate) fn fail(self, error: &anyhow::Error) -> Result<()> {
+    /// Either stream may be closed, and the exit code then says all.
+    pub(crate) fn fail(self, error: &anyhow::Error) {
         let text = format!("{error:#}");
-        eprintln!("error: {}", printable(&text));
-        self.print(&serde_json::json!({ "error": text }), String::new)
+        let _ = writeln!(std::io::stderr(), "error: {}", printable(&text));
+        let _ = self.print(&serde_json::json!({ "error": text }), String::new);
     }
 }
 

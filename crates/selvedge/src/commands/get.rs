@@ -11,6 +11,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use tokio::io::AsyncWrite;
+use tokio::signal::unix::{SignalKind, signal};
 
 /// Fetch a file or a single chunk by its hash
 #[derive(clap::Args)]
@@ -61,12 +62,16 @@ async fn save(client: &Client, list: &ChunkList, path: &Path) -> Result<()> {
     let path = path.canonicalize().or_else(|_| std::path::absolute(path)).with_context(cannot)?;
     let mode = existing.map_or(PermissionsExt::from_mode(0o666), |old| old.permissions());
     let folder = path.parent().with_context(cannot)?;
+    // From here on a signal ends the command through its error, which deletes the draft.
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let draft =
         tempfile::Builder::new().permissions(mode).tempfile_in(folder).with_context(cannot)?;
     let mut file = tokio::fs::File::from_std(draft.reopen()?);
     tokio::select! {
         fetched = fetch(client, list, &mut file) => fetched?,
-        _ = tokio::signal::ctrl_c() => return Err(Session::failed("interrupted")),
+        _ = interrupt.recv() => return Err(Session::failed("interrupted")),
+        _ = terminate.recv() => return Err(Session::failed("terminated")),
     }
     file.sync_all().await.with_context(cannot)?;
     draft.persist(path).map(drop).with_context(cannot)
@@ -77,7 +82,7 @@ async fn fetch(client: &Client, list: &ChunkList, sink: impl AsyncWrite + Unpin)
     let fetched = client.get_file(list, sink, |bytes| bar.inc(bytes)).await;
     bar.finish_and_clear();
     fetched.map_err(|error| match error.is::<std::io::Error>() {
-        true => error,
+        true => error.context("can't write the file"),
         false => Session::failed(error),
     })
 }

@@ -63,14 +63,14 @@ impl Peers {
         }
     }
 
-    /// Forgets the peers that have ended, and says whether all of those ended well.
+    /// Forgets the peers that have ended, and says whether all of those ended well or were removed.
     fn reap(&mut self) -> bool {
         let mut well = true;
         self.0.retain_mut(|(name, child)| {
             let Ok(Some(status)) = child.try_wait() else { return true };
             if !status.success() {
                 eprintln!("the peer {name} ended with {status}");
-                well = false;
+                well &= status.code() == Some(super::peer::REMOVED.into());
             }
             false
         });

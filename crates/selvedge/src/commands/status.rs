@@ -12,7 +12,7 @@ use selvedge_view::View;
 use serde::Serialize;
 use serde_json::Value;
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 
 /// How many of the sample are asked for the fabric's health.
@@ -108,7 +108,10 @@ async fn survey(session: &Session, all: bool) -> Report {
     Report {
         view: view.version().0,
         placement_digest: view.placement_digest(),
-        sites: view.site_count(),
+        sites: BTreeSet::from_iter(
+            view.succession().iter().filter_map(|&it| Some(view.member(it)?.site)),
+        )
+        .len(),
         peers: view.roster_len(),
         peers_up: view.up_count(),
         peers_behind_nat: (answers.iter())

@@ -184,6 +184,6 @@ impl Drop for Fabric {
     }
 }
 
-fn signal(pid: u64, name: &str) {
+pub fn signal(pid: u64, name: &str) {
     Command::new("sh").args(["-c", &format!("kill -{name} {pid}")]).status().unwrap();
 }

@@ -152,3 +152,23 @@ fn one_peer_at_its_size_does_not_fill_a_fabric_whose_other_peers_have_none() {
     fabric.run(60);
     assert_eq!(fabric.out(), 1);
 }
+
+#[test]
+fn a_fabric_does_not_seem_full_while_a_full_peers_slots_move_to_where_they_fit() {
+    let mut fabric = Fabric::new(10, 10, 1000);
+    let full = disk(Condition::Full, Some(3300));
+    fabric.tell(0..10, disk(Condition::Sound, Some(3300)));
+    fabric.run(60);
+    fabric.tell(0..1, full);
+    // The least room that is enough.
+    for slot_bytes in (0..3300).rev().step_by(10) {
+        if fabric.view.is_full() {
+            fabric.tell(1..10, disk(Condition::Sound, Some(slot_bytes)));
+        }
+    }
+    fabric.slow.extend((1..10).map(PeerId));
+    fabric.run(60);
+    assert_eq!(fabric.out(), 1);
+    assert_ne!(fabric.view.unusual_slots().len(), 0);
+    assert!(!fabric.view.is_full());
+}

@@ -25,7 +25,7 @@ const DRAIN: Duration = Duration::from_secs(5);
 /// How long an orderly stop may take in all. A disk that hangs must not hold the process.
 const STOP: Duration = Duration::from_secs(60);
 /// The exit code which tells a service manager that no restart can help.
-const REMOVED: u8 = 3;
+pub(super) const REMOVED: u8 = 3;
 /// How many lines may wait for the log.
 const LOG_LINES: usize = 1024;
 
